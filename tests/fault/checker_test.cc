@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <deque>
 
+#include "checker/summary.h"
 #include "client/names.h"
 
 namespace poolfs::fault {
@@ -55,10 +56,11 @@ class CheckerTest : public testing::Test {
     return fault;
   }
 
+  History get_history() const { return {parameters_, {events_.begin(), events_.end()}}; }
+
   std::vector<std::string> find_violations() const {
     std::vector<std::string> texts;
-    for (const Violation& violation :
-         check_history({parameters_, {events_.begin(), events_.end()}})) {
+    for (const Violation& violation : check_history(get_history())) {
       texts.push_back(format_violation(violation));
     }
     return texts;
@@ -232,6 +234,24 @@ TEST_F(CheckerTest, FindsRefusalsWithoutCause) {
   add_call(kCreate, 0, 7, ENOSPC);
   expect_violation(parameters_.allows_exhaustion, false, "P5: ENOSPC although");
   expect_violation(add_call(kEvict, 0, 0, ENOENT).result, ENOSPC, "P5: ENOSPC although");
+}
+
+using SummaryTest = CheckerTest;
+
+TEST_F(SummaryTest, ReportsRefusedCallsOfSurvivors) {
+  add_fault(kPause, 1);
+  add_publish(0, 7);
+  add_call(kFill, 0, 8, ENOSPC).host = 1;
+  add_call(kFill, 0, 9, ENOSPC).client = kFirstScriptedClient;
+  EXPECT_THAT(summarize_history(get_history()), testing::Not(HasSubstr("refused")));
+
+  for (Time milliseconds = 1; milliseconds <= 101; ++milliseconds) {
+    Event& call = add_call(kFill, 0, 10, ENOSPC);
+    call.start_time -= kSecond;  // The job's earlier calls do not count.
+    call.return_time = call.invoke_time + milliseconds * kSecond / 1000;
+  }
+  EXPECT_THAT(summarize_history(get_history()),
+              HasSubstr("refused calls: 101  p50 51.00 ms  p99 100.00 ms  max 101.0 ms\n"));
 }
 
 TEST(ListingTest, ClassifiesNames) {

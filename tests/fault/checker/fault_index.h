@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cerrno>
 #include <map>
 #include <vector>
 
@@ -40,6 +41,11 @@ class FaultIndex {
   bool is_survivor(const Event& event) const {
     return !has_fault(event.host, event.start_time, event.return_time,
                       [](const Event&) { return true; });
+  }
+
+  // True if `event` is a call of the random workload that got ENOSPC on a host without a fault.
+  bool is_survivor_refusal(const Event& event) const {
+    return event.result == ENOSPC && event.client < kFirstScriptedClient && is_survivor(event);
   }
 
  private:

@@ -18,15 +18,13 @@ const char* get_job_name(const Event& event) {
   return nullptr;
 }
 
-std::string format_latencies(const std::string& job, std::vector<Time>& latencies, Time duration) {
+std::string format_latencies(std::vector<Time>& latencies) {
   std::ranges::sort(latencies);
   const auto get_milliseconds = [&](size_t percentile) {
     return static_cast<double>(latencies[(latencies.size() - 1) * percentile / 100]) / 1e6;
   };
-  return fmt::format("  survivors' {:<7} {:>6}/s  p50 {:.2f} ms  p99 {:.2f} ms  max {:.1f} ms\n",
-                     job,
-                     static_cast<Time>(latencies.size()) * kSecond / std::max<Time>(duration, 1),
-                     get_milliseconds(50), get_milliseconds(99), get_milliseconds(100));
+  return fmt::format("p50 {:.2f} ms  p99 {:.2f} ms  max {:.1f} ms", get_milliseconds(50),
+                     get_milliseconds(99), get_milliseconds(100));
 }
 
 }  // namespace
@@ -34,6 +32,7 @@ std::string format_latencies(const std::string& job, std::vector<Time>& latencie
 std::string summarize_history(const History& history) {
   const FaultIndex faults(history);
   std::map<std::string, std::vector<Time>> latencies;
+  std::vector<Time> refusal_latencies;
   std::map<std::string, size_t> notable_counts;
   size_t call_count = 0;
   Time first_publish_time = kNever;
@@ -47,6 +46,9 @@ std::string summarize_history(const History& history) {
       ++notable_counts[fmt::format("{} {}", get_kind_name(event.kind),
                                    get_result_name(event.result))];
     }
+    if (faults.is_survivor_refusal(event)) {
+      refusal_latencies.push_back(event.return_time - event.invoke_time);
+    }
     const char* job = get_job_name(event);
     if (job == nullptr || !faults.is_survivor(event)) continue;
     latencies[job].push_back(event.return_time - event.start_time);
@@ -59,7 +61,14 @@ std::string summarize_history(const History& history) {
   std::string text = fmt::format("  {} calls in {} s", call_count, duration / kSecond);
   for (const auto& [name, count] : notable_counts) text += fmt::format(", {}: {}", name, count);
   text += '\n';
-  for (auto& [job, values] : latencies) text += format_latencies(job, values, duration);
+  for (auto& [job, values] : latencies) {
+    const Time rate = static_cast<Time>(values.size()) * kSecond / std::max<Time>(duration, 1);
+    text += fmt::format("  survivors' {:<7} {:>6}/s  {}\n", job, rate, format_latencies(values));
+  }
+  if (!refusal_latencies.empty()) {
+    text += fmt::format("  survivors' refused calls: {}  {}\n", refusal_latencies.size(),
+                        format_latencies(refusal_latencies));
+  }
   return text;
 }
 

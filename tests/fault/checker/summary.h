@@ -6,7 +6,8 @@
 
 namespace poolfs::fault {
 
-// Counts of calls and errors, and the rate and latency of jobs on hosts that no fault affected.
+// Counts of calls and errors and, on hosts that no fault affected, the rate and latency of jobs and
+// the count and latency of refused calls.
 std::string summarize_history(const History& history);
 
 }  // namespace poolfs::fault
