@@ -51,7 +51,7 @@ void Session::create_objects() {
         path.c_str());
   }
   std::filesystem::create_directory(mount_ / kReservedDirectory);
-  if (!connect()) throw std::runtime_error(mount_.string() + ": cannot open the mount");
+  reconnect();
   for (uint32_t block = 0; block < parameters_.block_count; ++block) write_block(block);
 }
 
@@ -76,6 +76,11 @@ bool Session::connect() {
 void Session::disconnect() {
   root_.reset();
   held_file_.reset();
+}
+
+void Session::reconnect() {
+  disconnect();
+  if (!connect()) throw std::runtime_error(mount_.string() + ": cannot open the mount");
 }
 
 int Session::record_call(Event& event, const std::function<int()>& call,

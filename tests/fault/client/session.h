@@ -34,8 +34,8 @@ class Session {
   // Opens the mount if necessary, and removes a temporary file that a lost mount left. The other
   // calls require that this has returned true.
   bool connect();
-  // Forgets the mount, so that `connect` opens its successor.
-  void disconnect();
+  // Opens the current mount, which must be running, in place of one that may have been killed.
+  void reconnect();
 
   // `size` is a multiple of 8. `commit_kind` is kRename, kRenameNoReplace or kLink.
   int publish_key(uint32_t key, uint32_t size, EventKind commit_kind);
@@ -52,6 +52,8 @@ class Session {
   int read_block(uint32_t block);
 
  private:
+  // Forgets the mount, so that `connect` opens its successor.
+  void disconnect();
   // Records `call`, which returns an errno and may add to `event` and to `entries`.
   int record_call(Event& event, const std::function<int()>& call,
                   const std::vector<Event>* entries = nullptr);

@@ -45,7 +45,7 @@ Experiment::Experiment(const ExperimentOptions& options, const Setup& setup)
     start_client(setup.idle_host_count + index / kClientsPerHost, options.load / client_count);
   }
   wait_for_clients();
-  end_time_ = std::chrono::steady_clock::now() + options.duration;
+  restart_timer();
 }
 
 ClientIdentity Experiment::create_identity(int host) {

@@ -33,7 +33,9 @@ class Experiment {
   const TestCluster& get_cluster() const { return cluster_; }
   bool is_remote() const { return options_.transports.pool == "tcp"; }
   // Returns false once the options' duration has passed.
-  bool has_time_left() const { return std::chrono::steady_clock::now() < end_time_; }
+  bool has_time_left() const { return std::chrono::steady_clock::now() < end_time_.load(); }
+  // Counts the duration from now.
+  void restart_timer() { end_time_ = std::chrono::steady_clock::now() + options_.duration; }
 
   // A connected session for scripted calls.
   Session open_session(int host);
@@ -65,7 +67,7 @@ class Experiment {
   // Before the cluster, so that its shutdown has failed their blocked calls when they are killed.
   std::vector<Client> clients_;
   TestCluster cluster_;
-  std::chrono::steady_clock::time_point end_time_;
+  std::atomic<std::chrono::steady_clock::time_point> end_time_;
 };
 
 // Runs `task(0)` to `task(count - 1)`, each on its own thread.

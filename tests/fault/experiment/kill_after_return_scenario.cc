@@ -40,7 +40,7 @@ class Victim : public ObservedHost {
           wait_for_survivors();
           cluster.restart_host(host_);
         });
-    reopen_mount();
+    session_.reconnect();
     observe_objects(session_);
   }
 

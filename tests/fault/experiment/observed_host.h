@@ -15,11 +15,6 @@ class ObservedHost {
         recorder_(experiment.open_fault_recorder()) {}
 
  protected:
-  void reopen_mount() {
-    session_.disconnect();
-    if (!session_.connect()) throw std::runtime_error("cannot open a restarted mount");
-  }
-
   Experiment& experiment_;
   int host_;
   Session session_;

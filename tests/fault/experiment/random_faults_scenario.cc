@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint32_t kLeaseSeconds = 4;
 // Each injector has its own hosts, so faults overlap.
 constexpr int kInjectorCount = 2;
 // The first hosts are paused but never killed, so that their memory shows a trend.
@@ -60,14 +59,14 @@ class Injector {
         restart_mutex_(restart_mutex),
         recorder_(experiment.open_fault_recorder()) {}
 
-  void run() {
-    while (experiment_.has_time_left()) {
+  void inject_faults(const std::function<bool()>& should_continue) {
+    while (should_continue()) {
       sleep_up_to(3s);
       const int host =
           draw_below(cluster_.get_host_count() / kInjectorCount) * kInjectorCount + index_;
       const int choice = draw_below(host < kWatchedHostCount ? 2 : 4);
       if (choice == 0) pause_host(host, 0s, 1s);
-      if (choice == 1) pause_host(host, std::chrono::seconds(kLeaseSeconds), 4s);
+      if (choice == 1) pause_host(host, std::chrono::seconds(kRandomFaultLeaseSeconds), 4s);
       if (choice == 2) kill_host(host);
       if (choice == 3) restart_host(host);
       if (experiment_.is_remote() && index_ == 0 && draw_below(8) == 0) restart_server();
@@ -98,7 +97,7 @@ class Injector {
                              [&](const auto& wait_for_survivors) {
                                cluster_.kill_host(host);
                                wait_for_survivors();
-                               sleep_up_to(std::chrono::seconds(kLeaseSeconds + 2));
+                               sleep_up_to(std::chrono::seconds(kRandomFaultLeaseSeconds + 2));
                                const std::scoped_lock lock(restart_mutex_);
                                cluster_.restart_host(host);
                              });
@@ -131,12 +130,17 @@ class Injector {
 
 }  // namespace
 
+void inject_random_faults(Experiment& experiment, const std::function<bool()>& should_continue) {
+  std::mutex restart_mutex;
+  run_in_parallel(kInjectorCount, [&](int index) {
+    Injector(experiment, index, restart_mutex).inject_faults(should_continue);
+  });
+}
+
 Scenario make_random_faults_scenario(const ExperimentOptions& /*options*/) {
-  return {{.parameters = {.lease_seconds = kLeaseSeconds}}, [](Experiment& experiment) {
+  return {{.parameters = {.lease_seconds = kRandomFaultLeaseSeconds}}, [](Experiment& experiment) {
             auto memory = std::async(std::launch::async, watch_memory, std::cref(experiment));
-            std::mutex restart_mutex;
-            run_in_parallel(kInjectorCount,
-                            [&](int index) { Injector(experiment, index, restart_mutex).run(); });
+            inject_random_faults(experiment, [&] { return experiment.has_time_left(); });
             return memory.get();
           }};
 }

@@ -37,7 +37,7 @@ class Victim : public ObservedHost {
                                        : session_.get_generation(get_token()) + 1;
       if (!interrupt_rename(trial / 2, fault_kind)) return;
       if (fault_kind == EventKind::kPause) continue;
-      reopen_mount();
+      session_.reconnect();
       ++(observe_object(session_) == expected_state ? sweep.applied_count : sweep.dropped_count);
     }
   }

@@ -38,7 +38,8 @@ const std::map<std::string, ScenarioFactory>& get_scenario_factories() {
       {"exhaust-words", make_exhaustion_factory("word_lines")},
       {"exhaust-listings", make_exhaustion_factory("listing_pages")},
       {"exhaust-data", make_exhaustion_factory("data_blocks")},
-      {"random-faults", make_random_faults_scenario}};
+      {"random-faults", make_random_faults_scenario},
+      {"full-pool-faults", make_full_pool_faults_scenario}};
   return factories;
 }
 

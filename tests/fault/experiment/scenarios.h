@@ -25,5 +25,12 @@ Scenario make_kill_after_return_scenario(const ExperimentOptions& options);
 Scenario make_exhaustion_scenario(const ExperimentOptions& options, const std::string& resource);
 // Kills, pauses and restarts random hosts, and watches the memory of daemons that survive.
 Scenario make_random_faults_scenario(const ExperimentOptions& options);
+// Injects the same faults while the data heap is held full.
+Scenario make_full_pool_faults_scenario(const ExperimentOptions& options);
+
+// Starts random faults while `should_continue`, which several threads call, returns true. The
+// pool's lease must be kRandomFaultLeaseSeconds.
+inline constexpr uint32_t kRandomFaultLeaseSeconds = 4;
+void inject_random_faults(Experiment& experiment, const std::function<bool()>& should_continue);
 
 }  // namespace poolfs::fault
