@@ -14,9 +14,11 @@ target_compile_definitions(fault_parts_test
                            PRIVATE POOLFS_FAULT_BINARY="$<TARGET_FILE:poolfs_fault>")
 add_dependencies(fault_parts_test poolfs_fault)
 
-function(add_fault_scenario scenario transport)
-  set(name FaultScenario.${scenario}/${transport})
-  add_test(NAME ${name} COMMAND poolfs_fault run ${scenario} --transport ${transport} ${ARGN})
+# `variant` is a transport, optionally followed by flags of `poolfs_fault run`: tcp_pin_coalesce.
+function(add_fault_scenario scenario variant)
+  set(name FaultScenario.${scenario}/${variant})
+  string(REPLACE "_" ";--" options "--transport=${variant}")
+  add_test(NAME ${name} COMMAND poolfs_fault run ${scenario} ${options} ${ARGN})
   set_tests_properties(${name} PROPERTIES LABELS fault TIMEOUT 600 PROCESSORS 2)
 endfunction()
 
@@ -26,5 +28,8 @@ foreach(transport mmap tcp)
     add_fault_scenario(${scenario} ${transport} --hosts 6 --load 0.05 --seconds 2 --size 256M)
   endforeach()
   add_fault_scenario(random-faults ${transport} --hosts 48 --load 0.05 --seconds 60 --size 512M)
-  add_fault_scenario(full-pool-faults ${transport} --hosts 6 --load 0.05 --seconds 15 --size 256M)
+endforeach()
+
+foreach(variant mmap tcp mmap_pin tcp_pin_coalesce)
+  add_fault_scenario(full-pool-faults ${variant} --hosts 6 --load 0.05 --seconds 15 --size 256M)
 endforeach()

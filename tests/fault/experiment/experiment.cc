@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "client/names.h"
 #include "client/workload.h"
 
 namespace poolfs::fault {
@@ -21,6 +22,7 @@ TestClusterOptions make_cluster_options(const ExperimentOptions& options, const 
   arguments.push_back(fmt::format("--lease={}s", setup.parameters.lease_seconds));
   // No spare record, so a restart must reuse that of its dead predecessor.
   arguments.push_back(fmt::format("--max-hosts={}", options.host_count));
+  if (options.should_coalesce) arguments.emplace_back("--mount-option=--coalesce");
   return {.host_count = options.host_count,
           .size = std::to_string(options.pool_size),
           .extra_arguments = arguments,
@@ -40,6 +42,11 @@ Experiment::Experiment(const ExperimentOptions& options, const Setup& setup)
       cluster_(options.transports, make_cluster_options(options, setup)) {
   save_parameters(options.history_directory, setup.parameters);
   Session(cluster_.get_mount(0), create_identity(0)).create_objects();
+  if (options.should_pin) {
+    for (uint32_t directory = 0; directory < setup.parameters.directory_count; directory += 2) {
+      run_poolfs_checked({"pin", cluster_.get_mount(0) / get_directory_path(directory)});
+    }
+  }
   const int client_count = (options.host_count - setup.idle_host_count) * kClientsPerHost;
   for (int index = 0; index < client_count; ++index) {
     start_client(setup.idle_host_count + index / kClientsPerHost, options.load / client_count);
