@@ -109,8 +109,8 @@ Two explanations fit: a write waits for something that the paused host holds, or
 slow anyway. A control on the same pool separated them. With no fault, 59 of 7,888 writes took over 0.67 s,
 and the longest 1.58 s. With two hosts paused for 30 s, five times the lease, 28 of 4,300 did, and the
 longest took 1.49 s. So the evidence is against blocking. What remains is a latency defect: a refusal takes
-261 ms at the median, where other calls take 14 ms. Its cause was not examined. The `exhaust-*` scenarios do
-not show it. Their latency summary leaves out refused jobs, and their round trips are on loopback.
+261 ms at the median, where other calls take 14 ms. Its cause was not examined. The `exhaust-*` scenarios did
+not show it. Their latency summary left out refused jobs, and their round trips are on loopback.
 
 The latency table had been measured on a busy machine. The p99 of a
 fault-free mapped publish is 0.8 ms on a quiet one, against 5 to 22 ms. The code changed in between too.
@@ -123,8 +123,42 @@ What the test does not cover, besides the calls that the model leaves out:
 | P2 | Each name is linearized alone. A listing's single instant is checked for tokens and temporary files; four keys of each directory are checked singly, and the others not at all |
 | P3 | A call is blocked only if it spans a whole progress interval. With `record-fault` that interval is fixed, so a slow call looks blocked, and a shorter wait passes |
 | P3, P4 | ESTALE and EIO are accepted after any pause of half a lease, whether or not the file was removed or the host fenced |
-| P5 | Where exhaustion is allowed, any allocating call may get ENOSPC, however much is free. No scenario combines exhaustion with kills or pauses |
-| All | `poolfs_fault run` has no base image, pinned directory, `--coalesce` or partition, and nothing requires that a host is fenced. The run on separate machines had all but the base image |
+| P5 | Where exhaustion is allowed, any allocating call may get ENOSPC, however much is free. Only the data heap is exhausted under kills and pauses, not the table or the other heaps |
+| All | `poolfs_fault run` has no base image or partition, its `--coalesce` applies to all hosts or none, and nothing requires that a host is fenced. The run on separate machines had all but the base image |
+
+## Faults on a full pool
+
+`full-pool-faults` runs the fillers of `exhaust-data` beside the injectors of `random-faults`. On separate
+machines, one process had appended to a file instead. The fillers were chosen because their calls are recorded
+and checked, and because their hosts are killed and paused too, while most of their writes are being refused.
+
+Fillers that only take would end up with every block, and the workload would test little but misses. With 6
+mapped hosts and 200 publishes a second offered:
+
+| In each 500 ms, a filler frees | The workload's successful publishes a second |
+|---|---|
+| Its oldest file | 17 over 24 s, but 5 over 96 s: the files that replace the first ones are small |
+| Its oldest files, up to 1.5 MiB (chosen) | 23 over 22 s, and 30 over 66 s (with `--pin`) |
+
+A fixed duration cannot guarantee coverage, since only one fault in six is a kill that leaves its host dead
+for a while. So the scenario reads its own history, and injects faults until survivors were refused during
+each kind. The price is a variable duration.
+
+| Run, on CPUs of a machine with other work | Result |
+|---|---|
+| The `fault` label, on 10 CPUs | 56 of 56 passed. The four variants of the scenario took 25 to 71 s |
+| `tests/fault/check-promises`, on 10 CPUs | 28 of 28 passed in 395 s. The scenario took 20 s mapped and 36 s remote, and `rename-steps` 154 and 116 s |
+| Eight runs of the label's variants at once on two CPUs, three times | 24 of 24 passed, in 33 to 217 s |
+| The fillers disabled | The coverage condition fails |
+
+The summary now has a line for refused calls, which shows the slow refusal on loopback too. With 48 remote
+hosts at `--load 0.25`, at 05ffd75, p50 / p99 / maximum in ms:
+
+| Run | A refused call | A whole successful publish |
+|---|---|---|
+| `exhaust-data` | 123 / 357 / 576 | 24 / 152 / 490 |
+| `full-pool-faults`, beside a mapped run throughout | 127 / 835 / 858 | 35 / 210 / 623 |
+| `full-pool-faults`, last in `check-promises` | 14 / 82 / 304 | 8.6 / 63 / 299 |
 
 ## Mistakes in the test itself
 
