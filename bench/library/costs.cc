@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "harness.h"
-#include "pool/pool.h"
+#include "observed_pool.h"
 
 namespace poolfs::bench {
 namespace {
@@ -24,40 +24,9 @@ struct AccessCounts {
 };
 
 // For one thread.
-class CountingPool final : public Pool {
+class AccessCounter {
  public:
-  explicit CountingPool(std::shared_ptr<Pool> pool) : pool_(std::move(pool)) {}
-
-  const std::string& get_location() const override { return pool_->get_location(); }
-  uint64_t get_size() const override { return pool_->get_size(); }
-  bool is_remote() const override { return pool_->is_remote(); }
-  Result<void> revoke_incarnation(uint64_t incarnation) override {
-    return pool_->revoke_incarnation(incarnation);
-  }
-  std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override {
-    return std::make_unique<Connection>(*this, pool_->create_connection(incarnation));
-  }
-
   AccessCounts take_counts() { return std::exchange(counts_, {}); }
-
- private:
-  class Connection final : public PoolConnection {
-   public:
-    Connection(CountingPool& pool, std::unique_ptr<PoolConnection> connection)
-        : pool_(pool), connection_(std::move(connection)) {}
-
-    Result<size_t> execute(std::span<PoolOperation> batch, const std::stop_token& token) override {
-      pool_.count_batch(batch);
-      return connection_->execute(batch, token);
-    }
-    Result<void> reconnect(const std::stop_token& token) override {
-      return connection_->reconnect(token);
-    }
-
-   private:
-    CountingPool& pool_;
-    std::unique_ptr<PoolConnection> connection_;
-  };
 
   void count_batch(std::span<const PoolOperation> batch) {
     using Kind = PoolOperation::Kind;
@@ -78,7 +47,7 @@ class CountingPool final : public Pool {
     if (counts_.cold_lines > initial_cold_lines) ++counts_.cold_batches;
   }
 
-  std::shared_ptr<Pool> pool_;
+ private:
   AccessCounts counts_;
   uint64_t batch_number_ = kWarmBatchCount;
   std::unordered_map<uint64_t, uint64_t> last_batch_numbers_;
@@ -99,20 +68,22 @@ void print_counts(std::string_view operation_name, const AccessCounts& counts) {
 }  // namespace
 
 Result<void> measure_costs(const Settings& settings) {
-  const auto pool = std::make_shared<CountingPool>(
-      TRY(create_scratch_pool(settings, {.size = kGibibyte, .max_entries = 4 * kObjectCount})));
+  AccessCounter counter;
+  const auto pool = std::make_shared<ObservedPool>(
+      TRY(create_scratch_pool(settings, {.size = kGibibyte, .max_entries = 4 * kObjectCount})),
+      std::bind_front(&AccessCounter::count_batch, &counter));
   const auto host = TRY(FileSystem::join(pool, {.has_maintenance_thread = false}));
   std::vector<uint64_t> numbers(kObjectCount);
   std::iota(numbers.begin(), numbers.end(), 0);
   std::mt19937_64 random(std::random_device{}());
   for (const auto& [name, operation] : list_object_operations(*host, kRootInode)) {
     std::ranges::shuffle(numbers, random);
-    pool->take_counts();
+    counter.take_counts();
     for (const uint64_t number : numbers) TRY(operation(number));
-    print_counts(name, pool->take_counts());
+    print_counts(name, counter.take_counts());
   }
   TRY(host->reclaim_space());
-  print_counts("reclaim", pool->take_counts());
+  print_counts("reclaim", counter.take_counts());
   return {};
 }
 

@@ -13,7 +13,6 @@
 #include <future>
 
 #include "bench/object_content.h"
-#include "pool/mapped_pool.h"
 
 namespace poolfs::bench {
 
@@ -31,12 +30,11 @@ double get_seconds_since(Clock::time_point start_time) {
   return std::chrono::duration<double>(Clock::now() - start_time).count();
 }
 
-Result<std::shared_ptr<Pool>> create_scratch_pool(const Settings& settings,
-                                                  const MakePoolOptions& options) {
+Result<std::shared_ptr<MappedPool>> create_scratch_pool(const Settings& settings,
+                                                        const MakePoolOptions& options) {
   const std::filesystem::path path = settings.scratch_directory / "pool";
   TRY(make_pool(path, options));
-  Result<std::shared_ptr<Pool>> pool =
-      MappedPool::open_path(path, {.is_write_back_forced = settings.has_write_back});
+  auto pool = MappedPool::open_path(path, {.is_write_back_forced = settings.has_write_back});
   std::filesystem::remove(path);
   return pool;
 }

@@ -6,6 +6,7 @@
 
 #include "bench/latency_histogram.h"
 #include "benchmarks.h"
+#include "pool/mapped_pool.h"
 #include "poolfs/file_system.h"
 #include "poolfs/make_pool.h"
 
@@ -21,8 +22,8 @@ void print_figure(std::string_view prefix, std::string_view name, double value);
 double get_seconds_since(Clock::time_point start_time);
 
 // The pool's file is already unlinked, so its memory is freed when the process ends.
-Result<std::shared_ptr<Pool>> create_scratch_pool(const Settings& settings,
-                                                  const MakePoolOptions& options);
+Result<std::shared_ptr<MappedPool>> create_scratch_pool(const Settings& settings,
+                                                        const MakePoolOptions& options);
 
 // Returns `size` bytes on huge pages that are already allocated and mapped.
 Result<std::shared_ptr<std::byte>> allocate_huge_pages(uint64_t size);

@@ -29,6 +29,7 @@ int run_program(int argument_count, char** arguments) {
       {"sequential", measure_sequential_io},
       {"random", measure_random_io},
       {"costs", measure_costs},
+      {"full", measure_full_pool},
       {"memory", measure_memory},
       {"capacity", [&](const Settings&) { return measure_capacity(pool_path, file_count); }}};
 
