@@ -127,6 +127,7 @@ class Allocator {
   PerHeap<uint32_t> current_slots_;
 
   PerHeap<std::optional<uint64_t>> cursors_;  // The bitmap word at which a refill starts.
+  PerHeap<bool> is_nearly_full_;  // At the latest refill that loaded the usage.
   PerHeap<bool> is_exhausted_;
   Heap shortage_heap_{};
   uint32_t shortage_count_ = 0;

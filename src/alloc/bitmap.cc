@@ -16,6 +16,8 @@ constexpr size_t kMaxReturnedSlots = 128;
 constexpr uint64_t kProbeWordCount = 64;
 constexpr uint64_t kScanWordCount = 4096;
 constexpr int kRandomProbeCount = 4;
+// With less than this fraction of a heap free, a probe finds under 4 units on average.
+constexpr uint64_t kNearlyFullFraction = kProbeWordCount * kUnitsPerBitmapWord / 4;
 
 // Returns the lowest `count` set bits of `mask`.
 uint32_t select_low_bits(uint32_t mask, uint32_t count) {
@@ -88,7 +90,7 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
   const uint32_t required_count = held_counts_[heap] + missing_count;
   const uint64_t bitmap_word_count = layout_.get_bitmap_word_count(heap);
   Channel& channel = txn_.get_channel();
-  for (int failed_count = 0; failed_count < kRandomProbeCount;) {
+  for (int failed_count = 0; failed_count < kRandomProbeCount && !is_nearly_full_[heap];) {
     if (!cursors_[heap]) cursors_[heap] = channel.generate_random() % bitmap_word_count;
     const uint32_t previous_count = held_counts_[heap];
     TRY(take_from_bitmap(heap, required_count, kProbeWordCount));
@@ -100,7 +102,9 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
   }
 
   const Usage usage = TRY(load_heap_usage(channel))[heap];
-  if (usage.capacity - usage.used >= required_count - held_counts_[heap]) {
+  const uint64_t free_count = usage.capacity - usage.used;
+  is_nearly_full_[heap] = free_count <= usage.capacity / kNearlyFullFraction;
+  if (free_count >= required_count - held_counts_[heap]) {
     for (uint64_t index = 0; index < bitmap_word_count; index += kScanWordCount) {
       cursors_[heap] = index;
       TRY(take_from_bitmap(heap, required_count, kScanWordCount));

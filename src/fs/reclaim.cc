@@ -63,15 +63,25 @@ Result<Outcome> reclaim_inode(Context& context, Inode& inode,
   return inode.record.needs_reclamation() ? Outcome::kUnfinished : Outcome::kFinished;
 }
 
+Result<void> prefetch_group(Transaction& txn, std::span<const SlotWord> group) {
+  for (const SlotWord& slot : group) {
+    if (txn.get_channel().is_remote()) txn.refresh(txn.get_layout().get_slot(slot.slot));
+    prefetch_reclaim_bit(txn, slot.slot);
+    txn.prefetch_record(RecordReference(slot.word.value));
+  }
+  std::pmr::vector<PoolOffset> unchanged_slots(txn.get_arena());
+  for (const SlotWord& slot : group) {
+    const PoolOffset address = txn.get_layout().get_slot(slot.slot);
+    if (TRY(txn.load_original(address)) == slot.word) unchanged_slots.push_back(address);
+  }
+  return txn.fetch_records(unchanged_slots);
+}
+
 // Deals with a prefix of `group` in one transaction, and returns an outcome for each of its slots.
 Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const SlotWord> group,
                                            std::span<const InodeNumber> protected_inodes) {
   Transaction& txn = context.txn;
-  for (const SlotWord& slot : group) {
-    if (context.worker.channel.is_remote()) txn.refresh(context.layout.get_slot(slot.slot));
-    prefetch_reclaim_bit(txn, slot.slot);
-    txn.prefetch_record(RecordReference(slot.word.value));
-  }
+  TRY(prefetch_group(txn, group));
   std::vector<Outcome> outcomes;
   std::pmr::vector<std::optional<Inode>> inodes(txn.get_arena());
   inodes.reserve(group.size());

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "txn/record_batch.h"
+
 namespace poolfs {
 
 Transaction::Transaction(Channel& channel, std::optional<WorkerIndex> worker)
@@ -212,6 +214,23 @@ Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, P
     hints_->copies.insert(offset, {guard, guard_word, {copy.begin(), copy.end()}});
   }
   return copy;
+}
+
+Result<void> Transaction::fetch_records(std::span<const PoolOffset> guards) {
+  if (hints_ == nullptr || guards.size() < 2) return {};
+  RecordBatch records;
+  for (const PoolOffset guard : guards) {
+    TRY(records.add_record(get_layout(), TRY(load_original(guard)).value));
+  }
+  const std::vector<PoolOperation> reads = records.make_reads();
+  TRY(execute_loads(reads));
+  for (size_t index = 0; index < guards.size(); ++index) {
+    const auto copy = RecordBatch::get_record(reads[index]);
+    const Word guard_word = TRY(load_original(guards[index]));
+    hints_->copies.insert(reads[index].offset,
+                          {guards[index], guard_word, {copy.begin(), copy.end()}});
+  }
+  return {};
 }
 
 }  // namespace poolfs

@@ -109,6 +109,9 @@ class Transaction {
   Result<std::span<const std::byte>> copy_record(PoolOffset guard, RecordReference reference) {
     return copy_guarded(guard, TRY(reference.locate(get_layout())), reference.get_size());
   }
+  // Lets a remote host copy the records of all `guards` in one round trip, for later calls of
+  // copy_record().
+  Result<void> fetch_records(std::span<const PoolOffset> guards);
 
   // `bytes` must outlive the attempt.
   void stage_write(PoolOffset offset, std::span<const std::byte> bytes);
