@@ -185,6 +185,13 @@ Result<void> Allocator::free_range(Heap heap, uint64_t first_unit, uint64_t coun
   return {};
 }
 
+uint64_t Allocator::count_freed_units(Heap heap) const {
+  uint64_t count = 0;
+  for (const Reservation& units : freed_)
+    count += units.heap == heap ? std::popcount(units.mask) : 0;
+  return count;
+}
+
 Result<RecordReference> Allocator::write_record(std::span<const std::byte> bytes,
                                                 Priority priority) {
   Heap heap = get_record_heap(bytes.size());

@@ -16,13 +16,13 @@
 
 namespace poolfs {
 
-// Never leaves the allocator: refill the reservation and run the transaction again.
-inline constexpr int kShortage = ENOBUFS;
-
 enum class Priority {
   kNormal,
   kEmergency,  // For a transaction that frees at least as many units as it allocates.
 };
+
+using HeapSet = PerHeap<bool>;
+inline constexpr HeapSet kAllHeaps = {{true, true, true, true}};
 
 struct UnitRange {
   uint64_t first_unit = 0;
@@ -43,11 +43,9 @@ class Allocator {
   template <typename Body>
   auto run(Body&& body) -> decltype(body()) {
     is_exhausted_ = {};
-    if (has_surplus()) TRY(return_units(batch_sizes_));
+    TRY(return_surplus());
     while (true) {
       auto result = run_with_reservation(body);
-      // What the refills have gathered may be enough for another worker's request.
-      if (!result && result.error().code == ENOSPC) TRY(return_reservation());
       if (result || result.error().code != kShortage) return result;
       TRY(refill(shortage_heap_, shortage_count_));
     }
@@ -74,11 +72,23 @@ class Allocator {
   }
   // The reservation slots that this attempt's frees may need.
   size_t get_freed_slot_count() const { return freed_.size(); }
+  uint64_t count_freed_units(Heap heap) const;
 
   // Fills the emergency reserve of a new pool's worker.
   Result<void> fill_emergency_reserve();
+  // The heaps that could not supply the latest run().
+  const HeapSet& get_exhausted_heaps() const { return is_exhausted_; }
+  bool has_returnable_units(const HeapSet& heaps) const {
+    return !select_surplus({}, heaps).empty();
+  }
+  // Returns most of a reservation that frees have made large.
+  Result<void> return_surplus() {
+    return has_surplus() ? return_units(batch_sizes_, kAllHeaps) : Result<void>();
+  }
   // Returns everything but the emergency reserve to the bitmaps.
-  Result<void> return_reservation() { return return_units({}); }
+  Result<void> return_reservation(const HeapSet& heaps = kAllHeaps) {
+    return return_units({}, heaps);
+  }
 
  private:
   template <typename Body>
@@ -103,9 +113,9 @@ class Allocator {
   bool has_surplus() const;
   Result<void> refill(Heap heap, uint32_t missing_count);
   Result<void> take_from_bitmap(Heap heap, uint32_t required_count, uint64_t word_count);
-  Result<void> return_units(const PerHeap<uint32_t>& kept_counts);
-  std::vector<std::pair<uint32_t, uint32_t>> select_surplus(
-      const PerHeap<uint32_t>& kept_counts) const;
+  Result<void> return_units(const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps);
+  std::vector<std::pair<uint32_t, uint32_t>> select_surplus(const PerHeap<uint32_t>& kept_counts,
+                                                            const HeapSet& heaps) const;
   Result<void> add_usage(Heap heap, int64_t unit_count);
 
   Transaction& txn_;
@@ -127,8 +137,8 @@ class Allocator {
   PerHeap<uint32_t> current_slots_;
 
   PerHeap<std::optional<uint64_t>> cursors_;  // The bitmap word at which a refill starts.
-  PerHeap<bool> is_nearly_full_;  // At the latest refill that loaded the usage.
-  PerHeap<bool> is_exhausted_;
+  HeapSet is_nearly_full_;                    // At the latest refill that loaded the usage.
+  HeapSet is_exhausted_;
   Heap shortage_heap_{};
   uint32_t shortage_count_ = 0;
 };

@@ -135,10 +135,11 @@ bool Allocator::has_surplus() const {
 
 // Returns pairs of a slot and the mask to return from it. The densest slots are kept.
 std::vector<std::pair<uint32_t, uint32_t>> Allocator::select_surplus(
-    const PerHeap<uint32_t>& kept_counts) const {
+    const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps) const {
   std::vector<std::pair<uint32_t, uint32_t>> slots;
   for (uint32_t slot = 0; slot < slot_limit_; ++slot) {
-    if (values_[slot] != 0) slots.emplace_back(slot, Reservation::decode(values_[slot]).mask);
+    const auto units = Reservation::decode(values_[slot]);
+    if (units.mask != 0 && heaps[units.heap]) slots.emplace_back(slot, units.mask);
   }
   std::ranges::stable_sort(slots, std::greater(),
                            [](const auto& slot) { return std::popcount(slot.second); });
@@ -156,8 +157,8 @@ std::vector<std::pair<uint32_t, uint32_t>> Allocator::select_surplus(
   return slots;
 }
 
-Result<void> Allocator::return_units(const PerHeap<uint32_t>& kept_counts) {
-  const auto surplus = select_surplus(kept_counts);
+Result<void> Allocator::return_units(const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps) {
+  const auto surplus = select_surplus(kept_counts, heaps);
   for (size_t start = 0; start < surplus.size(); start += kMaxReturnedSlots) {
     const auto part =
         std::span(surplus).subspan(start, std::min(surplus.size() - start, kMaxReturnedSlots));

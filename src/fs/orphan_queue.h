@@ -3,7 +3,7 @@
 #include <deque>
 #include <mutex>
 
-#include "txn/channel.h"
+#include "fs/orphan_slots.h"
 
 namespace poolfs {
 
@@ -30,6 +30,16 @@ class OrphanQueue {
     return slots;
   }
 
+  // Returns all slots, newest first, and keeps them queued.
+  std::vector<SlotIndex> copy_slots() {
+    const std::scoped_lock lock(mutex_);
+    std::vector<SlotIndex> slots(newest_.rbegin(), newest_.rend());
+    for (auto group = groups_.rbegin(); group != groups_.rend(); ++group) {
+      slots.insert(slots.end(), group->slots.rbegin(), group->slots.rend());
+    }
+    return slots;
+  }
+
  private:
   struct Group {
     std::chrono::nanoseconds time;
@@ -39,11 +49,6 @@ class OrphanQueue {
   std::mutex mutex_;
   std::vector<SlotIndex> newest_;
   std::deque<Group> groups_;
-};
-
-struct SlotWord {
-  SlotIndex slot{};
-  Word word;
 };
 
 // A host's cyclic pass over the reclaim bitmap, which finds what other hosts have left.

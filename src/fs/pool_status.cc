@@ -47,18 +47,12 @@ Result<void> add_host_details(Channel& channel, std::span<const HostWords> hosts
 // entry that changes meanwhile may be miscounted.
 Result<uint64_t> count_orphans(Channel& channel) {
   const Layout& layout = channel.get_layout();
-  const auto slots = TRY(scan_reclaim_bitmap(channel, 0, layout.get_reclaim_word_count()));
-  std::vector<Word> words(slots.size());
-  std::vector<PoolOperation> batch(slots.size());
-  for (size_t index = 0; index < slots.size(); ++index) {
-    batch[index] = PoolOperation::make_load(layout.get_slot(slots[index]), {&words[index], 1});
-  }
-  TRY(channel.execute_reads(batch));
+  const auto slots = TRY(scan_reclaim_bitmap(channel));
   RecordBatch records;
-  for (const Word& word : words) {
-    if (word.value != 0) TRY(records.add_record(layout, word.value));
+  for (const SlotWord& slot : TRY(load_used_slots(channel, slots))) {
+    TRY(records.add_record(layout, slot.word.value));
   }
-  batch = records.make_reads();
+  auto batch = records.make_reads();
   TRY(channel.execute_reads(batch));
   return std::ranges::count_if(batch, [&](const PoolOperation& read) {
     const auto inode = decode_inode(layout, RecordBatch::get_record(read));

@@ -10,43 +10,25 @@
 namespace poolfs {
 namespace {
 
-constexpr size_t kSlotsPerHazardScan = 2048;
 constexpr uint64_t kWordsPerSweepStep = 2048;
 constexpr uint64_t kWordsPerRemoteSweepStep = 512;
-constexpr uint64_t kWordsPerScanBatch = 65536;
 // A transaction takes on no further inode once its frees may need this many reservation slots.
 constexpr size_t kMaxFreedSlots = 128;
+// Nor once it frees this fraction of the data heap, which other hosts lack until it is returned.
+constexpr uint64_t kMaxFreedFraction = 256;
 
 enum class Outcome {
-  kSkipped,   // The slot holds nothing to reclaim.
-  kDeferred,  // The inode is open, or has changed since the scan.
+  kSkipped,  // The slot holds nothing to reclaim.
+  kOpen,
+  kChanged,
   kUnfinished,
   kFinished,
 };
 
-struct Progress {
-  uint64_t finished_count = 0;
-  std::vector<SlotIndex> deferred_slots;
-  // Damage to one inode must not keep the others allocated.
-  std::optional<Error> first_error;
-};
-
 Result<std::vector<SlotWord>> load_slots(Volume& volume, const std::stop_token& stop_token,
                                          std::span<const SlotIndex> slots) {
-  return volume.run_with_channel(
-      stop_token, [&](Channel& channel) -> Result<std::vector<SlotWord>> {
-        std::vector<SlotWord> words(slots.size());
-        std::vector<PoolOperation> loads;
-        loads.reserve(slots.size());
-        for (size_t index = 0; index < slots.size(); ++index) {
-          words[index].slot = slots[index];
-          loads.push_back(PoolOperation::make_load(channel.get_layout().get_slot(slots[index]),
-                                                   {&words[index].word, 1}));
-        }
-        TRY(load_batch(channel, loads));
-        std::erase_if(words, [](const SlotWord& slot) { return slot.word.value == 0; });
-        return words;
-      });
+  return volume.run_with_channel(stop_token,
+                                 [&](Channel& channel) { return load_used_slots(channel, slots); });
 }
 
 Result<Outcome> reclaim_inode(Context& context, Inode& inode,
@@ -57,7 +39,7 @@ Result<Outcome> reclaim_inode(Context& context, Inode& inode,
        !std::ranges::binary_search(protected_inodes, inode.record.number))) {
     return TRY(free_orphan(context, inode)) ? Outcome::kFinished : Outcome::kUnfinished;
   }
-  if (!inode.record.has_flag(kHasExcessBlocks)) return Outcome::kDeferred;
+  if (!inode.record.has_flag(kHasExcessBlocks)) return Outcome::kOpen;
   TRY(trim_excess_blocks(context, inode));
   TRY(store_inode(context, inode));
   return inode.record.needs_reclamation() ? Outcome::kUnfinished : Outcome::kFinished;
@@ -105,32 +87,49 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
     inodes.push_back(inode);
     if (is_alone) break;
   }
+  const Allocator& allocator = context.get_allocator();
+  const uint64_t max_block_count = context.layout.get_unit_count(Heap::kData) / kMaxFreedFraction;
   for (std::optional<Inode>& inode : inodes) {
-    outcomes.push_back(inode ? TRY(reclaim_inode(context, *inode, protected_inodes))
-                             : Outcome::kDeferred);
-    if (context.get_allocator().get_freed_slot_count() >= kMaxFreedSlots) break;
+    if (inode) {
+      outcomes.push_back(TRY(reclaim_inode(context, *inode, protected_inodes)));
+    } else {
+      const bool is_empty =
+          TRY(txn.load(context.layout.get_slot(group[outcomes.size()].slot))) == 0;
+      outcomes.push_back(is_empty ? Outcome::kSkipped : Outcome::kChanged);
+    }
+    if (allocator.get_freed_slot_count() >= kMaxFreedSlots ||
+        allocator.count_freed_units(Heap::kData) > max_block_count) {
+      break;
+    }
   }
   return outcomes;
 }
 
-// Returns the slots that need another step.
-Result<std::vector<SlotIndex>> reclaim_scanned_slots(Volume& volume,
-                                                     const std::stop_token& stop_token,
-                                                     std::span<const SlotWord> slots,
-                                                     Progress& progress) {
-  std::vector<SlotIndex> unfinished_slots;
-  if (slots.empty()) return unfinished_slots;
+// Takes one step on each slot. Without `writer`, each transaction borrows one.
+Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_token,
+                                   std::span<const SlotWord> slots, ReclaimProgress& progress,
+                                   std::optional<BorrowedWriter> writer = {}) {
+  if (slots.empty()) return {};
   const auto protected_inodes = TRY(volume.run_with_channel(stop_token, load_protected_inodes));
   const Caller caller{.stop_token = stop_token};
   size_t group_size = volume.is_remote() ? 24 : 8;
   while (!slots.empty()) {
     const auto group = slots.first(std::min(slots.size(), group_size));
-    auto outcomes = volume.run(caller, Access::kReclaim, [&](Context& context) {
-      // A large group could lose every race against the writers of its reclaim words.
-      const size_t count = group.size() >> std::min(context.txn.get_conflict_count(), 8U);
-      return reclaim_group(context, group.first(std::max<size_t>(count, 1)), protected_inodes);
-    });
-    if (!outcomes && outcomes.error().code == EINTR) return tl::make_unexpected(outcomes.error());
+    const auto reclaim_on_worker = [&](Host& host, Worker& worker) -> Result<std::vector<Outcome>> {
+      auto result = TRY(volume.run_reclamation({host, worker}, caller, [&](Context& context) {
+        // A large group could lose every race against the writers of its reclaim words.
+        const size_t count = group.size() >> std::min(context.txn.get_conflict_count(), 8U);
+        return reclaim_group(context, group.first(std::max<size_t>(count, 1)), protected_inodes);
+      }));
+      TRY(worker.allocator->return_surplus());
+      return result;
+    };
+    auto outcomes = writer ? reclaim_on_worker(writer->host, writer->worker)
+                           : volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token,
+                                                    reclaim_on_worker);
+    if (!outcomes && (outcomes.error().code == EINTR || outcomes.error().code == kFenced)) {
+      return tl::make_unexpected(outcomes.error());
+    }
     if (!outcomes && std::exchange(group_size, 1) > 1) continue;
     if (!outcomes) {
       if (outcomes.error().code != ENOSPC && !progress.first_error)
@@ -138,31 +137,31 @@ Result<std::vector<SlotIndex>> reclaim_scanned_slots(Volume& volume,
       outcomes = std::vector{Outcome::kSkipped};
     }
     for (const Outcome outcome : *outcomes) {
-      if (outcome == Outcome::kDeferred) progress.deferred_slots.push_back(slots.front().slot);
-      if (outcome == Outcome::kUnfinished) unfinished_slots.push_back(slots.front().slot);
+      if (outcome == Outcome::kOpen) progress.open_slots.push_back(slots.front().slot);
+      if (outcome == Outcome::kChanged) progress.changed_slots.push_back(slots.front().slot);
+      if (outcome == Outcome::kUnfinished) progress.unfinished_slots.push_back(slots.front().slot);
       if (outcome == Outcome::kFinished) ++progress.finished_count;
       slots = slots.subspan(1);
-    }
-  }
-  return unfinished_slots;
-}
-
-Result<void> reclaim_slots(Volume& volume, const std::stop_token& stop_token,
-                           std::span<const SlotIndex> slots, Progress& progress) {
-  for (size_t start = 0; start < slots.size(); start += kSlotsPerHazardScan) {
-    const auto part = slots.subspan(start, std::min(slots.size() - start, kSlotsPerHazardScan));
-    std::vector<SlotIndex> pending(part.begin(), part.end());
-    std::ranges::sort(pending);
-    pending.erase(std::ranges::unique(pending).begin(), pending.end());
-    while (!pending.empty()) {
-      pending = TRY(reclaim_scanned_slots(volume, stop_token,
-                                          TRY(load_slots(volume, stop_token, pending)), progress));
     }
   }
   return {};
 }
 
-Result<uint64_t> report_progress(Volume& volume, const Progress& progress) {
+Result<void> reclaim_slots(Volume& volume, const std::stop_token& stop_token,
+                           std::span<const SlotIndex> slots, ReclaimProgress& progress) {
+  for (size_t start = 0; start < slots.size(); start += kSlotsPerHazardScan) {
+    const auto part = slots.subspan(start, std::min(slots.size() - start, kSlotsPerHazardScan));
+    std::vector<SlotIndex> pending(part.begin(), part.end());
+    while (!pending.empty()) {
+      TRY(reclaim_scanned_slots(volume, stop_token, TRY(load_slots(volume, stop_token, pending)),
+                                progress));
+      pending = std::exchange(progress.unfinished_slots, {});
+    }
+  }
+  return {};
+}
+
+Result<uint64_t> report_progress(Volume& volume, const ReclaimProgress& progress) {
   volume.add_reclaimed_inodes(progress.finished_count);
   if (progress.first_error) return tl::make_unexpected(*progress.first_error);
   return progress.finished_count;
@@ -170,33 +169,25 @@ Result<uint64_t> report_progress(Volume& volume, const Progress& progress) {
 
 }  // namespace
 
-Result<std::vector<SlotIndex>> scan_reclaim_bitmap(Channel& channel, uint64_t first_word,
-                                                   uint64_t word_count) {
-  const Layout& layout = channel.get_layout();
-  const uint64_t end_word = std::min(first_word + word_count, layout.get_reclaim_word_count());
-  std::vector<SlotIndex> slots;
-  std::vector<Word> words;
-  for (uint64_t start = first_word; start < end_word; start += kWordsPerScanBatch) {
-    words.resize(std::min(end_word - start, kWordsPerScanBatch));
-    TRY(load_words(channel, layout.get_reclaim_word(start), words));
-    for (size_t index = 0; index < words.size(); ++index) {
-      for (uint64_t bits = words[index].value; bits != 0; bits &= bits - 1) {
-        const uint64_t slot = (start + index) * kSlotsPerReclaimWord + std::countr_zero(bits);
-        if (slot < layout.get_table_word_count()) slots.push_back(SlotIndex{slot});
-      }
-    }
-  }
-  return slots;
+Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop_token& stop_token,
+                                                 BorrowedWriter writer,
+                                                 std::span<const SlotIndex> slots) {
+  ReclaimProgress progress;
+  TRY(reclaim_scanned_slots(volume, stop_token, TRY(load_slots(volume, stop_token, slots)),
+                            progress, writer));
+  TRY(report_progress(volume, progress));
+  return progress;
 }
 
 Result<uint64_t> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_token,
                                      std::chrono::nanoseconds grace_period) {
   OrphanQueue& queue = volume.get_orphans();
-  Progress progress;
+  ReclaimProgress progress;
   TRY(reclaim_slots(volume, stop_token,
                     queue.take_due(volume.get_environment().get_monotonic_time(), grace_period),
                     progress));
-  for (const SlotIndex slot : progress.deferred_slots) queue.push(slot);
+  for (const SlotIndex slot : progress.open_slots) queue.push(slot);
+  for (const SlotIndex slot : progress.changed_slots) queue.push(slot);
   return report_progress(volume, progress);
 }
 
@@ -213,31 +204,32 @@ Result<uint64_t> reclaim_pool(Volume& volume, const std::stop_token& stop_token,
         [&](Host&, Worker& worker) { return release_ring(worker, WorkerIndex{owner}); }));
   }
   const uint64_t own_count = TRY(reclaim_own_orphans(volume, stop_token, {}));
-  const auto slots = TRY(volume.run_with_channel(stop_token, [](Channel& channel) {
-    return scan_reclaim_bitmap(channel, 0, channel.get_layout().get_reclaim_word_count());
-  }));
-  Progress progress;
+  const auto slots = TRY(volume.run_with_channel(
+      stop_token, [](Channel& channel) { return scan_reclaim_bitmap(channel); }));
+  ReclaimProgress progress;
   TRY(reclaim_slots(volume, stop_token, slots, progress));
   TRY(return_reservations(volume, stop_token));
   return record_count + own_count + TRY(report_progress(volume, progress));
 }
 
-Result<void> return_reservations(Volume& volume, const std::stop_token& stop_token) {
+Result<bool> return_reservations(Volume& volume, const std::stop_token& stop_token,
+                                 const HeapSet& heaps) {
+  bool has_returned = false;
   for (const auto& writer : volume.get_latest_host().get_writers()) {
     const WorkerLease worker = WorkerLease::try_borrow(*writer, stop_token);
-    if (!worker) continue;
-    auto result = worker->allocator->return_reservation();
+    if (!worker || !worker->allocator->has_returnable_units(heaps)) continue;
+    has_returned = true;
+    auto result = worker->allocator->return_reservation(heaps);
     // The recovery of a fenced incarnation returns its reservations.
-    if (!result && result.error().code != kFenced) return result;
+    if (!result && result.error().code != kFenced) return tl::make_unexpected(result.error());
   }
-  return {};
+  return has_returned;
 }
 
 Result<void> advance_sweep(Volume& volume, const std::stop_token& stop_token, OrphanSweep& sweep) {
-  Progress progress;
-  const auto unfinished_slots =
-      TRY(reclaim_scanned_slots(volume, stop_token, std::exchange(sweep.candidates, {}), progress));
-  TRY(reclaim_slots(volume, stop_token, unfinished_slots, progress));
+  ReclaimProgress progress;
+  TRY(reclaim_scanned_slots(volume, stop_token, std::exchange(sweep.candidates, {}), progress));
+  TRY(reclaim_slots(volume, stop_token, std::exchange(progress.unfinished_slots, {}), progress));
 
   const uint64_t word_count = volume.is_remote() ? kWordsPerRemoteSweepStep : kWordsPerSweepStep;
   const uint64_t step_count = divide_up(volume.get_layout().get_reclaim_word_count(), word_count);

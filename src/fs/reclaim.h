@@ -8,6 +8,22 @@
 
 namespace poolfs {
 
+inline constexpr size_t kSlotsPerHazardScan = 2048;
+
+struct ReclaimProgress {
+  uint64_t finished_count = 0;
+  std::vector<SlotIndex> open_slots;
+  std::vector<SlotIndex> changed_slots;  // Since the hazard scan.
+  std::vector<SlotIndex> unfinished_slots;
+  // Damage to one inode must not keep the others allocated.
+  std::optional<Error> first_error;
+};
+
+// Takes one step on each of `slots`, with one hazard scan.
+Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop_token& stop_token,
+                                                 BorrowedWriter writer,
+                                                 std::span<const SlotIndex> slots);
+
 // These return the count of inodes, truncations and records that they have dealt with.
 Result<uint64_t> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_token,
                                      std::chrono::nanoseconds grace_period);
@@ -15,13 +31,11 @@ Result<uint64_t> reclaim_own_orphans(Volume& volume, const std::stop_token& stop
 Result<uint64_t> reclaim_pool(Volume& volume, const std::stop_token& stop_token,
                               ReclaimScope scope);
 
-// Returns the reservations of this host's workers that are not in use.
-Result<void> return_reservations(Volume& volume, const std::stop_token& stop_token);
+// Returns the reservations of this host's workers that are not in use. The result is false if they
+// held nothing of `heaps`.
+Result<bool> return_reservations(Volume& volume, const std::stop_token& stop_token,
+                                 const HeapSet& heaps = kAllHeaps);
 // Reclaims the candidates of the previous step, and looks for new ones in a part of the bitmap.
 Result<void> advance_sweep(Volume& volume, const std::stop_token& stop_token, OrphanSweep& sweep);
-
-// Returns the slots whose bits are set in `word_count` words of the reclaim bitmap.
-Result<std::vector<SlotIndex>> scan_reclaim_bitmap(Channel& channel, uint64_t first_word,
-                                                   uint64_t word_count);
 
 }  // namespace poolfs

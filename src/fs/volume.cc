@@ -11,8 +11,6 @@
 namespace poolfs {
 namespace {
 
-// Other hosts may take the reclaimed space first, so one round is not always enough.
-constexpr int kMaxReclamationCount = 8;
 constexpr std::chrono::milliseconds kJoinWait{1};
 // A host that cannot reach its server within this time stays in the pool, like one that crashed.
 constexpr std::chrono::seconds kLeaveTimeout{10};
@@ -139,24 +137,6 @@ Result<void> Volume::prepare(const Caller& caller, const Preparation& preparatio
   });
   // The operation reports a freed inode itself, if it still gets that far.
   return !result && result.error().code == ESTALE ? Result<void>() : result;
-}
-
-Result<bool> Volume::reclaim_for_retry(const Caller& caller, int& reclamation_count) {
-  if (reclamation_count++ >= kMaxReclamationCount) return false;
-  if (reclamation_count < kMaxReclamationCount &&
-      TRY(reclaim_own_orphans(*this, caller.stop_token, {})) > 0) {
-    TRY(return_reservations(*this, caller.stop_token));
-    return true;
-  }
-  // Releasing the rings restarts listings, which a pruner needs most when the data heap is full.
-  const Usage records = TRY(run_with_channel(caller.stop_token, load_heap_usage))[Heap::kRecord];
-  const bool lacks_records = records.capacity - records.used <= records.capacity / 16;
-  if (TRY(reclaim_pool(*this, caller.stop_token,
-                       lacks_records ? ReclaimScope::kEverything : ReclaimScope::kOrphans)) == 0) {
-    // One more attempt uses what this host's other workers have returned.
-    reclamation_count = kMaxReclamationCount;
-  }
-  return true;
 }
 
 }  // namespace poolfs

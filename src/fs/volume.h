@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "fs/orphan_queue.h"
+#include "fs/space_search.h"
 #include "host/hazards.h"
 #include "host/monitor.h"
 #include "image/image_reader.h"
@@ -105,20 +106,22 @@ class Volume {
   auto run(const Caller& caller, Access access, Body&& body)
       -> decltype(body(std::declval<Context&>())) {
     if (access == Access::kWrite && is_read_only()) return make_error(EROFS);
-    for (int reclamation_count = 0;;) {
+    while (true) {
+      const auto kind = access == Access::kRead ? WorkerKind::kReader : WorkerKind::kWriter;
       Preparation preparation;
-      auto result = run_with_worker(
-          get_worker_kind(access), caller.stop_token, [&](Host& host, Worker& worker) {
-            return run_on_worker(host, worker, caller, access, preparation, body);
-          });
-      if (result) return result;
-      if (result.error().code == kNeedsPreparation) {
-        TRY(prepare(caller, preparation, access));
-      } else if (result.error().code != ENOSPC || access == Access::kReclaim ||
-                 !TRY(reclaim_for_retry(caller, reclamation_count))) {
-        return result;
-      }
+      auto result = run_with_worker(kind, caller.stop_token, [&](Host& host, Worker& worker) {
+        return run_on_worker(host, worker, caller, access, preparation, body);
+      });
+      if (result || result.error().code != kNeedsPreparation) return result;
+      TRY(prepare(caller, preparation, access));
     }
+  }
+
+  // Runs `body` as one transaction with Access::kReclaim. It may request no preparation.
+  template <typename Body>
+  auto run_reclamation(BorrowedWriter writer, const Caller& caller, Body&& body) {
+    Preparation preparation;
+    return run_on_worker(writer.host, writer.worker, caller, Access::kReclaim, preparation, body);
   }
 
   Result<void> set_description(std::string_view description);
@@ -140,14 +143,10 @@ class Volume {
     bool is_released = false;
   };
 
-  static WorkerKind get_worker_kind(Access access) {
-    if (access == Access::kRead) return WorkerKind::kReader;
-    return access == Access::kReclaim ? WorkerKind::kBackgroundWriter : WorkerKind::kWriter;
-  }
-
   template <typename Body>
   auto run_on_worker(Host& host, Worker& worker, const Caller& caller, Access access,
-                     Preparation& preparation, Body& body) {
+                     Preparation& preparation, Body& body)
+      -> decltype(body(std::declval<Context&>())) {
     std::optional<SlotIndex> slot_to_reclaim;
     const auto run_attempt = [&] {
       Context context{*this,
@@ -162,15 +161,20 @@ class Volume {
       slot_to_reclaim = context.slot_to_reclaim;
       return result;
     };
-    auto result = worker.allocator ? worker.allocator->run(run_attempt)
-                                   : run_transaction(worker.txn, run_attempt);
+    if (!worker.allocator) return run_transaction(worker.txn, run_attempt);
+    auto result = worker.allocator->run(run_attempt);
+    const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
+    if (lacks_space() && access != Access::kReclaim) [[unlikely]] {
+      TRY(search_for_space(*this, caller.stop_token, {host, worker}, [&] {
+        result = worker.allocator->run(run_attempt);
+        return !lacks_space();
+      }));
+    }
     if (result && slot_to_reclaim) orphans_.push(*slot_to_reclaim);
     return result;
   }
 
   Result<void> prepare(const Caller& caller, const Preparation& preparation, Access& access);
-  // Returns true if the operation that got ENOSPC should run again.
-  Result<bool> reclaim_for_retry(const Caller& caller, int& reclamation_count);
   Result<void> add_incarnation(const std::stop_token& stop_token);
   Result<void> rejoin(Host& fenced_host, const std::stop_token& stop_token);
   Result<void> protect_open_inodes(const std::stop_token& stop_token);

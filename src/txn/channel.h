@@ -17,6 +17,7 @@ namespace poolfs {
 
 // Error codes that never leave the library.
 inline constexpr int kConflict = ERESTART;       // Run the transaction again.
+inline constexpr int kShortage = ENOBUFS;        // Refill the reservation, and run it again.
 inline constexpr int kBroken = ECONNRESET;       // Any prefix of the batch ran.
 inline constexpr int kFenced = ENOTRECOVERABLE;  // This incarnation has lost its host record.
 

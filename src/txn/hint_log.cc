@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/bits.h"
+
 namespace poolfs {
 namespace {
 
@@ -37,7 +39,7 @@ std::span<std::byte> HintLog::allocate_value(std::span<const std::byte> key, siz
             .key_size = static_cast<uint16_t>(key.size()),
             .value_size = static_cast<uint32_t>(size)};
   assign_position(*entry);
-  std::ranges::copy(key, get_key(*entry));
+  copy_bytes(key, {get_key(*entry), key.size()});
   return get_value(*entry);
 }
 

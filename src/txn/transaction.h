@@ -238,7 +238,10 @@ auto run_transaction(Transaction& txn, Body&& body) -> decltype(body()) {
     txn.begin_attempt();
     auto result = body();
     if (!result && is_retryable(result.error())) continue;
-    if (!result && result.error().code == EINTR) return result;
+    // These errors tell the caller nothing about the pool, so they need no validation.
+    if (!result && (result.error().code == EINTR || result.error().code == kShortage)) {
+      return result;
+    }
     auto outcome = result ? txn.commit() : txn.validate();
     if (outcome) return result;
     if (!is_retryable(outcome.error())) return tl::make_unexpected(std::move(outcome.error()));

@@ -178,5 +178,67 @@ TEST_F(RoundTripTest, ListingOfTenThousandEntries) {
   EXPECT_LE(count, 20);
 }
 
+class FullPoolRoundTripTest : public RoundTripTest {
+ protected:
+  void SetUp() override {
+    RoundTripTest::SetUp();
+    file_ = create_file("written");
+    filler_ = join_mapped_host();
+  }
+
+  void fill_data_heap() {
+    REQUIRE(host_->reclaim_space());
+    File file = REQUIRE(filler_.open("large", O_WRONLY | O_CREAT));
+    for (const size_t size : {kMebibyte, size_t{kBlockSize}}) {
+      const std::string content(size, 'x');
+      while (append_string(file, content)) {
+      }
+    }
+  }
+
+  uint64_t count_write_round_trips(int expected_errno) {
+    const std::string content = generate_content(1, 8 * kBlockSize);
+    const uint64_t count = count_round_trips(
+        [&] { EXPECT_EQ(get_errno(write_string(*file_, 0, content)), expected_errno); });
+    fmt::print("round trips: write to a full pool with errno {}: {}\n", expected_errno, count);
+    return count;
+  }
+
+  TestHost filler_;
+  std::optional<File> file_;
+};
+
+TEST_F(FullPoolRoundTripTest, Refusal) {
+  fill_data_heap();
+  EXPECT_LE(count_write_round_trips(ENOSPC), 18);
+  EXPECT_LE(count_write_round_trips(ENOSPC), 5);
+}
+
+TEST_F(FullPoolRoundTripTest, WriteFreesFewOfManyOrphans) {
+  constexpr int kOrphanCount = 2400;
+  REQUIRE(filler_.make_directory("orphans"));
+  for (int index = 0; index < kOrphanCount; ++index) {
+    REQUIRE(
+        filler_.write_file(fmt::format("orphans/{}", index), generate_content(1, 2 * kBlockSize)));
+  }
+  fill_data_heap();
+  REQUIRE(filler_.clear_directory("orphans"));
+  EXPECT_LE(count_write_round_trips(0), 45);
+
+  const uint64_t count = count_round_trips([&] { REQUIRE(host_->reclaim_space()); });
+  fmt::print("round trips: reclamation of {} orphans: {}\n", kOrphanCount, count);
+  EXPECT_LE(count, kOrphanCount / 3);
+  EXPECT_EQ(host_->get_counter(Counter::kReclaimedInodes), kOrphanCount);
+  expect_consistent_pool();
+}
+
+TEST_F(FullPoolRoundTripTest, WriteFreesPartOfLargeOrphan) {
+  fill_data_heap();
+  REQUIRE(filler_.unlink("large"));
+  EXPECT_LE(count_write_round_trips(0), 30);
+  EXPECT_EQ(host_->get_counter(Counter::kReclaimedInodes), 0);
+  expect_consistent_pool();
+}
+
 }  // namespace
 }  // namespace poolfs::test

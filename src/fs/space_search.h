@@ -1,0 +1,25 @@
+// R8: what an operation frees before it reports ENOSPC.
+//
+// The operation keeps its worker and frees into that worker's reservation, where no other host can
+// take the space first. It runs again after each step, so it frees little more than it needs.
+#pragma once
+
+#include <functional>
+
+#include "host/host.h"
+
+namespace poolfs {
+
+class Volume;
+
+struct BorrowedWriter {
+  Host& host;
+  Worker& worker;
+};
+
+// Ends when `retry_operation` returns true, which means any result but ENOSPC, or when nothing is
+// left to free.
+Result<void> search_for_space(Volume& volume, const std::stop_token& stop_token,
+                              BorrowedWriter writer, const std::function<bool()>& retry_operation);
+
+}  // namespace poolfs
