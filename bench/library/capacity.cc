@@ -1,5 +1,7 @@
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <map>
 #include <random>
 
 #include "harness.h"
@@ -9,6 +11,7 @@ namespace {
 
 constexpr uint32_t kDirectoryCount = 10;
 constexpr uint64_t kSampleCount = 5000;
+constexpr uint64_t kRoundCount = 41;
 constexpr std::string_view kPrefix = "capacity";
 
 std::string get_name(uint64_t number) { return fmt::format("{:x}.o", number); }
@@ -29,9 +32,22 @@ Result<InodeNumber> populate_pool(const std::shared_ptr<Pool>& pool, uint64_t fi
   return TRY(host->lookup(get_caller(), root, "0")).inode;
 }
 
-Result<void> measure_operation(std::string_view name,
-                               const std::function<Result<void>(uint64_t)>& operation) {
-  print_figure(kPrefix, name, TRY(measure_mean_nanoseconds(kSampleCount, operation)));
+// Prints each operation's mean latency in the median round. Every round has new objects.
+Result<void> measure_operations(FileSystem& host, std::span<const ObjectOperation> operations) {
+  std::map<std::string_view, std::vector<double>> latencies;
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    for (const ObjectOperation& operation : operations) {
+      latencies[operation.name].push_back(
+          TRY(measure_mean_nanoseconds(kSampleCount, [&](uint64_t index) {
+            return operation.run(round * kSampleCount + index);
+          })));
+    }
+    TRY(host.reclaim_space(ReclaimScope::kOrphans));
+  }
+  for (auto& [name, values] : latencies) {
+    std::ranges::sort(values);
+    print_figure(kPrefix, fmt::format("{}_ns", name), values[kRoundCount / 2]);
+  }
   return {};
 }
 
@@ -54,13 +70,13 @@ Result<void> measure_capacity(const std::string& pool_path, uint64_t file_count)
 
   const auto host = TRY(FileSystem::join(pool));
   std::mt19937_64 random(std::random_device{}());
-  TRY(measure_operation("lookup_ns", [&](uint64_t) -> Result<void> {
+  const auto look_up_file = [&](uint64_t) -> Result<void> {
     TRY(host->lookup(get_caller(), directory, get_name(random() % files_per_directory)));
     return {};
-  }));
-  for (const auto& [name, operation] : list_object_operations(*host, directory)) {
-    TRY(measure_operation(fmt::format("{}_ns", name), operation));
-  }
+  };
+  auto operations = list_object_operations(*host, directory);
+  operations.push_back({"lookup", look_up_file});
+  TRY(measure_operations(*host, operations));
   return measure_listing(*host, directory, files_per_directory);
 }
 
