@@ -8,6 +8,7 @@
 namespace poolfs {
 
 Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view text) {
+  prefetch_entry(context.txn, {RecordKind::kName, parent, text});
   const Inode directory = TRY(load_directory(context, parent));
   if (!is_dot_or_dot_dot(text))
     return load_named_inode(context, TRY(find_name(context, directory, text)));

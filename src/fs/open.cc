@@ -81,7 +81,11 @@ Result<File> FileSystem::open_at(const Caller& caller, InodeNumber parent, std::
     if (is_dot_or_dot_dot(text)) {
       return open_existing(context, *file, TRY(look_up_inode(context, parent, text)));
     }
-    if (may_create) prefetch_creation(context, parent, text);
+    if (may_create) {
+      prefetch_creation(context, parent, text);
+    } else {
+      prefetch_entry(context.txn, {RecordKind::kName, parent, text});
+    }
     Inode directory = TRY(load_directory(context, parent));
     Name name = TRY(find_name(context, directory, text));
     if (name.exists() || !may_create) {
