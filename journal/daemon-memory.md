@@ -58,5 +58,5 @@ What still grows is the threads of a remote host, by 14 to 18 in 30 minutes,
 as each CPU meets a new peak of concurrent requests.
 
 In both passing pairs (the second at commit 70bc4b8), the mapped survivors' maximum latency was about 3 s on
-overloaded CPUs, against 0.4 s in the two runs before them. The cause is not established. `SCHED_IDLE` and
-FLUSH on every descriptor came in between, and so did spinning processes as part of the other load.
+overloaded CPUs, against 0.4 s in the two runs before them. The likely cause is
+[the change to `SCHED_IDLE`](fuse-scheduling.md#a-stall-of-seconds), which came in between.

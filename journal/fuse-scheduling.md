@@ -53,12 +53,70 @@ The floor got a session of its own in the same change. It lost about as much as 
 A remote host keeps `SCHED_OTHER`: an idle-policy thread does not preempt a compiler when its network
 reply arrives. The cgroup v2 conditions were tested against imitated files only.
 
-Before the check for idle CPUs, a 30-minute fault run on overloaded CPUs had a longest call of 3.1 s,
-against 0.4 s in a run without the policy. The cause is not established. The check covers the whole
-machine, so the policy can still be on where only some CPUs are overloaded. With 32 busy processes on 8 of
-32 CPUs, eight alternating runs of 17 s had a longest call of 0.40 s with it and 0.56 s without.
+The check for idle CPUs covers the whole machine, so the policy can be on where only some CPUs are overloaded.
 
-Two 30-minute fault runs on overloaded CPUs had a longest call of 3 s ([daemon-memory.md](daemon-memory.md)),
-and the policy was the suspect. Short runs did not reproduce that. Under 2 s bursts of compile jobs, the longest
-call of six runs was 78 ms with the policy and 82 ms without. In 60 s of `random-faults` beside spinning
-processes it was 25 and 17 ms. A rarer stall is not ruled out.
+## A stall of seconds
+
+Two 30-minute fault runs on 16 overloaded CPUs of 32 had a longest call of 3 s, one before the check for idle
+CPUs and one with it, against 0.4 s without the policy ([daemon-memory.md](daemon-memory.md)). The first
+attempts did not reproduce that:
+
+| Longest call in ms | With the policy | Without |
+|---|---|---|
+| 32 busy processes on 8 of 32 CPUs, eight alternating runs of 17 s | 400 | 560 |
+| 2 s bursts of compile jobs, six runs | 78 | 82 |
+| 60 s of `random-faults` beside spinning processes | 25 | 17 |
+
+### Reproduction
+
+Eight mounts ran on 10 CPUs under Linux 7.3, with 32 clients that open, write, read and close a file, and 100
+spinning processes. Each process had its own session. A file mounted over `/proc/uptime`, in a private mount
+namespace, set the idle time that the daemons saw, and so separated the policy from the load.
+
+| Longest operation in 12 s, in ms | Never on | Always on | Switched about every second |
+|---|---|---|---|
+| 30 spinning processes | 106 | 63 | 139 |
+| 100 | 52 | 420 | 5,136 |
+
+In the last run, `schedstat` showed a ring thread waiting 5,155 ms in a run queue. The stall was therefore not
+a mutex or a blocked thread, and it needed no mount, unmount or fault.
+
+Two guesses were wrong. One was that the thread which restores the policy starves. But with a switch every 4 s,
+35 operations above 500 ms began within 1.5 s of reporting idle CPUs, none later, and none after reporting busy
+ones. The other was that a daemon stays half switched. No two consecutive samples of that run, 100 ms apart, showed
+both policies.
+
+So the stall comes from *entering* the policy. `calc_group_shares` gives a group, on each CPU, its weight times
+its load there, divided by its load average on all CPUs. The switch lowers a thread's weight from 1,024 to 3 at
+once, while the average halves only every 32 ms. For a quarter of a second the daemon has as little as 1/341 of its
+share, and a thread that runs then is charged accordingly: 1 ms beside ten other processes costs up to 3.4 s of waiting.
+I read this in the sources of older kernels, and did not trace it on 7.3. It predicts that smaller steps remove the
+stall, and they do.
+
+### Options
+
+| Option | Outcome |
+|---|---|
+| Count only the idle time of the daemon's affinity mask | Not built. The mask confines neither the ring threads nor the programs, and load can still arrive just after a switch |
+| Keep the switching thread at `SCHED_OTHER` | Not built. It would make the ratio of 341 permanent |
+| Nice 7, 14 and 19, then `SCHED_IDLE`, 250 ms apart (chosen) | No step divides the weight by more than 5. The way back is still one step |
+
+| Longest operation in ms, alternating runs | Direct switch | Steps | Never on |
+|---|---|---|---|
+| Constant overload, switched every 2 s, 16 s | 2,272, 2,157, 2,012 | 72, 112, 234 | 73, 89, 171 |
+| The same with `random-faults`: 12 mounts, 80 spinning processes, 25 s | 1,133, 1,989, 147 | 218, 381, 362 | Not run |
+| True idle time of the 10 CPUs, bursts and pauses of 0.2 to 2 s | 1,168, 1,256, 1,158 | 810, 852, 1,535 | 1,249, 541, 1,452 |
+| The same, 2 s each | 2,021, 399, 1,616 | 611, 1,131, 524 | 712, 2,029, 316 |
+
+When 100 processes start spinning at once, an operation can take 2 s whatever the policy. That time is also spent
+in run queues; I did not find out why.
+
+The steps cost 0.75 s more without the policy, after mounting and after each busy period. Two unpinned mounts on
+idle CPUs, in operations per second:
+
+| | Direct switch | Steps |
+|---|---|---|
+| 8 s, at once after mounting | 13,570, 14,370, 12,630 | 13,890, 12,230, 11,910 |
+| 6 s, from 1.5 s after mounting | 12,880, 11,310, 13,470, 12,560 | 13,740, 12,460, 12,950, 14,120 |
+
+The 30-minute runs did not record the policy, so it is an inference that their stalls had this cause.

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include "support/commands.h"
@@ -70,6 +71,16 @@ TEST_F(SchedulingGroupTest, CgroupWithAWeightMustHaveNoOtherProcess) {
   EXPECT_TRUE(has_own_group(false));
   set_file("sys/fs/cgroup/mount.service/cgroup.procs", fmt::format("{}\n1\n", getpid()));
   EXPECT_FALSE(has_own_group());
+}
+
+TEST(SchedulingPriorityTest, ReachesIdlePolicyInSteps) {
+  Priority priority{SCHED_OTHER, 0};
+  for (const Priority expected :
+       {Priority{SCHED_OTHER, 7}, Priority{SCHED_OTHER, 14}, Priority{SCHED_OTHER, 19},
+        Priority{SCHED_IDLE, 19}, Priority{SCHED_IDLE, 19}}) {
+    priority = get_lower_priority(priority);
+    EXPECT_EQ(priority, expected);
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/sysinfo.h>
 #include <unistd.h>
 
@@ -23,6 +24,10 @@ constexpr std::string_view kInitialCgroupNamespace = "cgroup:[4026531835]";
 // Without idle CPUs no program is moved, and SCHED_IDLE costs up to half of the throughput.
 constexpr double kIdleFractionToStart = 0.25;
 constexpr double kIdleFractionToStop = 0.1;
+
+// Each nice level divides a thread's weight by 1.25.
+constexpr int kNiceStep = 7;
+constexpr int kMaxNice = 19;
 
 struct CpuCgroup {
   std::string path;
@@ -58,13 +63,15 @@ bool set_thread_policy(pid_t thread_id, int policy) {
 }
 
 // Returns true if it changed any thread.
-bool set_process_policy(int policy) {
+bool set_process_priority(int policy, int nice) {
   bool has_changed = false;
   std::error_code error;
   for (fs::directory_iterator entry("/proc/self/task", error), end; !error && entry != end;
        entry.increment(error)) {
     const pid_t thread_id = std::stoi(entry->path().filename());
     has_changed |= sched_getscheduler(thread_id) != policy && set_thread_policy(thread_id, policy);
+    has_changed |= getpriority(PRIO_PROCESS, thread_id) != nice &&
+                   setpriority(PRIO_PROCESS, thread_id, nice) == 0;
   }
   return has_changed;
 }
@@ -90,7 +97,13 @@ bool has_own_scheduling_group(const fs::path& root, bool is_session_leader) {
          read_text(root / "proc/sys/kernel/sched_autogroup_enabled") == "1\n";
 }
 
-SchedulingPolicy::SchedulingPolicy() {
+Priority get_lower_priority(Priority priority) {
+  return {.policy = priority.nice == kMaxNice ? SCHED_IDLE : SCHED_OTHER,
+          .nice = std::min(priority.nice + kNiceStep, kMaxNice)};
+}
+
+SchedulingPolicy::SchedulingPolicy()
+    : initial_priority_{SCHED_OTHER, getpriority(PRIO_PROCESS, 0)} {
   if (sched_getscheduler(0) != SCHED_OTHER) return;
   const std::jthread probe([this] {
     is_changeable_ = set_thread_policy(0, SCHED_IDLE) && set_thread_policy(0, SCHED_OTHER);
@@ -105,15 +118,17 @@ bool SchedulingPolicy::has_idle_cpus() {
   const double cpu_seconds =
       (uptime_seconds - std::exchange(previous_uptime_seconds_, uptime_seconds)) * get_nprocs();
   return idle_seconds - std::exchange(previous_idle_seconds_, idle_seconds) >
-         cpu_seconds * (is_idle_ ? kIdleFractionToStop : kIdleFractionToStart);
+         cpu_seconds *
+             (priority_ == initial_priority_ ? kIdleFractionToStart : kIdleFractionToStop);
 }
 
 void SchedulingPolicy::update_policy() {
-  const bool is_idle =
+  const bool should_lower =
       is_changeable_ && has_idle_cpus() && has_own_scheduling_group("/", getsid(0) == getpid());
-  // A thread that starts during one pass can inherit the previous policy.
-  for (bool has_changed = std::exchange(is_idle_, is_idle) != is_idle; has_changed;) {
-    has_changed = set_process_policy(is_idle ? SCHED_IDLE : SCHED_OTHER);
+  const Priority next = should_lower ? get_lower_priority(priority_) : initial_priority_;
+  // A thread that starts during one pass can inherit the previous priority.
+  for (bool has_changed = std::exchange(priority_, next) != next; has_changed;) {
+    has_changed = set_process_priority(next.policy, next.nice);
   }
 }
 

@@ -13,21 +13,35 @@ namespace poolfs::fuse {
 // contains proc and sys.
 bool has_own_scheduling_group(const std::filesystem::path& root, bool is_session_leader);
 
+struct Priority {
+  int policy;
+  int nice;
+  bool operator==(const Priority&) const = default;
+};
+
+// Returns the next step towards SCHED_IDLE, which has at least a fifth of the weight of `priority`.
+// The kernel divides a group's weight among CPUs by their recent load, so a lower thread weight
+// reduces the share by the same factor until that load has decayed. A direct change from nice 0 has
+// the factor 341, and stalls the daemon for seconds on an overloaded CPU.
+Priority get_lower_priority(Priority priority);
+
 class SchedulingPolicy {
  public:
   // Has no effect if the operator has chosen a policy, or if SCHED_IDLE could not be left again.
   SchedulingPolicy();
 
-  // Sets the policy of all threads. Called periodically, since the groups and the load change.
+  // Lowers the priority of all threads by one step, or restores it. Called periodically, at an
+  // interval well above 32 ms, the half-life of the kernel's load average.
   void update_policy();
 
  private:
   bool has_idle_cpus();
 
+  const Priority initial_priority_;
+  Priority priority_ = initial_priority_;
   double previous_uptime_seconds_ = 0;
   double previous_idle_seconds_ = 0;
   bool is_changeable_ = false;
-  bool is_idle_ = false;
 };
 
 }  // namespace poolfs::fuse
