@@ -49,7 +49,7 @@ Result<int> run_serve(const ServeArguments& arguments) {
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
-  raise_descriptor_limit();  // Every host has up to a few dozen connections.
+  TRY(raise_descriptor_limit());  // Every host has up to a few dozen connections.
   const auto server =
       TRY(MemoryServer::start(TRY(MappedPool::open_path(arguments.pool_path)), arguments.options));
   const ServerStatistics& statistics = server->get_statistics();

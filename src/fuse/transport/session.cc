@@ -61,7 +61,10 @@ void prepare_daemon_process() {
   const sigset_t signals = get_termination_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   mallopt(M_ARENA_MAX, kMaxMallocArenaCount);
-  raise_descriptor_limit();
+  // The default limit suffices unless there are hundreds of threads.
+  if (const Result<void> result = raise_descriptor_limit(); !result) {
+    spdlog::warn("{}", describe_error(result.error()));
+  }
 }
 
 Result<std::unique_ptr<Session>> Session::start(KernelMount& mount, RequestHandler& handler,
