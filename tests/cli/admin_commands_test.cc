@@ -103,11 +103,7 @@ TEST(ServerLossTest, StatusFailsOnceTheServerIsGone) {
 TEST(ServerLossTest, MountDoesNotJoinAnotherPoolOfTheSameSize) {
   const TestCluster cluster({.pool = "tcp", .fuse = "dev"}, {.host_count = 2, .size = "64M"});
   write_file(cluster.get_mount(0) / "old", "content");
-  const json old_hosts = run_json_command("status", cluster.get_pool_location())["hosts"];
-  for (const json& host : old_hosts) {
-    // Nobody recovers the hosts of a deleted pool.
-    std::filesystem::remove("/dev/shm/poolfs-host-" + host["incarnation"].get<std::string>());
-  }
+  test::remove_host_state_files(cluster.get_directory() / "pool");
   cluster.kill_server();
   std::filesystem::remove(cluster.get_directory() / "pool");
   run_poolfs_checked({"mkfs", cluster.get_directory() / "pool", "--size", "64M"});

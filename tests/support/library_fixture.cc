@@ -1,7 +1,5 @@
 #include "support/library_fixture.h"
 
-#include "common/environment.h"
-
 namespace poolfs::test {
 
 void LibraryTest::create_pool(const TestPoolOptions& options,
@@ -18,10 +16,6 @@ void LibraryTest::TearDown() {
   first_ = {};
   second_ = {};
   pool_->check_exactly();
-  // Nobody will recover the hosts that the test killed.
-  for (const HostStatus& host : pool_->read_status().hosts) {
-    get_system_environment().remove_liveness_evidence(host.incarnation);
-  }
 }
 
 CheckReport LibraryTest::reclaim_and_check() {

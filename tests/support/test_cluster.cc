@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "cluster/cluster.h"
+#include "support/test_pool.h"
 
 namespace poolfs {
 namespace {
@@ -77,6 +78,7 @@ TestCluster::~TestCluster() {
   if (options_.should_check_pool) {
     EXPECT_NO_THROW(run_poolfs_checked({"fsck", get_directory() / "pool"}));
   }
+  test::remove_host_state_files(get_directory() / "pool");
   if (testing::Test::HasFailure()) print_logs(get_directory());
 }
 

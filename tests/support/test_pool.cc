@@ -6,6 +6,7 @@
 #include <cstring>
 #include <random>
 
+#include "common/environment.h"
 #include "fs/format_pool.h"
 #include "image/image_writer.h"
 #include "image/source_directory.h"
@@ -48,6 +49,7 @@ TestPool::TestPool(Backend backend, const TestPoolOptions& options)
 }
 
 TestPool::~TestPool() {
+  remove_host_state_files(directory_.get_path() / "pool");
   if (!server_) return;
   server_->send_signal(SIGTERM);
   const auto result = server_->wait_for_exit(kCommandTimeout);
@@ -83,6 +85,14 @@ CheckReport TestPool::check_exactly() const {
     EXPECT_EQ(heap.capacity, heap.free + heap.reserved + heap.retired + heap.orphaned + heap.live);
   }
   return report;
+}
+
+void remove_host_state_files(const std::filesystem::path& pool_path) {
+  const Result<PoolStatus> status = open_pool(pool_path).and_then(read_pool_status);
+  if (!status) return;
+  for (const HostStatus& host : status->hosts) {
+    get_system_environment().remove_liveness_evidence(host.incarnation);
+  }
 }
 
 std::string generate_content(uint64_t seed, size_t size) {

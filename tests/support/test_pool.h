@@ -49,6 +49,10 @@ class TestPool {
   std::string location_;
 };
 
+// Removes the state files of the pool's hosts. Call before deleting a pool, since nobody recovers
+// its killed hosts afterwards. Ignores a missing or damaged pool.
+void remove_host_state_files(const std::filesystem::path& pool_path);
+
 // Returns `size` pseudo-random bytes that depend only on `seed`. A shorter result is a prefix of a
 // longer one.
 std::string generate_content(uint64_t seed, size_t size);
