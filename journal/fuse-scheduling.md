@@ -93,6 +93,10 @@ share, and a thread that runs then is charged accordingly: 1 ms beside ten other
 I read this in the sources of older kernels, and did not trace it on 7.3. It predicts that smaller steps remove the
 stall, and they do.
 
+Teardown showed no stall under the same load, although an exiting thread leaves its autogroup. Sixteen daemons,
+half of them serving requests, exited within 0.16 s of SIGKILL or SIGTERM with the policy, and sixteen within 0.87 s
+without. One more run of each is left out, because its script finished only after the load had ended.
+
 ### Options
 
 | Option | Outcome |
