@@ -34,7 +34,7 @@ void FileSystem::begin_leave() { volume_->begin_leave(); }
 uint64_t FileSystem::get_counter(Counter counter) const { return volume_->get_counter(counter); }
 
 uint32_t FileSystem::get_host_index() const {
-  return static_cast<uint32_t>(volume_->get_latest_host().get_index());
+  return static_cast<uint32_t>(volume_->get_host_index());
 }
 
 bool FileSystem::is_remote() const { return volume_->is_remote(); }

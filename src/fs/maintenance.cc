@@ -67,6 +67,7 @@ void Volume::start_threads() {
 Result<void> Volume::run_monitor(const std::stop_token& stop_token, bool should_watch_hosts) {
   const ExclusiveSection section(is_monitoring_);
   if (!section.is_entered()) return {};
+  destroy_fenced_incarnation();
   std::unique_lock lock(mutex_);
   Incarnation& incarnation = incarnations_.back();
   lock.unlock();
@@ -80,7 +81,8 @@ Result<void> Volume::run_monitor(const std::stop_token& stop_token, bool should_
   }
   if (result && should_watch_hosts) result = incarnation.monitor.watch_hosts();
   channel.exchange_stop_token(nullptr);
-  if (incarnation.host->get_attachment().is_fenced) return rejoin(*incarnation.host, stop_token);
+  const Attachment& attachment = channel.get_attachment();
+  if (attachment.is_fenced) return rejoin(attachment.incarnation, stop_token);
   return result;
 }
 
@@ -98,20 +100,19 @@ Result<void> Volume::protect_open_inodes(const std::stop_token& stop_token) {
 }
 
 Result<void> Volume::release_idle_workers(const std::stop_token& stop_token) {
-  const auto writers = get_latest_host().get_writers();
-  for (size_t index = 0; index < writers.size(); ++index) {
-    const uint64_t commit_count = writers[index]->channel.get_count(Counter::kCommits);
-    WriterActivity& activity = writer_activities_[index];
+  for (size_t position = 0; position < workers_.get_writer_count(); ++position) {
+    const auto lease = workers_.try_borrow_worker(position, stop_token);
+    if (!lease) continue;
+    Worker& worker = lease->worker;
+    const uint64_t commit_count = worker.channel.get_count(Counter::kCommits);
+    WriterActivity& activity = writer_activities_[position];
     if (activity.commit_count != commit_count) {
       activity = {commit_count, false};
-      continue;
+    } else if (!activity.is_released) {
+      TRY(release_ring(worker, get_stamp_worker(worker.txn.get_stamp())));
+      TRY(worker.allocator->return_reservation());
+      activity = {worker.channel.get_count(Counter::kCommits), true};
     }
-    if (activity.is_released) continue;
-    const WorkerLease worker = WorkerLease::try_borrow(*writers[index], stop_token);
-    if (!worker) continue;
-    TRY(release_ring(*worker, get_stamp_worker(worker->txn.get_stamp())));
-    TRY(worker->allocator->return_reservation());
-    activity = {worker->channel.get_count(Counter::kCommits), true};
   }
   return {};
 }

@@ -37,11 +37,11 @@ OpenFile::~OpenFile() {
   if (hazard_slot == nullptr) return;
   // A failure means that this incarnation has ended, and its hazard slots with it.
   hazard_slot->inode.store(kNoInode, std::memory_order_release);
-  std::ignore = volume.run_with_worker(WorkerKind::kReader, {}, [this](Host& host, Worker& worker) {
+  std::ignore = volume.run_with_worker(WorkerKind::kReader, {}, [this](const WorkerLease& lease) {
     auto write = PoolOperation::make_write(
-        volume.get_layout().get_hazard_slot(host.get_index(), hazard_slot->index),
+        volume.get_layout().get_hazard_slot(lease.host.get_index(), hazard_slot->index),
         get_bytes(kNoInode));
-    return worker.channel.execute_private_writes({&write, 1});
+    return lease.worker.channel.execute_private_writes({&write, 1});
   });
   volume.get_hazards().release_slot(*hazard_slot);
 }

@@ -108,23 +108,23 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
 // Takes one step on each slot. Without `writer`, each transaction borrows one.
 Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_token,
                                    std::span<const SlotWord> slots, ReclaimProgress& progress,
-                                   std::optional<BorrowedWriter> writer = {}) {
+                                   const WorkerLease* writer = nullptr) {
   if (slots.empty()) return {};
   const auto protected_inodes = TRY(volume.run_with_channel(stop_token, load_protected_inodes));
   const Caller caller{.stop_token = stop_token};
   size_t group_size = volume.is_remote() ? 24 : 8;
   while (!slots.empty()) {
     const auto group = slots.first(std::min(slots.size(), group_size));
-    const auto reclaim_on_worker = [&](Host& host, Worker& worker) -> Result<std::vector<Outcome>> {
-      auto result = TRY(volume.run_reclamation({host, worker}, caller, [&](Context& context) {
+    const auto reclaim_on_worker = [&](const WorkerLease& lease) -> Result<std::vector<Outcome>> {
+      auto result = TRY(volume.run_reclamation(lease, caller, [&](Context& context) {
         // A large group could lose every race against the writers of its reclaim words.
         const size_t count = group.size() >> std::min(context.txn.get_conflict_count(), 8U);
         return reclaim_group(context, group.first(std::max<size_t>(count, 1)), protected_inodes);
       }));
-      TRY(worker.allocator->return_surplus());
+      TRY(lease.worker.allocator->return_surplus());
       return result;
     };
-    auto outcomes = writer ? reclaim_on_worker(writer->host, writer->worker)
+    auto outcomes = writer ? reclaim_on_worker(*writer)
                            : volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token,
                                                     reclaim_on_worker);
     if (!outcomes && (outcomes.error().code == EINTR || outcomes.error().code == kFenced)) {
@@ -170,11 +170,11 @@ Result<uint64_t> report_progress(Volume& volume, const ReclaimProgress& progress
 }  // namespace
 
 Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop_token& stop_token,
-                                                 BorrowedWriter writer,
+                                                 const WorkerLease& writer,
                                                  std::span<const SlotIndex> slots) {
   ReclaimProgress progress;
   TRY(reclaim_scanned_slots(volume, stop_token, TRY(load_slots(volume, stop_token, slots)),
-                            progress, writer));
+                            progress, &writer));
   TRY(report_progress(volume, progress));
   return progress;
 }
@@ -201,7 +201,7 @@ Result<uint64_t> reclaim_pool(Volume& volume, const std::stop_token& stop_token,
     if (rings[owner].count == 0) continue;
     record_count += TRY(volume.run_with_worker(
         WorkerKind::kBackgroundWriter, stop_token,
-        [&](Host&, Worker& worker) { return release_ring(worker, WorkerIndex{owner}); }));
+        [&](const WorkerLease& lease) { return release_ring(lease.worker, WorkerIndex{owner}); }));
   }
   const uint64_t own_count = TRY(reclaim_own_orphans(volume, stop_token, {}));
   const auto slots = TRY(volume.run_with_channel(
@@ -215,11 +215,12 @@ Result<uint64_t> reclaim_pool(Volume& volume, const std::stop_token& stop_token,
 Result<bool> return_reservations(Volume& volume, const std::stop_token& stop_token,
                                  const HeapSet& heaps) {
   bool has_returned = false;
-  for (const auto& writer : volume.get_latest_host().get_writers()) {
-    const WorkerLease worker = WorkerLease::try_borrow(*writer, stop_token);
-    if (!worker || !worker->allocator->has_returnable_units(heaps)) continue;
+  WorkerPool& workers = volume.get_workers();
+  for (size_t position = 0; position < workers.get_writer_count(); ++position) {
+    const auto lease = workers.try_borrow_worker(position, stop_token);
+    if (!lease || !lease->worker.allocator->has_returnable_units(heaps)) continue;
     has_returned = true;
-    auto result = worker->allocator->return_reservation(heaps);
+    auto result = lease->worker.allocator->return_reservation(heaps);
     // The recovery of a fenced incarnation returns its reservations.
     if (!result && result.error().code != kFenced) return tl::make_unexpected(result.error());
   }

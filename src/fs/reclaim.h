@@ -21,7 +21,7 @@ struct ReclaimProgress {
 
 // Takes one step on each of `slots`, with one hazard scan.
 Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop_token& stop_token,
-                                                 BorrowedWriter writer,
+                                                 const WorkerLease& writer,
                                                  std::span<const SlotIndex> slots);
 
 // These return the count of inodes, truncations and records that they have dealt with.

@@ -17,7 +17,7 @@ constexpr int kMaxChangeCount = 4;
 // Each source of space returns true once the operation has its result.
 class SpaceSearch {
  public:
-  SpaceSearch(Volume& volume, const std::stop_token& stop_token, BorrowedWriter writer,
+  SpaceSearch(Volume& volume, const std::stop_token& stop_token, const WorkerLease& writer,
               const std::function<bool()>& retry_operation)
       : volume_(volume),
         stop_token_(stop_token),
@@ -93,7 +93,7 @@ class SpaceSearch {
 
   Volume& volume_;
   const std::stop_token& stop_token_;
-  BorrowedWriter writer_;
+  const WorkerLease& writer_;
   const std::function<bool()>& retry_operation_;
   Allocator& allocator_ = *writer_.worker.allocator;
   HeapSet scarce_heaps_ = allocator_.get_exhausted_heaps();  // In any attempt of the operation.
@@ -102,7 +102,8 @@ class SpaceSearch {
 }  // namespace
 
 Result<void> search_for_space(Volume& volume, const std::stop_token& stop_token,
-                              BorrowedWriter writer, const std::function<bool()>& retry_operation) {
+                              const WorkerLease& writer,
+                              const std::function<bool()>& retry_operation) {
   return SpaceSearch(volume, stop_token, writer, retry_operation).try_all_sources();
 }
 

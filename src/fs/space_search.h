@@ -6,20 +6,16 @@
 
 #include <functional>
 
-#include "host/host.h"
+#include "host/worker_pool.h"
 
 namespace poolfs {
 
 class Volume;
 
-struct BorrowedWriter {
-  Host& host;
-  Worker& worker;
-};
-
 // Ends when `retry_operation` returns true, which means any result but ENOSPC, or when nothing is
 // left to free.
 Result<void> search_for_space(Volume& volume, const std::stop_token& stop_token,
-                              BorrowedWriter writer, const std::function<bool()>& retry_operation);
+                              const WorkerLease& writer,
+                              const std::function<bool()>& retry_operation);
 
 }  // namespace poolfs

@@ -20,6 +20,7 @@ constexpr std::chrono::seconds kLeaveTimeout{10};
 Volume::Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& options)
     : attachment_(std::move(attachment)),
       options_(options),
+      workers_(get_layout(), get_environment()),
       hazards_(get_layout().get_geometry().hazard_slots_per_host),
       writer_activities_(get_layout().get_geometry().workers_per_host) {}
 
@@ -54,19 +55,21 @@ Result<void> Volume::add_incarnation(const std::stop_token& stop_token) {
   lock.unlock();
   if (!description.empty()) TRY(host->write_info(host->get_monitor_channel(), description));
   lock.lock();
-  host_.store(incarnations_.emplace_back(std::move(host)).host.get(), std::memory_order_release);
+  workers_.set_latest_host(*incarnations_.emplace_back(std::move(host)).host);
   are_open_inodes_unprotected_ = !inodes.empty();
   return {};
 }
 
-Result<void> Volume::rejoin(Host& fenced_host, const std::stop_token& stop_token) {
+Result<void> Volume::rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token) {
   if (is_leaving_) return make_error(EIO, "this host was fenced or cannot reach its server");
   while (is_joining_.exchange(true)) {
     if (stop_token.stop_requested()) return make_error(EINTR);
     get_environment().sleep_for(kJoinWait);
   }
   Result<void> result;
-  if (&get_latest_host() == &fenced_host) {
+  if (std::unique_lock lock(mutex_);
+      incarnations_.back().host->get_attachment().incarnation == fenced_incarnation) {
+    lock.unlock();
     result = add_incarnation(stop_token);
     if (result)
       spdlog::warn("this host was fenced, and rejoined {}", attachment_->pool->get_location());
@@ -77,17 +80,35 @@ Result<void> Volume::rejoin(Host& fenced_host, const std::stop_token& stop_token
   return make_error(EIO, "cannot join the pool again: {}", describe_error(result.error()));
 }
 
+void Volume::destroy_fenced_incarnation() {
+  const std::scoped_lock lock(mutex_);
+  Incarnation& oldest = incarnations_.front();
+  if (incarnations_.size() == 1 || !workers_.skip_free_workers(oldest.unused_worker_count)) return;
+  for (size_t index = 0; index < kCounterCount; ++index) {
+    fenced_counts_[index] += oldest.host->get_counter(static_cast<Counter>(index));
+  }
+  incarnations_.pop_front();
+}
+
+HostIndex Volume::get_host_index() {
+  const std::scoped_lock lock(mutex_);
+  return incarnations_.back().host->get_index();
+}
+
 void Volume::begin_leave() {
   if (is_leaving_.exchange(true) || !is_remote() || options_.environment != nullptr) return;
   leave_timer_ = std::jthread([this](const std::stop_token& stop_token) {
     if (!sleep_unless_stopped(kLeaveTimeout, stop_token)) return;
     attachment_->abort_source.request_stop();
-    get_latest_host().get_attachment().abort_source.request_stop();
+    const std::scoped_lock lock(mutex_);
+    for (const Incarnation& incarnation : incarnations_) {
+      incarnation.host->get_attachment().abort_source.request_stop();
+    }
   });
 }
 
 Volume::~Volume() {
-  if (host_ == nullptr) return;
+  if (const std::scoped_lock lock(mutex_); incarnations_.empty()) return;
   begin_leave();
   threads_.clear();
   if (const auto result = leave(); !result) {
@@ -100,13 +121,13 @@ Result<void> Volume::leave() {
   if (const auto result = reclaim_own_orphans(*this, {}, {}); !result) {
     spdlog::warn("cannot reclaim orphans: {}", describe_error(result.error()));
   }
-  return get_latest_host().leave();
+  return incarnations_.back().host->leave();
 }
 
 uint64_t Volume::get_counter(Counter counter) {
   if (counter == Counter::kReclaimedInodes) return reclaimed_inode_count_;
   const std::scoped_lock lock(mutex_);
-  uint64_t total = 0;
+  uint64_t total = fenced_counts_[static_cast<size_t>(counter)];
   for (const Incarnation& incarnation : incarnations_)
     total += incarnation.host->get_counter(counter);
   return total;
@@ -117,8 +138,8 @@ Result<void> Volume::set_description(std::string_view description) {
     const std::scoped_lock lock(mutex_);
     description_ = description;
   }
-  return run_with_worker(WorkerKind::kReader, {}, [&](Host& host, Worker& worker) {
-    return host.write_info(worker.channel, description);
+  return run_with_worker(WorkerKind::kReader, {}, [&](const WorkerLease& lease) {
+    return lease.host.write_info(lease.worker.channel, description);
   });
 }
 

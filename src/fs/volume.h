@@ -73,7 +73,8 @@ class Volume {
   }
   HazardTable& get_hazards() { return hazards_; }
   OrphanQueue& get_orphans() { return orphans_; }
-  Host& get_latest_host() const { return *host_.load(std::memory_order_acquire); }
+  WorkerPool& get_workers() { return workers_; }
+  HostIndex get_host_index();
   uint32_t generate_handle_number() { return ++handle_count_; }
   uint64_t get_counter(Counter counter);
   void add_reclaimed_inodes(uint64_t count) { reclaimed_inode_count_ += count; }
@@ -82,23 +83,25 @@ class Volume {
   // is in flight, it joins anew and repeats the call.
   template <typename Function>
   auto run_with_worker(WorkerKind kind, const std::stop_token& stop_token, Function&& function)
-      -> decltype(function(std::declval<Host&>(), std::declval<Worker&>())) {
+      -> decltype(function(std::declval<WorkerLease&>())) {
     while (true) {
-      Host& host = get_latest_host();
+      uint64_t fenced_incarnation = 0;
       {
-        const WorkerLease worker = TRY(host.borrow_worker(kind, stop_token));
-        auto result = function(host, *worker);
+        const WorkerLease lease = TRY(workers_.borrow_worker(kind, stop_token));
+        auto result = function(lease);
         if (result || result.error().code != kFenced) return result;
+        fenced_incarnation = lease.host.get_attachment().incarnation;
       }
-      TRY(rejoin(host, stop_token));
+      TRY(rejoin(fenced_incarnation, stop_token));
     }
   }
 
   // Like run_with_worker(), for a `function` that commits nothing.
   template <typename Function>
   auto run_with_channel(const std::stop_token& stop_token, const Function& function) {
-    return run_with_worker(WorkerKind::kReader, stop_token,
-                           [&](Host&, Worker& worker) { return function(worker.channel); });
+    return run_with_worker(WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) {
+      return function(lease.worker.channel);
+    });
   }
 
   // Runs `body` as one transaction.
@@ -109,8 +112,8 @@ class Volume {
     while (true) {
       const auto kind = access == Access::kRead ? WorkerKind::kReader : WorkerKind::kWriter;
       Preparation preparation;
-      auto result = run_with_worker(kind, caller.stop_token, [&](Host& host, Worker& worker) {
-        return run_on_worker(host, worker, caller, access, preparation, body);
+      auto result = run_with_worker(kind, caller.stop_token, [&](const WorkerLease& lease) {
+        return run_on_worker(lease, caller, access, preparation, body);
       });
       if (result || result.error().code != kNeedsPreparation) return result;
       TRY(prepare(caller, preparation, access));
@@ -119,9 +122,9 @@ class Volume {
 
   // Runs `body` as one transaction with Access::kReclaim. It may request no preparation.
   template <typename Body>
-  auto run_reclamation(BorrowedWriter writer, const Caller& caller, Body&& body) {
+  auto run_reclamation(const WorkerLease& writer, const Caller& caller, Body&& body) {
     Preparation preparation;
-    return run_on_worker(writer.host, writer.worker, caller, Access::kReclaim, preparation, body);
+    return run_on_worker(writer, caller, Access::kReclaim, preparation, body);
   }
 
   Result<void> set_description(std::string_view description);
@@ -136,6 +139,7 @@ class Volume {
 
     std::unique_ptr<Host> host;
     Monitor monitor{*host};
+    size_t unused_worker_count = 0;  // Once a later incarnation exists.
   };
 
   struct WriterActivity {
@@ -144,13 +148,14 @@ class Volume {
   };
 
   template <typename Body>
-  auto run_on_worker(Host& host, Worker& worker, const Caller& caller, Access access,
+  auto run_on_worker(const WorkerLease& lease, const Caller& caller, Access access,
                      Preparation& preparation, Body& body)
       -> decltype(body(std::declval<Context&>())) {
+    Worker& worker = lease.worker;
     std::optional<SlotIndex> slot_to_reclaim;
     const auto run_attempt = [&] {
       Context context{*this,
-                      host,
+                      lease.host,
                       worker,
                       worker.txn,
                       get_layout(),
@@ -165,7 +170,7 @@ class Volume {
     auto result = worker.allocator->run(run_attempt);
     const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
     if (lacks_space() && access != Access::kReclaim) [[unlikely]] {
-      TRY(search_for_space(*this, caller.stop_token, {host, worker}, [&] {
+      TRY(search_for_space(*this, caller.stop_token, lease, [&] {
         result = worker.allocator->run(run_attempt);
         return !lacks_space();
       }));
@@ -176,7 +181,8 @@ class Volume {
 
   Result<void> prepare(const Caller& caller, const Preparation& preparation, Access& access);
   Result<void> add_incarnation(const std::stop_token& stop_token);
-  Result<void> rejoin(Host& fenced_host, const std::stop_token& stop_token);
+  Result<void> rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token);
+  void destroy_fenced_incarnation();
   Result<void> protect_open_inodes(const std::stop_token& stop_token);
   Result<void> release_idle_workers(const std::stop_token& stop_token);
   void start_threads();
@@ -186,16 +192,17 @@ class Volume {
   const FileSystemOptions options_;
   std::unique_ptr<ImageReader> image_;
   ImageInode base_root_;  // Every path starts here.
+  WorkerPool workers_;
   HazardTable hazards_;
   OrphanQueue orphans_;
   std::atomic<uint32_t> handle_count_ = 0;
   std::atomic<uint64_t> reclaimed_inode_count_ = 0;
 
-  std::mutex mutex_;  // Guards the next two members.
-  // Fenced incarnations stay allocated, because other threads may still hold their workers.
+  std::mutex mutex_;  // Guards the next three members.
+  // All but the last are fenced. Only run_monitor() removes them.
   std::deque<Incarnation> incarnations_;
+  std::array<uint64_t, kCounterCount> fenced_counts_{};  // Of the removed incarnations.
   std::string description_;
-  std::atomic<Host*> host_ = nullptr;
   std::atomic<bool> is_joining_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> are_open_inodes_unprotected_ = false;

@@ -14,8 +14,6 @@ constexpr uint32_t kMinHazardCount = 16;
 // A record that another host is recovering looks live, and is free soon afterwards.
 constexpr std::chrono::milliseconds kRecordWait{100};
 constexpr int kMaxRecordWaitCount = 50;
-constexpr std::chrono::microseconds kMinWorkerWait{25};
-constexpr std::chrono::microseconds kMaxWorkerWait{1600};
 
 // Declares dead every host whose process on this machine is gone.
 Result<void> declare_gone_hosts(Channel& channel) {
@@ -33,6 +31,10 @@ Result<void> declare_gone_hosts(Channel& channel) {
 
 }  // namespace
 
+size_t Host::get_worker_count(const Layout& layout) {
+  return size_t{layout.get_geometry().workers_per_host} * (1 + kReadersPerWriter);
+}
+
 Host::Host(const Channel& channel, HostIndex index, uint64_t incarnation,
            std::unique_ptr<LivenessLock> liveness_lock)
     : index_(index),
@@ -41,11 +43,11 @@ Host::Host(const Channel& channel, HostIndex index, uint64_t incarnation,
       monitor_channel_(attachment_) {
   const uint32_t writer_count = attachment_.layout.get_geometry().workers_per_host;
   for (uint32_t worker = 0; worker < writer_count; ++worker) {
-    writers_.push_back(
+    workers_.push_back(
         std::make_unique<Worker>(attachment_, attachment_.layout.get_worker(index, worker)));
   }
-  for (uint32_t worker = 0; worker < writer_count * kReadersPerWriter; ++worker) {
-    readers_.push_back(std::make_unique<Worker>(attachment_, std::nullopt));
+  while (workers_.size() < get_worker_count(attachment_.layout)) {
+    workers_.push_back(std::make_unique<Worker>(attachment_, std::nullopt));
   }
 }
 
@@ -106,7 +108,7 @@ Result<bool> Host::recover(Channel& channel, HostIndex index) {
 }
 
 Result<void> Host::take_over_workers() {
-  for (const auto& writer : writers_) {
+  for (const auto& writer : get_writers()) {
     const WorkerIndex worker = get_stamp_worker(writer->txn.get_stamp());
     writer->txn.set_sequence(TRY(settle_worker(writer->channel, worker)));
     TRY(writer->allocator->load_reservation());
@@ -157,7 +159,7 @@ Result<void> Host::write_info(Channel& channel, std::string_view description) {
 }
 
 Result<void> Host::leave() {
-  for (const auto& writer : writers_) {
+  for (const auto& writer : get_writers()) {
     writer->channel.exchange_stop_token(nullptr);
     TRY(release_ring(*writer, get_stamp_worker(writer->txn.get_stamp())));
     TRY(writer->allocator->return_reservation());
@@ -180,22 +182,8 @@ Result<void> Host::leave() {
 
 uint64_t Host::get_counter(Counter counter) const {
   uint64_t total = monitor_channel_.get_count(counter);
-  for (const auto& worker : writers_) total += worker->channel.get_count(counter);
-  for (const auto& worker : readers_) total += worker->channel.get_count(counter);
+  for (const auto& worker : workers_) total += worker->channel.get_count(counter);
   return total;
-}
-
-Result<WorkerLease> Host::borrow_worker(WorkerKind kind, const std::stop_token& stop_token) {
-  const auto& workers = kind == WorkerKind::kReader ? readers_ : writers_;
-  for (auto wait = kMinWorkerWait;; wait = std::min(2 * wait, kMaxWorkerWait)) {
-    for (size_t index = 0; index < workers.size(); ++index) {
-      Worker& worker =
-          *workers[kind == WorkerKind::kBackgroundWriter ? workers.size() - 1 - index : index];
-      if (auto lease = WorkerLease::try_borrow(worker, stop_token)) return lease;
-    }
-    if (stop_token.stop_requested()) return make_error(EINTR);
-    attachment_.environment.sleep_for(wait);
-  }
 }
 
 }  // namespace poolfs

@@ -9,12 +9,6 @@
 
 namespace poolfs {
 
-enum class WorkerKind {
-  kReader,
-  kWriter,
-  kBackgroundWriter,  // Prefers the writers that requests use least.
-};
-
 class Host {
  public:
   // Claims a dead or free record. `channel` belongs to no host.
@@ -33,9 +27,9 @@ class Host {
   Attachment& get_attachment() { return attachment_; }
   uint64_t get_counter(Counter counter) const;
 
-  // Waits until a worker is free. `stop_token` must outlive the lease.
-  Result<WorkerLease> borrow_worker(WorkerKind kind, const std::stop_token& stop_token);
-  std::span<const std::unique_ptr<Worker>> get_writers() const { return writers_; }
+  // The writers come first, and then the readers. A WorkerPool lends them.
+  static size_t get_worker_count(const Layout& layout);
+  Worker& get_worker(size_t position) { return *workers_[position]; }
   // For the heartbeat, which must not wait for a worker.
   Channel& get_monitor_channel() { return monitor_channel_; }
 
@@ -46,6 +40,9 @@ class Host {
  private:
   // Returns null if another process has claimed the record.
   static Result<std::unique_ptr<Host>> claim(Channel& channel, HostIndex index, const Word& word);
+  std::span<const std::unique_ptr<Worker>> get_writers() const {
+    return std::span(workers_).first(attachment_.layout.get_geometry().workers_per_host);
+  }
   Result<void> take_over_workers();
   Result<void> clear_hazards();
 
@@ -54,8 +51,7 @@ class Host {
   const std::unique_ptr<LivenessLock> liveness_lock_;
   Attachment attachment_;
   Channel monitor_channel_;
-  std::vector<std::unique_ptr<Worker>> writers_;
-  std::vector<std::unique_ptr<Worker>> readers_;
+  std::vector<std::unique_ptr<Worker>> workers_;
   std::atomic<uint32_t> hazard_count_ = 0;  // At most the count in the pool.
 };
 

@@ -138,6 +138,26 @@ TEST_P(HostFailureTest, FencedHostRemovesItsStateFile) {
   EXPECT_EQ(environment_.probe_liveness(incarnation), Liveness::kUnknown);
 }
 
+TEST_P(HostFailureTest, FencedIncarnationsAreDestroyed) {
+  const auto attachment = REQUIRE(attach_pool(pool_->open(), environment_));
+  Channel channel(*attachment);
+  const auto fence_and_count_descriptors = [&] {
+    const HostIndex index{second_->get_host_index()};
+    const Word word = REQUIRE(load_word(channel, attachment->layout.get_host_word(index)));
+    EXPECT_TRUE(REQUIRE(declare_dead(channel, index, HostRecord::decode(word.value).incarnation)));
+    for (int step = 0; step < 2; ++step) REQUIRE(second_->run_maintenance());
+    REQUIRE(second_.write_file("file", "content"));
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  constexpr int kFenceCount = 30;
+  const auto initial_count = fence_and_count_descriptors();
+  for (int index = 0; index < kFenceCount; ++index) {
+    // The number of workers that have connected varies.
+    ASSERT_LE(fence_and_count_descriptors(), initial_count + kFenceCount / 2);
+  }
+  EXPECT_GT(second_->get_counter(Counter::kCommits), kFenceCount);
+}
+
 TEST_P(HostFailureTest, FenceRefusesUnknownHost) {
   EXPECT_FALSE(fence_host(pool_->open(), pool_->read_status().max_hosts));
 }
