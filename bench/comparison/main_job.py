@@ -14,6 +14,8 @@ from .systems import PEER_CACHE_MODES, REMOTE_VARIANTS, VARIANTS, Builds, Mounts
 
 PAUSE_SECONDS = 30
 FAULT_DELAY_SECONDS = 1
+# A new daemon takes about a second to reach its scheduling policy.
+STARTUP_SECONDS = 1.5
 
 
 def kill_host(pid: int) -> None:
@@ -81,6 +83,7 @@ def run_bench(builds: Builds, experiment: Experiment, mounts: Mounts) -> tuple[s
 
 def measure_main_job(builds: Builds, experiment: Experiment, system: str) -> Figures:
     with start_system(builds, system, experiment.mount_count) as mounts:
+        time.sleep(STARTUP_SECONDS)
         output, failures = run_bench(builds, experiment, mounts)
     report = json.loads(output)
     if not report["passed"]:
