@@ -38,7 +38,10 @@ still filling them after 15 minutes. They are now circular logs with a fixed ind
 operation of `poolfs bench --sizes small` takes 8.22–8.29 batches before, and 8.22–8.27 after.
 
 Each attachment also had its own hints, so a fenced incarnation kept them for good. No run showed that, and
-they are shared now. A fenced incarnation still keeps its workers.
+they are shared now. It also kept its workers, with their buffers and sockets, since another thread might be
+about to borrow one. A reference count would add two atomic operations on a shared line to every operation.
+Instead all incarnations share the workers' locks, and a thread loads the incarnation after taking one. An
+incarnation is destroyed once each lock has been seen free.
 
 ## Frame buffers
 

@@ -73,3 +73,10 @@ Each of these deliberate defects fails the named test.
 | Ranges are checked only during execution | `SeededFuzzTest` |
 
 libFuzzer with AddressSanitizer and UBSan ran 3.76 million inputs in 601 s without a finding.
+
+## SIGTERM during startup
+
+A test of SIGTERM without a server failed about once in 120 runs on a loaded machine. The daemon was not stuck
+in its shutdown, as I assumed, but in its startup. It served requests while its main thread still wrote the
+mount's description to the pool, and only afterwards did that thread wait for signals. Every wait of the startup
+had this defect. A thread now watches for a pending signal until the mount is ready.

@@ -30,8 +30,12 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
   options.source =
       location.starts_with(kTcpScheme) ? location : std::filesystem::absolute(location).native();
   const auto mount_point = TRY(fuse::prepare_mount_point(arguments.mount_point, options));
+  // Each step of the startup may wait for a memory server.
+  auto join_watcher = fuse::watch_termination_signals(fuse::unblock_termination_signals);
   const auto file_system = TRY(FileSystem::join(TRY(open_pool(location, arguments.pool.options)),
                                                 {.is_read_only = options.is_read_only}));
+  join_watcher = {};
+  auto startup_watcher = fuse::watch_termination_signals([&] { file_system->begin_leave(); });
   const Attributes root = TRY(file_system->get_attributes({}, kRootInode));
   LatencyHistograms latencies(fuse::get_opcode_names());
   const auto monitor = TRY(MountMonitor::start(*file_system, latencies, arguments.metrics_address));
@@ -49,6 +53,7 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
   TRY(file_system->set_description(fmt::format("{} on {}", transport, mount_point.native())));
   spdlog::info("mounted {:?} on {:?} as host {}, over {}", location, mount_point.native(),
                file_system->get_host_index(), transport);
+  startup_watcher = {};
   TRY(on_ready());
   TRY(session->wait_for_end());
   spdlog::info("unmounting {:?}", mount_point.native());

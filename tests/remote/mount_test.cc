@@ -8,6 +8,7 @@
 
 #include "fault_proxy.h"
 #include "file_system_fixture.h"
+#include "format/words.h"
 #include "support/commands.h"
 #include "support/test_pool.h"
 
@@ -100,6 +101,31 @@ TEST_P(RemoteMountTest, SigtermEndsAReleaseThatWaitsForTheServer) {
       },
       std::chrono::seconds(60)));
   restart_server();
+}
+
+using RemoteStartupTest = FileSystemFixture;
+
+// A daemon writes its HostInfo when it joins, and again when it has mounted.
+TEST_F(RemoteStartupTest, SigtermEndsAWaitForTheServer) {
+  create_pool({.size = uint64_t{128} << 20, .max_hosts = 4});
+  const fs::path mount_point = directory_.get_path() / "mount";
+  fs::create_directory(mount_point);
+  for (const auto& [write_index, exit_status] : {std::pair(0U, 128 + SIGTERM), {1U, 1}}) {
+    restart_server();
+    FaultProxy proxy(server_->get_address());
+    std::promise<void> server_end;
+    proxy.arm_fault({.batch_index = write_index, .min_size = sizeof(HostInfo), .on_injection = [&] {
+                       server_.reset();
+                       server_end.set_value();
+                     }});
+    const auto daemon = spawn_poolfs({"mount", proxy.get_url(), mount_point, "--foreground"});
+    EXPECT_EQ(server_end.get_future().wait_for(std::chrono::seconds(60)),
+              std::future_status::ready);
+    daemon->send_signal(SIGTERM);
+    const Result<ProcessResult> result = daemon->wait_for_exit(std::chrono::seconds(60));
+    EXPECT_NE(umount2(mount_point.c_str(), MNT_DETACH), 0);
+    EXPECT_EQ(REQUIRE(result).exit_status, exit_status);
+  }
 }
 
 TEST_P(RemoteMountTest, BlockedWriteHoldsUpNoOtherRequest) {

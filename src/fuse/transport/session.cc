@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "common/descriptor_limit.h"
+#include "common/interruptible_sleep.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -65,6 +66,22 @@ void prepare_daemon_process() {
   if (const Result<void> result = raise_descriptor_limit(); !result) {
     spdlog::warn("{}", describe_error(result.error()));
   }
+}
+
+std::jthread watch_termination_signals(std::function<void()> action) {
+  return std::jthread([action = std::move(action)](const std::stop_token& stop_token) {
+    const sigset_t signals = get_termination_signals();
+    for (sigset_t pending; sleep_unless_stopped(std::chrono::seconds(1), stop_token);) {
+      sigpending(&pending);
+      sigandset(&pending, &pending, &signals);
+      if (sigisemptyset(&pending) == 0) return action();
+    }
+  });
+}
+
+void unblock_termination_signals() {
+  const sigset_t signals = get_termination_signals();
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
 Result<std::unique_ptr<Session>> Session::start(KernelMount& mount, RequestHandler& handler,

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <thread>
 
 #include "fuse/transport/kernel_mount.h"
 #include "fuse/transport/transport.h"
@@ -15,6 +17,11 @@ std::map<std::string, TransportChoice> get_transport_choices();
 // Lets Session::wait_for_end() receive SIGTERM, SIGINT and SIGHUP, and adapts the process to many
 // threads, each with an io_uring descriptor. Call before starting any thread.
 void prepare_daemon_process();
+// For the waits before Session::wait_for_end(). The thread calls `action` within a second of a
+// termination signal, which stays pending.
+std::jthread watch_termination_signals(std::function<void()> action);
+// Lets a pending termination signal kill the process.
+void unblock_termination_signals();
 
 // Serves one kernel mount. Destruction unmounts it and ends the requests in flight.
 class Session {
