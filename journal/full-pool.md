@@ -42,14 +42,26 @@ extents. Space that is freed in bulk merges first.
 | 96 (chosen) | 96.8% | 96.1% | 35–39 |
 | 256 | 96.9% | 96.1% | 37–39 |
 
-## Space in a reclaimer's hands
+## The background reclaimer's reservation
 
 The background reclaimer now gets orphans that the refused operation used to take. It kept what its last
 transaction had freed, up to 16 MiB, until its worker had been idle for a second. It now returns that at once.
 A transaction also stops at 1/256 of the heap. That limit is by argument: 32 runs of the mount's exhaustion
 test passed without it too.
 
+## What a review found
+
+| Defect of the first version | Fix |
+|---|---|
+| Hosts that raced to free one large file gave up after five lost races, and reported ENOSPC | A file that another reclaimer has partly freed stays a candidate |
+| A nearly full heap was scanned from its start at each refill. The benchmark's bitmap is too small to show that | The scan starts at the cursor |
+| A heap that only the last attempt found exhausted was not searched | The search repeats for it |
+| One damaged orphan failed a write for which the others had freed enough | Its error only replaces ENOSPC |
+
 ## Not built
+
+A write larger than a reservation still passes its space through the bitmaps, since a reservation has too few
+words for 256 scattered blocks. Searches also hold writers, so a host's other changes can wait for one.
 
 Moving units directly between two workers of a host would save about 4 round trips of an accepted write. Each
 worker caches its reservation words and trusts that cache for plain stores, so a second writer of those words

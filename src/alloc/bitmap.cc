@@ -16,8 +16,8 @@ constexpr size_t kMaxReturnedSlots = 128;
 constexpr uint64_t kProbeWordCount = 64;
 constexpr uint64_t kScanWordCount = 4096;
 constexpr int kRandomProbeCount = 4;
-// With less than this fraction of a heap free, a probe finds under 4 units on average.
-constexpr uint64_t kNearlyFullFraction = kProbeWordCount * kUnitsPerBitmapWord / 4;
+// With at most one free unit in this many, a probe finds at most 4 units on average.
+constexpr uint64_t kNearlyFullDivisor = kProbeWordCount * kUnitsPerBitmapWord / 4;
 
 // Returns the lowest `count` set bits of `mask`.
 uint32_t select_low_bits(uint32_t mask, uint32_t count) {
@@ -103,10 +103,13 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
 
   const Usage usage = TRY(load_heap_usage(channel))[heap];
   const uint64_t free_count = usage.capacity - usage.used;
-  is_nearly_full_[heap] = free_count <= usage.capacity / kNearlyFullFraction;
+  is_nearly_full_[heap] = free_count <= usage.capacity / kNearlyFullDivisor;
   if (free_count >= required_count - held_counts_[heap]) {
-    for (uint64_t index = 0; index < bitmap_word_count; index += kScanWordCount) {
-      cursors_[heap] = index;
+    // The previous refill may have left free units at the cursor.
+    const uint64_t first_step = cursors_[heap].value_or(0) / kScanWordCount;
+    const uint64_t step_count = divide_up(bitmap_word_count, kScanWordCount);
+    for (uint64_t step = 0; step < step_count; ++step) {
+      cursors_[heap] = (first_step + step) % step_count * kScanWordCount;
       TRY(take_from_bitmap(heap, required_count, kScanWordCount));
       if (held_counts_[heap] >= required_count) return {};
     }

@@ -31,7 +31,10 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
       location.starts_with(kTcpScheme) ? location : std::filesystem::absolute(location).native();
   const auto mount_point = TRY(fuse::prepare_mount_point(arguments.mount_point, options));
   // Each step of the startup may wait for a memory server.
-  auto join_watcher = fuse::watch_termination_signals(fuse::unblock_termination_signals);
+  auto join_watcher = fuse::watch_termination_signals([&] {
+    spdlog::error("a signal ended the wait to join {:?}", location);
+    _exit(EXIT_FAILURE);
+  });
   const auto file_system = TRY(FileSystem::join(TRY(open_pool(location, arguments.pool.options)),
                                                 {.is_read_only = options.is_read_only}));
   join_watcher = {};

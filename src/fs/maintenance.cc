@@ -100,12 +100,12 @@ Result<void> Volume::protect_open_inodes(const std::stop_token& stop_token) {
 }
 
 Result<void> Volume::release_idle_workers(const std::stop_token& stop_token) {
-  for (size_t position = 0; position < workers_.get_writer_count(); ++position) {
-    const auto lease = workers_.try_borrow_worker(position, stop_token);
+  for (size_t index = 0; index < workers_.get_writer_count(); ++index) {
+    const auto lease = workers_.try_borrow_worker(index, stop_token);
     if (!lease) continue;
     Worker& worker = lease->worker;
     const uint64_t commit_count = worker.channel.get_count(Counter::kCommits);
-    WriterActivity& activity = writer_activities_[position];
+    WriterActivity& activity = writer_activities_[index];
     if (activity.commit_count != commit_count) {
       activity = {commit_count, false};
     } else if (!activity.is_released) {

@@ -1,4 +1,4 @@
-// Finds the table slots that need a reclaimer's attention.
+// Finds the table slots whose reclaim bit is set.
 #pragma once
 
 #include "txn/channel.h"

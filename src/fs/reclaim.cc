@@ -14,13 +14,13 @@ constexpr uint64_t kWordsPerSweepStep = 2048;
 constexpr uint64_t kWordsPerRemoteSweepStep = 512;
 // A transaction takes on no further inode once its frees may need this many reservation slots.
 constexpr size_t kMaxFreedSlots = 128;
-// Nor once it frees this fraction of the data heap, which other hosts lack until it is returned.
-constexpr uint64_t kMaxFreedFraction = 256;
+// Nor once it frees one in this many data blocks, which other hosts lack until they are returned.
+constexpr uint64_t kMaxFreedDivisor = 256;
 
 enum class Outcome {
   kSkipped,  // The slot holds nothing to reclaim.
-  kOpen,
-  kChanged,
+  kDeferred,
+  kContended,
   kUnfinished,
   kFinished,
 };
@@ -31,15 +31,20 @@ Result<std::vector<SlotWord>> load_slots(Volume& volume, const std::stop_token& 
                                  [&](Channel& channel) { return load_used_slots(channel, slots); });
 }
 
-Result<Outcome> reclaim_inode(Context& context, Inode& inode,
+Result<Outcome> reclaim_inode(Context& context, Inode& inode, const Word& scanned_word,
                               std::span<const InodeNumber> protected_inodes) {
   if (!inode.record.needs_reclamation()) return Outcome::kSkipped;
+  if (TRY(context.txn.load_original(get_inode_slot(context.layout, inode))) != scanned_word) {
+    const bool is_partly_freed =
+        inode.record.has_flag(kDeleting) || inode.record.has_flag(kHasExcessBlocks);
+    return is_partly_freed ? Outcome::kContended : Outcome::kDeferred;
+  }
   if (inode.record.has_flag(kDeleting) ||
       (inode.record.is_orphan() &&
        !std::ranges::binary_search(protected_inodes, inode.record.number))) {
     return TRY(free_orphan(context, inode)) ? Outcome::kFinished : Outcome::kUnfinished;
   }
-  if (!inode.record.has_flag(kHasExcessBlocks)) return Outcome::kOpen;
+  if (!inode.record.has_flag(kHasExcessBlocks)) return Outcome::kDeferred;
   TRY(trim_excess_blocks(context, inode));
   TRY(store_inode(context, inode));
   return inode.record.needs_reclamation() ? Outcome::kUnfinished : Outcome::kFinished;
@@ -51,12 +56,12 @@ Result<void> prefetch_group(Transaction& txn, std::span<const SlotWord> group) {
     prefetch_reclaim_bit(txn, slot.slot);
     txn.prefetch_record(RecordReference(slot.word.value));
   }
-  std::pmr::vector<PoolOffset> unchanged_slots(txn.get_arena());
+  std::pmr::vector<PoolOffset> used_slots(txn.get_arena());
   for (const SlotWord& slot : group) {
     const PoolOffset address = txn.get_layout().get_slot(slot.slot);
-    if (TRY(txn.load_original(address)) == slot.word) unchanged_slots.push_back(address);
+    if (TRY(txn.load(address)) != 0) used_slots.push_back(address);
   }
-  return txn.fetch_records(unchanged_slots);
+  return txn.fetch_records(used_slots);
 }
 
 // Deals with a prefix of `group` in one transaction, and returns an outcome for each of its slots.
@@ -68,11 +73,11 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
   std::pmr::vector<std::optional<Inode>> inodes(txn.get_arena());
   inodes.reserve(group.size());
   for (const SlotWord& slot : group) {
-    if (TRY(txn.load_original(context.layout.get_slot(slot.slot))) != slot.word) {
+    const TableEntry entry = TRY(load_entry_at(txn, slot.slot));
+    if (!entry.is_present) {
       inodes.emplace_back();
       continue;
     }
-    const TableEntry entry = TRY(load_entry_at(txn, slot.slot));
     const EntryKey key = TRY(decode_key(entry.record));
     std::optional<Inode> inode;
     if (key.kind == RecordKind::kInode) inode = TRY(decode_inode_entry(context.layout, entry));
@@ -88,15 +93,11 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
     if (is_alone) break;
   }
   const Allocator& allocator = context.get_allocator();
-  const uint64_t max_block_count = context.layout.get_unit_count(Heap::kData) / kMaxFreedFraction;
+  const uint64_t max_block_count = context.layout.get_unit_count(Heap::kData) / kMaxFreedDivisor;
   for (std::optional<Inode>& inode : inodes) {
-    if (inode) {
-      outcomes.push_back(TRY(reclaim_inode(context, *inode, protected_inodes)));
-    } else {
-      const bool is_empty =
-          TRY(txn.load(context.layout.get_slot(group[outcomes.size()].slot))) == 0;
-      outcomes.push_back(is_empty ? Outcome::kSkipped : Outcome::kChanged);
-    }
+    const Word& scanned_word = group[outcomes.size()].word;
+    outcomes.push_back(inode ? TRY(reclaim_inode(context, *inode, scanned_word, protected_inodes))
+                             : Outcome::kSkipped);
     if (allocator.get_freed_slot_count() >= kMaxFreedSlots ||
         allocator.count_freed_units(Heap::kData) > max_block_count) {
       break;
@@ -137,8 +138,8 @@ Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_t
       outcomes = std::vector{Outcome::kSkipped};
     }
     for (const Outcome outcome : *outcomes) {
-      if (outcome == Outcome::kOpen) progress.open_slots.push_back(slots.front().slot);
-      if (outcome == Outcome::kChanged) progress.changed_slots.push_back(slots.front().slot);
+      if (outcome == Outcome::kDeferred) progress.deferred_slots.push_back(slots.front().slot);
+      if (outcome == Outcome::kContended) progress.contended_slots.push_back(slots.front().slot);
       if (outcome == Outcome::kUnfinished) progress.unfinished_slots.push_back(slots.front().slot);
       if (outcome == Outcome::kFinished) ++progress.finished_count;
       slots = slots.subspan(1);
@@ -161,10 +162,10 @@ Result<void> reclaim_slots(Volume& volume, const std::stop_token& stop_token,
   return {};
 }
 
-Result<uint64_t> report_progress(Volume& volume, const ReclaimProgress& progress) {
+Result<void> report_progress(Volume& volume, const ReclaimProgress& progress) {
   volume.add_reclaimed_inodes(progress.finished_count);
   if (progress.first_error) return tl::make_unexpected(*progress.first_error);
-  return progress.finished_count;
+  return {};
 }
 
 }  // namespace
@@ -175,49 +176,47 @@ Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop
   ReclaimProgress progress;
   TRY(reclaim_scanned_slots(volume, stop_token, TRY(load_slots(volume, stop_token, slots)),
                             progress, &writer));
-  TRY(report_progress(volume, progress));
+  volume.add_reclaimed_inodes(progress.finished_count);
   return progress;
 }
 
-Result<uint64_t> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_token,
-                                     std::chrono::nanoseconds grace_period) {
+Result<void> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_token,
+                                 std::chrono::nanoseconds grace_period) {
   OrphanQueue& queue = volume.get_orphans();
   ReclaimProgress progress;
   TRY(reclaim_slots(volume, stop_token,
                     queue.take_due(volume.get_environment().get_monotonic_time(), grace_period),
                     progress));
-  for (const SlotIndex slot : progress.open_slots) queue.push(slot);
-  for (const SlotIndex slot : progress.changed_slots) queue.push(slot);
+  for (const SlotIndex slot : progress.deferred_slots) queue.push(slot);
+  for (const SlotIndex slot : progress.contended_slots) queue.push(slot);
   return report_progress(volume, progress);
 }
 
-Result<uint64_t> reclaim_pool(Volume& volume, const std::stop_token& stop_token,
-                              ReclaimScope scope) {
-  uint64_t record_count = 0;
+Result<void> reclaim_pool(Volume& volume, const std::stop_token& stop_token, ReclaimScope scope) {
   std::vector<RingState> rings;
   if (scope == ReclaimScope::kEverything)
     rings = TRY(volume.run_with_channel(stop_token, load_ring_states));
   for (uint32_t owner = 0; owner < rings.size(); ++owner) {
     if (rings[owner].count == 0) continue;
-    record_count += TRY(volume.run_with_worker(
+    TRY(volume.run_with_worker(
         WorkerKind::kBackgroundWriter, stop_token,
         [&](const WorkerLease& lease) { return release_ring(lease.worker, WorkerIndex{owner}); }));
   }
-  const uint64_t own_count = TRY(reclaim_own_orphans(volume, stop_token, {}));
+  TRY(reclaim_own_orphans(volume, stop_token, {}));
   const auto slots = TRY(volume.run_with_channel(
       stop_token, [](Channel& channel) { return scan_reclaim_bitmap(channel); }));
   ReclaimProgress progress;
   TRY(reclaim_slots(volume, stop_token, slots, progress));
   TRY(return_reservations(volume, stop_token));
-  return record_count + own_count + TRY(report_progress(volume, progress));
+  return report_progress(volume, progress);
 }
 
 Result<bool> return_reservations(Volume& volume, const std::stop_token& stop_token,
                                  const HeapSet& heaps) {
   bool has_returned = false;
   WorkerPool& workers = volume.get_workers();
-  for (size_t position = 0; position < workers.get_writer_count(); ++position) {
-    const auto lease = workers.try_borrow_worker(position, stop_token);
+  for (size_t index = 0; index < workers.get_writer_count(); ++index) {
+    const auto lease = workers.try_borrow_worker(index, stop_token);
     if (!lease || !lease->worker.allocator->has_returnable_units(heaps)) continue;
     has_returned = true;
     auto result = lease->worker.allocator->return_reservation(heaps);
@@ -240,8 +239,7 @@ Result<void> advance_sweep(Volume& volume, const std::stop_token& stop_token, Or
     return scan_reclaim_bitmap(channel, *sweep.step * word_count, word_count);
   }));
   sweep.candidates = TRY(load_slots(volume, stop_token, slots));
-  TRY(report_progress(volume, progress));
-  return {};
+  return report_progress(volume, progress);
 }
 
 }  // namespace poolfs

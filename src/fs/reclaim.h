@@ -12,8 +12,8 @@ inline constexpr size_t kSlotsPerHazardScan = 2048;
 
 struct ReclaimProgress {
   uint64_t finished_count = 0;
-  std::vector<SlotIndex> open_slots;
-  std::vector<SlotIndex> changed_slots;  // Since the hazard scan.
+  std::vector<SlotIndex> deferred_slots;   // Open, or changed since the hazard scan.
+  std::vector<SlotIndex> contended_slots;  // Another reclaimer has freed a part.
   std::vector<SlotIndex> unfinished_slots;
   // Damage to one inode must not keep the others allocated.
   std::optional<Error> first_error;
@@ -24,12 +24,10 @@ Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop
                                                  const WorkerLease& writer,
                                                  std::span<const SlotIndex> slots);
 
-// These return the count of inodes, truncations and records that they have dealt with.
-Result<uint64_t> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_token,
-                                     std::chrono::nanoseconds grace_period);
+Result<void> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_token,
+                                 std::chrono::nanoseconds grace_period);
 // Covers the whole pool, without a grace period, and then calls return_reservations().
-Result<uint64_t> reclaim_pool(Volume& volume, const std::stop_token& stop_token,
-                              ReclaimScope scope);
+Result<void> reclaim_pool(Volume& volume, const std::stop_token& stop_token, ReclaimScope scope);
 
 // Returns the reservations of this host's workers that are not in use. The result is false if they
 // held nothing of `heaps`.

@@ -1,7 +1,9 @@
 // R8: what an operation frees before it reports ENOSPC.
 //
 // The operation keeps its worker and frees into that worker's reservation, where no other host can
-// take the space first. It runs again after each step, so it frees little more than it needs.
+// take the space first. Only a surplus goes to the bitmaps, so a write larger than a reservation
+// still competes for it. The operation runs again after each step, so it frees little more than it
+// needs.
 #pragma once
 
 #include <functional>

@@ -83,7 +83,7 @@ Result<void> Volume::rejoin(uint64_t fenced_incarnation, const std::stop_token& 
 void Volume::destroy_fenced_incarnation() {
   const std::scoped_lock lock(mutex_);
   Incarnation& oldest = incarnations_.front();
-  if (incarnations_.size() == 1 || !workers_.skip_free_workers(oldest.unused_worker_count)) return;
+  if (incarnations_.size() == 1 || !workers_.skip_free_workers(oldest.next_worker_index)) return;
   for (size_t index = 0; index < kCounterCount; ++index) {
     fenced_counts_[index] += oldest.host->get_counter(static_cast<Counter>(index));
   }

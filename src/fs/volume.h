@@ -139,7 +139,7 @@ class Volume {
 
     std::unique_ptr<Host> host;
     Monitor monitor{*host};
-    size_t unused_worker_count = 0;  // Once a later incarnation exists.
+    size_t next_worker_index = 0;  // Lower ones were seen free after a later incarnation began.
   };
 
   struct WriterActivity {

@@ -29,7 +29,7 @@ class Host {
 
   // The writers come first, and then the readers. A WorkerPool lends them.
   static size_t get_worker_count(const Layout& layout);
-  Worker& get_worker(size_t position) { return *workers_[position]; }
+  Worker& get_worker(size_t index) { return *workers_[index]; }
   // For the heartbeat, which must not wait for a worker.
   Channel& get_monitor_channel() { return monitor_channel_; }
 

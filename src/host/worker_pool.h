@@ -1,6 +1,6 @@
 // Lends the workers of a process's latest incarnation to its threads.
 //
-// All incarnations share one lock for each worker position, and a thread loads the latest
+// All incarnations share one lock for each worker index, and a thread loads the latest
 // incarnation only while it holds one. So an earlier incarnation is unused once each lock has been
 // seen free.
 #pragma once
@@ -36,14 +36,14 @@ class WorkerPool {
         locks_(Host::get_worker_count(layout)) {}
 
   void set_latest_host(Host& host) { host_ = &host; }
-  // The writers have the first positions.
+  // The writers have the lowest indices.
   size_t get_writer_count() const { return writer_count_; }
 
   // Waits until a worker is free. `stop_token` must outlive the lease.
   Result<WorkerLease> borrow_worker(WorkerKind kind, const std::stop_token& stop_token);
-  std::optional<WorkerLease> try_borrow_worker(size_t position, const std::stop_token& stop_token);
-  // Advances `position` past the workers that are free. Returns true if it reaches the end.
-  bool skip_free_workers(size_t& position) const;
+  std::optional<WorkerLease> try_borrow_worker(size_t index, const std::stop_token& stop_token);
+  // Advances `index` past the workers that are free. Returns true if it reaches the end.
+  bool skip_free_workers(size_t& index) const;
 
  private:
   struct alignas(kCacheLineSize) Lock {

@@ -176,7 +176,6 @@ class CoalescingPool final : public Pool {
     if (!shared) {
       shared = std::make_shared<SharedConnection>(pool_->create_connection(incarnation));
       shared_connections_[incarnation] = shared;
-      std::erase_if(shared_connections_, [](const auto& entry) { return entry.second.expired(); });
     }
     return std::make_unique<CoalescingConnection>(pool_->create_connection(incarnation),
                                                   std::move(shared), get_size());

@@ -188,6 +188,14 @@ Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
   return {};
 }
 
+std::optional<CopyHint> Transaction::find_copy_hint(PoolOffset guard, const Word& guard_word,
+                                                    PoolOffset offset) const {
+  if (hints_ == nullptr) return std::nullopt;
+  auto hint = hints_->copies.find(offset);
+  if (hint && (hint->guard_address != guard || hint->guard != guard_word)) hint.reset();
+  return hint;
+}
+
 Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, PoolOffset offset,
                                                              size_t size) {
   for (const StagedWrite& write : staged_writes_) {
@@ -195,13 +203,10 @@ Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, P
   }
   const std::span<std::byte> copy = allocate_bytes(size);
   const Word guard_word = TRY(load_original(guard));
-  if (hints_ != nullptr) {
-    const auto hint = hints_->copies.find(offset);
-    if (hint && hint->guard_address == guard && hint->guard == guard_word &&
-        hint->bytes.size() >= size) {
-      std::copy_n(hint->bytes.begin(), size, copy.begin());
-      return copy;
-    }
+  if (const auto hint = find_copy_hint(guard, guard_word, offset);
+      hint && hint->bytes.size() >= size) {
+    std::copy_n(hint->bytes.begin(), size, copy.begin());
+    return copy;
   }
   Word word;
   if (memory_ != nullptr && memory_->try_read(offset, copy) && memory_->try_load(guard, word) &&
@@ -217,11 +222,17 @@ Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, P
 }
 
 Result<void> Transaction::fetch_records(std::span<const PoolOffset> guards) {
-  if (hints_ == nullptr || guards.size() < 2) return {};
+  if (hints_ == nullptr) return {};
   RecordBatch records;
+  size_t missing_count = 0;
   for (const PoolOffset guard : guards) {
-    TRY(records.add_record(get_layout(), TRY(load_original(guard)).value));
+    const Word word = TRY(load_original(guard));
+    TRY(records.add_record(get_layout(), word.value));
+    if (!find_copy_hint(guard, word, TRY(RecordReference(word.value).locate(get_layout())))) {
+      ++missing_count;
+    }
   }
+  if (missing_count < 2) return {};
   const std::vector<PoolOperation> reads = records.make_reads();
   TRY(execute_loads(reads));
   for (size_t index = 0; index < guards.size(); ++index) {

@@ -2,7 +2,8 @@
 //
 // Invariants:
 // 1. Every word that the body uses joins the read set. No result, not even an error, leaves
-//    run_transaction unless all of them held their values at one instant (R3).
+//    run_transaction unless all of them held their values at one instant (R3). The exceptions are
+//    EINTR and kShortage, which say nothing about the pool.
 // 2. Before that the body may see a mixture of states, and on a remote host stale hints. It must
 //    bounds-check what it loads, and must terminate.
 // 3. Only listed words are known to be unchanged at the commit CAS. Whatever else must still hold
@@ -187,6 +188,9 @@ class Transaction {
   Result<Access*> fetch_access(PoolOffset address);
   Result<Word> fetch_remote_word(PoolOffset address);
   const FreshWord* find_fresh_word(PoolOffset address) const;
+  // Returns a copy that is valid while `guard` holds `guard_word`.
+  std::optional<CopyHint> find_copy_hint(PoolOffset guard, const Word& guard_word,
+                                         PoolOffset offset) const;
   Result<void> fetch_prefetches();
   std::span<Word> allocate_words(size_t count);
   void append_prefetches();
@@ -238,7 +242,6 @@ auto run_transaction(Transaction& txn, Body&& body) -> decltype(body()) {
     txn.begin_attempt();
     auto result = body();
     if (!result && is_retryable(result.error())) continue;
-    // These errors tell the caller nothing about the pool, so they need no validation.
     if (!result && (result.error().code == EINTR || result.error().code == kShortage)) {
       return result;
     }

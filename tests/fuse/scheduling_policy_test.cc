@@ -74,10 +74,11 @@ TEST_F(SchedulingGroupTest, CgroupWithAWeightMustHaveNoOtherProcess) {
 }
 
 TEST(SchedulingPriorityTest, ReachesIdlePolicyInSteps) {
-  Priority priority{SCHED_OTHER, 0};
-  for (const Priority expected :
-       {Priority{SCHED_OTHER, 7}, Priority{SCHED_OTHER, 14}, Priority{SCHED_OTHER, 19},
-        Priority{SCHED_IDLE, 19}, Priority{SCHED_IDLE, 19}}) {
+  SchedulingPriority priority{SCHED_OTHER, 0};
+  for (const SchedulingPriority expected :
+       {SchedulingPriority{SCHED_OTHER, 7}, SchedulingPriority{SCHED_OTHER, 14},
+        SchedulingPriority{SCHED_OTHER, 19}, SchedulingPriority{SCHED_IDLE, 19},
+        SchedulingPriority{SCHED_IDLE, 19}}) {
     priority = get_lower_priority(priority);
     EXPECT_EQ(priority, expected);
   }

@@ -1,5 +1,6 @@
 // A full pool refuses cleanly, still deletes, and gets all its space back.
 #include <random>
+#include <thread>
 
 #include "support/library_fixture.h"
 
@@ -216,6 +217,36 @@ TEST_P(ExhaustionTest, LargestAtomicWriteFitsIntoSingleFreeBlocks) {
   File file = REQUIRE(second_.open("large", O_RDWR | O_CREAT));
   ASSERT_EQ(REQUIRE(write_string(file, 100, content)), content.size());
   EXPECT_TRUE(REQUIRE(first_.read_file("large")) == std::string(100, '\0') + content);
+}
+
+TEST_P(ExhaustionTest, HostsThatRaceToFreeOneLargeOrphanAllGetSpace) {
+  constexpr int kHostCount = 8;
+  constexpr uint64_t kBlockCount = 16384;
+  create_used_pool(
+      {.format = {
+           .max_hosts = kHostCount + 4, .extent_fanout = 8, .data_block_count = kBlockCount}});
+  std::vector<TestHost> hosts(kHostCount);
+  std::vector<File> files;
+  for (TestHost& host : hosts) {
+    host = pool_->join_host();
+    files.push_back(REQUIRE(host.open(std::to_string(files.size()), O_WRONLY | O_CREAT)));
+  }
+  // The holes make each block an extent, so that one transaction frees only a few.
+  const TestHost filler = pool_->join_mapped_host();
+  {
+    File file = REQUIRE(filler.open("large", O_WRONLY | O_CREAT));
+    for (uint64_t offset = 0; write_string(file, offset, "x");) offset += 2 * kBlockSize;
+  }
+  ASSERT_OK(filler.unlink("large"));
+
+  const std::string content(4 * kBlockSize, 'x');
+  std::vector<std::jthread> threads;
+  threads.reserve(files.size());
+  for (File& file : files) {
+    threads.emplace_back([&] {
+      for (int index = 0; index < 50; ++index) ASSERT_OK(append_string(file, content));
+    });
+  }
 }
 
 TEST_P(ExhaustionTest, LongWriteStopsAtAtomicBoundary) {

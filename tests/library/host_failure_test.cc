@@ -1,5 +1,6 @@
 // Expiry of paused hosts, recovery of killed ones, and fencing.
 #include "host/host_table.h"
+#include "host/worker_pool.h"
 #include "library/concurrency.h"
 #include "library/manual_clock_fixture.h"
 #include "txn/protocol.h"
@@ -156,6 +157,23 @@ TEST_P(HostFailureTest, FencedIncarnationsAreDestroyed) {
     ASSERT_LE(fence_and_count_descriptors(), initial_count + kFenceCount / 2);
   }
   EXPECT_GT(second_->get_counter(Counter::kCommits), kFenceCount);
+}
+
+TEST_P(HostFailureTest, IncarnationStaysInUseWhileAWorkerIsBorrowed) {
+  const auto attachment = REQUIRE(attach_pool(pool_->open(), environment_));
+  Channel channel(*attachment);
+  const auto host = REQUIRE(Host::join(channel));
+  WorkerPool workers(attachment->layout, environment_);
+  workers.set_latest_host(*host);
+  for (const WorkerKind kind : {WorkerKind::kReader, WorkerKind::kWriter}) {
+    size_t index = 0;
+    {
+      const WorkerLease lease = REQUIRE(workers.borrow_worker(kind, {}));
+      EXPECT_FALSE(workers.skip_free_workers(index));
+    }
+    EXPECT_TRUE(workers.skip_free_workers(index));
+  }
+  ASSERT_OK(host->leave());
 }
 
 TEST_P(HostFailureTest, FenceRefusesUnknownHost) {

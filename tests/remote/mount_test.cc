@@ -110,7 +110,8 @@ TEST_F(RemoteStartupTest, SigtermEndsAWaitForTheServer) {
   create_pool({.size = uint64_t{128} << 20, .max_hosts = 4});
   const fs::path mount_point = directory_.get_path() / "mount";
   fs::create_directory(mount_point);
-  for (const auto& [write_index, exit_status] : {std::pair(0U, 128 + SIGTERM), {1U, 1}}) {
+  for (const auto& [write_index, message] :
+       {std::pair(0U, "wait to join"), {1U, "lost its access"}}) {
     restart_server();
     FaultProxy proxy(server_->get_address());
     std::promise<void> server_end;
@@ -124,7 +125,8 @@ TEST_F(RemoteStartupTest, SigtermEndsAWaitForTheServer) {
     daemon->send_signal(SIGTERM);
     const Result<ProcessResult> result = daemon->wait_for_exit(std::chrono::seconds(60));
     EXPECT_NE(umount2(mount_point.c_str(), MNT_DETACH), 0);
-    EXPECT_EQ(REQUIRE(result).exit_status, exit_status);
+    EXPECT_EQ(REQUIRE(result).exit_status, 1);
+    EXPECT_THAT(result->standard_error, testing::HasSubstr(message));
   }
 }
 

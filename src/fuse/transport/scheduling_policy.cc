@@ -97,7 +97,7 @@ bool has_own_scheduling_group(const fs::path& root, bool is_session_leader) {
          read_text(root / "proc/sys/kernel/sched_autogroup_enabled") == "1\n";
 }
 
-Priority get_lower_priority(Priority priority) {
+SchedulingPriority get_lower_priority(SchedulingPriority priority) {
   return {.policy = priority.nice == kMaxNice ? SCHED_IDLE : SCHED_OTHER,
           .nice = std::min(priority.nice + kNiceStep, kMaxNice)};
 }
@@ -125,7 +125,7 @@ bool SchedulingPolicy::has_idle_cpus() {
 void SchedulingPolicy::update_policy() {
   const bool should_lower =
       is_changeable_ && has_idle_cpus() && has_own_scheduling_group("/", getsid(0) == getpid());
-  const Priority next = should_lower ? get_lower_priority(priority_) : initial_priority_;
+  const SchedulingPriority next = should_lower ? get_lower_priority(priority_) : initial_priority_;
   // A thread that starts during one pass can inherit the previous priority.
   for (bool has_changed = std::exchange(priority_, next) != next; has_changed;) {
     has_changed = set_process_priority(next.policy, next.nice);

@@ -13,17 +13,17 @@ namespace poolfs::fuse {
 // contains proc and sys.
 bool has_own_scheduling_group(const std::filesystem::path& root, bool is_session_leader);
 
-struct Priority {
+struct SchedulingPriority {
   int policy;
   int nice;
-  bool operator==(const Priority&) const = default;
+  bool operator==(const SchedulingPriority&) const = default;
 };
 
 // Returns the next step towards SCHED_IDLE, which has at least a fifth of the weight of `priority`.
 // The kernel divides a group's weight among CPUs by their recent load, so a lower thread weight
 // reduces the share by the same factor until that load has decayed. A direct change from nice 0 has
 // the factor 341, and stalls the daemon for seconds on an overloaded CPU.
-Priority get_lower_priority(Priority priority);
+SchedulingPriority get_lower_priority(SchedulingPriority priority);
 
 class SchedulingPolicy {
  public:
@@ -37,8 +37,8 @@ class SchedulingPolicy {
  private:
   bool has_idle_cpus();
 
-  const Priority initial_priority_;
-  Priority priority_ = initial_priority_;
+  const SchedulingPriority initial_priority_;
+  SchedulingPriority priority_ = initial_priority_;
   double previous_uptime_seconds_ = 0;
   double previous_idle_seconds_ = 0;
   bool is_changeable_ = false;

@@ -79,11 +79,6 @@ std::jthread watch_termination_signals(std::function<void()> action) {
   });
 }
 
-void unblock_termination_signals() {
-  const sigset_t signals = get_termination_signals();
-  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-}
-
 Result<std::unique_ptr<Session>> Session::start(KernelMount& mount, RequestHandler& handler,
                                                 TransportChoice choice) {
   std::unique_ptr<Session> session(new Session(mount, handler));

@@ -20,8 +20,6 @@ void prepare_daemon_process();
 // For the waits before Session::wait_for_end(). The thread calls `action` within a second of a
 // termination signal, which stays pending.
 std::jthread watch_termination_signals(std::function<void()> action);
-// Lets a pending termination signal kill the process.
-void unblock_termination_signals();
 
 // Serves one kernel mount. Destruction unmounts it and ends the requests in flight.
 class Session {
