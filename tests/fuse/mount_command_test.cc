@@ -129,7 +129,7 @@ TEST_P(DaemonMemoryTest, IdleBuffersShrinkToTheBudget) {
   // Counts the payload buffers: the mappings without huge pages whose size is a few megabytes.
   const auto get_buffer_size = [&] {
     const char* script = R"(awk '/^Size/ { size = $2 } /^Anonymous/ { resident = $2 }
-        /^VmFlags.* nr .*nh/ && size % 1024 == 0 && size < 262144 { sum += resident }
+        /^VmFlags.* nr .*nh/ && size < 262144 { sum += resident }
         END { print sum + 0 }' "/proc/$1/smaps")";
     return std::stoull(run_shell(script, {std::to_string(cluster.get_host_pid(0))}).standard_output)
            << 10;
