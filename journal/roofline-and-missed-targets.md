@@ -77,9 +77,7 @@ to 9.7. `mkfs` needed no change.
 - **Four times tmpfs with one process** (2.8 to 3.1). See [the library's speed](library-speed.md).
 - **No fall up to 256 hosts** (0.83 to 0.97 of 32 hosts). Retries are at most 0.002 per operation.
   Eight processes share each CPU, and I did not separate that cost from the pool's.
-- **A lookup among 10 million files** (3.1, 1.2 and 2.2 times a small pool). Two earlier rounds on a
-  quieter machine gave 1.13. Each figure is 5,000 samples within milliseconds, and the small pool alone
-  varies from 0.7 to 1.3 µs, so the benchmark needs longer samples before it can decide this.
+- **A lookup among 10 million files** (about 2). See [its attempts](lookup-in-a-large-pool.md).
 
 ## Figures to distrust
 
