@@ -140,8 +140,9 @@ struct HostRecord {
 
 // Text for `status`, which nothing depends on.
 struct HostInfo {
+  uint64_t incarnation = 0;  // A previous owner's, until the new one has written its own text.
   uint32_t pid = 0;
-  std::array<char, 124> host_name{};
+  std::array<char, 116> host_name{};
   std::array<char, 384> description{};
 };
 static_assert(sizeof(HostInfo) == kHostInfoSize && offsetof(HostInfo, description) == 128);

@@ -28,6 +28,7 @@ Result<void> add_host_details(Channel& channel, std::span<const HostWords> hosts
         layout.get_reservation_word(layout.get_worker(host, worker), 0), reservations[worker]));
   }
   TRY(channel.execute_reads(batch));
+  if (info.incarnation != hosts[status.index].get_record().incarnation) info = {};
   status.host_name = read_text(info.host_name);
   status.pid = info.pid;
   status.description = read_text(info.description);

@@ -51,7 +51,8 @@ Host::Host(const Channel& channel, HostIndex index, uint64_t incarnation,
   }
 }
 
-Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, const Word& word) {
+Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, const Word& word,
+                                          std::string_view description) {
   Environment& environment = channel.get_attachment().environment;
   const uint64_t incarnation =
       extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 1;
@@ -72,7 +73,7 @@ Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, con
   auto host = std::make_unique<Host>(channel, index, incarnation, std::move(liveness_lock));
   TRY(host->take_over_workers());
   TRY(host->clear_hazards());
-  TRY(host->write_info(host->monitor_channel_, ""));
+  TRY(host->write_info(host->monitor_channel_, description));
   return host;
 }
 
@@ -94,14 +95,14 @@ Result<std::unique_ptr<Host>> Host::join(Channel& channel) {
                         channel.get_attachment().pool->get_location(), hosts.size());
     }
     const HostIndex index{static_cast<uint32_t>(available - hosts.begin())};
-    if (auto host = TRY(claim(channel, index, available->record_word))) return host;
+    if (auto host = TRY(claim(channel, index, available->record_word, ""))) return host;
   }
 }
 
 Result<bool> Host::recover(Channel& channel, HostIndex index) {
   const Word word = TRY(load_word(channel, channel.get_layout().get_host_word(index)));
   if (HostRecord::decode(word.value).state != HostState::kDead) return false;
-  const auto host = TRY(claim(channel, index, word));
+  const auto host = TRY(claim(channel, index, word, "recovering a dead host"));
   if (!host) return false;
   TRY(host->leave());
   return true;
@@ -147,7 +148,7 @@ Result<void> Host::raise_hazard_count(Channel& channel, uint32_t slot) {
 }
 
 Result<void> Host::write_info(Channel& channel, std::string_view description) {
-  HostInfo info{.pid = static_cast<uint32_t>(getpid())};
+  HostInfo info{.incarnation = attachment_.incarnation, .pid = static_cast<uint32_t>(getpid())};
   gethostname(info.host_name.data(), info.host_name.size() - 1);
   description.copy(info.description.data(), info.description.size() - 1);
   std::array writes = {

@@ -39,7 +39,8 @@ class Host {
 
  private:
   // Returns null if another process has claimed the record.
-  static Result<std::unique_ptr<Host>> claim(Channel& channel, HostIndex index, const Word& word);
+  static Result<std::unique_ptr<Host>> claim(Channel& channel, HostIndex index, const Word& word,
+                                             std::string_view description);
   std::span<const std::unique_ptr<Worker>> get_writers() const {
     return std::span(workers_).first(attachment_.layout.get_geometry().workers_per_host);
   }

@@ -12,7 +12,8 @@ int main() {
   // The only bytes that depend on the machine that writes the fixture.
   const PoolEditor editor(*pool);
   for (const HostIndex host : {HostIndex{0}, HostIndex{1}}) {
-    editor.get_object<HostInfo>(editor.get_layout().get_host_info(host)) = {1, {"fixture"}, {}};
+    auto& info = editor.get_object<HostInfo>(editor.get_layout().get_host_info(host));
+    info = {.incarnation = info.incarnation, .pid = 1, .host_name = {"fixture"}};
   }
   const std::filesystem::path path = get_fixture_path(kFormatVersion, "pool");
   write_file(path, {reinterpret_cast<const char*>(pool->get_bytes().data()), pool->get_size()});

@@ -176,6 +176,24 @@ TEST_P(HostFailureTest, IncarnationStaysInUseWhileAWorkerIsBorrowed) {
   ASSERT_OK(host->leave());
 }
 
+TEST_P(HostFailureTest, StatusDoesNotNameARecordsPreviousOwner) {
+  const auto attachment = REQUIRE(attach_pool(pool_->open(), environment_));
+  Channel channel(*attachment);
+  const uint32_t index = pool_->join_host()->get_host_index();
+  const PoolOffset address = attachment->layout.get_host_word(HostIndex{index});
+  const auto store_record = [&](uint64_t value) {
+    ASSERT_TRUE(REQUIRE(swap_word(channel, address, REQUIRE(load_word(channel, address)), value)));
+  };
+  store_record(HostRecord{HostState::kLive, false, 1}.encode());
+  const PoolStatus status = pool_->read_status();
+  EXPECT_EQ(status.hosts.size(), 3);
+  for (const HostStatus& host : status.hosts) {
+    EXPECT_EQ(host.host_name.empty(), host.index == index);
+    EXPECT_EQ(host.pid == 0, host.index == index);
+  }
+  store_record(0);
+}
+
 TEST_P(HostFailureTest, FenceRefusesUnknownHost) {
   EXPECT_FALSE(fence_host(pool_->open(), pool_->read_status().max_hosts));
 }
