@@ -28,6 +28,10 @@ I had expected the third row to save a whole miss. The benchmark creates a name 
 records are adjacent, and the hardware probably fetches both. In a pool that has turned over they are not adjacent,
 so a lookup there may cost one miss more than this benchmark shows.
 
+The full comparison afterwards had ratios of 1.9, 3.0 and 3.4 for a lookup, and 1.2, 1.9 and 2.3 for a miss. In
+its last two rounds every operation of the small pool was about 1.4 times faster than in the first, and those of
+the large pool were not. The two pools are measured a minute apart, so the ratio includes the machine's changes.
+
 ## Decision
 
 The last two rows are [inode-hint-in-name.patch](inode-hint-in-name.patch), on commit c8da86d. They make the

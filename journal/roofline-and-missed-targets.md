@@ -79,6 +79,13 @@ to 9.7. `mkfs` needed no change.
   Eight processes share each CPU, and I did not separate that cost from the pool's.
 - **A lookup among 10 million files** (about 2). See [its attempts](lookup-in-a-large-pool.md).
 
+## The comparison on another machine
+
+The figures above are from Linux 6.18, measured in parts. One whole invocation on a machine with Linux 7.3 met
+three of those targets: 13.5 times MooseFS without pinning, a hit p99 of 0.14, and 4.5 times tmpfs. No change of
+poolfs explains that; tmpfs is a third slower there. Two figures were worse: 256 hosts reach 0.78 of 32, and a
+first build over `/dev/fuse` takes 1.11 times as long as on tmpfs.
+
 ## Figures to distrust
 
 - On `/dev/fuse`, poolfs had been 3 to 12% faster than the daemon that does no work. Only poolfs had a
