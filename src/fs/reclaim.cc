@@ -31,6 +31,21 @@ Result<std::vector<SlotWord>> load_slots(Volume& volume, const std::stop_token& 
                                  [&](Channel& channel) { return load_used_slots(channel, slots); });
 }
 
+// Nearly all candidates of a sweep are reclaimed by their own hosts, and need no transaction here.
+Result<std::vector<SlotWord>> select_unchanged_slots(Volume& volume,
+                                                     const std::stop_token& stop_token,
+                                                     const std::vector<SlotWord>& candidates) {
+  std::vector<SlotIndex> slots(candidates.size());
+  std::ranges::transform(candidates, slots.begin(), &SlotWord::slot);
+  auto words = TRY(load_slots(volume, stop_token, slots));
+  auto candidate = candidates.begin();
+  std::erase_if(words, [&](const SlotWord& current) {
+    candidate = std::ranges::find(candidate, candidates.end(), current.slot, &SlotWord::slot);
+    return candidate->word != current.word;
+  });
+  return words;
+}
+
 Result<Outcome> reclaim_inode(Context& context, Inode& inode, const Word& scanned_word,
                               std::span<const InodeNumber> protected_inodes) {
   if (!inode.record.needs_reclamation()) return Outcome::kSkipped;
@@ -228,7 +243,9 @@ Result<bool> return_reservations(Volume& volume, const std::stop_token& stop_tok
 
 Result<void> advance_sweep(Volume& volume, const std::stop_token& stop_token, OrphanSweep& sweep) {
   ReclaimProgress progress;
-  TRY(reclaim_scanned_slots(volume, stop_token, std::exchange(sweep.candidates, {}), progress));
+  const auto candidates =
+      TRY(select_unchanged_slots(volume, stop_token, std::exchange(sweep.candidates, {})));
+  TRY(reclaim_scanned_slots(volume, stop_token, candidates, progress));
   TRY(reclaim_slots(volume, stop_token, std::exchange(progress.unfinished_slots, {}), progress));
 
   const uint64_t word_count = volume.is_remote() ? kWordsPerRemoteSweepStep : kWordsPerSweepStep;
