@@ -246,8 +246,10 @@ Scenario make_exhaustion_scenario(const ExperimentOptions& options, const std::s
 }
 
 Scenario make_full_pool_faults_scenario(const ExperimentOptions& options) {
-  Setup setup = make_exhaustion_setup(options, kDataHeap);
+  Setup setup{.parameters = {.allows_exhaustion = true}};
   setup.parameters.lease_seconds = kRandomFaultLeaseSeconds;
+  // The fillers' files shrink towards one block each, and a file takes two entries.
+  setup.mkfs_arguments = {fmt::format("--max-entries={}", 3 * options.pool_size / kDataBlockSize)};
   return {setup, inject_faults_on_full_pool};
 }
 
