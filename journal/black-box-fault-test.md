@@ -160,8 +160,28 @@ hosts at `--load 0.25`, at 05ffd75, p50 / p99 / maximum in ms:
 | `full-pool-faults`, beside a mapped run throughout | 127 / 835 / 858 | 35 / 210 / 623 |
 | `full-pool-faults`, last in `check-promises` | 14 / 82 / 304 | 8.6 / 63 / 299 |
 
+## The repeats after the change of the full pool's path
+
+[The change](full-pool.md) was checked on eight machines, each time by a model that had not written it. Each check
+has the general run, now with `poolfs fence`, and the full pool with twice the faults and two sizes of appends.
+
+| Commit | Violations | Longest write on the full pool | Other findings |
+|---|---|---|---|
+| 6d9055c | 0 | 471 ms | `status` showed a claimed record under its previous owner's name |
+| 5395ce3 | 0 | 1,515 ms | A daemon grows while it is fenced again and again |
+| b7c68a0 | 0 | 785 ms | `full-pool-faults` missed its coverage condition (see below) |
+
+The longest writes of the last two came just after a truncation of 47 MiB and before any fault. Their cause is not
+established. A daemon that was fenced 700 times, about three times a second, levelled off at 37 MB. Above four
+fences a second, incarnations queue up for destruction: 300 more took it to 188 MB, which the allocator kept.
+
+The 30-minute runs at 5395ce3 had a longest job of 166 ms if mapped, against 2,947 ms before the
+[scheduling policy](fuse-scheduling.md) got its steps. The other load on their CPUs was not the same.
+
 ## Mistakes in the test itself
 
+- The fillers of `full-pool-faults` replace large files with small ones. In a longer run, 47,000 files filled the
+  table while the data heap emptied; under 100 were orphans. The table now holds a file for each block.
 - It took only ENOTCONN and ECONNABORTED as signs of a dead daemon. Over io_uring the kernel also returns
   ECANCELED, and rarely EINTR. Both are now accepted, only during a recorded kill of the caller's host.
 - The first exhaustion scenario stopped filling at its first refusal. Reclamation then freed enough that

@@ -58,6 +58,17 @@ test passed without it too.
 | A heap that only the last attempt found exhausted was not searched | The search repeats for it |
 | One damaged orphan failed a write for which the others had freed enough | Its error only replaces ENOSPC |
 
+The first fix reads the record of every slot that has changed since the scan. The periodic sweep shares that code,
+and nearly all of its candidates have changed. I first blamed the lower figures on another machine, but
+alternating runs showed a regression. The sweep now drops changed candidates with one batch of loads.
+
+| Million publishes/s, three alternating runs | 32 hosts | 256 hosts |
+|---|---|---|
+| Before this work | 2.11, 2.19, 2.08 | 1.97, 2.00, 1.95 |
+| With the regression | 1.98, 2.01, 1.96 | 1.69, 1.65, 1.70 |
+| Before this work, second series | 1.95, 2.05, 2.08 | 1.84, 1.88, 1.96 |
+| Fixed | 1.95, 2.05, 1.98 | 1.84, 1.84, 1.82 |
+
 ## Not built
 
 A write larger than a reservation still passes its space through the bitmaps, since a reservation has too few

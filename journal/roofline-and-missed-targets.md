@@ -83,8 +83,8 @@ to 9.7. `mkfs` needed no change.
 
 The figures above are from Linux 6.18, measured in parts. One whole invocation on a machine with Linux 7.3 met
 three of those targets: 13.5 times MooseFS without pinning, a hit p99 of 0.14, and 4.5 times tmpfs. No change of
-poolfs explains that; tmpfs is a third slower there. Two figures were worse: 256 hosts reach 0.78 of 32, and a
-first build over `/dev/fuse` takes 1.11 times as long as on tmpfs.
+poolfs explains that; tmpfs is a third slower there. Two figures were worse. A first build over `/dev/fuse` took
+1.11 times as long as on tmpfs. And 256 hosts reached 0.78 of 32, which was [a regression](full-pool.md).
 
 ## Figures to distrust
 
