@@ -69,6 +69,13 @@ alternating runs showed a regression. The sweep now drops changed candidates wit
 | Before this work, second series | 1.95, 2.05, 2.08 | 1.84, 1.88, 1.96 |
 | Fixed | 1.95, 2.05, 1.98 | 1.84, 1.84, 1.82 |
 
+## Through mounts on one machine
+
+One run of each `exhaust-*` scenario before the change and one after, not alternated. The publish p99 of remote
+hosts fell from 33 to 16 ms for data and from 25 to 13 ms for listings, and stayed within 16% for the others.
+That of mapped hosts rose from 1.2–1.6 ms to 1.3–2.7 ms. This machine's noise is as large, so a cost to mapped
+hosts is neither shown nor excluded.
+
 ## Not built
 
 A write larger than a reservation still passes its space through the bitmaps, since a reservation has too few
