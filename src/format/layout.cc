@@ -73,7 +73,7 @@ Layout::Layout(const Geometry& geometry)
   heartbeats_ = append_region(geometry.max_hosts * kWordSize);
   descriptors_ =
       append_region(uint64_t{get_worker_count()} * kMaxTransactionWords * kDescriptorEntrySize);
-  global_words_ = append_region(kWordSize);
+  global_words_ = append_region(kGlobalWordCount * kWordSize);
   host_words_ = append_region(geometry.max_hosts * kWordSize * 2);
   worker_words_ = append_region(get_worker_count() * words_per_worker_ * kWordSize);
   for (const Heap heap : kHeaps) {

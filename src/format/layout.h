@@ -26,6 +26,7 @@ inline constexpr uint32_t kUnitsPerBitmapWord = 32;
 inline constexpr uint32_t kSlotsPerReclaimWord = 64;
 inline constexpr uint32_t kMaxFingerprintBits = 19;
 inline constexpr uint32_t kHostInfoSize = 512;
+inline constexpr uint32_t kGlobalWordCount = 16;
 // Both hold a write of kMaxAtomicWriteSize whose old and new blocks are all scattered.
 inline constexpr uint32_t kReservationSlotCount = 704;
 inline constexpr uint32_t kMaxTransactionWords = 768;
@@ -108,7 +109,11 @@ class Layout {
     return get_word_address(bitmaps_[heap], index);
   }
 
-  PoolOffset get_directory_move_word() const { return global_words_; }
+  // `index` is below kGlobalWordCount.
+  PoolOffset get_global_word(uint32_t index) const {
+    return get_word_address(global_words_, index);
+  }
+  PoolOffset get_directory_move_word() const { return get_global_word(0); }
 
   // Two words per host: its record, then the count of hazard slots that may be in use.
   PoolOffset get_host_word(HostIndex host) const {
