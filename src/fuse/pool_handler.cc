@@ -43,6 +43,7 @@ bool PoolHandler::can_block(uint32_t opcode) const {
     case FUSE_READDIR:
     case FUSE_COPY_FILE_RANGE:
     case FUSE_IOCTL:
+    case FUSE_SETXATTR:
     case FUSE_STATFS:
       return true;
     default:
@@ -104,6 +105,8 @@ Reply PoolHandler::route_call(const Call& call) {
           encode_space_usage(TRY(file_system_.get_space_usage(call.caller))));
     case FUSE_IOCTL:
       return run_ioctl(call);
+    case FUSE_SETXATTR:
+      return run_control_request(call);
     case FUSE_OPEN:
       return open_file(call);
     case FUSE_CREATE:

@@ -53,7 +53,10 @@ class PoolHandler final : public RequestHandler {
   // inode_requests.cc
   Reply set_attributes(const Call& call);
   Reply read_symlink(const Call& call);
+
+  // control_requests.cc
   Reply run_ioctl(const Call& call);
+  Reply run_control_request(const Call& call);
 
   // file_requests.cc
   Reply open_file(const Call& call);
