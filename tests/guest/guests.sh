@@ -1,0 +1,124 @@
+# shellcheck shell=bash
+# Sourced by the scripts of this directory: boots QEMU guests with a Debian kernel, and runs commands
+# in them as root. A guest sees the host's files, cannot change them, and has no network.
+set -euo pipefail
+
+guest_source_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
+source_directory=$(readlink -f "$guest_source_directory/../..")
+build_directory=$source_directory/build/${PRESET:-release}
+POOLFS_BINARY=$(readlink -m "${POOLFS_BINARY:-$build_directory/poolfs}")
+export POOLFS_BINARY
+core_count=${JOBS:-$(nproc)}
+timeout_seconds=${TIMEOUT_SECONDS:-600}
+guest_memory=${GUEST_MEMORY:-3G}
+# KVM is not detected, because a nested KVM can accept a guest and then fail to run its kernel.
+accelerator=${ACCELERATOR:-tcg,thread=multi}
+kernel_arguments='console=ttyS0 loglevel=4 mitigations=off oops=panic panic=-1'
+extra_qemu_options=()
+
+exit_with_error() {
+  echo "$0: $*" >&2
+  exit 1
+}
+
+run_qemu() {
+  LD_LIBRARY_PATH=$qemu_directory/usr/lib/x86_64-linux-gnu:$qemu_directory/lib/x86_64-linux-gnu \
+    exec setpriv --pdeathsig KILL "$qemu_directory/usr/bin/qemu-system-x86_64" \
+    -L "$qemu_directory/usr/share/qemu" -L "$qemu_directory/usr/share/seabios" \
+    -nodefaults -display none -no-reboot "$@"
+}
+
+build_initramfs() {
+  local root=$work_directory/initramfs-root
+  mkdir "$root"
+  cp -r "$kernel_directory/modules" "$guest_source_directory/init" /bin/busybox "$root"
+  (cd "$root" && find . | cpio --quiet --create --format newc) >"$work_directory/initramfs"
+  rm -r "$root"
+}
+
+# Ends this shell's jobs. A guest ends with the shell that started it, also after SIGKILL.
+remove_guests() {
+  local pids
+  mapfile -t pids < <(jobs -p)
+  { kill -KILL "${pids[@]}" || true; wait; } 2>/dev/null
+  rm -rf "$work_directory"
+}
+
+# prepare_guests KERNEL
+prepare_guests() {
+  [[ -x $POOLFS_BINARY ]] || exit_with_error "$POOLFS_BINARY does not exist; run ./dev build"
+  "$source_directory/scripts/install-packages" guest
+  qemu_directory=$("$guest_source_directory/fetch" qemu)
+  kernel_directory=$("$guest_source_directory/fetch" "$1")
+  work_directory=$(mktemp --directory /dev/shm/poolfs-guests-XXXXXX)
+  trap remove_guests EXIT
+  mkdir "$work_directory/share"
+  build_initramfs
+}
+
+# start_guest INDEX: returns at once. read_guest_result then waits for the boot.
+start_guest() {
+  local prefix=$work_directory/guest$1
+  rm -f "$prefix"-{command,monitor}.{in,out}
+  mkfifo "$prefix"-{command,monitor}.{in,out}
+  run_qemu -accel "$accelerator" -cpu max -smp 2 \
+    -machine q35,nvdimm=on -m "$guest_memory,slots=1,maxmem=64G" \
+    -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
+    -virtfs "local,path=$work_directory/share,mount_tag=share,security_model=none" \
+    -chardev "file,id=console,append=on,path=$prefix.log" -serial chardev:console \
+    -chardev "pipe,id=command,path=$prefix-command" -monitor "pipe:$prefix-monitor" \
+    -device virtio-serial -device virtserialport,chardev=command \
+    -kernel "$kernel_directory/vmlinuz" -initrd "$work_directory/initramfs" \
+    -append "$kernel_arguments guest_name=guest$1" \
+    "${extra_qemu_options[@]}" </dev/null >>"$prefix.log" 2>&1 &
+  echo $! >"$prefix.pid"
+}
+
+get_guest_pid() { cat "$work_directory/guest$1.pid"; }
+
+kill_guest() {
+  local pid
+  pid=$(get_guest_pid "$1")
+  { kill -KILL "$pid" && wait "$pid"; } 2>/dev/null || true
+}
+
+pause_guest() { echo stop 1<>"$work_directory/guest$1-monitor.in"; }
+resume_guest() { echo cont 1<>"$work_directory/guest$1-monitor.in"; }
+
+readonly guest_failure_status=124
+
+# read_guest_result INDEX: prints the output of the guest's current command, and returns its exit
+# status, or guest_failure_status if the guest ended or printed nothing for timeout_seconds.
+read_guest_result() {
+  local line="" fragment deadline=$((SECONDS + timeout_seconds)) failure=""
+  while [[ -z $failure ]]; do
+    if IFS= read -r -t 1 fragment; then
+      if [[ $line$fragment =~ ^(.*)guest-exit-status\ ([0-9]+)$ ]]; then
+        printf %s "${BASH_REMATCH[1]}"
+        return "${BASH_REMATCH[2]}"
+      fi
+      printf '%s\n' "$line$fragment"
+      line="" deadline=$((SECONDS + timeout_seconds))
+    else
+      line+=$fragment
+      kill -0 "$(get_guest_pid "$1")" 2>/dev/null || failure="ended"
+      ((SECONDS < deadline)) || failure="printed nothing for $timeout_seconds s"
+    fi
+  done <>"$work_directory/guest$1-command.out"
+  printf '%s\nguest %s %s. Its console:\n' "$line" "$1" "$failure" >&2
+  tail -n 60 "$work_directory/guest$1.log" >&2
+  return "$guest_failure_status"
+}
+
+# run_in_guest INDEX SCRIPT: runs SCRIPT with `bash -euo pipefail` in the current directory, with
+# the host's POOLFS_* and GTEST_* variables. The function `poolfs` runs POOLFS_BINARY.
+run_in_guest() {
+  {
+    declare -p PATH "${!POOLFS_@}" "${!GTEST_@}"
+    printf 'export HOME=/root TERM=dumb\ncd %q\n' "$PWD"
+    # shellcheck disable=SC2016 # The guest expands the variables.
+    printf '%s\n' 'poolfs() { "$POOLFS_BINARY" "$@"; }' "$2"
+  } >"$work_directory/share/command$1"
+  echo "/run/share/command$1" 1<>"$work_directory/guest$1-command.in"
+  read_guest_result "$1"
+}
