@@ -70,6 +70,8 @@ class File {
 struct Listing {
   InodeNumber parent{};
   std::vector<DirectoryEntry> entries;  // Unordered, without "." and "..".
+  uint32_t serial_number = 0;
+  uint32_t parent_serial_number = 0;  // `serial_number` if the parent has been freed.
 };
 
 // One host of a pool. Thread-safe. Every operation is linearizable across all hosts, checks POSIX

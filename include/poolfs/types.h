@@ -20,6 +20,11 @@ constexpr bool is_base_inode(InodeNumber inode) {
   return static_cast<uint64_t>(inode) < kOverlayInodeBit;
 }
 
+// A serial number is the value of st_ino and d_ino. It is the same on all hosts, never changes, and
+// is unique among the files that exist, but a new file may get that of a freed one. A base inode's
+// is its InodeNumber, which is below this value.
+inline constexpr uint32_t kFirstOverlaySerialNumber = uint32_t{1} << 30;
+
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
 inline constexpr size_t kMaxAtomicWriteSize = size_t{1} << 20;
@@ -47,6 +52,7 @@ struct Caller {
 
 struct Attributes {
   InodeNumber inode{};
+  uint32_t serial_number = 0;
   uint32_t mode = 0;  // File type and permission bits, as in st_mode.
   uint32_t link_count = 0;
   uint32_t uid = 0;
@@ -75,6 +81,7 @@ struct DirectoryEntry {
   std::string name;
   InodeNumber inode{};
   uint32_t type = 0;  // The S_IFMT bits of the mode.
+  uint32_t serial_number = 0;
 };
 
 enum class ReclaimScope {
@@ -91,6 +98,7 @@ struct UnlinkCondition {
   Timestamp access_time = 0;
   Timestamp modify_time = 0;
   Timestamp change_time = 0;
+  uint32_t serial_number = 0;  // Identifies the file if `inode` is 0.
 };
 
 enum class LockType : uint8_t { kUnlock, kShared, kExclusive };

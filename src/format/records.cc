@@ -5,6 +5,12 @@
 namespace poolfs {
 namespace {
 
+struct KeyHeader {
+  InodeNumber owner{};
+  RecordKind kind{};
+  uint8_t name_length = 0;
+};
+
 bool is_valid_type(uint32_t mode) {
   return S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) || S_ISSOCK(mode) ||
          S_ISCHR(mode) || S_ISBLK(mode);
@@ -27,10 +33,11 @@ bool is_valid_leaf(const Layout& layout, const Extent& extent) {
 
 Result<EntryKey> decode_key(std::span<const std::byte> record) {
   if (record.size() >= kKeyNameOffset) {
-    const NameRecord& header = view_as_array<NameRecord>(record).front();
-    if (record.size() >= kKeyNameOffset + header.name_length) {
-      const auto* name = reinterpret_cast<const char*>(record.data() + kKeyNameOffset);
-      return EntryKey{header.kind, header.parent, {name, header.name_length}};
+    const KeyHeader& header = view_as_array<KeyHeader>(record).front();
+    const size_t offset = header.kind == RecordKind::kName ? sizeof(NameRecord) : kKeyNameOffset;
+    if (record.size() >= offset + header.name_length) {
+      const auto* name = reinterpret_cast<const char*>(record.data() + offset);
+      return EntryKey{header.kind, header.owner, {name, header.name_length}};
     }
   }
   return make_error(EIO, "a record of {} bytes is shorter than its key", record.size());
@@ -77,9 +84,12 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
 
 Result<DecodedName> decode_name(std::span<const std::byte> bytes) {
   const EntryKey key = TRY(decode_key(bytes));
+  if (key.kind != RecordKind::kName) {
+    return make_error(EIO, "an entry of directory {} has the record kind {}", to_integer(key.owner),
+                      static_cast<int>(key.kind));
+  }
   const NameRecord& record = view_as_array<NameRecord>(bytes).front();
-  if (key.kind != RecordKind::kName || key.name.empty() ||
-      record.listing_slot >= PageHeader::kSlotCount ||
+  if (key.name.empty() || record.listing_slot >= PageHeader::kSlotCount ||
       (record.inode != kNoInode && !is_valid_type(uint32_t{record.type} << kTypeShift))) {
     return make_error(EIO, "an entry of directory {} is invalid", to_integer(key.owner));
   }

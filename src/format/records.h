@@ -12,11 +12,20 @@ namespace poolfs {
 inline constexpr InodeNumber kNoInode{0};
 
 constexpr uint64_t to_integer(InodeNumber inode) { return static_cast<uint64_t>(inode); }
+constexpr uint32_t get_base_serial_number(InodeNumber inode) {
+  return static_cast<uint32_t>(inode);
+}
 
-enum class RecordKind : uint8_t { kInode = 1, kName, kLocks };
+// {layout revision: 4, key kind: 4}. Only the key kind is hashed, so a record of a new revision
+// takes the table slot of the record that it replaces.
+enum class RecordKind : uint8_t { kInode = 0x01, kName = 0x12, kLocks = 0x03 };
+
+constexpr uint64_t get_key_kind(RecordKind kind) {
+  return extract_bits(static_cast<uint64_t>(kind), 0, 4);
+}
 
 // Every record in the table has `owner` at offset 0, `kind` at 8, the length of `name` at 9, and
-// `name` at kKeyNameOffset.
+// `name` after a NameRecord, or else at kKeyNameOffset.
 struct EntryKey {
   RecordKind kind{};
   InodeNumber owner{};
@@ -63,16 +72,23 @@ struct InodeRecord {
   uint8_t name_length = 0;
   uint8_t flags = 0;
   uint8_t tree_height = 0;  // 0 if the root is a leaf.
-  uint32_t mode = 0;
+  uint16_t mode = 0;
+  uint16_t reserved_cache_tree = 0;
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint32_t link_count = 0;  // 1 for a directory that has a name.
   uint32_t line = 0;
   uint64_t size = 0;
-  uint64_t block_count = 0;
-  InodeNumber parent{};  // Of a directory.
-  uint64_t device = 0;
+  uint32_t block_count = 0;
+  uint32_t reserved_checksum = 0;
+  InodeNumber parent{};  // Of a directory. In other inodes, reserved for the birth time.
+  uint64_t device = 0;   // Of a device. In other inodes, reserved for the publisher.
 
+  // The line of an overlay inode never changes, and no other inode has it meanwhile.
+  uint32_t get_serial_number() const {
+    return is_base_inode(number) ? get_base_serial_number(number)
+                                 : kFirstOverlaySerialNumber + line;
+  }
   bool has_flag(InodeFlag flag) const { return (flags & flag) != 0; }
   void set_flag(InodeFlag flag, bool is_set = true) {
     flags = static_cast<uint8_t>(is_set ? flags | flag : flags & ~flag);
@@ -81,7 +97,8 @@ struct InodeRecord {
   bool needs_reclamation() const { return is_orphan() || has_flag(kHasExcessBlocks); }
 };
 static_assert(sizeof(InodeRecord) == 64 && offsetof(InodeRecord, kind) == 8 &&
-              offsetof(InodeRecord, mode) == 12 && offsetof(InodeRecord, size) == 32);
+              offsetof(InodeRecord, mode) == 12 && offsetof(InodeRecord, size) == 32 &&
+              offsetof(InodeRecord, reserved_checksum) == 44 && kMaxFileBlocks <= UINT32_MAX);
 
 struct DecodedInode {
   InodeRecord record;
@@ -112,9 +129,11 @@ struct NameRecord {
   uint32_t listing_page = 0;
   InodeNumber inode{};
   LaneVersion birth{};
+  uint32_t serial_number = 0;  // Of `inode`, so that a listing loads no inode. 0 in a whiteout.
+  uint32_t reserved_checksum = 0;
 };
-static_assert(sizeof(NameRecord) == kKeyNameOffset && offsetof(NameRecord, kind) == 8 &&
-              offsetof(NameRecord, inode) == 16);
+static_assert(sizeof(NameRecord) == 40 && offsetof(NameRecord, kind) == 8 &&
+              offsetof(NameRecord, inode) == 16 && offsetof(NameRecord, serial_number) == 32);
 inline constexpr unsigned kTypeShift = 12;
 
 struct DecodedName {
@@ -138,7 +157,9 @@ struct LockRecord {
   InodeNumber inode{};
   RecordKind kind = RecordKind::kLocks;
   uint8_t name_length = 1;
-  std::array<uint8_t, 22> unused{};
+  std::array<uint8_t, 2> unused{};
+  uint32_t reserved_checksum = 0;
+  std::array<uint8_t, 16> header_padding{};
   char name = 0;
   std::array<uint8_t, 15> padding{};
 };

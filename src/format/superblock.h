@@ -6,23 +6,37 @@
 
 namespace poolfs {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr std::array<char, 8> kMagic = {'p', 'o', 'o', 'l', 'f', 's', '\r', '\n'};
 
-// At offset 0. Immutable. Every format version keeps `magic` and `format_version` where they are.
+// The bits of Superblock::features that this program implements.
+inline constexpr uint64_t kSupportedFeatures = 0;
+
+enum class UpgradeState : uint32_t { kComplete, kInProgress };
+
+// At offset 0. Only an upgrade changes it. Every format version keeps `magic` and `format_version`
+// where they are.
 struct Superblock {
   std::array<char, 8> magic{};
   uint32_t format_version = 0;
-  uint32_t unused = 0;
+  UpgradeState upgrade_state = UpgradeState::kComplete;
   Geometry geometry;
-  uint64_t checksum = 0;  // XXH3-64 of the preceding bytes.
+  uint64_t version1_checksum = 0;       // Left by an upgrade, and otherwise 0.
+  uint64_t features = 0;                // A program must implement each bit that is set.
+  std::array<uint64_t, 15> reserved{};  // For the parameters of features.
+  uint64_t checksum = 0;  // XXH3-64 of the preceding bytes, with `upgrade_state` taken as 0.
 };
-static_assert(sizeof(Superblock) == 120 && offsetof(Superblock, format_version) == 8 &&
-              offsetof(Superblock, geometry) == 16);
+static_assert(sizeof(Superblock) == 256 && offsetof(Superblock, format_version) == 8 &&
+              offsetof(Superblock, geometry) == 16 && offsetof(Superblock, features) == 120);
 
+uint64_t compute_superblock_checksum(Superblock superblock);
 Superblock encode_superblock(const Geometry& geometry);
 
-// Refuses a foreign, newer, corrupt or truncated pool with a message that names the cause.
+// Refuses a foreign or newer pool, and checks nothing else.
+Result<Superblock> read_unchecked_superblock(const Pool& pool, PoolReader& reader);
+// Refuses a corrupt or truncated pool, and unknown features. Ignores `upgrade_state`.
+Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock);
+// Both of the above. Also refuses a pool that needs an upgrade. Each error names its cause.
 Result<Layout> read_superblock(const Pool& pool, PoolReader& reader);
 
 }  // namespace poolfs

@@ -18,7 +18,8 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, RecordReference
   if (has_inode_facts(record.number, record.mode)) {
     inodes_[record.number].record = record;
   } else {
-    files_.push_back({record.number, record.mode & S_IFMT, record.link_count});
+    files_.push_back({record.number, uint32_t{record.mode} & S_IFMT, record.get_serial_number(),
+                      record.link_count});
   }
   const UnitLedger::Category category =
       record.is_orphan() ? &HeapAccount::orphaned : &HeapAccount::live;

@@ -4,6 +4,15 @@
 #include "fs/check_pass.h"
 
 namespace poolfs {
+namespace {
+
+Result<void> check_serial_number(uint32_t name_serial_number, uint32_t inode_serial_number) {
+  if (name_serial_number == inode_serial_number) return {};
+  return make_error(EIO, "a name has the serial number {}, but its inode has {}",
+                    name_serial_number, inode_serial_number);
+}
+
+}  // namespace
 
 Result<void> CheckPass::check_names() {
   std::ranges::sort(names_, {}, [](const NameFacts& name) { return name.get_position(); });
@@ -36,7 +45,8 @@ Result<void> CheckPass::check_names() {
 Result<void> CheckPass::check_name(const NameFacts& name, bool is_listed) {
   const NameRecord& record = name.record;
   const uint32_t type = uint32_t{record.type} << kTypeShift;
-  if (!has_inode_facts(record.inode, type)) file_names_.push_back({record.inode, type});
+  if (!has_inode_facts(record.inode, type))
+    file_names_.push_back({record.inode, type, record.serial_number});
   if (!is_listed) return make_error(EIO, "it is missing from listing page {}", record.listing_page);
   const InodeFacts& parent = inodes_[record.parent];
   const bool has_valid_birth =
@@ -46,12 +56,13 @@ Result<void> CheckPass::check_name(const NameFacts& name, bool is_listed) {
   if (!has_valid_birth && !(parent.record && parent.record->has_flag(kDeleting))) {
     return make_error(EIO, "it was born after its lane's version");
   }
-  if (record.inode == kNoInode || !has_inode_facts(record.inode, type)) return {};
+  if (record.inode == kNoInode) return check_serial_number(record.serial_number, 0);
+  if (!has_inode_facts(record.inode, type)) return {};
   const auto& inode = inodes_[record.inode].record;
   if (!inode || (inode->mode & S_IFMT) != type) {
     return make_error(EIO, "the overlay has no such inode of its type");
   }
-  return {};
+  return check_serial_number(record.serial_number, inode->get_serial_number());
 }
 
 Result<void> CheckPass::check_file_links() {
@@ -64,15 +75,19 @@ Result<void> CheckPass::check_file_links() {
     const bool has_record =
         file != files_.end() && (name == file_names_.end() || get_key(*file) <= get_key(*name));
     const FileFacts facts = has_record ? *file++ : *name;
+    const auto describe_object = [&] { return fmt::format("inode {}", to_integer(facts.number)); };
     uint64_t name_count = 0;
-    for (; name != file_names_.end() && get_key(*name) == get_key(facts); ++name) ++name_count;
+    for (; name != file_names_.end() && get_key(*name) == get_key(facts); ++name) {
+      ++name_count;
+      TRY(record_error(check_serial_number(name->serial_number, facts.serial_number), false,
+                       describe_object));
+    }
     if (name_count == facts.link_count) continue;
     const auto error =
         has_record ? make_error(EIO, "it has {} names, but a link count of {}", name_count,
                                 facts.link_count)
                    : make_error(EIO, "it has {} names, but no record of their type", name_count);
-    TRY(record_error(error, false,
-                     [&] { return fmt::format("inode {}", to_integer(facts.number)); }));
+    TRY(record_error(error, false, describe_object));
   }
   return {};
 }

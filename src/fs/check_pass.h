@@ -53,6 +53,7 @@ class CheckPass {
   struct FileFacts {
     InodeNumber number{};
     uint32_t type = 0;
+    uint32_t serial_number = 0;
     uint32_t link_count = 0;
   };
   struct BlockTotals {

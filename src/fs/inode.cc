@@ -12,7 +12,7 @@ Result<Inode> load_base_inode(Context& context, InodeNumber number) {
   Inode inode;
   const bool is_directory = S_ISDIR(attributes.mode);
   inode.record = {.number = number,
-                  .mode = attributes.mode,
+                  .mode = static_cast<uint16_t>(attributes.mode),
                   .uid = attributes.uid,
                   .gid = attributes.gid,
                   .link_count = is_directory ? 1 : attributes.link_count,
@@ -23,7 +23,7 @@ Result<Inode> load_base_inode(Context& context, InodeNumber number) {
   inode.record.block_count = divide_up(inode.record.size, kBlockSize);
   if (inode.record.size > 0) {
     auto* extent = new (context.txn.allocate_bytes(sizeof(Extent)).data())
-        Extent{0, static_cast<uint32_t>(inode.record.block_count), to_integer(base.data_offset)};
+        Extent{0, inode.record.block_count, to_integer(base.data_offset)};
     inode.root = {extent, 1};
   }
   inode.is_sealed = attributes.is_sealed;
@@ -88,7 +88,7 @@ Inode create_inode(Context& context, uint32_t mode, uint32_t gid) {
           .value_or(InodeNumber{stamp_number});
   const Timestamp time = context.get_time();
   return {.record = {.number = number,
-                     .mode = mode,
+                     .mode = static_cast<uint16_t>(mode),
                      .uid = context.caller.uid,
                      .gid = gid,
                      .link_count = 1},
@@ -180,12 +180,13 @@ Result<void> update_modify_time(Context& context, Inode& inode) {
 Attributes get_partial_attributes(const Inode& inode) {
   const InodeRecord& record = inode.record;
   return {.inode = record.number,
+          .serial_number = record.get_serial_number(),
           .mode = record.mode,
           .link_count = inode.is_directory() ? 2 * record.link_count : record.link_count,
           .uid = record.uid,
           .gid = record.gid,
           .size = inode.is_directory() ? kBlockSize : record.size,
-          .block_count = std::min(record.block_count, divide_up(record.size, kBlockSize)),
+          .block_count = std::min<uint64_t>(record.block_count, divide_up(record.size, kBlockSize)),
           .device = record.device,
           .is_sealed = inode.is_sealed,
           .is_pinned = record.has_flag(kPinned)};

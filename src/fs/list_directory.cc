@@ -12,11 +12,27 @@ namespace {
 // Loading every ring costs more than listing a small directory, which rarely changes meanwhile.
 constexpr uint32_t kMaxHeightWithoutRings = 2;
 
+Result<uint32_t> load_parent_serial_number(Context& context, const InodeRecord& directory) {
+  if (is_base_inode(directory.parent)) return get_base_serial_number(directory.parent);
+  const auto parent = load_unsettled_inode(context, directory.parent);
+  // Only a removed directory can outlive its parent.
+  if (!parent && parent.error().code == ESTALE && directory.is_orphan()) {
+    return directory.get_serial_number();
+  }
+  return parent.map([](const Inode& inode) { return inode.record.get_serial_number(); });
+}
+
+Listing make_listing(const Cut& cut, std::vector<DirectoryEntry> entries) {
+  return {cut.parent, std::move(entries), cut.serial_number, cut.parent_serial_number};
+}
+
 // Validation is the second collect that makes the lanes one snapshot.
 Result<Cut> load_cut(Context& context, InodeNumber number) {
   Transaction& txn = context.txn;
   const Inode directory = TRY(load_directory(context, number));
-  Cut cut{directory.record.parent, directory.record.is_orphan()};
+  Cut cut{directory.record.parent, directory.record.is_orphan(),
+          directory.record.get_serial_number(),
+          TRY(load_parent_serial_number(context, directory.record))};
   if (cut.is_removed || !directory.is_in_overlay()) return cut;
   const auto lanes = TRY(load_lanes(context, directory));
   for (const LaneTableEntry& lane : lanes) {
@@ -60,7 +76,7 @@ Result<Listing> take_snapshot(Volume& volume, const Caller& caller, InodeNumber 
   if (uses_rings) rings = TRY(volume.run_with_channel(caller.stop_token, load_ring_states));
   Cut cut = TRY(volume.run(caller, Access::kRead,
                            [&](Context& context) { return load_cut(context, directory); }));
-  if (cut.is_removed) return Listing{cut.parent, {}};
+  if (cut.is_removed) return make_listing(cut, {});
   if (!uses_rings && std::ranges::any_of(cut.roots, [](const auto& root) {
         return root.height > kMaxHeightWithoutRings;
       })) {
@@ -74,7 +90,7 @@ Result<Listing> take_snapshot(Volume& volume, const Caller& caller, InodeNumber 
           channel.add_count(Counter::kListingRestarts);
         if (entries && is_base_inode(directory))
           TRY(merge_base_entries(volume.get_image(), channel, directory, *entries));
-        return Listing{cut.parent, TRY(std::move(entries))};
+        return make_listing(cut, TRY(std::move(entries)));
       });
   // The whiteouts of a removed directory are freed without passing through a ring.
   if (listing && is_base_inode(directory) && !cut.roots.empty()) {

@@ -50,8 +50,8 @@ class Scan {
   Result<void> add_entry(std::span<const std::byte> bytes) {
     const DecodedName name = TRY(decode_name(bytes));
     if (name.record.parent == directory_ && !cut_.is_before(name.record.birth)) {
-      entries_.push_back(
-          {std::string(name.name), name.record.inode, uint32_t{name.record.type} << kTypeShift});
+      entries_.push_back({std::string(name.name), name.record.inode,
+                          uint32_t{name.record.type} << kTypeShift, name.record.serial_number});
     }
     return {};
   }

@@ -18,6 +18,8 @@ struct PageReference {
 struct Cut {
   InodeNumber parent{};
   bool is_removed = false;
+  uint32_t serial_number = 0;
+  uint32_t parent_serial_number = 0;
   std::vector<uint64_t> lane_versions{};
   // The lane table word and the version words. While they are unchanged, so is the directory.
   std::vector<PoolOperation> comparisons{};

@@ -15,11 +15,12 @@ Result<std::optional<ImageEntry>> find_base_entry(Context& context, const Name& 
 }
 
 Result<void> update_counts(Context& context, const Lane& lane, Name& name, InodeNumber inode,
-                           uint32_t type) {
+                           uint32_t type, uint32_t serial_number) {
   const int entry_count = int{inode != kNoInode} - int{name.exists()};
   const int subdirectory_count = int{S_ISDIR(type)} - int{S_ISDIR(name.type)};
   name.inode = inode;
   name.type = type;
+  name.serial_number = serial_number;
   return add_to_counts(context, lane, entry_count, subdirectory_count);
 }
 
@@ -31,7 +32,8 @@ Result<void> write_name_record(Context& context, const Lane& lane, Name& name) {
                           .listing_slot = static_cast<uint8_t>(name.listing_position.slot),
                           .listing_page = name.listing_position.page,
                           .inode = name.inode,
-                          .birth = lane.version};
+                          .birth = lane.version,
+                          .serial_number = name.serial_number};
   const auto bytes =
       context.txn.build_record({get_bytes(record), std::as_bytes(std::span(name.text))});
   const RecordReference reference =
@@ -71,10 +73,12 @@ Result<Name> find_name(Context& context, const Inode& directory, std::string_vie
     const NameRecord record = TRY(decode_name(name.entry.record)).record;
     name.inode = record.inode;
     name.type = uint32_t{record.type} << kTypeShift;
+    name.serial_number = record.serial_number;
     name.listing_position = {record.listing_page, record.listing_slot};
   } else if (const auto base_entry = TRY(find_base_entry(context, name))) {
     name.inode = base_entry->inode;
     name.type = base_entry->type;
+    name.serial_number = get_base_serial_number(base_entry->inode);
   }
   return name;
 }
@@ -98,12 +102,13 @@ Result<void> prefetch_name_change(Context& context, const Name& name) {
 }
 
 Result<void> bind_name(Context& context, const Lane& lane, Name& name, const Inode& inode) {
-  TRY(update_counts(context, lane, name, inode.record.number, inode.record.mode & S_IFMT));
+  TRY(update_counts(context, lane, name, inode.record.number, inode.record.mode & S_IFMT,
+                    inode.record.get_serial_number()));
   return store_name(context, lane, name);
 }
 
 Result<void> remove_name(Context& context, const Lane& lane, Name& name) {
-  TRY(update_counts(context, lane, name, kNoInode, 0));
+  TRY(update_counts(context, lane, name, kNoInode, 0, 0));
   if (TRY(find_base_entry(context, name))) return store_name(context, lane, name);
   TRY(retire_record(context.worker, name.entry.reference, name.directory, lane.version));
   TRY(free_listing_slot(context, name.listing_position));
@@ -114,13 +119,15 @@ Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
                        const Lane& target_lane, Name& target) {
   if (source.directory != target.directory || target.exists() || target.entry.is_present ||
       TRY(find_base_entry(context, source))) {
-    TRY(update_counts(context, target_lane, target, source.inode, source.type));
+    TRY(update_counts(context, target_lane, target, source.inode, source.type,
+                      source.serial_number));
     TRY(store_name(context, target_lane, target));
     return remove_name(context, source_lane, source);
   }
   // The target takes over the source's listing slot, so no count and no page header changes.
   target.inode = source.inode;
   target.type = source.type;
+  target.serial_number = source.serial_number;
   target.listing_position = source.listing_position;
   TRY(write_name_record(context, target_lane, target));
   TRY(retire_record(context.worker, source.entry.reference, source.directory, source_lane.version));

@@ -11,6 +11,7 @@ struct Name {
   std::string_view text;
   InodeNumber inode = kNoInode;
   uint32_t type = 0;  // The S_IFMT bits.
+  uint32_t serial_number = 0;
   TableEntry entry;
   ListingPosition listing_position;  // If `entry` is present.
 
@@ -26,7 +27,7 @@ Result<Inode> load_named_inode(Context& context, const Name& name);
 // Announces the words that changing or removing `name` will list.
 Result<void> prefetch_name_change(Context& context, const Name& name);
 
-// Makes `name` refer to `inode`.
+// Makes `name` refer to `inode`, which has its line unless it is a base inode.
 Result<void> bind_name(Context& context, const Lane& lane, Name& name, const Inode& inode);
 // Leaves a whiteout if the base image has the name.
 Result<void> remove_name(Context& context, const Lane& lane, Name& name);

@@ -47,7 +47,7 @@ Result<void> check_may_remove(const Caller& caller, const Inode& directory, cons
 }
 
 void clear_privilege_bits(const Caller& caller, Inode& inode) {
-  uint32_t& mode = inode.record.mode;
+  uint16_t& mode = inode.record.mode;
   mode &= ~S_ISUID;
   if ((mode & S_ISGID) != 0 && ((mode & S_IXGRP) != 0 || !is_in_group(caller, inode.record.gid))) {
     mode &= ~S_ISGID;

@@ -30,7 +30,10 @@ Result<void> require_condition(Context& context, const Inode& inode,
   refresh_times(context, inode);
   const InodeTimes expected_times = {condition.access_time, condition.modify_time,
                                      condition.change_time};
-  if (inode.record.number != condition.inode || TRY(load_times(context, inode)) != expected_times) {
+  const bool is_same_file = condition.inode != kNoInode
+                                ? inode.record.number == condition.inode
+                                : inode.record.get_serial_number() == condition.serial_number;
+  if (!is_same_file || TRY(load_times(context, inode)) != expected_times) {
     return make_error(ECANCELED);
   }
   // Every change of a time lists the change time, or copies the inode up.

@@ -14,7 +14,7 @@ size_t encode_directory_entry(const DirectoryEntry& entry, uint64_t next_offset,
   const size_t size = FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
   if (size > buffer.size()) return 0;
   fuse_dirent header{};
-  header.ino = static_cast<uint64_t>(entry.inode);
+  header.ino = entry.serial_number;
   header.off = next_offset;
   header.namelen = entry.name.size();
   header.type = IFTODT(entry.type);
@@ -40,7 +40,8 @@ Reply PoolHandler::read_directory(const Call& call) {
   if (arguments.offset == 0 || !listing) {
     listing = TRY(file_system_.list_directory(call.caller, call.node.inode));
     listing->entries.insert(listing->entries.begin(),
-                            {{".", call.node.inode, S_IFDIR}, {"..", listing->parent, S_IFDIR}});
+                            {{".", call.node.inode, S_IFDIR, listing->serial_number},
+                             {"..", listing->parent, S_IFDIR, listing->parent_serial_number}});
   }
   const std::span<std::byte> buffer = call.request.reply_buffer.first(arguments.size);
   size_t reply_size = 0;

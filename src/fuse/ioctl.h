@@ -12,7 +12,7 @@
 namespace poolfs::fuse {
 
 struct ConditionalUnlinkArguments {
-  UnlinkCondition condition;  // `inode` is st_ino; the times are those of stat(2).
+  UnlinkCondition condition;  // `serial_number` and the times are those of stat(2).
   std::array<char, kMaxNameLength + 1> name{};  // NUL-terminated.
 };
 

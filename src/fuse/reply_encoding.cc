@@ -29,7 +29,7 @@ fuse_attr_out encode_attributes(const Attributes& attributes) {
   fuse_attr_out reply{};
   reply.attr_valid = attributes.is_sealed ? kUnlimitedTimeout : 0;
   fuse_attr& encoded = reply.attr;
-  encoded.ino = static_cast<uint64_t>(attributes.inode);
+  encoded.ino = attributes.serial_number;
   encoded.size = attributes.size;
   encoded.blocks = attributes.block_count * (kBlockSize / kSectorSize);
   encode_time(attributes.access_time, encoded.atime, encoded.atimensec);

@@ -20,7 +20,7 @@ namespace poolfs {
 
 inline constexpr std::array<char, 8> kImageMagic = {'p', 'o', 'o', 'l', 'i', 'm', 'g', '\n'};
 inline constexpr uint32_t kImageVersion = 1;
-inline constexpr uint64_t kMaxImageInodeCount = UINT32_MAX - 1;
+inline constexpr uint64_t kMaxImageInodeCount = kFirstOverlaySerialNumber - 1;
 
 struct ImageHeader {
   std::array<char, 8> magic = kImageMagic;

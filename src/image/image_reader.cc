@@ -34,7 +34,11 @@ Result<void> validate_header(const ImageHeader& header, uint64_t region_size) {
     return make_error(EIO, "base image version {} differs from supported version {}",
                       header.version, kImageVersion);
   }
-  if (header.inode_count == 0 || header.inode_count > kMaxImageInodeCount ||
+  if (header.inode_count > kMaxImageInodeCount) {
+    return make_error(EIO, "the base image has {} inodes, but at most {} are supported",
+                      header.inode_count, kMaxImageInodeCount);
+  }
+  if (header.inode_count == 0 ||
       get_image_inode_offset(uint64_t{header.inode_count} + 1) > header.data_offset ||
       header.data_offset > header.size || header.size > region_size) {
     return make_error(EIO,
@@ -167,6 +171,7 @@ Result<ImageInode> ImageReader::read_inode(PoolReader& reader, InodeNumber inode
   const bool is_directory = S_ISDIR(record.mode);
   return ImageInode{
       .attributes = {.inode = inode,
+                     .serial_number = get_base_serial_number(inode),
                      .mode = record.mode,
                      .link_count = record.link_count,
                      .uid = record.uid,
@@ -234,7 +239,8 @@ Result<std::vector<DirectoryEntry>> ImageReader::list_entries(PoolReader& reader
                         has_valid_names &=
                             is_valid_image_name(name) &&
                             get_image_bucket_index(name, directory.entry_count) == index;
-                        entries.push_back({std::string(name), entry.inode, entry.type});
+                        entries.push_back({std::string(name), entry.inode, entry.type,
+                                           get_base_serial_number(entry.inode)});
                       }));
   }
   if (!has_valid_names) return make_inode_error(number, "an entry has an invalid name or bucket");

@@ -6,7 +6,7 @@
 namespace poolfs {
 
 KeyHash KeyHash::compute(const Geometry& geometry, const EntryKey& key) {
-  const std::array<uint64_t, 2> prefix = {to_integer(key.owner), static_cast<uint64_t>(key.kind)};
+  const std::array<uint64_t, 2> prefix = {to_integer(key.owner), get_key_kind(key.kind)};
   const XXH128_hash_t hash = XXH3_128bits_withSeed(
       key.name.data(), key.name.size(),
       XXH3_64bits_withSeed(prefix.data(), sizeof(prefix), geometry.hash_seed));

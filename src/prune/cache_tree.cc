@@ -35,7 +35,7 @@ class TreeScanner {
     TRY(read_file_states());
     std::erase_if(tree_.files, [](const CacheFile& file) { return file.link_count == 0; });
     std::ranges::sort(tree_.files, {}, [](const CacheFile& file) {
-      return std::pair(file.get_last_use_time(), file.state.inode);
+      return std::pair(file.get_last_use_time(), file.state.serial_number);
     });
     return std::move(tree_);
   }
@@ -63,7 +63,7 @@ class TreeScanner {
       ++directory.entry_count;
       if (entry->d_type == DT_DIR) {
         child_paths.push_back(fmt::format("{}{}/", directory.path, name));
-      } else if (!is_base_inode(InodeNumber{entry->d_ino})) {
+      } else if (entry->d_ino >= kFirstOverlaySerialNumber) {
         directory.names.append(name).push_back('\0');
       }
     }
@@ -151,10 +151,10 @@ Result<CacheFile> read_file_state(int directory_fd, CacheFile file) {
   if (is_mount_point || (!S_ISREG(status.stx_mode) && !S_ISLNK(status.stx_mode))) {
     return make_error(ENOENT);
   }
-  file.state = {.inode = InodeNumber{status.stx_ino},
-                .access_time = make_timestamp(status.stx_atime.tv_sec, status.stx_atime.tv_nsec),
+  file.state = {.access_time = make_timestamp(status.stx_atime.tv_sec, status.stx_atime.tv_nsec),
                 .modify_time = make_timestamp(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
-                .change_time = make_timestamp(status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec)};
+                .change_time = make_timestamp(status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec),
+                .serial_number = static_cast<uint32_t>(status.stx_ino)};
   file.block_count = static_cast<uint32_t>(status.stx_blocks / (kBlockSize / S_BLKSIZE));
   file.link_count = status.stx_nlink;
   return file;

@@ -14,7 +14,8 @@ constexpr int kScanPauseFactor = 9;
 // Removes the names of the first inode from `files`, and returns them.
 std::span<const CacheFile> take_inode(std::span<const CacheFile>& files) {
   size_t count = 1;
-  while (count < files.size() && files[count].state.inode == files[0].state.inode) ++count;
+  while (count < files.size() && files[count].state.serial_number == files[0].state.serial_number)
+    ++count;
   return std::exchange(files, files.subspan(count)).first(count);
 }
 

@@ -173,6 +173,14 @@ std::vector<DamageCase> list_namespace_damage() {
       {"WrongListingSlot", edit_name("many/1", [](auto& name) { name.listing_slot ^= 1; })},
       {"BirthInTheFuture", edit_name("many/1", [](auto& name) { name.birth.value += 1000; })},
       {"ChangedName", edit_name("many/10", [](auto& name) { name.name_length = 1; })},
+      {"WrongSerialNumberOfFile",
+       [](const PoolEditor& pool) {
+         ++pool.get_name("files/hard_link").serial_number;
+         return name_inode(pool.get_name("files/hard_link").inode);
+       }},
+      {"WrongSerialNumberOfDirectory", edit_name("a/b", [](auto& name) { ++name.serial_number; })},
+      {"WrongSerialNumberOfBaseFile",
+       edit_name("base_link", [](auto& name) { ++name.serial_number; })},
       {"WrongEntryCount", add_to_lane_word("many", kLaneEntryCountWord, 1)},
       {"WrongSubdirectoryCount",
        add_to_lane_word("a", kLaneRootWord, LaneRoot{.subdirectory_count = 1}.encode())},
@@ -183,6 +191,7 @@ std::vector<DamageCase> list_namespace_damage() {
          pool.get_inode("a").parent = inner_entry.parent;
          pool.get_inode("a/b/c").parent = kRootInode;
          std::swap(root_entry.inode, inner_entry.inode);
+         std::swap(root_entry.serial_number, inner_entry.serial_number);
          return name_inode(inner_entry.inode);
        }},
       {"NameMissingFromListing",

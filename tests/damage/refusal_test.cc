@@ -31,8 +31,19 @@ std::vector<RefusalCase> list_refusal_cases() {
       {"ZeroFilled", [](auto& bytes) { bytes.assign(bytes.size(), '\0'); }, "not a poolfs pool"},
       {"Text", [](auto& bytes) { bytes = "#!/bin/sh\n"; }, "not a poolfs pool"},
       {"Random", [](auto& bytes) { bytes = generate_content(1, 1 << 20); }, "not a poolfs pool"},
-      {"NewerFormat", [](auto& bytes) { bytes[offsetof(Superblock, format_version)] = 2; },
-       "format version 2 is newer than supported version 1"},
+      {"NewerFormat", [](auto& bytes) { bytes[offsetof(Superblock, format_version)] = 3; },
+       "format version 3 is newer than supported version 2"},
+      {"UnknownFeature",
+       [](auto& bytes) {
+         auto& superblock = *reinterpret_cast<Superblock*>(bytes.data());
+         superblock.features = uint64_t{1} << 40;
+         superblock.checksum = compute_superblock_checksum(superblock);
+       },
+       "unsupported feature bits 0x10000000000; upgrade poolfs"},
+      {"OlderFormat", [](auto& bytes) { bytes[offsetof(Superblock, format_version)] = 1; },
+       "run `poolfs upgrade`"},
+      {"IncompleteUpgrade", [](auto& bytes) { bytes[offsetof(Superblock, upgrade_state)] = 1; },
+       "run `poolfs upgrade` again"},
       {"CorruptGeometry", [](auto& bytes) { bytes[offsetof(Superblock, geometry) + 17] ^= 1; },
        "superblock is corrupt"},
   };

@@ -160,8 +160,11 @@ TEST_P(SystemCallTest, ConditionalUnlinkSparesATouchedFile) {
   const auto read_condition = [&] {
     const struct stat status = get_status(first_ / "file");
     const auto convert = [](timespec time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; };
-    return UnlinkCondition{InodeNumber{status.st_ino}, convert(status.st_atim),
-                           convert(status.st_mtim), convert(status.st_ctim)};
+    return UnlinkCondition{{},
+                           convert(status.st_atim),
+                           convert(status.st_mtim),
+                           convert(status.st_ctim),
+                           static_cast<uint32_t>(status.st_ino)};
   };
   write_file(first_ / "file", "");
   const FileDescriptor root = open_file(first_, O_RDONLY);

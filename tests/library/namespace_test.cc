@@ -171,8 +171,9 @@ TEST_P(NamespaceTest, SpecialFilesKeepTypeAndDevice) {
     const Attributes attributes = REQUIRE(second_.get_attributes("node"));
     EXPECT_EQ(attributes.mode, type | 0600);
     EXPECT_EQ(attributes.device, device);
-    EXPECT_THAT(REQUIRE(second_->list_directory({}, kRootInode)).entries,
-                ElementsAre(testing::FieldsAre("node", attributes.inode, type)));
+    EXPECT_THAT(
+        REQUIRE(second_->list_directory({}, kRootInode)).entries,
+        ElementsAre(testing::FieldsAre("node", attributes.inode, type, attributes.serial_number)));
     ASSERT_OK(second_.unlink("node"));
   }
   EXPECT_FALSE(first_.make_node("node", S_IFDIR | 0700));
