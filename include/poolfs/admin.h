@@ -77,4 +77,22 @@ Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool);
 // promise, and is refused with EBUSY while that host is evidently running.
 Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index);
 
+struct UpgradeOptions {
+  // The operator's promise that no host with a record in the pool will store to it again. Without
+  // it, only hosts whose process on this machine is gone are recovered.
+  bool should_fence_hosts = false;
+};
+
+struct UpgradeReport {
+  uint32_t previous_version = 0;  // Equal to `format_version` if there was nothing to do.
+  uint32_t format_version = 0;
+  uint64_t rewritten_name_count = 0;
+};
+
+// Converts the pool file or DAX device at `location` to the current format, in place. Fails with
+// nothing changed if the pool may be in use (EBUSY), is damaged (EIO) or lacks space (ENOSPC).
+// After an interruption, a further call completes it. Unlike the functions above, it takes a host
+// record while it runs.
+Result<UpgradeReport> upgrade_pool(const std::string& location, const UpgradeOptions& options = {});
+
 }  // namespace poolfs

@@ -7,6 +7,7 @@ namespace poolfs {
 
 uint64_t compute_superblock_checksum(Superblock superblock) {
   superblock.upgrade_state = UpgradeState::kComplete;
+  superblock.version1_fields = {};
   return XXH3_64bits(&superblock, offsetof(Superblock, checksum));
 }
 
@@ -39,7 +40,7 @@ Result<Superblock> read_unchecked_superblock(const Pool& pool, PoolReader& reade
 Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock) {
   const std::string& location = pool.get_location();
   if (superblock.format_version != kFormatVersion ||
-      superblock.upgrade_state > UpgradeState::kInProgress ||
+      superblock.upgrade_state > UpgradeState::kCommitted ||
       superblock.checksum != compute_superblock_checksum(superblock)) {
     return make_error(EIO, "{}: the superblock is corrupt (checksum mismatch)", location);
   }
@@ -69,7 +70,7 @@ Result<Layout> read_superblock(const Pool& pool, PoolReader& reader) {
                       location, superblock.format_version, kFormatVersion);
   }
   auto layout = decode_superblock(pool, superblock);
-  if (layout && superblock.upgrade_state == UpgradeState::kInProgress) {
+  if (layout && superblock.upgrade_state != UpgradeState::kComplete) {
     return make_error(EINVAL,
                       "{}: the upgrade to format version {} is incomplete; run `poolfs upgrade` "
                       "again",

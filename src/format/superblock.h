@@ -12,7 +12,8 @@ inline constexpr std::array<char, 8> kMagic = {'p', 'o', 'o', 'l', 'f', 's', '\r
 // The bits of Superblock::features that this program implements.
 inline constexpr uint64_t kSupportedFeatures = 0;
 
-enum class UpgradeState : uint32_t { kComplete, kInProgress };
+// Only `poolfs upgrade` opens a pool whose state is not kComplete.
+enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
 
 // At offset 0. Only an upgrade changes it. Every format version keeps `magic` and `format_version`
 // where they are.
@@ -20,14 +21,17 @@ struct Superblock {
   std::array<char, 8> magic{};
   uint32_t format_version = 0;
   UpgradeState upgrade_state = UpgradeState::kComplete;
+  // Zero, or cleared by the upgrade. A format 1 host that reconnects to a server compares only
+  // the hash seed, and must not find its own here.
+  std::array<std::byte, 112> version1_fields{};
   Geometry geometry;
-  uint64_t version1_checksum = 0;       // Left by an upgrade, and otherwise 0.
   uint64_t features = 0;                // A program must implement each bit that is set.
-  std::array<uint64_t, 15> reserved{};  // For the parameters of features.
-  uint64_t checksum = 0;  // XXH3-64 of the preceding bytes, with `upgrade_state` taken as 0.
+  std::array<uint64_t, 34> reserved{};  // For the parameters of features.
+  // XXH3-64 of the preceding bytes, with `upgrade_state` and `version1_fields` taken as 0.
+  uint64_t checksum = 0;
 };
-static_assert(sizeof(Superblock) == 256 && offsetof(Superblock, format_version) == 8 &&
-              offsetof(Superblock, geometry) == 16 && offsetof(Superblock, features) == 120);
+static_assert(sizeof(Superblock) == 512 && offsetof(Superblock, format_version) == 8 &&
+              offsetof(Superblock, geometry) == 128 && offsetof(Superblock, features) == 224);
 
 uint64_t compute_superblock_checksum(Superblock superblock);
 Superblock encode_superblock(const Geometry& geometry);

@@ -18,10 +18,22 @@
 
 namespace poolfs {
 
+// Returns a table record in the current format. The result is valid until the next call.
+using RecordConverter =
+    std::function<Result<std::span<const std::byte>>(std::span<const std::byte>)>;
+
+// check_pool() for a pool whose superblock has been read. `convert_record` may be empty.
+Result<CheckReport> check_attached_pool(Attachment& attachment,
+                                        const RecordConverter& convert_record);
+
 class CheckPass {
  public:
-  CheckPass(Channel& channel, const ImageReader& image)
-      : channel_(channel), layout_(channel.get_layout()), image_(image), ledger_(layout_) {}
+  CheckPass(Channel& channel, const ImageReader& image, const RecordConverter& convert_record)
+      : channel_(channel),
+        layout_(channel.get_layout()),
+        image_(image),
+        convert_record_(convert_record),
+        ledger_(layout_) {}
 
   // Fails only if the pool cannot be read.
   Result<void> run();
@@ -107,6 +119,7 @@ class CheckPass {
   Channel& channel_;
   const Layout& layout_;
   const ImageReader& image_;
+  const RecordConverter& convert_record_;
   UnitLedger ledger_;
   std::vector<std::string> local_errors_;
   std::vector<std::string> global_errors_;

@@ -91,17 +91,18 @@ CheckReport CheckPass::make_report(bool is_exact) const {
   return report;
 }
 
-Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& environment) {
-  const auto attachment = TRY(attach_pool(pool, environment));
-  Channel channel(*attachment);
-  const size_t cache_size = pool->is_remote() ? FileSystemOptions().image_cache_size : 0;
-  const auto image = TRY(ImageReader::open(channel, attachment->layout.get_image(), cache_size));
+Result<CheckReport> check_attached_pool(Attachment& attachment,
+                                        const RecordConverter& convert_record) {
+  Environment& environment = attachment.environment;
+  Channel channel(attachment);
+  const size_t cache_size = channel.is_remote() ? FileSystemOptions().image_cache_size : 0;
+  const auto image = TRY(ImageReader::open(channel, attachment.layout.get_image(), cache_size));
   const Result<void> image_result = image->validate(channel);
 
   const auto deadline = environment.get_monotonic_time() + kIdleTimeout;
   for (int pass_count = 1;; ++pass_count) {
     const auto status_words = TRY(load_status_words(channel));
-    CheckPass pass(channel, *image);
+    CheckPass pass(channel, *image, convert_record);
     TRY(pass.run());
     CheckReport report = pass.make_report(TRY(load_status_words(channel)) == status_words);
     if (!image_result) report.errors.push_back(describe_error(image_result.error()));
@@ -112,6 +113,11 @@ Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& e
     }
     environment.sleep_for(kRetryDelay);
   }
+}
+
+Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& environment) {
+  const auto attachment = TRY(attach_pool(pool, environment));
+  return check_attached_pool(*attachment, {});
 }
 
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool) {

@@ -52,9 +52,12 @@ Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_coun
       is_disturbed_ = true;
       continue;
     }
-    const auto record = RecordBatch::get_record(batch[index]);
+    auto record = RecordBatch::get_record(batch[index]);
     const auto describe_object = [&] { return describe_entry(slots[index], record); };
-    const Result<void> local_result = check_slot(slots[index], comparison.expected.value, record);
+    const Result<void> local_result = [&]() -> Result<void> {
+      if (convert_record_) record = TRY(convert_record_(record));
+      return check_slot(slots[index], comparison.expected.value, record);
+    }();
     TRY(record_error(local_result, true, describe_object));
     if (local_result) {
       TRY(record_error(account_entry(slots[index], comparison.expected.value, record), false,

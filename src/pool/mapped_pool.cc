@@ -58,7 +58,11 @@ Result<std::shared_ptr<MappedPool>> map_pool(const std::string& location, FileDe
   TRY(check_cpu_features(has_write_back));
 
   struct flock lock = make_lock(F_RDLCK, LockByte::kUser);
-  if (fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return make_system_error("cannot lock the pool");
+  if (fcntl(file.get(), F_OFD_SETLK, &lock) != 0) {
+    if (errno == EAGAIN)
+      return make_error(EBUSY, "`poolfs upgrade` is running; wait until it ends");
+    return make_system_error("cannot lock the pool");
+  }
   MemoryMapping mapping = TRY(MemoryMapping::map_file(file.get(), geometry.size,
                                                       std::max(geometry.alignment, kHugePageSize)));
   return std::make_shared<MappedPool>(location, std::move(file), std::move(mapping),
@@ -126,6 +130,14 @@ Result<bool> MappedPool::is_open_elsewhere() const {
   struct flock lock = make_lock(F_WRLCK, LockByte::kUser);
   if (fcntl(file_.get(), F_OFD_GETLK, &lock) != 0) return make_system_error(location_);
   return lock.l_type != F_UNLCK;
+}
+
+Result<void> MappedPool::acquire_exclusive_lock() const {
+  struct flock lock = make_lock(F_WRLCK, LockByte::kUser);
+  if (fcntl(file_.get(), F_OFD_SETLK, &lock) == 0) return {};
+  if (errno != EAGAIN) return make_system_error(location_);
+  return make_error(EBUSY, "{}: in use by a mount or a server on this machine; stop it first",
+                    location_);
 }
 
 Result<FileDescriptor> MappedPool::acquire_server_lock() const {

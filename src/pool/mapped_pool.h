@@ -45,6 +45,9 @@ class MappedPool final : public Pool {
 
   // True if another MappedPool on this machine, in any process, has the same file or device open.
   Result<bool> is_open_elsewhere() const;
+  // Fails with EBUSY if is_open_elsewhere(). Otherwise nothing else on this machine can open the
+  // pool until this object is destroyed.
+  Result<void> acquire_exclusive_lock() const;
 
   // Returns the holder of the lock that admits one memory server. Fails with EBUSY while another
   // server holds it, even a paused one. Mapped hosts are not excluded.

@@ -65,6 +65,11 @@ bool Attachment::confirm_membership(const Word& word) {
   return false;
 }
 
+Result<Superblock> fetch_unchecked_superblock(Pool& pool) {
+  SuperblockReader reader(pool);
+  return read_unchecked_superblock(pool, reader);
+}
+
 Result<std::unique_ptr<Attachment>> attach_pool(std::shared_ptr<Pool> pool,
                                                 Environment& environment) {
   SuperblockReader reader(*pool);

@@ -52,6 +52,8 @@ class SeededEnvironment final : public Environment {
     return {.has_maintenance_thread = false, .environment = this};
   }
 
+  void observe_sleeps(std::function<void()> observer) { sleep_observer_ = std::move(observer); }
+
   Timestamp get_wall_time() override {
     constexpr Timestamp kStartTime = 1'700'000'000'000'000'000;
     return kStartTime + get_monotonic_time().count();
@@ -60,7 +62,10 @@ class SeededEnvironment final : public Environment {
     return elapsed_ += std::chrono::milliseconds(1);
   }
   uint64_t generate_random() override { return random_(); }
-  void sleep_for(std::chrono::nanoseconds duration) override { elapsed_ += duration; }
+  void sleep_for(std::chrono::nanoseconds duration) override {
+    elapsed_ += duration;
+    if (sleep_observer_) sleep_observer_();
+  }
   Result<std::unique_ptr<LivenessLock>> acquire_liveness_lock(uint64_t incarnation) override {
     incarnations_.push_back(incarnation);
     return std::make_unique<LivenessLock>();
@@ -76,6 +81,7 @@ class SeededEnvironment final : public Environment {
   Liveness earlier_liveness_;
   std::chrono::nanoseconds elapsed_{};
   std::vector<uint64_t> incarnations_;
+  std::function<void()> sleep_observer_;
 };
 
 }  // namespace poolfs::test

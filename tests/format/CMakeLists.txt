@@ -1,4 +1,8 @@
-poolfs_add_test(format_test SOURCES fixture_test.cc manifest.cc LIBRARIES poolfs_sample_pool)
+poolfs_add_test(format_test
+                SOURCES fixture_test.cc manifest.cc upgrade_command_test.cc upgrade_crash_test.cc
+                        upgrade_fixture.cc upgrade_test.cc
+                LIBRARIES poolfs_sample_pool)
+add_dependencies(format_test poolfs_cli)
 
 # `cmake --build --preset release --target format_fixture` rewrites the fixture of the current format
 # version. Never do that for a version that has been released.

@@ -1,34 +1,28 @@
-// Every later version of poolfs must open a pool that format version 1 wrote.
+// Every later version of poolfs must upgrade a pool that format version 1 wrote.
 #include <gmock/gmock.h>
 
 #include "damage/sample_pool.h"
-#include "manifest.h"
-#include "support/commands.h"
 #include "support/result_assertions.h"
-#include "support/test_pool.h"
+#include "support/test_host.h"
+#include "upgrade_fixture.h"
 
 namespace poolfs::test {
 namespace {
 
 class FormatVersion1Test : public testing::Test {
  protected:
-  void SetUp() override {
-    const std::string path = directory_.get_path() / "pool";
-    run_shell_checked(R"(gzip -dc "$1" >"$2")", {get_fixture_path(1, "pool.gz"), path});
-    pool_ = REQUIRE(open_pool(path));
-  }
+  void SetUp() override { ASSERT_OK(upgrade_with_fencing(pool_)); }
 
-  TemporaryDirectory directory_;
-  std::shared_ptr<Pool> pool_;
+  const std::shared_ptr<Pool> pool_ = load_version1_pool();
 };
 
 TEST_F(FormatVersion1Test, EveryNameAttributeAndByteMatchesTheManifest) {
-  EXPECT_EQ(describe_pool(pool_), read_file(get_fixture_path(1, "manifest")));
+  expect_upgraded_manifest(pool_);
 }
 
 // The manifest came from the library too, so this compares with what was written.
 TEST_F(FormatVersion1Test, HoldsWhatItsWriterWrote) {
-  const TestHost host(REQUIRE(FileSystem::join(pool_)));
+  const TestHost host(REQUIRE(FileSystem::join(pool_, {.has_maintenance_thread = false})));
   EXPECT_THAT(REQUIRE(host.list_names("moves")), testing::ElementsAre("target"));
   EXPECT_EQ(REQUIRE(host.read_file("moves/target")), "moved");
   EXPECT_THAT(REQUIRE(host.list_names("base")),
@@ -43,9 +37,7 @@ TEST_F(FormatVersion1Test, HoldsWhatItsWriterWrote) {
   }
 }
 
-TEST_F(FormatVersion1Test, RecoversItsHostsAndFreesItsFiles) {
-  ASSERT_OK(fence_host(pool_, 0));
-  ASSERT_OK(fence_host(pool_, 1));
+TEST_F(FormatVersion1Test, FreesItsOrphansAndFiles) {
   const TestHost host(REQUIRE(FileSystem::join(pool_, {.has_maintenance_thread = false})));
   for (const char* directory : {"a", "base", "files", "many", "moves"}) {
     ASSERT_OK(host.write_file(fmt::format("{}/new", directory), "content"));
