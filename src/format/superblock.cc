@@ -6,8 +6,8 @@
 namespace poolfs {
 
 uint64_t compute_superblock_checksum(Superblock superblock) {
+  if (superblock.upgrade_state != UpgradeState::kComplete) superblock.version1_fields = {};
   superblock.upgrade_state = UpgradeState::kComplete;
-  superblock.version1_fields = {};
   return XXH3_64bits(&superblock, offsetof(Superblock, checksum));
 }
 

@@ -27,7 +27,7 @@ struct Superblock {
   Geometry geometry;
   uint64_t features = 0;                // A program must implement each bit that is set.
   std::array<uint64_t, 34> reserved{};  // For the parameters of features.
-  // XXH3-64 of the preceding bytes, with `upgrade_state` and `version1_fields` taken as 0.
+  // XXH3-64 of the preceding bytes, as they are once any upgrade is complete.
   uint64_t checksum = 0;
 };
 static_assert(sizeof(Superblock) == 512 && offsetof(Superblock, format_version) == 8 &&
