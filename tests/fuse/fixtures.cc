@@ -1,5 +1,7 @@
 #include "fixtures.h"
 
+#include <grp.h>
+
 #include "fuse/timed_handler.h"
 #include "support/result_assertions.h"
 
@@ -11,6 +13,23 @@ void TwoMountTest::SetUp() {
   cluster_ = &start_cluster(get_cluster_options());
   first_ = cluster_->get_mount(0);
   second_ = cluster_->get_mount(1);
+}
+
+void MultiUserTest::SetUp() {
+  if (geteuid() != 0) GTEST_SKIP() << "switching users needs root";
+  TwoMountTest::SetUp();
+}
+
+TestClusterOptions MultiUserTest::get_cluster_options() {
+  return {.extra_arguments = {"--mount-option=--allow-other"}};
+}
+
+int MultiUserTest::run_as_user(const std::vector<gid_t>& groups, const std::function<int()>& body) {
+  return run_in_process([&] {
+    const bool has_switched =
+        setgroups(groups.size(), groups.data()) == 0 && setgid(kUser) == 0 && setuid(kUser) == 0;
+    return has_switched ? body() : ForkedProcess::kExceptionStatus;
+  });
 }
 
 ObservedMount::ObservedMount(const TestCluster& cluster, const MountTransports& transports)

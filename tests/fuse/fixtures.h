@@ -21,6 +21,18 @@ class TwoMountTest : public MountTest {
   Path second_;
 };
 
+// Mounts with --allow-other.
+class MultiUserTest : public TwoMountTest {
+ protected:
+  static constexpr uid_t kUser = 1000;
+  static constexpr gid_t kSharedGroup = 2000;
+
+  void SetUp() override;
+  TestClusterOptions get_cluster_options() override;
+  // Runs `body` in a process of kUser with the supplementary `groups`. Returns its exit status.
+  static int run_as_user(const std::vector<gid_t>& groups, const std::function<int()>& body);
+};
+
 // A host served by the test process, which counts its requests and can run a hook before one.
 // Use it only from a ForkedProcess: a process that crashes while it waits for itself never ends.
 class ObservedMount final : private fuse::RequestHandler {

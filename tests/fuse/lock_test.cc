@@ -10,17 +10,6 @@
 namespace poolfs::test {
 namespace {
 
-int try_flock(const FileDescriptor& file, int operation) {
-  return get_call_errno(flock(file.get(), operation | LOCK_NB));
-}
-
-// Makes SIGUSR1 interrupt a system call without restarting it.
-void install_signal_handler() {
-  struct sigaction action {};
-  action.sa_handler = [](int) {};
-  sigaction(SIGUSR1, &action, nullptr);
-}
-
 class LockTest : public TwoMountTest {
  protected:
   FileDescriptor open_lock_file(const Path& mount, int access_mode = O_RDWR) {

@@ -1,7 +1,6 @@
 // System calls whose translation between the kernel and the library can go wrong.
 #include <dirent.h>
 #include <gmock/gmock.h>
-#include <grp.h>
 #include <linux/fs.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -176,29 +175,6 @@ TEST_P(SystemCallTest, ConditionalUnlinkSparesATouchedFile) {
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST(SystemCallTest);
-
-class MultiUserTest : public TwoMountTest {
- protected:
-  static constexpr uid_t kUser = 1000;
-  static constexpr gid_t kSharedGroup = 2000;
-
-  void SetUp() override {
-    if (geteuid() != 0) GTEST_SKIP() << "switching users needs root";
-    TwoMountTest::SetUp();
-  }
-
-  TestClusterOptions get_cluster_options() override {
-    return {.extra_arguments = {"--mount-option=--allow-other"}};
-  }
-
-  static int run_as_user(const std::vector<gid_t>& groups, const std::function<int()>& body) {
-    return run_in_process([&] {
-      const bool has_switched =
-          setgroups(groups.size(), groups.data()) == 0 && setgid(kUser) == 0 && setuid(kUser) == 0;
-      return has_switched ? body() : ForkedProcess::kExceptionStatus;
-    });
-  }
-};
 
 TEST_P(MultiUserTest, SupplementaryGroupGrantsAccessToASetgidDirectory) {
   create_directory(first_ / "shared");

@@ -1,6 +1,8 @@
 #include "system_calls.h"
 
+#include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -12,14 +14,17 @@
 #include "support/result_assertions.h"
 
 namespace poolfs::test {
-namespace {
 
 int64_t check_call(int64_t result, const std::string& context) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), context);
   return result;
 }
 
-}  // namespace
+bool is_kernel_at_least(int major, int minor) {
+  utsname names{};
+  check_call(uname(&names), "uname");
+  return strverscmp(names.release, fmt::format("{}.{}", major, minor).c_str()) >= 0;
+}
 
 FileDescriptor open_file(const Path& path, int flags, mode_t mode) {
   return FileDescriptor(check_call(open(path.c_str(), flags | O_CLOEXEC, mode), path));
@@ -33,6 +38,12 @@ int try_open(const Path& path, int flags, mode_t mode) {
 struct stat get_status(const Path& path) {
   struct stat status {};
   check_call(lstat(path.c_str(), &status), path);
+  return status;
+}
+
+struct stat get_status(const FileDescriptor& file) {
+  struct stat status {};
+  check_call(fstat(file.get(), &status), "fstat");
   return status;
 }
 
@@ -53,6 +64,14 @@ void write_all(const FileDescriptor& file, std::string_view data) {
   }
 }
 
+void write_range(const FileDescriptor& file, off_t offset, std::string_view data) {
+  while (!data.empty()) {
+    const int64_t size = check_call(pwrite(file.get(), data.data(), data.size(), offset), "pwrite");
+    data.remove_prefix(size);
+    offset += size;
+  }
+}
+
 void publish_file(const Path& path, std::string_view content) {
   const Path temporary = fmt::format("{}.{}", path.native(), gettid());
   write_all(open_file(temporary, O_WRONLY | O_CREAT | O_EXCL), content);
@@ -69,6 +88,30 @@ int set_record_lock(const FileDescriptor& file, int command, short type, off_t s
     .l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length, .l_pid = 0
   };
   return get_call_errno(fcntl(file.get(), command, &lock));
+}
+
+int try_flock(const FileDescriptor& file, int operation) {
+  return get_call_errno(flock(file.get(), operation | LOCK_NB));
+}
+
+const char* get_lock_name(LockKind kind) {
+  return std::array{"flock", "F_SETLKW", "F_OFD_SETLKW"}.at(static_cast<size_t>(kind));
+}
+
+void set_lock(const FileDescriptor& file, LockKind kind, short type) {
+  if (kind == LockKind::kFlock) {
+    const int operation = type == F_UNLCK ? LOCK_UN : type == F_RDLCK ? LOCK_SH : LOCK_EX;
+    check_call(flock(file.get(), operation), "flock");
+  } else if (set_record_lock(file, kind == LockKind::kRecord ? F_SETLKW : F_OFD_SETLKW, type) !=
+             0) {
+    check_call(-1, get_lock_name(kind));
+  }
+}
+
+void install_signal_handler() {
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  sigaction(SIGUSR1, &action, nullptr);
 }
 
 Mapping::Mapping(const FileDescriptor& file, size_t size, int protection, int flags)

@@ -132,6 +132,7 @@ Result<void> FaultProxy::relay_frames(int client, const std::stop_token& stop_to
     request = encode_frame(frame);
     if (frame.type == FrameType::kHello) hello = request;
     if (frame.type != FrameType::kBatch) continue;
+    std::this_thread::sleep_for(delay_.load());
     TRY(decode_batch(frame, std::numeric_limits<uint64_t>::max(), batch));
     if (const std::optional<Fault> fault = take_fault(batch)) {
       return inject_fault(*fault, batch, client, {std::move(server), hello, request});

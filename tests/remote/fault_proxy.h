@@ -1,6 +1,8 @@
 // A TCP proxy on loopback that breaks one chosen batch between a host and the memory server.
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <functional>
 #include <list>
 #include <mutex>
@@ -40,6 +42,9 @@ class FaultProxy {
 
   const std::string& get_url() const { return url_; }
 
+  // Holds each later batch for `delay` before the server receives it.
+  void set_delay(std::chrono::milliseconds delay) { delay_ = delay; }
+
   void arm_fault(Fault fault);
   FaultStatus get_fault_status();
   void disarm_fault();
@@ -66,6 +71,7 @@ class FaultProxy {
   std::string url_;
   FileDescriptor listener_;
 
+  std::atomic<std::chrono::milliseconds> delay_{};
   std::mutex mutex_;
   std::optional<Fault> fault_;
   FaultStatus fault_status_ = FaultStatus::kBatchNotReached;
