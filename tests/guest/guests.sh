@@ -8,7 +8,6 @@ source_directory=$(readlink -f "$guest_source_directory/../..")
 build_directory=$source_directory/build/${PRESET:-release}
 POOLFS_BINARY=$(readlink -m "${POOLFS_BINARY:-$build_directory/poolfs}")
 export POOLFS_BINARY
-core_count=${JOBS:-$(nproc)}
 timeout_seconds=${TIMEOUT_SECONDS:-600}
 guest_memory=${GUEST_MEMORY:-3G}
 # KVM is not detected, because a nested KVM can accept a guest and then fail to run its kernel.
