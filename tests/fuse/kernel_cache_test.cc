@@ -1,5 +1,8 @@
 // What the kernel caches (R12), measured by the requests that reach the daemon.
 
+#include <sys/mount.h>
+#include <sys/utsname.h>
+
 #include "fixtures.h"
 
 namespace poolfs::test {
@@ -173,7 +176,6 @@ POOLFS_INSTANTIATE_MOUNT_TEST(KernelCacheTest);
 
 using NodeLimitTest = ObservedMountTest;
 
-// Needs Linux 6.18. Earlier kernels forget unused nodes only under memory pressure.
 TEST_P(NodeLimitTest, UnusedNodesArePruned) {
   constexpr uint64_t kFileCount = 2 * fuse::NodeTable::kRetainedNodeCount;
   start_hosts({"--max-entries", std::to_string(4 * kFileCount)});
@@ -184,6 +186,13 @@ TEST_P(NodeLimitTest, UnusedNodesArePruned) {
               return 0;
             }),
             0);
+  // Earlier kernels forget unused nodes only when they shrink their cache, which a remount causes.
+  if (utsname system{}; uname(&system) == 0 && strverscmp(system.release, "6.18") < 0) {
+    EXPECT_EQ(run_in_process([&] {
+                return get_call_errno(mount(nullptr, local_.c_str(), nullptr, MS_REMOUNT, nullptr));
+              }),
+              0);
+  }
   EXPECT_TRUE(wait_until([&] { return observed_->count_nodes() <= kFileCount * 3 / 4; }));
 }
 
