@@ -1,5 +1,5 @@
-// Describes to ThreadSanitizer the synchronization that it cannot observe. These functions are
-// empty in every other build.
+// Describes to ThreadSanitizer the synchronization that it cannot observe. In every other build
+// this compiles to nothing.
 #pragma once
 
 #include <cstddef>
@@ -20,17 +20,19 @@ inline void ignore_data_races([[maybe_unused]] std::span<std::byte> bytes) {
 #endif
 }
 
-// What precedes annotate_release(key) happens before what follows a later annotate_acquire(key).
-inline void annotate_release([[maybe_unused]] void* key) {
+// Declares that a scope happens after each scope with the same `key` that has already ended. Scopes
+// that overlap in time remain concurrent.
+class ExternallyOrderedScope {
+ public:
 #ifdef __SANITIZE_THREAD__
-  __tsan_release(key);
-#endif
-}
+  explicit ExternallyOrderedScope(void* key) : key_(key) { __tsan_acquire(key_); }
+  ~ExternallyOrderedScope() { __tsan_release(key_); }
 
-inline void annotate_acquire([[maybe_unused]] void* key) {
-#ifdef __SANITIZE_THREAD__
-  __tsan_acquire(key);
+ private:
+  void* key_;
+#else
+  explicit ExternallyOrderedScope(void* /*key*/) {}
 #endif
-}
+};
 
 }  // namespace poolfs

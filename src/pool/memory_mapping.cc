@@ -4,6 +4,8 @@
 
 #include <memory>
 
+#include "common/thread_sanitizer.h"
+
 namespace poolfs {
 
 Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment) {
@@ -19,6 +21,8 @@ Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uin
     return make_system_error(fmt::format("cannot map {} bytes", size));
   }
   mapping.bytes_ = {static_cast<std::byte*>(address), size};
+  // A reader copies pool bytes while they may be reused, and validates them afterwards.
+  ignore_data_races(mapping.bytes_);
   // Both are hints. A core dump must not contain every user's files.
   madvise(address, size, MADV_HUGEPAGE);
   madvise(address, size, MADV_DONTDUMP);

@@ -1,10 +1,13 @@
 #include "fuse/transport/dispatcher.h"
 
+#include "common/thread_sanitizer.h"
 #include "fuse/transport/thread_status.h"
 
 namespace poolfs::fuse {
 
 Reply Dispatcher::dispatch_request(Request& request) {
+  // The kernel orders a reply before the requests that use its node ID or file handle.
+  const ExternallyOrderedScope ordered_scope(this);
   const fuse_in_header& header = request.header;
   if (header.opcode == FUSE_INTERRUPT) {
     record_interrupt(request.take_arguments<fuse_interrupt_in>().unique);
