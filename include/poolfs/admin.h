@@ -26,6 +26,8 @@ struct HostStatus {
   uint32_t pid = 0;
   std::string description;
   Timestamp heartbeat_time = 0;  // By that host's clock.
+  // How far that clock was ahead of the pool time then. Negative if it was behind.
+  std::chrono::nanoseconds clock_skew{};
   uint64_t reserved_bytes = 0;
   uint64_t open_file_count = 0;
 };
@@ -36,6 +38,7 @@ struct PoolStatus {
   uint64_t image_size = 0;
   uint32_t max_hosts = 0;
   std::chrono::milliseconds lease{};
+  Timestamp time = 0;  // The pool time of the latest tick of any host.
   SpaceUsage space;
   // Element i counts the sampled home buckets for which a miss reads i + 2 buckets.
   std::vector<uint64_t> probe_length_histogram;

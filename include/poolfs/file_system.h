@@ -144,6 +144,8 @@ class FileSystem {
   // One round of heartbeat, expiry, recovery of dead hosts and reclamation.
   Result<void> run_maintenance();
 
+  // The pool time, which all timestamps come from.
+  Timestamp get_time() const;
   uint64_t get_counter(Counter counter) const;
   uint32_t get_host_index() const;
   // True if operations wait for a network.

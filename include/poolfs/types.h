@@ -37,7 +37,7 @@ inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 43;
 
 // Nanoseconds since the Unix epoch.
 using Timestamp = int64_t;
-// In an AttributeUpdate: the current time of the calling host.
+// In an AttributeUpdate: the current pool time.
 inline constexpr Timestamp kTimeNow = std::numeric_limits<Timestamp>::min();
 
 // The identity that an operation runs as. User 0 bypasses permission checks.

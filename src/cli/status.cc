@@ -19,10 +19,23 @@ struct StatusArguments {
   std::chrono::milliseconds interval = std::chrono::seconds(2);
 };
 
-// Compares the clocks of two machines, so it is as exact as their synchronization.
-double get_heartbeat_age_seconds(const HostStatus& host) {
-  const auto now = static_cast<double>(get_system_environment().get_wall_time());
-  return std::max(0.0, now - static_cast<double>(host.heartbeat_time)) / 1e9;
+// Far above the error of clocks that NTP synchronizes.
+constexpr std::chrono::milliseconds kMaxClockSkew{500};
+
+bool is_clock_skewed(const HostStatus& host) { return abs(host.clock_skew) > kMaxClockSkew; }
+
+double get_clock_skew_seconds(const HostStatus& host) {
+  return std::chrono::duration<double>(host.clock_skew).count();
+}
+
+// The published pool time stands still while all hosts do. This machine's clock then gives the age,
+// measured from the host's wall time or its pool time, whichever is later.
+double get_heartbeat_age_seconds(const PoolStatus& status, const HostStatus& host) {
+  const Timestamp pool_time = host.heartbeat_time - host.clock_skew.count();
+  const Timestamp now = get_system_environment().get_wall_time();
+  return static_cast<double>(std::max({Timestamp{0}, status.time - pool_time,
+                                       now - std::max(pool_time, host.heartbeat_time)})) /
+         1e9;
 }
 
 // A miss reads both candidate buckets, which is element 0 of the histogram.
@@ -63,7 +76,9 @@ void print_json_status(const std::string& location, const PoolStatus& status) {
                      {"host_name", host.host_name},
                      {"pid", host.pid},
                      {"description", host.description},
-                     {"heartbeat_age_seconds", get_heartbeat_age_seconds(host)},
+                     {"heartbeat_age_seconds", get_heartbeat_age_seconds(status, host)},
+                     {"clock_skew_seconds", get_clock_skew_seconds(host)},
+                     {"is_clock_skewed", is_clock_skewed(host)},
                      {"reserved_bytes", host.reserved_bytes},
                      {"open_file_count", host.open_file_count}});
   }
@@ -74,6 +89,7 @@ void print_json_status(const std::string& location, const PoolStatus& status) {
                    {"block_size", kBlockSize},
                    {"max_hosts", status.max_hosts},
                    {"lease_seconds", std::chrono::duration<double>(status.lease).count()},
+                   {"pool_time_seconds", static_cast<double>(status.time) / 1e9},
                    {"space", space},
                    {"probe_length",
                     {{"mean", get_mean_probe_length(status.probe_length_histogram)},
@@ -83,17 +99,26 @@ void print_json_status(const std::string& location, const PoolStatus& status) {
                    {"hosts", hosts}});
 }
 
-void print_host_table(const std::vector<HostStatus>& hosts) {
+void print_host_table(const PoolStatus& status) {
   constexpr std::string_view kRow = "{:>4}  {:<7}  {:<6}  {:>9}  {:>10}  {:>6}  {:<24}  {}\n";
   fmt::print(kRow, "HOST", "STATE", "ACCESS", "HEARTBEAT", "RESERVED", "OPEN", "MACHINE:PID",
              "DESCRIPTION");
-  for (const HostStatus& host : hosts) {
+  for (const HostStatus& host : status.hosts) {
     fmt::print(kRow, host.index, get_host_state_name(host.state),
                host.is_remote ? "remote" : "mapped",
-               fmt::format("{:.1f} s", get_heartbeat_age_seconds(host)),
+               fmt::format("{:.1f} s", get_heartbeat_age_seconds(status, host)),
                format_size(host.reserved_bytes), host.open_file_count,
                fmt::format("{}:{}", escape_control_characters(host.host_name), host.pid),
                escape_control_characters(host.description));
+  }
+  for (const HostStatus& host : status.hosts) {
+    if (!is_clock_skewed(host)) continue;
+    const double skew = get_clock_skew_seconds(host);
+    fmt::print(
+        "warning: clock skew: host {} ({}) is {:.1f} s {} the pool time; synchronize the clocks of "
+        "all hosts\n",
+        host.index, escape_control_characters(host.host_name), std::abs(skew),
+        skew > 0 ? "ahead of" : "behind");
   }
 }
 
@@ -116,7 +141,7 @@ void print_text_status(const std::string& location, const PoolStatus& status) {
              get_mean_probe_length(status.probe_length_histogram),
              get_max_probe_length(status.probe_length_histogram), status.orphan_count,
              status.hosts.size(), status.max_hosts);
-  if (!status.hosts.empty()) print_host_table(status.hosts);
+  if (!status.hosts.empty()) print_host_table(status);
 }
 
 Result<int> show_status(const StatusArguments& arguments) {

@@ -60,7 +60,8 @@ Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, 
   TRY(bind_name(context, TRY(enter_lane(context, directory)), name, inode));
   prefetch_next_inode(context);
   Attributes attributes = get_partial_attributes(inode);
-  attributes.access_time = attributes.modify_time = attributes.change_time = context.get_time();
+  attributes.access_time = attributes.modify_time = attributes.change_time =
+      inode.initial_times[kChangeTimeWord];
   return attributes;
 }
 

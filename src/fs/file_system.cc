@@ -26,10 +26,13 @@ Result<void> FileSystem::reclaim_space(ReclaimScope scope) {
 
 Result<void> FileSystem::run_maintenance() {
   TRY(volume_->run_monitor({}));
+  TRY(volume_->exchange_time({}, false));
   return volume_->run_reclaimer({});
 }
 
 void FileSystem::begin_leave() { volume_->begin_leave(); }
+
+Timestamp FileSystem::get_time() const { return volume_->get_clock().get_time(); }
 
 uint64_t FileSystem::get_counter(Counter counter) const { return volume_->get_counter(counter); }
 

@@ -160,6 +160,7 @@ Result<InodeTimes> load_times(Context& context, const Inode& inode) {
     times[word] =
         static_cast<Timestamp>(TRY(context.txn.load(get_inode_word(context.layout, inode, word))));
   }
+  context.observe_change_time(times[kChangeTimeWord]);
   return times;
 }
 
@@ -168,12 +169,20 @@ Result<void> store_time(Context& context, Inode& inode, InodeWord word, Timestam
   return context.txn.store(get_inode_word(context.layout, inode, word), time);
 }
 
+Result<Timestamp> get_next_change_time(Context& context, const Inode& inode) {
+  if (inode.is_in_overlay()) {
+    context.observe_change_time(static_cast<Timestamp>(
+        TRY(context.txn.load(get_inode_word(context.layout, inode, kChangeTimeWord)))));
+  }
+  return context.get_time();
+}
+
 Result<void> update_change_time(Context& context, Inode& inode) {
-  return store_time(context, inode, kChangeTimeWord, context.get_time());
+  return store_time(context, inode, kChangeTimeWord, TRY(get_next_change_time(context, inode)));
 }
 
 Result<void> update_modify_time(Context& context, Inode& inode) {
-  TRY(store_time(context, inode, kModifyTimeWord, context.get_time()));
+  TRY(store_time(context, inode, kModifyTimeWord, TRY(get_next_change_time(context, inode))));
   return update_change_time(context, inode);
 }
 

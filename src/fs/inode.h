@@ -55,6 +55,8 @@ void refresh_times(Context& context, const Inode& inode);
 Result<InodeTimes> load_times(Context& context, const Inode& inode);
 // Copies the inode up if need be.
 Result<void> store_time(Context& context, Inode& inode, InodeWord word, Timestamp time);
+// The pool time, which is no earlier than the change time of `inode`.
+Result<Timestamp> get_next_change_time(Context& context, const Inode& inode);
 Result<void> update_change_time(Context& context, Inode& inode);
 // Sets the modification and change times.
 Result<void> update_modify_time(Context& context, Inode& inode);

@@ -94,7 +94,9 @@ Result<Lane> enter_lane(Context& context, Inode& directory) {
   const Lane lane{
       line, LaneVersion::make(index, TRY(decode_lane_version(TRY(txn.load(version_word)))) + 1)};
   TRY(txn.store(version_word, lane.version.get_version()));
-  TRY(txn.store(get_lane_word(context.layout, lane.line, kLaneTimeWord), context.get_time()));
+  const PoolOffset time_word = get_lane_word(context.layout, lane.line, kLaneTimeWord);
+  context.observe_change_time(static_cast<Timestamp>(TRY(txn.load(time_word))));
+  TRY(txn.store(time_word, context.get_time()));
   return lane;
 }
 
@@ -182,6 +184,7 @@ Result<Attributes> load_attributes(Context& context, const Inode& inode) {
     attributes.link_count = extract_bits(link_count, 0, LaneRoot::kSubdirectoryBits);
   }
   if (latest_time && !inode.record.has_flag(kClearsLaneTimes)) {
+    context.observe_change_time(*latest_time);
     attributes.modify_time = *latest_time;
     attributes.change_time = std::max(attributes.change_time, *latest_time);
   }

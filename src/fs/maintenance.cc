@@ -4,6 +4,7 @@
 #include "common/interruptible_sleep.h"
 #include "fs/inode.h"
 #include "fs/reclaim.h"
+#include "host/clock_synchronizer.h"
 #include "host/retire_ring.h"
 
 namespace poolfs {
@@ -34,9 +35,11 @@ class ExclusiveSection {
   bool is_entered_;
 };
 
-std::jthread start_periodic_thread(const char* name, std::chrono::nanoseconds interval,
+std::jthread start_periodic_thread(const char* name,
+                                   std::function<std::chrono::nanoseconds()> get_interval,
                                    std::function<Result<void>(const std::stop_token&)> task) {
-  return std::jthread([name, interval, task = std::move(task)](const std::stop_token& stop_token) {
+  return std::jthread([name, get_interval = std::move(get_interval),
+                       task = std::move(task)](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), name);
     std::string logged_message;
     while (!stop_token.stop_requested()) {
@@ -46,7 +49,7 @@ std::jthread start_periodic_thread(const char* name, std::chrono::nanoseconds in
         logged_message = describe_error(result.error());
         spdlog::error("{}: {}", name, logged_message);
       }
-      sleep_unless_stopped(interval, stop_token);
+      sleep_unless_stopped(get_interval(), stop_token);
     }
   });
 }
@@ -58,10 +61,32 @@ void Volume::start_threads() {
   const auto poll_pool = [this, period, count = uint64_t{0}](const auto& stop_token) mutable {
     return run_monitor(stop_token, count++ % period == 0);
   };
-  threads_.push_back(
-      start_periodic_thread("monitor", Monitor::get_poll_interval(get_layout()), poll_pool));
-  threads_.push_back(start_periodic_thread("reclaimer", kReclaimInterval,
+  const auto get_poll_interval = [this] { return Monitor::get_poll_interval(get_layout()); };
+  threads_.push_back(start_periodic_thread("monitor", get_poll_interval, poll_pool));
+  const auto get_reclaim_interval = [] { return kReclaimInterval; };
+  threads_.push_back(start_periodic_thread("reclaimer", get_reclaim_interval,
                                            std::bind_front(&Volume::run_reclaimer, this)));
+  const auto get_time_until_tick = [this] {
+    return ClockSynchronizer::get_time_until_tick(clock_, get_environment().generate_random());
+  };
+  // The first call precedes the first tick, and start_clock() has just done its work.
+  const auto run_tick = [this, is_first = true](const auto& stop_token) mutable {
+    return std::exchange(is_first, false) ? Result<void>() : exchange_time(stop_token, true);
+  };
+  threads_.push_back(start_periodic_thread("clock", get_time_until_tick, run_tick));
+}
+
+Result<void> Volume::start_clock() {
+  TRY(run_with_channel({}, [this](Channel& channel) {
+    return ClockSynchronizer(clock_, channel).start_clock(options_.has_maintenance_thread);
+  }));
+  return run_monitor({}, false);
+}
+
+Result<void> Volume::exchange_time(const std::stop_token& stop_token, bool can_wait) {
+  return run_with_channel(stop_token, [&](Channel& channel) {
+    return ClockSynchronizer(clock_, channel).exchange_time(can_wait);
+  });
 }
 
 Result<void> Volume::run_monitor(const std::stop_token& stop_token, bool should_watch_hosts) {

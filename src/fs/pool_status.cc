@@ -1,5 +1,6 @@
 #include <cstring>
 
+#include "format/clock_words.h"
 #include "format/records.h"
 #include "format/superblock.h"
 #include "fs/reclaim.h"
@@ -77,6 +78,12 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
   status.probe_length_histogram = TRY(sample_table(channel)).probe_length_histogram;
   status.orphan_count = TRY(count_orphans(channel));
 
+  Word clock_word;
+  auto load =
+      PoolOperation::make_load(ClockWord::get_address(attachment->layout), {&clock_word, 1});
+  TRY(channel.execute_reads({&load, 1}));
+  status.time = ClockWord::decode(clock_word.value).time;
+
   const auto hosts = TRY(load_host_table(channel));
   const auto heartbeats = TRY(load_heartbeats(channel));
   for (uint32_t index = 0; index < hosts.size(); ++index) {
@@ -87,7 +94,9 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
     host.state = record.state;
     host.is_remote = record.is_remote;
     host.incarnation = record.incarnation;
-    host.heartbeat_time = static_cast<Timestamp>(heartbeats[index].tag);
+    const auto heartbeat = Heartbeat::decode(heartbeats[index]);
+    host.heartbeat_time = heartbeat.wall_time;
+    host.clock_skew = std::chrono::nanoseconds(heartbeat.get_skew());
     TRY(add_host_details(channel, hosts, host));
   }
   return status;

@@ -137,7 +137,8 @@ Result<void> apply_update(Context& context, Inode& inode, const AttributeUpdate&
   const auto store_optional_time = [&](InodeWord word,
                                        std::optional<Timestamp> time) -> Result<void> {
     if (!time) return {};
-    return store_time(context, inode, word, *time == kTimeNow ? context.get_time() : *time);
+    return store_time(context, inode, word,
+                      *time == kTimeNow ? TRY(get_next_change_time(context, inode)) : *time);
   };
   TRY(store_optional_time(kAccessTimeWord, update.access_time));
   TRY(store_optional_time(kModifyTimeWord,

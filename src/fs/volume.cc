@@ -32,6 +32,7 @@ Result<std::unique_ptr<Volume>> Volume::join(std::unique_ptr<Attachment> attachm
                                          volume->is_remote() ? options.image_cache_size : 0));
   volume->base_root_ = TRY(volume->image_->read_inode(channel, kRootInode));
   TRY(volume->add_incarnation({}));
+  TRY(volume->start_clock());
   if (options.has_maintenance_thread) volume->start_threads();
   return volume;
 }
@@ -55,7 +56,7 @@ Result<void> Volume::add_incarnation(const std::stop_token& stop_token) {
   lock.unlock();
   if (!description.empty()) TRY(host->write_info(host->get_monitor_channel(), description));
   lock.lock();
-  workers_.set_latest_host(*incarnations_.emplace_back(std::move(host)).host);
+  workers_.set_latest_host(*incarnations_.emplace_back(std::move(host), clock_).host);
   are_open_inodes_unprotected_ = !inodes.empty();
   return {};
 }

@@ -43,11 +43,10 @@ struct Context {
 
   Allocator& get_allocator() const { return *worker.allocator; }
   const ImageReader& get_image() const;
-  // The same for the whole attempt.
-  Timestamp get_time() {
-    if (!time) time = worker.channel.get_attachment().environment.get_wall_time();
-    return *time;
-  }
+  // The pool time. The same for the whole attempt, unless observe_change_time() raises it.
+  Timestamp get_time();
+  // Makes every later get_time() of this host exceed `change_time`, which was loaded from the pool.
+  void observe_change_time(Timestamp change_time);
   tl::unexpected<Error> request_preparation(Preparation::Kind kind, InodeNumber inode = {}) {
     preparation = {kind, inode};
     return make_error(kNeedsPreparation);
@@ -71,6 +70,7 @@ class Volume {
   Result<ImageInode> read_base_inode(Channel& channel, InodeNumber number) const {
     return number == kRootInode ? base_root_ : image_->read_inode(channel, number);
   }
+  PoolClock& get_clock() { return clock_; }
   HazardTable& get_hazards() { return hazards_; }
   OrphanQueue& get_orphans() { return orphans_; }
   WorkerPool& get_workers() { return workers_; }
@@ -132,13 +132,15 @@ class Volume {
   // Each does nothing while another thread is in it.
   Result<void> run_monitor(const std::stop_token& stop_token, bool should_watch_hosts = true);
   Result<void> run_reclaimer(const std::stop_token& stop_token);
+  Result<void> exchange_time(const std::stop_token& stop_token, bool can_wait);
 
  private:
   struct Incarnation {
-    explicit Incarnation(std::unique_ptr<Host> joined_host) : host(std::move(joined_host)) {}
+    Incarnation(std::unique_ptr<Host> joined_host, PoolClock& clock)
+        : host(std::move(joined_host)), monitor(*host, clock) {}
 
     std::unique_ptr<Host> host;
-    Monitor monitor{*host};
+    Monitor monitor;
     size_t next_worker_index = 0;  // Lower ones were seen free after a later incarnation began.
   };
 
@@ -161,6 +163,7 @@ class Volume {
                       get_layout(),
                       caller,
                       access == Access::kReclaim ? Priority::kEmergency : Priority::kNormal};
+      if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()));
       auto result = body(context);
       preparation = context.preparation;
       slot_to_reclaim = context.slot_to_reclaim;
@@ -185,6 +188,7 @@ class Volume {
   void destroy_fenced_incarnation();
   Result<void> protect_open_inodes(const std::stop_token& stop_token);
   Result<void> release_idle_workers(const std::stop_token& stop_token);
+  Result<void> start_clock();
   void start_threads();
   Result<void> leave();
 
@@ -192,6 +196,7 @@ class Volume {
   const FileSystemOptions options_;
   std::unique_ptr<ImageReader> image_;
   ImageInode base_root_;  // Every path starts here.
+  PoolClock clock_{get_environment()};
   WorkerPool workers_;
   HazardTable hazards_;
   OrphanQueue orphans_;
@@ -217,5 +222,16 @@ class Volume {
 };
 
 inline const ImageReader& Context::get_image() const { return volume.get_image(); }
+
+inline Timestamp Context::get_time() {
+  if (!time) time = volume.get_clock().get_time(worker.channel);
+  return *time;
+}
+
+inline void Context::observe_change_time(Timestamp change_time) {
+  if (change_time > get_time() && volume.get_clock().catch_up_with_change_time(change_time)) {
+    time = change_time + 1;
+  }
+}
 
 }  // namespace poolfs

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "format/clock_words.h"
 #include "host/retire_ring.h"
 
 namespace poolfs {
@@ -71,6 +72,10 @@ Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, con
     return nullptr;
   }
   auto host = std::make_unique<Host>(channel, index, incarnation, std::move(liveness_lock));
+  auto heartbeat =
+      PoolOperation::make_store(channel.get_layout().get_heartbeat(index),
+                                Heartbeat{.wall_time = environment.get_wall_time()}.encode(0));
+  TRY(host->monitor_channel_.execute_private_writes({&heartbeat, 1}));
   TRY(host->take_over_workers());
   TRY(host->clear_hazards());
   TRY(host->write_info(host->monitor_channel_, description));
@@ -151,12 +156,8 @@ Result<void> Host::write_info(Channel& channel, std::string_view description) {
   HostInfo info{.incarnation = attachment_.incarnation, .pid = static_cast<uint32_t>(getpid())};
   gethostname(info.host_name.data(), info.host_name.size() - 1);
   description.copy(info.description.data(), info.description.size() - 1);
-  std::array writes = {
-      PoolOperation::make_write(attachment_.layout.get_host_info(index_), get_bytes(info)),
-      PoolOperation::make_store(
-          attachment_.layout.get_heartbeat(index_),
-          {0, static_cast<uint64_t>(attachment_.environment.get_wall_time())})};
-  return channel.execute_private_writes(writes);
+  auto write = PoolOperation::make_write(attachment_.layout.get_host_info(index_), get_bytes(info));
+  return channel.execute_private_writes({&write, 1});
 }
 
 Result<void> Host::leave() {

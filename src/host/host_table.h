@@ -21,7 +21,7 @@ struct HostWords {
 static_assert(sizeof(HostWords) == 2 * kWordSize);
 
 Result<std::vector<HostWords>> load_host_table(Channel& channel);
-// Returns {count of beats, wall time of the latest} for each host.
+// Returns an encoded Heartbeat for each host.
 Result<std::vector<Word>> load_heartbeats(Channel& channel);
 
 // Returns false if the record no longer held `expected`, or if the outcome is unknown.

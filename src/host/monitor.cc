@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/clock_synchronizer.h"
+
 namespace poolfs {
 namespace {
 
@@ -22,8 +24,9 @@ nanoseconds get_lease(const Layout& layout) {
 
 }  // namespace
 
-Monitor::Monitor(Host& host)
+Monitor::Monitor(Host& host, PoolClock& clock)
     : host_(host),
+      clock_(clock),
       channel_(host.get_monitor_channel()),
       environment_(host.get_attachment().environment),
       lease_(get_lease(channel_.get_layout())),
@@ -53,9 +56,8 @@ Result<void> Monitor::send_heartbeat() {
     was_expired_ = true;
     TRY(change_host_state(channel_, host_.get_index(), word, HostState::kLive));
   }
-  auto store = PoolOperation::make_store(
-      layout.get_heartbeat(host_.get_index()),
-      {++beat_count_, static_cast<uint64_t>(environment_.get_wall_time())});
+  auto store = PoolOperation::make_store(layout.get_heartbeat(host_.get_index()),
+                                         clock_.get_heartbeat().encode(++beat_count_));
   return channel_.execute_private_writes({&store, 1});
 }
 
@@ -66,7 +68,8 @@ Result<void> Monitor::watch_hosts() {
   const nanoseconds interval =
       std::min(now - std::exchange(previous_poll_time_, now), lease_ / kMinPollsBeforeExpiry);
 
-  Result<void> first_failure;
+  Result<void> first_failure =
+      ClockSynchronizer(clock_, channel_).follow_majority(hosts, heartbeats);
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
     if (HostIndex{index} == host_.get_index() || record.state == HostState::kFree) continue;

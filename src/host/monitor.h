@@ -1,13 +1,14 @@
 #pragma once
 
 #include "host/host.h"
+#include "host/pool_clock.h"
 
 namespace poolfs {
 
 // Advances one host's heartbeat and watches those of the others.
 class Monitor {
  public:
-  explicit Monitor(Host& host);
+  Monitor(Host& host, PoolClock& clock);
 
   static std::chrono::nanoseconds get_poll_interval(const Layout& layout);
   // Watching the other hosts reads 48 bytes for each host record, so a remote host does it less
@@ -21,6 +22,7 @@ class Monitor {
   bool take_expiry() { return std::exchange(was_expired_, false); }
 
   // Expires the hosts whose heartbeat has stood still, and recovers those that are provably dead.
+  // Also steers the pool time by the wall clocks of the live hosts.
   Result<void> watch_hosts();
 
  private:
@@ -35,10 +37,11 @@ class Monitor {
   Result<void> recover_host(HostIndex index);
 
   Host& host_;
+  PoolClock& clock_;
   Channel& channel_;
   Environment& environment_;
   std::chrono::nanoseconds lease_;
-  uint64_t beat_count_ = 0;
+  uint8_t beat_count_ = 0;
   bool was_expired_ = false;
   std::chrono::nanoseconds previous_poll_time_;
   std::vector<Observation> observations_;

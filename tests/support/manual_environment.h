@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "common/environment.h"
+#include "common/timestamp.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs::test {
@@ -35,7 +36,8 @@ class ManualEnvironment final : public Environment {
 
  private:
   Environment& system_ = get_system_environment();
-  const Timestamp start_time_ = system_.get_wall_time();
+  // Later than the time that mkfs leaves in a pool that the test makes afterwards.
+  const Timestamp start_time_ = system_.get_wall_time() + 3600 * kNanosecondsPerSecond;
   std::atomic<int64_t> elapsed_ = 0;
   std::atomic<bool> is_liveness_hidden_ = false;
 };
