@@ -10,6 +10,10 @@
 
 namespace poolfs::test {
 
+inline std::vector<MountTransports> get_remote_transports() {
+  return {{"tcp", "dev"}, {"tcp", "uring"}};
+}
+
 // Two hosts of one pool, mounted at `first_` and `second_`.
 class TwoMountTest : public MountTest {
  protected:

@@ -18,8 +18,6 @@
 namespace poolfs::test {
 namespace {
 
-constexpr off_t kMebibyte = 1 << 20;
-
 using SystemCallTest = TwoMountTest;
 
 TEST_P(SystemCallTest, SharedMappingIsSavedAtMsyncCloseAndMunmap) {

@@ -16,6 +16,9 @@ namespace poolfs::test {
 
 using Path = std::filesystem::path;
 
+inline constexpr off_t kPageSize = 4096;
+inline constexpr off_t kMebibyte = 1 << 20;
+
 // Returns 0 if a system call succeeded, and otherwise its errno.
 inline int get_call_errno(int64_t result) { return result < 0 ? errno : 0; }
 // Returns the result of a system call, or throws its errno with `context`.

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include "system_calls.h"
+
+namespace poolfs::test {
+
+// Returns true from Linux 6.6 on. Before that, expects MAP_SHARED to fail with ENODEV in `mount`.
+bool check_shared_mapping_support(const Path& mount);
+
+// A writable MAP_SHARED mapping that reports a failed page fault instead of ending the process.
+class SharedMapping : public Mapping {
+ public:
+  SharedMapping(const FileDescriptor& file, size_t size)
+      : Mapping(file, size, PROT_READ | PROT_WRITE, MAP_SHARED) {}
+
+  // Returns 0, or SIGBUS.
+  [[nodiscard]] int try_store(size_t offset, char value) const;
+  // These throw after SIGBUS.
+  void store_byte(size_t offset, char value) const;
+  char load_byte(size_t offset) const;
+  // Calls msync(MS_SYNC). Returns 0 or the errno.
+  [[nodiscard]] int try_sync() const;
+};
+
+}  // namespace poolfs::test
