@@ -63,6 +63,7 @@ enum InodeFlag : uint8_t {
   kHasExcessBlocks = 8,  // Blocks beyond the size await reclamation.
   kDeleting = 16,        // No host has it open, and it is being freed in steps.
   kDeleted = 32,         // The permanent whiteout of a base inode. It owns no line.
+  // 64 and 128 are reserved: see docs/format.md.
 };
 
 // Followed by the root of the extent tree. Bytes of a block that lie beyond `size` are undefined.
@@ -81,8 +82,8 @@ struct InodeRecord {
   uint64_t size = 0;
   uint32_t block_count = 0;
   uint32_t reserved_checksum = 0;
-  InodeNumber parent{};  // Of a directory. In other inodes, reserved for the birth time.
-  uint64_t device = 0;   // Of a device. In other inodes, reserved for the publisher.
+  InodeNumber parent{};  // Of a directory. Otherwise reserved for the publisher.
+  uint64_t device = 0;   // Of a device. Otherwise reserved for the birth time.
 
   // The line of an overlay inode never changes, and no other inode has it meanwhile.
   uint32_t get_serial_number() const {

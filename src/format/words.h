@@ -143,7 +143,8 @@ struct HostInfo {
   uint64_t incarnation = 0;  // A previous owner's, until the new one has written its own text.
   uint32_t pid = 0;
   std::array<char, 116> host_name{};
-  std::array<char, 384> description{};
+  std::array<char, 320> description{};
+  std::array<uint8_t, 64> reserved_reboot_proof{};
 };
 static_assert(sizeof(HostInfo) == kHostInfoSize && offsetof(HostInfo, description) == 128);
 

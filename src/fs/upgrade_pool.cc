@@ -135,6 +135,8 @@ Result<uint64_t> convert_pool(Channel& channel, const Superblock& superblock,
   TRY(host->write_info(channel, "upgrading the pool"));
   const uint64_t name_count = TRY(rewrite_version1_names(host->get_worker(0)));
   TRY(host->leave());
+  // A format 1 mount on another machine may have read the superblock before it changed.
+  TRY(check_hosts_stopped(channel, TRY(load_host_table(channel)), {}));
   TRY(complete_upgrade(channel));
   return name_count;
 }

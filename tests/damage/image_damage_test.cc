@@ -123,6 +123,15 @@ TEST_F(ImageDamageTest, ValidationNamesTheInconsistentInode) {
   }
 }
 
+TEST_F(ImageDamageTest, InodeNumbersMustStayBelowTheOverlaySerialNumbers) {
+  const std::function<void(ImageHeader&)> edit = [](ImageHeader& header) {
+    header.inode_count = kFirstOverlaySerialNumber;
+  };
+  edit_record(0, 0, edit);
+  EXPECT_THAT(validate_image().error().message,
+              testing::HasSubstr("1073741824 inodes, but at most 1073741823 are supported"));
+}
+
 TEST_F(ImageDamageTest, FuzzedImageGivesEioOrAValidTree) {
   const SeedRange seeds = get_seed_range(20'000);
   uint64_t refusal_count = 0;

@@ -144,6 +144,18 @@ TEST(UpgradeTest, RestoresFormat1IfAHostJoinsBeforeTheVersionChanges) {
   expect_upgraded_manifest(pool, "growing-names");
 }
 
+TEST(UpgradeTest, DoesNotCompleteWhileAHostThatJoinedLateHasARecord) {
+  const auto pool = load_version1_pool("growing-names");
+  Word& record = get_object<Word>(*pool, get_version1_layout(*pool).get_host_word(HostIndex{2}));
+  const auto join_after_commit = [&] {
+    if (get_object<Superblock>(*pool, {}).upgrade_state != UpgradeState::kCommitted) return;
+    record.value = HostRecord{.state = HostState::kLive, .incarnation = 7}.encode();
+  };
+  EXPECT_ERRNO(upgrade_with_fencing(std::make_shared<ObservedPool>(pool, join_after_commit)),
+               EBUSY);
+  EXPECT_THAT(read_pool_status(pool).error().message, HasSubstr("is incomplete"));
+}
+
 // An upgrade on another machine runs to its end while this one is paused after a store.
 TEST(UpgradeTest, DoesNotUndoAConcurrentUpgrade) {
   const PoolContent content = load_version1_pool("growing-names")->get_content();

@@ -180,6 +180,20 @@ TEST_P(NamespaceTest, SpecialFilesKeepTypeAndDevice) {
   EXPECT_ERRNO(first_.make_node("node", S_IFLNK | 0700), EINVAL);
 }
 
+TEST_P(NamespaceTest, RemovedDirectoryIsListedAfterItsParentIsFreed) {
+  const Attributes parent = REQUIRE(first_.make_directory("parent"));
+  const Attributes child = REQUIRE(first_.make_directory("parent/child"));
+  const File handle = REQUIRE(second_.open("parent/child", O_RDONLY));
+  ASSERT_OK(first_.remove_directory("parent/child"));
+  EXPECT_EQ(REQUIRE(second_->list_directory({}, child.inode)).parent_serial_number,
+            parent.serial_number);
+  ASSERT_OK(first_.remove_directory("parent"));
+  ASSERT_OK(first_->reclaim_space());
+  EXPECT_THAT(REQUIRE(second_->list_directory({}, child.inode)),
+              testing::FieldsAre(parent.inode, testing::IsEmpty(), child.serial_number,
+                                 child.serial_number));
+}
+
 TEST_P(NamespaceTest, FreedInodeNumberIsStaleAndNotReused) {
   const InodeNumber inode = REQUIRE(first_.make_node("file", S_IFREG | 0644)).inode;
   ASSERT_OK(first_.unlink("file"));

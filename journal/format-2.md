@@ -1,0 +1,105 @@
+# Format 2, and the upgrade to it
+
+## Problem
+
+Inode numbers start at 2⁶², where doubles are 1,024 apart. Through two mounts of bc2c8dd, 108 files had 10
+distinct `st_ino` values as doubles, so a program in JavaScript takes different files for hard links. A 32-bit
+`stat` fails. The fix changes a record, format 1 is released, and more features will need bytes. So the format
+was designed once for all of them, with two constraints: no region moves, because a pool of 512 GB has no room
+for a second copy of anything, and inode records do not grow, because a full pool could not take that.
+
+## Serial numbers
+
+| option | verdict |
+|---|---|
+| A counter in the pool | Not built. It is a hot word or a batch per worker, and at 4,000 creations a second it passes 2³² in 12 days, after which it needs a map of the numbers in use. |
+| A 32-bit hash of the inode number | Not built. At 36 million files, about 150,000 pairs collide. |
+| The index of the table slot | Not built. It is stable too, but a base inode has none, and it is chosen later in the transaction than the line. |
+| 2³⁰ + the index of the line | Chosen. The allocator already makes it unique, the inode record already holds it, and it is below 2³⁰ + 2²⁹. |
+
+A base inode keeps its own number, also after its copy-up. The 64-bit number stays the key, so reuse of a serial
+number cannot confuse a handle. A conditional unlink through a mount now compares the serial number and three times.
+
+`d_ino` must equal `st_ino`. Loading each inode would add a bucket and a record to every entry of a listing, and
+the inode may be gone before a snapshot is complete. So the name record holds the serial number, and its header
+grows from 32 to 40 bytes: a name of 153 to 160 bytes now takes a data block. Only `..` needs an inode load.
+
+## Where later features go
+
+Nothing below is implemented. Each reserved byte is zero in format 1, and zero means "absent". A feature that an
+older program would violate sets a feature bit, and a program refuses a pool with a bit that it does not know.
+A new kind of table record has its owner at offset 0, its kind at 8, its checksum at 12 and its name at 32.
+
+| need | bytes | why nothing moves or is rewritten |
+|---|---|---|
+| Cache trees | A 16-bit tree index in the upper half of the inode's mode, and flag 64 on the tree's root | New inodes inherit the index, so no operation walks the ancestors. Creating a tree over existing files is ordinary transactions on those files. |
+| Budgets | A table record of kind 5 per tree: its root, budget and permission policy. Global word 6 changes with the set of trees | It is a new record. Eviction samples table slots: a name gives the parent and the inode, and the inode gives the tree and the last use. |
+| Per-tree counters | Lines of the line heap, one per host, in a lane table that the tree's record refers to. Worker words 2 and 3 can hold a tree index and a pending difference | As for a directory, only the sum has a meaning, so there is no hot word. Hits and misses are counted in each process. |
+| Immutable files | Flag 64 of a regular file | A rename into a tree sets it. |
+| Striping over N servers | Server count, stripe size and member index in the superblock's reserved bytes, with a feature bit | Extents keep logical offsets, which the pool layer maps to servers. Only `mkfs` makes a striped pool, so an existing one has N = 1. |
+| Images added live | A record of kind 6 per image: an image index that is never reused, its first serial number, and an unnamed inode that holds its bytes. Global word 7 changes with the set of images | The bytes are data blocks, and a killed `add` leaves an orphan. Its inodes are numbered `{image index: 32, inode: 30}`, below 2⁶²; the first image has index 0. Serial numbers from 2³⁰ + 2²⁹ to 2³² are free for them. |
+| Files shared between images | A record of kind 7, named by the hash of the content, which refers to an unnamed inode | That inode's link count counts the images, so each block still has one owner (R7). |
+| Removing the first image | Global word 8: in use, draining or free | Its region becomes data units numbered after the heap's, with their bitmap at the start of the region. Copied-up files that point into it are first rewritten, by ordinary writes. A reader validates the word after its copy (R3). |
+| Publisher | The `parent` field of anything but a directory: the user (4 bytes) and a hash of the host name (4), which a record of kind 8 resolves | 0 is "unknown". |
+| Birth time | The `device` field of anything but a device | 0 is "unknown". |
+| Extended attributes | Inode flag 128, and records of kind 4 whose one-byte names count up, as for locks | An inode without the flag costs no lookup. |
+| `O_TMPFILE` | Flag 4 of a regular file: an orphan that may be linked | That flag has a meaning only in a directory. |
+| Reboot proof | The last 64 bytes of a host's 512, taken from its description: a hardware identity and a boot ID | A host writes them when it joins, and the upgrade leaves no host. |
+| Record checksums | Inode 44 to 47, name 36 to 39, locks 12 to 15. An extent node or a lane table has no header, so its checksum goes where it is referred to: the parent extent's count, or 23 bits of the lane table word | No record changes its size or its unit. |
+| Data checksums | 4 bytes per 4 KiB of the pool, in data blocks. A directory of those blocks has its root in the superblock's reserved bytes | The table is indexed by offset, so it covers the base image too. Whoever owns a block owns its entry (R1). An extent has too few spare bits, and its checksum would make a small read copy all of it. |
+
+**What `upgrade` will still have to compute** is the checksums, and nothing else. With no host running it can
+store each record's checksum in place, children before parents, which is idempotent. For data it must take 0.1% of
+the pool from the data heap, and read every block in use. The space check below then counts those blocks too. The
+feature bit is set last. Until format 2 is released, that is one more step before `complete_upgrade`.
+
+## The upgrade
+
+| option | verdict |
+|---|---|
+| Read both kinds of name records for ever | Not built. Every listing would keep a slow path, which only old pools would test. |
+| Rewrite records in place, with a redo log | Not built. It needs no allocation, but is a second commit protocol, and long names must move anyway. |
+| A dry run on a private mapping, to find every reason to refuse | Not built. It takes as much memory as the records, and a DAX device has no private mappings. |
+| One ordinary transaction per name | Chosen. A kill leaves a dead host, which is already handled and simulated. |
+
+The steps are: check the hosts, run `fsck` on converted copies of the records, count the names that grow, switch the
+version, check that no host record has changed, commit, recover every host, rewrite the names, and clear the state.
+Old and new records differ in the upper half of the kind byte, which is not hashed, so a name keeps its slots.
+Recovery empties the retire rings. Orphans, locks, excess blocks and restamping directories have the same bytes in
+both formats, and are left to the first mount. A name that stays in its heap uses the emergency reserve, so a full
+data heap, record heap or table is no obstacle.
+
+Wrong guesses on the way:
+
+- **"The geometry can stay where it is."** A format 1 host that reconnects to a server compares only the hash seed,
+  and then joins again. After `--fence-hosts`, it would have written old records into the new pool. The geometry
+  therefore moved, and the upgrade clears the old copy. Such a host of bc2c8dd now fails with "the server now has
+  another pool", and the pool stays consistent.
+- **"One flag is enough."** A refusal after the switch must restore version 1. With plain stores, a second upgrade on
+  another machine could do that after the first had cleared the old geometry. There are now two states, changed by CAS.
+- **"The checksum may always skip the old fields."** The test that flips every bit of the superblock failed.
+
+One window remains, since a released program cannot be changed. A format 1 mount on another machine of a DAX device
+may read the superblock before the switch, and claim its host record later. It has no record in between, so nothing
+can see it. The upgrade does not complete while such a host has a record, which leaves only one that is paused at that
+point for the whole upgrade. On one machine, the lock on the pool excludes it.
+
+## Evidence
+
+- A second run completes the upgrade after each of the 3,207 stores and half-done writes in six frozen pools, and
+  the result matches the manifest that bc2c8dd wrote. `format-2-fixtures.patch`, applied to bc2c8dd, wrote the pools
+  other than `version1.pool.gz`.
+- Three mounts of bc2c8dd were killed under `poolfs bench`, once mapped and once with their server. The upgrade refused
+  while one was running or stopped. Afterwards a copied tree had the same names, attributes and contents.
+
+Empty files in 256 directories, in a pool file on tmpfs, three runs each, on 32 cores at a load average of 50 to 80:
+
+| files | name length | `upgrade` | `fsck` alone, one run |
+|---|---|---|---|
+| 100,000 | 64 | 0.42, 0.49, 0.37 s | 0.15 s |
+| 1 million | 64 | 4.6, 4.5, 5.4 s | 2.0 s |
+| 10 million | 64 | 68, 67, 64 s | 21 s |
+| 100,000 | 156 | 0.85, 0.76, 0.82 s | 0.28 s |
+| 1 million | 156 | 9.7, 9.6, 8.9 s | 2.4 s |
+
+Ten times the files take 11 to 15 times as long. The check sorts, and every other step is a scan of the table.
