@@ -5,3 +5,5 @@ target_compile_definitions(poolfs_test_support
   PRIVATE POOLFS_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}"
           POOLFS_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(poolfs_test_support PUBLIC poolfs_services GTest::gmock)
+# No test refers to this constructor.
+target_link_options(poolfs_test_support INTERFACE LINKER:--undefined=poolfs_register_fork_handlers)
