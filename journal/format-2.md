@@ -103,3 +103,10 @@ Empty files in 256 directories, in a pool file on tmpfs, three runs each, on 32 
 | 1 million | 156 | 9.7, 9.6, 8.9 s | 2.4 s |
 
 Ten times the files take 11 to 15 times as long. The check sorts, and every other step is a scan of the table.
+
+## Cost for the main job
+
+A name record is 8 bytes longer within the same unit, and a listing loads its directory's parent. In ten alternating
+pairs of `poolfs bench` (4 mapped mounts, 4 s, load average 26 to 50), the operations per second were 0.97, 0.94, 0.96,
+0.97 times those of bc2c8dd when that ran first, and 1.03, 0.95, 0.99, 1.02, 1.04, 1.13 times when it ran second.
+The median is 0.98, and the noise is larger than the difference.
