@@ -75,6 +75,15 @@ struct CheckReport {
 // Completes transactions that are in flight, as any host would, and changes nothing else.
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool);
 
+// Fails with EUCLEAN if `pool` is a file that was in use when it was copied or when its machine
+// lost power. No host or server can use such a file before accept_pool().
+Result<void> check_clean_shutdown(const std::shared_ptr<Pool>& pool);
+
+// Makes a pool file usable whatever its origin, after the caller has judged it by check_pool().
+// Every host that it lists is declared dead, and fails with EIO if it reconnects. Fails with EBUSY
+// while a host or server uses the file.
+Result<void> accept_pool(const std::shared_ptr<Pool>& pool);
+
 // Declares that the host with `host_index` will never store to the pool again, and recovers its
 // space. The memory server enforces this for a remote host. For a mapped host it is the operator's
 // promise, and is refused with EBUSY while that host is evidently running.

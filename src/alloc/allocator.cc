@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "alloc/reservation_check.h"
+
 namespace poolfs {
 namespace {
 
@@ -26,17 +28,16 @@ Allocator::Allocator(Transaction& txn)
 
 Result<void> Allocator::load_reservation() {
   TRY(load_words(txn_.get_channel(), layout_.get_reservation_word(worker_, 0), words_));
-  for (uint32_t slot = 0; slot < kReservationSlotCount; ++slot) {
-    if (words_[slot].value == 0) continue;
-    const auto units = Reservation::decode(words_[slot].value);
-    if (units.mask == 0 || units.bitmap_index >= layout_.get_bitmap_word_count(units.heap)) {
-      return make_error(EIO, "reservation {} of worker {} is invalid", slot,
-                        static_cast<uint32_t>(worker_));
+  const bool has_check_codes = TRY(check_reservation(txn_.get_channel(), words_, txn_.get_stamp()));
+  const auto set_used_slots = [this]() -> Result<void> {
+    for (uint32_t slot = 0; slot < kReservationSlotCount; ++slot) {
+      if (words_[slot].value != 0) set_slot(slot, remove_check_code(words_[slot].value));
     }
-    set_slot(slot, words_[slot].value);
-  }
+    return {};
+  };
+  TRY(set_used_slots());
   end_attempt(false);
-  return {};
+  return has_check_codes ? Result<void>() : run_with_reservation(set_used_slots);
 }
 
 void Allocator::set_slot(uint32_t slot, uint64_t value) {
@@ -58,6 +59,12 @@ Result<void> Allocator::begin_attempt() {
   // Only stamps have changed. A failed load must not leave unresolved words in `words_`.
   std::vector<Word> words(staged_limit_);
   TRY(load_words(txn_.get_channel(), layout_.get_reservation_word(worker_, 0), words));
+  if (!std::ranges::equal(words, std::span(words_).first(words.size()), {}, &Word::value,
+                          &Word::value)) {
+    // The words are damaged. The host joins again, and the recovery of this record reports them.
+    txn_.get_channel().get_attachment().is_fenced = true;
+    return make_error(kFenced);
+  }
   std::ranges::copy(words, words_.begin());
   needs_reload_ = false;
   return {};
@@ -66,9 +73,9 @@ Result<void> Allocator::begin_attempt() {
 void Allocator::end_attempt(bool is_committed) {
   for (const uint32_t slot : changed_slots_) {
     if (is_committed) {
-      words_[slot] = make_word(values_[slot], txn_.get_stamp(), WordState::kClean);
+      words_[slot] = make_word(add_check_code(values_[slot]), txn_.get_stamp(), WordState::kClean);
     } else {
-      set_slot(slot, words_[slot].value);
+      set_slot(slot, remove_check_code(words_[slot].value));
     }
     is_changed_[slot] = false;
   }
@@ -85,7 +92,8 @@ Result<void> Allocator::stage_reservation() {
   }
   staged_limit_ = slot_limit_;
   for (const uint32_t slot : changed_slots_) {
-    txn_.store_private(layout_.get_reservation_word(worker_, slot), words_[slot], values_[slot]);
+    txn_.store_private(layout_.get_reservation_word(worker_, slot), words_[slot],
+                       add_check_code(values_[slot]));
   }
   return {};
 }

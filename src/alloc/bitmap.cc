@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "alloc/allocator.h"
+#include "txn/damaged_marks.h"
 
 namespace poolfs {
 namespace {
@@ -37,7 +38,7 @@ Result<PerHeap<Usage>> load_heap_usage(Channel& channel) {
     loads.push_back(PoolOperation::make_load(layout.get_usage_word(WorkerIndex{worker}, Heap{}),
                                              words[worker].values));
   }
-  TRY(load_batch(channel, loads));
+  TRY(load_batch_or_damage(channel, loads));
   PerHeap<Usage> usage;
   for (const Heap heap : kHeaps) {
     uint64_t sum = 0;

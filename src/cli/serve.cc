@@ -7,6 +7,7 @@
 #include "common/descriptor_limit.h"
 #include "metrics/metrics_endpoint.h"
 #include "server/memory_server.h"
+#include "txn/channel.h"
 
 namespace poolfs {
 namespace {
@@ -22,7 +23,8 @@ MetricSources make_metric_sources(const ServerStatistics& statistics) {
     return {
         {"connections", "Open connections", statistics.connection_count},
         {"rejected_connections_total",
-         "Connections closed for a wrong token, a malformed frame or an unfinished handshake",
+         "Connections closed for a wrong token or user, a malformed frame or an unfinished "
+         "handshake",
          statistics.rejected_connection_count},
         {"revocations_total", "Revocations of a host", statistics.revocation_count},
         {"batches_total", "Executed batches", statistics.batch_count},
@@ -50,8 +52,13 @@ Result<int> run_serve(const ServeArguments& arguments) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   TRY(raise_descriptor_limit());  // Every host has up to a few dozen connections.
-  const auto server =
-      TRY(MemoryServer::start(TRY(MappedPool::open_path(arguments.pool_path)), arguments.options));
+  const auto pool = TRY(MappedPool::open_path(arguments.pool_path));
+  ServerOptions options = arguments.options;
+  // check-fabric needs a server for a zero-filled pool. Every other client refuses such a pool.
+  const auto attachment = attach_pool(pool, get_system_environment());
+  options.is_formatted = attachment.has_value();
+  if (!attachment) spdlog::warn("{}", describe_error(attachment.error()));
+  const auto server = TRY(MemoryServer::start(pool, options));
   const ServerStatistics& statistics = server->get_statistics();
   std::unique_ptr<MetricsEndpoint> metrics_endpoint;
   if (!arguments.metrics_address.empty()) {
@@ -81,8 +88,10 @@ void define_serve(CLI::App& program) {
       ->type_name("HOST:PORT")
       ->capture_default_str();
   command
-      .add_option("--token-file", arguments->options.token_file,
-                  "File with the secret that clients must know; required except on loopback")
+      .add_option(
+          "--token-file", arguments->options.token_file,
+          "File with the secret that clients must know. Without it, the server listens only "
+          "on loopback, and admits only root and the owner of the pool")
       ->type_name("FILE");
   add_count_option(command, "--threads", arguments->options.thread_count, {1, 1024},
                    "Number of threads that execute batches (default: one per core, up to 16)");

@@ -4,11 +4,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <random>
 #include <string>
 #include <thread>
 
+#include "common/boot_id.h"
 #include "common/environment.h"
 #include "common/file_descriptor.h"
 
@@ -26,12 +26,8 @@ std::string get_state_file_path(uint64_t incarnation) {
 // A state file holds this text. A copy of the file, or one from another boot, does not match it.
 Result<std::string> describe_state_file(int descriptor) {
   struct stat status {};
-  std::string boot_id;
   if (fstat(descriptor, &status) != 0) return make_system_error("host state file");
-  if (!std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot_id)) {
-    return make_system_error("/proc/sys/kernel/random/boot_id");
-  }
-  return fmt::format("{} {} {}", boot_id, status.st_dev, status.st_ino);
+  return fmt::format("{} {} {}", TRY(read_boot_id()), status.st_dev, status.st_ino);
 }
 
 class StateFileLock final : public LivenessLock {

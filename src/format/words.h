@@ -91,14 +91,18 @@ constexpr uint32_t get_slot_position(uint64_t value) {
   return get_slot_tag(value) % kProbePositionCount;
 }
 
-// {heap: 2, bitmap word index: 30, mask: 32}: units of one bitmap word that a worker holds.
+// {heap: 2, check code: 3, bitmap word index: 27, mask: 32}: units of one bitmap word that a worker
+// holds. alloc/reservation_check.h adds and verifies the code.
 struct Reservation {
+  static constexpr unsigned kBitmapIndexBits = 27;
+
   Heap heap{};
   uint32_t bitmap_index = 0;
   uint32_t mask = 0;
 
   static Reservation decode(uint64_t value) {
-    return {static_cast<Heap>(value >> 62), static_cast<uint32_t>(extract_bits(value, 32, 30)),
+    return {static_cast<Heap>(value >> 62),
+            static_cast<uint32_t>(extract_bits(value, 32, kBitmapIndexBits)),
             static_cast<uint32_t>(value)};
   }
   uint64_t encode() const {

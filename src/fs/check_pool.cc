@@ -1,6 +1,7 @@
 #include "fs/admin.h"
 #include "fs/check_pass.h"
 #include "host/host_table.h"
+#include "host/worker_check.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs {
@@ -51,6 +52,10 @@ Result<void> CheckPass::add_error(const Error& error, bool is_local,
 
 Result<void> CheckPass::run() {
   TRY(record_error(check_hosts(channel_), true, [] { return "host table"; }));
+  for (uint32_t host = 0; host < layout_.get_geometry().max_hosts; ++host) {
+    TRY(record_error(check_host_record(channel_, HostIndex{host}), false,
+                     [&] { return fmt::format("host record {}", host); }));
+  }
   const uint64_t bucket_count = layout_.get_geometry().bucket_count;
   for (uint64_t bucket = 0; bucket < bucket_count; bucket += kBucketsPerBatch) {
     TRY(record_error(scan_buckets(bucket, std::min(bucket_count - bucket, kBucketsPerBatch)), true,

@@ -34,13 +34,26 @@ Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
   if (host_index >= hosts.size() || hosts[host_index].get_record().state == HostState::kFree) {
     return make_error(ENOENT, "{} has no host {}", pool->get_location(), host_index);
   }
+  TRY(attachment->identity->acquire_use_mark(false));
   const HostIndex index{host_index};
   const HostRecord record = hosts[host_index].get_record();
-  if (record.is_remote && !pool->is_remote() && record.state != HostState::kDead) {
+  const bool is_invalid = record.state == kInvalidHostState;
+  if (record.is_remote && !pool->is_remote() && record.state != HostState::kDead &&
+      record.incarnation != 0) {
     return make_error(EINVAL, "host {} uses the memory server; fence it through tcp://HOST:PORT",
                       host_index);
   }
-  if (record.is_joined() && !record.is_remote) TRY(check_not_running(channel, host_index, record));
+  if (is_invalid || (record.is_joined() && !record.is_remote)) {
+    TRY(check_not_running(channel, host_index, record));
+  }
+  if (is_invalid) {
+    if (pool->is_remote() && record.incarnation != 0)
+      TRY(pool->revoke_incarnation(record.incarnation));
+    if (!TRY(reset_host_record(channel, index, hosts[host_index].record_word))) {
+      return make_error(EAGAIN, "host record {} has changed meanwhile; check `poolfs status`",
+                        host_index);
+    }
+  }
   TRY(declare_dead(channel, index, record.incarnation));
   TRY(Host::recover(channel, index));
   return {};

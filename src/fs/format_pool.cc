@@ -54,6 +54,10 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const FormatOptions&
     TRY(std::make_unique<Worker>(attachment, WorkerIndex{index})
             ->allocator->fill_emergency_reserve());
   }
+  // R1 across pools: a paused joiner of the previous pool must not find the word that it expects.
+  for (uint32_t index = 0; index < geometry.max_hosts; ++index) {
+    TRY(swap_word(channel, layout.get_host_word(HostIndex{index}), {}, 0));
+  }
   TRY(initialize_root(attachment));
   return write_bytes(channel, PoolOffset{0}, get_bytes(encode_superblock(geometry)));
 }

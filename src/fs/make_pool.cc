@@ -10,12 +10,12 @@
 
 #include "common/units.h"
 #include "fs/format_pool.h"
+#include "fs/invalidate_pool.h"
 #include "fs/make_pool_in_place.h"
 #include "image/image_writer.h"
 #include "image/source_directory.h"
 #include "pool/backing_store.h"
 #include "pool/socket_address.h"
-#include "poolfs/admin.h"
 
 namespace poolfs {
 namespace {
@@ -93,21 +93,6 @@ Result<void> check_unused(const MappedPool& pool) {
   if (!TRY(pool.is_open_elsewhere())) return {};
   return make_error(EBUSY, "{}: in use by a mount or a server on this machine; stop it first",
                     pool.get_location());
-}
-
-// A device is shared with other machines, whose only trace is their heartbeat.
-Result<void> check_no_recent_heartbeat(const std::shared_ptr<Pool>& pool) {
-  const Result<PoolStatus> status = read_pool_status(pool);
-  if (!status) return {};
-  const Timestamp expiry_time =
-      get_system_environment().get_wall_time() - std::chrono::nanoseconds(status->lease).count();
-  for (const HostStatus& host : status->hosts) {
-    if (host.state != HostState::kLive || host.heartbeat_time < expiry_time) continue;
-    return make_error(EBUSY,
-                      "{}: in use by host {} on {}; unmount it, or wait for its lease to end",
-                      pool->get_location(), host.index, host.host_name);
-  }
-  return {};
 }
 
 Result<bool> is_zero_filled(const MappedPool& pool) {
@@ -208,7 +193,7 @@ Result<void> make_pool_in_place(const std::shared_ptr<MappedPool>& pool,
   TRY(validate_format_options(pool->get_size(), format_options));
   // The scan may have taken minutes.
   TRY(check_unused(*pool));
-  TRY(check_no_recent_heartbeat(pool));
+  TRY(invalidate_pool(pool, get_system_environment()));
   return write_pool(pool, options, plan, format_options);
 }
 

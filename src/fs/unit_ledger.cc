@@ -46,7 +46,7 @@ Result<void> UnitLedger::claim_reservations(Channel& channel) {
     TRY(load_batch(channel, loads));
     for (const Word& word : words) {
       const auto units = Reservation::decode(word.value);
-      if (units.encode() != word.value) return make_error(EIO, "a reservation has no units");
+      if (units.mask == 0 && word.value != 0) return make_error(EIO, "a reservation has no units");
       for (uint32_t mask = units.mask; mask != 0; mask &= mask - 1) {
         TRY(claim_units(units.heap,
                         uint64_t{units.bitmap_index} * kUnitsPerBitmapWord + std::countr_zero(mask),

@@ -129,6 +129,9 @@ Result<uint64_t> convert_pool(Channel& channel, const Superblock& superblock,
     TRY(cancel_upgrade(channel));
     return tl::make_unexpected(std::move(result.error()));
   }
+  // A mark that a power loss has left stays, for `fsck --accept` after the upgrade.
+  const auto use_mark = channel.get_attachment().pool->acquire_use_mark();
+  if (!use_mark && use_mark.error().code != EUCLEAN) TRY(use_mark);
   TRY(commit_upgrade(channel));
   TRY(recover_stopped_hosts(channel, hosts));
   const auto host = TRY(Host::join(channel));

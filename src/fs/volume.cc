@@ -31,6 +31,7 @@ Result<std::unique_ptr<Volume>> Volume::join(std::unique_ptr<Attachment> attachm
   volume->image_ = TRY(ImageReader::open(channel, volume->get_layout().get_image(),
                                          volume->is_remote() ? options.image_cache_size : 0));
   volume->base_root_ = TRY(volume->image_->read_inode(channel, kRootInode));
+  TRY(volume->attachment_->identity->acquire_use_mark(options.has_maintenance_thread));
   TRY(volume->add_incarnation({}));
   TRY(volume->start_clock());
   if (options.has_maintenance_thread) volume->start_threads();
@@ -112,6 +113,10 @@ Volume::~Volume() {
   if (const std::scoped_lock lock(mutex_); incarnations_.empty()) return;
   begin_leave();
   threads_.clear();
+  if (Host& host = *incarnations_.back().host; !host.get_monitor_channel().has_original_pool()) {
+    get_environment().remove_liveness_evidence(host.get_attachment().incarnation);
+    return;
+  }
   if (const auto result = leave(); !result) {
     spdlog::warn("cannot leave {}: {}; other hosts will recover this host's space",
                  attachment_->pool->get_location(), describe_error(result.error()));

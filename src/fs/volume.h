@@ -88,6 +88,9 @@ class Volume {
       uint64_t fenced_incarnation = 0;
       {
         const WorkerLease lease = TRY(workers_.borrow_worker(kind, stop_token));
+        if (!lease.worker.channel.has_original_pool()) [[unlikely]] {
+          return attachment_->identity->get_error();
+        }
         auto result = function(lease);
         if (result || result.error().code != kFenced) return result;
         fenced_incarnation = lease.host.get_attachment().incarnation;

@@ -1,11 +1,14 @@
 #include "host/host.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "format/clock_words.h"
 #include "host/retire_ring.h"
+#include "host/worker_check.h"
+#include "txn/damaged_marks.h"
 
 namespace poolfs {
 namespace {
@@ -28,6 +31,34 @@ Result<void> declare_gone_hosts(Channel& channel) {
     }
   }
   return {};
+}
+
+// Prefers a dead record, whose space is otherwise unavailable.
+std::optional<HostIndex> select_record(std::span<const HostWords> hosts,
+                                       const std::vector<bool>& is_damaged) {
+  for (const HostState state : {HostState::kDead, HostState::kFree}) {
+    for (uint32_t index = 0; index < hosts.size(); ++index) {
+      if (hosts[index].get_record().state == state && !is_damaged[index]) return HostIndex{index};
+    }
+  }
+  return std::nullopt;
+}
+
+void log_damaged_record(const Channel& channel, HostIndex index, std::string_view cause) {
+  spdlog::warn("{}: skipping the damaged host record {}: {}; `poolfs fsck` lists all damage",
+               channel.get_attachment().pool->get_location(), static_cast<uint32_t>(index), cause);
+}
+
+Result<void> take_over_worker(Worker& writer) {
+  const WorkerIndex worker = get_stamp_worker(writer.txn.get_stamp());
+  writer.txn.set_sequence(TRY(settle_worker(writer.channel, worker)));
+  TRY(check_usage_and_ring(writer.channel, worker));
+  return writer.allocator->load_reservation();
+}
+
+// True if `result` failed on the content of the pool, and not for lack of access to it.
+bool is_damage(const Result<void>& result, const Channel& channel) {
+  return !result && result.error().code == EIO && channel.is_ready();
 }
 
 }  // namespace
@@ -76,63 +107,87 @@ Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, con
       PoolOperation::make_store(channel.get_layout().get_heartbeat(index),
                                 Heartbeat{.wall_time = environment.get_wall_time()}.encode(0));
   TRY(host->monitor_channel_.execute_private_writes({&heartbeat, 1}));
-  TRY(host->take_over_workers());
+  if (const std::optional<Error> damage = TRY(host->take_over_workers())) {
+    log_damaged_record(channel, index, describe_error(*damage));
+    TRY(host->leave());
+    return make_error(EUCLEAN);
+  }
   TRY(host->clear_hazards());
   TRY(host->write_info(host->monitor_channel_, description));
   return host;
 }
 
 Result<std::unique_ptr<Host>> Host::join(Channel& channel) {
+  std::vector<bool> is_damaged(channel.get_layout().get_geometry().max_hosts);
   for (int wait_count = 0;;) {
+    TRY(channel.verify_pool_identity());
     TRY(declare_gone_hosts(channel));
     const auto hosts = TRY(load_host_table(channel));
-    const auto get_state = [](const HostWords& host) { return host.get_record().state; };
-    auto available = std::ranges::find(hosts, HostState::kDead, get_state);
-    if (available == hosts.end()) available = std::ranges::find(hosts, HostState::kFree, get_state);
-    if (available == hosts.end() && ++wait_count <= kMaxRecordWaitCount) {
+    // Any later mkfs restamps the records, which fails the claim.
+    TRY(channel.verify_pool_identity());
+    for (uint32_t index = 0; index < hosts.size(); ++index) {
+      if (hosts[index].get_record().state != kInvalidHostState || is_damaged[index]) continue;
+      is_damaged[index] = true;
+      log_damaged_record(channel, HostIndex{index},
+                         "its state is invalid, and `poolfs fence` resets it");
+    }
+    const std::optional<HostIndex> index = select_record(hosts, is_damaged);
+    if (!index && ++wait_count <= kMaxRecordWaitCount) {
       channel.get_attachment().environment.sleep_for(kRecordWait);
       continue;
     }
-    if (available == hosts.end()) {
-      return make_error(EUSERS,
-                        "{}: all {} host records are in use; fence a host that is gone, or make a "
-                        "pool with a higher --max-hosts",
-                        channel.get_attachment().pool->get_location(), hosts.size());
+    if (!index) {
+      const auto damaged_count = std::ranges::count(is_damaged, true);
+      return make_error(
+          EUSERS,
+          "{}: all {} host records are in use{}; fence a host that is gone, or make a "
+          "pool with a higher --max-hosts",
+          channel.get_attachment().pool->get_location(), hosts.size(),
+          damaged_count == 0 ? "" : fmt::format(" or damaged ({})", damaged_count));
     }
-    const HostIndex index{static_cast<uint32_t>(available - hosts.begin())};
-    if (auto host = TRY(claim(channel, index, available->record_word, ""))) return host;
+    auto host = claim(channel, *index, hosts[static_cast<uint32_t>(*index)].record_word, "");
+    if (host ? *host != nullptr : host.error().code != EUCLEAN) return host;
+    if (!host) is_damaged[static_cast<uint32_t>(*index)] = true;
   }
 }
 
 Result<bool> Host::recover(Channel& channel, HostIndex index) {
   const Word word = TRY(load_word(channel, channel.get_layout().get_host_word(index)));
   if (HostRecord::decode(word.value).state != HostState::kDead) return false;
-  const auto host = TRY(claim(channel, index, word, "recovering a dead host"));
+  auto claimed_host = claim(channel, index, word, "recovering a dead host");
+  if (!claimed_host && claimed_host.error().code == EUCLEAN) return true;
+  const auto host = TRY(std::move(claimed_host));
   if (!host) return false;
   TRY(host->leave());
   return true;
 }
 
-Result<void> Host::take_over_workers() {
+Result<std::optional<Error>> Host::take_over_workers() {
+  std::optional<Error> first_damage;
   for (const auto& writer : get_writers()) {
-    const WorkerIndex worker = get_stamp_worker(writer->txn.get_stamp());
-    writer->txn.set_sequence(TRY(settle_worker(writer->channel, worker)));
-    TRY(writer->allocator->load_reservation());
+    auto result = take_over_worker(*writer);
+    if (!is_damage(result, writer->channel)) {
+      TRY(std::move(result));
+      usable_writers_.push_back(writer.get());
+    } else if (!first_damage) {
+      first_damage = result.error();
+    }
   }
-  return {};
+  return first_damage;
 }
 
 // Hazard slots beyond the count are always 0.
 Result<void> Host::clear_hazards() {
   const Layout& layout = attachment_.layout;
   while (true) {
-    const Word count = TRY(load_word(monitor_channel_, layout.get_hazard_count_word(index_)));
-    if (count.value == 0) return {};
+    const Word count =
+        TRY(load_word_or_damage(monitor_channel_, layout.get_hazard_count_word(index_)));
+    if (count.value == 0 && is_clean(count)) return {};
     const std::vector<InodeNumber> zeros(
         std::min<uint64_t>(count.value, layout.get_geometry().hazard_slots_per_host));
     auto write = PoolOperation::make_write(layout.get_hazard_slot(index_, 0),
                                            std::as_bytes(std::span(zeros)));
-    TRY(monitor_channel_.execute_private_writes({&write, 1}));
+    if (!zeros.empty()) TRY(monitor_channel_.execute_private_writes({&write, 1}));
     TRY(swap_word(monitor_channel_, layout.get_hazard_count_word(index_), count, 0));
   }
 }
@@ -161,10 +216,18 @@ Result<void> Host::write_info(Channel& channel, std::string_view description) {
 }
 
 Result<void> Host::leave() {
-  for (const auto& writer : get_writers()) {
+  for (Worker* writer : usable_writers_) {
     writer->channel.exchange_stop_token(nullptr);
-    TRY(release_ring(*writer, get_stamp_worker(writer->txn.get_stamp())));
-    TRY(writer->allocator->return_reservation());
+    const WorkerIndex worker = get_stamp_worker(writer->txn.get_stamp());
+    auto result = release_ring(*writer, worker).and_then([&](uint64_t) {
+      return writer->allocator->return_reservation();
+    });
+    if (is_damage(result, writer->channel)) {
+      spdlog::warn("{}: worker {} keeps its space: {}", attachment_.pool->get_location(),
+                   static_cast<uint32_t>(worker), describe_error(result.error()));
+    } else {
+      TRY(std::move(result));
+    }
   }
   monitor_channel_.exchange_stop_token(nullptr);
   TRY(clear_hazards());

@@ -11,7 +11,8 @@ namespace poolfs {
 
 class Host {
  public:
-  // Claims a dead or free record. `channel` belongs to no host.
+  // Claims a dead or free record, and skips those whose workers are damaged. `channel` belongs to
+  // no host.
   static Result<std::unique_ptr<Host>> join(Channel& channel);
   // Frees what the host holds if it is dead. Returns false if it is not, or if another host was
   // first.
@@ -38,13 +39,15 @@ class Host {
   Result<void> raise_hazard_count(Channel& channel, uint32_t slot);
 
  private:
-  // Returns null if another process has claimed the record.
+  // Returns null if another process has claimed the record. If a worker is damaged, logs the cause,
+  // frees the record again, and fails with EUCLEAN.
   static Result<std::unique_ptr<Host>> claim(Channel& channel, HostIndex index, const Word& word,
                                              std::string_view description);
   std::span<const std::unique_ptr<Worker>> get_writers() const {
     return std::span(workers_).first(attachment_.layout.get_geometry().workers_per_host);
   }
-  Result<void> take_over_workers();
+  // Returns the first damage, if any, and adds the other workers to `usable_writers_`.
+  Result<std::optional<Error>> take_over_workers();
   Result<void> clear_hazards();
 
   const HostIndex index_;
@@ -53,6 +56,7 @@ class Host {
   Attachment attachment_;
   Channel monitor_channel_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<Worker*> usable_writers_;     // Taken over, and not damaged.
   std::atomic<uint32_t> hazard_count_ = 0;  // At most the count in the pool.
 };
 

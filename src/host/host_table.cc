@@ -1,5 +1,7 @@
 #include "host/host_table.h"
 
+#include "txn/damaged_marks.h"
+
 namespace poolfs {
 
 const char* get_host_state_name(HostState state) {
@@ -8,10 +10,21 @@ const char* get_host_state_name(HostState state) {
   return index < kNames.size() ? kNames[index] : "invalid";
 }
 
+HostRecord decode_host_record(const Word& word) {
+  auto record = HostRecord::decode(word.value);
+  if (!is_clean(word) || record.state > HostState::kDead ||
+      (record.state == HostState::kFree && word.value != 0) ||
+      (record.state == HostState::kFenced && !record.is_remote)) {
+    record.state = kInvalidHostState;
+  }
+  return record;
+}
+
 Result<std::vector<HostWords>> load_host_table(Channel& channel) {
   std::vector<HostWords> hosts(channel.get_layout().get_geometry().max_hosts);
-  TRY(load_words(channel, channel.get_layout().get_host_word(HostIndex{0}),
-                 {reinterpret_cast<Word*>(hosts.data()), 2 * hosts.size()}));
+  auto load = PoolOperation::make_load(channel.get_layout().get_host_word(HostIndex{0}),
+                                       {reinterpret_cast<Word*>(hosts.data()), 2 * hosts.size()});
+  TRY(load_batch_or_damage(channel, {&load, 1}));
   return hosts;
 }
 
@@ -30,11 +43,17 @@ Result<bool> change_host_state(Channel& channel, HostIndex host, const Word& exp
   return swap_word(channel, channel.get_layout().get_host_word(host), expected, record.encode());
 }
 
+Result<bool> reset_host_record(Channel& channel, HostIndex host, const Word& expected) {
+  return swap_word(channel, channel.get_layout().get_host_word(host), expected,
+                   HostRecord{.state = HostState::kDead}.encode());
+}
+
 Result<bool> declare_dead(Channel& channel, HostIndex host, uint64_t incarnation) {
   Attachment& attachment = channel.get_attachment();
   while (true) {
-    const Word word = TRY(load_word(channel, channel.get_layout().get_host_word(host)));
-    const auto record = HostRecord::decode(word.value);
+    const Word word = TRY(load_word_or_damage(channel, channel.get_layout().get_host_word(host)));
+    const HostRecord record = decode_host_record(word);
+    if (record.state == kInvalidHostState) return false;
     if (record.is_joined_as(incarnation)) {
       // The last batch of a remote process may still be in the network.
       TRY(change_host_state(channel, host, word,

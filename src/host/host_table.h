@@ -11,12 +11,19 @@
 
 namespace poolfs {
 
+// The state of a record that no life cycle produces. Its owner may be running, so only the operator
+// can free it.
+inline constexpr HostState kInvalidHostState{7};
+
+// Gives a damaged `word` the state kInvalidHostState.
+HostRecord decode_host_record(const Word& word);
+
 // The two words of one host.
 struct HostWords {
   Word record_word;
   Word hazard_count;
 
-  HostRecord get_record() const { return HostRecord::decode(record_word.value); }
+  HostRecord get_record() const { return decode_host_record(record_word); }
 };
 static_assert(sizeof(HostWords) == 2 * kWordSize);
 
@@ -27,6 +34,9 @@ Result<std::vector<Word>> load_heartbeats(Channel& channel);
 // Returns false if the record no longer held `expected`, or if the outcome is unknown.
 Result<bool> change_host_state(Channel& channel, HostIndex host, const Word& expected,
                                HostState state);
+
+// Moves the record to `dead` without any evidence or revocation, and forgets its incarnation.
+Result<bool> reset_host_record(Channel& channel, HostIndex host, const Word& expected);
 
 // Moves the record of `incarnation` to `dead`, given evidence that its process is gone. A remote
 // host's record stays `fenced` unless `channel` reaches the memory server. Returns true if the

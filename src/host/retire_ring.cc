@@ -1,5 +1,7 @@
 #include "host/retire_ring.h"
 
+#include "txn/damaged_marks.h"
+
 namespace poolfs {
 namespace {
 
@@ -88,10 +90,13 @@ Result<std::vector<RingState>> load_ring_states(Channel& channel) {
     loads.push_back(
         PoolOperation::make_load(layout.get_ring_word(WorkerIndex{worker}), {&words[worker], 1}));
   }
-  TRY(load_batch(channel, loads));
+  TRY(load_batch_or_damage(channel, loads));
   std::vector<RingState> rings;
   rings.reserve(words.size());
-  for (const Word& word : words) rings.push_back(TRY(decode_ring_state(layout, word.value)));
+  for (const Word& word : words) {
+    rings.push_back(
+        decode_ring_state(layout, is_clean(word) ? word.value : 0).value_or(RingState{}));
+  }
   return rings;
 }
 

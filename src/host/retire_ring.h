@@ -32,7 +32,8 @@ Result<void> retire_record(Worker& worker, RecordReference record, InodeNumber d
 // Frees the records in the ring of `owner`, and returns their count.
 Result<uint64_t> release_ring(Worker& worker, WorkerIndex owner);
 
-// Loads the state of every worker's ring.
+// Loads the state of every worker's ring. A damaged ring counts as empty: no transaction can append
+// to it.
 Result<std::vector<RingState>> load_ring_states(Channel& channel);
 // Loads each ring's entries from the head in `old_rings` up to that in `rings`, which is at most a
 // ring's capacity ahead. They are valid only if no tail has passed them afterwards.

@@ -128,8 +128,10 @@ Result<void> execute_decoded_batch(const PoolMemory& memory, std::span<PoolOpera
   for (const PoolOperation& operation : batch) {
     if (has_output(operation.kind)) output_size += operation.length;
   }
-  response.reserve(kFrameHeaderSize + output_size + batch.size() * (1 + sizeof(Word)));
+  response.reserve(kFrameHeaderSize + sizeof(uint64_t) + output_size +
+                   batch.size() * (1 + sizeof(Word)));
   FrameWriter writer(response, FrameType::kBatchResult);
+  writer.append_value(uint64_t{0});  // For set_result_position().
   std::span<std::byte> output = writer.append_space(output_size);
   for (PoolOperation& operation : batch) {
     operation.observed = operation.expected;  // Stays so for a skipped kCas.
@@ -150,9 +152,18 @@ Result<void> execute_decoded_batch(const PoolMemory& memory, std::span<PoolOpera
   return {};
 }
 
+void set_result_position(ByteBuffer& response, uint64_t position) {
+  std::memcpy(&response[kFrameHeaderSize], &position, sizeof(position));
+}
+
+Result<uint64_t> decode_result_position(const Frame& frame) {
+  return FrameReader(frame.body).read_value<uint64_t>();
+}
+
 Result<size_t> decode_batch_result(const Frame& frame, std::span<PoolOperation> batch) {
   TRY(expect_frame_type(frame, FrameType::kBatchResult));
   FrameReader reader(frame.body);
+  TRY(reader.read_value<uint64_t>());
   for (const PoolOperation& operation : batch) {
     if (!has_output(operation.kind)) continue;
     std::copy_n(TRY(reader.read_bytes(operation.length)).data(), operation.length,

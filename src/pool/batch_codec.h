@@ -21,6 +21,8 @@ size_t find_failed_index(std::span<const PoolOperation> batch);
 Result<void> encode_batch(std::span<const PoolOperation> batch, ByteBuffer& request);
 // Fills the outputs of `batch`, and returns what PoolConnection::execute returns.
 Result<size_t> decode_batch_result(const Frame& frame, std::span<PoolOperation> batch);
+// Returns the position in the batch history that a result carries.
+Result<uint64_t> decode_result_position(const Frame& frame);
 
 // Server side. Replaces `batch` by operations that are all valid for a pool of `pool_size` bytes.
 // Their inputs point into `frame`, and their outputs are unset.
@@ -29,5 +31,6 @@ Result<void> decode_batch(const Frame& frame, uint64_t pool_size,
 // Executes a decoded batch, reading straight into `response`.
 Result<void> execute_decoded_batch(const PoolMemory& memory, std::span<PoolOperation> batch,
                                    ByteBuffer& response);
+void set_result_position(ByteBuffer& response, uint64_t position);
 
 }  // namespace poolfs

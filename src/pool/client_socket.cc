@@ -92,7 +92,8 @@ Result<ClientSocket> ClientSocket::connect_to(std::string_view address, millisec
 }
 
 Result<Welcome> ClientSocket::authenticate(const TokenKey& key, const ConnectionIdentity& identity,
-                                           const std::stop_token& stop_token) {
+                                           const std::stop_token& stop_token,
+                                           const HistoryPoint& latest_point) {
   // A server that exits while it accepts can drop the connection without a reset. A client that
   // only listens would wait for the whole timeout, so it probes until the challenge arrives.
   TRY(set_socket_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, 1));
@@ -104,7 +105,7 @@ Result<Welcome> ClientSocket::authenticate(const TokenKey& key, const Connection
     return make_error(EPROTO, "the peer is not a poolfs memory server: {}",
                       challenge.error().message);
   }
-  const Hello hello = make_hello(key, TRY(challenge), identity);
+  const Hello hello = make_hello(key, TRY(challenge), identity, latest_point);
   ByteBuffer request;
   encode_message(FrameType::kHello, hello, request);
   return verify_welcome(key, hello,

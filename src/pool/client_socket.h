@@ -20,7 +20,8 @@ class ClientSocket {
 
   // Registers `identity`. On success, no older generation of it can still execute a batch.
   Result<Welcome> authenticate(const TokenKey& key, const ConnectionIdentity& identity,
-                               const std::stop_token& stop_token);
+                               const std::stop_token& stop_token,
+                               const HistoryPoint& latest_point = {});
 
   // Sends `request`, which may be empty, and returns the next frame. It is valid until the next
   // call or release_frame().

@@ -26,7 +26,8 @@ Proof compute_proof(const TokenKey& key, const Fields&... fields) {
 }
 
 Proof compute_client_proof(const TokenKey& key, const Challenge& challenge, const Hello& hello) {
-  return compute_proof(key, Role::kClient, challenge, hello.version, hello.identity, hello.nonce);
+  return compute_proof(key, Role::kClient, challenge, hello.version, hello.identity,
+                       hello.latest_point, hello.nonce);
 }
 
 bool is_equal_proof(const Proof& left, const Proof& right) {
@@ -74,6 +75,22 @@ Result<void> check_version(FrameReader& reader) {
                     version, kProtocolVersion);
 }
 
+tl::unexpected<Error> make_refusal_error(RefusalCause cause) {
+  if (cause == RefusalCause::kPoolOverwritten) {
+    return make_error(ESTALE,
+                      "the server's pool was overwritten with an older copy or another pool while "
+                      "it was served, and the server must be restarted");
+  }
+  if (cause == RefusalCause::kWrongUser) {
+    return make_error(EACCES,
+                      "a server without a token admits only root and the owner of its pool; run as "
+                      "one of them, or give both sides the same --token-file");
+  }
+  return make_error(EACCES,
+                    "the server refused the token; give --token-file the same token as the server, "
+                    "or omit it if the server has none");
+}
+
 }  // namespace
 
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
@@ -84,10 +101,10 @@ Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
   return key;
 }
 
-uint64_t generate_connection_id() {
-  uint64_t connection_id = 0;
-  randombytes_buf(&connection_id, sizeof(connection_id));
-  return connection_id;
+uint64_t generate_random_id() {
+  uint64_t id = 0;
+  randombytes_buf(&id, sizeof(id));
+  return id;
 }
 
 Challenge make_challenge() { return {.nonce = generate_nonce()}; }
@@ -102,8 +119,8 @@ Result<Challenge> decode_challenge(const Frame& frame) {
 }
 
 Hello make_hello(const TokenKey& key, const Challenge& challenge,
-                 const ConnectionIdentity& identity) {
-  Hello hello{.identity = identity, .nonce = generate_nonce()};
+                 const ConnectionIdentity& identity, const HistoryPoint& latest_point) {
+  Hello hello{.identity = identity, .latest_point = latest_point, .nonce = generate_nonce()};
   hello.proof = compute_client_proof(key, challenge, hello);
   return hello;
 }
@@ -119,19 +136,18 @@ Result<Hello> verify_hello(const TokenKey& key, const Challenge& challenge, cons
   return hello;
 }
 
-Welcome make_welcome(const TokenKey& key, const Hello& hello, uint64_t pool_size) {
-  return {.pool_size = pool_size, .proof = compute_proof(key, Role::kServer, hello, pool_size)};
+Welcome sign_welcome(const TokenKey& key, const Hello& hello, Welcome welcome) {
+  welcome.proof = compute_proof(key, Role::kServer, hello, welcome.pool_size, welcome.run_id,
+                                welcome.retained_position);
+  return welcome;
 }
 
 Result<Welcome> verify_welcome(const TokenKey& key, const Hello& hello, const Frame& frame) {
   if (frame.type == FrameType::kRefusal) {
-    return make_error(
-        EACCES,
-        "the server refused the token; give --token-file the same token as the server, "
-        "or omit it if the server has none");
+    return make_refusal_error(TRY(decode_message<RefusalCause>(FrameType::kRefusal, frame)));
   }
   const auto welcome = TRY(decode_message<Welcome>(FrameType::kWelcome, frame));
-  if (!is_equal_proof(welcome.proof, make_welcome(key, hello, welcome.pool_size).proof)) {
+  if (!is_equal_proof(welcome.proof, sign_welcome(key, hello, welcome).proof)) {
     return make_error(EACCES, "the server could not prove that it has the token");
   }
   return welcome;

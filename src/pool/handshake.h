@@ -8,11 +8,12 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "pool/batch_history.h"
 #include "pool/wire_format.h"
 
 namespace poolfs {
 
-inline constexpr uint64_t kProtocolVersion = 1;
+inline constexpr uint64_t kProtocolVersion = 2;
 
 using TokenKey = std::array<uint8_t, 32>;
 using Nonce = std::array<uint8_t, 32>;
@@ -35,32 +36,40 @@ struct Challenge {
 struct Hello {
   uint64_t version = kProtocolVersion;
   ConnectionIdentity identity;
+  HistoryPoint latest_point;
   Nonce nonce{};
   Proof proof{};
 };
 
 struct Welcome {
   uint64_t pool_size = 0;
+  uint64_t run_id = 0;
+  uint64_t retained_position = 0;  // The pool's last position for the run that the hello names.
   Proof proof{};
 };
 
-static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 96 && sizeof(Welcome) == 40);
+// The body of a refusal.
+enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritten };
+
+static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 112 && sizeof(Welcome) == 56);
 
 // Hashes the token, without surrounding white space. An empty path gives the well-known key.
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file);
 
-uint64_t generate_connection_id();
+uint64_t generate_random_id();
 
 Challenge make_challenge();
 Result<Challenge> decode_challenge(const Frame& frame);
 
 Hello make_hello(const TokenKey& key, const Challenge& challenge,
-                 const ConnectionIdentity& identity);
+                 const ConnectionIdentity& identity, const HistoryPoint& latest_point = {});
 // Fails with EACCES if the client has another token.
 Result<Hello> verify_hello(const TokenKey& key, const Challenge& challenge, const Frame& frame);
 
-Welcome make_welcome(const TokenKey& key, const Hello& hello, uint64_t pool_size);
-// Fails with EACCES for a refusal, or if the server has another token.
+// Returns `welcome` with its proof.
+Welcome sign_welcome(const TokenKey& key, const Hello& hello, Welcome welcome);
+// Fails with ESTALE if the server's pool was overwritten, and with EACCES for another refusal or if
+// the server has another token.
 Result<Welcome> verify_welcome(const TokenKey& key, const Hello& hello, const Frame& frame);
 
 }  // namespace poolfs

@@ -10,20 +10,11 @@
 
 #include "pool/backing_store.h"
 #include "pool/dax_device.h"
+#include "pool/file_lock.h"
+#include "pool/use_mark.h"
 
 namespace poolfs {
 namespace {
-
-// Byte offsets of the open-file-description locks on a pool.
-enum class LockByte : off_t { kUser = 0, kServer = 1 };
-
-struct flock make_lock(int16_t type, LockByte byte) {
-  return {.l_type = type,
-          .l_whence = SEEK_SET,
-          .l_start = static_cast<off_t>(byte),
-          .l_len = 1,
-          .l_pid = 0};
-}
 
 class MappedConnection final : public PoolConnection {
  public:
@@ -57,11 +48,8 @@ Result<std::shared_ptr<MappedPool>> map_pool(const std::string& location, FileDe
   const bool has_write_back = is_device || options.is_write_back_forced;
   TRY(check_cpu_features(has_write_back));
 
-  struct flock lock = make_lock(F_RDLCK, LockByte::kUser);
-  if (fcntl(file.get(), F_OFD_SETLK, &lock) != 0) {
-    if (errno == EAGAIN)
-      return make_error(EBUSY, "`poolfs upgrade` is running; wait until it ends");
-    return make_system_error("cannot lock the pool");
+  if (!TRY(try_set_file_lock(file, F_RDLCK, LockByte::kMapping))) {
+    return make_error(EBUSY, "`poolfs upgrade` is running; wait until it ends");
   }
   MemoryMapping mapping = TRY(MemoryMapping::map_file(file.get(), geometry.size,
                                                       std::max(geometry.alignment, kHugePageSize)));
@@ -126,28 +114,42 @@ Result<void> MappedPool::revoke_incarnation(uint64_t /*incarnation*/) {
                     location_);
 }
 
+Result<std::shared_ptr<UseMark>> MappedPool::acquire_use_mark() {
+  if (TRY(is_device())) return nullptr;
+  return UseMark::acquire(*this);
+}
+
+Result<bool> MappedPool::is_device() const {
+  struct stat status {};
+  if (fstat(file_.get(), &status) != 0) return make_system_error(location_);
+  return S_ISCHR(status.st_mode);
+}
+
+Result<FileDescriptor> MappedPool::reopen_file() const {
+  const std::string path = fmt::format("/proc/self/fd/{}", file_.get());
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file.is_valid()) return make_system_error(location_);
+  return file;
+}
+
+Result<void> MappedPool::sync_prefix(uint64_t size) const {
+  if (msync(mapping_.get_bytes().data(), size, MS_SYNC) == 0) return {};
+  return make_system_error(fmt::format("cannot write {} to its storage", location_));
+}
+
 Result<bool> MappedPool::is_open_elsewhere() const {
-  struct flock lock = make_lock(F_WRLCK, LockByte::kUser);
-  if (fcntl(file_.get(), F_OFD_GETLK, &lock) != 0) return make_system_error(location_);
-  return lock.l_type != F_UNLCK;
+  return is_locked_elsewhere(file_, LockByte::kMapping);
 }
 
 Result<void> MappedPool::acquire_exclusive_lock() const {
-  struct flock lock = make_lock(F_WRLCK, LockByte::kUser);
-  if (fcntl(file_.get(), F_OFD_SETLK, &lock) == 0) return {};
-  if (errno != EAGAIN) return make_system_error(location_);
+  if (TRY(try_set_file_lock(file_, F_WRLCK, LockByte::kMapping))) return {};
   return make_error(EBUSY, "{}: in use by a mount or a server on this machine; stop it first",
                     location_);
 }
 
 Result<FileDescriptor> MappedPool::acquire_server_lock() const {
-  // The lock needs an open file description of its own, so that it ends with the server.
-  const std::string path = fmt::format("/proc/self/fd/{}", file_.get());
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
-  if (!file.is_valid()) return make_system_error(location_);
-  struct flock lock = make_lock(F_WRLCK, LockByte::kServer);
-  if (fcntl(file.get(), F_OFD_SETLK, &lock) == 0) return file;
-  if (errno != EAGAIN) return make_system_error(location_);
+  FileDescriptor file = TRY(reopen_file());
+  if (TRY(try_set_file_lock(file, F_WRLCK, LockByte::kServer))) return file;
   return make_error(EBUSY, "{}: another memory server holds this pool; stop it first", location_);
 }
 

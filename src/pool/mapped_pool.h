@@ -40,8 +40,15 @@ class MappedPool final : public Pool {
   bool is_remote() const override { return false; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   Result<void> revoke_incarnation(uint64_t incarnation) override;
+  Result<std::shared_ptr<UseMark>> acquire_use_mark() override;
 
   const PoolMemory& get_memory() const { return memory_; }
+  const FileDescriptor& get_file() const { return file_; }
+  Result<bool> is_device() const;
+  // Returns a new open file description, whose locks end when it is closed.
+  Result<FileDescriptor> reopen_file() const;
+  // Writes the first `size` bytes of a pool file to its storage.
+  Result<void> sync_prefix(uint64_t size) const;
 
   // True if another MappedPool on this machine, in any process, has the same file or device open.
   Result<bool> is_open_elsewhere() const;

@@ -110,6 +110,7 @@ struct PoolOperation {
 };
 
 class PoolMemory;
+class UseMark;
 
 // An ordered channel to the pool, used by one thread at a time.
 class PoolConnection {
@@ -130,7 +131,7 @@ class PoolConnection {
 
   // Waits until the connection is usable, and no operation that it sent earlier can still run.
   // Fails with EINTR when `stop_token` ends the wait, and with another code when waiting is
-  // useless.
+  // useless. ESTALE means that the pool lacks something that this process wrote or read.
   virtual Result<void> reconnect(const std::stop_token& stop_token) = 0;
 };
 
@@ -153,6 +154,10 @@ class Pool {
   // operations can still run. Only for a remote pool. Fails instead of waiting for a server that is
   // unreachable.
   virtual Result<void> revoke_incarnation(uint64_t incarnation) = 0;
+
+  // For a formatted pool, before the first store. Returns null unless the pool is a mapped file: a
+  // device has no page cache to lose, and a memory server holds the mark for its clients.
+  virtual Result<std::shared_ptr<UseMark>> acquire_use_mark() { return nullptr; }
 };
 
 // Copies bytes from the pool, and waits through broken connections.

@@ -32,6 +32,19 @@ Result<size_t> PoolMemory::execute(std::span<PoolOperation> batch) const {
   return executor.get_failed_index();
 }
 
+Result<Word> PoolMemory::load_word(PoolOffset address) const {
+  Word word;
+  auto load = PoolOperation::make_load(address, {&word, 1});
+  TRY(execute({&load, 1}));
+  return word;
+}
+
+Result<bool> PoolMemory::swap_word(PoolOffset address, const Word& expected,
+                                   const Word& desired) const {
+  auto swap = PoolOperation::make_cas(address, expected, desired, true);
+  return TRY(execute({&swap, 1})) == 1;
+}
+
 Result<void> validate_batch(std::span<const PoolOperation> batch, uint64_t pool_size) {
   for (const PoolOperation& operation : batch) {
     if (is_access_valid(operation, pool_size)) continue;

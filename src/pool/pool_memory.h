@@ -48,6 +48,10 @@ class PoolMemory {
   // needs no alignment.
   Result<size_t> execute(std::span<PoolOperation> batch) const;
 
+  Result<Word> load_word(PoolOffset address) const;
+  // Returns false if the word differed from `expected`.
+  Result<bool> swap_word(PoolOffset address, const Word& expected, const Word& desired) const;
+
   // Single operations, without the cost of a batch. They return false in place of EFAULT.
   bool try_load(PoolOffset address, Word& word) const {
     if (to_integer(address) % sizeof(Word) != 0 || !contains(address, sizeof(Word))) return false;

@@ -39,16 +39,23 @@ class RemotePool final : public Pool {
  private:
   class Connection;
 
-  // Makes one attempt. Fails with ESTALE if the server now has a pool of another size.
-  Result<ClientSocket> open_socket(const ConnectionIdentity& identity,
-                                   const std::stop_token& stop_token);
-  Result<ClientSocket> wait_for_socket(ConnectionIdentity& identity,
-                                       const std::stop_token& stop_token);
+  struct RunSocket {
+    ClientSocket socket;
+    uint64_t run_id = 0;  // Of the server process at the other end.
+  };
+
+  // Makes one attempt. Fails with ESTALE if the server's pool has another size, or has lost a batch
+  // whose result this process has received.
+  Result<RunSocket> open_socket(const ConnectionIdentity& identity,
+                                const std::stop_token& stop_token);
+  Result<RunSocket> wait_for_socket(ConnectionIdentity& identity,
+                                    const std::stop_token& stop_token);
 
   std::string url_;
   TokenKey key_;
   RemotePoolOptions options_;
   uint64_t size_ = 0;  // Constant after open_url().
+  ObservedHistory history_;
   // The cause of the current outage, or 0. Keeps the connections from each logging it.
   std::atomic<int> logged_error_code_ = 0;
 };

@@ -45,7 +45,9 @@ Result<void> send_output(int socket, Session& session) {
 struct EventLoop::Connection {
   Connection(ServerContext& context, AcceptedSocket accepted_socket, Clock::time_point deadline)
       : accepted(std::move(accepted_socket)),
-        session(context, [socket = accepted.socket.get()] { shutdown(socket, SHUT_RDWR); }),
+        session(
+            context, [socket = accepted.socket.get()] { shutdown(socket, SHUT_RDWR); },
+            accepted.admission),
         handshake_deadline(deadline) {}
 
   AcceptedSocket accepted;  // Outlives `session`, whose gate refers to the socket.

@@ -22,6 +22,7 @@ struct HandshakeLimits {
 struct AcceptedSocket {
   FileDescriptor socket;  // Non-blocking.
   SocketAddress peer_address;
+  Result<void> admission{};
 };
 
 // One thread that serves many connections. It never waits for a peer, and gives each ready

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "server/local_peer.h"
+
 namespace poolfs {
 namespace {
 
@@ -52,6 +54,12 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<Mapped
   server->listener_ = TRY(open_listener(address));
   TRY(configure_peer_timeout(server->listener_.get()));
   server->address_ = address.format_text();
+  if (options.is_formatted) {
+    ServerContext& context = server->context_;
+    context.use_mark = TRY(server->pool_->acquire_use_mark());
+    if (context.use_mark) context.use_mark->start_renewal();
+    TRY(context.history.begin_run(context.memory));
+  }
 
   const unsigned thread_count =
       options.thread_count != 0
@@ -61,8 +69,8 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<Mapped
     server->event_loops_.push_back(
         TRY(EventLoop::start(server->context_, options.handshake_limits)));
   }
-  server->acceptor_ =
-      std::jthread(std::bind_front(&MemoryServer::accept_connections, server.get()));
+  server->acceptor_ = std::jthread(std::bind_front(&MemoryServer::accept_connections, server.get()),
+                                   !options.token_file.empty());
   return server;
 }
 
@@ -72,7 +80,7 @@ MemoryServer::MemoryServer(std::shared_ptr<MappedPool> pool, FileDescriptor pool
       pool_lock_(std::move(pool_lock)),
       context_{.memory = pool_->get_memory(), .key = key} {}
 
-void MemoryServer::accept_connections(const std::stop_token& stop_token) {
+void MemoryServer::accept_connections(const std::stop_token& stop_token, bool has_token) {
   const std::stop_callback waker(stop_token, [this] { shutdown(listener_.get(), SHUT_RDWR); });
   for (size_t accepted_count = 0; !stop_token.stop_requested();) {
     AcceptedSocket accepted;
@@ -80,6 +88,8 @@ void MemoryServer::accept_connections(const std::stop_token& stop_token) {
     accepted.socket.reset(
         accept4(listener_.get(), peer.get_pointer(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (accepted.socket.is_valid()) {
+      if (!has_token)
+        accepted.admission = check_local_peer(accepted.socket, peer, pool_->get_file());
       event_loops_[accepted_count++ % event_loops_.size()]->add_socket(std::move(accepted));
     } else if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
       spdlog::warn("{}", make_system_error("cannot accept a connection").value().message);

@@ -16,12 +16,16 @@ struct ServerOptions {
   std::filesystem::path token_file{};             // Required unless the address is loopback.
   unsigned thread_count = 0;                      // 0 selects one for each core, up to 16.
   HandshakeLimits handshake_limits{};
+  // True if the pool has a valid superblock, whose page then holds the use mark and the batch
+  // history. Otherwise the server stores nothing of its own.
+  bool is_formatted = false;
 };
 
 // Executes the batches of remote hosts on a mapped pool. It knows nothing of files.
 class MemoryServer {
  public:
-  // Returns once the server listens. Fails with EBUSY if another server holds the pool.
+  // Returns once the server listens. Fails with EBUSY if another server holds the pool, and with
+  // EUCLEAN as check_use_mark() does.
   static Result<std::unique_ptr<MemoryServer>> start(std::shared_ptr<MappedPool> pool,
                                                      const ServerOptions& options);
 
@@ -33,7 +37,7 @@ class MemoryServer {
   const ServerStatistics& get_statistics() const { return context_.statistics; }
 
  private:
-  void accept_connections(const std::stop_token& stop_token);
+  void accept_connections(const std::stop_token& stop_token, bool has_token);
 
   // Destruction runs from the bottom up, so the lock is released after the last batch.
   std::shared_ptr<MappedPool> pool_;

@@ -6,8 +6,18 @@
 
 namespace poolfs {
 
-Session::Session(ServerContext& context, std::function<void()> on_close)
-    : context_(context), gate_(std::move(on_close)) {
+bool ServerContext::is_pool_intact() {
+  if (history.is_intact() && (!use_mark || use_mark->is_intact())) return true;
+  if (!is_overwrite_logged.exchange(true)) {
+    spdlog::error(
+        "the pool was overwritten with an older copy or another pool while it was served; every "
+        "client is refused from now on; restart the server, and mount the pool again");
+  }
+  return false;
+}
+
+Session::Session(ServerContext& context, std::function<void()> on_close, Result<void> admission)
+    : context_(context), admission_(std::move(admission)), gate_(std::move(on_close)) {
   encode_message(FrameType::kChallenge, challenge_, output_);
   ++context_.statistics.connection_count;
 }
@@ -40,16 +50,34 @@ Result<void> Session::handle_frame(const Frame& frame) {
   return frame.type == FrameType::kRevoke ? handle_revoke(frame) : handle_batch(frame);
 }
 
+tl::unexpected<Error> Session::refuse_hello(RefusalCause cause, const Error& error) {
+  encode_message(FrameType::kRefusal, cause, output_);
+  return tl::make_unexpected(error);
+}
+
 Result<void> Session::handle_hello(const Frame& frame) {
   const Result<Hello> hello = verify_hello(context_.key, challenge_, frame);
   if (!hello && hello.error().code == EACCES) {
-    FrameWriter(output_, FrameType::kRefusal).finish_frame();
+    return refuse_hello(RefusalCause::kWrongToken, hello.error());
   }
   const ConnectionIdentity identity = TRY(hello).identity;
+  if (!admission_) return refuse_hello(RefusalCause::kWrongUser, admission_.error());
+  if (!context_.is_pool_intact()) {
+    return refuse_hello(RefusalCause::kPoolOverwritten, {ECANCELED, {}});
+  }
   TRY(context_.registry.add_session(identity, gate_));
   identity_ = identity;
-  encode_message(FrameType::kWelcome,
-                 make_welcome(context_.key, *hello, context_.memory.get_size()), output_);
+  const Welcome welcome{
+      .pool_size = context_.memory.get_size(),
+      .run_id = context_.history.get_run_id(),
+      .retained_position = TRY(context_.history.find_last_position(hello->latest_point.run_id))};
+  if (welcome.retained_position < hello->latest_point.position) {
+    spdlog::warn(
+        "incarnation {:016x} has seen batch {}, which this pool lacks: the pool is an older copy "
+        "or was replaced, and that host must mount it again",
+        identity.incarnation, hello->latest_point.position);
+  }
+  encode_message(FrameType::kWelcome, sign_welcome(context_.key, *hello, welcome), output_);
   return {};
 }
 
@@ -58,7 +86,15 @@ Result<void> Session::handle_batch(const Frame& frame) {
   thread_local std::vector<PoolOperation> batch;
   const auto start_time = std::chrono::steady_clock::now();
   TRY(decode_batch(frame, context_.memory.get_size(), batch));
-  TRY(gate_.run_if_open([&] { return execute_decoded_batch(context_.memory, batch, output_); }));
+  if (!context_.is_pool_intact()) return make_error(ECANCELED);
+  const Result<void> result = gate_.run_if_open([&]() -> Result<void> {
+    TRY(execute_decoded_batch(context_.memory, batch, output_));
+    set_result_position(output_, TRY(context_.history.advance_position()));
+    return {};
+  });
+  // The output is sent even after an error.
+  if (!result) output_.clear();
+  TRY(result);
   context_.statistics.batch_latencies.record_latency(0,
                                                      std::chrono::steady_clock::now() - start_time);
   ++context_.statistics.batch_count;

@@ -5,6 +5,7 @@
 
 #include "pool/handshake.h"
 #include "pool/pool_memory.h"
+#include "pool/use_mark.h"
 #include "pool/wire_format.h"
 #include "server/server_statistics.h"
 #include "server/session_registry.h"
@@ -13,8 +14,14 @@ namespace poolfs {
 
 // What all sessions of one server share.
 struct ServerContext {
+  // False, for good, once the pool has been overwritten under the server. Logs the first failure.
+  bool is_pool_intact();
+
   PoolMemory memory;
   TokenKey key;
+  std::shared_ptr<UseMark> use_mark{};  // Null for a device or an unformatted pool.
+  BatchHistory history{};
+  std::atomic<bool> is_overwrite_logged = false;
   SessionRegistry registry{};
   ServerStatistics statistics{};
 };
@@ -24,8 +31,8 @@ struct ServerContext {
 class Session {
  public:
   // Leaves the challenge in the output. `on_close` runs on any thread, when the connection has been
-  // replaced or revoked.
-  Session(ServerContext& context, std::function<void()> on_close);
+  // replaced or revoked. If `admission` is an error, the hello is refused.
+  Session(ServerContext& context, std::function<void()> on_close, Result<void> admission = {});
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -43,10 +50,12 @@ class Session {
  private:
   Result<void> handle_frame(const Frame& frame);
   Result<void> handle_hello(const Frame& frame);
+  tl::unexpected<Error> refuse_hello(RefusalCause cause, const Error& error);
   Result<void> handle_batch(const Frame& frame);
   Result<void> handle_revoke(const Frame& frame);
 
   ServerContext& context_;
+  const Result<void> admission_;
   Challenge challenge_ = make_challenge();
   std::optional<ConnectionIdentity> identity_;
   ExecutionGate gate_;

@@ -41,12 +41,14 @@ std::shared_ptr<HintCache> create_hint_cache(const Pool& pool, const Layout& lay
 }  // namespace
 
 Attachment::Attachment(std::shared_ptr<Pool> attached_pool, const Layout& pool_layout,
-                       Environment& host_environment)
+                       Environment& host_environment, bool has_superblock)
     : pool(std::move(attached_pool)),
       layout(pool_layout),
       environment(host_environment),
       hints(create_hint_cache(*pool, layout)),
-      slot_hints(choose_slot_hint_count(*pool, layout)) {}
+      slot_hints(choose_slot_hint_count(*pool, layout)),
+      identity(std::make_shared<PoolIdentity>(
+          pool, has_superblock ? std::optional(layout.get_geometry().hash_seed) : std::nullopt)) {}
 
 Attachment::Attachment(const Attachment& origin, HostIndex host_index, uint64_t host_incarnation)
     : pool(origin.pool),
@@ -55,7 +57,8 @@ Attachment::Attachment(const Attachment& origin, HostIndex host_index, uint64_t 
       host(host_index),
       incarnation(host_incarnation),
       hints(origin.hints),
-      slot_hints(origin.slot_hints) {}
+      slot_hints(origin.slot_hints),
+      identity(origin.identity) {}
 
 bool Attachment::confirm_membership(const Word& word) {
   if (HostRecord::decode(word.value).is_joined_as(incarnation)) return true;
@@ -74,13 +77,12 @@ Result<std::unique_ptr<Attachment>> attach_pool(std::shared_ptr<Pool> pool,
                                                 Environment& environment) {
   SuperblockReader reader(*pool);
   const Layout layout = TRY(read_superblock(*pool, reader));
-  auto attachment = std::make_unique<Attachment>(std::move(pool), layout, environment);
-  attachment->has_superblock = true;
-  return attachment;
+  return std::make_unique<Attachment>(std::move(pool), layout, environment, true);
 }
 
 Channel::Channel(Attachment& attachment)
     : attachment_(attachment),
+      identity_(*attachment.identity),
       connection_(attachment.pool->create_connection(attachment.incarnation)),
       memory_(connection_->get_memory()),
       is_connected_(!attachment.pool->is_remote()),
@@ -102,24 +104,23 @@ Result<size_t> Channel::send_batch(std::span<PoolOperation> batch,
   return result;
 }
 
-// mkfs draws the hash seed at random.
-Result<void> Channel::verify_pool_identity(const std::stop_token& stop_token) {
-  Superblock superblock;
-  auto read = PoolOperation::make_read(PoolOffset{0}, get_writable_bytes(superblock));
-  TRY(send_batch({&read, 1}, stop_token));
-  if (superblock.geometry.hash_seed == get_layout().get_geometry().hash_seed) return {};
-  return make_error(EIO, "{}: the server now has another pool; mount it again",
-                    attachment_.pool->get_location());
+Result<void> Channel::verify_pool_identity() {
+  if (!identity_.get_hash_seed()) return {};
+  uint64_t hash_seed = 0;
+  TRY(read_bytes(PoolIdentity::kHashSeedOffset, get_writable_bytes(hash_seed)));
+  if (hash_seed != identity_.get_hash_seed()) identity_.record_replacement();
+  if (!has_original_pool()) return identity_.get_error();
+  return {};
 }
 
 Result<void> Channel::ensure_connected(const std::stop_token& stop_token) {
-  while (!is_connected_ && !attachment_.is_fenced) {
-    TRY(connection_->reconnect(stop_token));
-    if (attachment_.has_superblock) {
-      auto result = verify_pool_identity(stop_token);
-      if (!result && result.error().code == kBroken) continue;
-      TRY(std::move(result));
+  while (!is_connected_ && !attachment_.is_fenced && has_original_pool()) {
+    auto connection = connection_->reconnect(stop_token);
+    if (!connection && connection.error().code == ESTALE) {
+      identity_.record_loss(connection.error().message);
+      break;
     }
+    TRY(std::move(connection));
     is_connected_ = true;
     if (!attachment_.host) break;
     // Transactions list a host record with an unchanged value, so a mark does not hide it.
@@ -130,19 +131,20 @@ Result<void> Channel::ensure_connected(const std::stop_token& stop_token) {
     TRY(std::move(result));
     attachment_.confirm_membership(word);
   }
+  if (!has_original_pool()) return identity_.get_error();
   if (attachment_.is_fenced) return make_error(kFenced, "this host has been fenced");
   return {};
 }
 
 Result<size_t> Channel::execute(std::span<PoolOperation> batch) {
-  if (!is_connected_ || attachment_.is_fenced) [[unlikely]] {
+  if (!is_ready()) [[unlikely]] {
     TRY(ensure_connected(get_stop_token()));
   }
   return send_batch(batch, get_stop_token());
 }
 
 Result<size_t> Channel::execute_writes(std::span<PoolOperation> batch) {
-  if (!is_connected_ || attachment_.is_fenced) [[unlikely]] {
+  if (!is_ready()) [[unlikely]] {
     TRY(ensure_connected(get_stop_token()));
   }
   auto result = send_batch(batch, abort_token_);

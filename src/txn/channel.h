@@ -2,8 +2,7 @@
 // 1. A batch with plain writes is sent once. If its connection breaks, nothing else happens until
 //    the server confirms that the batch can no longer run.
 // 2. After every reconnect, a host loads its record before it writes.
-// 3. A restarted server may have another pool. A host finds no record there, and any other channel,
-//    such as the one that would join anew, compares the superblock.
+// 3. Once the pool is not the one that was attached (PoolIdentity), every batch fails with EIO.
 #pragma once
 
 #include <random>
@@ -12,6 +11,7 @@
 #include "format/words.h"
 #include "pool/pool_memory.h"
 #include "txn/hint_cache.h"
+#include "txn/pool_identity.h"
 
 namespace poolfs {
 
@@ -24,7 +24,7 @@ inline constexpr int kFenced = ENOTRECOVERABLE;  // This incarnation has lost it
 // What all channels of one incarnation share.
 struct Attachment {
   Attachment(std::shared_ptr<Pool> attached_pool, const Layout& pool_layout,
-             Environment& host_environment);
+             Environment& host_environment, bool has_superblock = false);
   // Shares the hints of `origin`, so that a fenced incarnation retains none of its own.
   Attachment(const Attachment& origin, HostIndex host_index, uint64_t host_incarnation);
 
@@ -38,7 +38,7 @@ struct Attachment {
   const uint64_t incarnation = 0;
   const std::shared_ptr<HintCache> hints;  // Null for a mapped pool.
   SlotHints slot_hints;
-  bool has_superblock = false;  // Set by attach_pool(): `layout` was read from the pool.
+  const std::shared_ptr<PoolIdentity> identity;
   std::atomic<bool> is_fenced = false;
   // Ends even the waits of writes. Their outcome is then unknown, and the host must not continue.
   std::stop_source abort_source;
@@ -63,6 +63,13 @@ class Channel final : public PoolReader {
   uint64_t generate_random();
   // Null unless the pool is mapped.
   const PoolMemory* get_memory() const { return memory_; }
+
+  // Sends nothing. False for good if the pool has been replaced or has lost a change.
+  bool has_original_pool() const { return identity_.is_valid(memory_); }
+  // False if the next batch must reconnect first, or would fail.
+  bool is_ready() const { return is_connected_ && !attachment_.is_fenced && has_original_pool(); }
+  // Reads the superblock, and fails with EIO if it belongs to another pool.
+  Result<void> verify_pool_identity();
 
   // Until it is replaced, `*stop_token` interrupts every wait that has no write in flight. Null
   // selects the attachment's abort source. Returns the previous token.
@@ -96,11 +103,11 @@ class Channel final : public PoolReader {
   const std::stop_token& get_stop_token() const {
     return stop_token_ != nullptr ? *stop_token_ : abort_token_;
   }
-  Result<void> verify_pool_identity(const std::stop_token& stop_token);
   Result<void> ensure_connected(const std::stop_token& stop_token);
   Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token);
 
   Attachment& attachment_;
+  PoolIdentity& identity_;
   std::unique_ptr<PoolConnection> connection_;
   const PoolMemory* memory_;
   bool is_connected_;

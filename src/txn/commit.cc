@@ -80,7 +80,7 @@ size_t Transaction::append_commit(auto& batch) {
     if (failed_index < comparison_end) return CommitProgress::kComparisonFailed;
     return failed_index < batch_size ? CommitProgress::kCasFailed : CommitProgress::kCompleted;
   };
-  if (memory_ != nullptr && !channel_.get_attachment().is_fenced) {
+  if (memory_ != nullptr && channel_.is_ready()) {
     channel_.add_count(Counter::kBatches);
     BatchExecutor executor(*memory_);
     const size_t comparison_end = append_commit(executor);

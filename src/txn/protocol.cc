@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "txn/commit_operations.h"
+#include "txn/damaged_marks.h"
 
 namespace poolfs {
 namespace {
@@ -148,7 +149,7 @@ Result<uint64_t> settle_worker(Channel& channel, WorkerIndex worker) {
   const Word status = TRY(load_raw_word(channel, layout.get_status_word(worker)));
   // An owner that died while it wrote the entries has placed no mark.
   for (const DescriptorEntry& entry : TRY(copy_descriptor(channel, worker, status))) {
-    if (layout.is_word_address(entry.address)) TRY(load_word(channel, entry.address));
+    if (layout.is_word_address(entry.address)) TRY(load_word_or_damage(channel, entry.address));
   }
   return get_stamp_sequence(get_stamp(status));
 }

@@ -24,7 +24,15 @@ constexpr rlim_t kMaxProcessorSeconds = 10;
 constexpr int64_t kMaxResidentKiB = 1 << 20;
 
 // The exit status of a child. A sanitizer exits with 1.
-enum Outcome : uint8_t { kUndetected = 10, kDetected, kRefused, kWrongError, kMissedByCheck };
+enum Outcome : uint8_t {
+  kUndetected = 10,
+  kDetected,
+  kRefused,
+  kWrongError,
+  kMissedByCheck,
+  kWronglyRefused,
+  kLeakedRecord
+};
 
 // Runs operations on a pool that may be damaged, and classifies their errors.
 class PoolExerciser {
@@ -126,16 +134,24 @@ bool passes_check(const std::shared_ptr<Pool>& pool) {
   return report && report->errors.empty();
 }
 
-Outcome use_pool(const std::shared_ptr<BufferPool>& pool, std::mt19937_64& random) {
+size_t count_hosts(const std::shared_ptr<Pool>& pool) {
+  const Result<PoolStatus> status = read_pool_status(pool);
+  return status ? status->hosts.size() : 0;
+}
+
+Outcome use_pool(const std::shared_ptr<BufferPool>& pool, bool may_refuse_join,
+                 std::mt19937_64& random) {
   pool->set_remote(random() % 4 == 0);
   // The check completes transactions, so it gets a copy.
   const bool is_consistent = passes_check(std::make_shared<BufferPool>(pool->get_content()));
-  std::ignore = read_pool_status(pool);
+  const size_t host_count = count_hosts(pool);
   SeededEnvironment environment(random(), random() % 2 == 0 ? Liveness::kGone : Liveness::kUnknown);
   auto host = FileSystem::join(pool, environment.make_host_options());
   if (!host) {
     spdlog::debug("join failed: {}", describe_error(host.error()));
-    return is_consistent ? kMissedByCheck : kRefused;
+    if (is_consistent) return kMissedByCheck;
+    if (count_hosts(pool) > host_count) return kLeakedRecord;
+    return may_refuse_join ? kRefused : kWronglyRefused;
   }
   PoolExerciser exerciser{TestHost(std::move(*host))};
   exerciser.exercise_pool(random);
@@ -168,7 +184,10 @@ class PoolFuzzTest : public testing::Test {
                     << (outcome < 0                 ? strsignal(-outcome)
                         : outcome == kWrongError    ? "unexpected errno"
                         : outcome == kMissedByCheck ? "harmful damage passed the check"
-                                                    : "sanitizer report");
+                        : outcome == kWronglyRefused
+                            ? "the join was refused despite an intact host record"
+                        : outcome == kLeakedRecord ? "the refused join leaked a host record"
+                                                   : "sanitizer report");
     }
     fmt::print("{} seeds: {} harmless, {} detected, {} refused\n", seeds.end - seeds.begin,
                outcome_counts_[kUndetected], outcome_counts_[kDetected], outcome_counts_[kRefused]);
@@ -179,7 +198,31 @@ class PoolFuzzTest : public testing::Test {
     setrlimit(RLIMIT_CPU, &limit);
     std::mt19937_64 random(seed);
     damage_pool(random);
-    _exit(use_pool(pool_, random));
+    _exit(use_pool(pool_, may_refuse_join(), random));
+  }
+
+  bool is_intact(PoolOffset begin, PoolOffset end) const {
+    const auto get_range = [&](const PoolContent& content) {
+      return std::as_bytes(std::span(content))
+          .subspan(to_integer(begin), to_integer(end) - to_integer(begin));
+    };
+    return std::ranges::equal(get_range(pool_->get_content()), get_range(sample_));
+  }
+
+  // A join needs only the superblock, the base image and the words of one free host record. Hosts 0
+  // and 1 of the sample pool have joined.
+  bool may_refuse_join() const {
+    if (!is_intact({}, layout_.get_unit(Heap::kRecord, 0))) return true;
+    for (uint32_t index = 2; index < layout_.get_geometry().max_hosts; ++index) {
+      const HostIndex host{index};
+      const HostIndex next_host{index + 1};
+      if (is_intact(layout_.get_host_word(host), layout_.get_hazard_count_word(host)) &&
+          is_intact(layout_.get_status_word(layout_.get_worker(host, 0)),
+                    layout_.get_status_word(layout_.get_worker(next_host, 0)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   // Prefers the bytes that hold a structure: most of a pool is zero or file content.
@@ -202,7 +245,8 @@ class PoolFuzzTest : public testing::Test {
     });
   }
 
-  const std::shared_ptr<BufferPool> pool_ = std::make_shared<BufferPool>(make_sample_pool());
+  const PoolContent sample_ = make_sample_pool();
+  const std::shared_ptr<BufferPool> pool_ = std::make_shared<BufferPool>(sample_);
   const PoolEditor editor_{*pool_};
   const Layout& layout_ = editor_.get_layout();
   std::map<int, uint64_t> outcome_counts_;

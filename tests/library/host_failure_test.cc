@@ -133,7 +133,8 @@ TEST_P(HostFailureTest, FencedHostRemovesItsStateFile) {
   const HostIndex index{second_->get_host_index()};
   const Word word = REQUIRE(load_word(channel, attachment->layout.get_host_word(index)));
   const uint64_t incarnation = HostRecord::decode(word.value).incarnation;
-  ASSERT_TRUE(REQUIRE(change_host_state(channel, index, word, HostState::kFenced)));
+  const HostState state = second_->is_remote() ? HostState::kFenced : HostState::kDead;
+  ASSERT_TRUE(REQUIRE(change_host_state(channel, index, word, state)));
   EXPECT_EQ(environment_.probe_liveness(incarnation), Liveness::kRunning);
   ASSERT_OK(second_->run_maintenance());
   EXPECT_EQ(environment_.probe_liveness(incarnation), Liveness::kUnknown);

@@ -112,9 +112,9 @@ TEST_F(AuthenticationTest, ClientRefusesAServerWithoutTheToken) {
 
 TEST_F(AuthenticationTest, ClientNamesAnotherVersionOrProtocol) {
   const auto newer =
-      open_mock_server(make_frame(FrameType::kChallenge, Challenge{.version = 2}), {});
+      open_mock_server(make_frame(FrameType::kChallenge, Challenge{.version = 99}), {});
   ASSERT_ERRNO(newer, EPROTONOSUPPORT);
-  EXPECT_THAT(newer.error().message, HasSubstr("version 2"));
+  EXPECT_THAT(newer.error().message, HasSubstr("version 99"));
 
   const auto banner = std::as_bytes(std::span("220 another service\r\n"));
   const auto foreign = open_mock_server({banner.begin(), banner.end()}, {});

@@ -15,6 +15,7 @@ class FileSystemFixture : public ServerFixture {
     const std::filesystem::path path = directory_.get_path() / "pool";
     REQUIRE(make_pool(path, options));
     memory_ = REQUIRE(MappedPool::open_path(path));
+    options_.is_formatted = true;
     restart_server();
   }
 

@@ -11,6 +11,9 @@ namespace {
 
 using Operation = PoolOperation;
 
+// Every batch result starts with its position in the batch history.
+constexpr size_t kPositionSize = sizeof(uint64_t);
+
 class ServerTest : public ServerFixture {
  protected:
   ClientSocket connect_client() {
@@ -90,7 +93,8 @@ TEST_F(ServerTest, MalformedFrameClosesTheConnectionAndChangesNothing) {
   }
   EXPECT_EQ(server_->get_statistics().rejected_connection_count, requests.size());
 
-  EXPECT_OK(connect_client().exchange_frames(make_range_request(Kind::kLoad, 0, 16), 16, {}));
+  EXPECT_OK(connect_client().exchange_frames(make_range_request(Kind::kLoad, 0, 16),
+                                             kPositionSize + 16, {}));
   EXPECT_FALSE(is_pool_zero());
 }
 
@@ -147,7 +151,7 @@ TEST_F(ServerTest, UnfinishedHandshakesAreLimitedInNumber) {
   expect_service();
   EXPECT_TRUE(wait_for_close(clients.front().get_descriptor()));
   EXPECT_TRUE(wait_until([&] { return server_->get_statistics().connection_count <= 9; }));
-  EXPECT_OK(authenticated.exchange_frames(make_request([](FrameWriter&) {}), 0, {}));
+  EXPECT_OK(authenticated.exchange_frames(make_request([](FrameWriter&) {}), kPositionSize, {}));
 }
 
 TEST_F(ServerTest, UnfinishedHandshakeTimesOut) {
@@ -160,7 +164,7 @@ TEST_F(ServerTest, DelayedHelloCannotReplaceANewerGeneration) {
   ClientSocket newer = connect_authenticated_socket(server_->get_address(), {1, 5, 2});
   ClientSocket older = connect_raw_socket(server_->get_address());
   EXPECT_ERRNO(older.authenticate(REQUIRE(load_token_key({})), {1, 5, 1}, {}), ECONNRESET);
-  EXPECT_OK(newer.exchange_frames(make_request([](FrameWriter&) {}), 0, {}));
+  EXPECT_OK(newer.exchange_frames(make_request([](FrameWriter&) {}), kPositionSize, {}));
 }
 
 TEST_F(ServerTest, SecondServerIsRefusedUntilTheFirstIsGone) {

@@ -1,0 +1,47 @@
+#include "alloc/reservation_check.h"
+
+#include <algorithm>
+
+namespace poolfs {
+namespace {
+
+// The most that can be checked without codes: the bitmap must show the units as allocated.
+Result<bool> is_allocated(Channel& channel, const Reservation& units) {
+  const PoolOffset address = channel.get_layout().get_bitmap_word(units.heap, units.bitmap_index);
+  return (TRY(load_word(channel, address)).value & units.mask) == units.mask;
+}
+
+}  // namespace
+
+Result<bool> check_reservation(Channel& channel, std::span<const Word> words, Stamp latest_stamp) {
+  const WorkerIndex worker = get_stamp_worker(latest_stamp);
+  const bool has_codes = std::ranges::any_of(
+      words, [](const Word& word) { return remove_check_code(word.value) != word.value; });
+  // A copy of a valid word has a valid code, but a worker has one slot for each bitmap word.
+  std::vector<uint64_t> bitmap_words;
+  for (size_t slot = 0; slot < words.size(); ++slot) {
+    const Word& word = words[slot];
+    if (get_stamp_worker(get_stamp(word)) == worker && get_stamp(word) > latest_stamp) {
+      return make_error(EIO, "the status word of worker {} is older than its reservation {}",
+                        static_cast<uint32_t>(worker), slot);
+    }
+    if (word.value == 0) continue;
+    const auto units = Reservation::decode(word.value);
+    const uint64_t bitmap_word = units.encode() >> kUnitsPerBitmapWord;
+    // Only a transaction fills a slot, and it leaves a stamp.
+    const bool is_valid =
+        units.mask != 0 && word.tag != 0 &&
+        units.bitmap_index < channel.get_layout().get_bitmap_word_count(units.heap) &&
+        std::ranges::find(bitmap_words, bitmap_word) == bitmap_words.end() &&
+        (has_codes ? word.value == add_check_code(units.encode())
+                   : TRY(is_allocated(channel, units)));
+    if (!is_valid) {
+      return make_error(EIO, "reservation {} of worker {} has the invalid value {:#x}", slot,
+                        static_cast<uint32_t>(worker), word.value);
+    }
+    bitmap_words.push_back(bitmap_word);
+  }
+  return has_codes || bitmap_words.empty();
+}
+
+}  // namespace poolfs
