@@ -57,7 +57,11 @@ Result<int> run_serve(const ServeArguments& arguments) {
   // check-fabric needs a server for a zero-filled pool. Every other client refuses such a pool.
   const auto attachment = attach_pool(pool, get_system_environment());
   options.is_formatted = attachment.has_value();
-  if (!attachment) spdlog::warn("{}", describe_error(attachment.error()));
+  if (!attachment) {
+    const auto superblock = fetch_unchecked_superblock(*pool);
+    if (superblock && superblock->needs_upgrade()) return tl::make_unexpected(attachment.error());
+    spdlog::warn("{}", describe_error(attachment.error()));
+  }
   const auto server = TRY(MemoryServer::start(pool, options));
   const ServerStatistics& statistics = server->get_statistics();
   std::unique_ptr<MetricsEndpoint> metrics_endpoint;

@@ -29,6 +29,10 @@ struct Superblock {
   std::array<uint64_t, 34> reserved{};  // For the parameters of features.
   // XXH3-64 of the preceding bytes, as they are once any upgrade is complete.
   uint64_t checksum = 0;
+
+  bool needs_upgrade() const {
+    return format_version < kFormatVersion || upgrade_state != UpgradeState::kComplete;
+  }
 };
 static_assert(sizeof(Superblock) == 512 && offsetof(Superblock, format_version) == 8 &&
               offsetof(Superblock, geometry) == 128 && offsetof(Superblock, features) == 224);

@@ -144,18 +144,13 @@ Result<uint64_t> convert_pool(Channel& channel, const Superblock& superblock,
   return name_count;
 }
 
-bool is_current(const Superblock& superblock) {
-  return superblock.format_version == kFormatVersion &&
-         superblock.upgrade_state == UpgradeState::kComplete;
-}
-
 }  // namespace
 
 Result<UpgradeReport> upgrade_pool(const std::shared_ptr<Pool>& pool, const UpgradeOptions& options,
                                    Environment& environment) {
   const Superblock superblock = TRY(fetch_unchecked_superblock(*pool));
   const Layout layout = TRY(decode_any_superblock(*pool, superblock));
-  if (is_current(superblock)) return UpgradeReport{kFormatVersion, kFormatVersion};
+  if (!superblock.needs_upgrade()) return UpgradeReport{kFormatVersion, kFormatVersion};
   Attachment attachment(pool, layout, environment);
   Channel channel(attachment);
   const auto name_count = convert_pool(channel, superblock, options);
@@ -173,7 +168,7 @@ Result<UpgradeReport> upgrade_pool(const std::string& location, const UpgradeOpt
   }
   const auto pool = TRY(MappedPool::open_path(location));
   // A paused mount or server keeps its shared lock.
-  if (!is_current(TRY(fetch_unchecked_superblock(*pool)))) TRY(pool->acquire_exclusive_lock());
+  if (TRY(fetch_unchecked_superblock(*pool)).needs_upgrade()) TRY(pool->acquire_exclusive_lock());
   return upgrade_pool(pool, options, get_system_environment());
 }
 

@@ -1,6 +1,7 @@
 // `poolfs upgrade` on a pool file.
 #include <gmock/gmock.h>
 
+#include "fs/make_pool_in_place.h"
 #include "pool/mapped_pool.h"
 #include "support/commands.h"
 #include "support/paths.h"
@@ -41,6 +42,7 @@ TEST_F(UpgradeCommandTest, OtherCommandsNameIt) {
   expect_refusal({"status", path_}, "`poolfs upgrade`");
   expect_refusal({"fsck", path_}, "`poolfs upgrade`");
   expect_refusal({"fence", path_, "0"}, "`poolfs upgrade`");
+  expect_refusal({"serve", path_, "--listen", "127.0.0.1:0"}, "`poolfs upgrade`");
   expect_refusal({"mount", path_, directory_.get_path()}, "`poolfs upgrade`");
 }
 
@@ -48,6 +50,15 @@ TEST_F(UpgradeCommandTest, OtherCommandsNameIt) {
 TEST_F(UpgradeCommandTest, RefusesAPoolThatIsOpenOnThisMachine) {
   const auto pool = REQUIRE(open_pool(path_));
   expect_refusal({"upgrade", "--fence-hosts", path_}, "in use by a mount or a server");
+}
+
+// The geometry, and so the host table, is found elsewhere in a format 1 superblock.
+TEST_F(UpgradeCommandTest, MkfsSeesTheHostsOfAFormat1Device) {
+  const auto result = make_pool_in_place(REQUIRE(MappedPool::open_path(path_)),
+                                         {.max_hosts = 1, .should_overwrite = true});
+  ASSERT_ERRNO(result, EBUSY);
+  EXPECT_THAT(result.error().message, HasSubstr("in use by host 0"));
+  EXPECT_TRUE(read_file(path_) == bytes_);
 }
 
 TEST_F(UpgradeCommandTest, KeepsOtherProcessesOut) {
