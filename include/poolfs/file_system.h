@@ -18,6 +18,8 @@ struct OpenFile;
 struct FileSystemOptions {
   // Mutating operations fail with EROFS. The host still joins the pool, to protect open files.
   bool is_read_only = false;
+  // Whether a read updates the access time, as with `relatime`. A read-only host never does.
+  bool updates_access_time = true;
   // Bounds the cache of base image bytes on a host that uses a memory server.
   size_t image_cache_size = size_t{256} << 20;
   // When false, the program calls run_maintenance() itself, about every 100 ms.
@@ -53,6 +55,12 @@ class File {
   Result<void> allocate(const Caller& caller, int mode, uint64_t offset, uint64_t length);
   // lseek(2) with `whence` SEEK_DATA or SEEK_HOLE.
   Result<uint64_t> seek(const Caller& caller, uint64_t offset, int whence);
+
+  // Sets or clears O_NOATIME for later reads, as fcntl(2) can.
+  void set_no_access_time(bool is_set);
+  // Makes the times of this host's opens and reads visible to other hosts. Closing does the same,
+  // and so does the maintenance, half a second after the access.
+  void save_access_times(const Caller& caller);
 
   // Acquires, converts or releases a lock that excludes across hosts. On a conflict it waits if
   // `should_wait`, and otherwise fails with EAGAIN. Closing releases the locks set through this
@@ -104,7 +112,8 @@ class FileSystem {
 
   // `flags` holds an access mode, and optionally O_TRUNC. kOpenForExecution checks execute
   // permission in place of read permission. O_PATH opens any inode without permission checks, only
-  // to keep it allocated. A directory can be opened with O_RDONLY.
+  // to keep it allocated. A directory can be opened with O_RDONLY. With O_NOATIME, neither the
+  // open nor the reads count as an access or a use.
   static constexpr int kOpenForExecution = 0x20;
   Result<File> open(const Caller& caller, InodeNumber inode, int flags);
   // Looks up `name` and opens it in one atomic step. Also accepts O_CREAT and O_EXCL. A symbolic
@@ -122,7 +131,8 @@ class FileSystem {
   Result<std::string> read_symlink(const Caller& caller, InodeNumber inode);
   Result<Attributes> link(const Caller& caller, InodeNumber inode, InodeNumber parent,
                           std::string_view name);
-  // With a `condition`, fails with ECANCELED unless `name` refers to that inode with those times.
+  // With a `condition`, fails with ECANCELED unless `name` refers to that inode with those times,
+  // and with EBUSY while any host has it open.
   Result<void> unlink(const Caller& caller, InodeNumber parent, std::string_view name,
                       const std::optional<UnlinkCondition>& condition = std::nullopt);
   Result<void> remove_directory(const Caller& caller, InodeNumber parent, std::string_view name);

@@ -63,6 +63,10 @@ struct Attributes {
   Timestamp access_time = 0;
   Timestamp modify_time = 0;
   Timestamp change_time = 0;
+  // The pool time of the latest creation, write, touch, rename, or open for reading; for opens it
+  // is exact to a second. 0 for a directory, and for a file that has had none since format 1 or
+  // mkfs.
+  Timestamp last_use_time = 0;
   bool is_sealed = false;  // Content and attributes never change.
   bool is_pinned = false;  // A directory whose name, mode and owner never change.
 };
@@ -99,6 +103,7 @@ struct UnlinkCondition {
   Timestamp modify_time = 0;
   Timestamp change_time = 0;
   uint32_t serial_number = 0;  // Identifies the file if `inode` is 0.
+  Timestamp max_last_use_time = std::numeric_limits<Timestamp>::max();
 };
 
 enum class LockType : uint8_t { kUnlock, kShared, kExclusive };

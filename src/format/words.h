@@ -153,7 +153,13 @@ struct HostInfo {
 static_assert(sizeof(HostInfo) == kHostInfoSize && offsetof(HostInfo, description) == 128);
 
 // The words of an inode's line.
-enum InodeWord : uint8_t { kAccessTimeWord, kModifyTimeWord, kChangeTimeWord, kLaneTableWord };
+enum InodeWord : uint8_t {
+  kAccessTimeWord,
+  kModifyTimeWord,
+  kChangeTimeWord,
+  kLaneTableWord,                 // Of a directory.
+  kLastUseWord = kLaneTableWord,  // Of any other inode.
+};
 
 // The words of a lane's line. The entry count is signed, and the time is 0 if there is none.
 enum LaneWord : uint8_t { kLaneVersionWord, kLaneTimeWord, kLaneEntryCountWord, kLaneRootWord };

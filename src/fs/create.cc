@@ -62,6 +62,7 @@ Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, 
   Attributes attributes = get_partial_attributes(inode);
   attributes.access_time = attributes.modify_time = attributes.change_time =
       inode.initial_times[kChangeTimeWord];
+  if (!inode.is_directory()) attributes.last_use_time = attributes.change_time;
   return attributes;
 }
 

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include "fs/file_data.h"
+#include "fs/last_use.h"
 #include "fs/locks.h"
 #include "fs/set_attributes.h"
 
@@ -64,8 +65,12 @@ Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::
   if (!state_->is_readable()) return make_error(EBADF);
   return transfer_in_parts(buffer.size(), [&](size_t start, size_t size) {
     return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<size_t> {
-      return read_data(context, TRY(load_open_file(context, *state_)), offset + start,
-                       buffer.subspan(start, size));
+      const Inode inode = TRY(load_open_file(context, *state_));
+      refresh_times(context, inode);
+      const size_t count =
+          TRY(read_data(context, inode, offset + start, buffer.subspan(start, size)));
+      if (!state_->has_no_access_time) note_read(context, inode);
+      return count;
     });
   });
 }

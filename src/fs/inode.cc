@@ -1,5 +1,7 @@
 #include "fs/inode.h"
 
+#include "fs/last_use.h"
+
 namespace poolfs {
 namespace {
 
@@ -29,6 +31,10 @@ Result<Inode> load_base_inode(Context& context, InodeNumber number) {
   inode.is_sealed = attributes.is_sealed;
   inode.initial_times = {attributes.access_time, attributes.modify_time, attributes.change_time};
   return inode;
+}
+
+uint32_t get_time_word_count(const Inode& inode) {
+  return inode.is_directory() ? uint32_t{kLaneTableWord} : kWordsPerLine;
 }
 
 Result<void> allocate_line(Context& context, Inode& inode) {
@@ -125,6 +131,7 @@ Result<void> store_inode(Context& context, Inode& inode) {
       TRY(context.txn.store(get_inode_word(context.layout, inode, word),
                             inode.initial_times[word]));
     }
+    if (!is_base_inode(inode.record.number)) TRY(store_last_use(context, inode));
   }
   const bool needs_reclamation = inode.record.needs_reclamation();
   if (needs_reclamation != inode.has_reclaim_bit) {
@@ -144,13 +151,13 @@ Result<void> restamp_orphan(Context& context, const Inode& inode) {
 void prefetch_times(Context& context, const Inode& inode) {
   if (!inode.is_in_overlay()) return;
   context.txn.prefetch(get_inode_word(context.layout, inode, kAccessTimeWord),
-                       inode.initial_times.size());
+                       get_time_word_count(inode));
 }
 
 void refresh_times(Context& context, const Inode& inode) {
   if (!inode.is_in_overlay()) return;
   context.txn.refresh(get_inode_word(context.layout, inode, kAccessTimeWord),
-                      inode.initial_times.size());
+                      get_time_word_count(inode));
 }
 
 Result<InodeTimes> load_times(Context& context, const Inode& inode) {
@@ -183,6 +190,7 @@ Result<void> update_change_time(Context& context, Inode& inode) {
 
 Result<void> update_modify_time(Context& context, Inode& inode) {
   TRY(store_time(context, inode, kModifyTimeWord, TRY(get_next_change_time(context, inode))));
+  TRY(store_last_use(context, inode));
   return update_change_time(context, inode);
 }
 

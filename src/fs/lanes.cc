@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fs/last_use.h"
+
 namespace poolfs {
 namespace {
 
@@ -167,6 +169,7 @@ Result<Attributes> load_attributes(Context& context, const Inode& inode) {
   attributes.access_time = times[kAccessTimeWord];
   attributes.modify_time = times[kModifyTimeWord];
   attributes.change_time = times[kChangeTimeWord];
+  TRY(load_use_attributes(context, inode, attributes));
   if (!inode.is_directory()) return attributes;
 
   uint64_t link_count = TRY(read_base_directory(context, inode)).attributes.link_count;

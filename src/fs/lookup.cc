@@ -2,6 +2,7 @@
 #include "fs/lookup.h"
 
 #include "fs/file_data.h"
+#include "fs/last_use.h"
 #include "fs/names.h"
 #include "fs/permissions.h"
 
@@ -64,7 +65,9 @@ Result<std::string> FileSystem::read_symlink(const Caller& caller, InodeNumber i
     const Inode inode = TRY(load_inode(context, inode_number));
     if (!S_ISLNK(inode.record.mode)) return make_error(EINVAL);
     std::string target(std::min(inode.record.size, kMaxSymlinkLength), '\0');
+    refresh_times(context, inode);
     TRY(read_data(context, inode, 0, std::as_writable_bytes(std::span(target))));
+    note_read(context, inode);
     return target;
   });
 }

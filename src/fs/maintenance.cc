@@ -2,7 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/interruptible_sleep.h"
-#include "fs/inode.h"
+#include "fs/last_use.h"
 #include "fs/reclaim.h"
 #include "host/clock_synchronizer.h"
 #include "host/retire_ring.h"
@@ -151,6 +151,7 @@ Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
       return result;
     }
   }
+  save_overdue_accesses(*this, stop_token);
   TRY(reclaim_own_orphans(*this, stop_token, kGracePeriod));
   const auto now = get_environment().get_monotonic_time();
   if (now < next_sweep_time_) return {};

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include "fs/create.h"
+#include "fs/last_use.h"
 #include "fs/lookup.h"
 #include "fs/open_file.h"
 #include "fs/permissions.h"
@@ -43,6 +44,7 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
   }
   // The batch that sets the hazard slot also fetches hints for the touch that often follows.
   if (context.volume.is_remote()) refresh_times(context, inode);
+  note_open(context, file, inode);
   file.was_created = false;
   file.attributes = TRY(get_lookup_attributes(context, inode));
   return file.protect_inode(context, inode);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "fs/last_use.h"
 #include "fs/locks.h"
 
 namespace poolfs {
@@ -35,6 +36,7 @@ OpenFile::~OpenFile() {
     }
   }
   if (hazard_slot == nullptr) return;
+  save_pending_access(volume, {}, get_inode_number());
   // A failure means that this incarnation has ended, and its hazard slots with it.
   hazard_slot->inode.store(kNoInode, std::memory_order_release);
   std::ignore = volume.run_with_worker(WorkerKind::kReader, {}, [this](const WorkerLease& lease) {

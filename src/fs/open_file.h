@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include "fs/inode.h"
 
 namespace poolfs {
@@ -22,6 +24,7 @@ struct OpenFile {
   const int flags;
   Attributes attributes;
   bool was_created = false;
+  std::atomic<bool> has_no_access_time = (flags & O_NOATIME) != 0;
   HazardSlot* hazard_slot = nullptr;           // Null for a sealed inode, which is never freed.
   std::atomic<uint32_t> handle_number = 0;     // Assigned with the first lock.
   std::atomic<uint64_t> lock_incarnation = 0;  // The incarnation that set the first lock.

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "fs/ancestors.h"
+#include "fs/last_use.h"
 #include "fs/names.h"
 #include "fs/permissions.h"
 
@@ -60,7 +61,8 @@ Result<void> move_inode(Context& context, Inode& inode, InodeNumber parent) {
     inode.record.parent = parent;
     TRY(store_inode(context, inode));
   }
-  return update_change_time(context, inode);
+  TRY(update_change_time(context, inode));
+  return store_last_use(context, inode);
 }
 
 Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMode mode) {

@@ -3,6 +3,7 @@
 
 #include "fs/file_data.h"
 #include "fs/lanes.h"
+#include "fs/last_use.h"
 #include "fs/locks.h"
 #include "fs/permissions.h"
 
@@ -144,7 +145,9 @@ Result<void> apply_update(Context& context, Inode& inode, const AttributeUpdate&
   TRY(store_optional_time(kModifyTimeWord,
                           modifies_data && !update.modify_time ? kTimeNow : update.modify_time));
   // Every change of the permissions lists this word too, so it covers the checks above (R2).
-  return update_change_time(context, inode);
+  TRY(update_change_time(context, inode));
+  const bool is_use = update.size || update.access_time || update.modify_time;
+  return is_use ? store_last_use(context, inode) : Result<void>();
 }
 
 Result<void> store_modified_inode(Context& context, Inode& inode) {

@@ -1,4 +1,5 @@
 // unlink and rmdir.
+#include "fs/last_use.h"
 #include "fs/names.h"
 #include "fs/permissions.h"
 
@@ -33,8 +34,16 @@ Result<void> require_condition(Context& context, const Inode& inode,
   const bool is_same_file = condition.inode != kNoInode
                                 ? inode.record.number == condition.inode
                                 : inode.record.get_serial_number() == condition.serial_number;
-  if (!is_same_file || TRY(load_times(context, inode)) != expected_times) {
+  Attributes attributes;
+  TRY(load_use_attributes(context, inode, attributes));
+  if (!is_same_file || TRY(load_times(context, inode)) != expected_times ||
+      attributes.last_use_time > condition.max_last_use_time) {
     return make_error(ECANCELED);
+  }
+  // An open file's use may not be stored yet. It is by the time that its hazard slot is cleared.
+  if (std::ranges::binary_search(TRY(load_protected_inodes(context.worker.channel)),
+                                 inode.record.number)) {
+    return make_error(EBUSY);
   }
   // Every change of a time lists the change time, or copies the inode up.
   if (!inode.is_in_overlay()) return {};

@@ -6,6 +6,7 @@
 #include "common/interruptible_sleep.h"
 #include "fs/file_data.h"
 #include "fs/lanes.h"
+#include "fs/last_use.h"
 #include "fs/reclaim.h"
 
 namespace poolfs {
@@ -124,6 +125,7 @@ Volume::~Volume() {
 }
 
 Result<void> Volume::leave() {
+  save_overdue_accesses(*this, {}, {});
   if (const auto result = reclaim_own_orphans(*this, {}, {}); !result) {
     spdlog::warn("cannot reclaim orphans: {}", describe_error(result.error()));
   }

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "fs/orphan_queue.h"
+#include "fs/pending_accesses.h"
 #include "fs/space_search.h"
 #include "host/hazards.h"
 #include "host/monitor.h"
@@ -66,6 +67,7 @@ class Volume {
   Environment& get_environment() const { return attachment_->environment; }
   bool is_remote() const { return attachment_->pool->is_remote(); }
   bool is_read_only() const { return options_.is_read_only; }
+  bool updates_access_time() const { return options_.updates_access_time && !is_read_only(); }
   const ImageReader& get_image() const { return *image_; }
   Result<ImageInode> read_base_inode(Channel& channel, InodeNumber number) const {
     return number == kRootInode ? base_root_ : image_->read_inode(channel, number);
@@ -73,6 +75,7 @@ class Volume {
   PoolClock& get_clock() { return clock_; }
   HazardTable& get_hazards() { return hazards_; }
   OrphanQueue& get_orphans() { return orphans_; }
+  PendingAccesses& get_pending_accesses() { return pending_accesses_; }
   WorkerPool& get_workers() { return workers_; }
   HostIndex get_host_index();
   uint32_t generate_handle_number() { return ++handle_count_; }
@@ -203,6 +206,7 @@ class Volume {
   WorkerPool workers_;
   HazardTable hazards_;
   OrphanQueue orphans_;
+  PendingAccesses pending_accesses_;
   std::atomic<uint32_t> handle_count_ = 0;
   std::atomic<uint64_t> reclaimed_inode_count_ = 0;
 

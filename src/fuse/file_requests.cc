@@ -9,7 +9,7 @@ namespace poolfs::fuse {
 namespace {
 
 // The kernel marks an open by execve() with the bit that kOpenForExecution has.
-constexpr uint32_t kOpenFlagMask = O_ACCMODE | O_TRUNC | FileSystem::kOpenForExecution;
+constexpr uint32_t kOpenFlagMask = O_ACCMODE | O_TRUNC | O_NOATIME | FileSystem::kOpenForExecution;
 // Bounds the time of one request. copy_file_range() may copy less than it is asked to.
 constexpr uint64_t kMaxCopySize = uint64_t{64} << 20;
 
@@ -57,6 +57,7 @@ fuse_open_out PoolHandler::add_file_handle(File file) {
 
 Reply PoolHandler::read_file(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_read_in>();
+  get_file(arguments.fh).set_no_access_time((arguments.flags & O_NOATIME) != 0);
   return get_file(arguments.fh)
       .read(call.caller, arguments.offset, call.request.reply_buffer.first(arguments.size));
 }

@@ -60,6 +60,7 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
 // Closing any descriptor of a file releases the process's fcntl locks on it.
 Reply PoolHandler::flush_file(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_flush_in>();
+  HandleTable::get_handle(arguments.fh).file.save_access_times(call.caller);
   if (!lock_owners_.remove_owner(call.node.inode, arguments.lock_owner)) return 0;
   // The descriptor is closed whatever the result, so an interrupt must not stop the unlock.
   const Caller caller{.uid = call.caller.uid, .gid = call.caller.gid};

@@ -163,7 +163,8 @@ TEST_P(SystemCallTest, ConditionalUnlinkSparesATouchedFile) {
                            convert(status.st_ctim),
                            static_cast<uint32_t>(status.st_ino)};
   };
-  write_file(first_ / "file", "");
+  // A file that was opened counts as open until its RELEASE arrives.
+  ASSERT_EQ(mknod((first_ / "file").c_str(), 0644, 0), 0);
   const FileDescriptor root = open_file(first_, O_RDONLY);
   const UnlinkCondition before_touch = read_condition();
   last_write_time(second_ / "file", std::filesystem::file_time_type());

@@ -28,11 +28,11 @@ class TimesTest : public ManualClockTest {
 };
 INSTANTIATE_FOR_BACKENDS(TimesTest);
 
-TEST_P(TimesTest, ReadsChangeNoTime) {
-  advance_clock();
+TEST_P(TimesTest, ReadsChangeOnlyAccessTimeOfFile) {
+  const Timestamp now = advance_clock();
   ASSERT_OK(first_.read_file("directory/file"));
   ASSERT_OK(first_.list_names("directory"));
-  EXPECT_EQ(get_times("directory/file"), (Times{start_, start_, start_}));
+  EXPECT_EQ(get_times("directory/file"), (Times{now, start_, start_}));
   EXPECT_EQ(get_times("directory"), (Times{start_, start_, start_}));
 }
 

@@ -78,9 +78,10 @@ Host& Cluster::add_host(uint32_t machine_index) {
 
 Result<void> Cluster::join_host(Host& host) {
   simulator_.trace_event("JOIN");
-  host.file_system = TRY(FileSystem::join(
-      host.process.get_pool(),
-      {.image_cache_size = 0, .has_maintenance_thread = false, .environment = &host.process}));
+  host.file_system = TRY(FileSystem::join(host.process.get_pool(), {.updates_access_time = false,
+                                                                    .image_cache_size = 0,
+                                                                    .has_maintenance_thread = false,
+                                                                    .environment = &host.process}));
   return {};
 }
 

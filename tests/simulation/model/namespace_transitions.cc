@@ -165,6 +165,8 @@ void apply_remove(Transition& transition, ModelInode& parent) {
   if (const auto& condition = operation.condition) {
     // The model does not tell two clock times apart, so it cannot exclude a mismatch.
     transition.allow_error(ECANCELED);
+    // The hazard slot of an open that is in flight, or of a crashed host, also counts as open.
+    transition.allow_error(EBUSY);
     transition.require(
         condition->inode == child->attributes.inode &&
             normalize_time(condition->access_time) == child->attributes.access_time &&

@@ -1,0 +1,32 @@
+// The access time and the last-use time of files and symbolic links.
+//
+// A change stores the last-use time in its own transaction. An open or a read commits nothing: it
+// leaves an entry in PendingAccesses, which is saved at the close or after kMaxAccessDelay. A touch
+// in between makes that unnecessary. Until then the file's hazard slot shows the use to other
+// hosts, so an entry is saved before its slot is cleared.
+//
+// Base inodes are left out until something else copies them up: reading must not take space.
+#pragma once
+
+#include "fs/open_file.h"
+
+namespace poolfs {
+
+inline constexpr std::chrono::milliseconds kMaxAccessDelay{500};
+
+// For a transaction that has stored `inode` or one of its times. Also stores a pending access time.
+Result<void> store_last_use(Context& context, const Inode& inode);
+
+// These follow the batch that refreshed the times of `inode`, or precede it, and cannot fail.
+void note_open(Context& context, const OpenFile& file, const Inode& inode);
+void note_read(Context& context, const Inode& inode);
+
+// Fills in the last-use time, and lets this host see its own pending entry.
+Result<void> load_use_attributes(Context& context, const Inode& inode, Attributes& attributes);
+
+// These drop an entry that cannot be saved within a few attempts.
+void save_pending_access(Volume& volume, const std::stop_token& stop_token, InodeNumber inode);
+void save_overdue_accesses(Volume& volume, const std::stop_token& stop_token,
+                           std::chrono::nanoseconds min_age = kMaxAccessDelay);
+
+}  // namespace poolfs
