@@ -133,7 +133,8 @@ Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options)
   };
   set_unit_count(Heap::kRecord, options.record_count, entry_count);
   set_unit_count(Heap::kLine, options.word_line_count, entry_count * 5 / 8 + worker_count);
-  set_unit_count(Heap::kPage, options.listing_page_count, entry_count / 8 + worker_count);
+  // A directory with one file takes five records and 16/15 pages, so the records run out first.
+  set_unit_count(Heap::kPage, options.listing_page_count, entry_count / 4 + worker_count);
   set_unit_count(Heap::kData, options.data_block_count, kMinDataBlocks);
   TRY(Layout::compute(geometry));
 

@@ -70,8 +70,16 @@ fuse_statfs_out encode_space_usage(const SpaceUsage& usage) {
   // A file with one name takes two records, two table slots and one word line.
   reply.st.files = std::min(
       {usage.records.capacity / 2, usage.table_slots.capacity / 2, usage.word_lines.capacity});
-  reply.st.ffree = std::min({count_free(usage.records) / 2, count_free(usage.table_slots) / 2,
-                             count_free(usage.word_lines)});
+  // The used share is that of the scarcest resource. A directory needs a listing page for its first
+  // name, and otherwise one for every 15.
+  reply.st.ffree = reply.st.files;
+  for (const Usage& units :
+       {usage.records, usage.table_slots, usage.word_lines, usage.listing_pages}) {
+    const double free_share = static_cast<double>(count_free(units)) /
+                              static_cast<double>(std::max<uint64_t>(units.capacity, 1));
+    reply.st.ffree = std::min<uint64_t>(
+        reply.st.ffree, static_cast<uint64_t>(free_share * static_cast<double>(reply.st.files)));
+  }
   return reply;
 }
 
