@@ -11,13 +11,15 @@ Result<void> pin_path(const std::string& path) {
   const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory.is_valid()) return make_system_error(path);
   TRY(check_mount_writable(path));
-  const Result<void> result = fuse::pin_directory(directory.get());
+  const Result<void> result = fuse::DirectoryControl(directory.get()).pin_directory();
   if (result) return {};
   const int code = result.error().code;
   if (code == ENOTTY || code == ENOSYS) return make_error(code, "{}: not on a poolfs mount", path);
   if (code == EPERM) {
-    return make_error(
-        code, "{}: only root or the owner of it and of each unpinned ancestor can pin it", path);
+    return make_error(code,
+                      "{}: only root can pin it, or the mount daemon's user if it owns the "
+                      "directory and each unpinned ancestor",
+                      path);
   }
   return make_error(code, "cannot pin {}: {}", path, describe_error(result.error()));
 }

@@ -71,9 +71,10 @@ class PruneCommand {
       const PruneReport report = TRY(run_pass());
       total.removed_count += report.removed_count;
       total.removed_bytes += report.removed_bytes;
+      total.removed_directory_count += report.removed_directory_count;
       total.changed_count += report.changed_count;
       const auto now = std::chrono::steady_clock::now();
-      if (total.removed_count > 0 && now >= next_summary_time) {
+      if (total.removed_count + total.removed_directory_count > 0 && now >= next_summary_time) {
         spdlog::info("{}", format_summary(std::exchange(total, {})));
         next_summary_time = now + kWatchLogInterval;
         printed_failure_count_ = 0;
@@ -127,13 +128,16 @@ class PruneCommand {
     std::string summary =
         fmt::format("{} {} files ({})", arguments_.options.is_dry_run ? "would remove" : "removed",
                     report.removed_count, format_size(report.removed_bytes));
+    if (report.removed_directory_count > 0) {
+      summary += fmt::format(" and {} empty directories", report.removed_directory_count);
+    }
     if (report.changed_count == 0) return summary;
-    return fmt::format("{}, kept {} that were used since the scan", summary, report.changed_count);
+    return fmt::format("{}, kept {} that were open or used since the scan", summary,
+                       report.changed_count);
   }
 
   std::string format_warning(const PruneReport& report) const {
-    return fmt::format("{}: no file is left to evict, but {}", format_path(""),
-                       report.unmet_target);
+    return fmt::format("{}: {}", format_path(""), report.unmet_target);
   }
 
   const PruneArguments& arguments_;

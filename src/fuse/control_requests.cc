@@ -1,38 +1,90 @@
-// The requests of `poolfs pin` and `poolfs prune`.
+// The requests of `poolfs pin` and `poolfs prune`, as ioctl.h defines them.
+#include <unistd.h>
+
 #include "fuse/ioctl.h"
 #include "fuse/pool_handler.h"
 
 namespace poolfs::fuse {
+namespace {
+
+std::string_view get_name(const ControlArguments& arguments) {
+  return {arguments.name.data(), strnlen(arguments.name.data(), arguments.name.size())};
+}
+
+Result<EntryState> load_entry_state(FileSystem& file_system, const Caller& caller,
+                                    InodeNumber directory, std::string_view name) {
+  const InodeNumber inode = TRY(file_system.lookup(caller, directory, name)).inode;
+  const Attributes attributes = TRY(file_system.get_attributes(caller, inode));
+  return EntryState{.inode = inode,
+                    .access_time = attributes.access_time,
+                    .modify_time = attributes.modify_time,
+                    .change_time = attributes.change_time,
+                    .last_use_time = attributes.last_use_time,
+                    .pool_time = file_system.get_time(),
+                    .block_count = static_cast<uint32_t>(attributes.block_count),
+                    .mode = attributes.mode,
+                    .link_count = attributes.link_count,
+                    .uid = attributes.uid};
+}
+
+Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNumber directory,
+                         unsigned request, const ControlArguments& arguments) {
+  if (request == kConditionalUnlinkIoctl) {
+    return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
+  }
+  if (request == kPinIoctl) {
+    // A pin binds root too, and for good.
+    if (caller.uid != 0 && caller.uid != geteuid()) return make_error(EPERM);
+    return file_system.pin_directory(caller, directory);
+  }
+  TRY(file_system.check_access(caller, directory, W_OK | X_OK));
+  return file_system.reclaim_space(request == kReclaimIoctl ? ReclaimScope::kEverything
+                                                            : ReclaimScope::kOrphans);
+}
+
+}  // namespace
 
 Reply PoolHandler::run_ioctl(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_ioctl_in>();
-  if ((arguments.flags & FUSE_IOCTL_DIR) == 0) return make_error(ENOTTY);
-  switch (arguments.cmd) {
-    case kPinIoctl:
-      TRY(file_system_.pin_directory(call.caller, call.node.inode));
-      break;
-    case kConditionalUnlinkIoctl: {
-      const auto unlink = call.request.take_value<ConditionalUnlinkArguments>();
-      const std::string_view name(unlink.name.data(),
-                                  strnlen(unlink.name.data(), unlink.name.size()));
-      TRY(file_system_.unlink(call.caller, call.node.inode, name, unlink.condition));
-      break;
-    }
+  const auto header = call.request.take_arguments<fuse_ioctl_in>();
+  if ((header.flags & FUSE_IOCTL_DIR) == 0) return make_error(ENOTTY);
+  const InodeNumber directory = call.node.inode;
+  const auto arguments = call.request.take_value<ControlArguments>();
+  switch (header.cmd) {
     case kSpaceUsageIoctl:
       return call.request.write_reply(fuse_ioctl_out{},
                                       TRY(file_system_.get_space_usage(call.caller)));
+    case kEntryStateIoctl:
+      // The parent may be outside the caller's bind mount or root directory.
+      if (get_name(arguments) == "..") return make_error(EINVAL);
+      return call.request.write_reply(
+          fuse_ioctl_out{},
+          TRY(load_entry_state(file_system_, call.caller, directory, get_name(arguments))));
+    case kPinIoctl:
+    case kConditionalUnlinkIoctl:
     case kReclaimIoctl:
-      TRY(file_system_.reclaim_space());
-      break;
     case kReclaimOrphansIoctl:
-      TRY(file_system_.reclaim_space(ReclaimScope::kOrphans));
-      break;
+      if (!write_tokens_.has_grant({arguments.write_token, directory, call.caller.uid})) {
+        return make_error(ENOKEY);
+      }
+      TRY(change_pool(file_system_, call.caller, directory, header.cmd, arguments));
+      return call.request.write_reply(fuse_ioctl_out{});
     default:
       return make_error(ENOTTY);
   }
-  return call.request.write_reply(fuse_ioctl_out{});
 }
 
-Reply PoolHandler::run_control_request(const Call& /*call*/) { return make_error(EOPNOTSUPP); }
+// ENOSYS would make the kernel stop sending SETXATTR for good.
+Reply PoolHandler::register_write_token(const Call& call) {
+  // The mount does not negotiate the longer fuse_setxattr_in.
+  struct Arguments {
+    uint32_t size;
+    uint32_t flags;
+  };
+  const uint32_t size = call.request.take_arguments<Arguments>().size;
+  if (call.request.take_name() != kWriteTokenAttribute) return make_error(EOPNOTSUPP);
+  if (size != sizeof(uint64_t)) return make_error(EINVAL);
+  write_tokens_.add_grant({call.request.take_value<uint64_t>(), call.node.inode, call.caller.uid});
+  return 0;
+}
 
 }  // namespace poolfs::fuse

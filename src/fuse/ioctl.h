@@ -1,3 +1,9 @@
+// Control requests on a directory descriptor. Other file systems answer ENOTTY.
+//
+// The kernel checks no mount flag for an ioctl. So a request that changes the pool carries a random
+// *write token*, which the caller has registered for that directory with fsetxattr(2): a read-only
+// mount refuses that call. The request itself stays an ioctl, because fsetxattr(2) holds the
+// directory's lock and would block every lookup in it.
 #pragma once
 
 #include <sys/ioctl.h>
@@ -8,50 +14,82 @@
 #include "common/result.h"
 #include "poolfs/types.h"
 
-// Requests that a mount accepts on a directory descriptor. Other file systems answer ENOTTY.
 namespace poolfs::fuse {
 
-struct ConditionalUnlinkArguments {
-  UnlinkCondition condition;  // `serial_number` and the times are those of stat(2).
+// Each request uses the fields that it needs.
+struct ControlArguments {
+  uint64_t write_token = 0;
+  UnlinkCondition condition{};
   std::array<char, kMaxNameLength + 1> name{};  // NUL-terminated.
 };
 
+// Fields of Attributes, and the pool time after they were loaded.
+struct EntryState {
+  InodeNumber inode{};
+  Timestamp access_time = 0;
+  Timestamp modify_time = 0;
+  Timestamp change_time = 0;
+  Timestamp last_use_time = 0;
+  Timestamp pool_time = 0;
+  uint32_t block_count = 0;
+  uint32_t mode = 0;
+  uint32_t link_count = 0;
+  uint32_t uid = 0;
+};
+// Padding would show the daemon's memory to the caller.
+static_assert(std::has_unique_object_representations_v<EntryState>);
+
+union EntryStateArguments {
+  ControlArguments request{};
+  EntryState reply;
+};
+
+// The kernel leaves the permission checks of the `system.` namespace to the file system.
+inline constexpr const char* kWriteTokenAttribute = "system.poolfs.write_token";
+
+// Numbers 1, 2, 4 and 5 took no write token, and are not reused.
 inline constexpr unsigned kIoctlType = 0xB9;
-inline constexpr unsigned kPinIoctl = _IO(kIoctlType, 1);
-inline constexpr unsigned kConditionalUnlinkIoctl = _IOW(kIoctlType, 2, ConditionalUnlinkArguments);
 inline constexpr unsigned kSpaceUsageIoctl = _IOR(kIoctlType, 3, SpaceUsage);
-inline constexpr unsigned kReclaimIoctl = _IO(kIoctlType, 4);
-inline constexpr unsigned kReclaimOrphansIoctl = _IO(kIoctlType, 5);
-
-// FileSystem::pin_directory() for the directory that `directory_fd` refers to.
-inline Result<void> pin_directory(int directory_fd) {
-  if (::ioctl(directory_fd, kPinIoctl) != 0) return make_error(errno);
-  return {};
-}
-
-// FileSystem::unlink() with a condition: ECANCELED if `name` was replaced or touched.
-inline Result<void> unlink_if_unchanged(int directory_fd, std::string_view name,
-                                        const UnlinkCondition& condition) {
-  if (name.size() > kMaxNameLength) return make_error(ENAMETOOLONG);
-  ConditionalUnlinkArguments arguments{.condition = condition};
-  name.copy(arguments.name.data(), name.size());
-  if (::ioctl(directory_fd, kConditionalUnlinkIoctl, &arguments) != 0) return make_error(errno);
-  return {};
-}
+inline constexpr unsigned kEntryStateIoctl = _IOWR(kIoctlType, 6, EntryStateArguments);
+// These fail with ENOKEY unless their write token is registered.
+inline constexpr unsigned kPinIoctl = _IOW(kIoctlType, 7, ControlArguments);
+inline constexpr unsigned kConditionalUnlinkIoctl = _IOW(kIoctlType, 8, ControlArguments);
+inline constexpr unsigned kReclaimIoctl = _IOW(kIoctlType, 9, ControlArguments);
+inline constexpr unsigned kReclaimOrphansIoctl = _IOW(kIoctlType, 10, ControlArguments);
 
 // FileSystem::get_space_usage() for the pool that holds `directory_fd`.
-inline Result<SpaceUsage> get_space_usage(int directory_fd) {
-  SpaceUsage usage;
-  if (::ioctl(directory_fd, kSpaceUsageIoctl, &usage) != 0) return make_error(errno);
-  return usage;
+Result<SpaceUsage> get_space_usage(int directory_fd);
+// FileSystem::get_attributes() for `name`, which may be ".". It ignores anything mounted there.
+Result<EntryState> get_entry_state(int directory_fd, std::string_view name);
+
+// Sends requests that change the pool. Each fails with EROFS on a read-only mount.
+class DirectoryControl {
+ public:
+  explicit DirectoryControl(int directory_fd) : directory_fd_(directory_fd) {}
+
+  // FileSystem::pin_directory(). Only for root and the daemon's user.
+  Result<void> pin_directory();
+  // FileSystem::unlink() with a condition.
+  Result<void> unlink_if_unchanged(std::string_view name, const UnlinkCondition& condition);
+  // FileSystem::reclaim_space() on the host that serves the directory. Needs permission to create
+  // files in it, with which a user can cause the same work anyway.
+  Result<void> reclaim_space(ReclaimScope scope = ReclaimScope::kEverything);
+
+ private:
+  Result<void> send_request(unsigned request, ControlArguments arguments);
+
+  int directory_fd_;
+  uint64_t write_token_ = 0;
+};
+
+inline Result<void> unlink_if_unchanged(int directory_fd, std::string_view name,
+                                        const UnlinkCondition& condition) {
+  return DirectoryControl(directory_fd).unlink_if_unchanged(name, condition);
 }
 
-// FileSystem::reclaim_space() on the host that serves `directory_fd`.
 inline Result<void> reclaim_space(int directory_fd,
                                   ReclaimScope scope = ReclaimScope::kEverything) {
-  const unsigned request = scope == ReclaimScope::kOrphans ? kReclaimOrphansIoctl : kReclaimIoctl;
-  if (::ioctl(directory_fd, request) != 0) return make_error(errno);
-  return {};
+  return DirectoryControl(directory_fd).reclaim_space(scope);
 }
 
 }  // namespace poolfs::fuse

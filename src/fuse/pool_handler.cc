@@ -43,7 +43,6 @@ bool PoolHandler::can_block(uint32_t opcode) const {
     case FUSE_READDIR:
     case FUSE_COPY_FILE_RANGE:
     case FUSE_IOCTL:
-    case FUSE_SETXATTR:
     case FUSE_STATFS:
       return true;
     default:
@@ -106,7 +105,7 @@ Reply PoolHandler::route_call(const Call& call) {
     case FUSE_IOCTL:
       return run_ioctl(call);
     case FUSE_SETXATTR:
-      return run_control_request(call);
+      return register_write_token(call);
     case FUSE_OPEN:
       return open_file(call);
     case FUSE_CREATE:

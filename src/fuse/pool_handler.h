@@ -8,6 +8,7 @@
 #include "fuse/retry_guard.h"
 #include "fuse/transport/kernel_mount.h"
 #include "fuse/transport/request.h"
+#include "fuse/write_tokens.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs::fuse {
@@ -56,7 +57,7 @@ class PoolHandler final : public RequestHandler {
 
   // control_requests.cc
   Reply run_ioctl(const Call& call);
-  Reply run_control_request(const Call& call);
+  Reply register_write_token(const Call& call);
 
   // file_requests.cc
   Reply open_file(const Call& call);
@@ -85,6 +86,7 @@ class PoolHandler final : public RequestHandler {
   NodeTable nodes_;
   HandleTable handles_;
   LockOwners lock_owners_;
+  WriteTokens write_tokens_;
   RetryGuard retry_guard_;
   std::jthread housekeeping_thread_;
 };

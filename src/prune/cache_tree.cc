@@ -3,20 +3,49 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <cstring>
+#include <filesystem>
 #include <memory>
+#include <set>
 #include <span>
 
 #include "common/parallel_tasks.h"
 #include "common/timestamp.h"
+#include "prune/empty_directories.h"
 
 namespace poolfs::prune {
 namespace {
 
 constexpr size_t kFilesPerTask = 512;
+// Far more than the pool times of two hosts differ by.
+constexpr Timestamp kMaxClockError = 60 * kNanosecondsPerSecond;
+
+// A time in the future is from before the pool time stepped back, so it counts as the oldest.
+Timestamp discard_future_time(Timestamp time, const fuse::EntryState& state) {
+  return time > state.pool_time + kMaxClockError ? 0 : time;
+}
+
+// Returns the mount points below `root_fd`, relative to it. The daemon does not see them.
+Result<std::set<std::string>> find_mount_points(int root_fd) {
+  std::error_code error;
+  const std::string root =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", root_fd), error) / "";
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  if (error || !table) return make_error(ENOENT, "cannot read the mount table; mount /proc");
+  std::set<std::string> paths;
+  mntent entry{};
+  std::vector<char> line(size_t{8} * PATH_MAX);
+  while (getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size())) != nullptr) {
+    const std::string_view path = entry.mnt_dir;
+    if (path.starts_with(root)) paths.emplace(path.substr(root.size()));
+  }
+  return paths;
+}
 
 // Removal by another host gives ESTALE as well as ENOENT.
 tl::unexpected<Error> make_lookup_error(int code) {
@@ -31,11 +60,13 @@ class TreeScanner {
 
   Result<CacheTree> scan_tree() {
     tree_.directories.push_back({.path = ""});
+    mount_points_ = TRY(find_mount_points(root_fd_));
     TRY(list_directories());
+    mark_removable_directories(tree_.directories);
     TRY(read_file_states());
     std::erase_if(tree_.files, [](const CacheFile& file) { return file.link_count == 0; });
     std::ranges::sort(tree_.files, {}, [](const CacheFile& file) {
-      return std::pair(file.get_last_use_time(), file.state.serial_number);
+      return std::pair(file.last_use_time, file.state.inode);
     });
     return std::move(tree_);
   }
@@ -51,6 +82,12 @@ class TreeScanner {
 
   Result<void> list_directory(CacheDirectory& directory, std::vector<std::string>& child_paths) {
     FileDescriptor descriptor = TRY(open_cache_directory(root_fd_, directory));
+    const auto state = fuse::get_entry_state(descriptor.get(), ".");
+    if (!state) return make_lookup_error(state.error().code);
+    directory.inode = state->inode;
+    directory.change_time = get_directory_time(*state);
+    directory.mode = state->mode;
+    directory.uid = state->uid;
     const std::unique_ptr<DIR, int (*)(DIR*)> stream(fdopendir(descriptor.get()), closedir);
     if (!stream) return make_error(errno);
     descriptor.release();
@@ -63,7 +100,9 @@ class TreeScanner {
       ++directory.entry_count;
       if (entry->d_type == DT_DIR) {
         child_paths.push_back(fmt::format("{}{}/", directory.path, name));
-      } else if (entry->d_ino >= kFirstOverlaySerialNumber) {
+      } else if (entry->d_ino >= kFirstOverlaySerialNumber &&
+                 (mount_points_.empty() ||
+                  !mount_points_.contains(directory.path + entry->d_name))) {
         directory.names.append(name).push_back('\0');
       }
     }
@@ -77,9 +116,12 @@ class TreeScanner {
         CacheDirectory& directory = tree_.directories[first + index];
         return skip_local_error(directory.path, list_directory(directory, child_paths[index]));
       }));
-      first = tree_.directories.size();
       for (std::vector<std::string>& paths : child_paths) {
-        for (std::string& path : paths) tree_.directories.push_back({.path = std::move(path)});
+        const CacheDirectory* parent = &tree_.directories[first++];
+        for (std::string& path : paths) {
+          tree_.directories.push_back(
+              {.path = std::move(path), .index = tree_.directories.size(), .parent = parent});
+        }
       }
     }
     return {};
@@ -122,6 +164,7 @@ class TreeScanner {
   int root_fd_;
   size_t thread_count_;
   const ScanObserver& observer_;
+  std::set<std::string> mount_points_;
   CacheTree tree_;
 };
 
@@ -143,21 +186,27 @@ Result<FileDescriptor> open_cache_directory(int root_fd, const CacheDirectory& d
 }
 
 Result<CacheFile> read_file_state(int directory_fd, CacheFile file) {
-  struct statx status {};
-  if (statx(directory_fd, file.name, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS, &status) != 0) {
-    return make_lookup_error(errno);
-  }
-  const bool is_mount_point = (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-  if (is_mount_point || (!S_ISREG(status.stx_mode) && !S_ISLNK(status.stx_mode))) {
-    return make_error(ENOENT);
-  }
-  file.state = {.access_time = make_timestamp(status.stx_atime.tv_sec, status.stx_atime.tv_nsec),
-                .modify_time = make_timestamp(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
-                .change_time = make_timestamp(status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec),
-                .serial_number = static_cast<uint32_t>(status.stx_ino)};
-  file.block_count = static_cast<uint32_t>(status.stx_blocks / (kBlockSize / S_BLKSIZE));
-  file.link_count = status.stx_nlink;
+  const auto state = fuse::get_entry_state(directory_fd, file.name);
+  if (!state) return make_lookup_error(state.error().code);
+  if (!S_ISREG(state->mode) && !S_ISLNK(state->mode)) return make_error(ENOENT);
+  file.state = {.inode = state->inode,
+                .access_time = state->access_time,
+                .modify_time = state->modify_time,
+                .change_time = state->change_time,
+                .max_last_use_time = state->last_use_time};
+  // Format 1 had no last-use time. No user can set the change time, so it bounds the other two.
+  const Timestamp estimate =
+      std::min(std::max(state->access_time, state->modify_time), state->change_time);
+  file.last_use_time =
+      discard_future_time(state->last_use_time != 0 ? state->last_use_time : estimate, *state);
+  file.block_count = state->block_count;
+  file.link_count = state->link_count;
   return file;
+}
+
+Timestamp get_directory_time(const fuse::EntryState& state) {
+  return discard_future_time(std::max<Timestamp>(std::min(state.modify_time, state.change_time), 0),
+                             state);
 }
 
 bool is_local_error(const Error& error) {

@@ -8,8 +8,7 @@
 #include <vector>
 
 #include "common/file_descriptor.h"
-#include "common/result.h"
-#include "poolfs/types.h"
+#include "fuse/ioctl.h"
 
 namespace poolfs::prune {
 
@@ -17,6 +16,13 @@ struct CacheDirectory {
   std::string path;     // Relative to the root: empty, or with a trailing slash.
   std::string names{};  // Of its files, each NUL-terminated.
   size_t entry_count = 0;
+  size_t index = 0;                        // In CacheTree::directories.
+  const CacheDirectory* parent = nullptr;  // Null for the root.
+  InodeNumber inode{};                     // 0 if the directory could not be listed.
+  Timestamp change_time = 0;               // From get_directory_time().
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  bool is_removable = false;  // Once it is empty.
 };
 
 // One name of a regular file or symbolic link, as the scan saw it.
@@ -24,10 +30,10 @@ struct CacheFile {
   const CacheDirectory* directory = nullptr;
   const char* name = nullptr;
   UnlinkCondition state;
+  Timestamp last_use_time = 0;  // In pool time, and never later than the scan.
   uint32_t block_count = 0;
   uint32_t link_count = 0;
 
-  Timestamp get_last_use_time() const { return std::max(state.access_time, state.modify_time); }
   std::string get_path() const { return directory->path + name; }
 };
 
@@ -54,6 +60,9 @@ Result<FileDescriptor> open_cache_directory(int root_fd, const CacheDirectory& d
 
 // Returns the current state of `file`. Fails with ENOENT if its name is gone or is not evictable.
 Result<CacheFile> read_file_state(int directory_fd, CacheFile file);
+
+// The time of the latest change of a directory, which `touch` can lower but not raise.
+Timestamp get_directory_time(const fuse::EntryState& state);
 
 // True if `error` concerns one file or directory, so that pruning can continue without it.
 bool is_local_error(const Error& error);

@@ -1,5 +1,7 @@
 #include "prune/eviction.h"
 
+#include <thread>
+
 #include "common/bits.h"
 #include "common/parallel_tasks.h"
 #include "fuse/ioctl.h"
@@ -8,6 +10,8 @@ namespace poolfs::prune {
 namespace {
 
 constexpr size_t kVictimsPerTask = 256;
+// The kernel reports the last close of a file to its daemon after close(2) has returned.
+constexpr std::chrono::milliseconds kCloseDelay{100};
 
 // Keeps the directory of the previous name open.
 class NameRemover {
@@ -17,21 +21,23 @@ class NameRemover {
   Result<void> remove_name(const CacheFile& file) {
     if (file.directory != directory_) {
       descriptor_ = TRY(open_cache_directory(root_fd_, *file.directory));
+      control_ = fuse::DirectoryControl(descriptor_.get());
       directory_ = file.directory;
     }
     UnlinkCondition condition = file.state;
-    // Removing one hard link sets the change time of the others. A touch or a write still shows in
-    // the other two times.
+    // Removing one hard link sets the change time of the others. A use still shows in the other
+    // times.
     if (file.link_count > 1) {
       condition.change_time = TRY(read_file_state(descriptor_.get(), file)).state.change_time;
     }
-    return fuse::unlink_if_unchanged(descriptor_.get(), file.name, condition);
+    return control_.unlink_if_unchanged(file.name, condition);
   }
 
  private:
   int root_fd_;
   const CacheDirectory* directory_ = nullptr;
   FileDescriptor descriptor_;
+  fuse::DirectoryControl control_{-1};
 };
 
 Result<EvictionOutcome> evict_inode(NameRemover& remover, std::span<const CacheFile> names) {
@@ -44,18 +50,14 @@ Result<EvictionOutcome> evict_inode(NameRemover& remover, std::span<const CacheF
     }
     const int code = result.error().code;
     if (code == ECANCELED || code == EISDIR) return EvictionOutcome::kChanged;
+    if (code == EBUSY) return EvictionOutcome::kOpen;
     if (code != ENOENT && code != ESTALE) return tl::make_unexpected(result.error());
   }
   return outcome;
 }
 
-}  // namespace
-
-Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thread_count,
-                           const std::function<void(const Victim&)>& report_victim) {
-  // Opening a directory costs more requests than a removal.
-  std::ranges::stable_sort(victims, {},
-                           [](const Victim& victim) { return victim.names[0].directory; });
+Result<void> try_victims(int root_fd, std::span<Victim> victims, size_t thread_count,
+                         const std::function<void(const Victim&)>& report_victim) {
   const size_t task_count = divide_up(victims.size(), kVictimsPerTask);
   return run_parallel_tasks(task_count, thread_count, [&](size_t task_index) -> Result<void> {
     NameRemover remover(root_fd);
@@ -70,6 +72,27 @@ Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thre
     }
     return {};
   });
+}
+
+}  // namespace
+
+Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thread_count,
+                           int retry_count,
+                           const std::function<void(const Victim&)>& report_victim) {
+  // Opening a directory costs more requests than a removal.
+  std::ranges::stable_sort(victims, {},
+                           [](const Victim& victim) { return victim.names[0].directory; });
+  const auto is_settled = [](const Victim& victim) {
+    return victim.outcome != EvictionOutcome::kOpen;
+  };
+  for (; retry_count > 0; --retry_count) {
+    TRY(try_victims(root_fd, victims, thread_count, [&](const Victim& victim) {
+      if (is_settled(victim)) report_victim(victim);
+    }));
+    std::erase_if(victims, is_settled);
+    if (!victims.empty()) std::this_thread::sleep_for(kCloseDelay);
+  }
+  return try_victims(root_fd, victims, thread_count, report_victim);
 }
 
 }  // namespace poolfs::prune

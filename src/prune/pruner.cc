@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <thread>
+
 #include "common/units.h"
 #include "fuse/ioctl.h"
 
@@ -10,12 +12,25 @@ namespace {
 
 // The pause between periodic scans, as a multiple of the duration of a scan.
 constexpr int kScanPauseFactor = 9;
+// Ends a pass whose target stays unmet while other hosts keep publishing.
+constexpr int kMaxScansPerPass = 3;
+// Only in the first pass: a watching pruner must keep up with the writers, and will scan again.
+constexpr int kOpenFileRetryCount = 3;
+// An empty directory is removed at this age, or at the maximum age of files if that is lower.
+constexpr std::chrono::milliseconds kMaxEmptyDirectoryAge = std::chrono::hours(1);
+// A publisher has created its file by then. This age applies if at least kMinExcessDirectoryCount
+// empty directories hold a scarce resource.
+constexpr std::chrono::milliseconds kMinEmptyDirectoryAge = std::chrono::seconds(1);
+constexpr size_t kMinExcessDirectoryCount = 32;
+
+Result<Timestamp> get_pool_time(int directory_fd) {
+  return TRY(fuse::get_entry_state(directory_fd, ".")).pool_time;
+}
 
 // Removes the names of the first inode from `files`, and returns them.
 std::span<const CacheFile> take_inode(std::span<const CacheFile>& files) {
   size_t count = 1;
-  while (count < files.size() && files[count].state.serial_number == files[0].state.serial_number)
-    ++count;
+  while (count < files.size() && files[count].state.inode == files[0].state.inode) ++count;
   return std::exchange(files, files.subspan(count)).first(count);
 }
 
@@ -37,23 +52,44 @@ Pruner::Pruner(PruneOptions options, PruneObserver observer)
 Result<PruneReport> Pruner::run_pass() {
   // Open only during a pass, so that a watching pruner does not keep the mount busy.
   const FileDescriptor root = TRY(open_root(options_.directory));
-  const bool is_scan_allowed = Clock::now() >= scan_.next_scan_time;
-  const bool is_scan_due =
-      background_scan_.valid()
-          ? background_scan_.wait_for(Clock::duration(0)) == std::future_status::ready
-          : is_scan_allowed && (options_.max_size || options_.max_age);
-  if (is_scan_due) TRY(replace_scan());
-  // Files that an old scan lacks are newer than those it has, so its order is still right.
-  const bool had_files = !remaining_files_.empty();
-  std::string unmet_target = TRY(evict_to_targets(root.get()));
-  if (!unmet_target.empty() && !is_scan_due &&
-      (had_files || is_scan_allowed || background_scan_.valid())) {
-    TRY(replace_scan());
-    unmet_target = TRY(evict_to_targets(root.get()));
-  }
+  std::string unmet_target = TRY(scan_and_evict(root.get()));
+  is_first_pass_ = false;
   const std::lock_guard lock(mutex_);
   report_.unmet_target = std::move(unmet_target);
   return std::exchange(report_, {});
+}
+
+// Files that an old scan lacks are newer than those it has, so its order is still right. But only
+// a scan that started in this pass can show that nothing is left.
+Result<std::string> Pruner::scan_and_evict(int root_fd) {
+  const bool is_scan_allowed = Clock::now() >= scan_.next_scan_time;
+  const bool was_exhausted = std::exchange(is_exhausted_, false);
+  bool should_scan =
+      background_scan_.valid()
+          ? background_scan_.wait_for(Clock::duration(0)) == std::future_status::ready
+          : is_scan_allowed && (options_.max_size || options_.max_age);
+  for (int scan_count = 0;; should_scan = true) {
+    if (should_scan) {
+      scan_count += background_scan_.valid() ? 0 : 1;
+      TRY(replace_scan());
+    }
+    const std::string target = TRY(evict_to_targets(root_fd));
+    if (target.empty()) return "";
+    if (scan_count == 0) {
+      is_exhausted_ = was_exhausted && !is_scan_allowed;
+      if (is_exhausted_) return "";
+      continue;
+    }
+    const std::lock_guard lock(mutex_);
+    // Another scan would report the same failures again.
+    is_exhausted_ = outdated_victim_count_ == 0 || report_.failure_count > 0;
+    if (!is_exhausted_ && scan_count < kMaxScansPerPass) continue;
+    if (!is_exhausted_)
+      return "files are published or used as fast as they are evicted, and " + target;
+    if (kept_victim_count_ > 0) return "the remaining files are open or protected, and " + target;
+    if (!skipped_files_.empty()) return target + ", and the remaining files hold none of those";
+    return "no file is left to evict, but " + target;
+  }
 }
 
 Result<void> Pruner::prefetch_scan() {
@@ -92,10 +128,14 @@ Result<Pruner::Scan> Pruner::scan_tree() {
 
 Result<void> Pruner::replace_scan() {
   remaining_files_ = {};
+  skipped_files_.clear();
+  empty_directories_ = {};
+  outdated_victim_count_ = kept_victim_count_ = 0;
   scan_ = {};
   scan_ = TRY(background_scan_.valid() ? background_scan_.get() : scan_tree());
   is_scan_outdated_ = false;
   remaining_files_ = scan_.tree.files;
+  empty_directories_ = EmptyDirectories(scan_.tree);
   tree_bytes_ = 0;
   for (std::span<const CacheFile> files = remaining_files_; !files.empty();) {
     tree_bytes_ += Victim{take_inode(files)}.get_byte_count();
@@ -105,23 +145,62 @@ Result<void> Pruner::replace_scan() {
 
 Result<std::string> Pruner::evict_to_targets(int root_fd) {
   SpaceDeficit deficit;
-  std::vector<Victim> victims;
-  do {
+  while (true) {
     deficit = TRY(measure_deficit(root_fd));
-    victims = select_victims(deficit);
+    if (TRY(remove_directories(root_fd, deficit.is_metadata_scarce()))) continue;
+    const std::vector<Victim> victims = select_victims(deficit, TRY(get_pool_time(root_fd)));
+    if (victims.empty()) break;
     if (options_.is_dry_run) {
       for (const Victim& victim : victims) record_victim({victim.names, EvictionOutcome::kRemoved});
+      outdated_victim_count_ = 0;
       break;
     }
     TRY(evict_victims(root_fd, victims, options_.thread_count,
+                      is_first_pass_ ? kOpenFileRetryCount : 0,
                       [&](const Victim& victim) { record_victim(victim); }));
-  } while (!victims.empty());
+  }
 
   if (const char* resource = deficit.find_scarce_resource()) {
     return fmt::format("the pool still has too few free {}", resource);
   }
   if (tree_bytes_ <= options_.max_size.value_or(tree_bytes_)) return "";
   return fmt::format("the files still take {}", format_size(tree_bytes_));
+}
+
+Result<bool> Pruner::remove_directories(int root_fd, bool is_metadata_scarce) {
+  if (options_.is_dry_run || empty_directories_.get_count() == 0) return false;
+  const bool has_excess =
+      is_metadata_scarce && empty_directories_.get_count() >= kMinExcessDirectoryCount;
+  const std::chrono::nanoseconds min_age =
+      has_excess ? kMinEmptyDirectoryAge
+                 : std::clamp(options_.max_age.value_or(kMaxEmptyDirectoryAge),
+                              kMinEmptyDirectoryAge, kMaxEmptyDirectoryAge);
+  // A single pass would otherwise evict files in place of directories that are a moment too new.
+  if (has_excess && is_first_pass_ && outdated_victim_count_ == 0 &&
+      empty_directories_.find_latest_change_time() >
+          TRY(get_pool_time(root_fd)) - min_age.count()) {
+    std::this_thread::sleep_for(min_age);
+  }
+  const uint64_t count = TRY(empty_directories_.remove_directories(
+      root_fd, TRY(get_pool_time(root_fd)) - min_age.count(), options_.thread_count));
+  const std::lock_guard lock(mutex_);
+  report_.removed_directory_count += count;
+  return count > 0;
+}
+
+// A user who may not write to the root sends the request through a directory below it.
+Result<void> Pruner::reclaim_space(int root_fd, ReclaimScope scope) const {
+  auto result = fuse::reclaim_space(root_fd, scope);
+  const auto is_denied = [&] {
+    return !result && (result.error().code == EACCES || result.error().code == ENOENT);
+  };
+  for (std::filesystem::path path = writable_path_; is_denied() && !path.empty();
+       path = path.parent_path()) {
+    result = open_cache_directory(root_fd, {.path = path}).and_then([&](FileDescriptor directory) {
+      return fuse::reclaim_space(directory.get(), scope);
+    });
+  }
+  return is_denied() ? Result<void>() : result;
 }
 
 Result<double> Pruner::get_min_free_fraction(const SpaceUsage& usage) const {
@@ -140,26 +219,33 @@ Result<SpaceDeficit> Pruner::measure_deficit(int root_fd) const {
   const SpaceDeficit deficit(usage, fraction);
   if (deficit.find_scarce_resource() == nullptr || options_.is_dry_run) return deficit;
   // Releasing retired records restarts the listings of all hosts, so it is done only if it helps.
-  TRY(fuse::reclaim_space(root_fd, deficit.is_scarce(&SpaceUsage::records)
-                                       ? ReclaimScope::kEverything
-                                       : ReclaimScope::kOrphans));
+  TRY(reclaim_space(root_fd, deficit.is_scarce(&SpaceUsage::records) ? ReclaimScope::kEverything
+                                                                     : ReclaimScope::kOrphans));
   return SpaceDeficit(TRY(fuse::get_space_usage(root_fd)), fraction);
 }
 
-std::vector<Victim> Pruner::select_victims(SpaceDeficit& deficit) {
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  const auto is_expired = [&](const CacheFile& file) {
-    return options_.max_age &&
-           std::chrono::nanoseconds(file.get_last_use_time()) <= now - *options_.max_age;
-  };
+std::vector<Victim> Pruner::select_victims(SpaceDeficit& deficit, Timestamp now) {
   std::vector<Victim> victims;
   uint64_t kept_bytes = tree_bytes_;
-  while (!remaining_files_.empty() &&
-         (deficit.find_scarce_resource() != nullptr || is_expired(remaining_files_[0]) ||
-          kept_bytes > options_.max_size.value_or(kept_bytes))) {
-    const Victim& victim = victims.emplace_back(Victim{take_inode(remaining_files_)});
+  const auto exceeds_size_or_age = [&](const CacheFile& file) {
+    return kept_bytes > options_.max_size.value_or(kept_bytes) ||
+           (options_.max_age && std::chrono::nanoseconds(file.last_use_time) <=
+                                    std::chrono::nanoseconds(now) - *options_.max_age);
+  };
+  const auto try_select = [&](const Victim& victim) {
+    if (!exceeds_size_or_age(victim.names[0]) && !deficit.is_reduced_by(victim.names)) return false;
+    victims.push_back(victim);
     deficit.subtract_file(victim.names);
     kept_bytes -= victim.get_byte_count();
+    return true;
+  };
+  for (const Victim& victim : std::exchange(skipped_files_, {})) {
+    if (!try_select(victim)) skipped_files_.push_back(victim);
+  }
+  while (!remaining_files_.empty() &&
+         (deficit.find_scarce_resource() != nullptr || exceeds_size_or_age(remaining_files_[0]))) {
+    const Victim victim{take_inode(remaining_files_)};
+    if (!try_select(victim)) skipped_files_.push_back(victim);
   }
   return victims;
 }
@@ -171,14 +257,23 @@ void Pruner::record_victim(const Victim& victim) {
       ++report_.removed_count;
       report_.removed_bytes += victim.get_byte_count();
       for (const CacheFile& name : victim.names) observer_.report_removal(name.get_path());
+      writable_path_ = victim.names[0].directory->path;
       [[fallthrough]];
     case EvictionOutcome::kAlreadyGone:
       tree_bytes_ -= victim.get_byte_count();
+      empty_directories_.subtract_victim(victim);
+      ++outdated_victim_count_;
       break;
     case EvictionOutcome::kChanged:
       ++report_.changed_count;
+      ++outdated_victim_count_;
+      break;
+    case EvictionOutcome::kOpen:
+      ++report_.changed_count;
+      ++kept_victim_count_;
       break;
     case EvictionOutcome::kFailed:
+      ++kept_victim_count_;
       record_failure(victim.names[0].get_path(), victim.error);
       break;
   }

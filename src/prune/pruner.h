@@ -14,7 +14,7 @@
 #include <mutex>
 #include <optional>
 
-#include "prune/eviction.h"
+#include "prune/empty_directories.h"
 #include "prune/space_deficit.h"
 
 namespace poolfs::prune {
@@ -34,9 +34,11 @@ struct PruneReport {
   uint64_t scanned_count = 0;
   uint64_t removed_count = 0;  // Of inodes, like the counts below.
   uint64_t removed_bytes = 0;
-  uint64_t changed_count = 0;
+  uint64_t changed_count = 0;  // Used since the scan, or open.
   uint64_t failure_count = 0;
-  std::string unmet_target{};  // Why a target is still not met; empty if all are.
+  uint64_t removed_directory_count = 0;
+  // Which target is not met, and why. Empty if all are met, or if only a later scan can tell.
+  std::string unmet_target{};
 };
 
 // Called from any thread, one call at a time. Paths are relative to PruneOptions::directory.
@@ -69,11 +71,16 @@ class Pruner {
   // Waits for the background scan, or scans now if there is none.
   Result<void> replace_scan();
   // Returns the value for PruneReport::unmet_target.
+  Result<std::string> scan_and_evict(int root_fd);
+  // Works on the current scan, and returns a description of a target that it cannot meet.
   Result<std::string> evict_to_targets(int root_fd);
   Result<double> get_min_free_fraction(const SpaceUsage& usage) const;
+  Result<void> reclaim_space(int root_fd, ReclaimScope scope) const;
+  // Returns false if it removed none.
+  Result<bool> remove_directories(int root_fd, bool is_metadata_scarce);
   Result<SpaceDeficit> measure_deficit(int root_fd) const;
-  // Takes the shortest prefix of the remaining files whose removal should meet every target.
-  std::vector<Victim> select_victims(SpaceDeficit& deficit);
+  // Takes the least recently used files that help, until their removal should meet every target.
+  std::vector<Victim> select_victims(SpaceDeficit& deficit, Timestamp now);
   void record_victim(const Victim& victim);
   void record_failure(const std::string& path, const Error& error);
 
@@ -81,9 +88,18 @@ class Pruner {
   PruneObserver observer_;
   Scan scan_;
   std::span<const CacheFile> remaining_files_;
+  // Used earlier than the remaining files, but their removal would not have helped.
+  std::vector<Victim> skipped_files_;
   bool is_scan_outdated_ = false;  // The pool has filled since the scan.
+  bool is_exhausted_ = false;      // The previous pass scanned, and found nothing to evict.
+  bool is_first_pass_ = true;
 
-  uint64_t tree_bytes_ = 0;  // Guarded by `mutex_` while victims are evicted.
+  // Guarded by `mutex_` while victims are evicted.
+  uint64_t tree_bytes_ = 0;
+  EmptyDirectories empty_directories_;
+  uint64_t outdated_victim_count_ = 0;  // Those of the current scan that are gone or have changed.
+  uint64_t kept_victim_count_ = 0;      // Those that are open or could not be removed.
+  std::string writable_path_;           // A directory from which this user has removed a file.
 
   std::mutex mutex_;  // Guards `report_` and the observer.
   PruneReport report_;

@@ -9,6 +9,25 @@ namespace {
 
 constexpr size_t kNamesPerListingPage = PageHeader::kSlotCount;
 
+// Each name also frees its share of a listing page, and of its directory if that can be removed.
+double estimate_freed_units(std::span<const CacheFile> names, Usage SpaceUsage::*resource) {
+  const double inode_count = names.size() >= names[0].link_count ? 1 : 0;
+  if (resource == &SpaceUsage::data_blocks) return inode_count * names[0].block_count;
+  double page_count = 0;
+  double directory_count = 0;
+  for (const CacheFile& name : names) {
+    const size_t entry_count = name.directory->entry_count;
+    page_count += 1 / static_cast<double>(std::min(entry_count, kNamesPerListingPage));
+    if (name.directory->is_removable) directory_count += 1 / static_cast<double>(entry_count);
+  }
+  if (resource == &SpaceUsage::listing_pages)
+    return page_count + directory_count / kNamesPerListingPage;
+  // A directory has a second line for its lane, and a third record for its lane table.
+  if (resource == &SpaceUsage::word_lines) return inode_count + 2 * directory_count;
+  return inode_count + static_cast<double>(names.size()) +
+         (resource == &SpaceUsage::records ? 3 : 2) * directory_count;
+}
+
 }  // namespace
 
 SpaceDeficit::SpaceDeficit(const SpaceUsage& usage, double free_fraction) {
@@ -31,22 +50,21 @@ bool SpaceDeficit::is_scarce(Usage SpaceUsage::*resource) const {
   return unit_counts_[entry - kSpaceResources.begin()] > 0;
 }
 
+bool SpaceDeficit::is_metadata_scarce() const {
+  return std::ranges::any_of(kSpaceResources, [this](const SpaceResource& resource) {
+    return resource.usage != &SpaceUsage::data_blocks && is_scarce(resource.usage);
+  });
+}
+
+bool SpaceDeficit::is_reduced_by(std::span<const CacheFile> names) const {
+  return std::ranges::any_of(kSpaceResources, [&](const SpaceResource& resource) {
+    return is_scarce(resource.usage) && estimate_freed_units(names, resource.usage) > 0;
+  });
+}
+
 void SpaceDeficit::subtract_file(std::span<const CacheFile> names) {
-  const bool is_inode_freed = names.size() >= names[0].link_count;
-  const double inode_count = is_inode_freed ? 1 : 0;
-  double page_count = 0;
-  for (const CacheFile& name : names) {
-    page_count +=
-        1 / static_cast<double>(std::min(name.directory->entry_count, kNamesPerListingPage));
-  }
-  const auto estimate_units = [&](Usage SpaceUsage::*usage) {
-    if (usage == &SpaceUsage::data_blocks) return inode_count * names[0].block_count;
-    if (usage == &SpaceUsage::word_lines) return inode_count;
-    if (usage == &SpaceUsage::listing_pages) return page_count;
-    return inode_count + static_cast<double>(names.size());  // Records and table slots.
-  };
   for (size_t index = 0; index < kSpaceResources.size(); ++index) {
-    unit_counts_[index] -= estimate_units(kSpaceResources[index].usage);
+    unit_counts_[index] -= estimate_freed_units(names, kSpaceResources[index].usage);
   }
 }
 

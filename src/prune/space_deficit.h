@@ -17,6 +17,10 @@ class SpaceDeficit {
   // Returns the name of a resource that still has a deficit, or null.
   const char* find_scarce_resource() const;
   bool is_scarce(Usage SpaceUsage::*resource) const;
+  // True if a resource other than the data blocks has a deficit.
+  bool is_metadata_scarce() const;
+  // True if removing `names`, all of one inode, frees some of a resource that has a deficit.
+  bool is_reduced_by(std::span<const CacheFile> names) const;
   // Subtracts an estimate of what the removal of `names`, all of one inode, frees.
   void subtract_file(std::span<const CacheFile> names);
 

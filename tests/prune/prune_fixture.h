@@ -10,6 +10,7 @@
 #include "fuse/ioctl.h"
 #include "support/result_assertions.h"
 #include "support/test_cluster.h"
+#include "txn/protocol.h"
 
 namespace poolfs::test {
 
@@ -21,16 +22,28 @@ class PruneFixture : public MountTest {
   void start_cache(TestClusterOptions options = {}) {
     cluster_ = &start_cluster(std::move(options));
     std::filesystem::create_directory(get_cache());
+    attachment_ = REQUIRE(
+        attach_pool(REQUIRE(open_pool(cluster_->get_pool_location())), get_system_environment()));
+    channel_ = std::make_unique<Channel>(*attachment_);
   }
 
   std::filesystem::path get_cache(int host_index = 0) const {
     return cluster_->get_mount(host_index) / "cache";
   }
 
-  static void set_age(const std::filesystem::path& path, std::chrono::seconds age) {
-    const timespec time{std::time(nullptr) - age.count(), 0};
-    const std::array times = {time, time};
-    ASSERT_EQ(utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW), 0) << path;
+  // No system call sets the last-use time, so this stores it in the pool.
+  void set_last_use_time(const std::filesystem::path& path, Timestamp time) const {
+    struct stat status {};
+    ASSERT_EQ(lstat(path.c_str(), &status), 0) << path;
+    const PoolOffset address = get_word_address(
+        attachment_->layout.get_unit(Heap::kLine, status.st_ino - kFirstOverlaySerialNumber),
+        kLastUseWord);
+    while (!REQUIRE(swap_word(*channel_, address, REQUIRE(load_word(*channel_, address)), time))) {
+    }
+  }
+
+  void set_age(const std::filesystem::path& path, std::chrono::nanoseconds age) const {
+    set_last_use_time(path, get_system_environment().get_wall_time() - age.count());
   }
 
   void create_file(const std::string& name, size_t size, std::chrono::seconds age) const {
@@ -87,6 +100,8 @@ class PruneFixture : public MountTest {
   }
 
   TestCluster* cluster_ = nullptr;
+  std::unique_ptr<Attachment> attachment_;
+  std::unique_ptr<Channel> channel_;
 };
 
 }  // namespace poolfs::test

@@ -25,7 +25,7 @@ TEST_P(PruneTest, MaxSizeKeepsMostRecentlyUsedFiles) {
   EXPECT_TRUE(fs::exists(cluster_->get_mount(0) / "outside"));
 }
 
-TEST_P(PruneTest, MaxAgeUsesLaterOfAccessAndModificationTime) {
+TEST_P(PruneTest, MaxAgeCountsTouchOfEitherTime) {
   start_cache();
   for (const char* name : {"old", "accessed", "modified"}) create_file(name, 1, 49h);
   create_file("recent", 1, 47h);
