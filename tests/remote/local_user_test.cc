@@ -71,7 +71,9 @@ TEST_F(LocalUserTest, BothLookupsNameTheOwnerOfAnOpenSocketOnly) {
   const FileDescriptor accepted(
       accept4(listener.socket.get(), peer.get_pointer(), &peer.size, SOCK_CLOEXEC));
   const SocketAddress local = REQUIRE(resolve_address(listener.url)).front();
-  EXPECT_EQ(REQUIRE(query_socket_owner(peer, local)), kOtherUser);
+  // ENOENT makes the server search instead, on a kernel without tcp_diag.
+  const Result<uid_t> owner = query_socket_owner(peer, local);
+  EXPECT_TRUE(owner == kOtherUser || get_errno(owner) == ENOENT);
   EXPECT_EQ(REQUIRE(search_socket_owner(peer, local)), kOtherUser);
 
   // Without a reset, the kernel keeps an entry for the closed socket.

@@ -1,0 +1,81 @@
+# A pool that is not the one that the host left
+
+## Problem
+
+A host checked only its own record after a reconnection. An older copy of the pool has that record too, so the
+host went on with reservations that the copy did not have (its writes never returned), or was fenced and
+joined again with its open files. An inode number is a worker's stamp, and the copy hands out the same stamps
+again, so an old descriptor read another file. A file after a power loss, and a copy of a live pool, were served
+like any other. `mkfs --force` on a device compared a heartbeat with its own clock.
+
+These are three questions: what a running host can prove, what a new user of a file can know, and when a device
+may be overwritten.
+
+## What a running host can prove
+
+| option | why not |
+|---|---|
+| Compare the host's status words and heartbeat | Misses a host that only read another host's commit, and a fenced host, whose words have a new owner |
+| A random ID for each server start | Cannot tell a restart from a rollback, and a restart must not fail hosts |
+| One batch counter | Hosts that start on the copy raise it past the lost value |
+| Count only batches that store | Misses the commit of a mapped host that a remote host has read |
+| **A counter for each server run, raised by every batch** | Chosen |
+
+The count follows the batch and precedes the reply, so a copy with the count has the batch's effects and
+everything that it read. The comparison is in the handshake, and costs no round trip. A reply of the old server can
+still be in a socket buffer when another connection has already verified the new one; such replies are discarded.
+
+The rule is conservative: a lost heartbeat fails a host too. That is intended, since a lost heartbeat cannot be told
+from a lost read.
+
+## What a new user of a file can know
+
+The mark holds a hash of the boot ID and one of the device, inode number and birth time. That separates a killed
+process from a power loss and from a copy. It does not separate it from a live copy that `cp` writes back over the
+same inode: every byte is then as after a kill, so the evidence must be outside the content.
+
+| option | why not |
+|---|---|
+| Modification or change time | Stores through a mapping change them too |
+| A file in `/dev/shm` | Its absence proves nothing in a container, so a clean exit would have to leave it behind for good |
+| **An extended attribute with a generation** | Chosen: it ends with the inode. Its limits are in `docs/operations.md` |
+
+The mark changes only by CAS, under a shared lock. An exclusive lock around its transitions was simpler, but a
+paused mount, or a long final sync, would then block every other mount.
+
+A server that finds a bad mark exits. Staying up to refuse the waiting hosts would give them EIO sooner, but would
+also end every mount when an operator has only started the server on the wrong file.
+
+## When a device may be overwritten
+
+Only when R10 holds for every record: free, dead, or a mapped process that is provably gone. Clearing the
+superblock and then restamping each record closes the race with a joiner, which loads the record, then the
+superblock, and then swaps. `mkfs` gives free records random stamps, because a joiner that paused before its CAS
+expected 16 zero bytes, which a new pool has almost everywhere.
+
+A mapped host also compares the hash seed and the mark before each call and each batch. This is no safety
+argument, since it can pause right after the comparison. It limits the damage of a wrong `fence` to one commit.
+
+## Wrong guesses
+
+- The first design had the server write its words into any pool. The test that a refused pool stays unchanged showed that it must
+  not, so `serve` now validates the superblock first.
+- It also had `fsck --accept` declare the hosts of a copy dead in the usual way. Recovery would then have deleted the liveness
+  files of the original's running hosts. Both were caught by reading, before any run.
+
+## Cost
+
+A remote batch gains one CAS on the server and 8 bytes in its reply. A mapped call gains two loads of lines that
+rarely change, and each commit a remainder for each reservation word. `poolfs bench --clients 2 --sizes small` for
+5 s on a cluster of 4 hosts, 32 cores of an AMD EPYC virtual machine, four alternating runs before (ac869d7) and
+after (3862891). The change also has the check codes of `damaged-host-records.md`.
+
+| | before | after |
+|---|---|---|
+| mapped, operations/s | 9,509, 14,712, 15,108, 15,895 | 14,869, 15,442, 15,005, 12,343 |
+| mapped, p99 of a publish in ms | 9.3, 1.9, 1.8, 1.7 | 1.8, 2.2, 1.8, 6.2 |
+| TCP, operations/s | 5,822, 5,562, 5,936, 5,815 | 5,835, 5,756, 6,409, 5,347 |
+| TCP, p99 of a publish in ms | 4.5, 4.5, 4.0, 4.5 | 3.8, 4.0, 3.7, 5.8 |
+
+The first run before and the last run after waited 12 to 17 s for the hypervisor's CPUs. The medians differ by
+less than 1%, which is within the noise.
