@@ -29,7 +29,8 @@ void define_pin(CLI::App& program) {
   CLI::App& command = add_command(
       program, "pin",
       "Permanently fix the name, mode and owner of a directory and its ancestors, so that the "
-      "kernel can cache its path. Its content stays writable",
+      "kernel can cache its path. Its content stays writable. Only for root and the user of the "
+      "mount daemon",
       "poolfs pin /mnt/pool/cache");
   command.add_option("DIR", *paths, "A directory on a poolfs mount")->required();
   set_action(command, [paths]() -> Result<int> {

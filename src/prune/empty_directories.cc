@@ -34,7 +34,7 @@ bool can_be_recreated(const CacheDirectory& directory) {
 
 // Returns false if `directory` is in use, is gone, or may not be removed by this user.
 Result<bool> remove_directory(int root_fd, const CacheDirectory& directory, bool is_emptied) {
-  const auto result = [&]() -> Result<bool> {
+  auto result = [&]() -> Result<bool> {
     const FileDescriptor parent = TRY(open_cache_directory(root_fd, *directory.parent));
     const std::string name = get_name(directory);
     const fuse::EntryState state = TRY(fuse::get_entry_state(parent.get(), name));
