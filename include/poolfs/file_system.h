@@ -36,7 +36,7 @@ class File {
   File& operator=(File&& other) noexcept;
   ~File();
 
-  // The attributes at the time of opening: as from lookup(), and complete for a created file.
+  // The attributes at the time of opening. Only a created or sealed file's have the times.
   const Attributes& get_initial_attributes() const;
   bool was_created() const;
 
@@ -46,11 +46,15 @@ class File {
   // Each kMaxAtomicWriteSize bytes are written atomically, and are saved when the call returns.
   // A short count means that a later part failed. The O_APPEND open flag has no effect here.
   Result<size_t> write(const Caller& caller, uint64_t offset, std::span<const std::byte> data);
-  // Like write(), at the end of the file as it is at the commit.
-  Result<size_t> append(const Caller& caller, std::span<const std::byte> data);
+  // Like write(), at the end of the file as it is at the commit. Fails with ECANCELED if there is a
+  // `required_size` and the file has another.
+  Result<size_t> append(const Caller& caller, std::span<const std::byte> data,
+                        std::optional<uint64_t> required_size = std::nullopt);
+
   // Like FileSystem::set_attributes(), but `size` needs a writable handle instead of permission.
   Result<Attributes> set_attributes(const Caller& caller, const AttributeUpdate& update);
-  // fallocate(2) with mode 0, FALLOC_FL_KEEP_SIZE or FALLOC_FL_PUNCH_HOLE. Reserves no space.
+  // fallocate(2) with mode 0, FALLOC_FL_KEEP_SIZE or FALLOC_FL_PUNCH_HOLE. The first two reserve
+  // the range, so that the first write to each of its blocks succeeds even on a full pool.
   // A hole of up to kMaxAtomicWriteSize bytes is punched atomically.
   Result<void> allocate(const Caller& caller, int mode, uint64_t offset, uint64_t length);
   // lseek(2) with `whence` SEEK_DATA or SEEK_HOLE.
@@ -67,6 +71,20 @@ class File {
   // handle. After another host has broken one of them, reads and writes fail with EIO.
   Result<void> set_lock(const Caller& caller, const FileLock& lock, bool should_wait);
   Result<std::optional<FileLock>> find_conflicting_lock(const Caller& caller, const FileLock& lock);
+  // For a caller that learns of the last close late: while this is set, a request that conflicts
+  // with a lock of this handle waits up to 2 s for the handle to close before it reports that.
+  Result<void> set_closing(const Caller& caller, bool is_closing);
+
+  // The next three serve a writable memory mapping. They advance `content_version` if their own
+  // change is the only one since that version.
+  // Claims the file for this host until the handle closes, or fails with EBUSY after 2 s.
+  Result<void> claim_mapping(const Caller& caller);
+  // Reserves the part of the range that is below the size, and changes no time.
+  Result<void> reserve_mapped_range(const Caller& caller, uint64_t offset, uint64_t length,
+                                    uint64_t& content_version);
+  // Writes the bytes that the stores have changed, and no others. Never changes the size.
+  Result<void> save_mapped_stores(const Caller& caller, const MappedStores& stores,
+                                  uint64_t& content_version);
 
  private:
   friend class FileSystem;
@@ -97,14 +115,13 @@ class FileSystem {
   // take no stop token, such as closing a File, so call it before joining threads that use those.
   void begin_leave();
 
-  // Unless the inode is sealed, the result lacks the times and a directory's link count, which
-  // cost further pool accesses. `name` may be "." or "..".
+  // Each time in the result is one that the inode had during the call. Unless it is sealed, a
+  // directory's times and link count ignore its entries. `name` may be "." or "..".
   Result<Attributes> lookup(const Caller& caller, InodeNumber parent, std::string_view name);
   // Looks up each component of `path`, from the root. Does not follow symbolic links.
   Result<Attributes> lookup_path(const Caller& caller, std::string_view path);
   Result<Attributes> get_attributes(const Caller& caller, InodeNumber inode);
-  // chmod, chown, truncate and utimens. If only times change, the link count of the result may miss
-  // a concurrent removal of the last name.
+  // chmod, chown, truncate and utimens. The link count of the result is from the change or later.
   Result<Attributes> set_attributes(const Caller& caller, InodeNumber inode,
                                     const AttributeUpdate& update);
   // `mask` is a combination of R_OK, W_OK and X_OK.
@@ -143,6 +160,9 @@ class FileSystem {
   // Returns the entries that `directory` had at one instant. Requires no permission: opening the
   // directory is the check.
   Result<Listing> list_directory(const Caller& caller, InodeNumber directory);
+  // Returns a value that changes whenever any directory is renamed.
+  Result<uint64_t> get_directory_rename_version(const Caller& caller);
+
   // Permanently fixes the name, mode and owner of `directory` and its ancestors. The caller must
   // own each directory that is not pinned yet.
   Result<void> pin_directory(const Caller& caller, InodeNumber directory);

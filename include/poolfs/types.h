@@ -5,6 +5,7 @@
 #include <functional>
 #include <limits>
 #include <optional>
+#include <span>
 #include <stop_token>
 #include <string>
 
@@ -40,6 +41,9 @@ using Timestamp = int64_t;
 // In an AttributeUpdate: the current pool time.
 inline constexpr Timestamp kTimeNow = std::numeric_limits<Timestamp>::min();
 
+// Linux's fs.protected_hardlinks and fs.protected_regular.
+enum class Protection : uint8_t { kHardLinks, kRegularFiles };
+
 // The identity that an operation runs as. User 0 bypasses permission checks.
 struct Caller {
   uint32_t uid = 0;
@@ -48,6 +52,8 @@ struct Caller {
   std::function<bool(uint32_t gid)> has_supplementary_group{};
   // Ends a wait for the network or for a file lock with EINTR, unless a commit is in flight.
   std::stop_token stop_token{};
+  // Called only when a result depends on it. Null means level 0 for every protection.
+  int (*get_protection_level)(Protection protection) = nullptr;
 };
 
 struct Attributes {
@@ -58,7 +64,7 @@ struct Attributes {
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint64_t size = 0;
-  uint64_t block_count = 0;  // In units of kBlockSize.
+  uint64_t block_count = 0;  // In units of kBlockSize, with the reserved ones.
   uint64_t device = 0;
   Timestamp access_time = 0;
   Timestamp modify_time = 0;
@@ -67,6 +73,8 @@ struct Attributes {
   // is exact to a second. 0 for a directory, and for a file that has had none since format 1 or
   // mkfs.
   Timestamp last_use_time = 0;
+  // Changes with every change of a file's content, and never returns to an earlier value.
+  uint64_t content_version = 0;
   bool is_sealed = false;  // Content and attributes never change.
   bool is_pinned = false;  // A directory whose name, mode and owner never change.
 };
@@ -79,6 +87,15 @@ struct AttributeUpdate {
   std::optional<uint64_t> size{};
   std::optional<Timestamp> access_time{};
   std::optional<Timestamp> modify_time{};
+  std::optional<uint64_t> required_size{};  // Any other current size gives ECANCELED.
+};
+
+// What stores through a memory mapping have made of `original`, the bytes at `offset`.
+struct MappedStores {
+  uint64_t offset = 0;
+  std::span<const std::byte> original{};
+  std::span<const std::byte> modified{};  // As long as `original`: at most kMaxAtomicWriteSize.
+  bool should_keep_modify_time = false;
 };
 
 struct DirectoryEntry {

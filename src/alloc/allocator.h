@@ -43,12 +43,19 @@ class Allocator {
   template <typename Body>
   auto run(Body&& body) -> decltype(body()) {
     is_exhausted_ = {};
-    TRY(return_surplus());
+    if (!keeps_surplus_) TRY(return_surplus());
     while (true) {
       auto result = run_with_reservation(body);
       if (result || result.error().code != kShortage) return result;
       TRY(refill(shortage_heap_, shortage_count_));
     }
+  }
+
+  // While set, run() returns nothing to the bitmaps, so the next run() has what this one frees.
+  void set_keeps_surplus(bool keeps_surplus) { keeps_surplus_ = keeps_surplus; }
+  // The units of the reservation that Priority::kNormal can allocate.
+  uint32_t count_available_units(Heap heap) const {
+    return held_counts_[heap] - std::min(held_counts_[heap], kEmergencyUnitCounts[heap]);
   }
 
   // Makes sure that take_range() can supply `count` units. Fails with ENOSPC if the heap cannot.
@@ -132,6 +139,7 @@ class Allocator {
   uint32_t slot_limit_ = 0;    // Every slot from here on is empty.
   uint32_t staged_limit_ = 0;  // The latest attempt listed no slot from here on.
   bool needs_reload_ = false;
+  bool keeps_surplus_ = false;
   uint32_t used_slot_count_ = 0;
   PerHeap<uint32_t> held_counts_;
   PerHeap<uint32_t> current_slots_;

@@ -17,14 +17,15 @@ bool is_valid_type(uint32_t mode) {
 }
 
 bool is_valid_leaf(const Layout& layout, const Extent& extent) {
-  if (extent.block_count == 0 || extent.get_end_block() > kMaxFileBlocks) return false;
+  const uint64_t block_limit = extent.is_unwritten() ? kMaxExtentBlocks : kMaxFileBlocks;
+  if (extent.block_count == 0 || extent.get_end_block() > block_limit) return false;
   if (const auto unit = find_data_unit(layout, extent)) {
     return extent.target % kBlockSize == 0 &&
            *unit + extent.block_count <= layout.get_unit_count(Heap::kData);
   }
   // The last block of a base file may reach past the image.
   const Region image = layout.get_image();
-  return extent.target >= to_integer(image.offset) &&
+  return !extent.is_unwritten() && extent.target >= to_integer(image.offset) &&
          extent.target + (extent.block_count - 1) * kBlockSize <
              to_integer(image.offset + image.size);
 }
@@ -45,8 +46,9 @@ Result<EntryKey> decode_key(std::span<const std::byte> record) {
 
 std::optional<uint64_t> find_data_unit(const Layout& layout, const Extent& extent) {
   const uint64_t heap_start = to_integer(layout.get_unit(Heap::kData, 0));
-  if (extent.target < heap_start) return std::nullopt;
-  return (extent.target - heap_start) / kBlockSize;
+  const uint64_t offset = extent.target & ~Extent::kUnwrittenBit;
+  if (offset < heap_start) return std::nullopt;
+  return (offset - heap_start) / kBlockSize;
 }
 
 Result<std::span<const Extent>> decode_extents(const Layout& layout,

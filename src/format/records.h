@@ -41,14 +41,20 @@ Result<EntryKey> decode_key(std::span<const std::byte> record);
 // a child whose lowest block is `first_block`, with `block_count` 0 and a RecordReference in
 // `target`. A node is a record that holds only extents.
 struct Extent {
+  // In the target of a leaf: the blocks are reserved for the file, and read as zeros.
+  static constexpr uint64_t kUnwrittenBit = uint64_t{1} << 63;
+
   uint32_t first_block = 0;
   uint32_t block_count = 0;
   uint64_t target = 0;
 
   uint64_t get_end_block() const { return uint64_t{first_block} + block_count; }
+  bool is_unwritten() const { return (target & kUnwrittenBit) != 0; }
 };
 static_assert(sizeof(Extent) == 16 && offsetof(Extent, target) == 8);
 inline constexpr uint64_t kMaxFileBlocks = kMaxFileSize / kBlockSize;
+// Unwritten extents from kMaxFileBlocks up to this block are a file's spare blocks.
+inline constexpr uint64_t kMaxExtentBlocks = UINT32_MAX;
 inline constexpr uint32_t kMaxTreeHeight = 32;
 
 Result<std::span<const Extent>> decode_extents(const Layout& layout,
@@ -166,6 +172,9 @@ struct LockRecord {
 };
 static_assert(sizeof(LockRecord) == 48 && offsetof(LockRecord, name) == kKeyNameOffset);
 
+// Locks of different kinds never conflict.
+enum class LockKind : uint8_t { kRecord, kFlock, kMapping };
+
 struct LockEntry {
   uint64_t incarnation = 0;
   uint64_t owner = 0;
@@ -175,9 +184,10 @@ struct LockEntry {
   uint32_t pid = 0;
   HostIndex host{};
   LockType type{};
-  uint8_t is_flock = 0;
+  LockKind kind{};
   uint8_t is_broken = 0;  // Excludes nobody, and makes its handle fail.
-  uint8_t unused = 0;
+  // Not 0 while its handle may have been closed. Each announcement of a close changes it.
+  uint8_t close_sequence = 0;
 
   bool operator==(const LockEntry&) const = default;
 };

@@ -36,7 +36,8 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, RecordReference
     return make_error(EIO, "it records {} blocks, but maps {}", record.block_count,
                       totals.block_count);
   }
-  if (totals.end_block > divide_up(record.size, kBlockSize) && !record.has_flag(kHasExcessBlocks)) {
+  if (totals.written_end_block > divide_up(record.size, kBlockSize) &&
+      !record.has_flag(kHasExcessBlocks)) {
     return make_error(EIO, "it maps blocks beyond its size of {} bytes", record.size);
   }
   return {};
@@ -61,7 +62,8 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
     if (const auto unit = find_data_unit(layout_, extent)) {
       TRY(ledger_.claim_units(Heap::kData, *unit, extent.block_count, category));
     }
-    totals = {totals.block_count + extent.block_count, extent.get_end_block()};
+    totals = {totals.block_count + extent.block_count, extent.get_end_block(),
+              extent.is_unwritten() ? totals.written_end_block : extent.get_end_block()};
   }
   return {};
 }

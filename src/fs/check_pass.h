@@ -71,6 +71,7 @@ class CheckPass {
   struct BlockTotals {
     uint64_t block_count = 0;
     uint64_t end_block = 0;
+    uint64_t written_end_block = 0;
   };
   struct ListingSlot {
     uint64_t position = 0;  // page * kWordsPerPage + slot

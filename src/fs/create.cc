@@ -103,6 +103,7 @@ Result<Attributes> FileSystem::link(const Caller& caller, InodeNumber inode_numb
     Inode inode = TRY(load_inode(context, inode_number));
     Inode directory = TRY(load_directory(context, parent));
     Name name = TRY(find_absent_name(context, directory, text));
+    if (!inode.is_sealed) TRY(check_may_link(caller, inode));
     TRY(check_may_create(caller, directory));
     if (inode.is_directory()) return make_error(EPERM);
     // EXDEV makes tools fall back to a copy, as they do for any other read-only file system.

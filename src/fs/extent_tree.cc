@@ -87,7 +87,7 @@ Result<void> replace_in_leaf(Context& context, Inode& inode, Node leaf, BlockRan
     inode.record.block_count += extent.block_count;
   }
   for (const Extent& extent : affected) {
-    append_extent(output, clip_extent(extent, {range.end, kMaxFileBlocks}));
+    append_extent(output, clip_extent(extent, {range.end, kMaxExtentBlocks}));
     const Extent removed = clip_extent(extent, range);
     if (removed.block_count == 0) continue;
     inode.record.block_count -= removed.block_count;
@@ -145,8 +145,8 @@ Result<ExtentVector> find_extents(Context& context, const Inode& inode, BlockRan
 Result<std::optional<Extent>> find_next_extent(Context& context, const Inode& inode,
                                                uint64_t block) {
   ExtentVector extents(context.txn.get_arena());
-  TRY(collect_extents(context, inode, inode.root, inode.record.tree_height, {block, kMaxFileBlocks},
-                      1, extents));
+  TRY(collect_extents(context, inode, inode.root, inode.record.tree_height,
+                      {block, kMaxExtentBlocks}, 1, extents));
   if (extents.empty()) return std::nullopt;
   return extents.front();
 }

@@ -13,6 +13,11 @@ struct BlockRange {
   uint64_t end = 0;
 };
 
+// The blocks that the bytes from `offset` up to `end` touch.
+constexpr BlockRange get_block_range(uint64_t offset, uint64_t end) {
+  return {offset / kBlockSize, divide_up(end, kBlockSize)};
+}
+
 // Returns the extents that overlap `range`, unclipped and in order.
 Result<ExtentVector> find_extents(Context& context, const Inode& inode, BlockRange range);
 // Returns the first extent that ends after `block`.

@@ -3,19 +3,11 @@
 
 #include "fs/file_data.h"
 #include "fs/last_use.h"
-#include "fs/locks.h"
+#include "fs/reserved_blocks.h"
 #include "fs/set_attributes.h"
 
 namespace poolfs {
 namespace {
-
-Result<Inode> load_open_file(Context& context, OpenFile& file) {
-  auto inode = load_inode(context, file.get_inode_number());
-  if (!inode) return inode;
-  if (!S_ISREG(inode->record.mode)) return make_error(inode->is_directory() ? EISDIR : EINVAL);
-  TRY(check_handle_locks(context, file));
-  return inode;
-}
 
 // Calls `transfer` with each atomic part of `size` bytes, until one is short or fails.
 template <typename Transfer>
@@ -33,21 +25,37 @@ Result<size_t> transfer_in_parts(size_t size, const Transfer& transfer) {
 
 // Appends if there is no `offset`.
 Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<uint64_t> offset,
-                          std::span<const std::byte> data) {
+                          std::span<const std::byte> data, std::optional<uint64_t> required_size) {
   if (!file.is_writable()) return make_error(EBADF);
   if (data.empty()) return 0;
   return transfer_in_parts(data.size(), [&](size_t start, size_t size) {
-    return file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<size_t> {
+    return run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
       Inode inode = TRY(load_open_file(context, file));
       if (context.worker.channel.is_remote()) prefetch_times(context, inode);
+      if (required_size && *required_size + start != inode.record.size) {
+        return make_error(ECANCELED);
+      }
       const uint64_t position = offset ? *offset + start : inode.record.size;
       if (position >= kMaxFileSize) return make_error(EFBIG);
       const auto part = data.subspan(start, std::min<uint64_t>(size, kMaxFileSize - position));
+      blocks = get_block_range(position, position + part.size());
       TRY(write_data(context, inode, position, part));
       TRY(store_modified_inode(context, inode));
       return part.size();
     });
   });
+}
+
+Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, uint64_t end) {
+  while (offset < end) {
+    offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
+      Inode inode = TRY(load_open_file(context, file));
+      const uint64_t next_offset = TRY(punch_hole(context, inode, offset, end));
+      TRY(store_modified_inode(context, inode));
+      return next_offset;
+    }));
+  }
+  return {};
 }
 
 }  // namespace
@@ -76,11 +84,12 @@ Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::
 }
 
 Result<size_t> File::write(const Caller& caller, uint64_t offset, std::span<const std::byte> data) {
-  return write_file(*state_, caller, offset, data);
+  return write_file(*state_, caller, offset, data, std::nullopt);
 }
 
-Result<size_t> File::append(const Caller& caller, std::span<const std::byte> data) {
-  return write_file(*state_, caller, std::nullopt, data);
+Result<size_t> File::append(const Caller& caller, std::span<const std::byte> data,
+                            std::optional<uint64_t> required_size) {
+  return write_file(*state_, caller, std::nullopt, data, required_size);
 }
 
 Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uint64_t length) {
@@ -90,17 +99,16 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   if (!state_->is_writable()) return make_error(EBADF);
   if (length > kMaxFileSize || offset > kMaxFileSize - length) return make_error(EFBIG);
   const uint64_t end = offset + length;
-  while (offset < end) {
-    offset =
-        TRY(state_->volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
-          Inode inode = TRY(load_open_file(context, *state_));
-          if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
-          const uint64_t next_offset =
-              is_punch ? TRY(punch_hole(context, inode, offset, end)) : end;
-          TRY(store_modified_inode(context, inode));
-          return next_offset;
-        }));
-  }
+  if (is_punch) return punch_range(*state_, caller, offset, end);
+  BlockReserver reserver(*state_, caller);
+  TRY(reserver.reserve_range(get_block_range(offset, end)));
+  TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
+    Inode inode = TRY(load_open_file(context, *state_));
+    if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
+    TRY(store_modified_inode(context, inode));
+    return 0;
+  }));
+  reserver.keep_blocks();
   return {};
 }
 
@@ -111,7 +119,10 @@ Result<uint64_t> File::seek(const Caller& caller, uint64_t offset, int whence) {
     const uint64_t size = inode.record.size;
     if (offset >= size) return make_error(ENXIO);
     if (whence == SEEK_DATA) {
-      const auto extent = TRY(find_next_extent(context, inode, offset / kBlockSize));
+      auto extent = TRY(find_next_extent(context, inode, offset / kBlockSize));
+      while (extent && extent->is_unwritten()) {
+        extent = TRY(find_next_extent(context, inode, extent->get_end_block()));
+      }
       if (!extent || extent->first_block * kBlockSize >= size) return make_error(ENXIO);
       return std::max(offset, extent->first_block * kBlockSize);
     }
@@ -120,7 +131,7 @@ Result<uint64_t> File::seek(const Caller& caller, uint64_t offset, int whence) {
     for (uint64_t window = 1; block * kBlockSize < size; window *= 2) {
       const uint64_t end_block = block + window;
       for (const Extent& extent : TRY(find_extents(context, inode, {block, end_block}))) {
-        if (extent.first_block <= block) block = extent.get_end_block();
+        if (extent.first_block <= block && !extent.is_unwritten()) block = extent.get_end_block();
       }
       if (block < end_block) break;
     }

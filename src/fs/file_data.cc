@@ -14,6 +14,7 @@ Result<void> read_block_prefix(Context& context, const Inode& inode, uint64_t bl
   if (offset >= inode.record.size) return {};
   output = output.first(std::min<uint64_t>(output.size(), inode.record.size - offset));
   for (const Extent& extent : TRY(find_extents(context, inode, {block, block + 1}))) {
+    if (extent.is_unwritten()) continue;
     const PoolOffset source{extent.target + (block - extent.first_block) * kBlockSize};
     if (!find_data_unit(context.layout, extent)) {
       return context.get_image().read_data(context.worker.channel, source, output);
@@ -48,7 +49,7 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
                           std::span<const std::byte> data) {
   Allocator& allocator = context.get_allocator();
   const uint64_t end = offset + data.size();
-  const BlockRange range{offset / kBlockSize, divide_up(end, kBlockSize)};
+  const BlockRange range = get_block_range(offset, end);
   const BlockRange whole_blocks{divide_up(offset, kBlockSize), end / kBlockSize};
   TRY(allocator.require(Heap::kData, range.end - range.first, Priority::kNormal));
 
@@ -75,12 +76,14 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
   return replace_extents(context, inode, range, extents);
 }
 
-// Zeroes a range inside one block, unless that block is a hole.
+// Zeroes a range inside one block, unless that block is a hole or unwritten.
 Result<void> zero_block_range(Context& context, Inode& inode, uint64_t new_size, uint64_t offset,
                               uint64_t end) {
   static constexpr std::array<std::byte, kBlockSize> kZeros{};
   const uint64_t block = offset / kBlockSize;
-  if (offset == end || TRY(find_extents(context, inode, {block, block + 1})).empty()) return {};
+  if (offset == end) return {};
+  const ExtentVector extents = TRY(find_extents(context, inode, {block, block + 1}));
+  if (extents.empty() || extents.front().is_unwritten()) return {};
   return write_blocks(context, inode, new_size, offset, std::span(kZeros).first(end - offset));
 }
 
@@ -108,8 +111,8 @@ Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
   const auto fill_hole = [&](uint64_t hole_end) {
     zero_bytes(output.subspan(position - offset, hole_end - position));
   };
-  for (const Extent& extent :
-       TRY(find_extents(context, inode, {offset / kBlockSize, divide_up(end, kBlockSize)}))) {
+  for (const Extent& extent : TRY(find_extents(context, inode, get_block_range(offset, end)))) {
+    if (extent.is_unwritten()) continue;
     const uint64_t extent_start = extent.first_block * kBlockSize;
     const uint64_t start = std::max(offset, extent_start);
     fill_hole(start);
@@ -155,17 +158,20 @@ Result<uint64_t> punch_hole(Context& context, Inode& inode, uint64_t offset, uin
   const auto extent = TRY(find_next_extent(context, inode, offset / kBlockSize));
   if (!extent) return end;
   const uint64_t start = std::max(offset, extent->first_block * kBlockSize);
-  const uint64_t stop = std::min({end, size, round_up(start, kBlockSize) + kMaxAtomicWriteSize});
+  uint64_t stop = std::min(end, round_up(start, kBlockSize) + kMaxAtomicWriteSize);
   if (start >= stop) return end;
-
-  const BlockRange whole_blocks{divide_up(start, kBlockSize),
-                                stop == size ? divide_up(size, kBlockSize) : stop / kBlockSize};
+  // The rest of the last block is undefined, so a hole that reaches the size frees that block too.
+  if (stop >= size) stop = std::max(stop, round_up(size, kBlockSize));
+  const BlockRange whole_blocks{divide_up(start, kBlockSize), stop / kBlockSize};
+  const auto zero_range = [&](uint64_t range_start, uint64_t range_end) {
+    return zero_block_range(context, inode, size, std::min(range_start, size),
+                            std::min(range_end, size));
+  };
   const uint64_t head_end = std::min(stop, whole_blocks.first * kBlockSize);
-  TRY(zero_block_range(context, inode, size, start, head_end));
+  TRY(zero_range(start, head_end));
   if (whole_blocks.first < whole_blocks.end) TRY(replace_extents(context, inode, whole_blocks, {}));
-  TRY(zero_block_range(context, inode, size,
-                       std::clamp(whole_blocks.end * kBlockSize, head_end, stop), stop));
-  return stop == size ? end : stop;
+  TRY(zero_range(std::clamp(whole_blocks.end * kBlockSize, head_end, stop), stop));
+  return TRY(find_next_extent(context, inode, divide_up(stop, kBlockSize))) ? stop : end;
 }
 
 Result<void> trim_excess_blocks(Context& context, Inode& inode) {
@@ -184,7 +190,7 @@ Result<void> trim_excess_blocks(Context& context, Inode& inode) {
     first_block = extent->get_end_block() - count;
   }
   if (first_block) {
-    TRY(replace_extents(context, inode, {*first_block, kMaxFileBlocks}, {}));
+    TRY(replace_extents(context, inode, {*first_block, kMaxExtentBlocks}, {}));
     leaf = TRY(load_last_leaf(context, inode));
   }
   inode.record.set_flag(kHasExcessBlocks,

@@ -2,6 +2,7 @@
 //
 // Whatever a block holds beyond the file's size is undefined, and so are whole blocks beyond it. So
 // shrinking writes no data (R8), and it is growth that first removes or zeroes those bytes (P4).
+// Unwritten extents read as zeros, so they may lie beyond the size and survive growth.
 #pragma once
 
 #include "fs/extent_tree.h"

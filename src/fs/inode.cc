@@ -65,9 +65,12 @@ Result<Inode> load_unsettled_inode(Context& context, InodeNumber number) {
     return inode;
   }
   inode = decode_inode_entry(context.layout, entry);
-  if (inode && (inode->record.has_flag(kDeleting) || inode->record.has_flag(kDeleted))) {
+  if (!inode) return inode;
+  if (inode->record.has_flag(kDeleting) || inode->record.has_flag(kDeleted)) {
     return make_error(ESTALE);
   }
+  inode->content_version = static_cast<uint64_t>(
+      get_stamp(TRY(context.txn.load_original(get_inode_slot(context.layout, *inode)))));
   return inode;
 }
 
@@ -126,6 +129,7 @@ Result<void> store_inode(Context& context, Inode& inode) {
   const auto bytes = context.txn.build_record({get_bytes(inode.record), std::as_bytes(inode.root)});
   TRY(store_entry(context.txn, inode.entry, TRY(allocator.write_record(bytes, priority)), bytes));
 
+  inode.content_version = static_cast<uint64_t>(context.txn.get_stamp());
   if (is_new) {
     for (const InodeWord word : {kAccessTimeWord, kModifyTimeWord, kChangeTimeWord}) {
       TRY(context.txn.store(get_inode_word(context.layout, inode, word),
@@ -203,8 +207,12 @@ Attributes get_partial_attributes(const Inode& inode) {
           .uid = record.uid,
           .gid = record.gid,
           .size = inode.is_directory() ? kBlockSize : record.size,
-          .block_count = std::min<uint64_t>(record.block_count, divide_up(record.size, kBlockSize)),
+          .block_count =
+              record.has_flag(kHasExcessBlocks)
+                  ? std::min<uint64_t>(record.block_count, divide_up(record.size, kBlockSize))
+                  : record.block_count,
           .device = record.device,
+          .content_version = inode.content_version,
           .is_sealed = inode.is_sealed,
           .is_pinned = record.has_flag(kPinned)};
 }

@@ -15,6 +15,7 @@ struct Inode {
   InodeRecord record;
   std::span<const Extent> root;
   TableEntry entry;
+  uint64_t content_version = 0;  // The stamp of its table slot, or 0 in the base image.
   bool is_sealed = false;
   bool has_reclaim_bit = false;
   InodeTimes initial_times{};  // Until the inode is in the overlay and has a line.

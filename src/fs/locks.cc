@@ -9,6 +9,8 @@ constexpr size_t kLocksPerRecord = (kBlockSize - sizeof(LockRecord)) / sizeof(Lo
 constexpr size_t kMaxLockRecords = 32;
 constexpr std::chrono::microseconds kMinLockWait{100};
 constexpr std::chrono::microseconds kMaxLockWait{25'600};
+// Bounds the wait for the host of a closed handle to release its locks.
+constexpr std::chrono::seconds kReleaseTimeout{2};
 
 using LockVector = std::pmr::vector<LockEntry>;
 
@@ -86,7 +88,12 @@ Result<LockVector> select_unabandoned_locks(Context& context, const LockSet& set
   return locks;
 }
 
-LockEntry make_lock_entry(const Context& context, const OpenFile& file, const FileLock& lock) {
+LockKind get_lock_kind(const FileLock& lock) {
+  return lock.is_flock ? LockKind::kFlock : LockKind::kRecord;
+}
+
+LockEntry make_lock_entry(const Context& context, const OpenFile& file, const FileLock& lock,
+                          LockKind kind) {
   return {.incarnation = get_incarnation(context),
           .owner = lock.owner,
           .first_byte = lock.is_flock ? FileLock().first_byte : lock.first_byte,
@@ -96,18 +103,18 @@ LockEntry make_lock_entry(const Context& context, const OpenFile& file, const Fi
           .pid = lock.pid,
           .host = context.host.get_index(),
           .type = lock.type,
-          .is_flock = lock.is_flock};
+          .kind = kind};
 }
 
 bool has_same_owner(const LockEntry& lock, const LockEntry& request) {
   return lock.incarnation == request.incarnation && lock.owner == request.owner &&
-         lock.is_flock == request.is_flock && lock.is_broken == 0;
+         lock.kind == request.kind && lock.is_broken == 0;
 }
 
 bool conflicts_with(const LockEntry& lock, const LockEntry& request) {
-  return request.type != LockType::kUnlock && lock.is_broken == 0 &&
-         lock.is_flock == request.is_flock && !has_same_owner(lock, request) &&
-         lock.first_byte <= request.last_byte && request.first_byte <= lock.last_byte &&
+  return request.type != LockType::kUnlock && lock.is_broken == 0 && lock.kind == request.kind &&
+         !has_same_owner(lock, request) && lock.first_byte <= request.last_byte &&
+         request.first_byte <= lock.last_byte &&
          (lock.type == LockType::kExclusive || request.type == LockType::kExclusive);
 }
 
@@ -149,20 +156,79 @@ Result<void> check_not_broken(const Context& context, const OpenFile& file, cons
   return {};
 }
 
-Result<void> try_set_lock(Context& context, OpenFile& file, const FileLock& lock) {
+// Returns the lock of a live host that conflicts with `request`. A closing one comes last.
+Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockSet& set,
+                                                    const LockEntry& request) {
+  std::optional<LockEntry> conflict;
+  for (const LockEntry& lock : set.locks) {
+    if (!conflicts_with(lock, request)) continue;
+    if (TRY(load_owner_state(context, lock)) != HostState::kLive) continue;
+    if (lock.close_sequence == 0) return lock;
+    if (!conflict) conflict = lock;
+  }
+  return conflict;
+}
+
+// Returns the conflict that kept the lock from being set, if there is one.
+Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
+                                              const FileLock& lock, LockKind kind) {
   LockSet set = TRY(load_locks(context, file.get_inode_number()));
   if (lock.type != LockType::kUnlock) TRY(check_not_broken(context, file, set));
-  const LockEntry request = make_lock_entry(context, file, lock);
+  const LockEntry request = make_lock_entry(context, file, lock, kind);
+  if (const auto conflict = TRY(find_live_conflict(context, set, request))) return conflict;
   LockVector locks = TRY(select_unabandoned_locks(context, set));
   for (LockEntry& other : locks) {
     if (!conflicts_with(other, request)) continue;
-    if (TRY(load_owner_state(context, other)) == HostState::kLive) return make_error(EAGAIN);
     TRY(context.txn.list(context.layout.get_host_word(other.host)));
     other.is_broken = 1;
   }
   // This precedes the commit, so that no write through the handle can miss the lock.
   if (request.type != LockType::kUnlock) file.lock_incarnation = request.incarnation;
-  return store_locks(context, set, apply_request(locks, request));
+  TRY(store_locks(context, set, apply_request(locks, request)));
+  return std::nullopt;
+}
+
+Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& caller,
+                                                  const FileLock& lock, LockKind kind) {
+  uint32_t no_number = 0;
+  file.handle_number.compare_exchange_strong(no_number, file.volume.generate_handle_number());
+  auto conflict = file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
+    return try_set_lock(context, file, lock, kind);
+  });
+  return !conflict && conflict.error().code == ENOSPC ? make_error(ENOLCK) : conflict;
+}
+
+// Repeats `find_conflict` while `should_retry` accepts the conflict and the time that has passed.
+template <typename Finder, typename Predicate>
+Result<std::optional<LockEntry>> wait_for_no_conflict(OpenFile& file, const Caller& caller,
+                                                      const Finder& find_conflict,
+                                                      const Predicate& should_retry) {
+  Environment& environment = file.volume.get_environment();
+  const auto start_time = environment.get_monotonic_time();
+  for (auto wait = kMinLockWait;; wait = std::min(2 * wait, kMaxLockWait)) {
+    const std::optional<LockEntry> conflict = TRY(find_conflict());
+    if (!conflict || !should_retry(*conflict, environment.get_monotonic_time() - start_time)) {
+      return conflict;
+    }
+    if (caller.stop_token.stop_requested()) return make_error(EINTR);
+    environment.sleep_for(wait);
+  }
+}
+
+// Like `find_conflict`, but never reports a lock whose last close returned before this call. A new
+// close_sequence shows that the handle outlived the close that this call found.
+template <typename Finder>
+Result<std::optional<LockEntry>> find_lasting_conflict(OpenFile& file, const Caller& caller,
+                                                       const Finder& find_conflict) {
+  std::optional<LockEntry> previous;
+  const auto is_closing = [&](const LockEntry& lock, std::chrono::nanoseconds elapsed) {
+    const bool has_outlived_close = previous && previous->incarnation == lock.incarnation &&
+                                    previous->handle == lock.handle &&
+                                    previous->close_sequence != lock.close_sequence;
+    previous = lock;
+    return lock.close_sequence != 0 && !has_outlived_close && elapsed < kReleaseTimeout;
+  };
+  return wait_for_no_conflict(file, caller, find_conflict, is_closing);
 }
 
 }  // namespace
@@ -189,45 +255,74 @@ Result<void> remove_abandoned_locks(Context& context, InodeNumber inode) {
   return store_locks(context, set, TRY(select_unabandoned_locks(context, set)));
 }
 
+Result<bool> is_claimed_for_mapping(Context& context, InodeNumber inode) {
+  const LockSet set = TRY(load_locks(context, inode));
+  return std::ranges::count(set.locks, LockKind::kMapping, &LockEntry::kind) > 0;
+}
+
 Result<void> File::set_lock(const Caller& caller, const FileLock& lock, bool should_wait) {
   if (!lock.is_flock && lock.first_byte > std::min(lock.last_byte, FileLock().last_byte))
     return make_error(EINVAL);
-  Volume& volume = state_->volume;
-  uint32_t no_number = 0;
-  state_->handle_number.compare_exchange_strong(no_number, volume.generate_handle_number());
-  const auto run_request = [&](const FileLock& request) {
-    return volume.run(caller, Access::kCoordinate,
-                      [&](Context& context) { return try_set_lock(context, *state_, request); });
+  const auto try_lock = [&] {
+    return run_lock_request(*state_, caller, lock, get_lock_kind(lock));
   };
-  for (auto wait = kMinLockWait;; wait = std::min(2 * wait, kMaxLockWait)) {
-    auto result = run_request(lock);
-    if (!result && result.error().code == ENOSPC) return make_error(ENOLCK);
-    if (result || result.error().code != EAGAIN || !should_wait) return result;
-    if (caller.stop_token.stop_requested()) return make_error(EINTR);
-    // As in Linux, a waiting flock conversion gives up the old lock, or two would deadlock.
-    if (lock.is_flock && wait == kMinLockWait)
-      TRY(run_request({.is_flock = true, .owner = lock.owner}));
-    volume.get_environment().sleep_for(wait);
+  if (!should_wait) {
+    if (TRY(find_lasting_conflict(*state_, caller, try_lock))) return make_error(EAGAIN);
+    return {};
   }
+  if (!TRY(try_lock())) return {};
+  // As in Linux, a waiting flock conversion gives up the old lock, or two would deadlock.
+  if (lock.is_flock) {
+    TRY(run_lock_request(*state_, caller, {.is_flock = true, .owner = lock.owner},
+                         LockKind::kFlock));
+  }
+  TRY(wait_for_no_conflict(*state_, caller, try_lock, [](const auto&...) { return true; }));
+  return {};
 }
 
 Result<std::optional<FileLock>> File::find_conflicting_lock(const Caller& caller,
                                                             const FileLock& lock) {
-  return state_->volume.run(
-      caller, Access::kRead, [&](Context& context) -> Result<std::optional<FileLock>> {
-        const LockEntry request = make_lock_entry(context, *state_, lock);
-        const LockSet set = TRY(load_locks(context, state_->get_inode_number()));
-        for (const LockEntry& other : set.locks) {
-          if (conflicts_with(other, request) &&
-              TRY(load_owner_state(context, other)) == HostState::kLive) {
-            return FileLock{
-                other.type,       other.is_flock != 0,
-                other.owner,      other.incarnation == request.incarnation ? other.pid : 0,
-                other.first_byte, other.last_byte};
-          }
-        }
-        return std::nullopt;
-      });
+  uint64_t incarnation = 0;
+  const auto find_conflict = [&](Context& context) -> Result<std::optional<LockEntry>> {
+    incarnation = get_incarnation(context);
+    return find_live_conflict(context, TRY(load_locks(context, state_->get_inode_number())),
+                              make_lock_entry(context, *state_, lock, get_lock_kind(lock)));
+  };
+  const std::optional<LockEntry> conflict = TRY(find_lasting_conflict(
+      *state_, caller, [&] { return state_->volume.run(caller, Access::kRead, find_conflict); }));
+  if (!conflict) return std::nullopt;
+  return FileLock{conflict->type,       lock.is_flock,
+                  conflict->owner,      conflict->incarnation == incarnation ? conflict->pid : 0,
+                  conflict->first_byte, conflict->last_byte};
+}
+
+Result<void> File::set_closing(const Caller& caller, bool is_closing) {
+  if (state_->lock_incarnation == 0) return {};
+  return state_->volume.run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
+    LockSet set = TRY(load_locks(context, state_->get_inode_number()));
+    LockVector locks(set.locks, context.txn.get_arena());
+    for (LockEntry& lock : locks) {
+      if (!is_set_through(lock, *state_)) continue;
+      lock.close_sequence = is_closing ? lock.close_sequence % UINT8_MAX + 1 : 0;
+    }
+    return store_locks(context, set, locks);
+  });
+}
+
+// The previous claim may end with munmap(), which nothing announces, so every conflict waits.
+Result<void> File::claim_mapping(const Caller& caller) {
+  const auto try_claim = [&] {
+    const FileLock claim{.type = LockType::kExclusive,
+                         .owner = reinterpret_cast<uintptr_t>(state_.get())};
+    return run_lock_request(*state_, caller, claim, LockKind::kMapping);
+  };
+  const auto conflict = TRY(wait_for_no_conflict(
+      *state_, caller, try_claim, [](const LockEntry&, std::chrono::nanoseconds elapsed) {
+        return elapsed < kReleaseTimeout;
+      }));
+  if (!conflict) return {};
+  return make_error(EBUSY, "host {} has a writable mapping of the file with st_ino {}",
+                    static_cast<uint32_t>(conflict->host), state_->attributes.serial_number);
 }
 
 }  // namespace poolfs

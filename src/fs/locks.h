@@ -1,5 +1,5 @@
-// flock and fcntl locks. They are overlay entries, so they exclude across hosts. No file system
-// operation waits for one.
+// flock and fcntl locks, and mapping claims. They are overlay entries, so they exclude across
+// hosts. No file system operation waits for one.
 //
 // Every change of an inode's locks lists its first lock record, and so does every write through a
 // handle that has set a lock. A write therefore cannot commit after its lock has been broken.
@@ -12,6 +12,7 @@ namespace poolfs {
 // Fails with EIO if a lock that was set through `file` has been broken.
 Result<void> check_handle_locks(Context& context, OpenFile& file);
 Result<void> release_handle_locks(OpenFile& file);
+Result<bool> is_claimed_for_mapping(Context& context, InodeNumber inode);
 // Removes the locks on `inode` of incarnations that have ended.
 Result<void> remove_abandoned_locks(Context& context, InodeNumber inode);
 

@@ -7,12 +7,42 @@
 #include "fs/permissions.h"
 
 namespace poolfs {
+namespace {
+
+Result<Name> look_up_name(Context& context, InodeNumber parent, std::string_view text) {
+  prefetch_entry(context.txn, {RecordKind::kName, parent, text});
+  return find_name(context, TRY(load_directory(context, parent)), text);
+}
+
+// The times do not join the read set, so the touches of a hot file repeat no lookup.
+Result<Attributes> look_up_attributes(Context& context, InodeNumber parent, std::string_view text) {
+  const Name name = TRY(look_up_name(context, parent, text));
+  const auto sample_times = [&](uint32_t line) -> Result<std::span<const Word>> {
+    return context.txn.sample(TRY(locate_unit(context.layout, Heap::kLine, line)),
+                              InodeTimes().size());
+  };
+  // The name has the line, so a remote host loads the times in the batch that finds the inode.
+  std::span<const Word> times;
+  if (name.exists() && !is_base_inode(name.inode)) {
+    times = TRY(sample_times(name.serial_number - kFirstOverlaySerialNumber));
+  }
+  const Inode inode = TRY(load_named_inode(context, name));
+  if (!inode.is_in_overlay()) return load_attributes(context, inode);
+  if (times.empty()) times = TRY(sample_times(inode.record.line));
+  TRY(context.txn.validate());
+  Attributes attributes = get_partial_attributes(inode);
+  attributes.access_time = static_cast<Timestamp>(times[kAccessTimeWord].value);
+  attributes.modify_time = static_cast<Timestamp>(times[kModifyTimeWord].value);
+  attributes.change_time = static_cast<Timestamp>(times[kChangeTimeWord].value);
+  return attributes;
+}
+
+}  // namespace
 
 Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view text) {
-  prefetch_entry(context.txn, {RecordKind::kName, parent, text});
-  const Inode directory = TRY(load_directory(context, parent));
   if (!is_dot_or_dot_dot(text))
-    return load_named_inode(context, TRY(find_name(context, directory, text)));
+    return load_named_inode(context, TRY(look_up_name(context, parent, text)));
+  const Inode directory = TRY(load_directory(context, parent));
   TRY(check_permission(context.caller, directory, X_OK));
   if (text == ".") return directory;
   if (directory.record.is_orphan()) return make_error(ENOENT);
@@ -26,7 +56,10 @@ Result<Attributes> get_lookup_attributes(Context& context, const Inode& inode) {
 Result<Attributes> FileSystem::lookup(const Caller& caller, InodeNumber parent,
                                       std::string_view name) {
   return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<Attributes> {
-    return get_lookup_attributes(context, TRY(look_up_inode(context, parent, name)));
+    if (is_dot_or_dot_dot(name)) {
+      return load_attributes(context, TRY(look_up_inode(context, parent, name)));
+    }
+    return look_up_attributes(context, parent, name);
   });
 }
 

@@ -53,6 +53,8 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
 // A truncation lists the inode's record and change time, which cover its name.
 Result<void> open_child(Context& context, OpenFile& file, const Inode& directory,
                         const Inode& inode) {
+  if ((file.flags & O_CREAT) != 0)
+    TRY(check_may_open_with_create(context.caller, directory, inode));
   TRY(open_existing(context, file, inode));
   if (!is_truncation(file, inode) || is_superuser(context.caller)) return {};
   return require_unchanged_permissions(context, directory);

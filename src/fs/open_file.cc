@@ -5,6 +5,7 @@
 
 #include "fs/last_use.h"
 #include "fs/locks.h"
+#include "fs/reserved_blocks.h"
 
 namespace poolfs {
 
@@ -28,6 +29,14 @@ Result<void> OpenFile::protect_inode(Context& context, const Inode& inode) {
   return {};
 }
 
+Result<Inode> load_open_file(Context& context, OpenFile& file) {
+  auto inode = load_inode(context, file.get_inode_number());
+  if (!inode) return inode;
+  if (!S_ISREG(inode->record.mode)) return make_error(inode->is_directory() ? EISDIR : EINVAL);
+  TRY(check_handle_locks(context, file));
+  return inode;
+}
+
 OpenFile::~OpenFile() {
   if (lock_incarnation != 0) {
     if (const auto result = release_handle_locks(*this); !result) {
@@ -35,6 +44,8 @@ OpenFile::~OpenFile() {
                    describe_error(result.error()));
     }
   }
+  // After a failure, the file keeps the blocks until it is truncated or freed.
+  if (has_reserved_blocks) std::ignore = trim_spare_blocks(*this);
   if (hazard_slot == nullptr) return;
   save_pending_access(volume, {}, get_inode_number());
   // A failure means that this incarnation has ended, and its hazard slots with it.

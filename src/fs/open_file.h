@@ -6,7 +6,7 @@
 
 namespace poolfs {
 
-// The state behind a File. Destruction releases its locks and its hazard slot.
+// The state behind a File. Destruction releases its locks, its spare blocks and its hazard slot.
 struct OpenFile {
   OpenFile(Volume& owner, int open_flags) : volume(owner), flags(open_flags) {}
   OpenFile(const OpenFile&) = delete;
@@ -25,9 +25,13 @@ struct OpenFile {
   Attributes attributes;
   bool was_created = false;
   std::atomic<bool> has_no_access_time = (flags & O_NOATIME) != 0;
+  std::atomic<bool> has_reserved_blocks = false;
   HazardSlot* hazard_slot = nullptr;           // Null for a sealed inode, which is never freed.
   std::atomic<uint32_t> handle_number = 0;     // Assigned with the first lock.
   std::atomic<uint64_t> lock_incarnation = 0;  // The incarnation that set the first lock.
 };
+
+// Fails unless the inode is a regular file, and the locks that `file` has set are intact.
+Result<Inode> load_open_file(Context& context, OpenFile& file);
 
 }  // namespace poolfs

@@ -1,6 +1,13 @@
 #include "fs/permissions.h"
 
 namespace poolfs {
+namespace {
+
+int get_protection_level(const Caller& caller, Protection protection) {
+  return caller.get_protection_level != nullptr ? caller.get_protection_level(protection) : 0;
+}
+
+}  // namespace
 
 bool is_in_group(const Caller& caller, uint32_t gid) {
   return is_superuser(caller) || caller.gid == gid ||
@@ -44,6 +51,29 @@ Result<void> check_may_remove(const Caller& caller, const Inode& directory, cons
   }
   // The top of a sealed subtree is busy, as a mount point is.
   return inode.record.has_flag(kPinned) ? Result<void>() : check_not_sealed(inode);
+}
+
+Result<void> check_may_link(const Caller& caller, const Inode& inode) {
+  if (is_owner_or_superuser(caller, inode)) return {};
+  const uint32_t mode = inode.record.mode;
+  const bool is_privileged =
+      (mode & S_ISUID) != 0 || ((mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0);
+  if (S_ISREG(mode) && !is_privileged && check_permission(caller, inode, R_OK | W_OK)) return {};
+  if (get_protection_level(caller, Protection::kHardLinks) > 0) return make_error(EPERM);
+  return {};
+}
+
+Result<void> check_may_open_with_create(const Caller& caller, const Inode& directory,
+                                        const Inode& inode) {
+  const uint32_t mode = directory.record.mode;
+  if ((mode & S_ISVTX) == 0 || (mode & (S_IWGRP | S_IWOTH)) == 0 || !S_ISREG(inode.record.mode) ||
+      inode.record.uid == directory.record.uid || inode.record.uid == caller.uid) {
+    return {};
+  }
+  const int min_level = (mode & S_IWOTH) != 0 ? 1 : 2;
+  if (get_protection_level(caller, Protection::kRegularFiles) >= min_level)
+    return make_error(EACCES);
+  return {};
 }
 
 void clear_privilege_bits(const Caller& caller, Inode& inode) {

@@ -21,6 +21,12 @@ Result<void> check_may_create(const Caller& caller, const Inode& directory);
 // For removing or renaming the name of `inode` in `directory`.
 Result<void> check_may_remove(const Caller& caller, const Inode& directory, const Inode& inode);
 
+// Protection::kHardLinks: a user may not pin another user's file with a new name.
+Result<void> check_may_link(const Caller& caller, const Inode& inode);
+// Protection::kRegularFiles: O_CREAT does not open a file that another user has planted.
+Result<void> check_may_open_with_create(const Caller& caller, const Inode& directory,
+                                        const Inode& inode);
+
 // Drops the set-user-ID bit of a file, and its set-group-ID bit unless that grants nothing.
 void clear_privilege_bits(const Caller& caller, Inode& inode);
 

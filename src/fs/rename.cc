@@ -53,10 +53,9 @@ Result<void> check_rename(Context& context, const Side& source, const Inode& sou
 // Updates `inode` for its new name in `parent`.
 Result<void> move_inode(Context& context, Inode& inode, InodeNumber parent) {
   if (inode.is_directory()) {
-    // Of two moves that would form a cycle, this word lets only one commit.
-    if (inode.record.parent != parent) {
-      TRY(context.txn.list(context.layout.get_directory_move_word()));
-    }
+    // Of two moves that would form a cycle, this word lets only one commit. Its stamp also tells
+    // the mounts that a directory has a new path.
+    TRY(context.txn.list(context.layout.get_directory_move_word()));
     // Listing the record also fails this rename if the directory gets pinned.
     inode.record.parent = parent;
     TRY(store_inode(context, inode));
@@ -97,6 +96,12 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
 }
 
 }  // namespace
+
+Result<uint64_t> FileSystem::get_directory_rename_version(const Caller& caller) {
+  return volume_->run_with_channel(caller.stop_token, [](Channel& channel) -> Result<uint64_t> {
+    return TRY(load_word(channel, channel.get_layout().get_directory_move_word())).tag;
+  });
+}
 
 Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
                                 std::string_view source_name, InodeNumber target_parent,

@@ -77,13 +77,29 @@ class TouchMerger {
   Timestamp start_time_ = 0;
 };
 
+bool is_removed(Volume& volume, InodeNumber number) {
+  const Result<bool> is_orphan = volume.run({}, Access::kRead, [&](Context& context) {
+    return load_unsettled_inode(context, number).map([](const Inode& inode) {
+      return inode.record.is_orphan();
+    });
+  });
+  return is_orphan ? *is_orphan : is_orphan.error().code == ESTALE;
+}
+
 Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, InodeNumber number,
                                         const AttributeUpdate& update, OpenFile* file) {
   TouchMerger merger;
   bool is_restamping = false;
-  const Attributes attributes =
+  // A change of only the times commits without listing the inode's slot, which the removal of the
+  // last name can therefore change unnoticed.
+  Word slot_before;
+  Word slot_after;
+  Attributes attributes =
       TRY(volume.run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
         Inode inode = TRY(load_inode(context, number));
+        if (update.required_size.value_or(inode.record.size) != inode.record.size) {
+          return make_error(ECANCELED);
+        }
         // A remote host first tries the times that it last saw. The merger needs current ones.
         const bool uses_hints =
             volume.is_remote() && context.txn.get_conflict_count() < kHintedAttemptCount;
@@ -96,8 +112,15 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
           TRY(apply_update(context, inode, update, file != nullptr));
         }
         is_restamping = inode.record.has_flag(kRestamping);
+        slot_before = slot_after = {};
+        if (const PoolOffset slot = get_inode_slot(context.layout, inode);
+            !context.txn.is_listed(slot)) {
+          slot_before = slot_after = TRY(context.txn.load_original(slot));
+          context.txn.load_after_commit(slot, slot_after);
+        }
         return load_attributes(context, inode);
       }));
+  if (slot_after != slot_before && is_removed(volume, number)) attributes.link_count = 0;
   if (!is_restamping) return attributes;
   // The change has committed, and takes effect when the flag is cleared, so no interrupt applies.
   auto settled_attributes =

@@ -72,6 +72,7 @@ size_t Transaction::append_commit(auto& batch) {
   batch.push_back(PoolOperation::make_write(get_layout().get_descriptor(get_stamp_worker(stamp)),
                                             std::as_bytes(std::span(entries_))));
   append_commit_operations(batch, get_layout(), stamp, entries_, 0);
+  if (final_load_) batch.push_back(PoolOperation(*final_load_));
   return comparison_end;
 }
 
@@ -120,6 +121,8 @@ Result<void> Transaction::commit() {
     return tl::make_unexpected(std::move(progress.error()));
   }
   if (progress != CommitProgress::kCompleted) {
+    // The final load of that batch may precede the commit.
+    if (final_load_) *static_cast<Word*>(final_load_->output) = {};
     // From here on the transaction may commit, so no interrupt may end the wait for its outcome.
     const std::stop_token* stop_token = channel_.exchange_stop_token(nullptr);
     auto outcome = resolve_commit(!progress);

@@ -22,6 +22,7 @@ void Transaction::begin_attempt() {
   prefetches_.clear();
   fresh_words_.clear();
   staged_copies_.clear();
+  final_load_.reset();
   hazard_slot_.reset();
   arena_.release();
 }
@@ -92,6 +93,17 @@ Result<uint64_t> Transaction::peek(PoolOffset address) {
   }
   is_validated_ = false;
   return TRY(load_word(channel_, address)).value;
+}
+
+Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t word_count) {
+  is_validated_ = false;
+  const std::span<Word> words = allocate_words(word_count);
+  if (hints_ != nullptr) {
+    prefetches_.push_back(PoolOperation::make_load(address, words));
+  } else {
+    TRY(load_words(channel_, address, words));
+  }
+  return words;
 }
 
 void Transaction::store_private(PoolOffset address, const Word& original, uint64_t value) {

@@ -99,6 +99,14 @@ class Transaction {
   // adding it to the read set.
   Result<uint64_t> peek(PoolOffset address);
 
+  // Loads words that do not join the read set. They are in the result once validate() has returned,
+  // and each value is one that its word held while the read set so far was current.
+  Result<std::span<const Word>> sample(PoolOffset address, uint32_t word_count);
+  // Makes the commit load `address` last of all, into `output`. That is zeroed if the commit takes
+  // more than one batch, and unchanged if the attempt stores nothing.
+  void load_after_commit(PoolOffset address, Word& output) {
+    final_load_ = PoolOperation::make_load(address, {&output, 1});
+  }
   // Runs loads whose words do not join the read set. The caller resolves those that are not clean.
   Result<void> execute_loads(std::span<const PoolOperation> loads);
   Result<Word> resolve(PoolOffset address, const Word& word);
@@ -224,6 +232,7 @@ class Transaction {
   std::vector<PoolOperation> prefetches_;
   std::vector<FreshWord> fresh_words_;
   std::vector<StagedCopy> staged_copies_;
+  std::optional<PoolOperation> final_load_;
   std::optional<PoolOffset> hazard_slot_;
   InodeNumber hazard_inode_{};
   alignas(Word) std::array<std::byte, 32768> arena_buffer_;

@@ -92,7 +92,7 @@ TEST_P(FileDataTest, TruncateChecksFileType) {
   EXPECT_ERRNO(first_.set_attributes("fifo", {.size = 0}), EINVAL);
 }
 
-TEST_P(FileDataTest, AllocateExtendsWithoutTakingBlocks) {
+TEST_P(FileDataTest, AllocateReservesBlocksThatReadAsZeros) {
   File file = REQUIRE(first_.open("file", O_RDWR | O_CREAT));
   ASSERT_OK(file.allocate({}, FALLOC_FL_KEEP_SIZE, 0, 1 << 20));
   EXPECT_EQ(REQUIRE(second_.get_attributes("file")).size, 0);
@@ -100,7 +100,10 @@ TEST_P(FileDataTest, AllocateExtendsWithoutTakingBlocks) {
   ASSERT_OK(file.allocate({}, 0, 0, 10));
   const Attributes attributes = REQUIRE(second_.get_attributes("file"));
   EXPECT_EQ(attributes.size, 100 + (1 << 20));
-  EXPECT_EQ(attributes.block_count, 0);
+  EXPECT_GE(attributes.block_count, 257);
+  EXPECT_TRUE(REQUIRE(second_.read_file("file")) == std::string(attributes.size, '\0'));
+  EXPECT_ERRNO(file.seek({}, 0, SEEK_DATA), ENXIO);
+  EXPECT_EQ(REQUIRE(file.seek({}, 0, SEEK_HOLE)), 0);
   EXPECT_ERRNO(file.allocate({}, 0, 0, 0), EINVAL);
   EXPECT_ERRNO(file.allocate({}, FALLOC_FL_COLLAPSE_RANGE, 0, kBlockSize), EOPNOTSUPP);
 }

@@ -159,11 +159,11 @@ void Transition::expect_attributes(ModelInode& inode, Detail detail) {
   expect(actual.mode == expected.mode && actual.uid == expected.uid && actual.gid == expected.gid &&
          actual.is_pinned == expected.is_pinned);
   if (!S_ISDIR(expected.mode)) {
-    // Documented: a change of only the times does not conflict with the removal of the last name.
-    const bool may_miss_removal =
-        (operation.update.access_time || operation.update.modify_time) && expected.link_count == 0;
-    expect(actual.size == expected.size && (actual.link_count == expected.link_count ||
-                                            (may_miss_removal && actual.link_count == 1)));
+    // After a change of only the times, the link count is read anew, and may show a later removal.
+    const bool shows_later_removal =
+        (operation.update.access_time || operation.update.modify_time) && actual.link_count == 0;
+    expect(actual.size == expected.size &&
+           (actual.link_count == expected.link_count || shows_later_removal));
   }
   if (detail == Detail::kPartial) return;
   expect(normalize_time(actual.access_time) == expected.access_time &&

@@ -1,0 +1,88 @@
+// The space and the write-back of a writable memory mapping.
+#include <algorithm>
+
+#include "fs/file_data.h"
+#include "fs/reserved_blocks.h"
+
+namespace poolfs {
+namespace {
+
+// Returns the stores in the `size` bytes from index `start`.
+MappedStores select_stores(const MappedStores& stores, size_t start, size_t size) {
+  return {stores.offset + start, stores.original.subspan(start, size),
+          stores.modified.subspan(start, size), stores.should_keep_modify_time};
+}
+
+// Drops the unchanged bytes at both ends.
+MappedStores trim_stores(const MappedStores& stores) {
+  const auto& [offset, original, modified, should_keep_modify_time] = stores;
+  const size_t start = std::ranges::mismatch(original, modified).in1 - original.begin();
+  size_t end = original.size();
+  while (end > start && original[end - 1] == modified[end - 1]) --end;
+  return select_stores(stores, start, end - start);
+}
+
+Result<void> save_stores(OpenFile& file, const Caller& caller, const MappedStores& untrimmed_stores,
+                         uint64_t& content_version) {
+  const MappedStores stores = trim_stores(untrimmed_stores);
+  if (stores.modified.empty()) return {};
+  uint64_t new_version = 0;
+  TRY(run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
+    Inode inode = TRY(load_open_file(context, file));
+    const bool is_current = inode.content_version == content_version;
+    new_version = content_version;
+    // Stores beyond the size are lost, as if they had preceded the truncation.
+    auto bytes = context.txn.allocate_bytes(stores.modified.size());
+    bytes = bytes.first(TRY(read_data(context, inode, stores.offset, bytes)));
+    if (bytes.empty()) return 0;
+    for (size_t index = 0; index < bytes.size(); ++index) {
+      const std::byte modified = stores.modified[index];
+      bytes[index] = modified != stores.original[index] ? modified : bytes[index];
+    }
+    blocks = get_block_range(stores.offset, stores.offset + bytes.size());
+    TRY(write_data(context, inode, stores.offset, bytes));
+    TRY(store_inode(context, inode));
+    TRY(stores.should_keep_modify_time ? update_change_time(context, inode)
+                                       : update_modify_time(context, inode));
+    if (is_current) new_version = inode.content_version;
+    return bytes.size();
+  }));
+  content_version = new_version;
+  return {};
+}
+
+}  // namespace
+
+Result<void> File::reserve_mapped_range(const Caller& caller, uint64_t offset, uint64_t length,
+                                        uint64_t& content_version) {
+  if (!state_->is_writable()) return make_error(EBADF);
+  const uint64_t size = TRY(state_->volume.run(caller, Access::kRead, [&](Context& context) {
+    return load_open_file(context, *state_).map([](const Inode& inode) {
+      return inode.record.size;
+    });
+  }));
+  if (offset >= size || length == 0) return {};
+  BlockReserver reserver(*state_, caller, &content_version);
+  TRY(reserver.reserve_range(get_block_range(offset, offset + std::min(length, size - offset))));
+  reserver.keep_blocks();
+  return {};
+}
+
+Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& stores,
+                                      uint64_t& content_version) {
+  if (!state_->is_writable()) return make_error(EBADF);
+  const size_t size = stores.modified.size();
+  if (size != stores.original.size() || size > kMaxAtomicWriteSize) return make_error(EINVAL);
+  const Result<void> result = save_stores(*state_, caller, stores, content_version);
+  if (result || result.error().code != ENOSPC) return result;
+  // The spare blocks cover only a short overwrite at a time.
+  constexpr size_t kPartSize = (kOverwriteBlockCount - 1) * kBlockSize;
+  for (size_t start = 0; start < size; start += kPartSize) {
+    TRY(save_stores(*state_, caller,
+                    select_stores(stores, start, std::min(size - start, kPartSize)),
+                    content_version));
+  }
+  return {};
+}
+
+}  // namespace poolfs

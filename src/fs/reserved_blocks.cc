@@ -1,0 +1,260 @@
+#include "fs/reserved_blocks.h"
+
+#include <algorithm>
+
+#include "fs/file_data.h"
+#include "fs/locks.h"
+#include "fs/reclaim.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint64_t kBlocksPerTransaction = kMaxAtomicWriteSize / kBlockSize;
+constexpr int kMaxSkippedExtentCount = 64;
+// One path of new extent nodes, and their splits.
+constexpr uint64_t kNodeBlockCount = 8;
+constexpr BlockRange kSpareBlocks{kMaxFileBlocks, kMaxExtentBlocks};
+
+// In the worst case each block becomes an extent of its own, and each node is half full. Two
+// entries less per node cover the index nodes.
+BlockRange get_spare_range(const Layout& layout, uint64_t block_count) {
+  const uint64_t blocks_per_node = std::max(layout.get_geometry().extent_fanout / 2, 3U) - 2;
+  const uint64_t node_count = round_up(block_count / blocks_per_node, kNodeBlockCount);
+  return {kSpareBlocks.first,
+          kSpareBlocks.first + kOverwriteBlockCount + kNodeBlockCount + node_count};
+}
+
+void append_range(std::vector<BlockRange>& ranges, BlockRange range) {
+  if (range.first == range.end) return;
+  if (!ranges.empty() && ranges.back().end == range.first) {
+    ranges.back().end = range.end;
+  } else {
+    ranges.push_back(range);
+  }
+}
+
+Result<void> copy_base_blocks(Context& context, Inode& inode, BlockRange range) {
+  const uint64_t offset = range.first * kBlockSize;
+  const auto bytes = context.txn.allocate_bytes((range.end - range.first) * kBlockSize);
+  return write_data(context, inode, offset,
+                    bytes.first(TRY(read_data(context, inode, offset, bytes))));
+}
+
+Result<void> map_unwritten_blocks(Context& context, Inode& inode, BlockRange range) {
+  Allocator& allocator = context.get_allocator();
+  TRY(allocator.require(Heap::kData, range.end - range.first, Priority::kNormal));
+  ExtentVector extents(context.txn.get_arena());
+  for (uint64_t block = range.first; block < range.end; block += extents.back().block_count) {
+    const UnitRange units = allocator.take_range(Heap::kData, range.end - block);
+    const uint64_t offset = to_integer(context.layout.get_unit(Heap::kData, units.first_unit));
+    extents.push_back({static_cast<uint32_t>(block), units.count, offset | Extent::kUnwrittenBit});
+  }
+  return replace_extents(context, inode, range, extents);
+}
+
+// Handles the first hole or base image extent of `range`, as far as `max_count` blocks go. Returns
+// the blocks that it reserved. The range continues at their end, also if there are none.
+Result<BlockRange> reserve_first_hole(Context& context, Inode& inode, BlockRange range,
+                                      uint64_t max_count) {
+  if (inode.record.has_flag(kHasExcessBlocks)) {
+    return context.request_preparation(Preparation::kTrimExcessBlocks, inode.record.number);
+  }
+  uint64_t block = range.first;
+  for (int count = 0; count < kMaxSkippedExtentCount && block < range.end; ++count) {
+    const auto extent = TRY(find_next_extent(context, inode, block));
+    const bool is_hole = !extent || extent->first_block > block;
+    if (!is_hole && find_data_unit(context.layout, *extent)) {
+      block = extent->get_end_block();
+      continue;
+    }
+    uint64_t end = std::min(range.end, block + max_count);
+    if (extent) end = std::min(end, is_hole ? extent->first_block : extent->get_end_block());
+    TRY(is_hole ? map_unwritten_blocks(context, inode, {block, end})
+                : copy_base_blocks(context, inode, {block, end}));
+    TRY(store_inode(context, inode));
+    return BlockRange{is_hole ? block : end, end};
+  }
+  return BlockRange{block, block};
+}
+
+// Frees up to `max_count` blocks of the last unwritten extent in `range`, and returns them.
+Result<BlockRange> free_unwritten_blocks(Context& context, InodeNumber number, BlockRange range,
+                                         uint64_t max_count) {
+  context.priority = Priority::kEmergency;
+  Inode inode = TRY(load_unsettled_inode(context, number));
+  const ExtentVector extents = TRY(find_extents(context, inode, range));
+  const auto extent =
+      std::find_if(extents.rbegin(), extents.rend(), std::mem_fn(&Extent::is_unwritten));
+  if (extent == extents.rend() || range.first == range.end) return BlockRange{};
+  const uint64_t end = std::min(range.end, extent->get_end_block());
+  const BlockRange freed{
+      std::max({range.first, uint64_t{extent->first_block}, end - std::min(end, max_count)}), end};
+  TRY(replace_extents(context, inode, freed, {}));
+  TRY(store_inode(context, inode));
+  return freed;
+}
+
+// Frees every unwritten block of `range`.
+Result<void> free_range(OpenFile& file, BlockRange range) {
+  for (uint64_t first = range.first; first < range.end;) {
+    const BlockRange window{first, std::min(range.end, first + kBlocksPerTransaction)};
+    const BlockRange freed = TRY(file.volume.run({}, Access::kWrite, [&](Context& context) {
+      return free_unwritten_blocks(context, file.get_inode_number(), window, kBlocksPerTransaction);
+    }));
+    if (freed.first <= window.first) first = window.end;
+  }
+  return {};
+}
+
+// Moves a file's reserved blocks into the reservation of one worker, where no other host can take
+// them. Destruction gives the file back those that are left.
+class BlockLoan {
+ public:
+  BlockLoan(OpenFile& file, const WorkerLease& writer) : file_(file), writer_(writer) {
+    writer_.worker.allocator->set_keeps_surplus(true);
+  }
+  BlockLoan(const BlockLoan&) = delete;
+  BlockLoan& operator=(const BlockLoan&) = delete;
+
+  ~BlockLoan() {
+    std::ranges::sort(borrowed_ranges_, {}, &BlockRange::first);
+    for (const BlockRange range : borrowed_ranges_) std::ignore = return_blocks(range);
+    writer_.worker.allocator->set_keeps_surplus(false);
+  }
+
+  // Returns the count, which is below `max_count` only if `range` has no more.
+  Result<uint64_t> borrow_blocks(BlockRange range, uint64_t max_count) {
+    uint64_t count = 0;
+    while (count < max_count) {
+      const BlockRange freed = TRY(file_.volume.run_reclamation(writer_, {}, [&](Context& context) {
+        return free_unwritten_blocks(context, file_.get_inode_number(), range,
+                                     std::min(max_count - count, kBlocksPerTransaction));
+      }));
+      if (freed.first == freed.end) break;
+      borrowed_ranges_.push_back(freed);
+      count += freed.end - freed.first;
+    }
+    return count;
+  }
+
+ private:
+  // Blocks that have been written meanwhile are no holes, and are skipped.
+  Result<void> return_blocks(BlockRange range) {
+    const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
+      const uint64_t count = context.get_allocator().count_available_units(Heap::kData);
+      if (count == 0) return BlockRange{range.end, range.end};
+      Inode inode = TRY(load_unsettled_inode(context, file_.get_inode_number()));
+      return reserve_first_hole(context, inode, range, count);
+    };
+    while (range.first < range.end) {
+      range.first = TRY(file_.volume.run_reclamation(writer_, {}, reserve_next_hole)).end;
+    }
+    return {};
+  }
+
+  OpenFile& file_;
+  const WorkerLease& writer_;
+  std::vector<BlockRange> borrowed_ranges_;
+};
+
+}  // namespace
+
+BlockReserver::~BlockReserver() {
+  // After a failure, the file keeps the blocks until it is truncated or freed.
+  for (const BlockRange range : reserved_ranges_) std::ignore = free_range(file_, range);
+}
+
+Result<void> BlockReserver::reserve_range(BlockRange range) {
+  file_.has_reserved_blocks = true;
+  if (range.end - range.first > kBlocksPerTransaction) TRY(check_free_space(range));
+  const uint64_t block_count = TRY(fill_holes(range));
+  TRY(fill_holes(get_spare_range(file_.volume.get_layout(), block_count)));
+  return {};
+}
+
+// Refuses a range that cannot fit, before it has filled the pool for everyone else.
+Result<void> BlockReserver::check_free_space(BlockRange range) {
+  Volume& volume = file_.volume;
+  const uint64_t missing_count =
+      TRY(volume.run(caller_, Access::kRead, [&](Context& context) -> Result<uint64_t> {
+        const uint64_t count = range.end - range.first;
+        return count -
+               std::min<uint64_t>(count, TRY(load_open_file(context, file_)).record.block_count);
+      }));
+  const auto has_free_space = [&]() -> Result<bool> {
+    const Usage usage =
+        TRY(volume.run_with_channel(caller_.stop_token, load_heap_usage))[Heap::kData];
+    return missing_count <= usage.capacity - usage.used;
+  };
+  if (TRY(has_free_space())) return {};
+  TRY(reclaim_pool(volume, caller_.stop_token, ReclaimScope::kOrphans));
+  if (TRY(has_free_space())) return {};
+  return make_error(ENOSPC, "the pool has fewer than {} free data blocks", missing_count);
+}
+
+Result<uint64_t> BlockReserver::fill_holes(BlockRange range) {
+  Inode inode;
+  uint64_t old_version = 0;
+  const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
+    inode = TRY(load_open_file(context, file_));
+    old_version = inode.content_version;
+    return reserve_first_hole(context, inode, range, kBlocksPerTransaction);
+  };
+  while (range.first < range.end) {
+    const BlockRange reserved = TRY(file_.volume.run(caller_, Access::kWrite, reserve_next_hole));
+    append_range(reserved_ranges_, reserved);
+    range.first = reserved.end;
+    if (content_version_ != nullptr && *content_version_ == old_version) {
+      *content_version_ = inode.content_version;
+    }
+  }
+  return inode.record.block_count;
+}
+
+// The spare blocks are the file's last.
+Result<bool> has_reserved_blocks(Context& context, OpenFile& file) {
+  const auto leaf = TRY(load_last_leaf(context, TRY(load_inode(context, file.get_inode_number()))));
+  return !leaf.empty() && leaf.back().is_unwritten();
+}
+
+Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
+                                          const WriteBody& body) {
+  const auto write = [&](const WorkerLease& writer) -> Result<size_t> {
+    BlockLoan loan(file, writer);
+    // The spare blocks come first, since splitting an unwritten extent can take a new node.
+    uint64_t count = TRY(loan.borrow_blocks(kSpareBlocks, kNodeBlockCount));
+    const uint64_t block_count = blocks.end - blocks.first;
+    const uint64_t unwritten_count = TRY(loan.borrow_blocks(blocks, block_count));
+    // Growth also copies the block of the old end of the file.
+    count +=
+        unwritten_count + TRY(loan.borrow_blocks(kSpareBlocks, block_count + 1 - unwritten_count));
+    if (count == 0) return make_error(ENOSPC, "the pool has no space for the write");
+    return file.volume.run_reclamation(writer, caller, [&](Context& context) {
+      context.priority = Priority::kNormal;
+      BlockRange written_blocks;
+      return body(context, written_blocks);
+    });
+  };
+  return file.volume.run_with_worker(WorkerKind::kWriter, {}, write);
+}
+
+Result<void> trim_spare_blocks(OpenFile& file) {
+  const BlockRange surplus =
+      TRY(file.volume.run({}, Access::kRead, [&](Context& context) -> Result<BlockRange> {
+        if (TRY(is_claimed_for_mapping(context, file.get_inode_number()))) return BlockRange{};
+        const Inode inode = TRY(load_inode(context, file.get_inode_number()));
+        uint64_t unwritten_count = 0;
+        uint64_t end_block = 0;
+        for (const Extent& extent : TRY(find_extents(context, inode, {0, kMaxExtentBlocks}))) {
+          end_block = extent.get_end_block();
+          if (extent.is_unwritten() && extent.first_block < kSpareBlocks.first) {
+            unwritten_count += extent.block_count;
+          }
+        }
+        if (unwritten_count == 0) return BlockRange{kSpareBlocks.first, end_block};
+        return BlockRange{get_spare_range(context.layout, unwritten_count).end, end_block};
+      }));
+  return free_range(file, surplus);
+}
+
+}  // namespace poolfs

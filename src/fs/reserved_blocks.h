@@ -1,0 +1,74 @@
+// Blocks that a file holds for later writes, so that those succeed on a full pool.
+//
+// A write never stores into a file's own blocks (R1), so a reserved block is an unwritten extent
+// that the write first frees into its worker's reservation, and then allocates from there. Beyond
+// kMaxFileBlocks the file has spare blocks too: for the new extent nodes, and for the copy that
+// overwrites a block. A write borrows those in the same way, and returns what it did not consume.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "fs/extent_tree.h"
+#include "fs/open_file.h"
+
+namespace poolfs {
+
+// A file's spare blocks let a full pool overwrite this many blocks at once.
+inline constexpr uint64_t kOverwriteBlockCount = 8;
+
+// Reserves blocks in several transactions. Destruction frees them, unless keep_blocks() was called.
+class BlockReserver {
+ public:
+  // `*content_version` advances with each transaction that is the only change since that version.
+  BlockReserver(OpenFile& file, const Caller& caller, uint64_t* content_version = nullptr)
+      : file_(file), caller_(caller), content_version_(content_version) {}
+  BlockReserver(const BlockReserver&) = delete;
+  BlockReserver& operator=(const BlockReserver&) = delete;
+  ~BlockReserver();
+
+  // Reserves the holes of `range` and the spare blocks, and copies its base image blocks.
+  Result<void> reserve_range(BlockRange range);
+  void keep_blocks() { reserved_ranges_.clear(); }
+
+ private:
+  Result<void> check_free_space(BlockRange range);
+  // Returns the block count of the file.
+  Result<uint64_t> fill_holes(BlockRange range);
+
+  OpenFile& file_;
+  const Caller& caller_;
+  uint64_t* const content_version_;
+  std::vector<BlockRange> reserved_ranges_;
+};
+
+// An attempt of a write. It sets its second parameter to the blocks that it writes.
+using WriteBody = std::function<Result<size_t>(Context&, BlockRange&)>;
+
+Result<bool> has_reserved_blocks(Context& context, OpenFile& file);
+// Repeats a write that has failed with ENOSPC, with the file's reserved blocks.
+Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
+                                          const WriteBody& body);
+
+// Runs `body`, a WriteBody, as one transaction.
+template <typename Body>
+Result<size_t> run_write(OpenFile& file, const Caller& caller, const Body& body) {
+  while (true) {
+    BlockRange blocks;
+    bool has_reserve = false;
+    auto size = file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<size_t> {
+      Result<size_t> result = body(context, blocks);
+      has_reserve =
+          !result && result.error().code == ENOSPC && TRY(has_reserved_blocks(context, file));
+      return result;
+    });
+    if (size || size.error().code != ENOSPC || !has_reserve) return size;
+    size = write_into_reserved_blocks(file, caller, blocks, body);
+    if (size || size.error().code != kNeedsPreparation) return size;
+  }
+}
+
+// Frees the spare blocks that the file's unwritten blocks do not need, unless it is mapped.
+Result<void> trim_spare_blocks(OpenFile& file);
+
+}  // namespace poolfs

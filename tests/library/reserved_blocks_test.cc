@@ -1,0 +1,157 @@
+// What fallocate and a writable mapping reserve can be written on a full pool.
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "support/commands.h"
+#include "support/library_fixture.h"
+
+namespace poolfs::test {
+namespace {
+
+constexpr uint64_t kBlockCount = 1500;
+constexpr uint64_t kSize = kBlockCount * kBlockSize;
+
+std::span<const std::byte> view_bytes(std::string_view text) {
+  return std::as_bytes(std::span(text));
+}
+
+class ReservedBlocksTest : public LibraryTest {
+ protected:
+  void SetUp() override {
+    create_pool({.format = {.data_block_count = 4096},
+                 .populate_base = [](const std::filesystem::path& base) {
+                   write_file(base / "base_file", generate_content(9, kSize));
+                 }});
+    file_.emplace(REQUIRE(first_.open("file", O_RDWR | O_CREAT)));
+    filler_.emplace(REQUIRE(second_.open("filler", O_RDWR | O_CREAT)));
+  }
+
+  void TearDown() override {
+    file_.reset();
+    filler_.reset();
+    LibraryTest::TearDown();
+  }
+
+  // The other host takes every block that it can get.
+  void fill_pool() {
+    REQUIRE(first_->reclaim_space());
+    for (const size_t size : {64 * kBlockSize, kBlockSize}) {
+      while (append_string(*filler_, std::string(size, 'f'))) {
+      }
+    }
+  }
+
+  // Calls `write_block` for each block in random order, and keeps the pool full.
+  void write_shuffled_blocks(const std::function<void(uint64_t offset)>& write_block) {
+    std::vector<uint64_t> blocks(kBlockCount);
+    std::iota(blocks.begin(), blocks.end(), 0);
+    std::ranges::shuffle(blocks, std::minstd_rand(1));
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      if (index % 20 == 0) fill_pool();
+      write_block(blocks[index] * kBlockSize);
+    }
+  }
+
+  void save_stores(File& file, uint64_t offset, std::string_view original,
+                   std::string_view modified) {
+    REQUIRE(file.save_mapped_stores({}, {offset, view_bytes(original), view_bytes(modified)},
+                                    content_version_));
+  }
+
+  std::optional<File> file_;
+  std::optional<File> filler_;
+  uint64_t content_version_ = 0;
+};
+
+TEST_P(ReservedBlocksTest, SequentialWritesSucceedOnAFullPool) {
+  ASSERT_OK(file_->allocate({}, FALLOC_FL_KEEP_SIZE, 0, kSize));
+  const std::string content = generate_content(1, kSize);
+  for (size_t offset = 0, size = 1000; offset < kSize; offset += size, size = size * 3 % 900'001) {
+    fill_pool();
+    const std::string_view part = std::string_view(content).substr(offset, size);
+    ASSERT_EQ(REQUIRE(append_string(*file_, part)), part.size());
+  }
+  EXPECT_TRUE(REQUIRE(second_.read_file("file")) == content);
+}
+
+TEST_P(ReservedBlocksTest, RandomWritesSucceedOnAFullPoolAfterReopening) {
+  ASSERT_OK(file_->allocate({}, 0, 0, kSize));
+  file_ = REQUIRE(first_.open("file", O_RDWR));
+  const std::string content = generate_content(1, kSize);
+  write_shuffled_blocks([&](uint64_t offset) {
+    REQUIRE(write_string(*file_, offset, content.substr(offset, kBlockSize)));
+  });
+  EXPECT_TRUE(REQUIRE(second_.read_file("file")) == content);
+}
+
+TEST_P(ReservedBlocksTest, RefusedAllocationChangesNothing) {
+  ASSERT_OK(write_string(*file_, 5 * kBlockSize, "content"));
+  const Attributes before = REQUIRE(second_.get_attributes("file"));
+  const Usage usage = REQUIRE(first_->get_space_usage({})).data_blocks;
+  // The second size passes the estimate of the free space, and fails at the spare blocks.
+  for (const uint64_t block_count : {usage.capacity * 10, usage.capacity - usage.used - 8}) {
+    EXPECT_ERRNO(file_->allocate({}, 0, 0, block_count * kBlockSize), ENOSPC);
+    const Attributes after = REQUIRE(second_.get_attributes("file"));
+    EXPECT_EQ(std::tie(after.size, after.block_count, after.change_time),
+              std::tie(before.size, before.block_count, before.change_time));
+  }
+}
+
+TEST_P(ReservedBlocksTest, WrittenFileKeepsNoSpareBlockAfterClose) {
+  ASSERT_OK(file_->allocate({}, 0, 0, 3 * kBlockSize));
+  ASSERT_OK(write_string(*file_, 0, generate_content(1, 3 * kBlockSize)));
+  file_.reset();
+  EXPECT_EQ(REQUIRE(second_.get_attributes("file")).block_count, 3);
+}
+
+TEST_P(ReservedBlocksTest, TruncationAndPunchingFreeReservedBlocks) {
+  ASSERT_OK(file_->allocate({}, FALLOC_FL_KEEP_SIZE, 0, kSize));
+  const uint64_t block_count = REQUIRE(second_.get_attributes("file")).block_count;
+  ASSERT_OK(file_->allocate({}, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, 0, kSize));
+  EXPECT_EQ(REQUIRE(second_.get_attributes("file")).block_count, block_count - kBlockCount);
+  ASSERT_OK(file_->set_attributes({}, {.size = 0}));
+  EXPECT_EQ(REQUIRE(second_.get_attributes("file")).block_count, 0);
+}
+
+TEST_P(ReservedBlocksTest, MappedStoresAreSavedRepeatedlyOnAFullPool) {
+  File file = REQUIRE(first_.open("base_file", O_RDWR));
+  ASSERT_OK(file.reserve_mapped_range({}, 0, 2 * kSize, content_version_));
+  const std::string first = generate_content(9, kSize);
+  const std::string second = generate_content(1, kSize);
+  write_shuffled_blocks([&](uint64_t offset) {
+    save_stores(file, offset, first.substr(offset, kBlockSize), second.substr(offset, kBlockSize));
+  });
+  EXPECT_TRUE(REQUIRE(second_.read_file("base_file")) == second);
+  for (uint64_t offset = 0; offset < kSize; offset += kMaxAtomicWriteSize) {
+    fill_pool();
+    save_stores(file, offset, second.substr(offset, kMaxAtomicWriteSize),
+                first.substr(offset, kMaxAtomicWriteSize));
+  }
+  EXPECT_TRUE(REQUIRE(second_.read_file("base_file")) == first);
+}
+
+TEST_P(ReservedBlocksTest, MappedStoresKeepOtherWritesAndTheSize) {
+  ASSERT_OK(second_.write_file("file", "aXcd"));
+  save_stores(*file_, 0, "abcdef", "AbCdEF");
+  EXPECT_EQ(REQUIRE(second_.read_file("file")), "AXCd");
+  EXPECT_EQ(content_version_, 0) << "another host's change must stay visible in the version";
+  content_version_ = REQUIRE(second_.get_attributes("file")).content_version;
+  ASSERT_OK(file_->reserve_mapped_range({}, 0, 4, content_version_));
+  save_stores(*file_, 0, "AXCd", "AXCD");
+  EXPECT_EQ(content_version_, REQUIRE(second_.get_attributes("file")).content_version);
+}
+
+TEST_P(ReservedBlocksTest, OneHostAtATimeClaimsAMapping) {
+  File other = REQUIRE(second_.open("file", O_RDWR));
+  ASSERT_OK(file_->claim_mapping({}));
+  EXPECT_ERRNO(other.claim_mapping({}), EBUSY);
+  EXPECT_OK(other.set_lock({}, {.type = LockType::kExclusive}, false));
+  file_.reset();
+  EXPECT_OK(other.claim_mapping({}));
+}
+
+INSTANTIATE_FOR_BACKENDS(ReservedBlocksTest);
+
+}  // namespace
+}  // namespace poolfs::test
