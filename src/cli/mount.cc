@@ -134,9 +134,9 @@ void define_mount(CLI::App& program) {
                    "Do not detach, and log to stderr instead of syslog");
   command.add_flag("--allow-other", arguments->mount_options.should_allow_other,
                    "Let all users use the mount, subject to file permissions");
-  command.add_flag("--default-permissions", arguments->mount_options.has_kernel_permissions,
-                   "Have the kernel check permissions too, which covers every way to open a FIFO "
-                   "or socket but doubles the requests");
+  command.add_flag(
+      "--default-permissions", arguments->mount_options.should_force_kernel_permissions,
+      "Have the kernel check permissions too, as --allow-other always does, at twice the requests");
   command.add_flag("--coalesce", arguments->pool.options.should_coalesce_batches,
                    "Send concurrent requests to a memory server in one packet, for a network "
                    "whose packet rate is the limit");

@@ -29,7 +29,15 @@ size_t encode_directory_entry(const DirectoryEntry& entry, uint64_t next_offset,
 Reply PoolHandler::open_directory(const Call& call) {
   fuse_open_out reply{};
   reply.open_flags = call.node.is_sealed ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE : 0;
-  reply.fh = handles_.add_handle({TRY(file_system_.open(call.caller, call.node.inode, O_RDONLY))});
+  auto handle =
+      std::make_shared<Handle>(TRY(file_system_.open(call.caller, call.node.inode, O_RDONLY)));
+  if (!call.node.is_sealed && !is_own_request(call)) {
+    TRY(repair_path(call));
+    TRY(directory_locks_.add_handle(call.request.header.nodeid, call.node.inode, call.caller,
+                                    call.request.prepare_wait));
+    handle->has_directory_lock = true;
+  }
+  reply.fh = handles_.add_handle(std::move(handle));
   return call.request.write_reply(reply);
 }
 

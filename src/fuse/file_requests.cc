@@ -1,4 +1,4 @@
-// Requests that open a regular file, or use its content.
+// Requests that open, read and close a regular file.
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -10,22 +10,22 @@ namespace {
 
 // The kernel marks an open by execve() with the bit that kOpenForExecution has.
 constexpr uint32_t kOpenFlagMask = O_ACCMODE | O_TRUNC | O_NOATIME | FileSystem::kOpenForExecution;
-// Bounds the time of one request. copy_file_range() may copy less than it is asked to.
-constexpr uint64_t kMaxCopySize = uint64_t{64} << 20;
-
-File& get_file(uint64_t handle_id) { return HandleTable::get_handle(handle_id).file; }
-
-size_t reply_with_size(Request& request, size_t size) {
-  return request.write_reply(fuse_write_out{.size = static_cast<uint32_t>(size), .padding = 0});
-}
 
 }  // namespace
 
 Reply PoolHandler::open_file(const Call& call) {
   const uint32_t flags = call.request.take_arguments<fuse_open_in>().flags;
+  if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_planted_file(call, "regular"));
   File file =
       TRY(file_system_.open(call.caller, call.node.inode, static_cast<int>(flags & kOpenFlagMask)));
-  return call.request.write_reply(add_file_handle(std::move(file)));
+  std::shared_ptr<FileNode> node = nodes_.find_file(call.request.header.nodeid);
+  // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size.
+  if (node && (flags & O_TRUNC) == 0 &&
+      node->copy_size().get_latest() != file.get_initial_attributes().size) {
+    const Result<void> result = file_cache_.refresh_size(*node, call.request.prepare_wait);
+    if (!result && !call.follows_lookup) return tl::make_unexpected(result.error());
+  }
+  return call.request.write_reply(add_file_handle(std::move(file), std::move(node), flags));
 }
 
 // The kernel found no such name, but another host may have created it since. Without O_EXCL that
@@ -43,79 +43,69 @@ Reply PoolHandler::create_file(const Call& call) {
   }
   const Attributes attributes = file->get_initial_attributes();
   if (!S_ISREG(attributes.mode)) return make_error(ESTALE);
-  return call.request.write_reply(
-      encode_entry(nodes_.bind_name(key, attributes), attributes, false),
-      add_file_handle(std::move(*file)));
+  const uint64_t node_id = get_primary_id(attributes);
+  const fuse_open_out handle =
+      add_file_handle(std::move(*file), add_lookup(call, node_id, attributes), arguments.flags);
+  return call.request.write_reply(encode_entry(node_id, attributes, false), handle);
 }
 
-fuse_open_out PoolHandler::add_file_handle(File file) {
+fuse_open_out PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> node,
+                                           uint32_t flags) {
   fuse_open_out reply{};
   reply.open_flags = choose_open_flags(file.get_initial_attributes().is_sealed);
-  reply.fh = handles_.add_handle({std::move(file)});
+  auto handle = std::make_shared<Handle>(std::move(file));
+  handle->is_read_write = (flags & O_ACCMODE) == O_RDWR;
+  if (node) {
+    FileCache::add_handle(*node, handle->is_read_write);
+    if ((flags & O_TRUNC) != 0)
+      node->update_size([](CachedSize& size) { size.truncate_to(0, true); });
+  }
+  handle->node = std::move(node);
+  reply.fh = handles_.add_handle(std::move(handle));
   return reply;
 }
 
 Reply PoolHandler::read_file(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_read_in>();
-  get_file(arguments.fh).set_no_access_time((arguments.flags & O_NOATIME) != 0);
-  return get_file(arguments.fh)
-      .read(call.caller, arguments.offset, call.request.reply_buffer.first(arguments.size));
-}
-
-Reply PoolHandler::write_file(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_write_in>();
-  const std::span<const std::byte> data = call.request.payload.first(arguments.size);
-  File& file = get_file(arguments.fh);
-  // The kernel computes an append's offset from its cached size, which other hosts do not update.
-  const bool is_append =
-      (arguments.flags & O_APPEND) != 0 && (arguments.write_flags & FUSE_WRITE_CACHE) == 0;
-  return reply_with_size(call.request,
-                         TRY(is_append ? file.append(call.caller, data)
-                                       : file.write(call.caller, arguments.offset, data)));
-}
-
-Reply PoolHandler::allocate_range(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_fallocate_in>();
-  return make_empty_reply(get_file(arguments.fh)
-                              .allocate(call.caller, static_cast<int>(arguments.mode),
-                                        arguments.offset, arguments.length));
+  Handle& handle = HandleTable::get_handle(arguments.fh);
+  const std::span<std::byte> buffer = call.request.reply_buffer.first(arguments.size);
+  handle.file.set_no_access_time((arguments.flags & O_NOATIME) != 0);
+  // Only a read into the page cache lacks a lock owner.
+  if (!handle.node || (arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
+    return handle.file.read(call.caller, arguments.offset, buffer);
+  }
+  Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,
+                                      call.request.prepare_wait);
+  // The kernel takes a short read for the end of the file.
+  if (size && *size < buffer.size()) {
+    handle.node->update_size([&](CachedSize& cached_size) {
+      const uint64_t end = arguments.offset + *size;
+      if (end < cached_size.get_latest()) cached_size.add_report(end, call.start_time);
+    });
+  }
+  return size;
 }
 
 Reply PoolHandler::seek_file(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_lseek_in>();
+  Handle& handle = HandleTable::get_handle(arguments.fh);
+  if (handle.node) TRY(file_cache_.save_stores(*handle.node, call.request.prepare_wait));
   return call.request.write_reply(fuse_lseek_out{
-      TRY(get_file(arguments.fh)
-              .seek(call.caller, arguments.offset, static_cast<int>(arguments.whence)))});
-}
-
-// The kernel's own fallback would read the source through the page cache, which can be stale.
-Reply PoolHandler::copy_range(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_copy_file_range_in>();
-  const uint64_t total_size = std::min(arguments.len, kMaxCopySize);
-  const auto copy_part = [&](uint64_t offset) -> Result<size_t> {
-    const auto buffer =
-        call.request.reply_buffer.first(std::min(total_size - offset, kMaxPayloadSize));
-    const size_t size =
-        TRY(get_file(arguments.fh_in).read(call.caller, arguments.off_in + offset, buffer));
-    if (size == 0) return 0;
-    return get_file(arguments.fh_out)
-        .write(call.caller, arguments.off_out + offset, buffer.first(size));
-  };
-  uint64_t copied_size = 0;
-  while (copied_size < total_size) {
-    Result<size_t> size = copy_part(copied_size);
-    if (!size && copied_size == 0) return size;
-    copied_size += size.value_or(0);
-    if (size.value_or(0) < kMaxPayloadSize) break;
-  }
-  return reply_with_size(call.request, copied_size);
+      TRY(handle.file.seek(call.caller, arguments.offset, static_cast<int>(arguments.whence)))});
 }
 
 // RELEASE arrives after close() has returned, even after a later rename, so it publishes nothing.
 Reply PoolHandler::release_handle(const Call& call) {
   const uint64_t handle_id = call.request.take_arguments<fuse_release_in>().fh;
   lock_owners_.remove_handle(call.node.inode, handle_id);
-  handles_.remove_handle(handle_id);
+  const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
+  if (handle->node) {
+    if (handle->node->has_mapping) call.request.prepare_wait();
+    FileCache::remove_handle(*handle->node, handle->is_read_write);
+  }
+  if (handle->has_directory_lock) {
+    directory_locks_.remove_handle(call.request.header.nodeid, call.request.prepare_wait);
+  }
   return 0;
 }
 

@@ -6,23 +6,34 @@
 #include <optional>
 #include <unordered_map>
 
+#include "fuse/file_node.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs::fuse {
 
 // An open file description of the kernel.
 struct Handle {
+  explicit Handle(File opened_file) : file(std::move(opened_file)) {}
+
   File file;
+  std::shared_ptr<FileNode> node{};  // For a regular file that is not sealed.
+  bool is_read_write = false;
+  bool has_directory_lock = false;
   // For a directory: the snapshot that READDIR serves. The kernel serializes those requests.
   std::optional<Listing> listing{};
+  uint64_t age_in_ticks = 0;  // Only the update thread uses it.
+
+  std::atomic<bool> has_set_lock = false;
+  std::mutex closing_mutex{};
+  // Counts down from a FLUSH. If no RELEASE has come at 0, that was not the last close().
+  std::atomic<int> closing_tick_count = 0;
 };
 
 // Owns the handles, so that those which are open at an unmount are closed. A handle's ID is its
 // address, so resolving an ID takes no lock. Thread-safe.
 class HandleTable {
  public:
-  uint64_t add_handle(Handle handle) {
-    auto owner = std::make_unique<Handle>(std::move(handle));
+  uint64_t add_handle(std::shared_ptr<Handle> owner) {
     const auto handle_id = reinterpret_cast<uint64_t>(owner.get());
     Shard& shard = get_shard(handle_id);
     const std::scoped_lock lock(shard.mutex);
@@ -33,16 +44,28 @@ class HandleTable {
   static Handle& get_handle(uint64_t handle_id) { return *reinterpret_cast<Handle*>(handle_id); }
 
   // The caller destroys the handle, which can wait for the network.
-  std::unique_ptr<Handle> remove_handle(uint64_t handle_id) {
+  std::shared_ptr<Handle> remove_handle(uint64_t handle_id) {
     Shard& shard = get_shard(handle_id);
     const std::scoped_lock lock(shard.mutex);
     return std::move(shard.handles.extract(handle_id).mapped());
   }
 
+  template <typename Predicate>
+  std::vector<std::shared_ptr<Handle>> select_handles(const Predicate& is_selected) {
+    std::vector<std::shared_ptr<Handle>> selected;
+    for (Shard& shard : shards_) {
+      const std::scoped_lock lock(shard.mutex);
+      for (const auto& [handle_id, handle] : shard.handles) {
+        if (is_selected(*handle)) selected.push_back(handle);
+      }
+    }
+    return selected;
+  }
+
  private:
   struct alignas(64) Shard {
     std::mutex mutex;
-    std::unordered_map<uint64_t, std::unique_ptr<Handle>> handles;
+    std::unordered_map<uint64_t, std::shared_ptr<Handle>> handles;
   };
 
   Shard& get_shard(uint64_t handle_id) { return shards_[handle_id % shards_.size()]; }

@@ -1,20 +1,74 @@
 // Requests on an inode as a whole.
+#include "fuse/caller_intent.h"
 #include "fuse/pool_handler.h"
 #include "fuse/reply_encoding.h"
 
 namespace poolfs::fuse {
 
-Reply PoolHandler::set_attributes(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_setattr_in>();
-  const AttributeUpdate update = decode_attribute_update(arguments);
-  const Attributes attributes =
-      TRY((arguments.valid & FATTR_FH) != 0
-              ? HandleTable::get_handle(arguments.fh).file.set_attributes(call.caller, update)
-              : file_system_.set_attributes(call.caller, call.node.inode, update));
+Reply PoolHandler::get_attributes(const Call& call) {
+  const uint64_t node_id = call.request.header.nodeid;
+  const Attributes attributes = TRY(file_system_.get_attributes(call.caller, call.node.inode));
+  if (S_ISDIR(attributes.mode)) {
+    TRY(repair_path(call));
+  } else if (const auto file = nodes_.find_file(node_id)) {
+    if (file->handle_count > 0) {
+      TRY(file_cache_.synchronize_pages(*file, attributes, call.request.prepare_wait));
+    }
+    FileCache::report_size(*file, attributes.size, call.start_time);
+  }
   return call.request.write_reply(encode_attributes(attributes));
 }
 
+// A directory that the thread has just looked up is in its place. Any other was reached from a
+// descriptor or the working directory, and the caller may go on to "..".
+Result<void> PoolHandler::repair_path(const Call& call) {
+  if (call.follows_lookup || is_own_request(call)) return {};
+  return paths_.repair_node(call.caller, call.request.header.nodeid, call.request.prepare_wait);
+}
+
+Reply PoolHandler::set_attributes(const Call& call) {
+  const auto arguments = call.request.take_arguments<fuse_setattr_in>();
+  const AttributeUpdate update = decode_attribute_update(arguments);
+  const auto apply_update = [&]() -> Result<Attributes> {
+    if ((arguments.valid & FATTR_FH) == 0) {
+      return file_system_.set_attributes(call.caller, call.node.inode, update);
+    }
+    Handle& handle = HandleTable::get_handle(arguments.fh);
+    return update.size && handle.node ? truncate_handle(call, handle, update)
+                                      : handle.file.set_attributes(call.caller, update);
+  };
+  const auto file = nodes_.find_file(call.request.header.nodeid);
+  const Attributes attributes =
+      TRY(file && update.modify_time
+              ? file_cache_.set_modify_time(*file, update.size.has_value(), apply_update,
+                                            call.request.prepare_wait)
+              : apply_update());
+  if (file) file->update_size([&](CachedSize& size) { size.truncate_to(attributes.size, false); });
+  return call.request.write_reply(encode_attributes(attributes));
+}
+
+// After a failed asynchronous write, the kernel truncates the file to the size that it has cached,
+// which would cut off what other hosts have appended.
+Result<Attributes> PoolHandler::truncate_handle(const Call& call, Handle& handle,
+                                                AttributeUpdate update) {
+  if (handle.node->copy_size().is_possible(update.size.value_or(0))) {
+    update.required_size = update.size;
+  }
+  Result<Attributes> attributes = handle.file.set_attributes(call.caller, update);
+  if (attributes || attributes.error().code != ECANCELED) return attributes;
+  const std::optional<bool> is_truncating = is_thread_truncating(call.request.header.pid);
+  if (!is_truncating) {
+    // The housekeeping gives the kernel the current size, and then a repeated call succeeds.
+    handle.node->update_size([](CachedSize& size) { size.extend_to(0); });
+    return make_error(EAGAIN);
+  }
+  update.required_size.reset();
+  return *is_truncating ? handle.file.set_attributes(call.caller, update)
+                        : file_system_.get_attributes(call.caller, call.node.inode);
+}
+
 Reply PoolHandler::read_symlink(const Call& call) {
+  TRY(check_planted_file(call, "symlinks"));
   const std::string target = TRY(file_system_.read_symlink(call.caller, call.node.inode));
   std::memcpy(call.request.reply_buffer.data(), target.data(), target.size());
   return target.size();

@@ -6,9 +6,8 @@
 namespace poolfs::fuse {
 namespace {
 
-// The kernel reports a last close() asynchronously, so its locks are released slightly after it
-// returns. A non-blocking request that conflicts is repeated once, after this time.
-constexpr std::chrono::milliseconds kReleaseDelay{2};
+// Between one and two tick intervals.
+constexpr int kClosingTickCount = 2;
 
 LockType decode_lock_type(uint32_t type) {
   if (type == F_UNLCK) return LockType::kUnlock;
@@ -46,27 +45,39 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
   const auto arguments = call.request.take_arguments<fuse_lk_in>();
   const FileLock lock = decode_lock(arguments);
   Handle& handle = HandleTable::get_handle(arguments.fh);
-  Result<void> result = handle.file.set_lock(call.caller, lock, should_wait);
-  if (!result && result.error().code == EAGAIN) {
-    std::this_thread::sleep_for(kReleaseDelay);
-    result = handle.file.set_lock(call.caller, lock, should_wait);
+  FileNode* const file = handle.node.get();
+  // The next holder must find the stores through a mapping, and this one the previous holder's.
+  if (file != nullptr && lock.type != LockType::kExclusive) {
+    TRY(file_cache_.save_stores(*file, call.request.prepare_wait));
   }
-  if (result && !lock.is_flock && lock.type != LockType::kUnlock) {
-    lock_owners_.add_owner(call.node.inode, lock.owner, arguments.fh);
-  }
-  return make_empty_reply(result);
+  TRY(handle.file.set_lock(call.caller, lock, should_wait));
+  if (lock.type == LockType::kUnlock) return 0;
+  handle.has_set_lock = true;
+  if (!lock.is_flock) lock_owners_.add_owner(call.node.inode, lock.owner, arguments.fh);
+  if (file == nullptr) return 0;
+  // The lock is set, so an interrupt must not fail the request.
+  const Attributes attributes = TRY(file_system_.get_attributes({}, call.node.inode));
+  return make_empty_reply(file_cache_.synchronize_file(
+      *file, attributes, [this] { return update_thread_.get_stop_token(); }));
 }
 
-// Closing any descriptor of a file releases the process's fcntl locks on it.
+// Closing any descriptor of a file releases the process's fcntl locks on it. The last close of a
+// handle also releases its other locks, but only a RELEASE after close() has returned says so.
 Reply PoolHandler::flush_file(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_flush_in>();
-  HandleTable::get_handle(arguments.fh).file.save_access_times(call.caller);
-  if (!lock_owners_.remove_owner(call.node.inode, arguments.lock_owner)) return 0;
-  // The descriptor is closed whatever the result, so an interrupt must not stop the unlock.
+  Handle& handle = HandleTable::get_handle(arguments.fh);
+  handle.file.save_access_times(call.caller);
+  // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
   const Caller caller{.uid = call.caller.uid, .gid = call.caller.gid};
-  const FileLock unlock{.type = LockType::kUnlock, .owner = arguments.lock_owner};
-  return make_empty_reply(
-      HandleTable::get_handle(arguments.fh).file.set_lock(caller, unlock, false));
+  if (lock_owners_.remove_owner(call.node.inode, arguments.lock_owner)) {
+    TRY(handle.file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
+                             false));
+  }
+  if (!handle.has_set_lock) return 0;
+  const std::scoped_lock lock(handle.closing_mutex);
+  const Result<void> result = handle.file.set_closing(caller, true);
+  handle.closing_tick_count = kClosingTickCount;
+  return make_empty_reply(result);
 }
 
 }  // namespace poolfs::fuse

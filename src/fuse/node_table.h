@@ -2,54 +2,38 @@
 
 #include <array>
 #include <atomic>
+#include <memory>
 #include <mutex>
-#include <string>
-#include <string_view>
 #include <unordered_map>
 #include <vector>
 
-#include "poolfs/types.h"
+#include "fuse/file_node.h"
+#include "fuse/node_id.h"
 
 namespace poolfs::fuse {
-
-// A name in the directory that the kernel knows as node `parent_id`.
-struct BindingKey {
-  uint64_t parent_id = 0;
-  std::string_view name;
-};
-
-// Whether the kernel may skip the search permission check of a directory, by caching its entries.
-enum class SearchAccess : uint8_t { kMutable, kAlwaysPublic, kAlwaysRestricted };
-
-SearchAccess get_search_access(const Attributes& directory);
 
 struct NodeInfo {
   InodeNumber inode{};
   bool is_sealed = false;
-  SearchAccess search_access = SearchAccess::kMutable;
+  bool is_sealed_and_public = false;
 };
 
-// Maps the kernel's node IDs to inodes. Thread-safe.
-//
-// 1. A node stands for one binding of a name to an inode, not for the inode. Two names therefore
-//    never share a node, whatever other hosts rename between two lookups, and the kernel never
-//    answers a rename itself or finds one directory under two parents.
-// 2. A local rename moves the node, as the kernel moves its directory entry.
-// 3. A node lives until the kernel has forgotten each lookup that returned it. Its ID is its
-//    address, so resolving an ID takes no lock.
-// 4. A sealed inode cannot be renamed. Its ID encodes its NodeInfo, and it takes no memory.
+// The nodes that the kernel knows, apart from the root and the sealed ones. A node lives until the
+// kernel has forgotten each lookup that returned it. Thread-safe.
 class NodeTable {
  public:
   explicit NodeTable(const Attributes& root);
 
-  NodeInfo get_info(uint64_t node_id) const;
-  void set_search_access(uint64_t node_id, SearchAccess access);
+  // An alias that has been forgotten gives inode 0, which no file has.
+  NodeInfo get_info(uint64_t node_id);
+  uint64_t generate_alias_id() { return kAliasBit | next_alias_++; }
 
-  // Returns the node ID for a reply, and counts one lookup.
-  uint64_t bind_name(const BindingKey& key, const Attributes& attributes);
-  void unbind_name(const BindingKey& key);
-  void move_name(const BindingKey& source, const BindingKey& target, RenameMode mode);
-  void forget_node(uint64_t node_id, uint64_t lookup_count);
+  // Counts one lookup. Returns the state of a regular file, or null.
+  std::shared_ptr<FileNode> add_lookup(uint64_t node_id, const Attributes& attributes);
+  // Returns null unless the node is a regular file in this table.
+  std::shared_ptr<FileNode> find_file(uint64_t node_id);
+  // Returns true if that was the node's last lookup.
+  bool forget_node(uint64_t node_id, uint64_t lookup_count);
 
   size_t count_nodes();
   // The kernel keeps unused entries until memory is short, although each use needs a new lookup.
@@ -59,42 +43,23 @@ class NodeTable {
   std::vector<uint64_t> collect_idle_nodes();
 
  private:
-  // A node that lost its name has the key {its own ID, ""}.
-  struct StoredKey {
-    uint64_t parent_id = 0;
-    std::string name;
-
-    // Implicit, so that one hash function serves both key types.
-    operator BindingKey() const { return {parent_id, name}; }
-  };
-  struct KeyOperations {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    size_t operator()(const BindingKey& key) const;
-    bool operator()(const BindingKey& left, const BindingKey& right) const;
-  };
-  struct Shard;
   struct Node {
     InodeNumber inode{};
-    std::atomic<SearchAccess> search_access = SearchAccess::kMutable;
-    std::atomic<Shard*> shard = nullptr;  // Its mutex guards the key and the fields below.
     uint64_t lookup_count = 0;
     uint64_t last_use = 0;  // A value of `creation_count_`.
+    std::shared_ptr<FileNode> file;
   };
-  using NodeMap = std::unordered_map<StoredKey, Node, KeyOperations, KeyOperations>;
   struct alignas(64) Shard {
     std::mutex mutex;
-    NodeMap nodes;
+    std::unordered_map<uint64_t, Node> nodes;
   };
 
-  static NodeMap::value_type& resolve_id(uint64_t node_id);
-  static NodeMap::node_type extract_node(Shard& shard, const BindingKey& key);
-  static void insert_node(Shard& shard, NodeMap::node_type node, const BindingKey& key);
-  static void remove_name(Shard& shard, const BindingKey& key);
-  Shard& get_shard(const BindingKey& key);
+  Shard& get_shard(uint64_t node_id) { return shards_[node_id % shards_.size()]; }
 
-  const bool is_root_sealed_;
-  std::atomic<SearchAccess> root_search_access_;
-  std::array<Shard, 32> shards_;
+  std::array<Shard, 31> shards_;
+  const NodeInfo root_;
+  // Starts at random, so that an alias in a file handle from an earlier daemon is unknown.
+  std::atomic<uint64_t> next_alias_;
   std::atomic<uint64_t> creation_count_ = 0;
   uint64_t next_collection_ = kRetainedNodeCount;
 };

@@ -2,15 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/interruptible_sleep.h"
+#include "fuse/protections.h"
 #include "fuse/reply_encoding.h"
-#include "fuse/transport/notification.h"
 #include "fuse/transport/thread_status.h"
 
 namespace poolfs::fuse {
 namespace {
-
-constexpr std::chrono::milliseconds kHousekeepingInterval{250};
 
 Caller make_caller(const Request& request) {
   const auto has_group = [thread_id = request.header.pid](uint32_t gid) {
@@ -19,7 +16,14 @@ Caller make_caller(const Request& request) {
   return {.uid = request.header.uid,
           .gid = request.header.gid,
           .has_supplementary_group = has_group,
-          .stop_token = request.stop_token};
+          .stop_token = request.stop_token,
+          .get_protection_level = get_protection_level};
+}
+
+// These use a file that is open already, so no LOOKUP has led to them.
+bool is_handle_request(uint32_t opcode) {
+  return opcode == FUSE_READ || opcode == FUSE_WRITE || opcode == FUSE_FLUSH ||
+         opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
 }
 
 }  // namespace
@@ -27,10 +31,13 @@ Caller make_caller(const Request& request) {
 PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const KernelMount& mount)
     : file_system_(file_system),
       device_(mount.get_device()),
-      has_kernel_permissions_(mount.get_options().has_kernel_permissions),
+      has_kernel_permissions_(mount.get_options().has_kernel_permissions()),
       is_remote_(file_system.is_remote()),
       nodes_(root),
-      housekeeping_thread_([this](const std::stop_token& token) { run_housekeeping(token); }) {}
+      client_(mount),
+      file_cache_(file_system, mount, client_),
+      housekeeping_thread_([this](const std::stop_token& token) { run_housekeeping(token); }),
+      update_thread_([this](const std::stop_token& token) { run_kernel_updates(token); }) {}
 
 bool PoolHandler::can_block(uint32_t opcode) const {
   switch (opcode) {
@@ -57,13 +64,34 @@ Reply PoolHandler::handle_request(Request& request) {
     return 0;
   }
   if (header.nodeid == 0) return make_error(ENOSYS);
-  Reply reply = route_call({request, make_caller(request), nodes_.get_info(header.nodeid)});
+  Call call{request, make_caller(request), nodes_.get_info(header.nodeid), CachedSize::Clock::now(),
+            paths_.get_known_version()};
+  if (is_own_request(call)) call.caller.uid = 0;
+  continue_system_call(call);
+  Reply reply = call.deferred_error && header.opcode != FUSE_LOOKUP
+                    ? Reply(tl::make_unexpected(*call.deferred_error))
+                    : route_call(call);
   if (reply) return reply;
   if (reply.error().code == ESTALE) retry_guard_.begin_retry(header.pid);
   if (reply.error().code == EIO) {
     spdlog::error("FUSE request {} failed: {}", header.opcode, describe_error(reply.error()));
   }
   return reply;
+}
+
+// Relates the request to its thread's latest LOOKUP.
+void PoolHandler::continue_system_call(Call& call) {
+  const fuse_in_header& header = call.request.header;
+  if (is_handle_request(header.opcode)) return;
+  bool is_move_confirmed = false;
+  threads_.access_record(header.pid, [&](ThreadRecord& record) {
+    is_move_confirmed = record.moved_node_id == header.nodeid;
+    if (is_move_confirmed) record.moved_node_id = 0;
+    if (record.node_id != header.nodeid) return;
+    call.follows_lookup = std::exchange(record.is_node_unused, false);
+    call.deferred_error = std::exchange(record.deferred_error, std::nullopt);
+  });
+  if (is_move_confirmed) directories_.confirm_move(header.nodeid);
 }
 
 Reply PoolHandler::route_call(const Call& call) {
@@ -90,8 +118,7 @@ Reply PoolHandler::route_call(const Call& call) {
       return rename_entry(call, arguments.newdir, arguments.flags);
     }
     case FUSE_GETATTR:
-      return request.write_reply(
-          encode_attributes(TRY(file_system_.get_attributes(call.caller, inode))));
+      return get_attributes(call);
     case FUSE_SETATTR:
       return set_attributes(call);
     case FUSE_ACCESS:
@@ -143,22 +170,13 @@ Reply PoolHandler::route_call(const Call& call) {
 
 void PoolHandler::forget_nodes(Request& request) {
   if (request.header.opcode == FUSE_FORGET) {
-    nodes_.forget_node(request.header.nodeid, request.take_arguments<fuse_forget_in>().nlookup);
+    directories_.forget_node(request.header.nodeid,
+                             request.take_arguments<fuse_forget_in>().nlookup);
     return;
   }
   for (auto count = request.take_arguments<fuse_batch_forget_in>().count; count > 0; --count) {
     const auto forgotten = request.take_value<fuse_forget_one>();
-    nodes_.forget_node(forgotten.nodeid, forgotten.nlookup);
-  }
-}
-
-void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
-  pthread_setname_np(pthread_self(), "fuse-cleanup");
-  while (sleep_unless_stopped(kHousekeepingInterval, stop_token)) {
-    retry_guard_.advance_tick();
-    // A kernel that refuses the notification forgets nodes when it needs their memory.
-    const std::vector<uint64_t> idle_nodes = nodes_.collect_idle_nodes();
-    if (!idle_nodes.empty()) prune_nodes(device_, idle_nodes);
+    directories_.forget_node(forgotten.nodeid, forgotten.nlookup);
   }
 }
 

@@ -2,10 +2,13 @@
 
 #include <thread>
 
+#include "fuse/directory_locks.h"
+#include "fuse/file_cache.h"
 #include "fuse/handle_table.h"
 #include "fuse/lock_owners.h"
 #include "fuse/node_table.h"
 #include "fuse/retry_guard.h"
+#include "fuse/thread_table.h"
 #include "fuse/transport/kernel_mount.h"
 #include "fuse/transport/request.h"
 #include "fuse/write_tokens.h"
@@ -13,7 +16,7 @@
 
 namespace poolfs::fuse {
 
-// Answers FUSE requests from a FileSystem, nearly always with one library call each.
+// Answers FUSE requests from a FileSystem.
 class PoolHandler final : public RequestHandler {
  public:
   // `file_system` and `mount` must outlive the handler.
@@ -31,18 +34,40 @@ class PoolHandler final : public RequestHandler {
     Request& request;
     Caller caller;
     NodeInfo node;
+    // These precede every access to the pool for this request.
+    CachedSize::Clock::time_point start_time;
+    DirectoryTree::Version rename_version;
+    std::optional<Error> deferred_error{};  // Of the LOOKUP that returned the node.
+    bool follows_lookup = false;  // The thread's previous request on the node was its LOOKUP.
 
     BindingKey take_name() const { return {request.header.nodeid, request.take_name()}; }
   };
 
   Reply route_call(const Call& call);
   void forget_nodes(Request& request);
+  void continue_system_call(Call& call);
+  bool is_own_request(const Call& call) const {
+    return call.request.header.pid == client_.get_thread_id();
+  }
+
+  // housekeeping.cc
   void run_housekeeping(const std::stop_token& stop_token);
+  void run_kernel_updates(const std::stop_token& stop_token);
+  Result<void> update_open_file(FileNode& file, const std::stop_token& stop_token);
+
+  // lookup_requests.cc
+  Reply look_up_name(const Call& call);
+  Reply look_up_node(const Call& call, const BindingKey& key);
+  Reply reply_to_failed_lookup(const Call& call, const BindingKey& key, const Error& error);
+  Result<bool> is_name_cacheable(const Call& call, const Attributes& child);
+  bool is_lost_rename(const Call& call, const BindingKey& key, const Attributes& child);
+  // These count one lookup.
+  uint64_t bind_node(const Call& call, const BindingKey& key, const Attributes& attributes);
+  std::shared_ptr<FileNode> add_lookup(const Call& call, uint64_t node_id,
+                                       const Attributes& attributes);
+  Result<void> check_planted_file(const Call& call, const char* protection_name);
 
   // name_requests.cc
-  Reply look_up_name(const Call& call);
-  Result<void> check_intended_access(const Call& call, const Attributes& child);
-  Result<bool> is_name_cacheable(const Call& call, const Attributes& child);
   Reply reply_with_entry(const Call& call, const BindingKey& key, const Attributes& attributes);
   Reply make_directory(const Call& call);
   Reply make_node(const Call& call);
@@ -52,7 +77,10 @@ class PoolHandler final : public RequestHandler {
   Reply rename_entry(const Call& call, uint64_t target_parent_id, uint32_t flags);
 
   // inode_requests.cc
+  Reply get_attributes(const Call& call);
+  Result<void> repair_path(const Call& call);
   Reply set_attributes(const Call& call);
+  Result<Attributes> truncate_handle(const Call& call, Handle& handle, AttributeUpdate update);
   Reply read_symlink(const Call& call);
 
   // control_requests.cc
@@ -62,13 +90,18 @@ class PoolHandler final : public RequestHandler {
   // file_requests.cc
   Reply open_file(const Call& call);
   Reply create_file(const Call& call);
-  fuse_open_out add_file_handle(File file);
-  static Reply read_file(const Call& call);
-  static Reply write_file(const Call& call);
-  static Reply allocate_range(const Call& call);
-  static Reply seek_file(const Call& call);
-  static Reply copy_range(const Call& call);
+  fuse_open_out add_file_handle(File file, std::shared_ptr<FileNode> node, uint32_t flags);
+  Reply read_file(const Call& call);
+  Reply seek_file(const Call& call);
   Reply release_handle(const Call& call);
+
+  // write_requests.cc
+  Reply write_file(const Call& call);
+  Result<size_t> write_or_append(const Call& call, Handle& handle, const fuse_write_in& arguments);
+  Reply allocate_range(const Call& call);
+  Reply copy_range(const Call& call);
+  void finish_change(const Call& call, FileNode& file, uint64_t offset, uint64_t size,
+                     bool can_extend);
 
   // directory_requests.cc
   Reply open_directory(const Call& call);
@@ -84,11 +117,18 @@ class PoolHandler final : public RequestHandler {
   const bool has_kernel_permissions_;
   const bool is_remote_;
   NodeTable nodes_;
+  DirectoryTree directories_{nodes_};
+  ThreadTable threads_;
+  MountClient client_;
+  FileCache file_cache_;
+  PathRepair paths_{file_system_, nodes_, directories_, client_};
+  DirectoryLocks directory_locks_{file_system_, client_, paths_};
   HandleTable handles_;
   LockOwners lock_owners_;
   WriteTokens write_tokens_;
   RetryGuard retry_guard_;
   std::jthread housekeeping_thread_;
+  std::jthread update_thread_;
 };
 
 // The reply to a request that returns no data.

@@ -53,7 +53,7 @@ fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes,
   reply.entry_valid = is_name_cacheable ? kUnlimitedTimeout : 0;
   reply.attr_valid = encoded.attr_valid;
   reply.attr = encoded.attr;
-  // A lookup omits a directory's link count, and the kernel takes 0 for a deleted inode.
+  // The kernel takes 0 for a deleted inode, but the name has just led to this one.
   reply.attr.nlink = std::max(reply.attr.nlink, 1U);
   return reply;
 }

@@ -32,10 +32,11 @@ int MultiUserTest::run_as_user(const std::vector<gid_t>& groups, const std::func
   });
 }
 
-ObservedMount::ObservedMount(const TestCluster& cluster, const MountTransports& transports)
+ObservedMount::ObservedMount(const TestCluster& cluster, const MountTransports& transports,
+                             bool should_allow_other)
     : file_system_(REQUIRE(FileSystem::join(REQUIRE(open_pool(cluster.get_pool_location()))))),
       mount_(REQUIRE(fuse::KernelMount::create(
-          path_, {.source = "observed", .should_allow_other = geteuid() == 0}))),
+          path_, {.source = "observed", .should_allow_other = should_allow_other}))),
       handler_(std::make_unique<fuse::PoolHandler>(
           *file_system_, REQUIRE(file_system_->get_attributes({}, kRootInode)), *mount_)),
       session_(REQUIRE(fuse::Session::start(*mount_, *this,
@@ -80,10 +81,11 @@ bool ObservedMount::can_block(uint32_t opcode) const {
   return opcode == FUSE_RELEASE || handler_->can_block(opcode);
 }
 
-void ObservedMountTest::start_hosts(const std::vector<std::string>& mkfs_arguments) {
+void ObservedMountTest::start_hosts(const std::vector<std::string>& mkfs_arguments,
+                                    bool should_allow_other) {
   const TestCluster& cluster = start_cluster({.host_count = 1, .extra_arguments = mkfs_arguments});
   remote_ = cluster.get_mount(0);
-  local_ = observed_.emplace(cluster, GetParam()).get_path();
+  local_ = observed_.emplace(cluster, GetParam(), should_allow_other).get_path();
 }
 
 }  // namespace poolfs::test

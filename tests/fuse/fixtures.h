@@ -43,7 +43,8 @@ class ObservedMount final : private fuse::RequestHandler {
  public:
   using RequestCounts = std::map<std::string, int>;
 
-  ObservedMount(const TestCluster& cluster, const MountTransports& transports);
+  ObservedMount(const TestCluster& cluster, const MountTransports& transports,
+                bool should_allow_other);
 
   const Path& get_path() const { return path_; }
   size_t count_nodes() { return handler_->count_nodes(); }
@@ -75,7 +76,8 @@ class ObservedMount final : private fuse::RequestHandler {
 // An ObservedMount at `local_`, and an ordinary host of the same pool at `remote_`.
 class ObservedMountTest : public MountTest {
  protected:
-  void start_hosts(const std::vector<std::string>& mkfs_arguments = {});
+  void start_hosts(const std::vector<std::string>& mkfs_arguments = {},
+                   bool should_allow_other = false);
 
   std::optional<ObservedMount> observed_;
   Path local_;

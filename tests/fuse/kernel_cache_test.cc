@@ -22,8 +22,10 @@ class KernelCacheTest : public ObservedMountTest {
     chmod((base / "usr/include/private").c_str(), 0700);
     create_symlink("header", base / "usr/include/link");
     write_file(base / "usr/mutable", "old");
-    start_hosts({"--base", base, "--seal", "usr/include"});
+    start_hosts({"--base", base, "--seal", "usr/include"}, allows_other_users());
   }
+
+  virtual bool allows_other_users() const { return false; }
 
   RequestCounts count_requests(const std::function<void()>& action) {
     observed_->take_request_counts();
@@ -147,7 +149,11 @@ TEST_P(KernelCacheTest, PinningRemovesTheLookupsOfThePath) {
             EBUSY);
 }
 
-TEST_P(KernelCacheTest, CachedEntriesNeverBypassSearchPermission) {
+class MultiUserKernelCacheTest : public KernelCacheTest {
+  bool allows_other_users() const override { return geteuid() == 0; }
+};
+
+TEST_P(MultiUserKernelCacheTest, CachedEntriesNeverBypassSearchPermission) {
   if (geteuid() != 0) GTEST_SKIP() << "switching users needs root";
   create_directories(remote_ / "private/pinned");
   chmod((remote_ / "private").c_str(), 0700);
@@ -173,6 +179,7 @@ TEST_P(KernelCacheTest, NodesOfRemovedFilesAreForgotten) {
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST(KernelCacheTest);
+POOLFS_INSTANTIATE_MOUNT_TEST(MultiUserKernelCacheTest);
 
 using NodeLimitTest = ObservedMountTest;
 

@@ -1,88 +1,133 @@
-#include "fuse/node_table.h"
-
+// The daemon's record of the kernel's nodes, directory positions and cached sizes.
 #include <gmock/gmock.h>
-#include <linux/fuse.h>
-#include <sys/stat.h>
 
 #include <thread>
+
+#include "fuse/directory_tree.h"
 
 namespace poolfs::fuse {
 namespace {
 
 constexpr BindingKey kFirstName{FUSE_ROOT_ID, "first"};
 constexpr BindingKey kSecondName{FUSE_ROOT_ID, "second"};
-constexpr Attributes kFirstFile{.inode = InodeNumber{10}};
-constexpr Attributes kSecondFile{.inode = InodeNumber{11}};
+constexpr Attributes kFirstDirectory{.inode = InodeNumber{10}, .mode = S_IFDIR};
+constexpr Attributes kSecondDirectory{.inode = InodeNumber{11}, .mode = S_IFDIR};
 
 class NodeTableTest : public testing::Test {
  protected:
+  uint64_t bind_directory(const BindingKey& key, const Attributes& directory,
+                          uint64_t refused_id = 0) {
+    return tree_.bind_directory(key, directory, 1, refused_id).node_id;
+  }
+
+  std::string get_path(uint64_t node_id) {
+    std::string path;
+    for (const auto& link : tree_.copy_chain(node_id)) path.insert(0, "/" + link.name);
+    return path;
+  }
+
   NodeTable table_{Attributes{.inode = kRootInode}};
+  DirectoryTree tree_{table_};
 };
 
-TEST_F(NodeTableTest, EachBindingHasItsOwnNode) {
-  const uint64_t original = table_.bind_name(kFirstName, kFirstFile);
-  EXPECT_EQ(table_.bind_name(kFirstName, kFirstFile), original);
-  EXPECT_NE(table_.bind_name(kSecondName, kFirstFile), original);
-  const uint64_t replacement = table_.bind_name(kFirstName, kSecondFile);
-  EXPECT_NE(replacement, original);
-  EXPECT_EQ(table_.get_info(original).inode, kFirstFile.inode);
-  EXPECT_EQ(table_.get_info(replacement).inode, kSecondFile.inode);
+TEST_F(NodeTableTest, DirectoryKeepsItsNodeUnderANewName) {
+  const uint64_t node_id = bind_directory(kFirstName, kFirstDirectory);
+  EXPECT_EQ(bind_directory(kSecondName, kFirstDirectory), node_id);
+  EXPECT_EQ(get_path(node_id), "/second");
+  EXPECT_FALSE(tree_.rebind_name(kFirstName));
+  tree_.forget_node(node_id, 1);
+  EXPECT_EQ(table_.count_nodes(), 1);
+  tree_.forget_node(node_id, 1);
+  EXPECT_EQ(table_.count_nodes(), 0);
+  EXPECT_FALSE(tree_.rebind_name(kSecondName));
 }
 
-TEST_F(NodeTableTest, RenameMovesAndExchangesNodes) {
-  const uint64_t first = table_.bind_name(kFirstName, kFirstFile);
-  const uint64_t second = table_.bind_name(kSecondName, kSecondFile);
-  table_.move_name(kFirstName, kSecondName, RenameMode::kExchange);
-  EXPECT_EQ(table_.bind_name(kFirstName, kSecondFile), second);
-  EXPECT_EQ(table_.bind_name(kSecondName, kFirstFile), first);
-  table_.move_name(kSecondName, kFirstName, RenameMode::kReplace);
-  EXPECT_EQ(table_.bind_name(kFirstName, kFirstFile), first);
-  EXPECT_EQ(table_.get_info(second).inode, kSecondFile.inode);
-  table_.forget_node(first, 3);
-  table_.forget_node(second, 1);
-  EXPECT_EQ(table_.count_nodes(), 1);
-  table_.forget_node(second, 1);
-  EXPECT_EQ(table_.count_nodes(), 0);
+TEST_F(NodeTableTest, RenameMovesAndExchangesDirectories) {
+  const uint64_t first = bind_directory(kFirstName, kFirstDirectory);
+  const uint64_t second = bind_directory(kSecondName, kSecondDirectory);
+  tree_.move_name(kFirstName, kSecondName, RenameMode::kExchange);
+  EXPECT_EQ(get_path(first) + get_path(second), "/second/first");
+  tree_.move_name(kSecondName, {second, "child"}, RenameMode::kReplace);
+  EXPECT_EQ(get_path(first), "/first/child");
+}
+
+TEST_F(NodeTableTest, DirectoryGetsAnAliasWhereTheKernelWouldRefuseItsNode) {
+  const uint64_t outer = bind_directory(kFirstName, kFirstDirectory);
+  const uint64_t inner = bind_directory({outer, "inner"}, kSecondDirectory);
+  const uint64_t below_itself = bind_directory({inner, "outer"}, kFirstDirectory);
+  const uint64_t refused = bind_directory(kFirstName, kFirstDirectory, below_itself);
+  tree_.remove_name(kFirstName);
+  const uint64_t removed = bind_directory(kFirstName, kFirstDirectory);
+  EXPECT_EQ((std::set{outer, below_itself, refused, removed}).size(), 4);
+  EXPECT_EQ(bind_directory(kFirstName, kFirstDirectory), removed);
+  EXPECT_EQ(table_.get_info(removed).inode, kFirstDirectory.inode);
+}
+
+TEST_F(NodeTableTest, MoveNeedsACheckUntilItIsConfirmed) {
+  const uint64_t parent = bind_directory(kFirstName, kFirstDirectory);
+  const uint64_t child = bind_directory(kSecondName, kSecondDirectory);
+  EXPECT_FALSE(tree_.needs_check(child, 1));
+  EXPECT_TRUE(tree_.needs_check(child, 2));
+  EXPECT_TRUE(tree_.bind_directory({parent, "child"}, kSecondDirectory, 1, 0).is_move);
+  EXPECT_THAT(tree_.collect_unchecked_nodes(1, 10), testing::ElementsAre(child));
+  tree_.confirm_move(child);
+  EXPECT_FALSE(tree_.needs_check(child, 1));
 }
 
 TEST_F(NodeTableTest, SealedInodesTakeNoNode) {
-  const Attributes directory{.inode = InodeNumber{7}, .mode = S_IFDIR | 0750, .is_sealed = true};
-  const NodeInfo info = table_.get_info(table_.bind_name(kFirstName, directory));
-  EXPECT_EQ(info.inode, directory.inode);
-  EXPECT_TRUE(info.is_sealed);
-  EXPECT_EQ(info.search_access, SearchAccess::kAlwaysRestricted);
+  const Attributes sealed{.inode = InodeNumber{7}, .mode = S_IFDIR | 0755, .is_sealed = true};
+  table_.add_lookup(get_primary_id(sealed), sealed);
   EXPECT_EQ(table_.count_nodes(), 0);
+  const NodeInfo info = table_.get_info(get_primary_id(sealed));
+  EXPECT_EQ(info.inode, sealed.inode);
+  EXPECT_TRUE(info.is_sealed && info.is_sealed_and_public);
 }
 
 TEST_F(NodeTableTest, OnlyNodesWithoutARecentLookupAreIdle) {
-  const uint64_t idle = table_.bind_name(kFirstName, kFirstFile);
-  const uint64_t active = table_.bind_name(kSecondName, kSecondFile);
-  EXPECT_THAT(table_.collect_idle_nodes(), testing::IsEmpty());
+  const uint64_t idle = bind_directory(kFirstName, kFirstDirectory);
   for (uint64_t index = 0; index < NodeTable::kRetainedNodeCount; ++index) {
-    table_.bind_name({FUSE_ROOT_ID, std::to_string(index)}, kFirstFile);
+    if (index == 1) bind_directory(kSecondName, kSecondDirectory);
+    table_.add_lookup(100 + index, {.inode = InodeNumber{100 + index}});
   }
-  EXPECT_EQ(table_.bind_name(kSecondName, kSecondFile), active);
-  EXPECT_THAT(table_.collect_idle_nodes(), testing::ElementsAre(idle));
+  bind_directory(kSecondName, kSecondDirectory);
+  EXPECT_THAT(table_.collect_idle_nodes(), testing::UnorderedElementsAre(idle, 100));
+  EXPECT_THAT(table_.collect_idle_nodes(), testing::IsEmpty());
 }
 
 TEST_F(NodeTableTest, ConcurrentUseLeavesNoNode) {
   std::vector<std::jthread> threads;
-  for (uint64_t thread_index = 0; thread_index < 4; ++thread_index) {
-    threads.emplace_back([this, thread_index] {
-      for (uint64_t round = 0; round < 50'000; ++round) {
-        const std::string source = std::to_string(round % 5);
-        const std::string target = std::to_string((round + thread_index) % 7);
-        const Attributes file{.inode = InodeNumber{round % 3 + 2}};
-        const uint64_t node_id = table_.bind_name({FUSE_ROOT_ID, source}, file);
-        table_.move_name({FUSE_ROOT_ID, source}, {FUSE_ROOT_ID, target},
-                         round % 2 == 0 ? RenameMode::kReplace : RenameMode::kExchange);
-        ASSERT_EQ(table_.get_info(node_id).inode, file.inode);
-        table_.forget_node(node_id, 1);
+  for (const Attributes& directory : {kFirstDirectory, kSecondDirectory, kFirstDirectory}) {
+    threads.emplace_back([this, directory] {
+      for (int count = 0; count < 20'000; ++count) {
+        const uint64_t node_id = bind_directory(kFirstName, directory);
+        tree_.move_name(kFirstName, kSecondName, RenameMode::kReplace);
+        tree_.forget_node(node_id, 1);
       }
     });
   }
   threads.clear();
   EXPECT_EQ(table_.count_nodes(), 0);
+}
+
+TEST(CachedSizeTest, DroppedReplyLeavesTheEarlierSizePossible) {
+  CachedSize size(10);
+  size.add_report(20, CachedSize::Clock::now());
+  EXPECT_TRUE(size.is_possible(10) && size.is_possible(20) && !size.is_exactly(20));
+  size.supersede(20);
+  EXPECT_TRUE(size.is_possible(10) && size.is_exactly(20));
+  size.extend_to(25);
+  EXPECT_TRUE(!size.is_possible(10) && size.is_exactly(25));
+}
+
+TEST(CachedSizeTest, ReplyThatOverlapsALocalChangeAddsNoSize) {
+  CachedSize size(10);
+  const auto start_time = CachedSize::Clock::now() - std::chrono::nanoseconds(1);
+  size.extend_to(20);
+  size.add_report(10, start_time);
+  EXPECT_TRUE(size.is_exactly(20));
+  size.truncate_to(5, false);
+  size.add_report(20, start_time);
+  EXPECT_TRUE(size.is_exactly(5) && !size.is_possible(20));
 }
 
 }  // namespace

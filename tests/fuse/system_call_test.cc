@@ -240,7 +240,7 @@ TEST_P(MultiUserTest, ModeOfAFifoIsEnforced) {
       EXPECT_EQ(is_refused(O_WRONLY), (denied & W_OK) != 0);
       EXPECT_EQ(is_refused(O_RDWR), denied != 0);
       EXPECT_EQ(is_refused(O_RDONLY | O_TRUNC), denied != 0);
-      EXPECT_EQ(is_refused(O_PATH), denied != 0 && uid != kUser);
+      EXPECT_FALSE(is_refused(O_PATH));
     }
   }
 }

@@ -33,7 +33,10 @@ CheckReport check_cluster(const TestCluster& cluster) {
 CheckReport wait_for_empty_heaps(const TestCluster& cluster, uint64_t reserved_record_count) {
   CheckReport report;
   EXPECT_TRUE(wait_until([&] {
-    for (int index = 0; index < cluster.get_host_count(); ++index) {
+    // An open directory holds a lock record, whose host returns it to the heap once it is idle.
+    const bool needs_reclamation =
+        !report.is_exact || report.orphan_count + report.records.retired > 0;
+    for (int index = 0; needs_reclamation && index < cluster.get_host_count(); ++index) {
       const FileDescriptor root(open(cluster.get_mount(index).c_str(), O_RDONLY | O_CLOEXEC));
       REQUIRE(fuse::reclaim_space(root.get()));
     }

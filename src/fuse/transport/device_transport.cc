@@ -66,6 +66,10 @@ class DeviceTransport final : public Transport {
     return {};
   }
 
+  void add_reader() {
+    if (auto result = request_reader(); !result) spdlog::warn(describe_error(result.error()));
+  }
+
   // Returns false if no reader was requested in time, and the thread must end.
   bool stand_by() {
     std::unique_lock lock(mutex_);
@@ -109,9 +113,11 @@ class DeviceTransport final : public Transport {
       const bool has_backlog = backlog_length >= kBacklogThreshold && has_reply(opcode);
       if (is_last_reader && (has_backlog || dispatcher_.can_block(opcode))) {
         backlog_length = 0;
-        if (auto result = request_reader(); !result) spdlog::warn(describe_error(result.error()));
+        add_reader();
       }
-      const Reply reply = dispatcher_.dispatch_request(request);
+      const Reply reply = dispatcher_.dispatch_request(request, [this] {
+        if (reader_count_ == 0) add_reader();
+      });
       if (has_reply(opcode)) send_reply(request, reply);
       if (role_ == DeviceRole::kBesideUring && !has_reply(opcode))
         std::this_thread::sleep_for(kForgetBatchTime);

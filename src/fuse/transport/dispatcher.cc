@@ -4,8 +4,14 @@
 #include "fuse/transport/thread_status.h"
 
 namespace poolfs::fuse {
+namespace {
 
-Reply Dispatcher::dispatch_request(Request& request) {
+// For an interrupted thread outside the daemon's PID namespace, whose signals are unknown.
+constexpr std::chrono::seconds kUnknownSignalDelay{30};
+
+}  // namespace
+
+Reply Dispatcher::dispatch_request(Request& request, const std::function<void()>& add_thread) {
   // The kernel orders a reply before the requests that use its node ID or file handle.
   const ExternallyOrderedScope ordered_scope(this);
   const fuse_in_header& header = request.header;
@@ -14,7 +20,14 @@ Reply Dispatcher::dispatch_request(Request& request) {
     return 0;
   }
   if (header.opcode == FUSE_NOTIFY_REPLY) return make_error(ENOSYS);
-  if (!handler_.can_block(header.opcode)) return handler_.handle_request(request);
+  if (!handler_.can_block(header.opcode)) {
+    const std::function<void()>* pending_call = &add_thread;
+    request.prepare_wait = [this, &pending_call] {
+      if (pending_call != nullptr) (*std::exchange(pending_call, nullptr))();
+      return stop_source_.get_token();
+    };
+    return handler_.handle_request(request);
+  }
 
   std::unique_lock lock(mutex_);
   const auto position = blocking_requests_.insert(
@@ -24,30 +37,32 @@ Reply Dispatcher::dispatch_request(Request& request) {
     interrupt_request(*position);
   }
   request.stop_token = position->stop_source.get_token();
+  request.prepare_wait = [&request] { return request.stop_token; };
   lock.unlock();
   Reply reply = handler_.handle_request(request);
   lock.lock();
   blocking_requests_.erase(position);
   // Without a signal, the kernel would turn EINTR into its internal ERESTARTSYS and return that.
-  if (is_stopping_ && !reply && reply.error().code == EINTR) return make_error(ENOTCONN);
+  if (stop_source_.stop_requested() && !reply && reply.error().code == EINTR)
+    return make_error(ENOTCONN);
   return reply;
 }
 
-void Dispatcher::stop_overdue_requests() {
+void Dispatcher::stop_killed_requests() {
   const std::scoped_lock lock(mutex_);
   for (BlockingRequest& request : blocking_requests_) {
     // Over io_uring, the kernel sends no interrupt for a signal that preceded the delivery.
-    if (!std::exchange(request.was_checked_for_signals, true) && !request.deadline &&
+    if (!std::exchange(request.was_checked_for_signals, true) && !request.interrupt_time &&
         has_pending_signal(request.thread_id)) {
       interrupt_request(request);
     }
-    if (request.deadline && *request.deadline <= Clock::now()) request.stop_source.request_stop();
+    if (is_killed(request)) request.stop_source.request_stop();
   }
 }
 
 void Dispatcher::stop_all_requests() {
   const std::scoped_lock lock(mutex_);
-  is_stopping_ = true;
+  stop_source_.request_stop();
   for (BlockingRequest& request : blocking_requests_) request.stop_source.request_stop();
 }
 
@@ -62,11 +77,15 @@ void Dispatcher::record_interrupt(uint64_t unique) {
 }
 
 void Dispatcher::interrupt_request(BlockingRequest& request) {
-  if (request.opcode == FUSE_SETLKW) {
-    request.stop_source.request_stop();
-  } else {
-    request.deadline = Clock::now() + kInterruptDelay;
-  }
+  request.interrupt_time = Clock::now();
+  if (request.opcode == FUSE_SETLKW) request.stop_source.request_stop();
+}
+
+// The kernel sends one interrupt, for the first signal, so a later fatal one must be polled for.
+bool Dispatcher::is_killed(const BlockingRequest& request) {
+  if (!request.interrupt_time) return false;
+  if (request.thread_id == 0) return *request.interrupt_time + kUnknownSignalDelay <= Clock::now();
+  return has_fatal_signal(request.thread_id);
 }
 
 }  // namespace poolfs::fuse

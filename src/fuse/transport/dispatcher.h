@@ -12,20 +12,19 @@ namespace poolfs::fuse {
 // Runs requests on the handler, and connects each FUSE_INTERRUPT to its request's stop token.
 //
 // The kernel sends an interrupt for every handled signal, and does not restart a file system call
-// that fails with EINTR. Programs expect EINTR from a wait for a lock, but not from stat() or
-// read(), so other requests are stopped only if they still run kInterruptDelay later.
+// that fails with EINTR. Programs expect EINTR from a wait for a lock, but not from readdir() or
+// read(), so other requests are stopped only by a signal that ends the process.
 class Dispatcher {
  public:
-  static constexpr std::chrono::milliseconds kInterruptDelay{500};
-
   explicit Dispatcher(RequestHandler& handler) : handler_(handler) {}
 
   bool can_block(uint32_t opcode) const {
     return opcode != FUSE_INTERRUPT && opcode != FUSE_NOTIFY_REPLY && handler_.can_block(opcode);
   }
-  Reply dispatch_request(Request& request);
+  // `add_thread` is called at most once, if a request waits although it cannot block.
+  Reply dispatch_request(Request& request, const std::function<void()>& add_thread = {});
   // Must be called periodically.
-  void stop_overdue_requests();
+  void stop_killed_requests();
   // For the end of the session.
   void stop_all_requests();
 
@@ -38,15 +37,16 @@ class Dispatcher {
     uint32_t thread_id = 0;
     bool was_checked_for_signals = false;
     std::stop_source stop_source{};
-    std::optional<Clock::time_point> deadline{};
+    std::optional<Clock::time_point> interrupt_time{};
   };
 
   void record_interrupt(uint64_t unique);
   static void interrupt_request(BlockingRequest& request);
+  static bool is_killed(const BlockingRequest& request);
 
   RequestHandler& handler_;
   std::mutex mutex_;
-  bool is_stopping_ = false;
+  std::stop_source stop_source_;
   std::list<BlockingRequest> blocking_requests_;
   // An interrupt can overtake its request, which another thread has read. Indexed by a hash of the
   // request ID.

@@ -22,7 +22,7 @@ namespace {
 constexpr const char* kFileSystemType = "fuse.poolfs";
 
 // Returns st_dev without a request to any daemon, or 0.
-dev_t get_device_number(const std::filesystem::path& path) {
+dev_t read_device_number(const std::filesystem::path& path) {
   struct statx status {};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return 0;
   return makedev(status.stx_dev_major, status.stx_dev_minor);
@@ -75,7 +75,7 @@ Result<FileDescriptor> receive_descriptor(int socket) {
 
 std::string format_access_options(const KernelMountOptions& options) {
   return fmt::format("{}{}", options.should_allow_other ? ",allow_other" : "",
-                     options.has_kernel_permissions ? ",default_permissions" : "");
+                     options.has_kernel_permissions() ? ",default_permissions" : "");
 }
 
 Result<FileDescriptor> mount_with_fusermount(const std::filesystem::path& mount_point,
@@ -163,14 +163,14 @@ KernelMount::KernelMount(std::filesystem::path mount_point, KernelMountOptions o
     : mount_point_(std::move(mount_point)),
       options_(std::move(options)),
       device_(std::move(device)),
-      device_number_(get_device_number(mount_point_)) {}
+      device_number_(read_device_number(mount_point_)) {}
 
 void KernelMount::unmount() {
   const dev_t device_number = std::exchange(device_number_, 0);
   // After an unmount by someone else, a later mount may have been given the same device number.
   pollfd connection{.fd = device_.get(), .events = 0, .revents = 0};
   const bool is_connected = poll(&connection, 1, 0) == 0;
-  if (device_number == 0 || !is_connected || get_device_number(mount_point_) != device_number)
+  if (device_number == 0 || !is_connected || read_device_number(mount_point_) != device_number)
     return;
   if (auto detached = detach_mount(mount_point_, options_); !detached) {
     spdlog::error(describe_error(detached.error()));

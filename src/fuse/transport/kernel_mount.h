@@ -15,12 +15,15 @@ struct KernelMountOptions {
   std::string source{};  // The first column of /proc/mounts.
   bool is_read_only = false;
   bool should_allow_other = false;
-  // The kernel checks permissions too, which alone covers every way to open a FIFO or socket. Off
-  // because each check costs a GETATTR (journal/fuse-permissions.md). Turn it on where users who do
-  // not trust each other keep FIFOs or sockets in directories that others may search.
-  bool has_kernel_permissions = false;
+  bool should_force_kernel_permissions = false;
   // Mounts and unmounts through the setuid helper instead of the system calls.
   bool should_use_fusermount = geteuid() != 0;
+
+  // Only the kernel's own checks protect the users of one mount from each other. Each costs a
+  // GETATTR, so a mount for one user omits them (journal/fuse-permissions.md).
+  bool has_kernel_permissions() const {
+    return should_allow_other || should_force_kernel_permissions;
+  }
 };
 
 // Unmounts without a request to the daemon, also while files are open.
@@ -43,6 +46,8 @@ class KernelMount {
   ~KernelMount() { unmount(); }
 
   int get_device() const { return device_.get(); }
+  const std::filesystem::path& get_mount_point() const { return mount_point_; }
+  dev_t get_device_number() const { return device_number_; }
   const KernelMountOptions& get_options() const { return options_; }
   // Also works while files are open. Does nothing if `mount_point` no longer leads to this mount.
   void unmount();

@@ -29,6 +29,19 @@ Result<void> prune_nodes(int device, std::span<const uint64_t> node_ids) {
                            std::as_bytes(node_ids));
 }
 
+Result<void> invalidate_pages(int device, uint64_t node_id, uint64_t offset, uint64_t size) {
+  const fuse_notify_inval_inode_out arguments{node_id, static_cast<int64_t>(offset),
+                                              static_cast<int64_t>(size)};
+  Result<void> result = send_notification(device, FUSE_NOTIFY_INVAL_INODE, arguments);
+  // An inode that the kernel has evicted has no pages.
+  return !result && result.error().code == ENOENT ? Result<void>() : result;
+}
+
+Result<void> invalidate_attributes(int device, uint64_t node_id) {
+  return send_notification(device, FUSE_NOTIFY_INVAL_INODE,
+                           fuse_notify_inval_inode_out{.ino = node_id, .off = -1, .len = 0});
+}
+
 Result<void> request_empty_reply(int device, uint64_t node_id, uint64_t unique) {
   fuse_notify_retrieve_out arguments{};
   arguments.notify_unique = unique;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <span>
 #include <stop_token>
 #include <string_view>
@@ -14,6 +15,9 @@ namespace poolfs::fuse {
 // The number of bytes written to Request::reply_buffer, or the errno for the kernel.
 using Reply = Result<size_t>;
 
+// Called before a wait for another request. Returns the token that ends the wait.
+using PrepareWait = std::function<std::stop_token()>;
+
 // One request, independent of its transport. The take_ functions consume it in wire order.
 struct Request {
   fuse_in_header header{};
@@ -23,6 +27,8 @@ struct Request {
   // Holds kMaxPayloadSize bytes. It overlaps `payload`: writing a reply invalidates names and data.
   std::span<std::byte> reply_buffer{};
   std::stop_token stop_token{};
+  // Makes the transport keep another thread available, also if can_block() denied the need.
+  PrepareWait prepare_wait{};
 
   template <typename T>
   T take_arguments() {

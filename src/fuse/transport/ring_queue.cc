@@ -64,31 +64,42 @@ Result<void> RingQueue::serve_requests(Ring& ring) {
   while (!threads_.is_stopping()) {
     std::optional<Request> request = TRY(ring.wait_for_request());
     if (!request) continue;
-    ring.queue_reply(*request, dispatcher_.can_block(request->header.opcode)
-                                   ? run_blocking_request(*request)
-                                   : dispatcher_.dispatch_request(*request));
+    ring.queue_reply(*request, run_request(*request));
   }
   return {};
 }
 
-Reply RingQueue::run_blocking_request(Request& request) {
+Reply RingQueue::run_request(Request& request) {
+  const uint32_t opcode = request.header.opcode;
+  // The callback captures no more than std::function stores without an allocation.
+  struct {
+    const fuse_in_header& header;
+    bool is_blocked;
+  } state{request.header, dispatcher_.can_block(opcode)};
+  const auto add_thread = [this, &state] {
+    state.is_blocked = true;
+    begin_blocking(state.header);
+  };
+  // Without spare threads, a wait for the network delays this queue, and one for a lock could
+  // deadlock it.
+  const bool is_refused =
+      state.is_blocked && !begin_blocking(state.header) && opcode == FUSE_SETLKW;
+  Reply reply = is_refused ? make_error(ENOLCK) : dispatcher_.dispatch_request(request, add_thread);
+  if (state.is_blocked) ++unblocked_thread_count_;
+  return reply;
+}
+
+bool RingQueue::begin_blocking(const fuse_in_header& header) {
   --unblocked_thread_count_;
   const Result<bool> has_added_threads = add_threads(kSpareThreadCount);
   if (!has_added_threads) log_failure(tl::make_unexpected(has_added_threads.error()));
-  const fuse_in_header& header = request.header;
-  const bool is_lock_wait = header.opcode == FUSE_SETLKW;
   // A request that found every entry occupied is fetched only by a commit, never by a registration,
   // and may be the unlock that this request is about to wait for. So cause a commit. The kernel
   // refuses unless the node is a regular file; the next request on this CPU then does it.
-  if (is_lock_wait || has_added_threads.value_or(false)) {
+  if (header.opcode == FUSE_SETLKW || has_added_threads.value_or(false)) {
     request_empty_reply(device_, header.nodeid, header.unique | kNotificationIdBit);
   }
-  // Without spare threads, a wait for the network delays this queue, and one for a lock could
-  // deadlock it.
-  Reply reply = is_lock_wait && !has_added_threads ? make_error(ENOLCK)
-                                                   : dispatcher_.dispatch_request(request);
-  ++unblocked_thread_count_;
-  return reply;
+  return has_added_threads.has_value();
 }
 
 void RingQueue::log_failure(const Result<void>& result) const {

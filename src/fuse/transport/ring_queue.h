@@ -27,7 +27,9 @@ class RingQueue {
   // Returns true if it added any.
   Result<bool> add_threads(int min_unblocked_count);
   Result<void> serve_requests(Ring& ring);
-  Reply run_blocking_request(Request& request);
+  Reply run_request(Request& request);
+  // Counts this thread as blocked. Returns false if the queue lacks its spare threads.
+  bool begin_blocking(const fuse_in_header& header);
   void log_failure(const Result<void>& result) const;
 
   std::unique_ptr<Ring> first_ring_;

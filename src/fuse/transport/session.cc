@@ -16,6 +16,7 @@ namespace {
 
 // Linux 5.11, the first that lets the daemon clear setuid bits for write, truncate and chown.
 constexpr uint32_t kOldestMinorVersion = 33;
+constexpr std::chrono::milliseconds kTickInterval{250};
 // Read-ahead, write-back and RELEASE. On a remote host, each takes a thread.
 constexpr uint16_t kMaxBackgroundRequestCount = 16;
 // By default each thread gets an arena of its own, which keeps the memory of its busiest moment.
@@ -26,7 +27,7 @@ constexpr int kMaxMallocArenaCount = 4;
 constexpr uint64_t kRequestedFlags =
     FUSE_INIT_EXT | FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_MAX_PAGES | FUSE_ATOMIC_O_TRUNC |
     FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_HAS_IOCTL_DIR |
-    FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 | kInitDirectIoAllowMmap;
+    FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 | kInitDirectIoAllowMmap;
 
 sigset_t get_termination_signals() {
   sigset_t signals;
@@ -101,8 +102,8 @@ Result<void> Session::wait_for_end() {
   if (!signal_event.is_valid()) return make_system_error("signalfd");
   std::array<pollfd, 2> events{
       {{signal_event.get(), POLLIN, 0}, {disconnect_event_.get(), POLLIN, 0}}};
-  while (poll(events.data(), events.size(), Dispatcher::kInterruptDelay.count() / 2) <= 0) {
-    dispatcher_.stop_overdue_requests();
+  while (poll(events.data(), events.size(), kTickInterval.count()) <= 0) {
+    dispatcher_.stop_killed_requests();
     if (uring_transport_) uring_transport_->advance_tick();
   }
   return {};

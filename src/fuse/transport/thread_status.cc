@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <csignal>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -51,6 +52,19 @@ bool has_pending_signal(uint32_t thread_id) {
   if (status.read_number("Threads", std::dec) == 1)
     signals |= status.read_number("ShdPnd", std::hex);
   return (signals & ~status.read_number("SigBlk", std::hex)) != 0;
+}
+
+bool has_fatal_signal(uint32_t thread_id) {
+  const ThreadStatus status(thread_id);
+  uint64_t signals =
+      status.read_number("SigPnd", std::hex) | status.read_number("ShdPnd", std::hex);
+  for (const char* label : {"SigBlk", "SigIgn", "SigCgt"})
+    signals &= ~status.read_number(label, std::hex);
+  for (const int harmless_signal :
+       {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}) {
+    signals &= ~(uint64_t{1} << (harmless_signal - 1));
+  }
+  return signals != 0;
 }
 
 std::optional<SystemCall> read_system_call(uint32_t thread_id) {

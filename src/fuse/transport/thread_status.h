@@ -14,6 +14,9 @@ bool has_supplementary_group(uint32_t thread_id, uint32_t gid);
 // True if a signal is pending that this thread, and no other, will take.
 bool has_pending_signal(uint32_t thread_id);
 
+// True if a signal is pending that will end the thread's process.
+bool has_fatal_signal(uint32_t thread_id);
+
 struct SystemCall {
   int number = 0;
   std::array<uint64_t, 6> arguments{};

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <optional>
+
+namespace poolfs::fuse {
+
+// Bounds the size that the kernel caches for a file, from which it computes the offset of an append
+// and the end of the file for asynchronous reads. The daemon cannot know it exactly: the kernel
+// silently drops the attributes in a reply that overlapped another request on that file.
+//
+// 1. The cached size is in `current_`.
+// 2. A WRITE or SETATTR that has not been answered yet was computed from a size in `current_` or in
+//    `superseded_`. The kernel runs one append or truncation of a file at a time, so the end of
+//    one empties `superseded_`.
+class CachedSize {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  explicit CachedSize(uint64_t size) : latest_(size), current_{size, size} {}
+
+  // The size that the kernel has unless it dropped a reply.
+  uint64_t get_latest() const { return latest_; }
+  uint64_t get_upper_bound() const { return current_.high; }
+  bool is_exactly(uint64_t size) const { return current_.low == size && current_.high == size; }
+  // Whether a request in progress may have been computed from `size`.
+  bool is_possible(uint64_t size) const {
+    return current_.contains(size) || (superseded_ && superseded_->contains(size));
+  }
+  // Like is_possible(), but ignores the sizes that only a race between replies can have left.
+  bool is_probable(uint64_t size) const {
+    return size == latest_ || current_.has_bound(size) ||
+           (superseded_ && superseded_->has_bound(size));
+  }
+  uint64_t get_change_count() const { return change_count_; }
+
+  // For the attributes in the reply to a request that began at `start_time`.
+  void add_report(uint64_t size, Clock::time_point start_time) {
+    // The kernel keeps the effect of a local change that overlaps the request.
+    if (start_time < truncation_time_) return;
+    latest_ = start_time < extension_time_ ? std::max(size, current_.low) : size;
+    current_ = current_.merge({latest_, latest_});
+    ++change_count_;
+  }
+
+  // For a write or fallocate up to the offset `end`, which is 0 if it failed.
+  void extend_to(uint64_t end) {
+    latest_ = std::max(latest_, end);
+    current_ = {std::max(current_.low, end), std::max(current_.high, end)};
+    superseded_.reset();
+    extension_time_ = Clock::now();
+    ++change_count_;
+  }
+
+  // For a size that the kernel is known to have, while a WRITE may be in progress.
+  void supersede(uint64_t size) {
+    if (!is_exactly(size)) superseded_ = superseded_.value_or(current_).merge(current_);
+    latest_ = size;
+    current_ = {size, size};
+    ++change_count_;
+  }
+
+  // For a reply whose size the kernel takes in any case.
+  void truncate_to(uint64_t size, bool is_write_possible) {
+    supersede(size);
+    if (!is_write_possible) superseded_.reset();
+    truncation_time_ = Clock::now();
+  }
+
+ private:
+  struct Interval {
+    uint64_t low = 0;
+    uint64_t high = 0;
+
+    bool contains(uint64_t size) const { return low <= size && size <= high; }
+    bool has_bound(uint64_t size) const { return size == low || size == high; }
+    Interval merge(const Interval& other) const {
+      return {std::min(low, other.low), std::max(high, other.high)};
+    }
+  };
+
+  uint64_t latest_;
+  Interval current_;
+  std::optional<Interval> superseded_;
+  Clock::time_point extension_time_{};
+  Clock::time_point truncation_time_{};
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace poolfs::fuse

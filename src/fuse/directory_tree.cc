@@ -1,0 +1,194 @@
+#include "fuse/directory_tree.h"
+
+#include <algorithm>
+
+namespace poolfs::fuse {
+
+DirectoryTree::Binding DirectoryTree::bind_directory(const BindingKey& key,
+                                                     const Attributes& directory, Version version,
+                                                     uint64_t refused_id) {
+  const std::scoped_lock lock(mutex_);
+  uint64_t node_id = get_preferred_id(directory.inode);
+  const auto is_move = [&](const Node* node) {
+    return node != nullptr && (node->link.parent_id != key.parent_id || !node->is_move_confirmed);
+  };
+  if (const Node* known = find_node(node_id);
+      node_id == refused_id || (known != nullptr && known->is_removed) ||
+      (is_move(known) && is_ancestor(node_id, key.parent_id))) {
+    node_id = preferred_aliases_[directory.inode] = nodes_.generate_alias_id();
+  }
+  const Binding binding{node_id, is_move(find_node(node_id))};
+  Node& node = directories_[node_id];
+  if (find_node(key) != &node) {
+    node.link.node_id = node_id;
+    node.link.inode = directory.inode;
+    attach_node(node, key);
+  }
+  node.link.is_pinned = directory.is_pinned;
+  node.is_move_confirmed = !binding.is_move;
+  const Node* parent = find_node(key.parent_id);
+  if (parent == nullptr || !needs_check(*parent, version)) node.link.checked_version = version;
+  nodes_.add_lookup(node_id, directory);
+  return binding;
+}
+
+std::optional<DirectoryTree::Link> DirectoryTree::rebind_name(const BindingKey& key) {
+  const std::scoped_lock lock(mutex_);
+  const Node* node = find_node(key);
+  if (node == nullptr) return std::nullopt;
+  nodes_.add_lookup(node->link.node_id, {.inode = node->link.inode, .mode = S_IFDIR});
+  return node->link;
+}
+
+void DirectoryTree::confirm_move(uint64_t node_id) {
+  const std::scoped_lock lock(mutex_);
+  if (Node* node = find_node(node_id)) node->is_move_confirmed = true;
+}
+
+void DirectoryTree::unbind_name(const BindingKey& key) {
+  const std::scoped_lock lock(mutex_);
+  detach_node(find_node(key));
+}
+
+void DirectoryTree::remove_name(const BindingKey& key) {
+  const std::scoped_lock lock(mutex_);
+  Node* node = find_node(key);
+  if (node != nullptr) node->is_removed = true;
+  detach_node(node);
+}
+
+void DirectoryTree::move_name(const BindingKey& source, const BindingKey& target, RenameMode mode) {
+  const std::scoped_lock lock(mutex_);
+  Node* moved = find_node(source);
+  Node* replaced = find_node(target);
+  detach_node(replaced);
+  if (moved != nullptr) {
+    attach_node(*moved, target);
+    moved->is_move_confirmed = true;
+  }
+  if (replaced == nullptr || replaced == moved) return;
+  replaced->is_removed = mode != RenameMode::kExchange;
+  if (mode == RenameMode::kExchange) attach_node(*replaced, source);
+}
+
+void DirectoryTree::forget_node(uint64_t node_id, uint64_t lookup_count) {
+  const std::scoped_lock lock(mutex_);
+  if (!nodes_.forget_node(node_id, lookup_count)) return;
+  Node* node = find_node(node_id);
+  if (node == nullptr) return;
+  detach_node(node);
+  if (get_preferred_id(node->link.inode) == node_id) preferred_aliases_.erase(node->link.inode);
+  directories_.erase(node_id);
+}
+
+std::vector<DirectoryTree::Link> DirectoryTree::copy_chain(uint64_t node_id) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Link> chain;
+  for (const Node* node = find_node(node_id); node != nullptr && chain.size() < directories_.size();
+       node = find_node(node->link.parent_id)) {
+    chain.push_back(node->link);
+    chain.back().is_attached = node->link.is_attached && node->is_move_confirmed;
+  }
+  return chain;
+}
+
+bool DirectoryTree::needs_check(uint64_t node_id, Version version) {
+  const std::scoped_lock lock(mutex_);
+  const Node* node = find_node(node_id);
+  return node != nullptr && needs_check(*node, version);
+}
+
+std::vector<uint64_t> DirectoryTree::collect_unchecked_nodes(Version version, size_t max_count) {
+  // Bounds the time for which lookups wait for the lock.
+  const size_t max_visited_count = 8 * max_count;
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint64_t> node_ids;
+  auto position = directories_.upper_bound(last_collected_id_);
+  for (size_t count = 0;
+       count < std::min(directories_.size(), max_visited_count) && node_ids.size() < max_count;
+       ++count, ++position) {
+    if (position == directories_.end()) position = directories_.begin();
+    last_collected_id_ = position->first;
+    if (needs_check(position->second, version)) node_ids.push_back(position->first);
+  }
+  return node_ids;
+}
+
+bool DirectoryTree::has_movable_directory() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(
+      directories_, [](const auto& element) { return needs_check(element.second, std::nullopt); });
+}
+
+void DirectoryTree::mark_checked(uint64_t node_id, Version version) {
+  const std::scoped_lock lock(mutex_);
+  if (Node* node = find_node(node_id)) {
+    node->link.checked_version = version;
+    node->is_move_confirmed = true;
+  }
+}
+
+bool DirectoryTree::prefer_node(uint64_t node_id) {
+  const std::scoped_lock lock(mutex_);
+  const Node* node = find_node(node_id);
+  if (node == nullptr || node->is_removed) return false;
+  if (get_preferred_id(node->link.inode) != node_id) preferred_aliases_[node->link.inode] = node_id;
+  return true;
+}
+
+bool DirectoryTree::is_preferred(uint64_t node_id) {
+  const std::scoped_lock lock(mutex_);
+  const Node* node = find_node(node_id);
+  return node != nullptr && get_preferred_id(node->link.inode) == node_id;
+}
+
+DirectoryTree::Node* DirectoryTree::find_node(uint64_t node_id) {
+  const auto position = directories_.find(node_id);
+  return position != directories_.end() ? &position->second : nullptr;
+}
+
+DirectoryTree::Node* DirectoryTree::find_node(const BindingKey& key) {
+  const auto position = attached_.find(key);
+  return position != attached_.end() ? position->second : nullptr;
+}
+
+uint64_t DirectoryTree::get_preferred_id(InodeNumber inode) const {
+  const auto alias = preferred_aliases_.find(inode);
+  return alias != preferred_aliases_.end() ? alias->second : static_cast<uint64_t>(inode);
+}
+
+bool DirectoryTree::is_ancestor(uint64_t node_id, uint64_t descendant_id) {
+  const Node* node = find_node(descendant_id);
+  for (size_t depth = 0; node != nullptr && depth < directories_.size(); ++depth) {
+    if (node->link.node_id == node_id) return true;
+    node = find_node(node->link.parent_id);
+  }
+  return false;
+}
+
+void DirectoryTree::attach_node(Node& node, const BindingKey& key) {
+  detach_node(&node);
+  detach_node(find_node(key));
+  node.link.parent_id = key.parent_id;
+  node.link.name = key.name;
+  node.link.is_attached = true;
+  attached_[{key.parent_id, node.link.name}] = &node;
+}
+
+void DirectoryTree::detach_node(Node* node) {
+  if (node == nullptr) return;
+  if (const BindingKey key{node->link.parent_id, node->link.name}; find_node(key) == node) {
+    attached_.erase(key);
+  }
+  node->link.is_attached = false;
+  node->link.checked_version.reset();
+}
+
+bool DirectoryTree::needs_check(const Node& node, Version version) {
+  if (node.is_removed) return false;
+  if (!node.is_move_confirmed) return true;
+  if (node.link.is_pinned && node.link.is_attached) return false;
+  return !version || node.link.checked_version != version;
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,171 @@
+#include "fuse/file_cache.h"
+
+#include <fcntl.h>
+
+#include <thread>
+
+namespace poolfs::fuse {
+namespace {
+
+using Clock = WritableMapping::Clock;
+
+constexpr size_t kMaxCopiedPageCount = (size_t{256} << 20) / kBlockSize;
+// Before Linux 6.16, munmap() and an invalidation do not wait for a write-back that has started.
+// Its WRITEs arrive back to back, so a pause of this length shows that they have ended.
+constexpr std::chrono::milliseconds kWriteBackPause{5};
+
+// Runs `change` with a copy of the file's content version, which `change` may advance.
+template <typename Change>
+auto track_content_version(FileNode& file, const Change& change) {
+  uint64_t old_version = file.content_version;
+  uint64_t version = old_version;
+  auto result = change(version);
+  file.content_version.compare_exchange_strong(old_version, version);
+  return result;
+}
+
+// One pass writes each page at most once, which bounds the wait if others keep starting new ones.
+void wait_for_write_back(FileNode& file) {
+  std::optional<uint64_t> final_count;
+  while (true) {
+    std::unique_lock lock(file.mapping_mutex);
+    if (!file.mapping) return;
+    const uint64_t count = file.mapping->count_written_pages();
+    if (!final_count) final_count = count + file.mapping->count_pages();
+    const auto end_time = file.mapping->get_write_time() + kWriteBackPause;
+    if (count >= *final_count || end_time <= Clock::now()) return;
+    lock.unlock();
+    std::this_thread::sleep_until(end_time);
+  }
+}
+
+}  // namespace
+
+void FileCache::add_handle(FileNode& file, bool is_read_write) {
+  ++file.handle_count;
+  if (is_read_write) ++file.read_write_handle_count;
+}
+
+void FileCache::remove_handle(FileNode& file, bool is_read_write) {
+  --file.handle_count;
+  if (!is_read_write || --file.read_write_handle_count > 0) return;
+  const std::scoped_lock lock(file.mapping_mutex);
+  if (file.read_write_handle_count > 0) return;
+  file.has_mapping = false;
+  file.mapping.reset();
+}
+
+void FileCache::report_size(FileNode& file, uint64_t size,
+                            CachedSize::Clock::time_point start_time) {
+  file.update_size([&](CachedSize& cached_size) {
+    cached_size.add_report(size, start_time);
+    // Nothing uses the size of a closed file, and OPEN compares it with the pool's.
+    if (file.handle_count == 0) cached_size = CachedSize(cached_size.get_latest());
+  });
+}
+
+// mmap() drops the file's pages, so one that was read without an O_RDWR handle takes no store.
+Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offset,
+                                     std::span<std::byte> buffer, const PrepareWait& prepare_wait) {
+  const uint64_t read_index = ++file.page_read_count;
+  const Caller caller{.stop_token = prepare_wait()};
+  std::unique_lock lock(file.mapping_mutex);
+  if (file.read_write_handle_count == 0) {
+    lock.unlock();
+    return source.read(caller, offset, buffer);
+  }
+  if (!file.mapping) {
+    file.mapping =
+        std::make_unique<WritableMapping>(TRY(file_system_.open(caller, file.inode, O_RDWR)));
+    file.has_mapping = true;
+  }
+  return track_content_version(file, [&](uint64_t& version) {
+    return file.mapping->read_pages(caller, offset, buffer, read_index,
+                                    file.copy_size().get_upper_bound(), version);
+  });
+}
+
+Result<void> FileCache::write_pages(FileNode& file, uint64_t offset,
+                                    std::span<const std::byte> data,
+                                    const PrepareWait& prepare_wait) {
+  const Caller caller{.stop_token = prepare_wait()};
+  const std::scoped_lock lock(file.mapping_mutex);
+  if (!file.mapping) return make_error(EIO, "the kernel wrote back a page that it never read");
+  return track_content_version(file, [&](uint64_t& version) {
+    return file.mapping->write_pages(caller, offset, data, version);
+  });
+}
+
+Result<void> FileCache::invalidate_pages(FileNode& file, uint64_t offset, uint64_t size,
+                                         const PrepareWait& prepare_wait) {
+  if (!file.has_pages()) return {};
+  const std::stop_token stop_token = prepare_wait();
+  const uint64_t read_count = file.page_read_count;
+  const bool is_whole_file = offset == 0 && size == 0;
+  if (is_whole_file) wait_for_write_back(file);
+  TRY(invalidator_.invalidate_pages(file.node_id, offset, size, stop_token));
+  if (!is_whole_file) return {};
+  const std::scoped_lock lock(file.mapping_mutex);
+  file.invalidated_read_count = std::max<uint64_t>(file.invalidated_read_count, read_count);
+  if (file.mapping) file.mapping->forget_pages(read_count);
+  return {};
+}
+
+Result<void> FileCache::save_stores(FileNode& file, const PrepareWait& prepare_wait) {
+  return file.has_mapping ? invalidate_pages(file, 0, 0, prepare_wait) : Result<void>();
+}
+
+Result<void> FileCache::limit_memory(FileNode& file, const PrepareWait& prepare_wait) {
+  std::unique_lock lock(file.mapping_mutex);
+  if (!file.mapping || file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
+  lock.unlock();
+  return save_stores(file, prepare_wait);
+}
+
+Result<Attributes> FileCache::set_modify_time(FileNode& file, bool is_truncation,
+                                              const std::function<Result<Attributes>()>& set_time,
+                                              const PrepareWait& prepare_wait) {
+  if (!file.has_mapping) return set_time();
+  prepare_wait();
+  std::unique_lock lock(file.mapping_mutex);
+  const Attributes attributes = TRY(set_time());
+  if (file.mapping) file.mapping->keep_modify_time(file.page_read_count);
+  lock.unlock();
+  // A later store then reads its page again, and so sets the time.
+  if (!is_truncation) TRY(save_stores(file, prepare_wait));
+  return attributes;
+}
+
+Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attributes,
+                                          const PrepareWait& prepare_wait) {
+  if (file.content_version == attributes.content_version) return {};
+  TRY(invalidate_pages(file, 0, 0, prepare_wait));
+  file.content_version = attributes.content_version;
+  return {};
+}
+
+Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attributes,
+                                         const PrepareWait& prepare_wait) {
+  const CachedSize size = file.copy_size();
+  if (!size.is_exactly(attributes.size)) {
+    const Result<void> result = refresh_size(file, prepare_wait);
+    if (!result && size.get_latest() != attributes.size) return result;
+  }
+  return synchronize_pages(file, attributes, prepare_wait);
+}
+
+Result<void> FileCache::refresh_size(FileNode& file, const PrepareWait& prepare_wait) {
+  const uint64_t change_count = file.copy_size().get_change_count();
+  const Result<uint64_t> kernel_size = client_.refresh_size(file.node_id, prepare_wait());
+  if (!kernel_size) {
+    return make_error(ESTALE, "cannot give the kernel a file's new size: {}",
+                      describe_error(kernel_size.error()));
+  }
+  file.update_size([&](CachedSize& size) {
+    // The lookup of the refresh is one change.
+    if (size.get_change_count() == change_count + 1) size.supersede(*kernel_size);
+  });
+  return {};
+}
+
+}  // namespace poolfs::fuse

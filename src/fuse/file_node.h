@@ -1,0 +1,54 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "fuse/cached_size.h"
+#include "fuse/writable_mapping.h"
+
+namespace poolfs::fuse {
+
+// What the kernel caches of a mutable regular file. FileCache keeps it in step with the pool.
+struct FileNode {
+  FileNode(uint64_t id, const Attributes& attributes)
+      : node_id(id),
+        inode(attributes.inode),
+        content_version(attributes.content_version),
+        size_(attributes.size) {}
+
+  CachedSize copy_size() {
+    const std::scoped_lock lock(size_mutex_);
+    return size_;
+  }
+
+  template <typename Update>
+  void update_size(const Update& update) {
+    const std::scoped_lock lock(size_mutex_);
+    update(size_);
+  }
+
+  bool has_pages() const { return page_read_count != invalidated_read_count; }
+
+  const uint64_t node_id;
+  const InodeNumber inode;
+  std::atomic<uint32_t> handle_count = 0;
+  std::atomic<uint32_t> read_write_handle_count = 0;
+
+  // Counts the READs into the page cache. The pages of the first `invalidated_read_count` are gone.
+  std::atomic<uint64_t> page_read_count = 0;
+  std::atomic<uint64_t> invalidated_read_count = 0;
+  // Every cached page has the content of this version, or of a later one.
+  std::atomic<uint64_t> content_version;
+
+  // Guards `mapping`. It is held across pool accesses, but never across an invalidation.
+  std::mutex mapping_mutex;
+  std::unique_ptr<WritableMapping> mapping;
+  std::atomic<bool> has_mapping = false;
+
+ private:
+  std::mutex size_mutex_;
+  CachedSize size_;
+};
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,45 @@
+// The kernel's node ID of a file is its inode number. So all names of a file share one kernel
+// inode, and an ID never comes to mean another file, not even in an old file handle.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <string_view>
+
+#include "fuse/transport/protocol.h"
+#include "poolfs/types.h"
+
+namespace poolfs::fuse {
+
+static_assert(static_cast<uint64_t>(kRootInode) == FUSE_ROOT_ID);
+
+// An alias is a second kernel inode for one file. NodeTable resolves it.
+inline constexpr uint64_t kAliasBit = uint64_t{1} << 63;
+// A sealed inode never changes, so the daemon keeps nothing about it but these bits.
+inline constexpr uint64_t kSealedBit = uint64_t{1} << 61;
+inline constexpr uint64_t kPublicBit = uint64_t{1} << 60;
+
+constexpr bool is_sealed_id(uint64_t node_id) { return node_id >> 61 == 1; }
+
+// Whether the kernel may skip the search permission check of a directory, by caching its entries.
+constexpr bool is_always_public(const Attributes& directory) {
+  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  return (directory.is_sealed || directory.is_pinned) &&
+         (directory.mode & kSearchBits) == kSearchBits;
+}
+
+constexpr uint64_t get_primary_id(const Attributes& attributes) {
+  const auto node_id = static_cast<uint64_t>(attributes.inode);
+  if (!attributes.is_sealed || attributes.inode == kRootInode) return node_id;
+  return node_id | kSealedBit | (is_always_public(attributes) ? kPublicBit : 0);
+}
+
+// A name in the directory that the kernel knows as node `parent_id`.
+struct BindingKey {
+  uint64_t parent_id = 0;
+  std::string_view name;
+
+  auto operator<=>(const BindingKey&) const = default;
+};
+
+}  // namespace poolfs::fuse

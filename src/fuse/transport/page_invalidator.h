@@ -1,0 +1,37 @@
+#pragma once
+
+#include <mutex>
+
+#include "fuse/transport/isolated_thread.h"
+#include "fuse/transport/kernel_mount.h"
+
+namespace poolfs::fuse {
+
+// Has the kernel write back and drop cached pages. Thread-safe.
+//
+// The notification waits for READ and WRITE replies while it holds /dev/fuse open, so it would
+// outlive a killed daemon, and hang the mount. A watchdog process, started with the first
+// notification, aborts the connection when the daemon's other threads are gone.
+class PageInvalidator {
+ public:
+  explicit PageInvalidator(const KernelMount& mount);
+  PageInvalidator(const PageInvalidator&) = delete;
+  PageInvalidator& operator=(const PageInvalidator&) = delete;
+  ~PageInvalidator();
+
+  // A `size` of 0 reaches the end of the file.
+  Result<void> invalidate_pages(uint64_t node_id, uint64_t offset, uint64_t size,
+                                const std::stop_token& stop_token);
+
+ private:
+  Result<void> start_watchdog();
+
+  const int device_;
+  const dev_t device_number_;
+  IsolatedThread thread_;
+  std::once_flag watchdog_start_;
+  pid_t watchdog_pid_ = 0;
+  FileDescriptor watchdog_input_;
+};
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,105 @@
+// Requests that change the content of a regular file.
+#include <fcntl.h>
+
+#include "fuse/caller_intent.h"
+#include "fuse/pool_handler.h"
+
+namespace poolfs::fuse {
+namespace {
+
+// Bounds the time of one request. copy_file_range() may copy less than it is asked to.
+constexpr uint64_t kMaxCopySize = uint64_t{64} << 20;
+
+size_t reply_with_size(Request& request, size_t size) {
+  return request.write_reply(fuse_write_out{.size = static_cast<uint32_t>(size), .padding = 0});
+}
+
+}  // namespace
+
+// A handle that can write is never sealed, and so has a node.
+Reply PoolHandler::write_file(const Call& call) {
+  const auto arguments = call.request.take_arguments<fuse_write_in>();
+  Handle& handle = HandleTable::get_handle(arguments.fh);
+  if ((arguments.write_flags & FUSE_WRITE_CACHE) != 0) {
+    TRY(FileCache::write_pages(*handle.node, arguments.offset,
+                               call.request.payload.first(arguments.size),
+                               call.request.prepare_wait));
+    return reply_with_size(call.request, arguments.size);
+  }
+  const Result<size_t> size = write_or_append(call, handle, arguments);
+  finish_change(call, *handle.node, arguments.offset, size.value_or(0), true);
+  return size.map([&](size_t count) { return reply_with_size(call.request, count); });
+}
+
+// The kernel sends an append as a write at its cached size, which other hosts do not update.
+Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
+                                            const fuse_write_in& arguments) {
+  const std::span<const std::byte> data = call.request.payload.first(arguments.size);
+  const uint64_t offset = arguments.offset;
+  const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
+  const CachedSize cached_size = handle.node->copy_size();
+  if (!has_append_flag && !cached_size.is_possible(offset)) {
+    return handle.file.write(call.caller, offset, data);
+  }
+  // At the true end of the file, both are the same.
+  Result<size_t> size = handle.file.append(call.caller, data, offset);
+  if (size || size.error().code != ECANCELED) return size;
+
+  std::optional<bool> is_append = is_thread_appending(call.request.header.pid, has_append_flag);
+  if (!is_append && (has_append_flag || !cached_size.is_probable(offset))) {
+    is_append = has_append_flag && cached_size.is_possible(offset);
+  }
+  if (!is_append) {
+    // Either guess could destroy data. With the current size, a repeated call is unambiguous.
+    TRY(file_cache_.refresh_size(*handle.node, call.request.prepare_wait));
+    return make_error(EAGAIN);
+  }
+  return *is_append ? handle.file.append(call.caller, data)
+                    : handle.file.write(call.caller, offset, data);
+}
+
+Reply PoolHandler::allocate_range(const Call& call) {
+  const auto arguments = call.request.take_arguments<fuse_fallocate_in>();
+  Handle& handle = HandleTable::get_handle(arguments.fh);
+  TRY(handle.file.allocate(call.caller, static_cast<int>(arguments.mode), arguments.offset,
+                           arguments.length));
+  finish_change(call, *handle.node, arguments.offset, arguments.length,
+                (arguments.mode & FALLOC_FL_KEEP_SIZE) == 0);
+  return 0;
+}
+
+// The kernel's own fallback would read the source through the page cache, which can be stale.
+Reply PoolHandler::copy_range(const Call& call) {
+  const auto arguments = call.request.take_arguments<fuse_copy_file_range_in>();
+  Handle& target = HandleTable::get_handle(arguments.fh_out);
+  const uint64_t total_size = std::min(arguments.len, kMaxCopySize);
+  const auto copy_part = [&](uint64_t offset) -> Result<size_t> {
+    const auto buffer =
+        call.request.reply_buffer.first(std::min(total_size - offset, kMaxPayloadSize));
+    const size_t size = TRY(HandleTable::get_handle(arguments.fh_in)
+                                .file.read(call.caller, arguments.off_in + offset, buffer));
+    if (size == 0) return 0;
+    return target.file.write(call.caller, arguments.off_out + offset, buffer.first(size));
+  };
+  uint64_t copied_size = 0;
+  while (copied_size < total_size) {
+    Result<size_t> size = copy_part(copied_size);
+    if (!size && copied_size == 0) return size;
+    copied_size += size.value_or(0);
+    if (size.value_or(0) < kMaxPayloadSize) break;
+  }
+  finish_change(call, *target.node, arguments.off_out, copied_size, true);
+  return reply_with_size(call.request, copied_size);
+}
+
+// A mapping may have read a page again since the kernel dropped it for this change.
+void PoolHandler::finish_change(const Call& call, FileNode& file, uint64_t offset, uint64_t size,
+                                bool can_extend) {
+  const uint64_t end = size > 0 && can_extend ? offset + size : 0;
+  file.update_size([end](CachedSize& cached_size) { cached_size.extend_to(end); });
+  // The change has committed, so its reply must say so. A dropped wait leaves the task queued.
+  if (size > 0)
+    std::ignore = file_cache_.invalidate_pages(file, offset, size, call.request.prepare_wait);
+}
+
+}  // namespace poolfs::fuse
