@@ -5,8 +5,8 @@
 
 #include "fuse/pool_handler.h"
 #include "fuse/transport/session.h"
+#include "support/system_calls.h"
 #include "support/test_cluster.h"
-#include "system_calls.h"
 
 namespace poolfs::test {
 

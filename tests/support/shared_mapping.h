@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include "system_calls.h"
+#include "support/system_calls.h"
 
 namespace poolfs::test {
 

@@ -1,4 +1,4 @@
-#include "shared_mapping.h"
+#include "support/shared_mapping.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "asynchronous_io.h"
+#include "support/asynchronous_io.h"
 
 #include <liburing.h>
 #include <linux/aio_abi.h>
@@ -6,7 +6,7 @@
 
 #include <system_error>
 
-#include "system_calls.h"
+#include "support/system_calls.h"
 
 namespace poolfs::test {
 namespace {
