@@ -1,0 +1,76 @@
+# Testing on older kernels, and the daemon under sanitizers
+
+## Problem
+
+The README names Linux 6.1 as the oldest kernel, but every test ran on the development machine's 7.3.
+FUSE differs between them in ways that programs see: on 6.1 `MAP_SHARED` gave ENODEV, so mold could not
+link. No test had opened a DAX device either. The sanitizers covered the library, but not the daemon or
+the server.
+
+All times are from a shared 32-core virtual machine, at a load average between 15 and 200.
+
+## Guests
+
+| Question | Tried | Result |
+|---|---|---|
+| Accelerator | KVM, selected if QEMU can create a virtual machine | The probe succeeded, but the nested KVM never ran a kernel: 6.1 printed nothing for 40 s, and 6.12 ended in "KVM internal error". The detection was removed |
+| | The emulator (TCG) | A boot and one command take 9 to 12 s. Chosen |
+| QEMU | 10.0 from bookworm-backports, unpacked under `build/guest` by an APT with private sources | 6 s and 98 MB, and the system's packages and sources stay as they are. Debian 12's 7.2 was not tried: its emulator is reported to split 16-byte loads |
+| Root file system | The host's root over 9p, read-only under an overlay in memory | Test binaries contain the paths of the checkout, and `POOLFS_BINARY` can be anywhere. No image has to be built |
+| Distribution of tests | Each guest claims the next test, in a process of its own | Cases take 1 to 175 s and alternate between the backends, so fixed shards would be uneven. A guest that hangs or panics fails one test and is replaced |
+
+The first runs, before any fix to the mount:
+
+| Kernel | Tests | Time | Failures |
+|---|---|---|---|
+| 6.1 | 150 of `tests/fuse` | 220 s in 6 guests | 8 by ENODEV from `mmap`, and 2 of `NodeLimitTest` |
+| 6.1 | `linkers.sh` | 95 s | bfd, gold and lld pass, and mold fails with ENODEV |
+| 6.12 | 150 of `tests/fuse` | 261 s in 4 guests | 2 of `NodeLimitTest` |
+| 6.1, 6.12 | The main job on a DAX device | 89 s, 81 s | None. About 300 operations per second in each guest |
+
+- `NodeLimitTest` assumed the prune notification of Linux 6.18. On older kernels it now remounts, which
+  shrinks that mount's dentry cache, and expects the same bound. Over TCP it takes 175 s of its 300 s
+  timeout under emulation, so CI selects only the mapped case there.
+- `RoundTripsOfPublishAndFetch` counted 9 round trips instead of 7 on 6.1. The first guess was an extra
+  request from that kernel. At a lower load both kernels gave 7: in a slow guest the median includes the
+  daemon's periodic batches. It does not depend on the kernel, so the guests do not run it.
+- Filling the pool with `head -c` took 176 s on two busy cores. The main job uses writes of 1 MiB instead.
+
+## Sanitizers
+
+A test sees neither the stderr nor the exit status of a background daemon. `./dev test` therefore gives
+all processes one `log_path`, and fails if a report is there. Temporary defects, each of which fails the run:
+
+| Defect | Tests that failed by themselves | Report |
+|---|---|---|
+| A leak, a heap overflow or a signed overflow as a background daemon exits | 0 of 6 each | ASan, ASan, UBSan |
+| A leak in each session of the server | 0 of 6 | ASan |
+| `NodeTable::bind_name` without its lock | 0, 3, 1 and 3 of 8 on the four transports | TSan, on all four |
+
+One defect was not detected: the server's `add_session` without its lock, in 4 short tests. The cause was
+not examined.
+
+**ASan and `fork`.** One of 412 tests hung: its child waited in `free` for an allocator lock that a thread
+of the parent had held during the fork. GCC 12's runtime has no fork handlers. The tests now register
+their own, which needs the static runtime. A program that forks beside four threads that allocate had 2
+hung children in 3,000 without the handlers, and none with them.
+
+**TSan** first reported two kinds of false positive:
+
+| Report | Cause | Annotation |
+|---|---|---|
+| Copies from and to the pool | Words are accessed by inline assembly, and a reader validates after it copies | The mapping is ignored |
+| A node or file handle, created on one ring and used on another | The kernel orders the two, but TSan sees no system call for io_uring | A request happens after every request that has ended |
+
+The second annotation was first in the ring. That left the reports between a ring's request and the
+FORGET that follows it on `/dev/fuse`, so it moved to the dispatcher. It hides races between requests
+that do not overlap in time, which is why CI includes the fault scenarios, for their concurrent load.
+With both annotations, 505 tests gave no report. ASan and UBSan gave none either.
+
+The fault scenarios `pause`, `pause-beyond-lease` and `rename-steps` took 187 to 341 s each on a mapped
+pool under TSan, so CI leaves them to the release build.
+
+**Open.** Under TSan at a load average above 100, `full-pool-faults` over TCP failed once: `futimens` gave
+ESTALE on a descriptor whose job began outside any long pause of its host. The likely cause is that a
+resumed host serves an `open` before its monitor has made it live again, and reclaimers ignore the hazard
+slots of an expired host. That run kept no history, and 15 further runs passed.
