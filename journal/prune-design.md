@@ -29,8 +29,8 @@ The cost is duplicate requests: each pruner tries each victim.
 
 ## Last use
 
-The later of the access and modification times. The change time would protect a fresh `cp -p` of an
-old file, but `chmod -R` or a new hard link would then make a whole cache look new. It is still part of
+The first version took the later of the access and modification times; `last-use.md` has what replaced
+that. The change time would make a whole cache look new after `chmod -R`, but it is part of
 the unlink condition. That broke hard links on paper: removing the first name changes the change time
 of the second. For a file with several links, the change time is read again just before the removal.
 
@@ -68,3 +68,20 @@ Three runs each, in ms, on four directories of empty files, at a load average of
 
 The guess was that TCP would gain most. On loopback with no idle core it gained least. It was not
 measured on a real network.
+
+## One directory for each entry
+
+The first version left all directories. On a 128 MiB pool with one 11 kB file in each, the listing
+pages ran out at 3,849 entries and 40% of the data blocks, and each `prune --min-free 20%` then left
+826 more empty directories. An entry takes five records and 16/15 pages, so the default is now a page
+for every four records. The same pool holds 6,551 entries, and three rounds each replaced 1,315.
+
+Removing every directory that `prune` empties was the first plan. But the oldest file of a cache is often
+a crashed publisher's leftover in a staging directory, which is otherwise empty most of the time. So an
+emptied directory goes only if it has not changed since its files' last use.
+
+## "No file is left to evict" on a full cache
+
+A pass that took over a finished background scan counted it as new, and did not scan again when that
+list ran out. The scan could be from when the cache was nearly empty. A pass within the pause between
+scans reported the same without looking. Now only a scan that starts within the pass supports the message.
