@@ -165,10 +165,13 @@ BlockReserver::~BlockReserver() {
 }
 
 Result<void> BlockReserver::reserve_range(BlockRange range) {
-  file_.has_reserved_blocks = true;
   if (range.end - range.first > kBlocksPerTransaction) TRY(check_free_space(range));
-  const uint64_t block_count = TRY(fill_holes(range));
-  TRY(fill_holes(get_spare_range(file_.volume.get_layout(), block_count)));
+  const auto [total_count, spare_count] = TRY(fill_holes(range));
+  // The spare blocks that have become extent nodes since the previous call are not needed again.
+  const bool is_covered = file_.has_reserved_blocks && reserved_ranges_.empty() && spare_count > 0;
+  if (is_covered) return {};
+  TRY(fill_holes(get_spare_range(file_.volume.get_layout(), total_count - spare_count)));
+  file_.has_reserved_blocks = true;
   return {};
 }
 
@@ -192,13 +195,18 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
   return make_error(ENOSPC, "the pool has fewer than {} free data blocks", missing_count);
 }
 
-Result<uint64_t> BlockReserver::fill_holes(BlockRange range) {
+Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
   Inode inode;
   uint64_t old_version = 0;
+  uint64_t end_block = 0;
   const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
     inode = TRY(load_open_file(context, file_));
     old_version = inode.content_version;
-    return reserve_first_hole(context, inode, range, kBlocksPerTransaction);
+    const BlockRange reserved =
+        TRY(reserve_first_hole(context, inode, range, kBlocksPerTransaction));
+    const auto leaf = TRY(load_last_leaf(context, inode));
+    end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
+    return reserved;
   };
   while (range.first < range.end) {
     const BlockRange reserved = TRY(file_.volume.run(caller_, Access::kWrite, reserve_next_hole));
@@ -208,7 +216,9 @@ Result<uint64_t> BlockReserver::fill_holes(BlockRange range) {
       *content_version_ = inode.content_version;
     }
   }
-  return inode.record.block_count;
+  const uint64_t total_count = inode.record.block_count;
+  return BlockCounts{total_count,
+                     std::min(total_count, end_block - std::min(end_block, kSpareBlocks.first))};
 }
 
 // The spare blocks are the file's last.

@@ -32,9 +32,14 @@ class BlockReserver {
   void keep_blocks() { reserved_ranges_.clear(); }
 
  private:
+  struct BlockCounts {
+    uint64_t total_count = 0;
+    uint64_t spare_count = 0;
+  };
+
   Result<void> check_free_space(BlockRange range);
-  // Returns the block count of the file.
-  Result<uint64_t> fill_holes(BlockRange range);
+  // Returns the file's blocks as they are afterwards.
+  Result<BlockCounts> fill_holes(BlockRange range);
 
   OpenFile& file_;
   const Caller& caller_;

@@ -24,6 +24,11 @@ class CachedSize {
   // The size that the kernel has unless it dropped a reply.
   uint64_t get_latest() const { return latest_; }
   uint64_t get_upper_bound() const { return current_.high; }
+  uint64_t get_lower_bound() const { return superseded_.value_or(current_).merge(current_).low; }
+  // The distance from the largest possible size up to `offset`.
+  uint64_t get_gap_before(uint64_t offset) const {
+    return offset - std::min(offset, superseded_.value_or(current_).merge(current_).high);
+  }
   bool is_exactly(uint64_t size) const { return current_.low == size && current_.high == size; }
   // Whether a request in progress may have been computed from `size`.
   bool is_possible(uint64_t size) const {

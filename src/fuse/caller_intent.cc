@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "common/bits.h"
 #include "fuse/transport/thread_status.h"
 
 namespace poolfs::fuse {
@@ -19,13 +20,9 @@ bool is_append(uint64_t write_flags, bool has_append_flag) {
 }
 
 template <typename T>
-std::optional<T> read_thread_memory(uint32_t thread_id, uint64_t address) {
+std::optional<T> read_value(uint32_t thread_id, uint64_t address) {
   T value{};
-  const iovec local{&value, sizeof(T)};
-  const iovec remote{reinterpret_cast<void*>(address), sizeof(T)};
-  if (process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0) != sizeof(T)) {
-    return std::nullopt;
-  }
+  if (!read_thread_memory(thread_id, address, get_writable_bytes(value))) return std::nullopt;
   return value;
 }
 
@@ -36,8 +33,8 @@ std::optional<bool> is_submission_appending(uint32_t thread_id, const SystemCall
   std::optional<bool> result;
   for (uint64_t index = 0; index < call.arguments[1]; ++index) {
     const auto address =
-        read_thread_memory<uint64_t>(thread_id, call.arguments[2] + index * sizeof(uint64_t));
-    const auto block = read_thread_memory<iocb>(thread_id, address.value_or(0));
+        read_value<uint64_t>(thread_id, call.arguments[2] + index * sizeof(uint64_t));
+    const auto block = read_value<iocb>(thread_id, address.value_or(0));
     if (!block) return std::nullopt;
     if (block->aio_lio_opcode != IOCB_CMD_PWRITE && block->aio_lio_opcode != IOCB_CMD_PWRITEV) {
       continue;

@@ -14,6 +14,10 @@ constexpr size_t kMaxCopiedPageCount = (size_t{256} << 20) / kBlockSize;
 // Its WRITEs arrive back to back, so a pause of this length shows that they have ended.
 constexpr std::chrono::milliseconds kWriteBackPause{5};
 
+// Asynchronous WRITEs that wait for an invalidation can occupy every slot that its write-back
+// needs.
+constexpr std::chrono::milliseconds kRangeTimeout{1000};
+
 // Runs `change` with a copy of the file's content version, which `change` may advance.
 template <typename Change>
 auto track_content_version(FileNode& file, const Change& change) {
@@ -47,7 +51,10 @@ void FileCache::add_handle(FileNode& file, bool is_read_write) {
 }
 
 void FileCache::remove_handle(FileNode& file, bool is_read_write) {
-  --file.handle_count;
+  if (--file.handle_count == 0 && file.page_read_count > 0) {
+    const std::scoped_lock lock(mutex_);
+    if (file.handle_count == 0) paged_files_.erase(file.shared_from_this());
+  }
   if (!is_read_write || --file.read_write_handle_count > 0) return;
   const std::scoped_lock lock(file.mapping_mutex);
   if (file.read_write_handle_count > 0) return;
@@ -68,6 +75,10 @@ void FileCache::report_size(FileNode& file, uint64_t size,
 Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offset,
                                      std::span<std::byte> buffer, const PrepareWait& prepare_wait) {
   const uint64_t read_index = ++file.page_read_count;
+  {
+    const std::scoped_lock lock(mutex_);
+    paged_files_.insert(file.shared_from_this());
+  }
   const Caller caller{.stop_token = prepare_wait()};
   std::unique_lock lock(file.mapping_mutex);
   if (file.read_write_handle_count == 0) {
@@ -103,7 +114,8 @@ Result<void> FileCache::invalidate_pages(FileNode& file, uint64_t offset, uint64
   const uint64_t read_count = file.page_read_count;
   const bool is_whole_file = offset == 0 && size == 0;
   if (is_whole_file) wait_for_write_back(file);
-  TRY(invalidator_.invalidate_pages(file.node_id, offset, size, stop_token));
+  TRY(invalidator_.invalidate_pages(file.node_id, offset, size, stop_token,
+                                    is_whole_file ? std::nullopt : std::optional(kRangeTimeout)));
   if (!is_whole_file) return {};
   const std::scoped_lock lock(file.mapping_mutex);
   file.invalidated_read_count = std::max<uint64_t>(file.invalidated_read_count, read_count);
@@ -152,6 +164,26 @@ Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attri
     if (!result && size.get_latest() != attributes.size) return result;
   }
   return synchronize_pages(file, attributes, prepare_wait);
+}
+
+std::vector<std::shared_ptr<FileNode>> FileCache::copy_paged_files() {
+  const std::scoped_lock lock(mutex_);
+  return {paged_files_.begin(), paged_files_.end()};
+}
+
+Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
+  for (const auto& file : copy_paged_files()) TRY(save_stores(*file, prepare_wait));
+  return {};
+}
+
+Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
+  for (const auto& file : copy_paged_files()) {
+    if (!file->has_pages()) continue;
+    // A file that has been freed or is damaged fails its own requests.
+    const Result<Attributes> attributes = file_system_.get_attributes({}, file->inode);
+    if (attributes) TRY(synchronize_file(*file, *attributes, prepare_wait));
+  }
+  return {};
 }
 
 Result<void> FileCache::refresh_size(FileNode& file, const PrepareWait& prepare_wait) {

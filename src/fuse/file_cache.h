@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <unordered_set>
 
 #include "fuse/file_node.h"
 #include "fuse/transport/mount_client.h"
@@ -20,7 +21,7 @@ class FileCache {
 
   static void add_handle(FileNode& file, bool is_read_write);
   // Closing the last O_RDWR handle ends the host's mapping claim.
-  static void remove_handle(FileNode& file, bool is_read_write);
+  void remove_handle(FileNode& file, bool is_read_write);
 
   // For the attributes in the reply to a request that began at `start_time`.
   static void report_size(FileNode& file, uint64_t size, CachedSize::Clock::time_point start_time);
@@ -49,13 +50,20 @@ class FileCache {
                                  const PrepareWait& prepare_wait);
   Result<void> synchronize_file(FileNode& file, const Attributes& attributes,
                                 const PrepareWait& prepare_wait);
+  // A lock may protect any file, so these two cover all that have pages.
+  Result<void> save_all_stores(const PrepareWait& prepare_wait);
+  Result<void> synchronize_all_pages(const PrepareWait& prepare_wait);
   // Gives the kernel the current size.
   Result<void> refresh_size(FileNode& file, const PrepareWait& prepare_wait);
 
  private:
+  std::vector<std::shared_ptr<FileNode>> copy_paged_files();
+
   FileSystem& file_system_;
   MountClient& client_;
   PageInvalidator invalidator_;
+  std::mutex mutex_;
+  std::unordered_set<std::shared_ptr<FileNode>> paged_files_;  // Open, and read into pages.
 };
 
 }  // namespace poolfs::fuse

@@ -10,7 +10,7 @@
 namespace poolfs::fuse {
 
 // What the kernel caches of a mutable regular file. FileCache keeps it in step with the pool.
-struct FileNode {
+struct FileNode : std::enable_shared_from_this<FileNode> {
   FileNode(uint64_t id, const Attributes& attributes)
       : node_id(id),
         inode(attributes.inode),
@@ -40,6 +40,11 @@ struct FileNode {
   std::atomic<uint64_t> invalidated_read_count = 0;
   // Every cached page has the content of this version, or of a later one.
   std::atomic<uint64_t> content_version;
+
+  // Held by a write that the kernel may have computed from its cached size.
+  std::mutex append_mutex;
+  // Since the latest SETATTR.
+  std::atomic<bool> has_failed_write = false;
 
   // Guards `mapping`. It is held across pool accesses, but never across an invalidation.
   std::mutex mapping_mutex;

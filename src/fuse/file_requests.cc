@@ -70,9 +70,12 @@ Reply PoolHandler::read_file(const Call& call) {
   Handle& handle = HandleTable::get_handle(arguments.fh);
   const std::span<std::byte> buffer = call.request.reply_buffer.first(arguments.size);
   handle.file.set_no_access_time((arguments.flags & O_NOATIME) != 0);
+  if (!handle.node) return handle.file.read(call.caller, arguments.offset, buffer);
   // Only a read into the page cache lacks a lock owner.
-  if (!handle.node || (arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
-    return handle.file.read(call.caller, arguments.offset, buffer);
+  if ((arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
+    return handle.position_guard.run_transfer(
+        {call.request.header.pid, arguments.flags, arguments.offset, handle.file},
+        [&] { return handle.file.read(call.caller, arguments.offset, buffer); });
   }
   Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,
                                       call.request.prepare_wait);
@@ -101,7 +104,7 @@ Reply PoolHandler::release_handle(const Call& call) {
   const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
   if (handle->node) {
     if (handle->node->has_mapping) call.request.prepare_wait();
-    FileCache::remove_handle(*handle->node, handle->is_read_write);
+    file_cache_.remove_handle(*handle->node, handle->is_read_write);
   }
   if (handle->has_directory_lock) {
     directory_locks_.remove_handle(call.request.header.nodeid, call.request.prepare_wait);

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "fuse/file_node.h"
+#include "fuse/position_guard.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs::fuse {
@@ -18,6 +19,7 @@ struct Handle {
   File file;
   std::shared_ptr<FileNode> node{};  // For a regular file that is not sealed.
   bool is_read_write = false;
+  PositionGuard position_guard{};
   bool has_directory_lock = false;
   // For a directory: the snapshot that READDIR serves. The kernel serializes those requests.
   std::optional<Listing> listing{};

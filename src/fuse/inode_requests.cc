@@ -51,7 +51,8 @@ Reply PoolHandler::set_attributes(const Call& call) {
 // which would cut off what other hosts have appended.
 Result<Attributes> PoolHandler::truncate_handle(const Call& call, Handle& handle,
                                                 AttributeUpdate update) {
-  if (handle.node->copy_size().is_possible(update.size.value_or(0))) {
+  if (handle.node->has_failed_write.exchange(false) ||
+      handle.node->copy_size().is_possible(update.size.value_or(0))) {
     update.required_size = update.size;
   }
   Result<Attributes> attributes = handle.file.set_attributes(call.caller, update);

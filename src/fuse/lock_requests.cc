@@ -45,20 +45,20 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
   const auto arguments = call.request.take_arguments<fuse_lk_in>();
   const FileLock lock = decode_lock(arguments);
   Handle& handle = HandleTable::get_handle(arguments.fh);
-  FileNode* const file = handle.node.get();
   // The next holder must find the stores through a mapping, and this one the previous holder's.
-  if (file != nullptr && lock.type != LockType::kExclusive) {
-    TRY(file_cache_.save_stores(*file, call.request.prepare_wait));
-  }
+  if (lock.type != LockType::kExclusive)
+    TRY(file_cache_.save_all_stores(call.request.prepare_wait));
   TRY(handle.file.set_lock(call.caller, lock, should_wait));
   if (lock.type == LockType::kUnlock) return 0;
   handle.has_set_lock = true;
   if (!lock.is_flock) lock_owners_.add_owner(call.node.inode, lock.owner, arguments.fh);
-  if (file == nullptr) return 0;
   // The lock is set, so an interrupt must not fail the request.
-  const Attributes attributes = TRY(file_system_.get_attributes({}, call.node.inode));
-  return make_empty_reply(file_cache_.synchronize_file(
-      *file, attributes, [this] { return update_thread_.get_stop_token(); }));
+  const PrepareWait prepare_wait = [this] { return update_thread_.get_stop_token(); };
+  if (handle.node && !handle.node->has_pages()) {
+    const Attributes attributes = TRY(file_system_.get_attributes({}, call.node.inode));
+    TRY(file_cache_.synchronize_file(*handle.node, attributes, prepare_wait));
+  }
+  return make_empty_reply(file_cache_.synchronize_all_pages(prepare_wait));
 }
 
 // Closing any descriptor of a file releases the process's fcntl locks on it. The last close of a
@@ -69,15 +69,20 @@ Reply PoolHandler::flush_file(const Call& call) {
   handle.file.save_access_times(call.caller);
   // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
   const Caller caller{.uid = call.caller.uid, .gid = call.caller.gid};
-  if (lock_owners_.remove_owner(call.node.inode, arguments.lock_owner)) {
+  const bool has_record_locks = lock_owners_.remove_owner(call.node.inode, arguments.lock_owner);
+  if (!has_record_locks && !handle.has_set_lock) return 0;
+  const Result<void> saving = file_cache_.save_all_stores([&] {
+    call.request.prepare_wait();
+    return update_thread_.get_stop_token();
+  });
+  if (has_record_locks) {
     TRY(handle.file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
                              false));
   }
-  if (!handle.has_set_lock) return 0;
   const std::scoped_lock lock(handle.closing_mutex);
   const Result<void> result = handle.file.set_closing(caller, true);
   handle.closing_tick_count = kClosingTickCount;
-  return make_empty_reply(result);
+  return make_empty_reply(result ? saving : result);
 }
 
 }  // namespace poolfs::fuse

@@ -97,11 +97,11 @@ class PoolHandler final : public RequestHandler {
 
   // write_requests.cc
   Reply write_file(const Call& call);
+  Result<size_t> write_in_order(const Call& call, Handle& handle, const fuse_write_in& arguments);
   Result<size_t> write_or_append(const Call& call, Handle& handle, const fuse_write_in& arguments);
   Reply allocate_range(const Call& call);
   Reply copy_range(const Call& call);
-  void finish_change(const Call& call, FileNode& file, uint64_t offset, uint64_t size,
-                     bool can_extend);
+  void invalidate_changed_pages(const Call& call, FileNode& file, uint64_t offset, uint64_t size);
 
   // directory_requests.cc
   Reply open_directory(const Call& call);

@@ -1,6 +1,7 @@
 // Requests that change the content of a regular file.
 #include <fcntl.h>
 
+#include "common/interruptible_sleep.h"
 #include "fuse/caller_intent.h"
 #include "fuse/pool_handler.h"
 
@@ -9,6 +10,22 @@ namespace {
 
 // Bounds the time of one request. copy_file_range() may copy less than it is asked to.
 constexpr uint64_t kMaxCopySize = uint64_t{64} << 20;
+// Of each part of a contiguous buffer but the last.
+constexpr uint64_t kMinPartSize = kMaxPayloadSize - kBlockSize;
+constexpr std::chrono::milliseconds kPartWait{1};
+constexpr int kMaxPartWaitCount = 5000;
+
+void extend_cached_size(FileNode& file, uint64_t offset, uint64_t size) {
+  file.update_size(
+      [&](CachedSize& cached_size) { cached_size.extend_to(size > 0 ? offset + size : 0); });
+}
+
+// True if the write would replace no data.
+Result<bool> is_hole(const Caller& caller, File& file, const fuse_write_in& write) {
+  const Result<uint64_t> data_offset = file.seek(caller, write.offset, SEEK_DATA);
+  if (!data_offset && data_offset.error().code == ENXIO) return true;
+  return data_offset.map([&](uint64_t offset) { return offset >= write.offset + write.size; });
+}
 
 size_t reply_with_size(Request& request, size_t size) {
   return request.write_reply(fuse_write_out{.size = static_cast<uint32_t>(size), .padding = 0});
@@ -26,9 +43,40 @@ Reply PoolHandler::write_file(const Call& call) {
                                call.request.prepare_wait));
     return reply_with_size(call.request, arguments.size);
   }
-  const Result<size_t> size = write_or_append(call, handle, arguments);
-  finish_change(call, *handle.node, arguments.offset, size.value_or(0), true);
+  FileNode& file = *handle.node;
+  const Result<size_t> size = handle.position_guard.run_transfer(
+      {call.request.header.pid, arguments.flags, arguments.offset, handle.file},
+      [&] { return write_in_order(call, handle, arguments); });
+  if (!size) file.has_failed_write = true;
+  invalidate_changed_pages(call, file, arguments.offset, size.value_or(0));
   return size.map([&](size_t count) { return reply_with_size(call.request, count); });
+}
+
+// The kernel splits a large asynchronous write into parts that arrive in any order. Those of an
+// append must commit in the order of their offsets.
+Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
+                                           const fuse_write_in& arguments) {
+  FileNode& file = *handle.node;
+  const uint64_t offset = arguments.offset;
+  const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
+  const auto get_gap = [&] { return file.copy_size().get_gap_before(offset); };
+  if (get_gap() >= (has_append_flag ? 1 : kMinPartSize)) {
+    const auto is_append = is_thread_appending(call.request.header.pid, has_append_flag);
+    if (is_append.value_or(has_append_flag)) {
+      const std::stop_token stop_token = call.request.prepare_wait();
+      for (int count = 0; count < kMaxPartWaitCount && get_gap() > 0; ++count) {
+        sleep_unless_stopped(kPartWait, stop_token);
+      }
+      if (get_gap() > 0 && file.has_failed_write) return make_error(EAGAIN);
+    } else if (!is_append && !TRY(is_hole(call.caller, handle.file, arguments)) && get_gap() > 0) {
+      return make_error(EAGAIN);
+    }
+  }
+  std::unique_lock lock(file.append_mutex, std::defer_lock);
+  if (has_append_flag || offset >= file.copy_size().get_lower_bound()) lock.lock();
+  Result<size_t> size = write_or_append(call, handle, arguments);
+  extend_cached_size(file, offset, size.value_or(0));
+  return size;
 }
 
 // The kernel sends an append as a write at its cached size, which other hosts do not update.
@@ -49,9 +97,15 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
   if (!is_append && (has_append_flag || !cached_size.is_probable(offset))) {
     is_append = has_append_flag && cached_size.is_possible(offset);
   }
+  if (!is_append && offset < TRY(file_system_.get_attributes(call.caller, call.node.inode)).size &&
+      TRY(is_hole(call.caller, handle.file, arguments))) {
+    is_append = false;
+  }
+  // Either guess could destroy data. With the current size, a repeated call is unambiguous, but so
+  // would be the further parts of this one.
   if (!is_append) {
-    // Either guess could destroy data. With the current size, a repeated call is unambiguous.
-    TRY(file_cache_.refresh_size(*handle.node, call.request.prepare_wait));
+    if (arguments.size < kMinPartSize)
+      TRY(file_cache_.refresh_size(*handle.node, call.request.prepare_wait));
     return make_error(EAGAIN);
   }
   return *is_append ? handle.file.append(call.caller, data)
@@ -63,8 +117,10 @@ Reply PoolHandler::allocate_range(const Call& call) {
   Handle& handle = HandleTable::get_handle(arguments.fh);
   TRY(handle.file.allocate(call.caller, static_cast<int>(arguments.mode), arguments.offset,
                            arguments.length));
-  finish_change(call, *handle.node, arguments.offset, arguments.length,
-                (arguments.mode & FALLOC_FL_KEEP_SIZE) == 0);
+  if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
+    extend_cached_size(*handle.node, arguments.offset, arguments.length);
+  }
+  invalidate_changed_pages(call, *handle.node, arguments.offset, arguments.length);
   return 0;
 }
 
@@ -88,15 +144,14 @@ Reply PoolHandler::copy_range(const Call& call) {
     copied_size += size.value_or(0);
     if (size.value_or(0) < kMaxPayloadSize) break;
   }
-  finish_change(call, *target.node, arguments.off_out, copied_size, true);
+  extend_cached_size(*target.node, arguments.off_out, copied_size);
+  invalidate_changed_pages(call, *target.node, arguments.off_out, copied_size);
   return reply_with_size(call.request, copied_size);
 }
 
 // A mapping may have read a page again since the kernel dropped it for this change.
-void PoolHandler::finish_change(const Call& call, FileNode& file, uint64_t offset, uint64_t size,
-                                bool can_extend) {
-  const uint64_t end = size > 0 && can_extend ? offset + size : 0;
-  file.update_size([end](CachedSize& cached_size) { cached_size.extend_to(end); });
+void PoolHandler::invalidate_changed_pages(const Call& call, FileNode& file, uint64_t offset,
+                                           uint64_t size) {
   // The change has committed, so its reply must say so. A dropped wait leaves the task queued.
   if (size > 0)
     std::ignore = file_cache_.invalidate_pages(file, offset, size, call.request.prepare_wait);

@@ -109,7 +109,7 @@ TEST_F(NodeTableTest, ConcurrentUseLeavesNoNode) {
   EXPECT_EQ(table_.count_nodes(), 0);
 }
 
-TEST(CachedSizeTest, DroppedReplyLeavesTheEarlierSizePossible) {
+TEST(SizeBoundsTest, DroppedReplyLeavesTheEarlierSizePossible) {
   CachedSize size(10);
   size.add_report(20, CachedSize::Clock::now());
   EXPECT_TRUE(size.is_possible(10) && size.is_possible(20) && !size.is_exactly(20));
@@ -119,7 +119,7 @@ TEST(CachedSizeTest, DroppedReplyLeavesTheEarlierSizePossible) {
   EXPECT_TRUE(!size.is_possible(10) && size.is_exactly(25));
 }
 
-TEST(CachedSizeTest, ReplyThatOverlapsALocalChangeAddsNoSize) {
+TEST(SizeBoundsTest, ReplyThatOverlapsALocalChangeAddsNoSize) {
   CachedSize size(10);
   const auto start_time = CachedSize::Clock::now() - std::chrono::nanoseconds(1);
   size.extend_to(20);

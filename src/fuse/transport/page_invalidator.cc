@@ -36,7 +36,8 @@ PageInvalidator::~PageInvalidator() {
 }
 
 Result<void> PageInvalidator::invalidate_pages(uint64_t node_id, uint64_t offset, uint64_t size,
-                                               const std::stop_token& stop_token) {
+                                               const std::stop_token& stop_token,
+                                               std::optional<std::chrono::milliseconds> timeout) {
   std::call_once(watchdog_start_, [this] {
     if (const Result<void> result = start_watchdog(); !result) {
       spdlog::warn("{}; after a kill of the daemon, this mount may need `umount --force`",
@@ -45,7 +46,7 @@ Result<void> PageInvalidator::invalidate_pages(uint64_t node_id, uint64_t offset
   });
   return thread_.run_task(
       [=, device = device_] { return fuse::invalidate_pages(device, node_id, offset, size); },
-      stop_token);
+      stop_token, timeout);
 }
 
 Result<void> PageInvalidator::start_watchdog() {

@@ -21,7 +21,8 @@ class PageInvalidator {
 
   // A `size` of 0 reaches the end of the file.
   Result<void> invalidate_pages(uint64_t node_id, uint64_t offset, uint64_t size,
-                                const std::stop_token& stop_token);
+                                const std::stop_token& stop_token,
+                                std::optional<std::chrono::milliseconds> timeout);
 
  private:
   Result<void> start_watchdog();

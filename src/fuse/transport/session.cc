@@ -17,17 +17,19 @@ namespace {
 // Linux 5.11, the first that lets the daemon clear setuid bits for write, truncate and chown.
 constexpr uint32_t kOldestMinorVersion = 33;
 constexpr std::chrono::milliseconds kTickInterval{250};
-// Read-ahead, write-back and RELEASE. On a remote host, each takes a thread.
+// Read-ahead, write-back, asynchronous I/O and RELEASE. On a remote host, each takes a thread.
 constexpr uint16_t kMaxBackgroundRequestCount = 16;
 // By default each thread gets an arena of its own, which keeps the memory of its busiest moment.
 constexpr int kMaxMallocArenaCount = 4;
 
 // Symbolic links can be cached because an inode's target never changes. Nothing here lets the
-// kernel cache mutable state (R12).
+// kernel cache mutable state (R12). Without FUSE_ASYNC_DIO, io_uring continues a short read at its
+// old offset, and returns the same bytes again.
 constexpr uint64_t kRequestedFlags =
-    FUSE_INIT_EXT | FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_MAX_PAGES | FUSE_ATOMIC_O_TRUNC |
-    FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_HAS_IOCTL_DIR |
-    FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 | kInitDirectIoAllowMmap;
+    FUSE_INIT_EXT | FUSE_ASYNC_READ | FUSE_ASYNC_DIO | FUSE_BIG_WRITES | FUSE_MAX_PAGES |
+    FUSE_ATOMIC_O_TRUNC | FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS |
+    FUSE_HAS_IOCTL_DIR | FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
+    kInitDirectIoAllowMmap;
 
 sigset_t get_termination_signals() {
   sigset_t signals;

@@ -1,6 +1,7 @@
 #include "fuse/transport/thread_status.h"
 
 #include <fmt/core.h>
+#include <sys/uio.h>
 
 #include <csignal>
 #include <fstream>
@@ -65,6 +66,13 @@ bool has_fatal_signal(uint32_t thread_id) {
     signals &= ~(uint64_t{1} << (harmless_signal - 1));
   }
   return signals != 0;
+}
+
+bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output) {
+  const iovec local{output.data(), output.size()};
+  const iovec remote{reinterpret_cast<void*>(address), output.size()};
+  return process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0) ==
+         std::ssize(output);
 }
 
 std::optional<SystemCall> read_system_call(uint32_t thread_id) {

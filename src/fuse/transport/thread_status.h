@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 namespace poolfs::fuse {
 
@@ -16,6 +17,8 @@ bool has_pending_signal(uint32_t thread_id);
 
 // True if a signal is pending that will end the thread's process.
 bool has_fatal_signal(uint32_t thread_id);
+
+bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output);
 
 struct SystemCall {
   int number = 0;
