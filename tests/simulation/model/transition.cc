@@ -159,9 +159,9 @@ void Transition::expect_attributes(ModelInode& inode, Detail detail) {
   expect(actual.mode == expected.mode && actual.uid == expected.uid && actual.gid == expected.gid &&
          actual.is_pinned == expected.is_pinned);
   if (!S_ISDIR(expected.mode)) {
-    // After a change of only the times, the link count is read anew, and may show a later removal.
+    // set_attributes reads the link count anew after its commit, and may see a later removal.
     const bool shows_later_removal =
-        (operation.update.access_time || operation.update.modify_time) && actual.link_count == 0;
+        operation.kind == OperationKind::kSetAttributes && actual.link_count == 0;
     expect(actual.size == expected.size &&
            (actual.link_count == expected.link_count || shows_later_removal));
   }
