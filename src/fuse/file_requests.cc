@@ -19,9 +19,10 @@ Reply PoolHandler::open_file(const Call& call) {
   File file =
       TRY(file_system_.open(call.caller, call.node.inode, static_cast<int>(flags & kOpenFlagMask)));
   std::shared_ptr<FileNode> node = nodes_.find_file(call.request.header.nodeid);
-  // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size.
+  // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size,
+  // and the kernel may have dropped that of a LOOKUP.
   if (node && (flags & O_TRUNC) == 0 &&
-      node->copy_size().get_latest() != file.get_initial_attributes().size) {
+      !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
     const Result<void> result = file_cache_.refresh_size(*node, call.request.prepare_wait);
     if (!result && !call.follows_lookup) return tl::make_unexpected(result.error());
   }

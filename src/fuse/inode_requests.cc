@@ -11,8 +11,10 @@ Reply PoolHandler::get_attributes(const Call& call) {
   if (S_ISDIR(attributes.mode)) {
     TRY(repair_path(call));
   } else if (const auto file = nodes_.find_file(node_id)) {
-    if (file->handle_count > 0) {
-      TRY(file_cache_.synchronize_pages(*file, attributes, call.request.prepare_wait));
+    // An invalidation makes the kernel drop the size in this reply, so it gets that separately.
+    if (file->handle_count > 0 && file->has_pages() &&
+        file->content_version != attributes.content_version) {
+      TRY(file_cache_.synchronize_file(*file, attributes, call.request.prepare_wait));
     }
     FileCache::report_size(*file, attributes.size, call.start_time);
   }
