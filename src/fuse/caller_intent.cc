@@ -1,10 +1,15 @@
 #include "fuse/caller_intent.h"
 
+#include <fmt/core.h>
+#include <liburing.h>
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <fstream>
+#include <sstream>
+#include <vector>
 
 #include "common/bits.h"
 #include "fuse/transport/thread_status.h"
@@ -46,6 +51,29 @@ std::optional<bool> is_submission_appending(uint32_t thread_id, const SystemCall
   return result;
 }
 
+// Returns the reads and writes in the submission arrays of the process.
+std::vector<io_uring_sqe> read_ring_transfers(uint32_t thread_id) {
+  const std::set<uint8_t> opcodes = {IORING_OP_READ,  IORING_OP_READV,  IORING_OP_READ_FIXED,
+                                     IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
+  std::vector<io_uring_sqe> transfers;
+  std::ifstream mappings(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(mappings, line);) {
+    if (!line.ends_with("anon_inode:[io_uring]")) continue;
+    uint64_t start = 0;
+    uint64_t end = 0;
+    uint64_t offset = 0;
+    char separator = 0;
+    std::string permissions;
+    std::istringstream(line) >> std::hex >> start >> separator >> end >> permissions >> offset;
+    if (offset != IORING_OFF_SQES) continue;
+    std::vector<io_uring_sqe> array((end - start) / sizeof(io_uring_sqe));
+    if (!read_thread_memory(thread_id, start, std::as_writable_bytes(std::span(array)))) continue;
+    std::ranges::copy_if(array, std::back_inserter(transfers),
+                         [&](const io_uring_sqe& entry) { return opcodes.contains(entry.opcode); });
+  }
+  return transfers;
+}
+
 }  // namespace
 
 std::optional<bool> is_thread_appending(uint32_t thread_id, bool has_append_flag) {
@@ -83,6 +111,28 @@ std::optional<bool> is_thread_renaming(uint32_t thread_id) {
   constexpr std::array kRenameCalls = {SYS_rename, SYS_renameat, SYS_renameat2, 38, 302, 353};
   if (!call) return std::nullopt;
   return std::ranges::find(kRenameCalls, call->number) != kRenameCalls.end();
+}
+
+std::set<int> find_position_descriptors(uint32_t thread_id) {
+  std::set<int> descriptors;
+  for (const io_uring_sqe& entry : read_ring_transfers(thread_id)) {
+    if (entry.off == UINT64_MAX && (entry.flags & IOSQE_FIXED_FILE) == 0)
+      descriptors.insert(entry.fd);
+  }
+  return descriptors;
+}
+
+bool has_no_append_submission(uint32_t thread_id, uint64_t offset) {
+  return std::ranges::any_of(read_ring_transfers(thread_id), [offset](const io_uring_sqe& entry) {
+    return entry.off == offset && (entry.rw_flags & kNoAppendFlag) != 0;
+  });
+}
+
+bool is_thread_in_io_uring(uint32_t thread_id) {
+  std::string name;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", thread_id)), name);
+  return name.starts_with("iou-") ||
+         read_system_call(thread_id).value_or(SystemCall{}).number == SYS_io_uring_enter;
 }
 
 }  // namespace poolfs::fuse

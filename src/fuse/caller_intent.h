@@ -1,12 +1,14 @@
-// Three pairs of system calls give the daemon identical requests. They need different answers only
-// after another host has changed the file, and then the requesting thread's call tells them apart.
+// Some pairs of system calls give the daemon identical requests. They rarely need different
+// answers, and then the requesting thread's state in /proc tells them apart. It never decides a
+// permission.
 //
-// Each function returns nothing for a worker of io_uring, a 32-bit program, and a thread that the
+// An optional result is empty for a worker of io_uring, a 32-bit program, and a thread that the
 // daemon may not trace.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <set>
 
 namespace poolfs::fuse {
 
@@ -17,5 +19,11 @@ std::optional<bool> is_thread_appending(uint32_t thread_id, bool has_append_flag
 std::optional<bool> is_thread_truncating(uint32_t thread_id);
 // A LOOKUP does not say which call it serves.
 std::optional<bool> is_thread_renaming(uint32_t thread_id);
+
+// A submission stays in an io_uring's memory until a later one replaces it, so these show what the
+// process has asked for recently.
+std::set<int> find_position_descriptors(uint32_t thread_id);  // Used with the offset -1.
+bool has_no_append_submission(uint32_t thread_id, uint64_t offset);
+bool is_thread_in_io_uring(uint32_t thread_id);
 
 }  // namespace poolfs::fuse

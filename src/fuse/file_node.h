@@ -43,8 +43,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
 
   // Held by a write that the kernel may have computed from its cached size.
   std::mutex append_mutex;
-  // Since the latest SETATTR.
-  std::atomic<bool> has_failed_write = false;
+  // The thread of the latest write that has failed since the previous truncation.
+  std::atomic<std::optional<uint32_t>> failed_writer_id{};
 
   // Guards `mapping`. It is held across pool accesses, but never across an invalidation.
   std::mutex mapping_mutex;

@@ -53,13 +53,18 @@ Reply PoolHandler::set_attributes(const Call& call) {
 // which would cut off what other hosts have appended.
 Result<Attributes> PoolHandler::truncate_handle(const Call& call, Handle& handle,
                                                 AttributeUpdate update) {
-  if (handle.node->has_failed_write.exchange(false) ||
-      handle.node->copy_size().is_possible(update.size.value_or(0))) {
+  const uint32_t thread_id = call.request.header.pid;
+  const std::optional<uint32_t> failed_writer_id =
+      handle.node->failed_writer_id.exchange(std::nullopt);
+  if (failed_writer_id || handle.node->copy_size().is_possible(update.size.value_or(0))) {
     update.required_size = update.size;
   }
   Result<Attributes> attributes = handle.file.set_attributes(call.caller, update);
   if (attributes || attributes.error().code != ECANCELED) return attributes;
-  const std::optional<bool> is_truncating = is_thread_truncating(call.request.header.pid);
+  const std::optional<bool> is_truncating =
+      failed_writer_id == thread_id && is_thread_in_io_uring(thread_id)
+          ? false
+          : is_thread_truncating(thread_id);
   if (!is_truncating) {
     // The housekeeping gives the kernel the current size, and then a repeated call succeeds.
     handle.node->update_size([](CachedSize& size) { size.extend_to(0); });

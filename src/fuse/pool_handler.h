@@ -98,6 +98,8 @@ class PoolHandler final : public RequestHandler {
   // write_requests.cc
   Reply write_file(const Call& call);
   Result<size_t> write_in_order(const Call& call, Handle& handle, const fuse_write_in& arguments);
+  Result<void> wait_for_earlier_parts(const Call& call, FileNode& file,
+                                      const fuse_write_in& arguments);
   Result<size_t> write_or_append(const Call& call, Handle& handle, const fuse_write_in& arguments);
   Reply allocate_range(const Call& call);
   Reply copy_range(const Call& call);

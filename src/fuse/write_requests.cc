@@ -14,16 +14,17 @@ constexpr uint64_t kMaxCopySize = uint64_t{64} << 20;
 constexpr uint64_t kMinPartSize = kMaxPayloadSize - kBlockSize;
 constexpr std::chrono::milliseconds kPartWait{1};
 constexpr int kMaxPartWaitCount = 5000;
+constexpr int kMaxUnknownPartWaitCount = 250;
 
 void extend_cached_size(FileNode& file, uint64_t offset, uint64_t size) {
   file.update_size(
       [&](CachedSize& cached_size) { cached_size.extend_to(size > 0 ? offset + size : 0); });
 }
 
-// True if the write would replace no data.
-Result<bool> is_hole(const Caller& caller, File& file, const fuse_write_in& write) {
+// True if the write would fill a hole that has data after it, which no append does.
+Result<bool> is_inner_hole(const Caller& caller, File& file, const fuse_write_in& write) {
   const Result<uint64_t> data_offset = file.seek(caller, write.offset, SEEK_DATA);
-  if (!data_offset && data_offset.error().code == ENXIO) return true;
+  if (!data_offset && data_offset.error().code == ENXIO) return false;
   return data_offset.map([&](uint64_t offset) { return offset >= write.offset + write.size; });
 }
 
@@ -47,7 +48,7 @@ Reply PoolHandler::write_file(const Call& call) {
   const Result<size_t> size = handle.position_guard.run_transfer(
       {call.request.header.pid, arguments.flags, arguments.offset, handle.file},
       [&] { return write_in_order(call, handle, arguments); });
-  if (!size) file.has_failed_write = true;
+  if (!size) file.failed_writer_id = call.request.header.pid;
   invalidate_changed_pages(call, file, arguments.offset, size.value_or(0));
   return size.map([&](size_t count) { return reply_with_size(call.request, count); });
 }
@@ -59,24 +60,37 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
   FileNode& file = *handle.node;
   const uint64_t offset = arguments.offset;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
-  const auto get_gap = [&] { return file.copy_size().get_gap_before(offset); };
-  if (get_gap() >= (has_append_flag ? 1 : kMinPartSize)) {
-    const auto is_append = is_thread_appending(call.request.header.pid, has_append_flag);
-    if (is_append.value_or(has_append_flag)) {
-      const std::stop_token stop_token = call.request.prepare_wait();
-      for (int count = 0; count < kMaxPartWaitCount && get_gap() > 0; ++count) {
-        sleep_unless_stopped(kPartWait, stop_token);
-      }
-      if (get_gap() > 0 && file.has_failed_write) return make_error(EAGAIN);
-    } else if (!is_append && !TRY(is_hole(call.caller, handle.file, arguments)) && get_gap() > 0) {
-      return make_error(EAGAIN);
-    }
+  if (file.copy_size().get_gap_before(offset) >= (has_append_flag ? 1 : kMinPartSize)) {
+    TRY(wait_for_earlier_parts(call, file, arguments));
   }
   std::unique_lock lock(file.append_mutex, std::defer_lock);
   if (has_append_flag || offset >= file.copy_size().get_lower_bound()) lock.lock();
   Result<size_t> size = write_or_append(call, handle, arguments);
   extend_cached_size(file, offset, size.value_or(0));
   return size;
+}
+
+// For a write beyond the kernel's size. Fails if an earlier part of its append has failed.
+Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& file,
+                                                 const fuse_write_in& arguments) {
+  const uint32_t thread_id = call.request.header.pid;
+  const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
+  const std::optional<bool> is_append = is_thread_appending(thread_id, has_append_flag);
+  int max_wait_count = kMaxPartWaitCount;
+  if (!is_append.value_or(has_append_flag)) {
+    // It is probably no append. If it is one, its offset is right unless the size is out of date.
+    if (is_append) return {};
+    const uint64_t size = TRY(file_system_.get_attributes(call.caller, file.inode)).size;
+    if (file.copy_size().is_exactly(size)) return {};
+    max_wait_count = kMaxUnknownPartWaitCount;
+  }
+  const std::stop_token stop_token = call.request.prepare_wait();
+  for (int count = 0;
+       count < max_wait_count && file.copy_size().get_gap_before(arguments.offset) > 0; ++count) {
+    if (file.failed_writer_id.load() == thread_id) return make_error(EAGAIN);
+    sleep_unless_stopped(kPartWait, stop_token);
+  }
+  return {};
 }
 
 // The kernel sends an append as a write at its cached size, which other hosts do not update.
@@ -94,11 +108,14 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
   if (size || size.error().code != ECANCELED) return size;
 
   std::optional<bool> is_append = is_thread_appending(call.request.header.pid, has_append_flag);
-  if (!is_append && (has_append_flag || !cached_size.is_probable(offset))) {
-    is_append = has_append_flag && cached_size.is_possible(offset);
-  }
-  if (!is_append && offset < TRY(file_system_.get_attributes(call.caller, call.node.inode)).size &&
-      TRY(is_hole(call.caller, handle.file, arguments))) {
+  if (!is_append && has_append_flag) {
+    if (!cached_size.is_possible(offset)) {
+      is_append = false;
+    } else if (!has_no_append_submission(call.request.header.pid, offset)) {
+      is_append = true;
+    }
+  } else if (!is_append && (!cached_size.is_probable(offset) ||
+                            TRY(is_inner_hole(call.caller, handle.file, arguments)))) {
     is_append = false;
   }
   // Either guess could destroy data. With the current size, a repeated call is unambiguous, but so
