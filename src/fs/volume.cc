@@ -114,11 +114,12 @@ Volume::~Volume() {
   if (const std::scoped_lock lock(mutex_); incarnations_.empty()) return;
   begin_leave();
   threads_.clear();
-  if (Host& host = *incarnations_.back().host; !host.get_monitor_channel().has_original_pool()) {
-    get_environment().remove_liveness_evidence(host.get_attachment().incarnation);
-    return;
-  }
-  if (const auto result = leave(); !result) {
+  Channel& channel = incarnations_.back().host->get_monitor_channel();
+  // Leaving may be the first access that finds another pool, where nobody recovers this host.
+  const Result<void> result = channel.has_original_pool() ? leave() : Result<void>();
+  if (!channel.has_original_pool()) {
+    get_environment().remove_liveness_evidence(channel.get_attachment().incarnation);
+  } else if (!result) {
     spdlog::warn("cannot leave {}: {}; other hosts will recover this host's space",
                  attachment_->pool->get_location(), describe_error(result.error()));
   }
