@@ -1,5 +1,6 @@
 #include "fuse/caller_intent.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
@@ -74,9 +75,21 @@ std::vector<io_uring_sqe> read_ring_transfers(uint32_t thread_id) {
   return transfers;
 }
 
+// Counts only the buffers whose descriptions are still readable.
+uint64_t sum_buffer_sizes(uint32_t thread_id, const io_uring_sqe& entry) {
+  if (entry.opcode != IORING_OP_WRITEV) return entry.len;
+  uint64_t size = 0;
+  for (uint32_t index = 0; index < std::min<uint32_t>(entry.len, UIO_MAXIOV); ++index) {
+    size +=
+        read_value<iovec>(thread_id, entry.addr + index * sizeof(iovec)).value_or(iovec{}).iov_len;
+  }
+  return size;
+}
+
 }  // namespace
 
-std::optional<bool> is_thread_appending(uint32_t thread_id, bool has_append_flag) {
+std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags) {
+  const bool has_append_flag = (open_flags & O_APPEND) != 0;
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (!call) return std::nullopt;
   switch (call->number) {
@@ -92,8 +105,15 @@ std::optional<bool> is_thread_appending(uint32_t thread_id, bool has_append_flag
       return is_append(call->arguments[5], has_append_flag);
     case SYS_io_submit:
       return is_submission_appending(thread_id, *call, has_append_flag);
-    default:
+    case SYS_io_uring_enter:
       return std::nullopt;
+    default:
+      // The thread has gone on after submitting the write, whereas it would wait for an append.
+      // With O_DIRECT, io_uring can issue a write during any system call.
+      if (call->may_be_32_bit ||
+          ((open_flags & O_DIRECT) != 0 && !read_ring_transfers(thread_id).empty()))
+        return std::nullopt;
+      return false;
   }
 }
 
@@ -122,9 +142,16 @@ std::set<int> find_position_descriptors(uint32_t thread_id) {
   return descriptors;
 }
 
+bool has_append_submission(uint32_t thread_id) {
+  return std::ranges::any_of(read_ring_transfers(thread_id), [](const io_uring_sqe& entry) {
+    return (entry.rw_flags & RWF_APPEND) != 0;
+  });
+}
+
 bool has_no_append_submission(uint32_t thread_id, uint64_t offset) {
-  return std::ranges::any_of(read_ring_transfers(thread_id), [offset](const io_uring_sqe& entry) {
-    return entry.off == offset && (entry.rw_flags & kNoAppendFlag) != 0;
+  return std::ranges::any_of(read_ring_transfers(thread_id), [&](const io_uring_sqe& entry) {
+    return (entry.rw_flags & kNoAppendFlag) != 0 && entry.off <= offset &&
+           (entry.off == offset || offset - entry.off < sum_buffer_sizes(thread_id, entry));
   });
 }
 

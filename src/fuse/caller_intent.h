@@ -13,7 +13,7 @@
 namespace poolfs::fuse {
 
 // A WRITE has the flags of its descriptor, but not RWF_APPEND or RWF_NOAPPEND.
-std::optional<bool> is_thread_appending(uint32_t thread_id, bool has_append_flag);
+std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags);
 // After a failed asynchronous write, the kernel sends the SETATTR of ftruncate() to its cached
 // size.
 std::optional<bool> is_thread_truncating(uint32_t thread_id);
@@ -23,7 +23,8 @@ std::optional<bool> is_thread_renaming(uint32_t thread_id);
 // A submission stays in an io_uring's memory until a later one replaces it, so these show what the
 // process has asked for recently.
 std::set<int> find_position_descriptors(uint32_t thread_id);  // Used with the offset -1.
-bool has_no_append_submission(uint32_t thread_id, uint64_t offset);
+bool has_append_submission(uint32_t thread_id);
+bool has_no_append_submission(uint32_t thread_id, uint64_t offset);  // That covers `offset`.
 bool is_thread_in_io_uring(uint32_t thread_id);
 
 }  // namespace poolfs::fuse

@@ -54,7 +54,7 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
   if (!lock.is_flock) lock_owners_.add_owner(call.node.inode, lock.owner, arguments.fh);
   // The lock is set, so an interrupt must not fail the request.
   const PrepareWait prepare_wait = [this] { return update_thread_.get_stop_token(); };
-  if (handle.node && !handle.node->has_pages()) {
+  if (handle.node) {
     const Attributes attributes = TRY(file_system_.get_attributes({}, call.node.inode));
     TRY(file_cache_.synchronize_file(*handle.node, attributes, prepare_wait));
   }

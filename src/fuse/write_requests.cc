@@ -21,7 +21,7 @@ void extend_cached_size(FileNode& file, uint64_t offset, uint64_t size) {
       [&](CachedSize& cached_size) { cached_size.extend_to(size > 0 ? offset + size : 0); });
 }
 
-// True if the write would fill a hole that has data after it, which no append does.
+// True if the write would fill a hole that has data after it, and so replace nothing.
 Result<bool> is_inner_hole(const Caller& caller, File& file, const fuse_write_in& write) {
   const Result<uint64_t> data_offset = file.seek(caller, write.offset, SEEK_DATA);
   if (!data_offset && data_offset.error().code == ENXIO) return false;
@@ -75,9 +75,10 @@ Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& fil
                                                  const fuse_write_in& arguments) {
   const uint32_t thread_id = call.request.header.pid;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
-  const std::optional<bool> is_append = is_thread_appending(thread_id, has_append_flag);
+  const std::optional<bool> is_append = is_thread_appending(thread_id, arguments.flags);
   int max_wait_count = kMaxPartWaitCount;
-  if (!is_append.value_or(has_append_flag)) {
+  if (!is_append.value_or(has_append_flag &&
+                          !has_no_append_submission(thread_id, arguments.offset))) {
     // It is probably no append. If it is one, its offset is right unless the size is out of date.
     if (is_append) return {};
     const uint64_t size = TRY(file_system_.get_attributes(call.caller, file.inode)).size;
@@ -107,15 +108,13 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
   Result<size_t> size = handle.file.append(call.caller, data, offset);
   if (size || size.error().code != ECANCELED) return size;
 
-  std::optional<bool> is_append = is_thread_appending(call.request.header.pid, has_append_flag);
-  if (!is_append && has_append_flag) {
-    if (!cached_size.is_possible(offset)) {
-      is_append = false;
-    } else if (!has_no_append_submission(call.request.header.pid, offset)) {
-      is_append = true;
-    }
+  const uint32_t thread_id = call.request.header.pid;
+  std::optional<bool> is_append = is_thread_appending(thread_id, arguments.flags);
+  if (!is_append && has_append_flag && !has_no_append_submission(thread_id, offset)) {
+    is_append = cached_size.is_possible(offset);
   } else if (!is_append && (!cached_size.is_probable(offset) ||
-                            TRY(is_inner_hole(call.caller, handle.file, arguments)))) {
+                            (!has_append_flag && !has_append_submission(thread_id) &&
+                             TRY(is_inner_hole(call.caller, handle.file, arguments))))) {
     is_append = false;
   }
   // Either guess could destroy data. With the current size, a repeated call is unambiguous, but so

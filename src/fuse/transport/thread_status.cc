@@ -92,6 +92,7 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id) {
   // An io_uring worker shows the registers of its creator, but no stack pointer.
   uint64_t stack_pointer = 0;
   if (!(fields >> stack_pointer) || stack_pointer == 0) return std::nullopt;
+  call.may_be_32_bit = stack_pointer <= UINT32_MAX;
   return call;
 }
 

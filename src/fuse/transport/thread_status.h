@@ -23,6 +23,7 @@ bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byt
 struct SystemCall {
   int number = 0;
   std::array<uint64_t, 6> arguments{};
+  bool may_be_32_bit = false;  // `number` then means another call.
 };
 
 // Returns the system call in which the thread waits for its reply. Returns nothing if the daemon
