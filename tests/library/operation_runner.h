@@ -5,47 +5,11 @@
 
 #include <map>
 
+#include "library/descriptor_operations.h"
 #include "support/result_assertions.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
-
-enum class OperationKind {
-  kOpen,
-  kClose,
-  kRead,
-  kWrite,
-  kAppend,
-  kTruncateHandle,
-  kAllocate,
-  kPunchHole,
-  kMakeDirectory,
-  kMakeSymlink,
-  kLink,
-  kUnlink,
-  kRemoveDirectory,
-  kRename,
-  kTruncate,
-  kChangeMode,
-  kChangeOwner,
-  kSetTime,
-  kTouch,
-  kCheckAccess,
-  kGetAttributes,
-};
-
-struct Operation {
-  OperationKind kind{};
-  size_t host_index = 0;
-  uint32_t user = 0;  // Also the group.
-  std::string path{};
-  std::string target_path{};
-  size_t handle_index = 0;
-  int flags = 0;  // Open flags, a RenameMode, an access mask or a new owner.
-  uint32_t mode = 0;
-  uint64_t offset = 0;  // Also a size or a modification time.
-  uint64_t length = 0;
-};
 
 // Times below this were set explicitly. Later ones come from a clock, and are not compared.
 inline constexpr Timestamp kMaxExplicitTime = 1'000'000'000'000;
@@ -60,6 +24,8 @@ inline std::string describe_attributes(const Attributes& inode) {
 template <typename Host>
 class OperationRunner {
  public:
+  using Handle = typename decltype(std::declval<Host>().open("", 0))::value_type;
+
   explicit OperationRunner(std::vector<Host> hosts) : hosts_(std::move(hosts)) {}
 
   // Returns what the operation read, if anything.
@@ -74,7 +40,7 @@ class OperationRunner {
     if (operation.kind == OperationKind::kGetAttributes) {
       return describe_attributes(TRY(host.get_attributes(operation.path)));
     }
-    if (operation.kind > OperationKind::kPunchHole) {
+    if (!uses_handle(operation.kind)) {
       TRY(run_on_path(host, operation));
       return "";
     }
@@ -100,20 +66,20 @@ class OperationRunner {
     return description;
   }
 
- private:
-  using Handle = typename decltype(std::declval<Host>().open("", 0))::value_type;
+  const std::map<size_t, Handle>& get_handles() const { return handles_; }
 
+ private:
   const Host& get_host(size_t host_index) const { return hosts_[host_index % hosts_.size()]; }
 
   static Result<std::string> describe_content(Handle& file, uint64_t offset, uint64_t length) {
     std::string content(length, '\xAA');
     content.resize(TRY(file.read({}, offset, std::as_writable_bytes(std::span(content)))));
-    return fmt::format("{} bytes, hash {:x}", content.size(), std::hash<std::string>()(content));
+    return describe_bytes(content);
   }
 
   Result<std::string> run_on_handle(const Caller& caller, const Operation& operation) {
     Handle& file = handles_.at(operation.handle_index);
-    const std::string content = generate_content(operation.offset, operation.length);
+    const std::string content = generate_content(operation.seed, operation.length);
     const auto data = std::as_bytes(std::span(content));
     switch (operation.kind) {
       case OperationKind::kRead:
@@ -132,9 +98,14 @@ class OperationRunner {
         TRY(file.allocate(caller, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, operation.offset,
                           operation.length));
         return "";
-      default:
+      case OperationKind::kClose:
         handles_.erase(operation.handle_index);
         return "";
+      default:
+        if constexpr (std::is_same_v<Handle, SystemCallFile>) {
+          return run_on_descriptor(caller, operation, handles_);
+        }
+        return make_error(ENOSYS);
     }
   }
 

@@ -1,6 +1,7 @@
 #include "library/system_call_host.h"
 
 #include <sys/fsuid.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <climits>
@@ -12,7 +13,14 @@ namespace {
 
 constexpr auto kDiscardValue = [](size_t) {};
 
-// Returns the result of `system_call`, made with the identity of `caller` and a umask of 0.
+timespec to_timespec(std::optional<Timestamp> time) {
+  if (!time) return {0, UTIME_OMIT};
+  if (*time == kTimeNow) return {0, UTIME_NOW};
+  return {*time / kNanosecondsPerSecond, *time % kNanosecondsPerSecond};
+}
+
+}  // namespace
+
 Result<size_t> call_as(const Caller& caller, const std::function<ssize_t()>& system_call) {
   const mode_t old_umask = umask(0);
   setfsgid(caller.gid);
@@ -25,14 +33,6 @@ Result<size_t> call_as(const Caller& caller, const std::function<ssize_t()>& sys
   if (result < 0) return make_error(code);
   return result;
 }
-
-timespec to_timespec(std::optional<Timestamp> time) {
-  if (!time) return {0, UTIME_OMIT};
-  if (*time == kTimeNow) return {0, UTIME_NOW};
-  return {*time / kNanosecondsPerSecond, *time % kNanosecondsPerSecond};
-}
-
-}  // namespace
 
 Result<size_t> SystemCallFile::read(const Caller& caller, uint64_t offset,
                                     std::span<std::byte> buffer) {
@@ -47,10 +47,9 @@ Result<size_t> SystemCallFile::write(const Caller& caller, uint64_t offset,
 }
 
 Result<size_t> SystemCallFile::append(const Caller& caller, std::span<const std::byte> data) {
-  const int flags = fcntl(descriptor_.get(), F_GETFL);
-  fcntl(descriptor_.get(), F_SETFL, flags | O_APPEND);
+  set_append_flag(true);
   Result<size_t> result = write(caller, 0, data);
-  fcntl(descriptor_.get(), F_SETFL, flags);
+  set_append_flag(false);
   return result;
 }
 
@@ -63,6 +62,21 @@ Result<void> SystemCallFile::allocate(const Caller& caller, int mode, uint64_t o
                                       uint64_t length) {
   return call_as(caller, [&] { return fallocate(descriptor_.get(), mode, offset, length); })
       .map(kDiscardValue);
+}
+
+void SystemCallFile::set_append_flag(bool is_set) const {
+  check_call(fcntl(descriptor_.get(), F_SETFL, is_set ? O_APPEND : 0), "F_SETFL");
+}
+
+Result<char*> SystemCallFile::map_content(int type) {
+  const bool is_writable = type == MAP_PRIVATE || get_access_mode() == O_RDWR;
+  const int protection = is_writable ? PROT_READ | PROT_WRITE : PROT_READ;
+  try {
+    return mappings_.try_emplace(type, descriptor_, kMappingSize, protection, type)
+        .first->second.get_data();
+  } catch (const std::system_error& error) {
+    return make_error(error.code().value());
+  }
 }
 
 SystemCallHost::SystemCallHost(const std::filesystem::path& root)

@@ -2,14 +2,21 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "common/file_descriptor.h"
+#include "support/system_calls.h"
 #include "support/test_host.h"
 
 namespace poolfs::test {
 
+// Returns the result of `system_call`, made with the identity of `caller` and a umask of 0.
+Result<size_t> call_as(const Caller& caller, const std::function<ssize_t()>& system_call);
+
 class SystemCallFile {
  public:
+  static constexpr size_t kMappingSize = kMebibyte;
+
   explicit SystemCallFile(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 
   Result<size_t> read(const Caller& caller, uint64_t offset, std::span<std::byte> buffer);
@@ -19,8 +26,17 @@ class SystemCallFile {
   Result<void> set_attributes(const Caller& caller, const AttributeUpdate& update);
   Result<void> allocate(const Caller& caller, int mode, uint64_t offset, uint64_t length);
 
+  const FileDescriptor& get_descriptor() const { return descriptor_; }
+  int get_access_mode() const { return fcntl(descriptor_.get(), F_GETFL) & O_ACCMODE; }
+  void set_append_flag(bool is_set) const;
+  // Returns the mapping of `type`, MAP_SHARED or MAP_PRIVATE, which the first call creates. It is
+  // writable if the access mode allows that.
+  Result<char*> map_content(int type);
+  void unmap_content(int type) { mappings_.erase(type); }
+
  private:
   FileDescriptor descriptor_;
+  std::map<int, Mapping> mappings_;  // By type.
 };
 
 // Requires root, to change the file system user of the calling thread. Ignores the umask.

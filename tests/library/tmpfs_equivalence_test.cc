@@ -4,8 +4,10 @@
 #include <rapidcheck.h>
 #include <rapidcheck/detail/TestListenerAdapter.h>
 
+#include "fuse/protections.h"
 #include "library/operation_generator.h"
-#include "library/system_call_host.h"
+#include "library/operation_runner.h"
+#include "library/visibility_model.h"
 #include "support/library_fixture.h"
 #include "support/test_cluster.h"
 
@@ -40,15 +42,14 @@ void populate_base(const fs::path& directory) {
   set_explicit_times(directory);
 }
 
-std::string describe_outcome(const Result<std::string>& outcome, bool is_errno_compared) {
-  if (outcome) return "success " + *outcome;
-  return is_errno_compared ? get_errno_name(outcome.error().code) : "error";
+std::string describe_outcome(const Result<std::string>& outcome) {
+  return outcome ? "success " + *outcome : get_errno_name(outcome.error().code);
 }
 
 // Throws at the first difference between `hosts` and a tmpfs directory filled by `populate`.
 template <typename Host>
-void compare_with_tmpfs(const Seeds& seeds, Populate populate, std::vector<Host> hosts,
-                        const std::function<void()>& reclaim_space) {
+void compare_with_tmpfs(const Seeds& seeds, Workload workload, Populate populate,
+                        std::vector<Host> hosts, const std::function<void()>& reclaim_space) {
   const TemporaryDirectory tmpfs;
   populate(tmpfs.get_path());
   OperationRunner<SystemCallHost> reference({SystemCallHost(tmpfs.get_path())});
@@ -58,44 +59,79 @@ void compare_with_tmpfs(const Seeds& seeds, Populate populate, std::vector<Host>
     if (actual == expected) return;
     throw std::runtime_error(fmt::format("{}poolfs:\n{}\ntmpfs:\n{}", history, actual, expected));
   };
+  const auto run_on_both = [&](const Operation& operation) {
+    const Result<std::string> expected = reference.run_operation(operation);
+    history += fmt::format("{}: {}\n", describe_operation(operation), describe_outcome(expected));
+    compare(describe_outcome(subject.run_operation(operation)), describe_outcome(expected));
+    return expected.has_value();
+  };
+  VisibilityModel model(tmpfs.get_path(), reference.get_handles(), run_on_both);
+  const auto compare_trees = [&](size_t host_index) {
+    model.save_stores_for(host_index);
+    history += fmt::format("read the tree on host {}\n", host_index);
+    compare(subject.describe_tree(host_index), reference.describe_tree(0));
+  };
 
   for (const uint64_t seed : seeds) {
-    const Operation operation = generate_operation(seed, tmpfs.get_path());
-    // When an operation on a mount has two errors, the kernel reports its own before the daemon can
-    // report EACCES.
-    const bool is_errno_compared = std::is_same_v<Host, TestHost> || operation.user == 0;
-    const auto expected = describe_outcome(reference.run_operation(operation), is_errno_compared);
-    history += fmt::format("{}: {}\n", describe_operation(operation), expected);
-    compare(describe_outcome(subject.run_operation(operation), is_errno_compared), expected);
+    const Operation operation = generate_operation(seed, tmpfs.get_path(), workload);
+    if (workload == Workload::kLibraryCalls) {
+      run_on_both(operation);
+    } else {
+      model.run_operation(operation);
+    }
     if (seed % 23 == 0) reclaim_space();
-    if (seed % 29 == 0) compare(subject.describe_tree(seed), reference.describe_tree(0));
+    if (seed % 29 == 0) compare_trees(seed % kHostCount);
   }
-  for (const size_t host_index : {0, 1}) {
-    compare(subject.describe_tree(host_index), reference.describe_tree(0));
+  for (size_t host_index = 0; host_index < kHostCount; ++host_index) compare_trees(host_index);
+}
+
+using Property = std::function<void(const Seeds&)>;
+
+std::optional<std::string> find_failure(const Property& property, const Seeds& seeds) {
+  try {
+    property(seeds);
+    return std::nullopt;
+  } catch (const std::exception& error) {
+    return error.what();
   }
 }
 
+// Removes ever shorter runs of `seeds`, and returns the message of the shortest failing sequence.
+// Each attempt needs a new pool, so RapidCheck's shrinking would outlast the test's timeout.
+std::string shrink_failure(const Property& property, Seeds seeds, std::string message) {
+  using Clock = std::chrono::steady_clock;
+  const auto deadline = Clock::now() + std::chrono::seconds(30);
+  for (ptrdiff_t length = std::ssize(seeds) / 2; length > 0; length /= 2) {
+    for (ptrdiff_t end = std::ssize(seeds); end > 0 && Clock::now() < deadline; end -= length) {
+      Seeds shorter = seeds;
+      shorter.erase(shorter.begin() + std::max<ptrdiff_t>(end - length, 0), shorter.begin() + end);
+      if (auto failure = find_failure(property, shorter)) {
+        seeds = std::move(shorter);
+        message = std::move(*failure);
+      }
+    }
+  }
+  return message;
+}
+
 // Checks `property` on `sequence_count` sequences, and shrinks a failing one.
-void check_sequences(int sequence_count, const std::function<void(const Seeds&)>& property) {
+void check_sequences(int sequence_count, const Property& property) {
   if (geteuid() != 0) GTEST_SKIP() << "this test changes its file system user, which requires root";
   rc::detail::TestParams parameters{.seed = 1, .maxSuccess = sequence_count};
   if (getenv("RC_PARAMS") != nullptr) parameters = rc::detail::configuration().testParams;
-  const auto seed = rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<uint64_t>()));
+  parameters.disableShrinking = true;
+  const auto seed = rc::gen::resize(100, rc::gen::arbitrary<uint64_t>());
   rc::detail::TestListenerAdapter listener;
-  using Clock = std::chrono::steady_clock;
-  auto shrink_deadline = Clock::time_point::max();
   const rc::detail::TestResult result = rc::detail::checkTestable(
       [&] {
         const Seeds seeds = *rc::gen::scale(6.0, rc::gen::container<Seeds>(seed));
-        // Each attempt needs a new pool, so unbounded shrinking would outlast the test's timeout.
-        if (Clock::now() > shrink_deadline) return;
-        try {
-          property(seeds);
-          RC_ASSERT_FALSE(testing::Test::HasFailure());
-        } catch (...) {
-          shrink_deadline = std::min(shrink_deadline, Clock::now() + std::chrono::seconds(20));
-          throw;
+        // RapidCheck runs a failing sequence a second time.
+        if (!testing::Test::HasFailure()) {
+          const auto failure = find_failure(property, seeds);
+          EXPECT_FALSE(failure.has_value())
+              << shrink_failure(property, seeds, failure.value_or(""));
         }
+        RC_ASSERT_FALSE(testing::Test::HasFailure());
       },
       rc::detail::TestMetadata{}, parameters, listener);
   rc::detail::printResultMessage(result, std::cout);
@@ -111,7 +147,9 @@ class LibraryEquivalenceTest : public LibraryTest {
       create_pool({.size = 64 << 20,
                    .format = {.ring_capacity = 4, .fingerprint_bits = 2, .extent_fanout = 4},
                    .populate_base = populate});
-      compare_with_tmpfs(seeds, populate, std::vector{first_, second_},
+      const std::vector hosts = {first_.use_protections(fuse::get_protection_level),
+                                 second_.use_protections(fuse::get_protection_level)};
+      compare_with_tmpfs(seeds, Workload::kLibraryCalls, populate, hosts,
                          [&] { REQUIRE(first_->reclaim_space()); });
       pool_->check_exactly();
     });
@@ -129,13 +167,14 @@ TEST_P(LibraryEquivalenceTest, ComparisonDetectsOneWrongByte) {
     write_file(directory / "a/c", generate_content(2, 9) + "x");
     set_explicit_times(directory);
   }});
-  EXPECT_THROW(compare_with_tmpfs({}, populate_base, std::vector{first_}, [] {}),
-               std::runtime_error);
+  EXPECT_THROW(
+      compare_with_tmpfs({}, Workload::kLibraryCalls, populate_base, std::vector{first_}, [] {}),
+      std::runtime_error);
 }
 
 class MountEquivalenceTest : public MountTest {
  protected:
-  static void check_equivalence(Populate populate) {
+  static void check_equivalence(Workload workload, Populate populate) {
     const TemporaryDirectory base;
     populate(base.get_path());
     check_sequences(12, [&](const Seeds& seeds) {
@@ -143,15 +182,23 @@ class MountEquivalenceTest : public MountTest {
                                                                  "--mount-option=--allow-other"}});
       const std::vector hosts = {SystemCallHost(cluster.get_mount(0)),
                                  SystemCallHost(cluster.get_mount(1))};
-      compare_with_tmpfs(seeds, populate, hosts, [] {});
+      compare_with_tmpfs(seeds, workload, populate, hosts, [] {});
     });
   }
 };
 POOLFS_INSTANTIATE_MOUNT_TEST(MountEquivalenceTest);
 
-TEST_P(MountEquivalenceTest, MatchesTmpfs) { check_equivalence(set_explicit_times); }
+TEST_P(MountEquivalenceTest, MatchesTmpfs) {
+  check_equivalence(Workload::kSystemCalls, set_explicit_times);
+}
 
-TEST_P(MountEquivalenceTest, MatchesTmpfsWithBaseImage) { check_equivalence(populate_base); }
+TEST_P(MountEquivalenceTest, MatchesTmpfsWithBaseImage) {
+  check_equivalence(Workload::kSystemCalls, populate_base);
+}
+
+TEST_P(MountEquivalenceTest, MatchesTmpfsOnSharedFiles) {
+  check_equivalence(Workload::kSharedFiles, populate_base);
+}
 
 }  // namespace
 }  // namespace poolfs::test

@@ -7,9 +7,7 @@
 #include <csignal>
 
 namespace poolfs::test {
-namespace {
 
-// Returns false if `access` raised SIGBUS. Only one thread may call this at a time.
 bool try_access(const std::function<void()>& access) {
   static sigjmp_buf recovery_point;
   struct sigaction action {};
@@ -24,8 +22,6 @@ bool try_access(const std::function<void()>& access) {
   sigaction(SIGBUS, &previous_action, nullptr);
   return has_succeeded;
 }
-
-}  // namespace
 
 bool check_shared_mapping_support(const Path& mount) {
   if (is_kernel_at_least(6, 6)) return true;

@@ -9,6 +9,9 @@ namespace poolfs::test {
 // Returns true from Linux 6.6 on. Before that, expects MAP_SHARED to fail with ENODEV in `mount`.
 bool check_shared_mapping_support(const Path& mount);
 
+// Returns false if `access` raised SIGBUS. Only one thread may call this at a time.
+bool try_access(const std::function<void()>& access);
+
 // A writable MAP_SHARED mapping that reports a failed page fault instead of ending the process.
 class SharedMapping : public Mapping {
  public:

@@ -8,11 +8,17 @@ TestHost::TestHost(std::shared_ptr<FileSystem> file_system, Caller caller)
     : file_system_(std::move(file_system)), caller_(std::move(caller)) {}
 
 TestHost TestHost::switch_user(uint32_t uid, uint32_t gid, std::vector<uint32_t> groups) const {
-  Caller caller{.uid = uid, .gid = gid};
+  Caller caller{.uid = uid, .gid = gid, .get_protection_level = caller_.get_protection_level};
   caller.has_supplementary_group = [groups = std::move(groups)](uint32_t group) {
     return std::find(groups.begin(), groups.end(), group) != groups.end();
   };
   return TestHost(file_system_, std::move(caller));
+}
+
+TestHost TestHost::use_protections(int (*get_protection_level)(Protection)) const {
+  TestHost host = *this;
+  host.caller_.get_protection_level = get_protection_level;
+  return host;
 }
 
 Result<TestHost::ParentAndName> TestHost::resolve_parent(std::string_view path) const {

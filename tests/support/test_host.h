@@ -22,6 +22,8 @@ class TestHost {
   explicit TestHost(std::shared_ptr<FileSystem> file_system, Caller caller = {});
 
   TestHost switch_user(uint32_t uid, uint32_t gid, std::vector<uint32_t> groups = {}) const;
+  // The result, and the hosts that switch_user() derives from it, obey these protection levels.
+  TestHost use_protections(int (*get_protection_level)(Protection)) const;
   FileSystem* operator->() const { return file_system_.get(); }
   const Caller& get_caller() const { return caller_; }
 
