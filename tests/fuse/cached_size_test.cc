@@ -102,6 +102,24 @@ TEST_P(CachedSizeTest, ShortWriteStoresExactlyTheBytesThatItReports) {
   });
 }
 
+// The kernel does not advance the offset after an io_uring transfer that bypasses the page cache.
+TEST_P(CachedSizeTest, TransferAtTheCurrentOffsetAdvancesItOrTheNextOneFails) {
+  for_each_interface([&](IoInterface interface, int flags, const std::string& name) {
+    if (interface == IoInterface::kAio) return;  // AIO has only explicit offsets.
+    const FileDescriptor file = open_log(name, flags);
+    std::string buffer(2, '.');
+    EXPECT_EQ(read_through(interface, file, -1, buffer), 2);
+    const int64_t result = write_with_retry(interface, file, -1, "D");
+    if (interface == IoInterface::kIoUring && result == -ESPIPE) {
+      EXPECT_EQ(read_file(second_ / name), "old;");
+      return;
+    }
+    EXPECT_EQ(result, 1);
+    EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 3);
+    EXPECT_EQ(read_file(second_ / name), "olD;");
+  });
+}
+
 TEST_P(CachedSizeTest, TruncationToTheOutdatedSizeTakesEffect) {
   const FileDescriptor file = open_log("log", 0);
   append_remotely("log");
