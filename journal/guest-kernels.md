@@ -35,6 +35,9 @@ The first runs, before any fix to the mount:
   request from that kernel. At a lower load both kernels gave 7: in a slow guest the median includes the
   daemon's periodic batches. It does not depend on the kernel, so the guests do not run it.
 - Filling the pool with `head -c` took 176 s on two busy cores. The main job uses writes of 1 MiB instead.
+- One run of 160 tests never reported one of them. The host polled each guest with `read -t 1`, which can
+  lose bytes as it times out: 12 of 4,000 lines in a test with a timeout of 1 ms. The read now blocks, and
+  the end of QEMU is an end of file.
 
 ## Sanitizers
 
@@ -74,3 +77,6 @@ pool under TSan, so CI leaves them to the release build.
 ESTALE on a descriptor whose job began outside any long pause of its host. The likely cause is that a
 resumed host serves an `open` before its monitor has made it live again, and reclaimers ignore the hazard
 slots of an expired host. That run kept no history, and 15 further runs passed.
+
+`SignalInterruptsAWaitingRead` over io_uring failed in one of three TSan runs: its shell did not exit within
+60 s of SIGTERM. The cause is unknown.

@@ -38,6 +38,7 @@ build_initramfs() {
 # Ends this shell's jobs. A guest ends with the shell that started it, also after SIGKILL.
 remove_guests() {
   local pids
+  trap '' HUP INT TERM
   mapfile -t pids < <(jobs -p)
   { kill -KILL "${pids[@]}" || true; wait; } 2>/dev/null
   rm -rf "$work_directory"
@@ -60,16 +61,19 @@ start_guest() {
   local prefix=$work_directory/guest$1
   rm -f "$prefix"-{command,monitor}.{in,out}
   mkfifo "$prefix"-{command,monitor}.{in,out}
-  run_qemu -accel "$accelerator" -cpu max -smp 2 \
-    -machine q35,nvdimm=on -m "$guest_memory,slots=1,maxmem=64G" \
-    -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
-    -virtfs "local,path=$work_directory/share,mount_tag=share,security_model=none" \
-    -chardev "file,id=console,append=on,path=$prefix.log" -serial chardev:console \
-    -chardev "pipe,id=command,path=$prefix-command" -monitor "pipe:$prefix-monitor" \
-    -device virtio-serial -device virtserialport,chardev=command \
-    -kernel "$kernel_directory/vmlinuz" -initrd "$work_directory/initramfs" \
-    -append "$kernel_arguments guest_name=guest$1" \
-    "${extra_qemu_options[@]}" </dev/null >>"$prefix.log" 2>&1 &
+  # The output pipe has a writer from here until QEMU ends.
+  {
+    run_qemu -accel "$accelerator" -cpu max -smp 2 \
+      -machine q35,nvdimm=on -m "$guest_memory,slots=1,maxmem=64G" \
+      -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
+      -virtfs "local,path=$work_directory/share,mount_tag=share,security_model=none" \
+      -chardev "file,id=console,append=on,path=$prefix.log" -serial chardev:console \
+      -chardev "pipe,id=command,path=$prefix-command" -monitor "pipe:$prefix-monitor" \
+      -device virtio-serial -device virtserialport,chardev=command \
+      -kernel "$kernel_directory/vmlinuz" -initrd "$work_directory/initramfs" \
+      -append "$kernel_arguments guest_name=guest$1" \
+      "${extra_qemu_options[@]}" </dev/null >>"$prefix.log" 2>&1 &
+  } 3<>"$prefix-command.out"
   echo $! >"$prefix.pid"
 }
 
@@ -88,26 +92,25 @@ readonly guest_failure_status=124
 
 # read_guest_result INDEX: prints the output of the guest's current command, and returns its exit
 # status, or guest_failure_status if the guest ended or printed nothing for timeout_seconds.
-read_guest_result() {
-  local line="" fragment deadline=$((SECONDS + timeout_seconds)) failure=""
-  while [[ -z $failure ]]; do
-    if IFS= read -r -t 1 fragment; then
-      if [[ $line$fragment =~ ^(.*)guest-exit-status\ ([0-9]+)$ ]]; then
-        printf %s "${BASH_REMATCH[1]}"
-        return "${BASH_REMATCH[2]}"
-      fi
-      printf '%s\n' "$line$fragment"
-      line="" deadline=$((SECONDS + timeout_seconds))
-    else
-      line+=$fragment
-      kill -0 "$(get_guest_pid "$1")" 2>/dev/null || failure="ended"
-      ((SECONDS < deadline)) || failure="printed nothing for $timeout_seconds s"
+read_guest_result() (
+  local pipe=$work_directory/guest$1-command.out line read_status=0 failure=ended
+  # A polling `read -t` can lose bytes as it times out, so the end of QEMU is an end of file instead.
+  # Descriptor 3 keeps the open for reading from blocking if QEMU has already ended.
+  # shellcheck disable=SC2094
+  exec 3<>"$pipe" <"$pipe"
+  exec 3>&-
+  while IFS= read -r -t "$timeout_seconds" line || ! read_status=$?; do
+    if [[ $line =~ ^(.*)guest-exit-status\ ([0-9]+)$ ]]; then
+      printf %s "${BASH_REMATCH[1]}"
+      return "${BASH_REMATCH[2]}"
     fi
-  done <>"$work_directory/guest$1-command.out"
+    printf '%s\n' "$line"
+  done
+  ((read_status < 128)) || failure="printed nothing for $timeout_seconds s"
   printf '%s\nguest %s %s. Its console:\n' "$line" "$1" "$failure" >&2
   tail -n 60 "$work_directory/guest$1.log" >&2
   return "$guest_failure_status"
-}
+)
 
 # run_in_guest INDEX SCRIPT: runs SCRIPT with `bash -euo pipefail` in the current directory, with
 # the host's POOLFS_* and GTEST_* variables. The function `poolfs` runs POOLFS_BINARY.
