@@ -127,6 +127,12 @@ Result<std::string> run_on_descriptor(const Caller& caller, const Operation& ope
       return fmt::format("mode {:o} links {} size {}", status.st_mode, status.st_nlink,
                          status.st_size);
     }
+    case kSetHandleTime: {
+      const std::array<timespec, 2> times = {
+          {{0, UTIME_OMIT}, {0, static_cast<int64_t>(operation.offset)}}};
+      TRY(call_as(caller, [&] { return futimens(descriptor, times.data()); }));
+      return "";
+    }
     case kReopen:
       return std::to_string(try_open(fmt::format("/proc/self/fd/{}", descriptor), O_RDONLY));
     case kCloseDuplicate:

@@ -33,6 +33,7 @@ enum class OperationKind {
   kSyncMapping,
   kUnmap,
   kGetHandleAttributes,
+  kSetHandleTime,
   kReopen,
   kCloseDuplicate,
   kLock,

@@ -43,6 +43,7 @@ constexpr auto kKinds = std::to_array<KindDescription>({
     {kSyncMapping, "msync", 0, 1, 0},
     {kUnmap, "munmap", 0, 1, 0},
     {kGetHandleAttributes, "fstat", 1, 1, 0},
+    {kSetHandleTime, "futimens", 1, 4, 0},
     {kReopen, "reopen", 0, 1, 0},
     {kCloseDuplicate, "close_duplicate", 0, 1, 0},
     {kLock, "lock", 0, 1, 0},

@@ -177,7 +177,7 @@ class MountEquivalenceTest : public MountTest {
   static void check_equivalence(Workload workload, Populate populate) {
     const TemporaryDirectory base;
     populate(base.get_path());
-    check_sequences(12, [&](const Seeds& seeds) {
+    check_sequences(workload == Workload::kSharedFiles ? 30 : 12, [&](const Seeds& seeds) {
       const TestCluster cluster(GetParam(), {.extra_arguments = {"--base", base.get_path(),
                                                                  "--mount-option=--allow-other"}});
       const std::vector hosts = {SystemCallHost(cluster.get_mount(0)),

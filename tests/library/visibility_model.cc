@@ -64,6 +64,7 @@ VisibilityModel::Access VisibilityModel::get_access(const Operation& operation, 
       return {{0, (operation.flags & O_TRUNC) != 0 ? kNoEnd : 0}};
     // Saving a store sets the mtime.
     case kSetTime:
+    case kSetHandleTime:
     case kGetAttributes:
       return {{0, kNoEnd}};
     default:
@@ -124,6 +125,13 @@ void VisibilityModel::fit_to_handles(Operation& operation) {
   operation.host_index = host_indices_[operation.handle_index];
   const struct stat status = get_handle_status(operation.handle_index);
   const uint64_t size = status.st_size;
+  // Two changes in one page show a write-back that saves more than the stores.
+  if (get_access(operation, size).is_change && operation.seed / 1024 % 2 == 0) {
+    operation.length = 1 + operation.length % 100;
+    const ByteRange& latest = files_[status.st_ino].latest_change;
+    const bool is_before = latest.start >= operation.length && operation.seed / 2048 % 2 == 0;
+    operation.offset = is_before ? latest.start - operation.length : std::min(latest.end, size);
+  }
   if (is_copy(operation)) {
     fit_copy(operation);
   } else if (operation.kind == kStore) {
@@ -225,7 +233,10 @@ void VisibilityModel::record_change(const Operation& operation, const struct sta
     outdated_ranges.push_back({std::min(size, old_size), kNoEnd});
   }
   const Access access = get_access(operation, old_size);
-  if (access.is_change) outdated_ranges.push_back(access.range);
+  if (access.is_change) {
+    outdated_ranges.push_back(access.range);
+    file.latest_change = access.range;
+  }
   if (!is_shared_store(operation) || operation.offset >= size) return;
   file.unsaved_ranges.push_back(access.range);
   file.storing_handle_index = operation.handle_index;

@@ -51,6 +51,7 @@ class VisibilityModel {
     std::array<std::vector<ByteRange>, kHostCount> outdated_ranges;
     std::array<uint64_t, kHostCount> known_sizes{};  // Valid while the host's size is outdated.
     std::set<uint64_t> former_sizes;
+    ByteRange latest_change;
     std::optional<size_t> faulting_host_index;
   };
 
