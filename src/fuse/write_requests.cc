@@ -60,7 +60,11 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
   FileNode& file = *handle.node;
   const uint64_t offset = arguments.offset;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
-  if (file.copy_size().get_gap_before(offset) >= (has_append_flag ? 1 : kMinPartSize)) {
+  const CachedSize cached_size = file.copy_size();
+  // The first part may have been computed from the smallest of the possible sizes.
+  const bool may_be_later_part =
+      offset > cached_size.get_latest() && offset >= cached_size.get_lower_bound() + kMinPartSize;
+  if (may_be_later_part || (has_append_flag && cached_size.get_gap_before(offset) > 0)) {
     TRY(wait_for_earlier_parts(call, file, arguments));
   }
   std::unique_lock lock(file.append_mutex, std::defer_lock);
@@ -83,11 +87,11 @@ Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& fil
     if (is_append) return {};
     const uint64_t size = TRY(file_system_.get_attributes(call.caller, file.inode)).size;
     if (file.copy_size().is_exactly(size)) return {};
-    max_wait_count = kMaxUnknownPartWaitCount;
+    if (!has_append_submission(thread_id)) max_wait_count = kMaxUnknownPartWaitCount;
   }
   const std::stop_token stop_token = call.request.prepare_wait();
-  for (int count = 0;
-       count < max_wait_count && file.copy_size().get_gap_before(arguments.offset) > 0; ++count) {
+  for (int count = 0; count < max_wait_count && arguments.offset > file.copy_size().get_latest();
+       ++count) {
     if (file.failed_writer_id.load() == thread_id) return make_error(EAGAIN);
     sleep_unless_stopped(kPartWait, stop_token);
   }

@@ -3,6 +3,7 @@
 
 #include "fixtures.h"
 #include "support/asynchronous_io.h"
+#include "support/test_pool.h"
 
 namespace poolfs::test {
 namespace {
@@ -43,6 +44,25 @@ TEST_P(OutdatedSizeTest, IoUringAppendDoesNotFillAHoleOfAnotherHost) {
   const int64_t result = append();
   EXPECT_EQ(result == -EAGAIN ? append() : result, 4);
   EXPECT_EQ(read_range(file, kMebibyte, 100), "remote;new;");
+}
+
+// The order in which the parts of the write arrive varies, hence the repetitions.
+TEST_P(OutdatedSizeTest, LargeAppendKeepsItsOrderAfterAnotherHostHasTruncatedTheFile) {
+  const std::string content = generate_content(0, kMebibyte + 2 * kPageSize);
+  for (int round = 0; round < 40; ++round) {
+    const IoInterface interface = round % 2 == 0 ? IoInterface::kAio : IoInterface::kIoUring;
+    const FileDescriptor file = open_log();
+    write_range(file, 100'000, "x");
+    resize_file(second_ / "log", 4);
+    set_lock(file, LockKind::kFlock, F_RDLCK);
+    write_remotely(4, "remote;");
+    int64_t result = write_through(interface, file, 0, content, RWF_APPEND);
+    if (result == -EAGAIN && interface == IoInterface::kIoUring) {
+      result = write_through(interface, file, 0, content, RWF_APPEND);
+    }
+    ASSERT_EQ(result, std::ssize(content)) << "round " << round;
+    ASSERT_TRUE(read_file(second_ / "log") == "old;remote;" + content) << "round " << round;
+  }
 }
 
 TEST_P(OutdatedSizeTest, AioWriteAtAFormerSizeSucceedsAfterALookup) {
