@@ -1,6 +1,5 @@
 #include "bench/cache_directory.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -10,9 +9,13 @@
 namespace poolfs::bench {
 namespace {
 
-// A direct read pins its whole buffer, so the first one is sized for a typical object.
-constexpr size_t kFirstReadSize = size_t{128} << 10;
-constexpr size_t kReadSize = size_t{1} << 20;
+// ENOENT is the result of every miss, so no message is formatted for it inside the timed interval.
+Result<void> check_lookup(ssize_t result, std::string_view call_name, const std::string& path) {
+  if (result < 0 && errno == ENOENT) return make_error(ENOENT);
+  return check_call(result, call_name, path);
+}
+
+}  // namespace
 
 Result<void> check_call(ssize_t result, std::string_view call_name, const std::string& path) {
   if (result >= 0) return {};
@@ -20,17 +23,45 @@ Result<void> check_call(ssize_t result, std::string_view call_name, const std::s
   return make_error(code, "{} {}: {}", call_name, path, describe_error({code, {}}));
 }
 
-Result<void> write_and_close(FileDescriptor file, const std::string& path,
-                             std::span<const std::byte> content) {
+Result<uint64_t> get_size(const FileDescriptor& file, const std::string& path) {
+  struct stat status {};
+  TRY(check_call(fstat(file.get(), &status), "fstat", path));
+  return static_cast<uint64_t>(status.st_size);
+}
+
+Result<size_t> read_once(const FileDescriptor& file, const std::string& path,
+                         std::span<std::byte> buffer) {
+  const ssize_t read_size = read(file.get(), buffer.data(), buffer.size());
+  TRY(check_call(read_size, "read", path));
+  return static_cast<size_t>(read_size);
+}
+
+Result<std::span<std::byte>> read_to_end(const FileDescriptor& file, const std::string& path,
+                                         std::span<std::byte> buffer, size_t max_call_size) {
+  size_t size = 0;
+  while (size < buffer.size()) {
+    const size_t call_size = std::min(max_call_size, buffer.size() - size);
+    const size_t read_size = TRY(read_once(file, path, buffer.subspan(size, call_size)));
+    if (read_size == 0) break;
+    size += read_size;
+  }
+  return buffer.first(size);
+}
+
+Result<void> write_all(const FileDescriptor& file, const std::string& path,
+                       std::span<const std::byte> content, size_t max_call_size) {
   while (!content.empty()) {
-    const ssize_t written_size = write(file.get(), content.data(), content.size());
+    const ssize_t written_size =
+        write(file.get(), content.data(), std::min(max_call_size, content.size()));
     TRY(check_call(written_size, "write", path));
     content = content.subspan(static_cast<size_t>(written_size));
   }
-  return check_call(close(file.release()), "close", path);
+  return {};
 }
 
-}  // namespace
+Result<void> close_file(FileDescriptor file, const std::string& path) {
+  return check_call(close(file.release()), "close", path);
+}
 
 Result<void> CacheDirectory::open_root(const std::string& root, const std::string& required_name) {
   FileDescriptor directory(open(root.c_str(), O_PATH | O_DIRECTORY));
@@ -40,49 +71,38 @@ Result<void> CacheDirectory::open_root(const std::string& root, const std::strin
   return {};
 }
 
-Result<void> CacheDirectory::make_directory(const std::string& path) const {
+Result<void> CacheDirectory::ensure_directory(const std::string& path) const {
+  if (TRY(accept_absence(get_size(path, 0)))) return {};
   const int result = mkdirat(root_.get(), path.c_str(), 0777);
   return check_call(result < 0 && errno == EEXIST ? 0 : result, "mkdir", path);
 }
 
-bool CacheDirectory::has_file(const std::string& path) const {
-  return faccessat(root_.get(), path.c_str(), F_OK, 0) == 0;
+Result<void> CacheDirectory::ensure_parent_directory(const std::string& path) const {
+  return ensure_directory(path.substr(0, path.rfind('/')));
 }
 
-Result<void> CacheDirectory::write_file(const std::string& path, int creation_flag,
-                                        std::span<const std::byte> content) const {
-  FileDescriptor file(openat(root_.get(), path.c_str(), O_WRONLY | O_CREAT | creation_flag, 0666));
-  TRY(check_call(file.get(), "create", path));
-  Result<void> result = write_and_close(std::move(file), path, content);
-  if (!result) unlinkat(root_.get(), path.c_str(), 0);
-  return result;
+Result<uint64_t> CacheDirectory::get_size(const std::string& path, int flags) const {
+  struct stat status {};
+  TRY(check_lookup(fstatat(root_.get(), path.c_str(), &status, flags), "stat", path));
+  return static_cast<uint64_t>(status.st_size);
+}
+
+Result<void> CacheDirectory::touch_file(const std::string& path) const {
+  return check_lookup(utimensat(root_.get(), path.c_str(), nullptr, 0), "touch", path);
+}
+
+Result<FileDescriptor> CacheDirectory::open_file(const std::string& path) const {
+  FileDescriptor file(openat(root_.get(), path.c_str(), O_RDONLY));
+  TRY(check_lookup(file.get(), "open", path));
+  return file;
 }
 
 Result<void> CacheDirectory::publish_file(const std::string& temporary_path,
-                                          const std::string& path,
-                                          std::span<const std::byte> content) const {
-  TRY(write_file(temporary_path, O_EXCL, content));
+                                          const std::string& path) const {
   Result<void> result = check_call(
       renameat(root_.get(), temporary_path.c_str(), root_.get(), path.c_str()), "rename to", path);
-  if (!result) unlinkat(root_.get(), temporary_path.c_str(), 0);
+  if (!result) std::ignore = remove_file(temporary_path);
   return result;
-}
-
-Result<size_t> CacheDirectory::fetch_file(const std::string& path,
-                                          std::span<std::byte> buffer) const {
-  const FileDescriptor file(openat(root_.get(), path.c_str(), O_RDONLY));
-  if (!file.is_valid() && errno == ENOENT) return make_error(ENOENT);
-  TRY(check_call(file.get(), "open", path));
-  size_t size = 0;
-  for (size_t limit = kFirstReadSize; size < buffer.size(); limit = kReadSize) {
-    const size_t requested_size = std::min(limit, buffer.size() - size);
-    const ssize_t read_size = read(file.get(), buffer.data() + size, requested_size);
-    TRY(check_call(read_size, "read", path));
-    size += static_cast<size_t>(read_size);
-    if (static_cast<size_t>(read_size) < requested_size) break;
-  }
-  TRY(check_call(futimens(file.get(), nullptr), "touch", path));
-  return size;
 }
 
 Result<void> CacheDirectory::remove_file(const std::string& path) const {

@@ -1,7 +1,5 @@
 #include "bench/client.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -17,11 +15,41 @@ constexpr auto kReopenDelay = std::chrono::milliseconds(10);
 
 // Another run may have published the shared names with the largest size distribution.
 constexpr size_t kMinBufferSize = size_t{4} << 20;
+// The start of the buffer has a slot for each metadata file.
+constexpr size_t kObjectOffset = kMaxEntryFileCount * kMaxMetadataSize;
 
 Clock::time_point wait_for_start(Client::ScheduledTime scheduled_time) {
   if (!scheduled_time) return Clock::now();
   std::this_thread::sleep_until(*scheduled_time);
   return *scheduled_time;
+}
+
+EntryName get_shared_name(uint64_t rank) { return {rank, fmt::format("shared-{}", rank)}; }
+
+uint64_t sum_allocated_bytes(const Entry& entry) {
+  uint64_t sum = 0;
+  for (const EntryFile& file : entry) sum += round_up(file.content.size(), kBlockSize);
+  return sum;
+}
+
+// A fetch reads the last file first, and then the object.
+const std::string& get_absent_path(const Entry& entry) {
+  if (!entry.back().is_fetched) return entry.back().path;
+  return std::ranges::find(entry, size_t{0}, &EntryFile::metadata_size)->path;
+}
+
+// A shared name may be replaced between lstat and open, so its `lstat_size` proves nothing.
+Result<Writer> verify_file(const EntryFile& file, bool is_shared) {
+  const Writer writer = TRY(verify_object(file.content, file.path));
+  const auto check_size = [&](std::optional<uint64_t> size,
+                              std::string_view call_name) -> Result<void> {
+    if (!size || *size == file.content.size()) return {};
+    return make_error(EBADMSG, "{}: read {} bytes, but {} returned the size {}", file.path,
+                      file.content.size(), call_name, *size);
+  };
+  TRY(check_size(file.fstat_size, "fstat"));
+  if (!is_shared) TRY(check_size(file.lstat_size, "lstat"));
+  return writer;
 }
 
 }  // namespace
@@ -36,17 +64,18 @@ Client::Client(const Run& run, uint32_t client_index)
       state_(run.clients[client_index]),
       random_(run.id + client_index),
       operation_distribution_(workload_.mix.begin(), workload_.mix.end()),
-      buffer_(std::max(kMinBufferSize, run.sizes.get_max_size() + 1)) {}
+      buffer_(kObjectOffset + std::max(kMinBufferSize, run.sizes.get_max_size() + 1)) {}
 
 Result<void> Client::prepare_cache() {
   TRY(directory_.open_root(workload_.directories[directory_index_], "."));
-  TRY(directory_.make_directory(workload_.cache_name));
-  for (uint32_t index = 0; index < workload_.hot_directory_count; ++index) {
-    TRY(directory_.make_directory(fmt::format("{}/d{}", workload_.cache_name, index)));
+  TRY(directory_.ensure_directory(workload_.cache_name));
+  for (const std::string& path : run_.pattern.list_directories()) {
+    TRY(directory_.ensure_directory(path));
+    ++state_.progress_count;
   }
   for (uint64_t rank = client_index_ % peers_.size(); rank < workload_.shared_name_count;
        rank += peers_.size()) {
-    if (!directory_.has_file(get_shared_path(rank))) TRY(replace_shared_object(rank, {}));
+    if (!has_entry(get_shared_name(rank))) TRY(replace_shared_object(rank, {}));
     ++state_.progress_count;
   }
   do {
@@ -83,23 +112,41 @@ Result<void> Client::remove_objects() {
   return {};
 }
 
-std::string Client::get_path(uint64_t key, std::string_view name) const {
-  return fmt::format("{}/d{}/{}", workload_.cache_name, key % workload_.hot_directory_count, name);
-}
-
-std::string Client::get_shared_path(uint64_t rank) const {
-  return get_path(rank, fmt::format("shared-{}.o", rank));
-}
-
-std::string Client::get_object_path(size_t client_index, uint64_t number) const {
+EntryName Client::get_object_name(size_t client_index, uint64_t number) const {
   const uint64_t key = get_object_key(client_index, number);
-  return get_path(key, fmt::format("{:016x}{:016x}.o", key, run_.id));
+  return {key, fmt::format("{:016x}{:016x}", key, run_.id)};
 }
 
-std::string Client::make_unique_path(uint64_t key, std::string_view suffix) {
-  return get_path(
-      key, fmt::format("{:016x}{:016x}.{}", get_object_key(client_index_, unique_name_count_++),
-                       run_.id, suffix));
+// The complement of the run's ID distinguishes the stem from those of objects.
+EntryName Client::make_unique_name(uint64_t key) {
+  return {key, fmt::format("{:016x}{:016x}", get_object_key(client_index_, unique_name_count_++),
+                           ~run_.id)};
+}
+
+Entry Client::make_entry(const EntryName& name, size_t object_size) {
+  Entry entry = run_.pattern.make_entry(name);
+  for (size_t index = 0; index < entry.size(); ++index) {
+    EntryFile& file = entry[index];
+    file.content = file.metadata_size == 0
+                       ? std::span(buffer_).subspan(kObjectOffset, object_size)
+                       : std::span(buffer_).subspan(index * kMaxMetadataSize, file.metadata_size);
+  }
+  return entry;
+}
+
+// Each buffer is larger than any correct content, so that a fetch detects excess bytes.
+Entry Client::make_fetch_entry(const EntryName& name) {
+  Entry entry = make_entry(name, buffer_.size() - kObjectOffset);
+  for (EntryFile& file : entry) {
+    if (file.metadata_size > 0) file.content = {file.content.data(), kMaxMetadataSize};
+  }
+  return entry;
+}
+
+bool Client::has_entry(const EntryName& name) const {
+  return std::ranges::all_of(run_.pattern.make_entry(name), [this](const EntryFile& file) {
+    return directory_.get_size(file.path, 0).has_value();
+  });
 }
 
 uint64_t Client::get_object_key(size_t client_index, uint64_t number) const {
@@ -111,8 +158,7 @@ uint64_t Client::get_object_size(uint64_t number) const {
 }
 
 bool Client::is_working_set_exceeded() const {
-  return allocated_bytes_ > run_.max_bytes_per_client ||
-         state_.published_count - state_.evicted_count > run_.max_objects_per_client;
+  return allocated_bytes_ > run_.max_bytes_per_client || file_count_ > run_.max_files_per_client;
 }
 
 Result<void> Client::dispatch_operation(Operation operation, ScheduledTime scheduled_time) {
@@ -129,15 +175,16 @@ Result<void> Client::dispatch_operation(Operation operation, ScheduledTime sched
   }
 }
 
-Result<void> Client::write_object(Operation operation, uint64_t key, const std::string& path,
-                                  uint64_t size, ScheduledTime scheduled_time) {
-  const std::span<std::byte> content = std::span(buffer_).first(size);
-  fill_object(content, path, {run_.id, directory_index_}, random_());
-  const std::string temporary_path = make_unique_path(key, "tmp");
+Result<void> Client::store_entry(Operation operation, uint64_t key, const Entry& entry,
+                                 ScheduledTime scheduled_time) {
+  uint64_t size = 0;
+  for (const EntryFile& file : entry) {
+    fill_object(file.content, file.path, {run_.id, directory_index_}, random_());
+    size += file.content.size();
+  }
+  const EntryName temporary_name = make_unique_name(key);
   const Clock::time_point start_time = wait_for_start(scheduled_time);
-  // O_TRUNC, because a failed attempt at the same object may have left the file behind.
-  TRY(operation == kCreate ? directory_.write_file(path, O_TRUNC, content)
-                           : directory_.publish_file(temporary_path, path, content));
+  TRY(run_.pattern.store_entry(directory_, entry, operation, temporary_name));
   record_latency(operation, start_time);
   if (is_measuring_) state_.statistics.written_bytes += size;
   return {};
@@ -145,17 +192,24 @@ Result<void> Client::write_object(Operation operation, uint64_t key, const std::
 
 Result<void> Client::add_object(Operation operation, ScheduledTime scheduled_time) {
   const uint64_t number = state_.published_count;
-  const uint64_t size = get_object_size(number);
-  TRY(write_object(operation, get_object_key(client_index_, number),
-                   get_object_path(client_index_, number), size, scheduled_time));
-  allocated_bytes_ += round_up(size, kBlockSize);
+  const EntryName name = get_object_name(client_index_, number);
+  const Entry entry = make_entry(name, get_object_size(number));
+  if (Result<void> result = store_entry(operation, name.key, entry, scheduled_time); !result) {
+    // The files before the one that failed are in place, and no eviction would remove them.
+    for (const EntryFile& file : std::span(entry).first(entry.size() - 1)) {
+      std::ignore = directory_.remove_file(file.path);
+    }
+    return result;
+  }
+  allocated_bytes_ += sum_allocated_bytes(entry);
+  file_count_ += entry.size();
   ++state_.published_count;
   return {};
 }
 
 Result<void> Client::replace_shared_object(uint64_t rank, ScheduledTime scheduled_time) {
-  return write_object(kRace, rank, get_shared_path(rank), run_.sizes.sample_size(sample_uniform()),
-                      scheduled_time);
+  const uint64_t size = run_.sizes.sample_size(sample_uniform());
+  return store_entry(kRace, rank, make_entry(get_shared_name(rank), size), scheduled_time);
 }
 
 Result<void> Client::fetch_present_object(ScheduledTime scheduled_time) {
@@ -169,48 +223,49 @@ Result<void> Client::fetch_present_object(ScheduledTime scheduled_time) {
       is_shared ? workload_.shared_name_count : std::max<uint64_t>(end_number - oldest_number, 1),
       sample_uniform());
   const uint64_t number = end_number - 1 - rank;
-  const std::string path =
-      is_shared ? get_shared_path(rank)
-                : get_object_path(static_cast<size_t>(&owner - run_.clients.data()), number);
+  Entry entry = make_fetch_entry(
+      is_shared ? get_shared_name(rank)
+                : get_object_name(static_cast<size_t>(&owner - run_.clients.data()), number));
 
-  const Result<size_t> size = directory_.fetch_file(path, buffer_);
-  if (size) {
+  if (TRY(accept_absence(run_.pattern.fetch_entry(directory_, entry)))) {
     record_latency(kHit, start_time);
-    check_content(path, *size);
-  } else if (size.error().code != ENOENT) {
-    return tl::make_unexpected(size.error());
+    check_entry(entry, is_shared);
   } else if (workload_.has_external_eviction || (!is_shared && number < owner.evicted_count)) {
     record_latency(kMiss, start_time);
     ++state_.statistics.evicted_hits;
   } else {
-    state_.statistics.wrong_answers.record_failure(path + ": published, but not found");
+    state_.statistics.wrong_answers.record_failure(get_absent_path(entry) +
+                                                   ": published, but not found");
   }
   return {};
 }
 
 Result<void> Client::fetch_absent_object(ScheduledTime scheduled_time) {
-  const std::string path = make_unique_path(random_(), "none");
+  Entry entry = make_fetch_entry(make_unique_name(random_()));
   const Clock::time_point start_time = wait_for_start(scheduled_time);
-  const Result<size_t> size = directory_.fetch_file(path, buffer_);
-  if (size) {
-    state_.statistics.wrong_answers.record_failure(path + ": never published, but found");
-  } else if (size.error().code == ENOENT) {
-    record_latency(kMiss, start_time);
+  if (TRY(accept_absence(run_.pattern.probe_entry(directory_, entry)))) {
+    state_.statistics.wrong_answers.record_failure(entry.back().path +
+                                                   ": never published, but found");
   } else {
-    return tl::make_unexpected(size.error());
+    record_latency(kMiss, start_time);
   }
   return {};
 }
 
 Result<void> Client::evict_oldest_object() {
   const uint64_t number = state_.evicted_count++;
-  allocated_bytes_ -= round_up(get_object_size(number), kBlockSize);
-  const std::string path = get_object_path(client_index_, number);
+  const Entry entry = make_entry(get_object_name(client_index_, number), get_object_size(number));
+  allocated_bytes_ -= sum_allocated_bytes(entry);
+  file_count_ -= entry.size();
   const Clock::time_point start_time = Clock::now();
-  Result<void> result = directory_.remove_file(path);
-  if (result) record_latency(kEvict, start_time);
-  if (result || result.error().code != ENOENT) return result;
-  state_.statistics.wrong_answers.record_failure(path + ": published, but not found by unlink");
+  bool is_complete = true;
+  for (const EntryFile& file : entry) {
+    if (TRY(accept_absence(directory_.remove_file(file.path)))) continue;
+    is_complete = false;
+    state_.statistics.wrong_answers.record_failure(file.path +
+                                                   ": published, but not found by unlink");
+  }
+  if (is_complete) record_latency(kEvict, start_time);
   return {};
 }
 
@@ -222,18 +277,22 @@ Result<void> Client::evict_excess_objects() {
   return {};
 }
 
-void Client::check_content(const std::string& path, size_t size) {
+void Client::check_entry(const Entry& entry, bool is_shared) {
   Statistics& statistics = state_.statistics;
-  const Result<Writer> writer = verify_object(std::span(buffer_).first(size), path);
-  if (workload_.should_ignore_content) return;
-  if (!writer) {
-    statistics.wrong_answers.record_failure(describe_error(writer.error()));
-    return;
+  for (const EntryFile& file : entry) {
+    if (!file.is_fetched) continue;
+    const Result<Writer> writer = verify_file(file, is_shared);
+    if (workload_.should_ignore_content) continue;
+    if (!writer) {
+      statistics.wrong_answers.record_failure(describe_error(writer.error()));
+      continue;
+    }
+    statistics.verified_bytes += file.content.size();
+    if (file.metadata_size > 0) continue;
+    const bool is_other_run = writer->run_id != run_.id;
+    if (is_other_run) ++statistics.cross_run_hits;
+    if (is_other_run || writer->directory_index != directory_index_) ++statistics.cross_client_hits;
   }
-  statistics.verified_bytes += size;
-  const bool is_other_run = writer->run_id != run_.id;
-  if (is_other_run) ++statistics.cross_run_hits;
-  if (is_other_run || writer->directory_index != directory_index_) ++statistics.cross_client_hits;
 }
 
 void Client::record_latency(Operation operation, Clock::time_point start_time) {

@@ -26,24 +26,26 @@ class Client {
 
  private:
   double sample_uniform() { return convert_to_uniform(random_()); }
-  std::string get_path(uint64_t key, std::string_view name) const;
-  std::string get_shared_path(uint64_t rank) const;
-  std::string get_object_path(size_t client_index, uint64_t number) const;
-  std::string make_unique_path(uint64_t key, std::string_view suffix);
+  EntryName get_object_name(size_t client_index, uint64_t number) const;
+  EntryName make_unique_name(uint64_t key);
+  // Gives each file its own part of `buffer_`.
+  Entry make_entry(const EntryName& name, size_t object_size);
+  Entry make_fetch_entry(const EntryName& name);
+  bool has_entry(const EntryName& name) const;
   uint64_t get_object_key(size_t client_index, uint64_t number) const;
   uint64_t get_object_size(uint64_t number) const;
   bool is_working_set_exceeded() const;
 
   Result<void> dispatch_operation(Operation operation, ScheduledTime scheduled_time);
-  Result<void> write_object(Operation operation, uint64_t key, const std::string& path,
-                            uint64_t size, ScheduledTime scheduled_time);
+  Result<void> store_entry(Operation operation, uint64_t key, const Entry& entry,
+                           ScheduledTime scheduled_time);
   Result<void> add_object(Operation operation, ScheduledTime scheduled_time);
   Result<void> replace_shared_object(uint64_t rank, ScheduledTime scheduled_time);
   Result<void> fetch_present_object(ScheduledTime scheduled_time);
   Result<void> fetch_absent_object(ScheduledTime scheduled_time);
   Result<void> evict_oldest_object();
   Result<void> evict_excess_objects();
-  void check_content(const std::string& path, size_t size);
+  void check_entry(const Entry& entry, bool is_shared);
   void record_latency(Operation operation, Clock::time_point start_time);
 
   const Run& run_;
@@ -58,7 +60,9 @@ class Client {
   std::discrete_distribution<int> operation_distribution_;
   std::vector<std::byte> buffer_;
   uint64_t unique_name_count_ = 0;
-  uint64_t allocated_bytes_ = 0;  // Of the objects that this client has not evicted.
+  // Of the entries that this client has not evicted.
+  uint64_t allocated_bytes_ = 0;
+  uint64_t file_count_ = 0;
   bool is_measuring_ = false;
 };
 

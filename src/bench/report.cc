@@ -111,11 +111,12 @@ std::string format_text_report(const Report& report, bool has_directory_tables) 
                         format_statistics(report, directory.statistics));
   }
   const Workload& workload = report.workload;
-  return text + fmt::format("total: {} directories x {} clients, {} loop, {} objects, {} s\n{}",
-                            workload.directories.size() - workload.faulty_directories.size(),
-                            workload.clients_per_directory, workload.rate > 0 ? "open" : "closed",
-                            workload.sizes, get_seconds(report),
-                            format_statistics(report, sum_healthy_directories(report)));
+  return text + fmt::format(
+                    "total: {} directories x {} clients, {} loop, {} pattern, {} objects, {} s\n{}",
+                    workload.directories.size() - workload.faulty_directories.size(),
+                    workload.clients_per_directory, workload.rate > 0 ? "open" : "closed",
+                    workload.pattern, workload.sizes, get_seconds(report),
+                    format_statistics(report, sum_healthy_directories(report)));
 }
 
 std::string format_json_report(const Report& report) {
@@ -130,6 +131,7 @@ std::string format_json_report(const Report& report) {
   const Json document = {{"passed", list_failures(report).empty()},
                          {"duration_seconds", get_seconds(report)},
                          {"scheduled_rate", report.workload.rate},
+                         {"pattern", report.workload.pattern},
                          {"sizes", report.workload.sizes},
                          {"clients_per_directory", report.workload.clients_per_directory},
                          {"total", convert_statistics(report, sum_healthy_directories(report))},

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <span>
 
+#include "bench/access_pattern.h"
 #include "bench/distributions.h"
 #include "bench/statistics.h"
 #include "bench/workload.h"
@@ -33,10 +34,11 @@ struct RunControl {
 
 struct Run {
   const Workload& workload;
+  const AccessPattern& pattern;
   SizeDistribution sizes;
   uint64_t id;
   uint64_t max_bytes_per_client;
-  uint64_t max_objects_per_client;
+  uint64_t max_files_per_client;
   RunControl& control;
   std::span<ClientState> clients;
 

@@ -44,7 +44,7 @@ class ProcessGroup {
 
 struct WorkingSet {
   uint64_t bytes = 0;
-  uint64_t objects = std::numeric_limits<uint64_t>::max();
+  uint64_t files = std::numeric_limits<uint64_t>::max();
 };
 
 // Returns what each client may hold.
@@ -62,7 +62,7 @@ Result<WorkingSet> get_client_working_set(const Workload& workload, size_t clien
     return (free_count - std::min(free_count, slack)) / sharing_count;
   };
   WorkingSet share{get_share(usage.f_blocks * usage.f_frsize, usage.f_bfree * usage.f_frsize)};
-  if (usage.f_files != 0) share.objects = get_share(usage.f_files, usage.f_ffree);
+  if (usage.f_files != 0) share.files = get_share(usage.f_files, usage.f_ffree);
   return share;
 }
 
@@ -144,8 +144,9 @@ Result<Report> run_workload(const Workload& workload, const std::function<void()
   const auto control = TRY(SharedArray<RunControl>::allocate(1));
   const auto clients = TRY(SharedArray<ClientState>::allocate(client_count));
   SizeDistribution sizes = TRY(SizeDistribution::parse(workload.sizes));
-  const Run run{workload,   std::move(sizes),      run_id, working_set.bytes, working_set.objects,
-                control[0], clients.get_elements()};
+  const auto pattern = TRY(make_access_pattern(workload));
+  const Run run{workload,          *pattern,          std::move(sizes), run_id,
+                working_set.bytes, working_set.files, control[0],       clients.get_elements()};
 
   Report report{workload, std::vector<DirectoryReport>(directory_count)};
   for (uint32_t index = 0; index < directory_count; ++index) {

@@ -13,13 +13,14 @@
 
 namespace poolfs::bench {
 
+// The pattern determines the system calls of each (access_pattern.h).
 enum Operation : uint8_t {
-  kPublish,  // Create a temporary file, write, close and rename it to a new name.
+  kPublish,  // Store an entry under a new name, through temporary files.
   kRace,     // The same, over one of the names that all clients share.
-  kCreate,   // Create a new name, write and close.
-  kHit,      // Open, read to the end, touch and close.
-  kMiss,     // Open an absent name.
-  kEvict,    // Unlink the client's oldest object. Follows from the working set, not from the mix.
+  kCreate,   // Write a new name in place. The same as kPublish for a tool that never does so.
+  kHit,      // Read and touch an entry.
+  kMiss,     // Look up an absent name.
+  kEvict,    // Unlink the client's oldest entry. Follows from the working set, not from the mix.
 };
 inline constexpr size_t kOperationCount = kEvict + 1;
 inline constexpr std::array<std::string_view, kOperationCount> kOperationNames = {
@@ -37,7 +38,8 @@ Result<OperationMix> parse_operation_mix(std::string_view text);
 struct Workload {
   std::vector<std::string> directories;  // Views of one file system, one for each host.
   std::string cache_name = "bench";
-  uint32_t hot_directory_count = 4;
+  std::string pattern = "minimal";
+  uint32_t hot_directory_count = 0;  // 0 selects the pattern's default.
   uint32_t shared_name_count = 256;
   uint32_t clients_per_directory = 1;
   OperationMix mix = kPeakMix;

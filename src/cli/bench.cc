@@ -1,5 +1,6 @@
 #include <cstdio>
 
+#include "bench/access_pattern.h"
 #include "bench/distributions.h"
 #include "bench/run_workload.h"
 #include "cli/command.h"
@@ -46,6 +47,12 @@ CLI::Validator make_validator(Result<T> (*parse)(std::string_view)) {
 void add_load_options(CLI::App& command, BenchArguments& arguments) {
   bench::Workload& workload = arguments.workload;
   add_duration_option(command, "--duration", workload.duration, "Length of the measurement");
+  command
+      .add_option("--pattern", workload.pattern,
+                  "System calls and cache layout: the fewest that a cache needs, those of ccache's "
+                  "remote storage, or those of Bazel's disk cache")
+      ->check(CLI::IsMember(bench::list_pattern_names()))
+      ->capture_default_str();
   CLI::Option* rate =
       command
           .add_option("--rate", workload.rate,
@@ -76,11 +83,13 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
 }
 
 void add_cache_options(CLI::App& command, bench::Workload& workload) {
-  command.add_option("--cache-name", workload.cache_name, "Objects are in DIR/NAME/d0, d1, ...")
+  command
+      .add_option("--cache-name", workload.cache_name, "Objects are in subdirectories of DIR/NAME")
       ->type_name("NAME")
       ->capture_default_str();
   add_count_option(command, "--hot-directories", workload.hot_directory_count, {1, 65536},
-                   "Directories in the cache");
+                   "Subdirectories that hold objects (default: 4, or 256 with --pattern ccache, or "
+                   "256 in each of ac and cas with bazel)");
   add_count_option(command, "--shared-names", workload.shared_name_count, {1, 100'000'000},
                    "Names that all runs race for and that get half of the hits");
   CLI::Option* working_set = add_size_option(command, "--working-set", workload.working_set_size,

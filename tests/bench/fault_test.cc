@@ -43,6 +43,24 @@ TEST_P(BenchFaultTest, FailsIfAMountDiesUnexpectedly) {
   EXPECT_EQ(report["total"]["wrong_answers"], 0);
 }
 
+// Bazel stores two small blobs before the output, for which the pool finally has no space.
+TEST_P(BenchFaultTest, RemovesTheFilesOfAStoreThatFailed) {
+  const TestCluster& cluster = start_cluster({.host_count = 1});
+  const ProcessResult result =
+      run_poolfs({"bench", cluster.get_mount(0), "--pattern=bazel", "--shared-names=1",
+                  "--sizes=8M", "--working-set=1G", "--prefill", "--stall-timeout=60s"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, testing::HasSubstr("No space left on device"));
+  const auto count_files = [&](const char* path) {
+    return std::ranges::count_if(
+        std::filesystem::recursive_directory_iterator(cluster.get_mount(0) / path),
+        [](const auto& entry) { return entry.is_regular_file(); });
+  };
+  EXPECT_GT(count_files("bench/ac"), 1);
+  EXPECT_EQ(count_files("bench/cas"), 3 * count_files("bench/ac"));
+  EXPECT_EQ(count_files("bench/tmp"), 0);
+}
+
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(BenchFaultTest, std::vector<MountTransports>(1));
 
 }  // namespace
