@@ -256,6 +256,13 @@ TEST_P(ServerOutageTest, CallOutlastsAHandledSignal) {
   EXPECT_TRUE(is_directory(second_ / "directory"));
 }
 
+TEST_P(ServerOutageTest, FatalSignalEndsACall) { expect_fatal_signals_end_calls(false); }
+
+// The kernel sends only one INTERRUPT for a request.
+TEST_P(ServerOutageTest, FatalSignalAfterAHandledOneEndsACall) {
+  expect_fatal_signals_end_calls(true);
+}
+
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(ServerOutageTest, get_remote_transports());
 
 }  // namespace
