@@ -191,6 +191,14 @@ TEST_P(MappedSpaceTest, FaultedDataStaysWritableOnAFullPool) {
   expect_faulted_pages_stay_writable(open_file(first_ / "file", O_RDWR));
 }
 
+TEST_P(MappedSpaceTest, AllocatedFileCanBeFaultedInOnAFullPool) {
+  if (!check_shared_mapping_support(first_)) return;
+  const FileDescriptor file = open_file(first_ / "file", O_RDWR | O_CREAT);
+  ASSERT_EQ(posix_fallocate(file.get(), 0, kFileSize), 0);
+  fill_pool();
+  EXPECT_EQ(store_to_pages(SharedMapping(file, kFileSize), 0), kFileSize / kPageSize);
+}
+
 TEST_P(MappedSpaceTest, HolesThatWereCachedBeforeTheWritableOpenLoseNoStore) {
   if (!check_shared_mapping_support(first_)) return;
   create_sparse_file(kFileSize);
@@ -199,6 +207,17 @@ TEST_P(MappedSpaceTest, HolesThatWereCachedBeforeTheWritableOpenLoseNoStore) {
   fill_pool();
   const SharedMapping mapping(open_file(first_ / "file", O_RDWR), kFileSize);
   EXPECT_LT(store_to_pages(mapping, 0), kFileSize / kPageSize);
+}
+
+TEST_P(MappedSpaceTest, HolesThatAnotherHostPunchesIntoFaultedPagesLoseNoStore) {
+  if (!check_shared_mapping_support(first_)) return;
+  const SharedMapping mapping(create_sparse_file(kFileSize), kFileSize);
+  EXPECT_EQ(store_to_pages(mapping, 0), kFileSize / kPageSize);
+  ASSERT_EQ(fallocate(open_file(second_ / "file", O_WRONLY).get(),
+                      FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kFileSize),
+            0);
+  fill_pool();
+  store_to_pages(mapping, 1);
 }
 
 TEST_P(MappedSpaceTest, MoldFailsIfItsOutputDoesNotFit) {
