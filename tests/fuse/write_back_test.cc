@@ -154,6 +154,10 @@ TEST_P(WriteBackTest, ExplicitModificationTimeIsKept) {
   if (map_file()) expect_explicit_time_is_kept(first_);
 }
 
+TEST_P(WriteBackTest, ExplicitModificationTimeOfAnotherHostIsKept) {
+  if (map_file()) expect_explicit_time_is_kept(second_);
+}
+
 TEST_P(WriteBackTest, StoreAfterAnExplicitModificationTimeAdvancesIt) {
   if (!map_file()) return;
   for (const char value : {'a', 'b'}) {
