@@ -75,7 +75,7 @@ void append_extent(ExtentVector& leaf, const Extent& extent) {
 }
 
 Result<void> replace_in_leaf(Context& context, Inode& inode, Node leaf, BlockRange range,
-                             Node new_extents, ExtentVector& output) {
+                             Node new_extents, OldBlocks old_blocks, ExtentVector& output) {
   // The extents that overlap the range or are adjacent to it.
   const Node affected(std::ranges::lower_bound(leaf, range.first, {}, &Extent::get_end_block),
                       std::ranges::upper_bound(leaf, range.end, {}, &Extent::first_block));
@@ -91,7 +91,8 @@ Result<void> replace_in_leaf(Context& context, Inode& inode, Node leaf, BlockRan
     const Extent removed = clip_extent(extent, range);
     if (removed.block_count == 0) continue;
     inode.record.block_count -= removed.block_count;
-    if (const auto unit = find_data_unit(context.layout, extent)) {
+    if (const auto unit = find_data_unit(context.layout, extent);
+        unit && old_blocks == OldBlocks::kFree) {
       TRY(context.get_allocator().free_range(
           Heap::kData, *unit + removed.first_block - extent.first_block, removed.block_count));
     }
@@ -116,15 +117,17 @@ Result<void> write_nodes(Context& context, Node entries, ExtentVector& output) {
 
 // Appends the entries that replace those of `node`. Neighbours that the range touches are merged.
 Result<void> replace_in_node(Context& context, Inode& inode, Node node, uint32_t height,
-                             BlockRange range, Node new_extents, ExtentVector& output) {
-  if (height == 0) return replace_in_leaf(context, inode, node, range, new_extents, output);
+                             BlockRange range, Node new_extents, OldBlocks old_blocks,
+                             ExtentVector& output) {
+  if (height == 0)
+    return replace_in_leaf(context, inode, node, range, new_extents, old_blocks, output);
   const Node children = select_children(node, range);
   ExtentVector child_entries(context.txn.get_arena());
   child_entries.reserve(context.layout.get_geometry().extent_fanout + new_extents.size() + 1);
   for (const Extent& entry : children) {
     const Node child = TRY(load_child(context, inode, entry, height));
     TRY(replace_in_node(context, inode, child, height - 1, range, std::exchange(new_extents, {}),
-                        child_entries));
+                        old_blocks, child_entries));
     TRY(context.get_allocator().free_record(RecordReference(entry.target)));
   }
   append_entries(output, {node.begin(), children.begin()});
@@ -159,11 +162,12 @@ Result<Node> load_last_leaf(Context& context, const Inode& inode) {
   return node;
 }
 
-Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, Node new_extents) {
+Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, Node new_extents,
+                             OldBlocks old_blocks) {
   uint8_t& height = inode.record.tree_height;
   ExtentVector entries(context.txn.get_arena());
   entries.reserve(inode.root.size() + new_extents.size() + 1);
-  TRY(replace_in_node(context, inode, inode.root, height, range, new_extents, entries));
+  TRY(replace_in_node(context, inode, inode.root, height, range, new_extents, old_blocks, entries));
   for (; entries.size() > context.layout.get_geometry().extent_fanout; ++height) {
     const ExtentVector children = std::move(entries);
     entries.clear();
@@ -177,6 +181,15 @@ Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, N
   if (root.empty()) height = 0;
   inode.root = root;
   return {};
+}
+
+Result<void> mark_extents_unwritten(Context& context, Inode& inode, BlockRange range) {
+  ExtentVector extents(context.txn.get_arena());
+  for (const Extent& extent : TRY(find_extents(context, inode, range))) {
+    if (!find_data_unit(context.layout, extent)) continue;
+    extents.emplace_back(clip_extent(extent, range)).target |= Extent::kUnwrittenBit;
+  }
+  return replace_extents(context, inode, range, extents, OldBlocks::kKeep);
 }
 
 }  // namespace poolfs

@@ -26,9 +26,14 @@ Result<std::optional<Extent>> find_next_extent(Context& context, const Inode& in
 // Returns the extents of the last leaf.
 Result<std::span<const Extent>> load_last_leaf(Context& context, const Inode& inode);
 
+enum class OldBlocks : uint8_t { kFree, kKeep };
+
 // Frees the blocks in `range`, and maps `new_extents`, which lie inside it. The caller keeps the
 // range small enough for one transaction, and stores the inode.
 Result<void> replace_extents(Context& context, Inode& inode, BlockRange range,
-                             std::span<const Extent> new_extents);
+                             std::span<const Extent> new_extents,
+                             OldBlocks old_blocks = OldBlocks::kFree);
+// Makes the blocks in `range` read as zeros, and keeps them reserved.
+Result<void> mark_extents_unwritten(Context& context, Inode& inode, BlockRange range);
 
 }  // namespace poolfs

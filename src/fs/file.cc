@@ -3,6 +3,7 @@
 
 #include "fs/file_data.h"
 #include "fs/last_use.h"
+#include "fs/locks.h"
 #include "fs/reserved_blocks.h"
 #include "fs/set_attributes.h"
 
@@ -50,7 +51,11 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
   while (offset < end) {
     offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
       Inode inode = TRY(load_open_file(context, file));
-      const uint64_t next_offset = TRY(punch_hole(context, inode, offset, end));
+      // Another host's mapping may still store into the pages that it has of this range.
+      const auto claimer = TRY(find_mapping_host(context, file.get_inode_number()));
+      const bool is_mapped_elsewhere = claimer && *claimer != context.host.get_index();
+      const uint64_t next_offset = TRY(punch_hole(
+          context, inode, offset, end, is_mapped_elsewhere ? OldBlocks::kKeep : OldBlocks::kFree));
       TRY(store_modified_inode(context, inode));
       return next_offset;
     }));

@@ -153,7 +153,8 @@ Result<void> resize_data(Context& context, Inode& inode, uint64_t size) {
   return trim_excess_blocks(context, inode);
 }
 
-Result<uint64_t> punch_hole(Context& context, Inode& inode, uint64_t offset, uint64_t end) {
+Result<uint64_t> punch_hole(Context& context, Inode& inode, uint64_t offset, uint64_t end,
+                            OldBlocks old_blocks) {
   const uint64_t size = inode.record.size;
   const auto extent = TRY(find_next_extent(context, inode, offset / kBlockSize));
   if (!extent) return end;
@@ -169,7 +170,10 @@ Result<uint64_t> punch_hole(Context& context, Inode& inode, uint64_t offset, uin
   };
   const uint64_t head_end = std::min(stop, whole_blocks.first * kBlockSize);
   TRY(zero_range(start, head_end));
-  if (whole_blocks.first < whole_blocks.end) TRY(replace_extents(context, inode, whole_blocks, {}));
+  if (whole_blocks.first < whole_blocks.end) {
+    TRY(old_blocks == OldBlocks::kKeep ? mark_extents_unwritten(context, inode, whole_blocks)
+                                       : replace_extents(context, inode, whole_blocks, {}));
+  }
   TRY(zero_range(std::clamp(whole_blocks.end * kBlockSize, head_end, stop), stop));
   return TRY(find_next_extent(context, inode, divide_up(stop, kBlockSize))) ? stop : end;
 }

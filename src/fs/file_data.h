@@ -18,7 +18,8 @@ Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
 Result<void> resize_data(Context& context, Inode& inode, uint64_t size);
 // Zeroes the bytes from `offset` up to `end`, as far as one transaction can. Returns where to
 // continue.
-Result<uint64_t> punch_hole(Context& context, Inode& inode, uint64_t offset, uint64_t end);
+Result<uint64_t> punch_hole(Context& context, Inode& inode, uint64_t offset, uint64_t end,
+                            OldBlocks old_blocks);
 // Frees as many blocks beyond the size as one transaction can, and updates kHasExcessBlocks.
 Result<void> trim_excess_blocks(Context& context, Inode& inode);
 

@@ -255,9 +255,12 @@ Result<void> remove_abandoned_locks(Context& context, InodeNumber inode) {
   return store_locks(context, set, TRY(select_unabandoned_locks(context, set)));
 }
 
-Result<bool> is_claimed_for_mapping(Context& context, InodeNumber inode) {
-  const LockSet set = TRY(load_locks(context, inode));
-  return std::ranges::count(set.locks, LockKind::kMapping, &LockEntry::kind) > 0;
+Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber inode) {
+  for (const LockEntry& lock :
+       TRY(select_unabandoned_locks(context, TRY(load_locks(context, inode))))) {
+    if (lock.kind == LockKind::kMapping && lock.is_broken == 0) return lock.host;
+  }
+  return std::nullopt;
 }
 
 Result<void> File::set_lock(const Caller& caller, const FileLock& lock, bool should_wait) {

@@ -12,7 +12,8 @@ namespace poolfs {
 // Fails with EIO if a lock that was set through `file` has been broken.
 Result<void> check_handle_locks(Context& context, OpenFile& file);
 Result<void> release_handle_locks(OpenFile& file);
-Result<bool> is_claimed_for_mapping(Context& context, InodeNumber inode);
+// Returns the host that has claimed `inode` for a writable mapping.
+Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber inode);
 // Removes the locks on `inode` of incarnations that have ended.
 Result<void> remove_abandoned_locks(Context& context, InodeNumber inode);
 

@@ -251,7 +251,7 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
 Result<void> trim_spare_blocks(OpenFile& file) {
   const BlockRange surplus =
       TRY(file.volume.run({}, Access::kRead, [&](Context& context) -> Result<BlockRange> {
-        if (TRY(is_claimed_for_mapping(context, file.get_inode_number()))) return BlockRange{};
+        if (TRY(find_mapping_host(context, file.get_inode_number()))) return BlockRange{};
         const Inode inode = TRY(load_inode(context, file.get_inode_number()));
         uint64_t unwritten_count = 0;
         uint64_t end_block = 0;

@@ -6,8 +6,10 @@
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
+#include <cstring>
 #include <fstream>
 #include <sstream>
 #include <vector>
@@ -87,6 +89,14 @@ uint64_t sum_buffer_sizes(uint32_t thread_id, const io_uring_sqe& entry) {
 }
 
 }  // namespace
+
+bool has_asynchronous_requests(uint32_t open_flags) {
+  static const bool kIsDefault = [] {
+    utsname system{};
+    return uname(&system) != 0 || strverscmp(system.release, "6.13") >= 0;
+  }();
+  return kIsDefault || (open_flags & O_DIRECT) != 0;
+}
 
 std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags) {
   const bool has_append_flag = (open_flags & O_APPEND) != 0;

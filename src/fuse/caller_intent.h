@@ -12,6 +12,9 @@
 
 namespace poolfs::fuse {
 
+// Whether the kernel sends the parts of an AIO or io_uring call on such a descriptor all at once.
+bool has_asynchronous_requests(uint32_t open_flags);
+
 // A WRITE has the flags of its descriptor, but not RWF_APPEND or RWF_NOAPPEND.
 std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags);
 // After a failed asynchronous write, the kernel sends the SETATTR of ftruncate() to its cached

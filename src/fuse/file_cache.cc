@@ -86,8 +86,8 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     return source.read(caller, offset, buffer);
   }
   if (!file.mapping) {
-    file.mapping =
-        std::make_unique<WritableMapping>(TRY(file_system_.open(caller, file.inode, O_RDWR)));
+    file.mapping = std::make_unique<WritableMapping>(
+        file_system_, TRY(file_system_.open(caller, file.inode, O_RDWR)));
     file.has_mapping = true;
   }
   return track_content_version(file, [&](uint64_t& version) {
@@ -127,9 +127,12 @@ Result<void> FileCache::save_stores(FileNode& file, const PrepareWait& prepare_w
   return file.has_mapping ? invalidate_pages(file, 0, 0, prepare_wait) : Result<void>();
 }
 
-Result<void> FileCache::limit_memory(FileNode& file, const PrepareWait& prepare_wait) {
+Result<void> FileCache::maintain_mapping(FileNode& file, const PrepareWait& prepare_wait) {
   std::unique_lock lock(file.mapping_mutex);
-  if (!file.mapping || file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
+  if (!file.mapping) return {};
+  TRY(file.mapping->follow_modify_time({.stop_token = prepare_wait()}));
+  if (file.mapping->count_pages() <= kMaxCopiedPageCount && !file.mapping->has_timed_pages())
+    return {};
   lock.unlock();
   return save_stores(file, prepare_wait);
 }
@@ -141,7 +144,7 @@ Result<Attributes> FileCache::set_modify_time(FileNode& file, bool is_truncation
   prepare_wait();
   std::unique_lock lock(file.mapping_mutex);
   const Attributes attributes = TRY(set_time());
-  if (file.mapping) file.mapping->keep_modify_time(file.page_read_count);
+  if (file.mapping) file.mapping->keep_modify_time();
   lock.unlock();
   // A later store then reads its page again, and so sets the time.
   if (!is_truncation) TRY(save_stores(file, prepare_wait));

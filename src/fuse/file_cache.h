@@ -37,8 +37,9 @@ class FileCache {
                                 const PrepareWait& prepare_wait);
   // Returns once the stores through this host's mappings are in the pool.
   Result<void> save_stores(FileNode& file, const PrepareWait& prepare_wait);
-  // Like save_stores() if the copies of the file's pages take too much memory.
-  Result<void> limit_memory(FileNode& file, const PrepareWait& prepare_wait);
+  // Like save_stores() if the copies of the file's pages take too much memory, or if another
+  // host has set the mtime, which a later store must advance.
+  Result<void> maintain_mapping(FileNode& file, const PrepareWait& prepare_wait);
   // Runs `set_time`, which sets the mtime, so that no earlier store overwrites that time. The
   // kernel runs no write-back during a truncation, and drops the pages itself afterwards.
   Result<Attributes> set_modify_time(FileNode& file, bool is_truncation,

@@ -1,28 +1,17 @@
 #include "fuse/position_guard.h"
 
 #include <fcntl.h>
-#include <sys/utsname.h>
 
-#include <cstring>
 #include <fstream>
 
 #include "fuse/caller_intent.h"
 
 namespace poolfs::fuse {
-namespace {
-
-bool has_defect_without_direct_flag() {
-  utsname system{};
-  return uname(&system) != 0 || strverscmp(system.release, "6.13") >= 0;
-}
-
-}  // namespace
 
 Result<void> PositionGuard::check_submissions(const Transfer& transfer) {
-  static const bool kHasDefect = has_defect_without_direct_flag();
   const uint32_t serial_number = transfer.file.get_initial_attributes().serial_number;
-  const bool is_affected = (kHasDefect || (transfer.open_flags & O_DIRECT) != 0) &&
-                           (transfer.open_flags & O_APPEND) == 0;
+  const bool is_affected =
+      has_asynchronous_requests(transfer.open_flags) && (transfer.open_flags & O_APPEND) == 0;
   for (const int descriptor :
        is_affected ? find_position_descriptors(transfer.thread_id) : std::set<int>()) {
     std::string status;

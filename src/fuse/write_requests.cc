@@ -48,7 +48,8 @@ Reply PoolHandler::write_file(const Call& call) {
   const Result<size_t> size = handle.position_guard.run_transfer(
       {call.request.header.pid, arguments.flags, arguments.offset, handle.file},
       [&] { return write_in_order(call, handle, arguments); });
-  if (!size) file.failed_writer_id = call.request.header.pid;
+  if (!size && has_asynchronous_requests(arguments.flags))
+    file.failed_writer_id = call.request.header.pid;
   invalidate_changed_pages(call, file, arguments.offset, size.value_or(0));
   return size.map([&](size_t count) { return reply_with_size(call.request, count); });
 }
@@ -64,7 +65,8 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
   // The first part may have been computed from the smallest of the possible sizes.
   const bool may_be_later_part =
       offset > cached_size.get_latest() && offset >= cached_size.get_lower_bound() + kMinPartSize;
-  if (may_be_later_part || (has_append_flag && cached_size.get_gap_before(offset) > 0)) {
+  if (has_asynchronous_requests(arguments.flags) &&
+      (may_be_later_part || (has_append_flag && cached_size.get_gap_before(offset) > 0))) {
     TRY(wait_for_earlier_parts(call, file, arguments));
   }
   std::unique_lock lock(file.append_mutex, std::defer_lock);
@@ -124,7 +126,7 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
   // Either guess could destroy data. With the current size, a repeated call is unambiguous, but so
   // would be the further parts of this one.
   if (!is_append) {
-    if (arguments.size < kMinPartSize)
+    if (arguments.size < kMinPartSize || !has_asynchronous_requests(arguments.flags))
       TRY(file_cache_.refresh_size(*handle.node, call.request.prepare_wait));
     return make_error(EAGAIN);
   }

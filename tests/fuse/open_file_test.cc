@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "fixtures.h"
+#include "support/shared_mapping.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
@@ -28,7 +29,8 @@ class OpenFileTest : public TwoMountTest {
       write_file(second_ / std::to_string(seed), generate_content(seed, kFileSize));
     }
     const FileDescriptor opened = open_file(first_ / "0", O_RDONLY);
-    const Mapping shared(open_file(first_ / "1", O_RDONLY), kFileSize, PROT_READ, MAP_SHARED);
+    const Mapping shared(open_file(first_ / "1", O_RDONLY), kFileSize, PROT_READ,
+                         check_shared_mapping_support(first_) ? MAP_SHARED : MAP_PRIVATE);
     const Mapping copied(open_file(first_ / "2", O_RDONLY), kFileSize, PROT_READ, MAP_PRIVATE);
     publish_file(second_ / "0", "replacement");
     publish_file(second_ / "1", "replacement");

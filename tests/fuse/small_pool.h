@@ -17,10 +17,9 @@ class SmallPoolTest : public TwoMountTest {
   void fill_pool();
   // Fills the data heap except for `free_size` bytes.
   void fill_pool_except(off_t free_size);
-
- private:
   void fill_data_heap();
 
+ private:
   int filler_count_ = 0;
 };
 

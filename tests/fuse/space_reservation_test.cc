@@ -195,8 +195,18 @@ TEST_P(MappedSpaceTest, AllocatedFileCanBeFaultedInOnAFullPool) {
   if (!check_shared_mapping_support(first_)) return;
   const FileDescriptor file = open_file(first_ / "file", O_RDWR | O_CREAT);
   ASSERT_EQ(posix_fallocate(file.get(), 0, kFileSize), 0);
-  fill_pool();
+  fill_data_heap();
   EXPECT_EQ(store_to_pages(SharedMapping(file, kFileSize), 0), kFileSize / kPageSize);
+}
+
+// The claim of a mapping takes a record.
+TEST_P(MappedSpaceTest, StoreFailsAtItsFaultIfNoRecordIsFree) {
+  if (!check_shared_mapping_support(first_)) return;
+  const FileDescriptor file = open_file(first_ / "file", O_RDWR | O_CREAT);
+  ASSERT_EQ(posix_fallocate(file.get(), 0, kFileSize), 0);
+  fill_pool();
+  // This checks that exactly the stores without SIGBUS are saved.
+  store_to_pages(SharedMapping(file, kFileSize), 0);
 }
 
 TEST_P(MappedSpaceTest, HolesThatWereCachedBeforeTheWritableOpenLoseNoStore) {

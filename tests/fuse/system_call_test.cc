@@ -13,6 +13,7 @@
 #include "fixtures.h"
 #include "fuse/ioctl.h"
 #include "support/result_assertions.h"
+#include "support/shared_mapping.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
@@ -21,6 +22,7 @@ namespace {
 using SystemCallTest = TwoMountTest;
 
 TEST_P(SystemCallTest, SharedMappingIsSavedAtMsyncCloseAndMunmap) {
+  if (!check_shared_mapping_support(first_)) return;
   FileDescriptor file = open_file(first_ / "file", O_RDWR | O_CREAT);
   ASSERT_EQ(posix_fallocate(file.get(), 0, 3), 0);
   {
@@ -37,6 +39,7 @@ TEST_P(SystemCallTest, SharedMappingIsSavedAtMsyncCloseAndMunmap) {
 }
 
 TEST_P(SystemCallTest, WritebackThroughAnAppendingDescriptorKeepsItsOffset) {
+  if (!check_shared_mapping_support(first_)) return;
   write_file(first_ / "file", "abc");
   const FileDescriptor file = open_file(first_ / "file", O_RDWR | O_APPEND);
   Mapping(file, 3, PROT_READ | PROT_WRITE, MAP_SHARED).get_data()[0] = 'X';

@@ -12,7 +12,7 @@ done
 expected_output=$("$local_directory/project/program")
 
 # link_program DIRECTORY OUTPUT
-link_program() { (cd "$1" && gcc -fuse-ld="$linker" "${options[@]}" part0.o parts.a -o "$2"); }
+link_program() { (cd "$1" && gcc -fuse-ld="$linker" part0.o parts.a -o "$2"); }
 
 link_and_compare() {
   local output=$linker$1 other_view
@@ -26,10 +26,12 @@ link_and_compare() {
 }
 
 for linker in bfd gold lld mold; do
-  options=()
-  # By default mold reports success before it closes its output, and a store through a mapping
-  # reaches other hosts only at munmap or close.
-  if [[ $linker == mold ]]; then options=("-Wl,--no-fork"); fi
   link_program "$local_directory/project" "$linker"
+  # Before Linux 6.6 a shared mapping fails with ENODEV. gold and lld then write a buffer instead.
+  if [[ $linker == mold ]] && ! printf '6.6\n%s\n' "$(uname -r)" | sort --check=quiet --version-sort; then
+    message=$(link_program "${mounts[0]}/project" mold 2>&1) && exit_with_error "mold did not fail"
+    [[ $message == *"No such device"* ]] || exit_with_error "mold: unexpected error: $message"
+    continue
+  fi
   run_on_all_hosts link_and_compare
 done

@@ -95,6 +95,11 @@ Result<std::unique_ptr<Session>> Session::start(KernelMount& mount, RequestHandl
       mount.get_device(), role, session->dispatcher_, [event] { eventfd_write(event, 1); });
   TRY(session->device_transport_->start_threads());
   if (session->uring_transport_) TRY(session->uring_transport_->start_threads());
+  session->signal_thread_ =
+      std::jthread([&dispatcher = session->dispatcher_](const std::stop_token& stop_token) {
+        pthread_setname_np(pthread_self(), "fuse-signals");
+        while (sleep_unless_stopped(kTickInterval, stop_token)) dispatcher.stop_killed_requests();
+      });
   return session;
 }
 
@@ -105,7 +110,6 @@ Result<void> Session::wait_for_end() {
   std::array<pollfd, 2> events{
       {{signal_event.get(), POLLIN, 0}, {disconnect_event_.get(), POLLIN, 0}}};
   while (poll(events.data(), events.size(), kTickInterval.count()) <= 0) {
-    dispatcher_.stop_killed_requests();
     if (uring_transport_) uring_transport_->advance_tick();
   }
   return {};

@@ -34,7 +34,7 @@ class Session {
   // Names the transport, and says how to enable a faster one if there is one.
   const std::string& get_transport_description() const { return transport_description_; }
   // Returns when the file system is unmounted or the process receives a termination signal.
-  // Only while this runs are buffers trimmed, and requests other than waits for locks interrupted.
+  // Only while this runs are buffers trimmed.
   Result<void> wait_for_end();
 
  private:
@@ -49,6 +49,7 @@ class Session {
   FileDescriptor disconnect_event_;
   std::unique_ptr<Transport> device_transport_;
   std::unique_ptr<Transport> uring_transport_;
+  std::jthread signal_thread_;
 };
 
 }  // namespace poolfs::fuse
