@@ -63,6 +63,9 @@ constexpr auto kKinds = std::to_array<KindDescription>({
     {kGetAttributes, "stat", 5, 3, 15},
 });
 
+// An older kernel refuses MAP_SHARED on a mount.
+bool has_shared_mappings() { return is_kernel_at_least(6, 6); }
+
 class OperationGenerator {
  public:
   OperationGenerator(uint64_t seed, const std::filesystem::path& tree, Workload workload)
@@ -105,6 +108,10 @@ class OperationGenerator {
     // The kernel splits such a transfer into several requests.
     if ((operation.kind == kReadThrough || operation.kind == kWriteThrough) && random_() % 16 == 0)
       operation.length += kMebibyte;
+    // For an unchanged size, tmpfs sets the mtime only if the file has allocated pages.
+    if (operation.kind == kTruncate && operation.offset > 0 &&
+        file_size(tree_ / operation.path, ignored) == operation.offset)
+      ++operation.offset;
     if (follows_symlink && is_symlink(status)) operation.kind = kGetAttributes;
     return operation;
   }
@@ -119,6 +126,7 @@ class OperationGenerator {
     while (true) {
       const KindDescription& description = kKinds[random_() % kKinds.size()];
       if (workload_ == Workload::kLibraryCalls && needs_descriptor(description.kind)) continue;
+      if (description.kind == kSyncMapping && !has_shared_mappings()) continue;
       const int weight = workload_ == Workload::kSharedFiles ? description.shared_file_weight
                                                              : description.tree_weight;
       if (static_cast<int>(random_() % kMaxWeight) < weight) return description;
@@ -144,8 +152,7 @@ class OperationGenerator {
                                                   RenameMode::kNoReplace, RenameMode::kExchange}));
     }
     if (kind == kLoad || kind == kStore || kind == kUnmap) {
-      // Before Linux 6.6, a mount refuses MAP_SHARED.
-      return random_() % 4 != 0 && is_kernel_at_least(6, 6) ? MAP_SHARED : MAP_PRIVATE;
+      return random_() % 4 != 0 && has_shared_mappings() ? MAP_SHARED : MAP_PRIVATE;
     }
     if (kind == kWriteThrough) return choose<int>({0, 0, RWF_APPEND, kRwfNoAppend});
     if (kind == kAppendAndTell) return choose<int>({0, RWF_APPEND});

@@ -233,6 +233,16 @@ void VisibilityModel::record_change(const Operation& operation, const struct sta
     outdated_ranges.push_back({std::min(size, old_size), kNoEnd});
   }
   const Access access = get_access(operation, old_size);
+  const bool can_extend =
+      operation.kind == kAllocate ||
+      (access.is_change && operation.kind != kPunchHole && operation.kind != kStore);
+  if (is_size_outdated(old_status.st_ino, operation.host_index) && can_extend) {
+    // The kernel extends its outdated size by the host's own writes.
+    uint64_t& known_size = file.known_sizes[operation.host_index];
+    const uint64_t end = (is_append(operation) ? known_size : operation.offset) + operation.length;
+    file.former_sizes.insert(end);
+    known_size = std::max(known_size, end);
+  }
   if (access.is_change) {
     outdated_ranges.push_back(access.range);
     file.latest_change = access.range;
