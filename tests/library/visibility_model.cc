@@ -135,11 +135,12 @@ void VisibilityModel::fit_to_handles(Operation& operation) {
   if (is_copy(operation)) {
     fit_copy(operation);
   } else if (operation.kind == kStore) {
+    operation.offset %= SystemCallFile::kMappingSize - operation.length;
     // The effect of a store between the end of the file and the end of its page is unspecified.
     if (operation.offset >= divide_up(size, kPageSize) * kPageSize && operation.seed % 8 == 0)
       return;
     if (size == 0) return;
-    operation.offset %= std::min<uint64_t>(size, SystemCallFile::kMappingSize / 2);
+    operation.offset %= size;
     operation.length = std::min(operation.length, size - operation.offset);
   } else if (operation.kind == kWrite || operation.kind == kWriteThrough ||
              operation.kind == kTruncateHandle) {
