@@ -1,7 +1,6 @@
-// Bazel's --disk_cache, for an action with one output. An entry is an action result in ac/, and
-// three blobs in cas/: the action, its command and the output, which holds the object.
+// The --disk_cache of Bazel 7.7, for an action with one output. An entry is an action result in
+// ac/, and three blobs in cas/: the action, its command and the output, which holds the object.
 #include <fcntl.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <iterator>
@@ -17,16 +16,13 @@ constexpr size_t kNameLength = 64;
 constexpr size_t kActionSize = 142;
 constexpr size_t kCommandSize = 122;
 constexpr size_t kActionResultSize = 302;
-// As Bazel 7.7. Bazel 9.0 makes the same calls with 16 KiB.
-constexpr size_t kReadSize = size_t{8} << 10;
-// Bazel copies an output with sendfile, which passes the file system one pipe buffer at a time.
-constexpr size_t kWriteSize = size_t{64} << 10;
+constexpr size_t kTransferSize = size_t{8} << 10;
 
 Result<void> fetch_file(const CacheDirectory& directory, EntryFile& file) {
   TRY(directory.touch_file(file.path));
   const FileDescriptor descriptor = TRY(directory.open_file(file.path));
   file.fstat_size = TRY(get_size(descriptor, file.path));
-  file.content = TRY(read_to_end(descriptor, file.path, file.content, kReadSize));
+  file.content = TRY(read_to_end(descriptor, file.path, file.content, kTransferSize));
   file.is_fetched = true;
   return {};
 }
@@ -35,9 +31,7 @@ Result<void> store_file(const CacheDirectory& directory, const EntryFile& file,
                         const std::string& temporary_path) {
   const auto write_content = [&](FileDescriptor descriptor,
                                  const std::string& path) -> Result<void> {
-    TRY(get_size(descriptor, path));
-    TRY(write_all(descriptor, path, file.content, kWriteSize));
-    TRY(check_call(fsync(descriptor.get()), "fsync", path));
+    TRY(write_all(descriptor, path, file.content, kTransferSize));
     TRY(close_file(std::move(descriptor), path));
     return directory.ensure_parent_directory(file.path);
   };
@@ -71,9 +65,9 @@ class BazelPattern final : public AccessPattern {
                            Operation /*operation*/,
                            const EntryName& temporary_name) const override {
     for (size_t index = 0; index < entry.size(); ++index) {
-      // Bazel skips a blob that this touch finds. A kRace store replaces it, as Bazel does when
-      // another host publishes the blob just after the touch.
-      if (index != kActionResult) TRY(accept_absence(directory.touch_file(entry[index].path)));
+      // Bazel skips a file that this touch finds. A kRace store replaces it, as Bazel does when
+      // another host publishes the file just after the touch.
+      TRY(accept_absence(directory.touch_file(entry[index].path)));
       TRY(store_file(directory, entry[index],
                      fmt::format("{}/tmp/{}-{:03}", cache_name_, temporary_name.stem, index)));
     }

@@ -125,11 +125,9 @@ TEST_F(BenchPatternTest, BazelPatternMakesTheCallsOfBazel) {
 
   const auto format_store = [](const std::string& touch) {
     return fmt::format(
-        "{0} create fstat write:142 fsync close stat rename "
-        "{0} create fstat write:122 fsync close stat rename "
-        "{0} create fstat write:65536 write:4464 fsync close stat rename "
-        "create fstat write:302 fsync close stat rename ",
-        touch);
+        "{0} create write:142 close stat rename {0} create write:122 close stat rename "
+        "{0} create {1}write:4464 close stat rename {0} create write:302 close stat rename ",
+        touch, repeat_calls("write:8192 ", 8));
   };
   expect_calls("bazel", "publish", format_store("utimensat:ENOENT"));
   expect_calls("bazel", "create", format_store("utimensat:ENOENT"));
