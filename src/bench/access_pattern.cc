@@ -23,6 +23,19 @@ constexpr std::array kPatterns = {PatternDefinition{"minimal", make_minimal_patt
 
 }  // namespace
 
+Result<Writer> verify_file(const EntryFile& file, bool is_shared) {
+  const Writer writer = TRY(verify_object(file.content, file.path));
+  const auto check_size = [&](std::optional<uint64_t> size,
+                              std::string_view call_name) -> Result<void> {
+    if (!size || *size == file.content.size()) return {};
+    return make_error(EBADMSG, "{}: read {} bytes, but {} returned the size {}", file.path,
+                      file.content.size(), call_name, *size);
+  };
+  TRY(check_size(file.fstat_size, "fstat"));
+  if (!is_shared) TRY(check_size(file.lstat_size, "lstat"));
+  return writer;
+}
+
 std::vector<std::string> list_pattern_names() {
   std::vector<std::string> names;
   names.reserve(kPatterns.size());

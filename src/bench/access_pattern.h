@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "bench/cache_directory.h"
+#include "bench/object_content.h"
 #include "bench/workload.h"
 
 namespace poolfs::bench {
@@ -30,6 +31,10 @@ struct EntryFile {
   std::optional<uint64_t> lstat_size{};
   std::optional<uint64_t> fstat_size{};
 };
+
+// Fails with EBADMSG unless a fetch returned correct content and sizes. A name that `is_shared` may
+// be replaced between lstat and open, so its `lstat_size` is not checked.
+Result<Writer> verify_file(const EntryFile& file, bool is_shared);
 
 inline constexpr size_t kMaxMetadataSize = size_t{16} << 10;
 inline constexpr size_t kMaxEntryFileCount = 4;

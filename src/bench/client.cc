@@ -38,20 +38,6 @@ const std::string& get_absent_path(const Entry& entry) {
   return std::ranges::find(entry, size_t{0}, &EntryFile::metadata_size)->path;
 }
 
-// A shared name may be replaced between lstat and open, so its `lstat_size` proves nothing.
-Result<Writer> verify_file(const EntryFile& file, bool is_shared) {
-  const Writer writer = TRY(verify_object(file.content, file.path));
-  const auto check_size = [&](std::optional<uint64_t> size,
-                              std::string_view call_name) -> Result<void> {
-    if (!size || *size == file.content.size()) return {};
-    return make_error(EBADMSG, "{}: read {} bytes, but {} returned the size {}", file.path,
-                      file.content.size(), call_name, *size);
-  };
-  TRY(check_size(file.fstat_size, "fstat"));
-  if (!is_shared) TRY(check_size(file.lstat_size, "lstat"));
-  return writer;
-}
-
 }  // namespace
 
 Client::Client(const Run& run, uint32_t client_index)

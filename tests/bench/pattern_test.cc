@@ -6,6 +6,7 @@
 #include <regex>
 #include <sstream>
 
+#include "bench/access_pattern.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/system_calls.h"
@@ -132,6 +133,21 @@ TEST_F(BenchPatternTest, BazelPatternMakesTheCallsOfBazel) {
   expect_calls("bazel", "publish", format_store("utimensat:ENOENT"));
   expect_calls("bazel", "create", format_store("utimensat:ENOENT"));
   expect_calls("bazel", "race", format_store("utimensat"));
+}
+
+TEST_F(BenchPatternTest, DetectsAWrongSizeBesideCorrectContent) {
+  std::vector<std::byte> content(100);
+  bench::fill_object(content, "name", {}, 0);
+  const auto verify_sizes = [&](uint64_t lstat_size, uint64_t fstat_size, bool is_shared) {
+    const auto writer = bench::verify_file(
+        {.path = "name", .content = content, .lstat_size = lstat_size, .fstat_size = fstat_size},
+        is_shared);
+    return writer ? "" : describe_error(writer.error());
+  };
+  EXPECT_EQ(verify_sizes(100, 100, false), "");
+  EXPECT_EQ(verify_sizes(99, 100, true), "");
+  EXPECT_THAT(verify_sizes(99, 100, false), testing::HasSubstr("lstat returned the size 99"));
+  EXPECT_THAT(verify_sizes(100, 101, true), testing::HasSubstr("fstat returned the size 101"));
 }
 
 TEST_F(BenchPatternTest, DefaultIsMinimal) {
