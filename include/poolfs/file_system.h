@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -74,6 +75,10 @@ class File {
   // For a caller that learns of the last close late: while this is set, a request that conflicts
   // with a lock of this handle waits up to 2 s for the handle to close before it reports that.
   Result<void> set_closing(const Caller& caller, bool is_closing);
+
+  // From now on, a write, allocation or attribute change through this handle advances `version`
+  // if it is the only change since that version. An append at an unknown offset does not.
+  void track_content_version(std::atomic<uint64_t>& version);
 
   // The next three serve a writable memory mapping. They advance `content_version` if their own
   // change is the only one since that version.

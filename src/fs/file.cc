@@ -24,13 +24,20 @@ Result<size_t> transfer_in_parts(size_t size, const Transfer& transfer) {
   return total;
 }
 
+Result<VersionChange> store_changed_inode(Context& context, Inode& inode) {
+  const uint64_t old_version = inode.content_version;
+  TRY(store_modified_inode(context, inode));
+  return VersionChange{old_version, inode.content_version};
+}
+
 // Appends if there is no `offset`.
 Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<uint64_t> offset,
                           std::span<const std::byte> data, std::optional<uint64_t> required_size) {
   if (!file.is_writable()) return make_error(EBADF);
   if (data.empty()) return 0;
   return transfer_in_parts(data.size(), [&](size_t start, size_t size) {
-    return run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
+    VersionChange change;
+    const auto write_part = [&](Context& context, BlockRange& blocks) -> Result<size_t> {
       Inode inode = TRY(load_open_file(context, file));
       if (context.worker.channel.is_remote()) prefetch_times(context, inode);
       if (required_size && *required_size + start != inode.record.size) {
@@ -41,14 +48,18 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
       const auto part = data.subspan(start, std::min<uint64_t>(size, kMaxFileSize - position));
       blocks = get_block_range(position, position + part.size());
       TRY(write_data(context, inode, position, part));
-      TRY(store_modified_inode(context, inode));
+      change = TRY(store_changed_inode(context, inode));
       return part.size();
-    });
+    };
+    Result<size_t> count = run_write(file, caller, write_part);
+    if (count && (offset || required_size)) file.advance_version(change);
+    return count;
   });
 }
 
 Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, uint64_t end) {
   while (offset < end) {
+    VersionChange change;
     offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
       Inode inode = TRY(load_open_file(context, file));
       // Another host's mapping may still store into the pages that it has of this range.
@@ -56,9 +67,10 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
       const bool is_mapped_elsewhere = claimer && *claimer != context.host.get_index();
       const uint64_t next_offset = TRY(punch_hole(
           context, inode, offset, end, is_mapped_elsewhere ? OldBlocks::kKeep : OldBlocks::kFree));
-      TRY(store_modified_inode(context, inode));
+      change = TRY(store_changed_inode(context, inode));
       return next_offset;
     }));
+    file.advance_version(change);
   }
   return {};
 }
@@ -73,6 +85,10 @@ File::~File() = default;
 const Attributes& File::get_initial_attributes() const { return state_->attributes; }
 
 bool File::was_created() const { return state_->was_created; }
+
+void File::track_content_version(std::atomic<uint64_t>& version) {
+  state_->tracked_version = &version;
+}
 
 Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::byte> buffer) {
   if (!state_->is_readable()) return make_error(EBADF);
@@ -105,14 +121,20 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   if (length > kMaxFileSize || offset > kMaxFileSize - length) return make_error(EFBIG);
   const uint64_t end = offset + length;
   if (is_punch) return punch_range(*state_, caller, offset, end);
-  BlockReserver reserver(*state_, caller);
+  VersionChange reservation;
+  if (state_->tracked_version != nullptr)
+    reservation.from = reservation.to = *state_->tracked_version;
+  BlockReserver reserver(*state_, caller, &reservation.to);
   TRY(reserver.reserve_range(get_block_range(offset, end)));
+  state_->advance_version(reservation);
+  VersionChange change;
   TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
     Inode inode = TRY(load_open_file(context, *state_));
     if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
-    TRY(store_modified_inode(context, inode));
+    change = TRY(store_changed_inode(context, inode));
     return 0;
   }));
+  state_->advance_version(change);
   reserver.keep_blocks();
   return {};
 }

@@ -6,6 +6,12 @@
 
 namespace poolfs {
 
+// The content versions of a file before and after one transaction.
+struct VersionChange {
+  uint64_t from = 0;
+  uint64_t to = 0;
+};
+
 // The state behind a File. Destruction releases its locks, its spare blocks and its hazard slot.
 struct OpenFile {
   OpenFile(Volume& owner, int open_flags) : volume(owner), flags(open_flags) {}
@@ -19,11 +25,17 @@ struct OpenFile {
 
   // R9: keeps `inode` allocated if the attempt succeeds.
   Result<void> protect_inode(Context& context, const Inode& inode);
+  // For a committed change. See File::track_content_version().
+  void advance_version(VersionChange change) const {
+    if (tracked_version != nullptr)
+      tracked_version->compare_exchange_strong(change.from, change.to);
+  }
 
   Volume& volume;
   const int flags;
   Attributes attributes;
   bool was_created = false;
+  std::atomic<uint64_t>* tracked_version = nullptr;
   std::atomic<bool> has_no_access_time = (flags & O_NOATIME) != 0;
   std::atomic<bool> has_reserved_blocks = false;
   HazardSlot* hazard_slot = nullptr;           // Null for a sealed inode, which is never freed.

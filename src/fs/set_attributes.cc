@@ -94,9 +94,11 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
   // last name can therefore change unnoticed.
   Word slot_before;
   Word slot_after;
+  uint64_t old_version = 0;
   Attributes attributes =
       TRY(volume.run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
         Inode inode = TRY(load_inode(context, number));
+        old_version = inode.content_version;
         if (update.required_size.value_or(inode.record.size) != inode.record.size) {
           return make_error(ECANCELED);
         }
@@ -120,6 +122,7 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
         }
         return load_attributes(context, inode);
       }));
+  if (file != nullptr) file->advance_version({old_version, attributes.content_version});
   if (slot_after != slot_before && is_removed(volume, number)) attributes.link_count = 0;
   if (!is_restamping) return attributes;
   // The change has committed, and takes effect when the flag is cleared, so no interrupt applies.

@@ -57,30 +57,31 @@ void FileCache::remove_handle(FileNode& file, bool is_read_write) {
   }
   if (!is_read_write || --file.read_write_handle_count > 0) return;
   const std::scoped_lock lock(file.mapping_mutex);
-  if (file.read_write_handle_count > 0) return;
+  if (file.read_write_handle_count > 0 || !file.mapping) return;
   file.has_mapping = false;
+  --mapping_count_;
+  client_.close_file(file.node_id);
   file.mapping.reset();
 }
 
 void FileCache::report_size(FileNode& file, uint64_t size,
                             CachedSize::Clock::time_point start_time) {
-  file.update_size([&](CachedSize& cached_size) {
-    cached_size.add_report(size, start_time);
-    // Nothing uses the size of a closed file, and OPEN compares it with the pool's.
-    if (file.handle_count == 0) cached_size = CachedSize(cached_size.get_latest());
-  });
+  file.update_size([&](CachedSize& cached_size) { cached_size.add_report(size, start_time); });
 }
 
 // mmap() drops the file's pages, so one that was read without an O_RDWR handle takes no store.
 Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offset,
                                      std::span<std::byte> buffer, const PrepareWait& prepare_wait) {
-  const uint64_t read_index = ++file.page_read_count;
   {
     const std::scoped_lock lock(mutex_);
     paged_files_.insert(file.shared_from_this());
   }
   const Caller caller{.stop_token = prepare_wait()};
   std::unique_lock lock(file.mapping_mutex);
+  if (!file.has_pages()) {
+    file.content_version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
+  }
+  const uint64_t read_index = ++file.page_read_count;
   if (file.read_write_handle_count == 0) {
     lock.unlock();
     return source.read(caller, offset, buffer);
@@ -89,6 +90,7 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     file.mapping = std::make_unique<WritableMapping>(
         file_system_, TRY(file_system_.open(caller, file.inode, O_RDWR)));
     file.has_mapping = true;
+    ++mapping_count_;
   }
   return track_content_version(file, [&](uint64_t& version) {
     return file.mapping->read_pages(caller, offset, buffer, read_index,
@@ -127,14 +129,34 @@ Result<void> FileCache::save_stores(FileNode& file, const PrepareWait& prepare_w
   return file.has_mapping ? invalidate_pages(file, 0, 0, prepare_wait) : Result<void>();
 }
 
+Result<void> FileCache::write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
+                                          std::optional<std::chrono::milliseconds> timeout) {
+  if (!file.has_mapping || !file.has_pages()) return {};
+  Result<void> result = client_.write_back_file(file.node_id, prepare_wait(), timeout);
+  // The mapping may have ended before the descriptor was opened.
+  if (!file.has_mapping) client_.close_file(file.node_id);
+  return result;
+}
+
 Result<void> FileCache::maintain_mapping(FileNode& file, const PrepareWait& prepare_wait) {
   std::unique_lock lock(file.mapping_mutex);
   if (!file.mapping) return {};
   TRY(file.mapping->follow_modify_time({.stop_token = prepare_wait()}));
-  if (file.mapping->count_pages() <= kMaxCopiedPageCount && !file.mapping->has_timed_pages())
-    return {};
+  if (file.mapping->has_timed_pages()) {
+    lock.unlock();
+    return save_stores(file, prepare_wait);
+  }
+  if (file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
+  const uint64_t read_index = file.mapping->get_median_read_index();
+  const std::vector<WritableMapping::ByteRange> ranges = file.mapping->find_ranges(read_index);
   lock.unlock();
-  return save_stores(file, prepare_wait);
+  wait_for_write_back(file);
+  for (const auto [offset, size] : ranges) {
+    TRY(invalidator_.invalidate_pages(file.node_id, offset, size, prepare_wait(), std::nullopt));
+  }
+  lock.lock();
+  if (file.mapping) file.mapping->forget_pages(read_index);
+  return {};
 }
 
 Result<Attributes> FileCache::set_modify_time(FileNode& file, bool is_truncation,
@@ -153,9 +175,16 @@ Result<Attributes> FileCache::set_modify_time(FileNode& file, bool is_truncation
 
 Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attributes,
                                           const PrepareWait& prepare_wait) {
-  if (file.content_version == attributes.content_version) return {};
+  if (!file.has_pages() || file.content_version == attributes.content_version) return {};
+  // A change by this host may have overtaken the read of `attributes`.
+  const Caller caller{.stop_token = prepare_wait()};
+  std::unique_lock lock(file.mapping_mutex);
+  uint64_t old_version = file.content_version;
+  const uint64_t version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
+  if (version == old_version || version == file.content_version) return {};
+  lock.unlock();
   TRY(invalidate_pages(file, 0, 0, prepare_wait));
-  file.content_version = attributes.content_version;
+  file.content_version.compare_exchange_strong(old_version, version);
   return {};
 }
 
@@ -163,7 +192,7 @@ Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attri
                                          const PrepareWait& prepare_wait) {
   const CachedSize size = file.copy_size();
   if (!size.is_exactly(attributes.size)) {
-    const Result<void> result = refresh_size(file, prepare_wait);
+    Result<void> result = refresh_size(file, prepare_wait);
     if (!result && size.get_latest() != attributes.size) return result;
   }
   return synchronize_pages(file, attributes, prepare_wait);
@@ -175,7 +204,12 @@ std::vector<std::shared_ptr<FileNode>> FileCache::copy_paged_files() {
 }
 
 Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
-  for (const auto& file : copy_paged_files()) TRY(save_stores(*file, prepare_wait));
+  if (!has_mappings()) return {};
+  for (const auto& file : copy_paged_files()) {
+    // A notification works even if the mount point no longer leads to the mount.
+    if (!write_back_stores(*file, prepare_wait, std::nullopt))
+      TRY(save_stores(*file, prepare_wait));
+  }
   return {};
 }
 

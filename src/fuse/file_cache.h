@@ -13,6 +13,9 @@ namespace poolfs::fuse {
 // Keeps the kernel's cached size and pages of mutable files in step with the pool. read() and
 // write() use neither, but mappings, splice, appends and asynchronous reads do. Thread-safe.
 //
+// Dropping a page loses what a read() into its mapping is still transferring. So only a change of
+// the same file drops pages that are in use: a lock or a stat() does not.
+//
 // A function that may wait for another request first calls `prepare_wait`.
 class FileCache {
  public:
@@ -35,10 +38,16 @@ class FileCache {
   // Writes back and drops the pages of a range. A `size` of 0 reaches the end of the file.
   Result<void> invalidate_pages(FileNode& file, uint64_t offset, uint64_t size,
                                 const PrepareWait& prepare_wait);
-  // Returns once the stores through this host's mappings are in the pool.
+  bool has_mappings() const { return mapping_count_ > 0; }
+  // Returns once the stores through this host's mappings are in the pool. It drops the pages, since
+  // the request may hold a kernel lock that a write-back through the MountClient needs.
   Result<void> save_stores(FileNode& file, const PrepareWait& prepare_wait);
-  // Like save_stores() if the copies of the file's pages take too much memory, or if another
-  // host has set the mtime, which a later store must advance.
+  // Like save_stores(), but drops no page. Without a `timeout`, the request must hold no kernel
+  // lock.
+  Result<void> write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
+                                 std::optional<std::chrono::milliseconds> timeout);
+  // Like save_stores() if another host has set the mtime, which a later store must advance. Also
+  // drops the older half of the pages if their copies take too much memory.
   Result<void> maintain_mapping(FileNode& file, const PrepareWait& prepare_wait);
   // Runs `set_time`, which sets the mtime, so that no earlier store overwrites that time. The
   // kernel runs no write-back during a truncation, and drops the pages itself afterwards.
@@ -51,7 +60,8 @@ class FileCache {
                                  const PrepareWait& prepare_wait);
   Result<void> synchronize_file(FileNode& file, const Attributes& attributes,
                                 const PrepareWait& prepare_wait);
-  // A lock may protect any file, so these two cover all that have pages.
+  // A lock may protect any file, so these two cover all that have pages. The request must hold no
+  // kernel lock.
   Result<void> save_all_stores(const PrepareWait& prepare_wait);
   Result<void> synchronize_all_pages(const PrepareWait& prepare_wait);
   // Gives the kernel the current size.
@@ -63,6 +73,7 @@ class FileCache {
   FileSystem& file_system_;
   MountClient& client_;
   PageInvalidator invalidator_;
+  std::atomic<uint32_t> mapping_count_ = 0;
   std::mutex mutex_;
   std::unordered_set<std::shared_ptr<FileNode>> paged_files_;  // Open, and read into pages.
 };

@@ -19,12 +19,23 @@ Reply PoolHandler::open_file(const Call& call) {
   File file =
       TRY(file_system_.open(call.caller, call.node.inode, static_cast<int>(flags & kOpenFlagMask)));
   std::shared_ptr<FileNode> node = nodes_.find_file(call.request.header.nodeid);
+  if (is_own_request(call)) {
+    // This handle only starts write-back, so it must drop no page and cause no further request.
+    fuse_open_out reply = add_file_handle(std::move(file), nullptr, flags);
+    reply.open_flags |= FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
+    return call.request.write_reply(reply);
+  }
   // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size,
   // and the kernel may have dropped that of a LOOKUP.
   if (node && (flags & O_TRUNC) == 0 &&
       !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
     const Result<void> result = file_cache_.refresh_size(*node, call.request.prepare_wait);
     if (!result && !call.follows_lookup) return tl::make_unexpected(result.error());
+  }
+  // The kernel drops the pages after this reply anyway. Later, they could be in use again.
+  if (node && (flags & O_ACCMODE) == O_RDWR) {
+    std::ignore = file_cache_.synchronize_pages(*node, file.get_initial_attributes(),
+                                                call.request.prepare_wait);
   }
   return call.request.write_reply(add_file_handle(std::move(file), std::move(node), flags));
 }
@@ -58,6 +69,7 @@ fuse_open_out PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> 
   handle->is_read_write = (flags & O_ACCMODE) == O_RDWR;
   if (node) {
     FileCache::add_handle(*node, handle->is_read_write);
+    handle->file.track_content_version(node->content_version);
     if ((flags & O_TRUNC) != 0)
       node->update_size([](CachedSize& size) { size.truncate_to(0, true); });
   }

@@ -4,13 +4,24 @@
 #include "fuse/reply_encoding.h"
 
 namespace poolfs::fuse {
+namespace {
+
+// A GETATTR for a permission check may hold a kernel lock that the write-back needs.
+constexpr std::chrono::seconds kStatTimeout{2};
+
+}  // namespace
 
 Reply PoolHandler::get_attributes(const Call& call) {
   const uint64_t node_id = call.request.header.nodeid;
+  const auto file = nodes_.find_file(node_id);
+  // Saving a store sets the mtime, which stat() of a path should show.
+  if (file && call.follows_lookup && !is_own_request(call)) {
+    std::ignore = file_cache_.write_back_stores(*file, call.request.prepare_wait, kStatTimeout);
+  }
   const Attributes attributes = TRY(file_system_.get_attributes(call.caller, call.node.inode));
   if (S_ISDIR(attributes.mode)) {
     TRY(repair_path(call));
-  } else if (const auto file = nodes_.find_file(node_id)) {
+  } else if (file) {
     // An invalidation makes the kernel drop the size in this reply, so it gets that separately.
     if (file->handle_count > 0 && file->has_pages() &&
         file->content_version != attributes.content_version) {

@@ -23,6 +23,13 @@ FileLock decode_lock(const fuse_lk_in& arguments) {
           .last_byte = arguments.lk.end};
 }
 
+PrepareWait make_uninterruptible_wait(const Request& request) {
+  return [&request] {
+    request.prepare_wait();
+    return request.session_stop_source->get_token();
+  };
+}
+
 }  // namespace
 
 Reply PoolHandler::find_conflicting_lock(const Call& call) {
@@ -53,7 +60,7 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
   handle.has_set_lock = true;
   if (!lock.is_flock) lock_owners_.add_owner(call.node.inode, lock.owner, arguments.fh);
   // The lock is set, so an interrupt must not fail the request.
-  const PrepareWait prepare_wait = [this] { return update_thread_.get_stop_token(); };
+  const PrepareWait prepare_wait = make_uninterruptible_wait(call.request);
   if (handle.node) {
     const Attributes attributes = TRY(file_system_.get_attributes({}, call.node.inode));
     TRY(file_cache_.synchronize_file(*handle.node, attributes, prepare_wait));
@@ -71,10 +78,7 @@ Reply PoolHandler::flush_file(const Call& call) {
   const Caller caller{.uid = call.caller.uid, .gid = call.caller.gid};
   const bool has_record_locks = lock_owners_.remove_owner(call.node.inode, arguments.lock_owner);
   if (!has_record_locks && !handle.has_set_lock) return 0;
-  const Result<void> saving = file_cache_.save_all_stores([&] {
-    call.request.prepare_wait();
-    return update_thread_.get_stop_token();
-  });
+  const Result<void> saving = file_cache_.save_all_stores(make_uninterruptible_wait(call.request));
   if (has_record_locks) {
     TRY(handle.file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
                              false));

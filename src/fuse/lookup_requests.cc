@@ -53,10 +53,6 @@ Reply PoolHandler::look_up_name(const Call& call) {
   };
   const Result<Attributes> child = find_child();
   if (!child) return reply_to_failed_lookup(call, key, child.error());
-  // The lookup may be that of a rename, which must not publish a file without its stores.
-  if (const auto file = nodes_.find_file(get_primary_id(*child))) {
-    TRY(file_cache_.save_stores(*file, call.request.prepare_wait));
-  }
   const bool is_cacheable = TRY(is_name_cacheable(call, *child));
   if (is_lost_rename(call, key, *child)) {
     const uint64_t alias_id = nodes_.generate_alias_id();

@@ -56,7 +56,7 @@ Reply PoolHandler::make_symlink(const Call& call) {
 Reply PoolHandler::link_inode(const Call& call) {
   const uint64_t source_id = call.request.take_arguments<fuse_link_in>().oldnodeid;
   const BindingKey key = call.take_name();
-  // A link from a descriptor has had no LOOKUP to do this.
+  // A link must not publish a file without its stores.
   if (const auto file = nodes_.find_file(source_id)) {
     TRY(file_cache_.save_stores(*file, call.request.prepare_wait));
   }
@@ -76,11 +76,23 @@ Reply PoolHandler::remove_entry(const Call& call) {
   return 0;
 }
 
+// A rename must not publish a file without its stores.
+Result<void> PoolHandler::save_named_file(const Call& call, const BindingKey& key) {
+  if (!file_cache_.has_mappings()) return {};
+  const Result<Attributes> attributes = file_system_.lookup(
+      {.stop_token = call.caller.stop_token}, nodes_.get_info(key.parent_id).inode, key.name);
+  // The rename reports an error of the lookup.
+  const auto file = attributes ? nodes_.find_file(get_primary_id(*attributes)) : nullptr;
+  return file ? file_cache_.save_stores(*file, call.request.prepare_wait) : Result<void>();
+}
+
 Reply PoolHandler::rename_entry(const Call& call, uint64_t target_parent_id, uint32_t flags) {
   const RenameMode mode = TRY(decode_rename_mode(flags));
   threads_.access_record(call.request.header.pid, [](ThreadRecord& record) { record = {}; });
   const BindingKey source = call.take_name();
   const BindingKey target{target_parent_id, call.request.take_name()};
+  TRY(save_named_file(call, source));
+  if (mode == RenameMode::kExchange) TRY(save_named_file(call, target));
   TRY(file_system_.rename(call.caller, call.node.inode, source.name,
                           nodes_.get_info(target_parent_id).inode, target.name, mode));
   directories_.move_name(source, target, mode);

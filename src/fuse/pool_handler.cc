@@ -44,6 +44,8 @@ bool PoolHandler::can_block(uint32_t opcode) const {
     case FUSE_FORGET:
     case FUSE_BATCH_FORGET:
       return false;
+    // Even a test for a lock waits for the RELEASE of a closed handle.
+    case FUSE_GETLK:
     case FUSE_SETLK:
     case FUSE_SETLKW:
     // These take time in proportion to a directory, a file or the pool.

@@ -47,7 +47,7 @@ class PoolHandler final : public RequestHandler {
   void forget_nodes(Request& request);
   void continue_system_call(Call& call);
   bool is_own_request(const Call& call) const {
-    return call.request.header.pid == client_.get_thread_id();
+    return client_.is_own_thread(call.request.header.pid);
   }
 
   // housekeeping.cc
@@ -74,6 +74,7 @@ class PoolHandler final : public RequestHandler {
   Reply make_symlink(const Call& call);
   Reply link_inode(const Call& call);
   Reply remove_entry(const Call& call);
+  Result<void> save_named_file(const Call& call, const BindingKey& key);
   Reply rename_entry(const Call& call, uint64_t target_parent_id, uint32_t flags);
 
   // inode_requests.cc

@@ -31,7 +31,7 @@ Result<void> WritableMapping::claim_file(const Caller& caller) {
   if (claim_error_ && Clock::now() < claim_time_ + kClaimErrorLifetime) {
     return tl::make_unexpected(*claim_error_);
   }
-  const Result<void> result = file_.claim_mapping(caller);
+  Result<void> result = file_.claim_mapping(caller);
   is_claimed_ = result.has_value();
   if (result || result.error().code != EBUSY) return result;
   claim_error_ = Error{EIO, result.error().message};
@@ -93,6 +93,27 @@ Result<void> WritableMapping::follow_modify_time(const Caller& caller) {
     keep_modify_time();
   }
   return {};
+}
+
+std::vector<WritableMapping::ByteRange> WritableMapping::find_ranges(uint64_t read_index) const {
+  std::vector<ByteRange> ranges;
+  for (const auto& [offset, page] : pages_) {
+    if (page.read_index > read_index) continue;
+    if (ranges.empty() || ranges.back().offset + ranges.back().size != offset) {
+      ranges.push_back({offset, 0});
+    }
+    ranges.back().size += kBlockSize;
+  }
+  return ranges;
+}
+
+uint64_t WritableMapping::get_median_read_index() const {
+  std::vector<uint64_t> indexes;
+  indexes.reserve(pages_.size());
+  for (const auto& [offset, page] : pages_) indexes.push_back(page.read_index);
+  const auto median = indexes.begin() + std::ssize(indexes) / 2;
+  std::ranges::nth_element(indexes, median);
+  return *median;
 }
 
 void WritableMapping::forget_pages(uint64_t read_index) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "poolfs/file_system.h"
 
@@ -21,6 +22,11 @@ namespace poolfs::fuse {
 class WritableMapping {
  public:
   using Clock = std::chrono::steady_clock;
+
+  struct ByteRange {
+    uint64_t offset = 0;
+    uint64_t size = 0;
+  };
 
   WritableMapping(FileSystem& file_system, File file)
       : file_system_(file_system), file_(std::move(file)) {}
@@ -40,6 +46,10 @@ class WritableMapping {
   bool has_timed_pages() const { return timed_read_index_ > forgotten_read_index_; }
   // The kernel has dropped the pages of the READs up to `read_index`.
   void forget_pages(uint64_t read_index);
+  // Returns the pages of the READs up to `read_index`.
+  std::vector<ByteRange> find_ranges(uint64_t read_index) const;
+  // There must be a page.
+  uint64_t get_median_read_index() const;
   size_t count_pages() const { return pages_.size(); }
   uint64_t count_written_pages() const { return written_page_count_; }
   // Of the latest write-back since forget_pages().

@@ -70,7 +70,13 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
     TRY(wait_for_earlier_parts(call, file, arguments));
   }
   std::unique_lock lock(file.append_mutex, std::defer_lock);
-  if (has_append_flag || offset >= file.copy_size().get_lower_bound()) lock.lock();
+  if (has_append_flag || offset >= file.copy_size().get_lower_bound()) {
+    // The holder may be waiting for a request of the MountClient, which needs a thread.
+    if (!lock.try_lock()) {
+      call.request.prepare_wait();
+      lock.lock();
+    }
+  }
   Result<size_t> size = write_or_append(call, handle, arguments);
   extend_cached_size(file, offset, size.value_or(0));
   return size;

@@ -1,4 +1,6 @@
 // Each test puts another host's operation between two requests of one system call.
+#include <sys/uio.h>
+
 #include <future>
 
 #include "fixtures.h"
@@ -156,7 +158,42 @@ TEST_P(KernelRaceTest, WorkingDirectoryFollowsALocalRename) {
             0);
 }
 
+// A test for a lock can wait for a RELEASE.
+TEST_P(KernelRaceTest, OtherRequestsAreServedDuringATestForALock) {
+  write_file(remote_ / "file", "");
+  bind_to_current_cpu();
+  run_before_first(FUSE_GETLK, "", [this] {
+    EXPECT_EQ(run_in_process([&] { return try_stat(local_ / "file"); }), 0);
+  });
+  EXPECT_EQ(run_in_process([&] {
+              return set_record_lock(open_file(local_ / "file", O_RDWR), F_GETLK, F_WRLCK);
+            }),
+            0);
+}
+
 POOLFS_INSTANTIATE_MOUNT_TEST(KernelRaceTest);
+
+// The hook needs a second thread during a LOOKUP, which only a remote host has.
+using OverlappingLookupTest = KernelRaceTest;
+
+TEST_P(OverlappingLookupTest, AppendFollowsASizeThatTheKernelHasDropped) {
+  write_file(remote_ / "log", "first,");
+  ASSERT_EQ(run_in_process([&] { return try_stat(local_ / "log"); }), 0);
+  run_before_first(FUSE_LOOKUP, "log", [this] {
+    EXPECT_EQ(run_in_process([&] { return try_stat(local_ / "log"); }), 0);
+    write_all(open_file(remote_ / "log", O_WRONLY | O_APPEND), "second,");
+  });
+  EXPECT_EQ(run_in_process([&] {
+              std::string record = "third";
+              const iovec part{record.data(), record.size()};
+              return get_call_errno(
+                  pwritev2(open_file(local_ / "log", O_WRONLY).get(), &part, 1, 0, RWF_APPEND));
+            }),
+            0);
+  EXPECT_EQ(read_file(remote_ / "log"), "first,second,third");
+}
+
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(OverlappingLookupTest, get_remote_transports());
 
 }  // namespace
 }  // namespace poolfs::test

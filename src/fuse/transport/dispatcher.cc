@@ -20,6 +20,7 @@ Reply Dispatcher::dispatch_request(Request& request, const std::function<void()>
     return 0;
   }
   if (header.opcode == FUSE_NOTIFY_REPLY) return make_error(ENOSYS);
+  request.session_stop_source = &stop_source_;
   if (!handler_.can_block(header.opcode)) {
     const std::function<void()>* pending_call = &add_thread;
     request.prepare_wait = [this, &pending_call] {

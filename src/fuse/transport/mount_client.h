@@ -20,8 +20,10 @@ class MountClient {
  public:
   explicit MountClient(const KernelMount& mount);
 
-  // Its requests have this ID in their header.
-  uint32_t get_thread_id() const { return thread_.get_thread_id(); }
+  // `thread_id` is from the header of a request.
+  bool is_own_thread(uint32_t thread_id) const {
+    return thread_id == thread_.get_thread_id() || thread_id == write_back_thread_.get_thread_id();
+  }
 
   // Has the kernel look up the node, and returns the size that the kernel then caches.
   Result<uint64_t> refresh_size(uint64_t node_id, const std::stop_token& stop_token);
@@ -37,21 +39,38 @@ class MountClient {
   Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
   Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);
 
+  // Writes back the dirty pages of a regular file, and drops none. It needs the kernel's locks of
+  // the file and the root directory, and may keep a descriptor until close_file().
+  Result<void> write_back_file(uint64_t node_id, const std::stop_token& stop_token,
+                               std::optional<std::chrono::milliseconds> timeout);
+  // Does not wait.
+  void close_file(uint64_t node_id);
+
  private:
-  // Only tasks use it. The descriptors are in their thread's table, and end with that thread.
+  // Only the tasks of one thread use it. The descriptors are in that thread's table, and end with
+  // it.
   struct State {
+    Result<FileDescriptor> open_child(int directory, const std::string& name) const;
     Result<FileDescriptor> open_path(const DirectoryPath& path) const;
+    // Sets `private_root` if the daemon may, which only root does.
+    void clone_mount();
+    void close_descriptor(uint64_t key);
 
     const std::filesystem::path mount_point;
     const dev_t device_number;
-    std::map<uint64_t, int> directories{};
+    std::map<uint64_t, int> descriptors{};
+    // The root of a detached copy of the mount, or -1. A descriptor in it does not make `umount`
+    // fail, but delays the daemon's end, so the copy ends with the last of `descriptors`.
+    int private_root = -1;
   };
 
   Result<void> run_task(const std::stop_token& stop_token,
                         std::function<Result<void>(State&)> task);
 
   const std::shared_ptr<State> state_;
+  const std::shared_ptr<State> write_back_state_ = std::make_shared<State>(*state_);
   IsolatedThread thread_{"fuse-client", -1};
+  IsolatedThread write_back_thread_{"fuse-writeback", -1};
 };
 
 }  // namespace poolfs::fuse

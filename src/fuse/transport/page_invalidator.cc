@@ -64,11 +64,16 @@ Result<void> PageInvalidator::start_watchdog() {
   posix_spawn_file_actions_adddup2(&actions, read_end.get(), STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&actions, abort_file.get(), STDOUT_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO);
+  // A signal to the daemon's process group must not end the watchdog.
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
   const std::vector<std::string> command = {"/bin/sh", "-c",
                                             "trap '' HUP INT TERM; read -r line; echo 1"};
-  errno = posix_spawn(&watchdog_pid_, command[0].c_str(), &actions, nullptr,
+  errno = posix_spawn(&watchdog_pid_, command[0].c_str(), &actions, &attributes,
                       make_argument_vector(command).data(), environ);
   Result<void> result = errno == 0 ? Result<void>() : make_system_error(command[0]);
+  posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   return result;
 }

@@ -27,6 +27,9 @@ struct Request {
   // Holds kMaxPayloadSize bytes. It overlaps `payload`: writing a reply invalidates names and data.
   std::span<std::byte> reply_buffer{};
   std::stop_token stop_token{};
+  // For a wait that no interrupt may end. It stops with the session, after which no request is
+  // read.
+  const std::stop_source* session_stop_source = nullptr;
   // Makes the transport keep another thread available, also if can_block() denied the need.
   PrepareWait prepare_wait{};
 

@@ -1,5 +1,7 @@
 #include "fuse/transport/ring.h"
 
+#include <numeric>
+
 namespace poolfs::fuse {
 namespace {
 
@@ -20,16 +22,59 @@ int submit_and_wait(io_uring& ring) {
                         IORING_ENTER_GETEVENTS | kEnterNoIoWait, nullptr);
 }
 
+// Puts the queues into the two pages of `memory`, which liburing 2.3 cannot do. A mapping of the
+// ring would keep it open for as long as an IsolatedThread of a killed daemon waits, and only the
+// ring's end fails a request that is assigned to it. Not even an abort would end that wait.
+Result<io_uring> set_up_ring(std::span<std::byte> memory) {
+  constexpr unsigned kSetupNoMmap = 1U << 14;  // Linux 6.5.
+  std::byte* const submissions = memory.data();
+  std::byte* const queues = memory.data() + memory.size() / 2;
+  io_uring_params parameters{};
+  parameters.flags = IORING_SETUP_SQE128 | IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
+                     IORING_SETUP_R_DISABLED | kSetupNoMmap;
+  // The last field is resv2 or user_addr, depending on the version of the header.
+  const auto set_address = [](auto& offsets, const std::byte* address) {
+    copy_bytes(get_bytes(reinterpret_cast<uint64_t>(address)),
+               get_writable_bytes(offsets).last(sizeof(uint64_t)));
+  };
+  set_address(parameters.sq_off, submissions);
+  set_address(parameters.cq_off, queues);
+  const int descriptor = io_uring_setup(2, &parameters);
+  if (descriptor < 0) return make_ring_error("setup", descriptor);
+
+  io_uring ring{};
+  ring.flags = parameters.flags;
+  ring.features = parameters.features;
+  ring.ring_fd = ring.enter_ring_fd = descriptor;
+  const auto get_field = [=](uint32_t offset) {
+    return reinterpret_cast<unsigned*>(queues + offset);
+  };
+  const auto locate_queue = [&](auto& queue, const auto& offsets) {
+    queue.khead = get_field(offsets.head);
+    queue.ktail = get_field(offsets.tail);
+    queue.kflags = get_field(offsets.flags);
+    queue.kring_mask = get_field(offsets.ring_mask);
+    queue.kring_entries = get_field(offsets.ring_entries);
+    queue.ring_mask = *queue.kring_mask;
+    queue.ring_entries = *queue.kring_entries;
+  };
+  locate_queue(ring.sq, parameters.sq_off);
+  locate_queue(ring.cq, parameters.cq_off);
+  ring.sq.array = get_field(parameters.sq_off.array);
+  std::iota(ring.sq.array, ring.sq.array + ring.sq.ring_entries, 0U);
+  ring.sq.sqes = reinterpret_cast<io_uring_sqe*>(submissions);
+  ring.cq.cqes = reinterpret_cast<io_uring_cqe*>(queues + parameters.cq_off.cqes);
+  return ring;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Ring>> Ring::create(int device, uint16_t queue_index) {
-  constexpr unsigned kFlags = IORING_SETUP_SQE128 | IORING_SETUP_SINGLE_ISSUER |
-                              IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_R_DISABLED;
   PayloadBuffer payload = TRY(PayloadBuffer::allocate(kMaxPayloadSize));
-  io_uring ring{};
-  const int status = io_uring_queue_init(2, &ring, kFlags);
-  if (status < 0) return make_ring_error("setup", status);
-  return std::unique_ptr<Ring>(new Ring(ring, device, queue_index, std::move(payload)));
+  PayloadBuffer queue_memory = TRY(PayloadBuffer::allocate(size_t{2} * getpagesize()));
+  const io_uring ring = TRY(set_up_ring(queue_memory.get_bytes()));
+  return std::unique_ptr<Ring>(
+      new Ring(ring, device, queue_index, std::move(queue_memory), std::move(payload)));
 }
 
 Result<void> Ring::register_entry(BufferBudget& budget) {

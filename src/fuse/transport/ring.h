@@ -19,7 +19,7 @@ class Ring {
   static Result<std::unique_ptr<Ring>> create(int device, uint16_t queue_index);
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
-  ~Ring() { io_uring_queue_exit(&ring_); }
+  ~Ring() { close(ring_.ring_fd); }
 
   Result<void> register_entry(BufferBudget& budget);
   // Sends the queued reply, and returns the next request, or nothing after a signal.
@@ -28,13 +28,19 @@ class Ring {
   void queue_reply(const Request& request, const Reply& reply);
 
  private:
-  Ring(const io_uring& ring, int device, uint16_t queue_index, PayloadBuffer payload)
-      : ring_(ring), device_(device), queue_index_(queue_index), payload_(std::move(payload)) {}
+  Ring(const io_uring& ring, int device, uint16_t queue_index, PayloadBuffer queue_memory,
+       PayloadBuffer payload)
+      : ring_(ring),
+        queue_memory_(std::move(queue_memory)),
+        device_(device),
+        queue_index_(queue_index),
+        payload_(std::move(payload)) {}
 
   void queue_command(RingOperation operation);
   void release_excess_pages();
 
   io_uring ring_;
+  PayloadBuffer queue_memory_;
   const int device_;
   const uint16_t queue_index_;
   RingHeaders headers_{};

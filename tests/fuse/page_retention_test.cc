@@ -1,0 +1,66 @@
+// read() into a mapping pins its pages, and the data is lost if the kernel drops them meanwhile.
+#include <thread>
+
+#include "fixtures.h"
+#include "support/shared_mapping.h"
+
+namespace poolfs::test {
+namespace {
+
+class PageRetentionTest : public TwoMountTest {
+ protected:
+  TestClusterOptions get_cluster_options() override { return {.size = "512M"}; }
+
+  FileDescriptor create_output(size_t size) {
+    FileDescriptor file = open_file(first_ / "output", O_RDWR | O_CREAT | O_TRUNC);
+    check_call(ftruncate(file.get(), static_cast<off_t>(size)), "ftruncate");
+    return file;
+  }
+
+  static bool is_cached(const Mapping& mapping, size_t offset) {
+    unsigned char state = 0;
+    check_call(mincore(mapping.get_data() + offset, 1, &state), "mincore");
+    return (state & 1) != 0;
+  }
+
+  void lock_and_stat() {
+    const FileDescriptor lock_file = open_file(first_ / "lock", O_RDWR | O_CREAT);
+    set_lock(lock_file, LockKind::kFlock, F_WRLCK);
+    set_lock(lock_file, LockKind::kFlock, F_UNLCK);
+    get_status(first_ / "output");
+  }
+};
+
+TEST_P(PageRetentionTest, ReadIntoAMappingSurvivesLocksAndStat) {
+  if (!check_shared_mapping_support(first_)) return;
+  const std::string content(size_t{4} << 20, 'x');
+  write_file(first_ / "input", content);
+  create_output(0);
+  const std::jthread locker([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) lock_and_stat();
+  });
+  for (int round = 0; round < 10; ++round) {
+    const SharedMapping mapping(create_output(content.size()), content.size());
+    ASSERT_EQ(read(open_file(first_ / "input", O_RDONLY).get(), mapping.get_data(), content.size()),
+              std::ssize(content));
+    ASSERT_EQ(mapping.try_sync(), 0);
+    ASSERT_EQ(std::ranges::count(read_file(second_ / "output"), 'x'), std::ssize(content));
+  }
+}
+
+TEST_P(PageRetentionTest, MemoryLimitDropsOnlyOldPages) {
+  if (!check_shared_mapping_support(first_)) return;
+  constexpr size_t kSize = size_t{260} << 20;
+  constexpr size_t kRecentOffset = size_t{200} << 20;
+  const SharedMapping mapping(create_output(kSize), kSize);
+  mapping.store_byte(0, 'a');
+  for (size_t offset = kBlockSize; offset < kSize; offset += kBlockSize) mapping.load_byte(offset);
+  ASSERT_TRUE(wait_until([&] { return !is_cached(mapping, size_t{100} << 20); }));
+  EXPECT_TRUE(is_cached(mapping, kRecentOffset));
+  EXPECT_EQ(read_range(open_file(second_ / "output", O_RDONLY), 0, 1), "a");
+}
+
+POOLFS_INSTANTIATE_MOUNT_TEST(PageRetentionTest);
+
+}  // namespace
+}  // namespace poolfs::test
