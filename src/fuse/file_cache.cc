@@ -87,8 +87,8 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     return source.read(caller, offset, buffer);
   }
   if (!file.mapping) {
-    file.mapping = std::make_unique<WritableMapping>(
-        file_system_, TRY(file_system_.open(caller, file.inode, O_RDWR)));
+    file.mapping =
+        std::make_unique<WritableMapping>(TRY(file_system_.open(caller, file.inode, O_RDWR)));
     file.has_mapping = true;
     ++mapping_count_;
   }
@@ -138,15 +138,9 @@ Result<void> FileCache::write_back_stores(FileNode& file, const PrepareWait& pre
   return result;
 }
 
-Result<void> FileCache::maintain_mapping(FileNode& file, const PrepareWait& prepare_wait) {
+Result<void> FileCache::limit_memory(FileNode& file, const PrepareWait& prepare_wait) {
   std::unique_lock lock(file.mapping_mutex);
-  if (!file.mapping) return {};
-  TRY(file.mapping->follow_modify_time({.stop_token = prepare_wait()}));
-  if (file.mapping->has_timed_pages()) {
-    lock.unlock();
-    return save_stores(file, prepare_wait);
-  }
-  if (file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
+  if (!file.mapping || file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
   const uint64_t read_index = file.mapping->get_median_read_index();
   const std::vector<WritableMapping::ByteRange> ranges = file.mapping->find_ranges(read_index);
   lock.unlock();
@@ -166,7 +160,7 @@ Result<Attributes> FileCache::set_modify_time(FileNode& file, bool is_truncation
   prepare_wait();
   std::unique_lock lock(file.mapping_mutex);
   const Attributes attributes = TRY(set_time());
-  if (file.mapping) file.mapping->keep_modify_time();
+  if (file.mapping) file.mapping->keep_modify_time(file.page_read_count);
   lock.unlock();
   // A later store then reads its page again, and so sets the time.
   if (!is_truncation) TRY(save_stores(file, prepare_wait));

@@ -46,9 +46,8 @@ class FileCache {
   // lock.
   Result<void> write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
                                  std::optional<std::chrono::milliseconds> timeout);
-  // Like save_stores() if another host has set the mtime, which a later store must advance. Also
-  // drops the older half of the pages if their copies take too much memory.
-  Result<void> maintain_mapping(FileNode& file, const PrepareWait& prepare_wait);
+  // Drops the older half of the pages if their copies take too much memory.
+  Result<void> limit_memory(FileNode& file, const PrepareWait& prepare_wait);
   // Runs `set_time`, which sets the mtime, so that no earlier store overwrites that time. The
   // kernel runs no write-back during a truncation, and drops the pages itself afterwards.
   Result<Attributes> set_modify_time(FileNode& file, bool is_truncation,

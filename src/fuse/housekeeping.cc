@@ -56,7 +56,7 @@ void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
 Result<void> PoolHandler::update_open_file(FileNode& file, const std::stop_token& stop_token) {
   if (file.handle_count == 0) return {};
   const PrepareWait prepare_wait = [&] { return stop_token; };
-  TRY(file_cache_.maintain_mapping(file, prepare_wait));
+  TRY(file_cache_.limit_memory(file, prepare_wait));
   const uint64_t change_count = file.copy_size().get_change_count();
   const Attributes attributes =
       TRY(file_system_.get_attributes({.stop_token = stop_token}, file.inode));

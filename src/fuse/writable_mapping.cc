@@ -43,8 +43,6 @@ Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset
                                            std::span<std::byte> buffer, uint64_t read_index,
                                            uint64_t visible_size, uint64_t& content_version) {
   TRY(claim_file(caller));
-  TRY(follow_modify_time(caller));
-  latest_read_index_ = std::max(latest_read_index_, read_index);
   TRY(file_.reserve_mapped_range(caller, offset, buffer.size(), content_version));
   const auto content = buffer.first(TRY(file_.read(caller, offset, buffer)));
   zero_bytes(
@@ -59,7 +57,6 @@ Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset
 Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
                                           std::span<const std::byte> data,
                                           uint64_t& content_version) {
-  TRY(follow_modify_time(caller));
   std::vector<std::byte> original(data.size());
   bool should_keep_modify_time = true;
   for (size_t start = 0; start < data.size(); start += kBlockSize) {
@@ -81,17 +78,6 @@ Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
   }
   write_time_ = Clock::now();
   written_page_count_ += divide_up(data.size(), kBlockSize);
-  return follow_modify_time(caller);
-}
-
-// A write gives both times one value, and chmod leaves the mtime as it is.
-Result<void> WritableMapping::follow_modify_time(const Caller& caller) {
-  const Attributes attributes =
-      TRY(file_system_.get_attributes(caller, file_.get_initial_attributes().inode));
-  if (std::exchange(modify_time_, attributes.modify_time) != attributes.modify_time &&
-      attributes.modify_time != attributes.change_time) {
-    keep_modify_time();
-  }
   return {};
 }
 
@@ -117,7 +103,6 @@ uint64_t WritableMapping::get_median_read_index() const {
 }
 
 void WritableMapping::forget_pages(uint64_t read_index) {
-  forgotten_read_index_ = std::max(forgotten_read_index_, read_index);
   std::erase_if(pages_, [=](const auto& page) { return page.second.read_index <= read_index; });
   write_time_ = {};
 }

@@ -28,8 +28,7 @@ class WritableMapping {
     uint64_t size = 0;
   };
 
-  WritableMapping(FileSystem& file_system, File file)
-      : file_system_(file_system), file_(std::move(file)) {}
+  explicit WritableMapping(File file) : file_(std::move(file)) {}
 
   // `read_index` orders the READs of the file. Bytes from `visible_size` on are served as zeros,
   // as the kernel may zero them itself, which must not look like a store.
@@ -38,12 +37,8 @@ class WritableMapping {
   Result<void> write_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data,
                            uint64_t& content_version);
 
-  // The stores into the pages that have been read so far precede an explicit mtime.
-  void keep_modify_time() { timed_read_index_ = latest_read_index_; }
-  // Calls keep_modify_time() if any host has set the mtime since the previous call.
-  Result<void> follow_modify_time(const Caller& caller);
-  // True while a store may go into a page whose write-back keeps the mtime.
-  bool has_timed_pages() const { return timed_read_index_ > forgotten_read_index_; }
+  // The stores into the pages of the READs up to `read_index` precede an explicit mtime.
+  void keep_modify_time(uint64_t read_index) { timed_read_index_ = read_index; }
   // The kernel has dropped the pages of the READs up to `read_index`.
   void forget_pages(uint64_t read_index);
   // Returns the pages of the READs up to `read_index`.
@@ -66,17 +61,13 @@ class WritableMapping {
 
   Result<void> claim_file(const Caller& caller);
 
-  FileSystem& file_system_;
   File file_;
-  Timestamp modify_time_ = 0;
   bool is_claimed_ = false;
   std::optional<Error> claim_error_;
   Clock::time_point claim_time_{};
   Clock::time_point write_time_{};
   uint64_t written_page_count_ = 0;
-  uint64_t latest_read_index_ = 0;
   uint64_t timed_read_index_ = 0;
-  uint64_t forgotten_read_index_ = 0;
   std::map<uint64_t, Page> pages_;  // By offset.
 };
 
