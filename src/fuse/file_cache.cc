@@ -64,9 +64,10 @@ void FileCache::remove_handle(FileNode& file, bool is_read_write) {
   file.mapping.reset();
 }
 
-void FileCache::report_size(FileNode& file, uint64_t size,
-                            CachedSize::Clock::time_point start_time) {
-  file.update_size([&](CachedSize& cached_size) { cached_size.add_report(size, start_time); });
+void FileCache::report_attributes(FileNode& file, const Attributes& attributes,
+                                  CachedSize::Clock::time_point start_time) {
+  file.set_permissions(attributes);
+  file.update_size([&](CachedSize& size) { size.add_report(attributes.size, start_time); });
 }
 
 // mmap() drops the file's pages, so one that was read without an O_RDWR handle takes no store.
@@ -121,7 +122,7 @@ Result<void> FileCache::invalidate_pages(FileNode& file, uint64_t offset, uint64
   if (!is_whole_file) return {};
   const std::scoped_lock lock(file.mapping_mutex);
   file.invalidated_read_count = std::max<uint64_t>(file.invalidated_read_count, read_count);
-  if (file.mapping) file.mapping->forget_pages(read_count);
+  if (file.mapping) file.mapping->mark_pages_dropped(read_count);
   return {};
 }
 
@@ -141,6 +142,8 @@ Result<void> FileCache::write_back_stores(FileNode& file, const PrepareWait& pre
 Result<void> FileCache::limit_memory(FileNode& file, const PrepareWait& prepare_wait) {
   std::unique_lock lock(file.mapping_mutex);
   if (!file.mapping || file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
+  file.mapping->forget_dropped_pages();
+  if (file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
   const uint64_t read_index = file.mapping->get_median_read_index();
   const std::vector<WritableMapping::ByteRange> ranges = file.mapping->find_ranges(read_index);
   lock.unlock();
@@ -149,7 +152,7 @@ Result<void> FileCache::limit_memory(FileNode& file, const PrepareWait& prepare_
     TRY(invalidator_.invalidate_pages(file.node_id, offset, size, prepare_wait(), std::nullopt));
   }
   lock.lock();
-  if (file.mapping) file.mapping->forget_pages(read_index);
+  if (file.mapping) file.mapping->mark_pages_dropped(read_index);
   return {};
 }
 
@@ -185,7 +188,7 @@ Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attr
 Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attributes,
                                          const PrepareWait& prepare_wait) {
   const CachedSize size = file.copy_size();
-  if (!size.is_exactly(attributes.size)) {
+  if (!size.is_exactly(attributes.size) || !file.has_permissions_of(attributes)) {
     Result<void> result = refresh_size(file, prepare_wait);
     if (!result && size.get_latest() != attributes.size) return result;
   }

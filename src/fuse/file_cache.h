@@ -27,7 +27,8 @@ class FileCache {
   void remove_handle(FileNode& file, bool is_read_write);
 
   // For the attributes in the reply to a request that began at `start_time`.
-  static void report_size(FileNode& file, uint64_t size, CachedSize::Clock::time_point start_time);
+  static void report_attributes(FileNode& file, const Attributes& attributes,
+                                CachedSize::Clock::time_point start_time);
 
   // A READ or WRITE of the page cache. `source` is the request's handle.
   Result<size_t> read_pages(FileNode& file, File& source, uint64_t offset,
@@ -63,7 +64,7 @@ class FileCache {
   // kernel lock.
   Result<void> save_all_stores(const PrepareWait& prepare_wait);
   Result<void> synchronize_all_pages(const PrepareWait& prepare_wait);
-  // Gives the kernel the current size.
+  // Gives the kernel the current size, and the other attributes.
   Result<void> refresh_size(FileNode& file, const PrepareWait& prepare_wait);
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -15,16 +16,28 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
       : node_id(id),
         inode(attributes.inode),
         content_version(attributes.content_version),
-        size_(attributes.size) {}
+        size_(attributes.size),
+        permissions_(get_permissions(attributes)) {}
+
+  // The kernel checks chmod, utimens and link against its cached owner, without a request.
+  bool has_permissions_of(const Attributes& attributes) {
+    const std::scoped_lock lock(cache_mutex_);
+    return permissions_ == get_permissions(attributes);
+  }
+
+  void set_permissions(const Attributes& attributes) {
+    const std::scoped_lock lock(cache_mutex_);
+    permissions_ = get_permissions(attributes);
+  }
 
   CachedSize copy_size() {
-    const std::scoped_lock lock(size_mutex_);
+    const std::scoped_lock lock(cache_mutex_);
     return size_;
   }
 
   template <typename Update>
   void update_size(const Update& update) {
-    const std::scoped_lock lock(size_mutex_);
+    const std::scoped_lock lock(cache_mutex_);
     update(size_);
   }
 
@@ -52,8 +65,15 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<bool> has_mapping = false;
 
  private:
-  std::mutex size_mutex_;
+  using Permissions = std::array<uint32_t, 3>;
+
+  static Permissions get_permissions(const Attributes& attributes) {
+    return {attributes.mode, attributes.uid, attributes.gid};
+  }
+
+  std::mutex cache_mutex_;
   CachedSize size_;
+  Permissions permissions_;
 };
 
 }  // namespace poolfs::fuse

@@ -27,7 +27,7 @@ Reply PoolHandler::get_attributes(const Call& call) {
         file->content_version != attributes.content_version) {
       TRY(file_cache_.synchronize_file(*file, attributes, call.request.prepare_wait));
     }
-    FileCache::report_size(*file, attributes.size, call.start_time);
+    FileCache::report_attributes(*file, attributes, call.start_time);
   }
   return call.request.write_reply(encode_attributes(attributes));
 }
@@ -56,6 +56,7 @@ Reply PoolHandler::set_attributes(const Call& call) {
               ? file_cache_.set_modify_time(*file, update.size.has_value(), apply_update,
                                             call.request.prepare_wait)
               : apply_update());
+  if (file) file->set_permissions(attributes);
   if (file) file->update_size([&](CachedSize& size) { size.truncate_to(attributes.size, false); });
   return call.request.write_reply(encode_attributes(attributes));
 }

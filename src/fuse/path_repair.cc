@@ -30,7 +30,7 @@ Result<void> PathRepair::repair_node(const Caller& caller, uint64_t node_id,
                                      const PrepareWait& prepare_wait) {
   if (!tree_.needs_check(node_id, std::nullopt)) return {};
   const Caller root{.stop_token = caller.stop_token};
-  return repair_at_version(root, node_id, TRY(load_version(root)), prepare_wait);
+  return repair_at_version(root, node_id, TRY(load_version(root)), true, prepare_wait);
 }
 
 Result<void> PathRepair::repair_some_nodes(const std::stop_token& stop_token) {
@@ -41,13 +41,14 @@ Result<void> PathRepair::repair_some_nodes(const std::stop_token& stop_token) {
     // Repairing a node that has been replaced would detach its replacement.
     if (!tree_.is_preferred(node_id)) continue;
     const Result<void> result =
-        repair_at_version(root, node_id, version, [&] { return stop_token; });
+        repair_at_version(root, node_id, version, false, [&] { return stop_token; });
     if (!result && result.error().code != ESTALE) return result;
   }
   return {};
 }
 
 Result<void> PathRepair::repair_at_version(const Caller& caller, uint64_t node_id, uint64_t version,
+                                           bool may_replace_alias,
                                            const PrepareWait& prepare_wait) {
   if (!tree_.needs_check(node_id, version)) return {};
   Result<void> result;
@@ -56,7 +57,7 @@ Result<void> PathRepair::repair_at_version(const Caller& caller, uint64_t node_i
     // A removed directory has no path, and the kernel keeps its last parent, as a local one does.
     const auto parent = file_system_.lookup(caller, nodes_.get_info(node_id).inode, "..");
     if (!parent && is_missing(parent.error())) break;
-    if (!tree_.prefer_node(node_id)) return {};
+    if (!(may_replace_alias ? tree_.prefer_node(node_id) : tree_.is_preferred(node_id))) return {};
     const std::stop_token stop_token = prepare_wait();
     result = find_path(caller, node_id).and_then([&](const DirectoryPath& path) {
       return client_.resolve_path(path, stop_token);

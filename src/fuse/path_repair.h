@@ -27,7 +27,7 @@ class PathRepair {
 
   Result<uint64_t> load_version(const Caller& caller);
   Result<void> repair_at_version(const Caller& caller, uint64_t node_id, uint64_t version,
-                                 const PrepareWait& prepare_wait);
+                                 bool may_replace_alias, const PrepareWait& prepare_wait);
   Result<bool> has_name(const Caller& caller, InodeNumber parent, const std::string& name,
                         InodeNumber directory);
   Result<bool> is_chain_current(const Caller& caller, uint64_t node_id, uint64_t version);

@@ -102,9 +102,14 @@ uint64_t WritableMapping::get_median_read_index() const {
   return *median;
 }
 
-void WritableMapping::forget_pages(uint64_t read_index) {
-  std::erase_if(pages_, [=](const auto& page) { return page.second.read_index <= read_index; });
+void WritableMapping::mark_pages_dropped(uint64_t read_index) {
+  dropped_read_index_ = std::max(dropped_read_index_, read_index);
   write_time_ = {};
+}
+
+void WritableMapping::forget_dropped_pages() {
+  std::erase_if(pages_,
+                [this](const auto& page) { return page.second.read_index <= dropped_read_index_; });
 }
 
 }  // namespace poolfs::fuse

@@ -39,15 +39,17 @@ class WritableMapping {
 
   // The stores into the pages of the READs up to `read_index` precede an explicit mtime.
   void keep_modify_time(uint64_t read_index) { timed_read_index_ = read_index; }
-  // The kernel has dropped the pages of the READs up to `read_index`.
-  void forget_pages(uint64_t read_index);
+  // The kernel has dropped the pages of the READs up to `read_index`. Their copies stay,
+  // since a write-back may arrive after the invalidation.
+  void mark_pages_dropped(uint64_t read_index);
+  void forget_dropped_pages();
   // Returns the pages of the READs up to `read_index`.
   std::vector<ByteRange> find_ranges(uint64_t read_index) const;
   // There must be a page.
   uint64_t get_median_read_index() const;
   size_t count_pages() const { return pages_.size(); }
   uint64_t count_written_pages() const { return written_page_count_; }
-  // Of the latest write-back since forget_pages().
+  // Of the latest write-back since mark_pages_dropped().
   Clock::time_point get_write_time() const { return write_time_; }
 
  private:
@@ -68,6 +70,7 @@ class WritableMapping {
   Clock::time_point write_time_{};
   uint64_t written_page_count_ = 0;
   uint64_t timed_read_index_ = 0;
+  uint64_t dropped_read_index_ = 0;
   std::map<uint64_t, Page> pages_;  // By offset.
 };
 

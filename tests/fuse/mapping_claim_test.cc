@@ -101,6 +101,8 @@ TEST_P(MappingClaimTest, HostsThatAlternateLoseNoIncrement) {
     const SharedMapping mapping(open_file((round % 2 == 0 ? first_ : second_) / "file", O_RDWR), 4);
     mapping.store_byte(0, static_cast<char>(mapping.load_byte(0) + 1));
   }
+  // Before Linux 6.16, munmap() only starts the write-back.
+  if (!is_kernel_at_least(6, 16)) get_status(second_ / "file");
   EXPECT_EQ(read_range(readers[0], 0, 1)[0], '.' + 20);
 }
 

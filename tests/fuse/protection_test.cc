@@ -1,5 +1,6 @@
 // Permission checks that only the kernel can make, on a mount with --allow-other alone.
 #include "fixtures.h"
+#include "support/shared_mapping.h"
 
 namespace poolfs::test {
 namespace {
@@ -167,6 +168,16 @@ TEST_P(ProtectionTest, DotAndDotDotNeedSearchPermission) {
   EXPECT_EQ(try_open_as_user("private", O_RDONLY), 0);
   EXPECT_EQ(try_open_as_user("private/.", O_RDONLY), EACCES);
   EXPECT_EQ(try_open_as_user("private/..", O_RDONLY), EACCES);
+}
+
+TEST_P(ProtectionTest, NewOwnerMayChangeAFileThatIsMapped) {
+  if (!check_shared_mapping_support(first_)) return;
+  write_file(first_ / "file", "content");
+  const SharedMapping mapping(open_file(first_ / "file", O_RDWR), 1);
+  mapping.store_byte(0, 'C');
+  check_call(chown((second_ / "file").c_str(), kUser, kUser), "chown");
+  EXPECT_EQ(run_as_user({}, [&] { return get_call_errno(chmod((first_ / "file").c_str(), 0600)); }),
+            0);
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST(ProtectionTest);

@@ -154,8 +154,14 @@ TEST_P(WriteBackTest, ExplicitModificationTimeIsKept) {
   if (map_file()) expect_explicit_time_is_kept(first_);
 }
 
-TEST_P(WriteBackTest, ExplicitModificationTimeOfAnotherHostIsKept) {
-  if (map_file()) expect_explicit_time_is_kept(second_);
+// A store takes effect for other hosts at its write-back, and the kernel reports no earlier event.
+TEST_P(WriteBackTest, StoreAfterAnotherHostsExplicitModificationTimeAdvancesIt) {
+  if (!map_file()) return;
+  mapping_->load_byte(0);
+  ASSERT_EQ(utimensat(AT_FDCWD, (second_ / "file").c_str(), kExplicitTimes.data(), 0), 0);
+  mapping_->store_byte(0, 'a');
+  EXPECT_EQ(sync_and_read(), "a...");
+  EXPECT_GT(get_status(second_ / "file").st_mtime, 2000);
 }
 
 TEST_P(WriteBackTest, StoreAfterAnExplicitModificationTimeAdvancesIt) {
