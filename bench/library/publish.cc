@@ -57,10 +57,14 @@ class KernelStore final : public Store {
 
   Result<void> publish_object(const std::string& temporary_name, const std::string& name,
                               std::span<const std::byte> content) override {
-    return directory_.publish_file(temporary_name, name, content);
+    TRY(directory_.create_file(temporary_name, O_WRONLY | O_EXCL, 0666,
+                               [&](FileDescriptor file, const std::string& path) {
+                                 return write_and_close(std::move(file), path, content);
+                               }));
+    return directory_.publish_file(temporary_name, name);
   }
   Result<void> check_object(const std::string& name, std::span<std::byte> buffer) override {
-    TRY(verify_object(buffer.first(TRY(directory_.fetch_file(name, buffer))), name));
+    TRY(verify_object(TRY(directory_.fetch_file(name, buffer)), name));
     return {};
   }
   Result<void> remove_object(const std::string& name) override {

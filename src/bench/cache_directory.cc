@@ -9,6 +9,10 @@
 namespace poolfs::bench {
 namespace {
 
+// A direct read pins its whole buffer, so the first one is sized for a typical object.
+constexpr size_t kFirstReadSize = size_t{128} << 10;
+constexpr size_t kReadSize = size_t{1} << 20;
+
 // ENOENT is the result of every miss, so no message is formatted for it inside the timed interval.
 Result<void> check_lookup(ssize_t result, std::string_view call_name, const std::string& path) {
   if (result < 0 && errno == ENOENT) return make_error(ENOENT);
@@ -63,6 +67,12 @@ Result<void> close_file(FileDescriptor file, const std::string& path) {
   return check_call(close(file.release()), "close", path);
 }
 
+Result<void> write_and_close(FileDescriptor file, const std::string& path,
+                             std::span<const std::byte> content) {
+  TRY(write_all(file, path, content));
+  return close_file(std::move(file), path);
+}
+
 Result<void> CacheDirectory::open_root(const std::string& root, const std::string& required_name) {
   FileDescriptor directory(open(root.c_str(), O_PATH | O_DIRECTORY));
   TRY(check_call(directory.get(), "open", root));
@@ -95,6 +105,20 @@ Result<FileDescriptor> CacheDirectory::open_file(const std::string& path) const 
   FileDescriptor file(openat(root_.get(), path.c_str(), O_RDONLY));
   TRY(check_lookup(file.get(), "open", path));
   return file;
+}
+
+Result<std::span<std::byte>> CacheDirectory::fetch_file(const std::string& path,
+                                                        std::span<std::byte> buffer) const {
+  const FileDescriptor file = TRY(open_file(path));
+  size_t size = 0;
+  for (size_t limit = kFirstReadSize; size < buffer.size(); limit = kReadSize) {
+    const auto part = buffer.subspan(size, std::min(limit, buffer.size() - size));
+    const size_t read_size = TRY(read_once(file, path, part));
+    size += read_size;
+    if (read_size < part.size()) break;
+  }
+  TRY(check_call(futimens(file.get(), nullptr), "touch", path));
+  return buffer.first(size);
 }
 
 Result<void> CacheDirectory::publish_file(const std::string& temporary_path,

@@ -32,6 +32,8 @@ Result<std::span<std::byte>> read_to_end(const FileDescriptor& file, const std::
 Result<void> write_all(const FileDescriptor& file, const std::string& path,
                        std::span<const std::byte> content, size_t max_call_size = SIZE_MAX);
 Result<void> close_file(FileDescriptor file, const std::string& path);
+Result<void> write_and_close(FileDescriptor file, const std::string& path,
+                             std::span<const std::byte> content);
 
 // Resolves paths relative to one directory. It holds that directory open: after an unmount, calls
 // fail instead of reaching the empty mount point below.
@@ -48,6 +50,9 @@ class CacheDirectory {
   Result<uint64_t> get_size(const std::string& path, int flags) const;
   Result<void> touch_file(const std::string& path) const;
   Result<FileDescriptor> open_file(const std::string& path) const;
+  // Reads and touches the file with the fewest calls. Returns the part of `buffer` that was filled.
+  Result<std::span<std::byte>> fetch_file(const std::string& path,
+                                          std::span<std::byte> buffer) const;
 
   // Calls write_content(FileDescriptor, path) on the new file, and removes the file if that fails.
   template <typename WriteFunction>

@@ -1,8 +1,5 @@
 // One file for each entry, and the fewest system calls that a cache with eviction needs.
 #include <fcntl.h>
-#include <sys/stat.h>
-
-#include <algorithm>
 
 #include "bench/access_pattern.h"
 
@@ -10,9 +7,6 @@ namespace poolfs::bench {
 namespace {
 
 constexpr uint32_t kDefaultDirectoryCount = 4;
-// A direct read pins its whole buffer, so the first one is sized for a typical object.
-constexpr size_t kFirstReadSize = size_t{128} << 10;
-constexpr size_t kReadSize = size_t{1} << 20;
 
 class MinimalPattern final : public AccessPattern {
  public:
@@ -36,9 +30,7 @@ class MinimalPattern final : public AccessPattern {
                            const EntryName& temporary_name) const override {
     const EntryFile& file = entry.front();
     const auto write_content = [&](FileDescriptor descriptor, const std::string& path) {
-      return write_all(descriptor, path, file.content).and_then([&] {
-        return close_file(std::move(descriptor), path);
-      });
+      return write_and_close(std::move(descriptor), path, file.content);
     };
     // O_TRUNC, because a failed attempt at the same object may have left the file behind.
     if (operation == kCreate) {
@@ -51,17 +43,9 @@ class MinimalPattern final : public AccessPattern {
 
   Result<void> fetch_entry(const CacheDirectory& directory, Entry& entry) const override {
     EntryFile& file = entry.front();
-    const FileDescriptor descriptor = TRY(directory.open_file(file.path));
-    size_t size = 0;
-    for (size_t limit = kFirstReadSize; size < file.content.size(); limit = kReadSize) {
-      const auto buffer = file.content.subspan(size, std::min(limit, file.content.size() - size));
-      const size_t read_size = TRY(read_once(descriptor, file.path, buffer));
-      size += read_size;
-      if (read_size < buffer.size()) break;
-    }
-    file.content = file.content.first(size);
+    file.content = TRY(directory.fetch_file(file.path, file.content));
     file.is_fetched = true;
-    return check_call(futimens(descriptor.get(), nullptr), "touch", file.path);
+    return {};
   }
 
  private:
