@@ -80,6 +80,10 @@ class File {
   // if it is the only change since that version. An append at an unknown offset does not.
   void track_content_version(std::atomic<uint64_t>& version);
 
+  // Until the handle closes, and while the file has an execute bit, other hosts get ETXTBSY from
+  // opening it for writing and from truncating it without a handle.
+  Result<void> mark_running(const Caller& caller);
+
   // The next three serve a writable memory mapping. They advance `content_version` if their own
   // change is the only one since that version.
   // Claims the file for this host until the handle closes, or fails with EBUSY after 2 s.

@@ -173,7 +173,7 @@ struct LockRecord {
 static_assert(sizeof(LockRecord) == 48 && offsetof(LockRecord, name) == kKeyNameOffset);
 
 // Locks of different kinds never conflict.
-enum class LockKind : uint8_t { kRecord, kFlock, kMapping };
+enum class LockKind : uint8_t { kRecord, kFlock, kMapping, kExecution };
 
 struct LockEntry {
   uint64_t incarnation = 0;

@@ -1,5 +1,7 @@
 #include "fs/locks.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 namespace poolfs {
@@ -263,6 +265,18 @@ Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber
   return std::nullopt;
 }
 
+Result<void> check_not_running(Context& context, const Inode& inode) {
+  if ((inode.record.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) return {};
+  const LockSet set = TRY(load_locks(context, inode.record.number));
+  for (const LockEntry& lock : set.locks) {
+    if (lock.kind != LockKind::kExecution || lock.incarnation == get_incarnation(context)) continue;
+    if (TRY(load_owner_state(context, lock)) == HostState::kLive) {
+      return make_error(ETXTBSY, "host {} is running the file", static_cast<uint32_t>(lock.host));
+    }
+  }
+  return {};
+}
+
 Result<void> File::set_lock(const Caller& caller, const FileLock& lock, bool should_wait) {
   if (!lock.is_flock && lock.first_byte > std::min(lock.last_byte, FileLock().last_byte))
     return make_error(EINVAL);
@@ -313,6 +327,13 @@ Result<void> File::set_closing(const Caller& caller, bool is_closing) {
 }
 
 // The previous claim may end with munmap(), which nothing announces, so every conflict waits.
+Result<void> File::mark_running(const Caller& caller) {
+  const FileLock mark{.type = LockType::kShared,
+                      .owner = reinterpret_cast<uintptr_t>(state_.get())};
+  TRY(run_lock_request(*state_, caller, mark, LockKind::kExecution));
+  return {};
+}
+
 Result<void> File::claim_mapping(const Caller& caller) {
   const auto try_claim = [&] {
     const FileLock claim{.type = LockType::kExclusive,

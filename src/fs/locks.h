@@ -1,5 +1,5 @@
-// flock and fcntl locks, and mapping claims. They are overlay entries, so they exclude across
-// hosts. No file system operation waits for one.
+// flock and fcntl locks, mapping claims and the marks of running programs. They are overlay
+// entries, so they exclude across hosts. No file system operation waits for one.
 //
 // Every change of an inode's locks lists its first lock record, and so does every write through a
 // handle that has set a lock. A write therefore cannot commit after its lock has been broken.
@@ -14,6 +14,8 @@ Result<void> check_handle_locks(Context& context, OpenFile& file);
 Result<void> release_handle_locks(OpenFile& file);
 // Returns the host that has claimed `inode` for a writable mapping.
 Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber inode);
+// Fails with ETXTBSY if `inode` is executable and another live host has marked it as running.
+Result<void> check_not_running(Context& context, const Inode& inode);
 // Removes the locks on `inode` of incarnations that have ended.
 Result<void> remove_abandoned_locks(Context& context, InodeNumber inode);
 

@@ -2,6 +2,7 @@
 
 #include "fs/create.h"
 #include "fs/last_use.h"
+#include "fs/locks.h"
 #include "fs/lookup.h"
 #include "fs/open_file.h"
 #include "fs/permissions.h"
@@ -28,8 +29,9 @@ Result<void> check_open(Context& context, const OpenFile& file, const Inode& ino
   const bool is_execution = (file.flags & FileSystem::kOpenForExecution) != 0;
   if (is_execution && !S_ISREG(inode.record.mode)) return make_error(EACCES);
   const int read_mask = is_execution ? X_OK : R_OK;
-  return check_permission(context.caller, inode,
-                          (file.is_readable() ? read_mask : 0) | (modifies ? W_OK : 0));
+  TRY(check_permission(context.caller, inode,
+                       (file.is_readable() ? read_mask : 0) | (modifies ? W_OK : 0)));
+  return modifies ? check_not_running(context, inode) : Result<void>();
 }
 
 bool is_truncation(const OpenFile& file, const Inode& inode) {

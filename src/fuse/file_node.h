@@ -64,6 +64,9 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::unique_ptr<WritableMapping> mapping;
   std::atomic<bool> has_mapping = false;
 
+  std::mutex execution_mutex;  // Never held during a pool operation.
+  std::weak_ptr<File> execution_mark;
+
  private:
   using Permissions = std::array<uint32_t, 3>;
 

@@ -4,6 +4,7 @@
 
 #include "fuse/pool_handler.h"
 #include "fuse/reply_encoding.h"
+#include "fuse/running_programs.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -16,8 +17,9 @@ constexpr uint32_t kOpenFlagMask = O_ACCMODE | O_TRUNC | O_NOATIME | FileSystem:
 Reply PoolHandler::open_file(const Call& call) {
   const uint32_t flags = call.request.take_arguments<fuse_open_in>().flags;
   if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_planted_file(call, "regular"));
-  File file =
-      TRY(file_system_.open(call.caller, call.node.inode, static_cast<int>(flags & kOpenFlagMask)));
+  File file = TRY(retry_while_running(call.request.prepare_wait, [&] {
+    return file_system_.open(call.caller, call.node.inode, static_cast<int>(flags & kOpenFlagMask));
+  }));
   std::shared_ptr<FileNode> node = nodes_.find_file(call.request.header.nodeid);
   if (is_own_request(call)) {
     // This handle only starts write-back, so it must drop no page and cause no further request.
@@ -37,7 +39,12 @@ Reply PoolHandler::open_file(const Call& call) {
     std::ignore = file_cache_.synchronize_pages(*node, file.get_initial_attributes(),
                                                 call.request.prepare_wait);
   }
-  return call.request.write_reply(add_file_handle(std::move(file), std::move(node), flags));
+  const fuse_open_out reply = add_file_handle(std::move(file), node, flags);
+  if (node && (flags & FileSystem::kOpenForExecution) != 0) {
+    HandleTable::get_handle(reply.fh).execution_mark =
+        mark_running(file_system_, *node, call.caller);
+  }
+  return call.request.write_reply(reply);
 }
 
 // The kernel found no such name, but another host may have created it since. Without O_EXCL that

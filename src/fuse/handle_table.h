@@ -19,6 +19,7 @@ struct Handle {
   File file;
   std::shared_ptr<FileNode> node{};  // For a regular file that is not sealed.
   bool is_read_write = false;
+  std::shared_ptr<File> execution_mark{};
   PositionGuard position_guard{};
   bool has_directory_lock = false;
   // For a directory: the snapshot that READDIR serves. The kernel serializes those requests.

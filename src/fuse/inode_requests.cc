@@ -2,6 +2,7 @@
 #include "fuse/caller_intent.h"
 #include "fuse/pool_handler.h"
 #include "fuse/reply_encoding.h"
+#include "fuse/running_programs.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -44,7 +45,9 @@ Reply PoolHandler::set_attributes(const Call& call) {
   const AttributeUpdate update = decode_attribute_update(arguments);
   const auto apply_update = [&]() -> Result<Attributes> {
     if ((arguments.valid & FATTR_FH) == 0) {
-      return file_system_.set_attributes(call.caller, call.node.inode, update);
+      return retry_while_running(call.request.prepare_wait, [&] {
+        return file_system_.set_attributes(call.caller, call.node.inode, update);
+      });
     }
     Handle& handle = HandleTable::get_handle(arguments.fh);
     return update.size && handle.node ? truncate_handle(call, handle, update)

@@ -166,13 +166,36 @@ TEST_P(IdentityTest, FifoReachesItsReaderThroughEveryName) {
   });
 }
 
+// A process that runs a copy of sleep(1) until it is destroyed.
+class RunningProgram {
+ public:
+  explicit RunningProgram(const Path& path)
+      : process_([&] { return execl(path.c_str(), "sleep", "inf", nullptr); }) {
+    EXPECT_TRUE(wait_until([&] {
+      return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", process_.get_pid())) == path;
+    }));
+  }
+
+ private:
+  ForkedProcess process_;
+};
+
+TEST_P(IdentityTest, RunningProgramIsWritableFromNoOtherHostUntilItsLastExit) {
+  const Path path = second_ / "program";
+  std::filesystem::copy_file("/bin/sleep", path);
+  std::optional<RunningProgram> earlier(std::in_place, first_ / "program");
+  std::optional<RunningProgram> later(std::in_place, first_ / "program");
+  earlier.reset();
+  EXPECT_EQ(try_open(path, O_WRONLY | O_TRUNC), ETXTBSY);
+  EXPECT_EQ(get_call_errno(truncate(path.c_str(), 0)), ETXTBSY);
+  EXPECT_EQ(read_file(path), read_file("/bin/sleep"));
+  later.reset();
+  EXPECT_EQ(try_open(path, O_WRONLY | O_TRUNC), 0);
+}
+
 TEST_P(IdentityTest, RunningProgramIsWritableThroughNoName) {
-  const Path program = first_ / "original";
-  std::filesystem::copy_file("/bin/sleep", program);
-  const ForkedProcess process([&] { return execl(program.c_str(), "sleep", "inf", nullptr); });
-  ASSERT_TRUE(wait_until([&] {
-    return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", process.get_pid())) == program;
-  }));
+  std::filesystem::copy_file("/bin/sleep", first_ / "original");
+  const RunningProgram program(first_ / "original");
   for_each_new_name([](const Path& path) {
     EXPECT_EQ(try_open(path, O_WRONLY), ETXTBSY);
     EXPECT_EQ(get_call_errno(truncate(path.c_str(), file_size(path))), ETXTBSY);

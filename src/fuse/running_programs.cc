@@ -1,0 +1,20 @@
+#include "fuse/running_programs.h"
+
+#include <fcntl.h>
+
+namespace poolfs::fuse {
+
+std::shared_ptr<File> mark_running(FileSystem& file_system, FileNode& file, const Caller& caller) {
+  std::unique_lock lock(file.execution_mutex);
+  if (std::shared_ptr<File> mark = file.execution_mark.lock()) return mark;
+  lock.unlock();
+  // A handle with a lock fails after its host was fenced, so the program's own one takes none.
+  Result<File> handle = file_system.open(caller, file.inode, O_PATH);
+  if (!handle || !handle->mark_running(caller)) return nullptr;
+  auto mark = std::make_shared<File>(std::move(*handle));
+  lock.lock();
+  file.execution_mark = mark;
+  return mark;
+}
+
+}  // namespace poolfs::fuse
