@@ -27,6 +27,9 @@ a touch is not recorded.
 The kernel sends RELEASE after `close` has returned, so the entry is saved at FLUSH. For the same reason
 a file can look open for a moment after its close, and a single `prune` tries such a file again.
 
+Doing that on a remote host too was wrong. A child closes its inherited descriptors before `exec`, and so could not start
+while the server was down: the fault test hung while it restarted the server. A remote host saves at RELEASE.
+
 ## Cost
 
 A fetch that touches has the same commits and batches as one with `O_NOATIME`, on both backends

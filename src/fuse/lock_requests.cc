@@ -73,7 +73,8 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
 Reply PoolHandler::flush_file(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_flush_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
-  handle.file.save_access_times(call.caller);
+  // Every exec() closes inherited descriptors, which must not wait for a server. RELEASE saves too.
+  if (!is_remote_) handle.file.save_access_times(call.caller);
   // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
   const Caller caller{.uid = call.caller.uid, .gid = call.caller.gid};
   const bool has_record_locks = lock_owners_.remove_owner(call.node.inode, arguments.lock_owner);

@@ -256,6 +256,20 @@ TEST_P(ServerOutageTest, CallOutlastsAHandledSignal) {
   EXPECT_TRUE(is_directory(second_ / "directory"));
 }
 
+TEST_P(ServerOutageTest, CloseOfAFileThatWasReadDoesNotWait) {
+  write_file(second_ / "file", "content");
+  // A recent write counts as a use, and then a read has no time to store.
+  std::this_thread::sleep_for(milliseconds(1100));
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  EXPECT_EQ(read_range(file, 0, 100), "content");
+  cluster_->kill_server();
+  // It closes the descriptor that it inherits.
+  ForkedProcess child([] { return 0; });
+  EXPECT_TRUE(wait_for_exit(child, std::chrono::seconds(20)));
+  cluster_->restart_server();
+  EXPECT_EQ(child.wait_for_exit(), 0);
+}
+
 TEST_P(ServerOutageTest, FatalSignalEndsACall) { expect_fatal_signals_end_calls(false); }
 
 // The kernel sends only one INTERRUPT for a request.
