@@ -30,6 +30,8 @@ cached, and `pin` makes a path immutable. With two directories pinned, 8 mounts 
 | A hash of parent, name and inode, with no table | A local rename changes the ID, so the kernel drops the entry, and `getcwd` fails in every directory below |
 | A table of name bindings (chosen) | An ID is the address of its node, so only LOOKUP and the like take a lock, one of 32 |
 
+The table made two hard links two kernel inodes, and [was replaced](node-identity.md).
+
 Sealed inodes cannot be renamed, so their ID encodes the inode number. A base image of 2 million
 files then costs the daemon no memory.
 
@@ -73,6 +75,10 @@ alternating rounds; latencies at 20,000 operations/s):
 It costs 3 to 10% of the throughput, and the ranges of the p99 overlap. Every mutable file now gets FLUSH.
 Sealed files still omit it, since they cannot be opened for writing and so have no conflicting lock.
 
+RELEASE, which ends a `flock`, arrives after `close` has returned, so another host's `LOCK_NB` failed 20 times in 20 over a
+network. One retry after 2 ms had only hidden that on a mapped pool. FLUSH cannot release the lock, since it comes for every `close` of
+a duplicated descriptor too. It now marks the lock as closing, and a conflicting request waits until the lock or the mark is gone.
+
 ## Permissions
 
 The library checks permissions, since `default_permissions` adds a GETATTR for each check: with it, the
@@ -85,6 +91,9 @@ They were the only finding of pjdfstest, and fsx found none.
 The kernel sends INTERRUPT for any handled signal, SIGCHLD included, and does not restart a `stat` or
 `read` that fails with EINTR. Passing each one to the library would make build tools fail at random on
 a remote host. So only a wait for a lock stops at once, and other requests after half a second.
+
+The half second was a wrong guess: listing 400,000 entries over a 4 ms round trip takes longer, and SIGCHLD made a
+shell's `dir/*` match nothing. No timeout is right, so such a request now ends only for a signal that kills the program.
 
 Over io_uring, the kernel sends no INTERRUPT if the signal came before the daemon fetched the request.
 The process then cannot even be killed until it gets the lock. The daemon looks once in `/proc` for a

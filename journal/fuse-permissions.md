@@ -42,3 +42,9 @@ That reopening also works from a descriptor that was rightly granted: a user who
 write access. And a system call number does not state its ABI. So the check gives every ordinary program
 the right answer, but is no boundary against a hostile one. Only `default_permissions` is, and a build
 cache, which has no FIFOs, would pay 25 to 40% of its throughput for it. It stays an option.
+
+## Reversed
+
+Leaving it an option was wrong. Without `default_permissions`, a denied LOOKUP also detaches other users' mounts on Linux 6.1 and 6.12,
+and the kernel skips `fs.protected_hardlinks`. `--allow-other` now implies it, at [a third of the throughput](cost-of-correctness.md), and
+the check in `/proc` is deleted. A mount without `--allow-other` has one user, who can open the pool anyway, and keeps the faster path.

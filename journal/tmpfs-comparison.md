@@ -46,13 +46,13 @@ mounts. Halving the length of the removed run usually reaches 3 to 15 operations
 | EAGAIN from AIO | A write inside the file completes after `io_submit` has returned, so the thread was in another call |
 | EAGAIN from an io_uring `RWF_NOAPPEND` write | Every offset between two sizes counted as ambiguous |
 
-## Found and open at 03b805a
+## Found at 03b805a
 
 Of 120 searches of 60 sequences, 100 passed, 15 ended at the first row and 5 at the next two.
 
-| Result | Cause |
-|---|---|
-| A store just after another host's `utimensat` leaves the mtime unchanged | The daemon cannot tell whether a store into a cached page preceded that call |
-| `futimens` gives the new owner EPERM after another host's `chown` | The kernel checks its cached owner, and sends no request |
-| So do `chmod` and `link` of a file that has pages | Probably the lookup's invalidation makes the kernel drop the attributes in its reply |
-| `rename(x, x)` gives EACCES once, after another host has moved the directory | Probably the second lookup of `x` gets an alias, so the kernel sees two inodes |
+| Result | Cause | Outcome |
+|---|---|---|
+| A store just after another host's `utimensat` leaves the mtime unchanged | The daemon cannot tell whether a store into a cached page preceded that call | [Write-back advances it](mappings.md#write-back) |
+| `futimens` gives the new owner EPERM after another host's `chown` | The kernel checks its cached owner, and sends no request | Right after `open` or `fstat`, and refreshed in the background |
+| So do `chmod` and `link` of a file that has pages | The lookup's invalidation made the kernel drop the attributes in its reply | A lookup no longer invalidates |
+| `rename(x, x)` gives a user without write permission EACCES once, after another host has moved the directory | Probably the second lookup of `x` gets an alias, so the kernel sees two inodes | It changes nothing, and the daemon cannot tell that lookup from the kernel's retry |

@@ -1,0 +1,56 @@
+# The size that the kernel caches
+
+## Problem
+
+With direct I/O, `read` and `write` always reach the daemon. But the kernel still uses its cached size, which another host's append
+does not update. The worst case truncated a log of 1 MiB to 0.
+
+## What the kernel sends
+
+Function names are from Linux 6.12.
+
+| Call | Kernel | Request |
+|---|---|---|
+| AIO or io_uring read at or beyond the cached size | `fuse_direct_IO` returns 0 at once | None |
+| `copy_file_range` | `generic_copy_file_checks` shortens the length to the source's cached size | None, if that leaves 0 bytes |
+| `sendfile`, `splice`, a load from a mapping | Use cached pages | None |
+| An append | `generic_write_checks_count` sets the position to the cached size, and the reply has only a count | WRITE at that offset |
+| `RWF_APPEND`, `RWF_NOAPPEND` | `fuse_write_flags` sends the descriptor's flags, not the call's | The WRITE of a plain `pwrite` |
+| A failed asynchronous write beyond the cached size | `fuse_do_truncate` | The SETATTR of `ftruncate` to the cached size |
+| `futimens`, `fchmod` with `default_permissions` | `setattr_prepare` checks the cached owner | None, if it refuses |
+
+The first three rows, the last one and the position after an append can only be made current beforehand: at `open`, `fstat` and a lock,
+and by the housekeeping within about a second. The others destroy data, so they must be right always.
+
+## Giving the kernel a size
+
+| Option | Outcome |
+|---|---|
+| Report a huge size, so that every read is sent and every append has a recognizable offset | `stat` takes its size from the same reply, and a mapping needs the true one |
+| `FUSE_NOTIFY_INVAL_INODE` | Marks the attributes as old, but none of the calls above asks again |
+| `FUSE_NOTIFY_STORE` at the new end | Only grows the size, and locks and fills a page that a mapping may have changed |
+| The daemon makes a lookup on its own mount (chosen) | Works on every kernel. It needs a thread outside the request threads, and [care at shutdown](daemon-self-waits.md) |
+
+The kernel drops the attributes of a reply that overlapped another request on the file, and does not say so. The first
+version tracked one size and was wrong after such a race; `CachedSize` tracks an interval.
+
+## Requests that look alike
+
+A write at a possible cached size first runs as an append that requires that size. If the size is current, both meanings are the
+same, so one host alone never goes further. Otherwise:
+
+| Option | Outcome |
+|---|---|
+| Always append, or never | Each destroys data for one of the two calls |
+| Infer the call from the pattern of its retries | Different on each kernel, and wrong for some programs |
+| Read the thread's system call from `/proc`, and fail with EAGAIN if it cannot be read (chosen) | Exact for `pwritev2` and AIO. For io_uring the rings' recent submissions decide, or the call fails |
+
+The truncation after a failed write is decided in the same way. Unlike the [earlier use of `/proc`](fuse-permissions.md), this never grants a permission.
+
+## io_uring
+
+Without `FUSE_ASYNC_DIO`, io_uring continued a short read at its old offset, and returned a file's bytes several times. With
+it, the parts of a large write arrive in any order, so the parts of an append wait for their predecessors.
+
+The kernel does not advance the file position after an io_uring transfer at the offset -1: with `O_DIRECT`, and from 6.13 on for
+every direct-I/O file. No reply can set a position. The next transfer would repeat or overwrite, so it gets ESPIPE.

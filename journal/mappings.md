@@ -1,0 +1,70 @@
+# Writable mappings on several hosts
+
+## Problem
+
+Format 1's mount left mappings to the kernel's page cache. Two hosts that each committed 300 rows to one
+SQLite database in WAL mode kept 300 rows. A write-back of a whole page undid 155 of 30,000 concurrent
+`pwrite` calls, and on a full pool mold exited with 0 and left a corrupt program.
+
+## What the kernel sends
+
+Function names are from Linux 6.12, `fs/fuse/file.c`.
+
+| Event | Request |
+|---|---|
+| `mmap` | None. `fuse_file_mmap` only drops the cached pages of a direct-I/O file |
+| A fault on an absent page | READ, without a lock owner, and the same for a load and a store |
+| The first store to a present page | None. `fuse_page_mkwrite` updates the cached times and waits for write-back |
+| Write-back | WRITE of whole pages, with `FUSE_WRITE_CACHE`, at a time that no program waits for |
+
+So the READ is the last request whose failure reaches the program, and the daemon must treat every page that is
+read while the file is open `O_RDWR` as written.
+
+## Two hosts
+
+| Option | Outcome |
+|---|---|
+| Write back and invalidate at each lock and unlock | Not enough. SQLite reads its shared index without a lock |
+| Refuse `MAP_SHARED` | Breaks mold and SQLite on one host |
+| A claim at the first fault, held as a third kind of file lock (chosen) | The second host gets SIGBUS before it confirms anything. Leases, recovery and `fsck` needed no change |
+
+The claim ends with the last RELEASE, which arrives after `close` has returned. So a fault waits up to 2 s for it.
+The price is a false conflict: a load through an `O_RDWR` descriptor also claims, and also needs space, so it can raise SIGBUS on a
+full pool. The faulting process's `/proc/PID/maps` would show a read-only mapping, but the page then stays in the cache, where
+another process can store into it without a request. An error was preferred to a lost store.
+
+## Write-back
+
+The daemon keeps a copy of each page as it served it, and one transaction writes the bytes that differ. It never
+changes the size. A page of zeros needs no copy, which is the whole output of a linker.
+
+Wrong guesses:
+
+- **The copy can go when the page is invalidated.** Before Linux 6.16 an invalidation does not wait for a write-back that has
+  started. The late WRITE then had no copy, and undid another host's write on 6.12. Copies now go only at the memory limit.
+- **Only the locked file needs saving at an unlock.** A lock file usually protects other files, so every mapped file of the mount is saved.
+- **An invalidation is a harmless way to start write-back.** It loses a concurrent `read` into the mapping: see
+  [the waits of the daemon](daemon-self-waits.md).
+- **An mtime that another host sets can be kept, as a local one is.** Commit 1284a6a did so. The daemon cannot tell whether a
+  store into a cached page came before that call, so a later store kept the old time, in 15 of 120 random searches
+  against tmpfs. A time that is too new makes `make` rebuild, and one that is too old makes it skip a change. So write-back advances it.
+
+Before Linux 6.6 the kernel refuses `MAP_SHARED` on a direct-I/O file with ENODEV. Cached I/O would allow it, but `read` would
+then return stale pages, which breaks P2. The README names the kernel instead.
+
+## Space
+
+A write never stores into a file's own blocks (R1), so "reserved" cannot mean "already mapped".
+
+| Option | Outcome |
+|---|---|
+| Write zeros at `fallocate` | The later write still needs a new block |
+| A count of promised blocks in a global word | Not built: a hot word that every allocation would have to list |
+| Keep the blocks in a worker's reservation | Not built: it has 704 words, and ends with its host |
+| Unwritten extents, which a write on a full pool frees into its reservation (chosen) | R7 holds unchanged, and a pool that is not full takes the ordinary path |
+
+A write also needs extent nodes, and an overwrite a block for its copy. The file's 16 or more spare blocks cover those.
+A `fallocate` that cannot fit is refused before it fills the pool, and one that fails later frees what it took.
+
+Another host's truncation frees the reservation of a mapping's pages. If the file then grows again and the pool is
+full, the write-back fails, and `msync` and `close` report that.
