@@ -110,6 +110,8 @@ TEST_P(KernelCacheTest, OpenDescriptorSeesLaterWritesOfAnotherHost) {
               const FileDescriptor file = open_file(local_ / "usr/mutable", O_RDONLY);
               const std::string before = read_range(file, 0, 10);
               try_stat(local_ / "trigger");
+              // A cached read past the end of the file sends GETATTR, which drops stale pages.
+              if (read_range(file, 0, 3) != "new") return 2;
               return before == "old" && read_range(file, 0, 10) == "new" ? 0 : 1;
             }),
             0);

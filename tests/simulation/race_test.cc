@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "simulation/cluster/final_check.h"
 #include "simulation/model/base_image.h"
 #include "simulation/scenario.h"
@@ -196,19 +198,24 @@ TEST_P(RaceTest, DirectoriesMoveIntoEachOther) {
 }
 
 TEST_P(RaceTest, ConditionalUnlinkAndTouch) {
+  std::set<int> errors;
   explore_race(
-      [](Scenario& scenario) {
+      [&](Scenario& scenario) {
+        // The conditional unlink of an open file fails with EBUSY, and never reaches its commit.
+        scenario.victim.close_handle(scenario.file_handle);
         const Attributes& attributes =
             scenario.execute_checked(scenario.victim, make_operation(kGetAttributes, scenario.file))
                 .outcome.attributes;
         Operation unlink = make_operation(kUnlink, scenario.first_directory, "n0");
         unlink.condition = {scenario.file, attributes.access_time, attributes.modify_time,
                             attributes.change_time};
-        return scenario.make_victim_action(unlink);
+        return [&, unlink] { errors.insert(scenario.victim.execute(unlink).outcome.error); };
       },
       [](Scenario& scenario) {
         scenario.survivor.execute(make_update(scenario.file, {.modify_time = 2}));
       });
+  // The model allows every conditional unlink to fail, so it cannot check that both orders occur.
+  EXPECT_EQ(errors, (std::set{0, ECANCELED}));
 }
 
 TEST_P(RaceTest, WriteAndBrokenLock) {
