@@ -103,6 +103,23 @@ TEST_P(RaceTest, TwoCreationsOfOneName) {
   explore_directory_race(make_unprivileged_create, make_unprivileged_create);
 }
 
+// A touch does not list the inode's slot, but must report a removal that precedes its commit.
+TEST_P(RaceTest, TouchAndRemovalOfTheLastName) {
+  explore_race(
+      [](Scenario& scenario) {
+        Operation touch =
+            make_operation(kSetAttributes, look_up_name(scenario, scenario.first_directory, "n1"));
+        touch.update.access_time = touch.update.modify_time = 1000;
+        return scenario.make_victim_action(touch);
+      },
+      [](Scenario& scenario) {
+        const InodeNumber file = look_up_name(scenario, scenario.first_directory, "n1");
+        scenario.execute_checked(scenario.survivor,
+                                 make_operation(kUnlink, scenario.first_directory, "n1"));
+        scenario.survivor.execute(make_operation(kGetAttributes, file));
+      });
+}
+
 // A new inode is inserted without its guard, so a host must not remember that it was absent. A host
 // that returns from expiry makes such a lookup, for the hazard slot of a creation in flight.
 TEST_P(RaceTest, InodeLookupBeforeItsCreation) {
