@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "client/system_call.h"
@@ -71,8 +72,9 @@ bool Tracer::attach_threads() {
     }
   }
   stop_threads();
-  const bool are_idle = std::ranges::all_of(
-      threads_, [](const auto& thread) { return is_idle(read_registers(thread.first)); });
+  const bool are_idle = std::ranges::all_of(threads_, [](const auto& thread) {
+    return thread.second == ThreadState::kStopped && is_idle(read_registers(thread.first));
+  });
   if (!are_idle) resume_daemon();
   return are_idle;
 }
@@ -111,15 +113,40 @@ void Tracer::stop_threads() {
     if (running == threads_.end()) return;
     const pid_t thread_id = running->first;
     ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
-    bool is_alive = wait_for_thread(thread_id);
-    // Interrupting a single step over a system call leaves its trap queued, and a trap that is
-    // delivered after detaching would kill the daemon.
-    while (is_alive && has_pending_trap(thread_id)) {
-      ptrace(PTRACE_CONT, thread_id, nullptr, nullptr);
-      is_alive = wait_for_thread(thread_id);
+    if (is_blocked(thread_id)) {
+      running->second = ThreadState::kBlocked;
+    } else {
+      finish_stop(thread_id);
     }
-    if (is_alive) rewind_to_breakpoint(thread_id);
   }
+}
+
+// Waits until the interrupted thread has a wait status, or waits for FUSE.
+bool Tracer::is_blocked(pid_t thread_id) const {
+  while (true) {
+    siginfo_t status{};
+    if (waitid(P_PID, thread_id, &status, WEXITED | WSTOPPED | WNOHANG | WNOWAIT | kWaitFlags) !=
+            0 ||
+        status.si_pid != 0) {
+      return false;
+    }
+    std::string function_name;
+    std::ifstream(fmt::format("/proc/{}/task/{}/wchan", pid_, thread_id)) >> function_name;
+    if (function_name == "request_wait_answer" || function_name.starts_with("folio_wait"))
+      return true;
+    std::this_thread::sleep_for(std::chrono::microseconds(20));
+  }
+}
+
+void Tracer::finish_stop(pid_t thread_id) {
+  bool is_alive = wait_for_thread(thread_id);
+  // Interrupting a single step over a system call leaves its trap queued, and a trap that is
+  // delivered after detaching would kill the daemon.
+  while (is_alive && has_pending_trap(thread_id)) {
+    ptrace(PTRACE_CONT, thread_id, nullptr, nullptr);
+    is_alive = wait_for_thread(thread_id);
+  }
+  if (is_alive) rewind_to_breakpoint(thread_id);
 }
 
 uint64_t Tracer::rewind_to_breakpoint(pid_t thread_id) const {
@@ -174,8 +201,18 @@ bool Tracer::run_until(const std::function<bool(const Step&)>& should_stop,
 void Tracer::resume_daemon() {
   stop_threads();
   breakpoints_.reset();
-  for (const auto& [thread_id, state] : threads_)
+  std::vector<pid_t> blocked_ids;
+  for (const auto& [thread_id, state] : threads_) {
+    if (state == ThreadState::kBlocked) {
+      blocked_ids.push_back(thread_id);
+    } else {
+      ptrace(PTRACE_DETACH, thread_id, nullptr, nullptr);
+    }
+  }
+  for (const pid_t thread_id : blocked_ids) {
+    finish_stop(thread_id);
     ptrace(PTRACE_DETACH, thread_id, nullptr, nullptr);
+  }
   threads_.clear();
 }
 

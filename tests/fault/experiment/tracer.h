@@ -42,7 +42,8 @@ class Tracer {
   void kill_daemon();
 
  private:
-  enum class ThreadState : uint8_t { kStopped, kRunning };
+  // A blocked thread waits for a request on the daemon's own mount, and stops once that returns.
+  enum class ThreadState : uint8_t { kStopped, kRunning, kBlocked };
 
   bool attach_threads();
   void step_thread(pid_t thread_id, int signal_number);
@@ -50,6 +51,8 @@ class Tracer {
   bool handle_status(pid_t thread_id, int status);
   bool wait_for_thread(pid_t thread_id);
   void stop_threads();
+  bool is_blocked(pid_t thread_id) const;
+  void finish_stop(pid_t thread_id);
   // Moves a thread that hit a breakpoint back to its CAS. Returns the address of the CAS, or 0.
   uint64_t rewind_to_breakpoint(pid_t thread_id) const;
   void handle_trap(pid_t thread_id);
