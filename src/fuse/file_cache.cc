@@ -18,6 +18,9 @@ constexpr std::chrono::milliseconds kWriteBackPause{5};
 // needs.
 constexpr std::chrono::milliseconds kRangeTimeout{1000};
 
+constexpr std::chrono::milliseconds kLocalChangeWait{1};
+constexpr int kMaxLocalChangeWaitCount = 1000;
+
 // Runs `change` with a copy of the file's content version, which `change` may advance.
 template <typename Change>
 auto track_content_version(FileNode& file, const Change& change) {
@@ -170,18 +173,26 @@ Result<Attributes> FileCache::set_modify_time(FileNode& file, bool is_truncation
   return attributes;
 }
 
+// An invalidation that is not needed, or comes late, can drop a page that a read() is filling.
 Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attributes,
                                           const PrepareWait& prepare_wait) {
   if (!file.has_pages() || file.content_version == attributes.content_version) return {};
-  // A change by this host may have overtaken the read of `attributes`.
   const Caller caller{.stop_token = prepare_wait()};
-  std::unique_lock lock(file.mapping_mutex);
-  uint64_t old_version = file.content_version;
-  const uint64_t version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
-  if (version == old_version || version == file.content_version) return {};
-  lock.unlock();
-  TRY(invalidate_pages(file, 0, 0, prepare_wait));
-  file.content_version.compare_exchange_strong(old_version, version);
+  const std::scoped_lock synchronization_lock(file.synchronization_mutex);
+  for (int count = 0; file.has_pages(); ++count) {
+    std::unique_lock lock(file.mapping_mutex);
+    uint64_t old_version = file.content_version;
+    const uint64_t version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
+    if (version == old_version || version == file.content_version) break;
+    const bool may_be_local = file.local_change_count > 0 || file.content_version != old_version;
+    lock.unlock();
+    if (!may_be_local || count == kMaxLocalChangeWaitCount) {
+      TRY(invalidate_pages(file, 0, 0, prepare_wait));
+      file.content_version.compare_exchange_strong(old_version, version);
+      break;
+    }
+    std::this_thread::sleep_for(kLocalChangeWait);
+  }
   return {};
 }
 

@@ -53,6 +53,10 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<uint64_t> invalidated_read_count = 0;
   // Every cached page has the content of this version, or of a later one.
   std::atomic<uint64_t> content_version;
+  // Requests that may have committed a change and not yet advanced `content_version`.
+  std::atomic<uint32_t> local_change_count = 0;
+  // Held from a comparison of `content_version` to the end of its invalidation.
+  std::mutex synchronization_mutex;
 
   // Held by a write that the kernel may have computed from its cached size.
   std::mutex append_mutex;
@@ -77,6 +81,22 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::mutex cache_mutex_;
   CachedSize size_;
   Permissions permissions_;
+};
+
+// Counts as a change in progress of `file`, which may be null, until it is destroyed.
+class LocalChange {
+ public:
+  explicit LocalChange(FileNode* file) : file_(file) {
+    if (file_ != nullptr) ++file_->local_change_count;
+  }
+  LocalChange(const LocalChange&) = delete;
+  LocalChange& operator=(const LocalChange&) = delete;
+  ~LocalChange() {
+    if (file_ != nullptr) --file_->local_change_count;
+  }
+
+ private:
+  FileNode* file_;
 };
 
 }  // namespace poolfs::fuse

@@ -50,6 +50,7 @@ Reply PoolHandler::set_attributes(const Call& call) {
       });
     }
     Handle& handle = HandleTable::get_handle(arguments.fh);
+    const LocalChange change(handle.node.get());
     return update.size && handle.node ? truncate_handle(call, handle, update)
                                       : handle.file.set_attributes(call.caller, update);
   };

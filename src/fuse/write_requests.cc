@@ -112,6 +112,7 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
   const std::span<const std::byte> data = call.request.payload.first(arguments.size);
   const uint64_t offset = arguments.offset;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
+  const LocalChange change(handle.node.get());
   const CachedSize cached_size = handle.node->copy_size();
   if (!has_append_flag && !cached_size.is_possible(offset)) {
     return handle.file.write(call.caller, offset, data);
@@ -143,6 +144,7 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
 Reply PoolHandler::allocate_range(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_fallocate_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
+  const LocalChange change(handle.node.get());
   TRY(handle.file.allocate(call.caller, static_cast<int>(arguments.mode), arguments.offset,
                            arguments.length));
   if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
@@ -163,6 +165,7 @@ Reply PoolHandler::copy_range(const Call& call) {
     const size_t size = TRY(HandleTable::get_handle(arguments.fh_in)
                                 .file.read(call.caller, arguments.off_in + offset, buffer));
     if (size == 0) return 0;
+    const LocalChange change(target.node.get());
     return target.file.write(call.caller, arguments.off_out + offset, buffer.first(size));
   };
   uint64_t copied_size = 0;
