@@ -59,6 +59,13 @@ class CachedSize {
     ++change_count_;
   }
 
+  // For an append that the kernel has placed at an outdated size. It may be the first of several
+  // parts, and the next one has the offset `end`.
+  void continue_append_at(uint64_t end) {
+    extend_to(end);
+    if (!current_.has_bound(end)) superseded_ = {end, end};
+  }
+
   // For a size that the kernel is known to have, while a WRITE may be in progress.
   void supersede(uint64_t size) {
     if (!is_exactly(size)) superseded_ = superseded_.value_or(current_).merge(current_);

@@ -6,6 +6,7 @@ namespace poolfs::fuse {
 
 DirectoryTree::Binding DirectoryTree::bind_directory(const BindingKey& key,
                                                      const Attributes& directory, Version version,
+                                                     Clock::time_point start_time,
                                                      uint64_t refused_id) {
   const std::scoped_lock lock(mutex_);
   uint64_t node_id = get_preferred_id(directory.inode);
@@ -19,6 +20,13 @@ DirectoryTree::Binding DirectoryTree::bind_directory(const BindingKey& key,
   }
   const Binding binding{node_id, is_move(find_node(node_id))};
   Node& node = directories_[node_id];
+  if (start_time < node.rename_time) {
+    // The kernel follows the rename that has overtaken this lookup, and perhaps this reply too.
+    node.is_move_confirmed = false;
+    node.link.checked_version.reset();
+    nodes_.add_lookup(node_id, directory);
+    return {node_id, false};
+  }
   if (find_node(key) != &node) {
     node.link.node_id = node_id;
     node.link.inode = directory.inode;
@@ -47,7 +55,10 @@ void DirectoryTree::confirm_move(uint64_t node_id) {
 
 void DirectoryTree::unbind_name(const BindingKey& key) {
   const std::scoped_lock lock(mutex_);
-  detach_node(find_node(key));
+  Node* node = find_node(key);
+  // A rename by this host may have removed the name, and then the kernel moves the node.
+  if (node != nullptr) node->is_move_confirmed = false;
+  detach_node(node);
 }
 
 void DirectoryTree::remove_name(const BindingKey& key) {
@@ -65,6 +76,7 @@ void DirectoryTree::move_name(const BindingKey& source, const BindingKey& target
   if (moved != nullptr) {
     attach_node(*moved, target);
     moved->is_move_confirmed = true;
+    moved->rename_time = Clock::now();
   }
   if (replaced == nullptr || replaced == moved) return;
   replaced->is_removed = mode != RenameMode::kExchange;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -23,6 +24,7 @@ class DirectoryTree {
  public:
   // A value of FileSystem::get_directory_rename_version().
   using Version = std::optional<uint64_t>;
+  using Clock = std::chrono::steady_clock;
 
   struct Link {
     uint64_t node_id = 0;
@@ -41,10 +43,10 @@ class DirectoryTree {
 
   explicit DirectoryTree(NodeTable& nodes) : nodes_(nodes) {}
 
-  // Chooses the node for a reply, and counts one lookup. `version` precedes the lookup in the pool.
-  // `refused_id` is a node that must not be chosen.
+  // Chooses the node for a reply, and counts one lookup. `version` and `start_time` precede the
+  // lookup in the pool. `refused_id` is a node that must not be chosen.
   Binding bind_directory(const BindingKey& key, const Attributes& directory, Version version,
-                         uint64_t refused_id);
+                         Clock::time_point start_time, uint64_t refused_id);
   // Counts one lookup of the directory that the kernel has under `key`, if there is one.
   std::optional<Link> rebind_name(const BindingKey& key);
   void confirm_move(uint64_t node_id);
@@ -71,6 +73,7 @@ class DirectoryTree {
     Link link;
     bool is_move_confirmed = true;
     bool is_removed = false;
+    Clock::time_point rename_time{};  // Of the latest rename by this host.
   };
 
   Node* find_node(uint64_t node_id);

@@ -136,7 +136,8 @@ uint64_t PoolHandler::bind_node(const Call& call, const BindingKey& key,
     const uint64_t refused_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
       return is_own_request(call) ? 0 : record.moved_node_id;
     });
-    binding = directories_.bind_directory(key, attributes, call.rename_version, refused_id);
+    binding = directories_.bind_directory(key, attributes, call.rename_version, call.start_time,
+                                          refused_id);
   } else {
     directories_.unbind_name(key);
     add_lookup(call, binding.node_id, attributes);

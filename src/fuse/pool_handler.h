@@ -101,7 +101,8 @@ class PoolHandler final : public RequestHandler {
   Result<size_t> write_in_order(const Call& call, Handle& handle, const fuse_write_in& arguments);
   Result<void> wait_for_earlier_parts(const Call& call, FileNode& file,
                                       const fuse_write_in& arguments);
-  Result<size_t> write_or_append(const Call& call, Handle& handle, const fuse_write_in& arguments);
+  Result<size_t> write_or_append(const Call& call, Handle& handle, const fuse_write_in& arguments,
+                                 bool& is_moved);
   Reply allocate_range(const Call& call);
   Reply copy_range(const Call& call);
   void invalidate_changed_pages(const Call& call, FileNode& file, uint64_t offset, uint64_t size);

@@ -28,6 +28,16 @@ Result<bool> is_inner_hole(const Caller& caller, File& file, const fuse_write_in
   return data_offset.map([&](uint64_t offset) { return offset >= write.offset + write.size; });
 }
 
+bool may_have_later_parts(const fuse_write_in& write) {
+  return write.size >= kMinPartSize && has_asynchronous_requests(write.flags);
+}
+
+// False while an append at `offset` would have to wait for an earlier part. The kernel may have got
+// a larger size since it placed the first one.
+bool is_next_part(const CachedSize& cached_size, uint64_t offset) {
+  return offset <= cached_size.get_latest() && cached_size.is_probable(offset);
+}
+
 size_t reply_with_size(Request& request, size_t size) {
   return request.write_reply(fuse_write_out{.size = static_cast<uint32_t>(size), .padding = 0});
 }
@@ -64,7 +74,7 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
   const CachedSize cached_size = file.copy_size();
   // The first part may have been computed from the smallest of the possible sizes.
   const bool may_be_later_part =
-      offset > cached_size.get_latest() && offset >= cached_size.get_lower_bound() + kMinPartSize;
+      !is_next_part(cached_size, offset) && offset >= cached_size.get_lower_bound() + kMinPartSize;
   if (has_asynchronous_requests(arguments.flags) &&
       (may_be_later_part || (has_append_flag && cached_size.get_gap_before(offset) > 0))) {
     TRY(wait_for_earlier_parts(call, file, arguments));
@@ -77,12 +87,19 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
       lock.lock();
     }
   }
-  Result<size_t> size = write_or_append(call, handle, arguments);
-  extend_cached_size(file, offset, size.value_or(0));
+  bool is_moved = false;
+  Result<size_t> size = write_or_append(call, handle, arguments, is_moved);
+  if (size && is_moved) {
+    file.update_size([&](CachedSize& cached) { cached.continue_append_at(offset + *size); });
+  } else if (size || !may_have_later_parts(arguments) ||
+             !has_append_submission(call.request.header.pid)) {
+    // Otherwise the later parts need the old bounds, until the kernel's truncation ends the call.
+    extend_cached_size(file, offset, size.value_or(0));
+  }
   return size;
 }
 
-// For a write beyond the kernel's size. Fails if an earlier part of its append has failed.
+// For a write beyond a size that the kernel had. Fails if an earlier part of its append has failed.
 Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& file,
                                                  const fuse_write_in& arguments) {
   const uint32_t thread_id = call.request.header.pid;
@@ -93,12 +110,16 @@ Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& fil
                           !has_no_append_submission(thread_id, arguments.offset))) {
     // It is probably no append. If it is one, its offset is right unless the size is out of date.
     if (is_append) return {};
+    const bool is_likely = has_append_submission(thread_id);
+    if (!is_likely && arguments.offset <= file.copy_size().get_latest()) return {};
     const uint64_t size = TRY(file_system_.get_attributes(call.caller, file.inode)).size;
-    if (file.copy_size().is_exactly(size)) return {};
-    if (!has_append_submission(thread_id)) max_wait_count = kMaxUnknownPartWaitCount;
+    const CachedSize cached_size = file.copy_size();
+    if (cached_size.is_exactly(size) && (!is_likely || cached_size.get_lower_bound() == size))
+      return {};
+    if (!is_likely) max_wait_count = kMaxUnknownPartWaitCount;
   }
   const std::stop_token stop_token = call.request.prepare_wait();
-  for (int count = 0; count < max_wait_count && arguments.offset > file.copy_size().get_latest();
+  for (int count = 0; count < max_wait_count && !is_next_part(file.copy_size(), arguments.offset);
        ++count) {
     if (file.failed_writer_id.load() == thread_id) return make_error(EAGAIN);
     sleep_unless_stopped(kPartWait, stop_token);
@@ -107,8 +128,9 @@ Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& fil
 }
 
 // The kernel sends an append as a write at its cached size, which other hosts do not update.
+// Sets `is_moved` if the data goes to the true end of the file instead.
 Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
-                                            const fuse_write_in& arguments) {
+                                            const fuse_write_in& arguments, bool& is_moved) {
   const std::span<const std::byte> data = call.request.payload.first(arguments.size);
   const uint64_t offset = arguments.offset;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
@@ -133,10 +155,11 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
   // Either guess could destroy data. With the current size, a repeated call is unambiguous, but so
   // would be the further parts of this one.
   if (!is_append) {
-    if (arguments.size < kMinPartSize || !has_asynchronous_requests(arguments.flags))
+    if (!may_have_later_parts(arguments))
       TRY(file_cache_.refresh_size(*handle.node, call.request.prepare_wait));
     return make_error(EAGAIN);
   }
+  is_moved = *is_append;
   return *is_append ? handle.file.append(call.caller, data)
                     : handle.file.write(call.caller, offset, data);
 }

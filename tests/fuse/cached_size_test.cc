@@ -160,6 +160,23 @@ TEST_P(CachedSizeTest, LargeRwfAppendOverwritesNothing) {
   });
 }
 
+// The kernel gets the new size while the append's parts, which have the old one, are on their way.
+TEST_P(CachedSizeTest, LargeRwfAppendOverwritesNothingBesideStat) {
+  const std::string remote_data(3 * kMebibyte + 7, 'r');
+  const std::string local_data(2 * kMebibyte + 11, 'l');
+  for_each_interface([&](IoInterface interface, int flags, const std::string& name) {
+    const FileDescriptor file = open_log(name, flags);
+    append_remotely(name, remote_data);
+    const std::jthread observer([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) get_status(file);
+    });
+    EXPECT_EQ(write_with_retry(interface, file, 0, local_data, RWF_APPEND), local_data.size());
+    EXPECT_TRUE(read_file(second_ / name) == "old;" + remote_data + local_data);
+    ASSERT_EQ(ftruncate(file.get(), 0), 0);
+    ASSERT_TRUE(wait_until([&] { return get_free_size() > kPoolSize / 2; }));
+  });
+}
+
 // The kernel can send the requests of one asynchronous write at the same time.
 TEST_P(CachedSizeTest, LargeAppendOfASingleHostKeepsItsOrder) {
   const std::string data = generate_content(0, 8 * kMebibyte);
