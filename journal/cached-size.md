@@ -52,5 +52,9 @@ The truncation after a failed write is decided in the same way. Unlike the [earl
 Without `FUSE_ASYNC_DIO`, io_uring continued a short read at its old offset, and returned a file's bytes several times. With
 it, the parts of a large write arrive in any order, so the parts of an append wait for their predecessors.
 
+That order first assumed that the kernel's size stays the same during the call. A concurrent `stat` or the housekeeping changes it, and
+the later parts then looked like writes inside the file, and overwrote another host's data: once in an emulated guest, and then in
+31 of 32 runs of a test made for it. The end of each moved part now stays a possible size.
+
 The kernel does not advance the file position after an io_uring transfer at the offset -1: with `O_DIRECT`, and from 6.13 on for
 every direct-I/O file. No reply can set a position. The next transfer would repeat or overwrite, so it gets ESPIPE.

@@ -24,6 +24,11 @@ host's. The memory limit drops only the older half of the pages.
 Rejected without a trial: `syncfs`, which does not wait for the WRITEs, and FUSE_NOTIFY_RETRIEVE, which
 copies clean pages too and races with write-back.
 
+Under load the test still lost pages in about 2% of its runs over TCP. The first guess, a late invalidation by the daemon, was
+possible and is closed, but changed nothing (23 of 720), nor did `FUSE_EXPLICIT_INVAL_DATA` (9 of 480). Without the `stat` it
+never failed (0 of 224). A `stat` that overlaps an `open` with `O_TRUNC` can be the first to give the kernel the size 0, and its
+thread then truncates the page cache while the opener already fills it. The daemon now makes the kernel discard such a reply: 0 of 336.
+
 What remains: a change of the same file during such a read can still drop a pinned page. The kernel does
 so itself at every `open` and `mmap` of the file.
 

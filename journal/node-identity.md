@@ -26,6 +26,8 @@ request that names the parent.
 It does so when the directory gets a GETATTR or OPENDIR without a preceding lookup, and in the background. Every rename of a directory lists the
 global move word, so one load shows that nothing has moved. The background repair first also replaced an alias, and so
 detached the directory that a request had just repaired; only the emulated guests were slow enough to show it.
+They also showed a rename that failed with ESTALE. A revalidation takes no lock, so its result can be older than a rename by the same host, and the
+daemon then had another parent than the kernel. A lookup that overlaps a rename now leaves the position unconfirmed.
 
 ## A lookup that fails
 

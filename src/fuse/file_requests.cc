@@ -17,10 +17,11 @@ constexpr uint32_t kOpenFlagMask = O_ACCMODE | O_TRUNC | O_NOATIME | FileSystem:
 Reply PoolHandler::open_file(const Call& call) {
   const uint32_t flags = call.request.take_arguments<fuse_open_in>().flags;
   if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_planted_file(call, "regular"));
+  const std::shared_ptr<FileNode> node = nodes_.find_file(call.request.header.nodeid);
+  if (node && (flags & O_TRUNC) != 0) node->truncating_open_time = call.start_time;
   File file = TRY(retry_while_running(call.request.prepare_wait, [&] {
     return file_system_.open(call.caller, call.node.inode, static_cast<int>(flags & kOpenFlagMask));
   }));
-  std::shared_ptr<FileNode> node = nodes_.find_file(call.request.header.nodeid);
   if (is_own_request(call)) {
     // This handle only starts write-back, so it must drop no page and cause no further request.
     fuse_open_out reply = add_file_handle(std::move(file), nullptr, flags);

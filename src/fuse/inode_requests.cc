@@ -3,12 +3,15 @@
 #include "fuse/pool_handler.h"
 #include "fuse/reply_encoding.h"
 #include "fuse/running_programs.h"
+#include "fuse/transport/notification.h"
 
 namespace poolfs::fuse {
 namespace {
 
 // A GETATTR for a permission check may hold a kernel lock that the write-back needs.
 constexpr std::chrono::seconds kStatTimeout{2};
+// Bounds the time until the kernel has processed the reply to an OPEN.
+constexpr std::chrono::seconds kOpenReplyTimeout{2};
 
 }  // namespace
 
@@ -28,9 +31,22 @@ Reply PoolHandler::get_attributes(const Call& call) {
         file->content_version != attributes.content_version) {
       TRY(file_cache_.synchronize_file(*file, attributes, call.request.prepare_wait));
     }
-    FileCache::report_attributes(*file, attributes, call.start_time);
+    report_attributes(call, *file, attributes);
   }
   return call.request.write_reply(encode_attributes(attributes));
+}
+
+// A reply that shrinks the file makes its receiver drop pages, possibly after the program that
+// opened with O_TRUNC has stored into new ones. So the kernel must learn that size from the OPEN.
+void PoolHandler::report_attributes(const Call& call, FileNode& file,
+                                    const Attributes& attributes) {
+  if (attributes.size == 0 &&
+      call.start_time < file.truncating_open_time.load() + kOpenReplyTimeout &&
+      file.has_permissions_of(attributes) && !is_own_request(call)) {
+    // This makes the kernel pass the reply to the caller without caching it.
+    std::ignore = invalidate_attributes(device_, file.node_id);
+  }
+  FileCache::report_attributes(file, attributes, call.start_time);
 }
 
 // A directory that the thread has just looked up is in its place. Any other was reached from a

@@ -153,7 +153,7 @@ uint64_t PoolHandler::bind_node(const Call& call, const BindingKey& key,
 std::shared_ptr<FileNode> PoolHandler::add_lookup(const Call& call, uint64_t node_id,
                                                   const Attributes& attributes) {
   std::shared_ptr<FileNode> file = nodes_.add_lookup(node_id, attributes);
-  if (file) FileCache::report_attributes(*file, attributes, call.start_time);
+  if (file) report_attributes(call, *file, attributes);
   return file;
 }
 

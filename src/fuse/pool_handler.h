@@ -79,6 +79,7 @@ class PoolHandler final : public RequestHandler {
 
   // inode_requests.cc
   Reply get_attributes(const Call& call);
+  void report_attributes(const Call& call, FileNode& file, const Attributes& attributes);
   Result<void> repair_path(const Call& call);
   Reply set_attributes(const Call& call);
   Result<Attributes> truncate_handle(const Call& call, Handle& handle, AttributeUpdate update);
