@@ -73,7 +73,7 @@ Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& 
   if (!state_->is_writable()) return make_error(EBADF);
   const size_t size = stores.modified.size();
   if (size != stores.original.size() || size > kMaxAtomicWriteSize) return make_error(EINVAL);
-  const Result<void> result = save_stores(*state_, caller, stores, content_version);
+  Result<void> result = save_stores(*state_, caller, stores, content_version);
   if (result || result.error().code != ENOSPC) return result;
   // The spare blocks cover only a short overwrite at a time.
   constexpr size_t kPartSize = (kOverwriteBlockCount - 1) * kBlockSize;

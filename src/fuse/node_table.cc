@@ -45,9 +45,9 @@ bool NodeTable::forget_node(uint64_t node_id, uint64_t lookup_count) {
   Shard& shard = get_shard(node_id);
   const std::scoped_lock lock(shard.mutex);
   const auto position = shard.nodes.find(node_id);
-  if (position == shard.nodes.end() || (position->second.lookup_count -= lookup_count) > 0) {
-    return false;
-  }
+  if (position == shard.nodes.end()) return false;
+  position->second.lookup_count -= lookup_count;
+  if (position->second.lookup_count > 0) return false;
   shard.nodes.erase(position);
   return true;
 }

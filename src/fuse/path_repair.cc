@@ -40,7 +40,7 @@ Result<void> PathRepair::repair_some_nodes(const std::stop_token& stop_token) {
   for (const uint64_t node_id : tree_.collect_unchecked_nodes(version, kNodesPerRound)) {
     // Repairing a node that has been replaced would detach its replacement.
     if (!tree_.is_preferred(node_id)) continue;
-    const Result<void> result =
+    Result<void> result =
         repair_at_version(root, node_id, version, false, [&] { return stop_token; });
     if (!result && result.error().code != ESTALE) return result;
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "simulation/test_scale.h"
@@ -27,6 +28,12 @@ class RandomSimulationTest : public testing::TestWithParam<uint64_t> {
 
 TEST_P(RandomSimulationTest, FixedSeedsPassAndReachEveryRarePath) {
   for (uint64_t index = 0; index < kSeedsPerShard; index += kSamplingPeriod) {
+    ASSERT_NO_FATAL_FAILURE(check_seed(GetParam() * kSeedsPerShard + index));
+  }
+  // A sample that misses a rare path continues with the seeds that it has skipped.
+  for (uint64_t index = 0; index < kSeedsPerShard && std::ranges::count(total_.counters, 0U) > 0;
+       ++index) {
+    if (index % kSamplingPeriod == 0) continue;
     ASSERT_NO_FATAL_FAILURE(check_seed(GetParam() * kSeedsPerShard + index));
   }
   for (size_t index = 0; index < kCounterCount; ++index) {
