@@ -4,6 +4,9 @@
 //
 // An optional result is empty for a worker of io_uring, a 32-bit program, and a thread that the
 // daemon may not trace.
+//
+// Reading a process's memory waits for its munmap(), which can wait for a WRITE. So the caller of a
+// function on writes or submissions must first call prepare_wait().
 #pragma once
 
 #include <cstdint>

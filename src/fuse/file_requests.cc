@@ -95,7 +95,8 @@ Reply PoolHandler::read_file(const Call& call) {
   // Only a read into the page cache lacks a lock owner.
   if ((arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
     return handle.position_guard.run_transfer(
-        {call.request.header.pid, arguments.flags, arguments.offset, handle.file},
+        {call.request.header.pid, arguments.flags, arguments.offset, handle.file,
+         call.request.prepare_wait},
         [&] { return handle.file.read(call.caller, arguments.offset, buffer); });
   }
   Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,

@@ -12,6 +12,7 @@ Result<void> PositionGuard::check_submissions(const Transfer& transfer) {
   const uint32_t serial_number = transfer.file.get_initial_attributes().serial_number;
   const bool is_affected =
       has_asynchronous_requests(transfer.open_flags) && (transfer.open_flags & O_APPEND) == 0;
+  if (is_affected) transfer.prepare_wait();
   for (const int descriptor :
        is_affected ? find_position_descriptors(transfer.thread_id) : std::set<int>()) {
     std::string status;

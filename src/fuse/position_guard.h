@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "common/result.h"
+#include "fuse/transport/request.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs::fuse {
@@ -20,6 +21,7 @@ class PositionGuard {
     uint32_t open_flags = 0;
     uint64_t offset = 0;
     const File& file;
+    const PrepareWait& prepare_wait;
   };
 
   // `run` returns the number of bytes.

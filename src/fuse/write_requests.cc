@@ -55,9 +55,10 @@ Reply PoolHandler::write_file(const Call& call) {
     return reply_with_size(call.request, arguments.size);
   }
   FileNode& file = *handle.node;
-  const Result<size_t> size = handle.position_guard.run_transfer(
-      {call.request.header.pid, arguments.flags, arguments.offset, handle.file},
-      [&] { return write_in_order(call, handle, arguments); });
+  const Result<size_t> size =
+      handle.position_guard.run_transfer({call.request.header.pid, arguments.flags,
+                                          arguments.offset, handle.file, call.request.prepare_wait},
+                                         [&] { return write_in_order(call, handle, arguments); });
   if (!size && has_asynchronous_requests(arguments.flags))
     file.failed_writer_id = call.request.header.pid;
   invalidate_changed_pages(call, file, arguments.offset, size.value_or(0));
@@ -89,6 +90,7 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
   }
   bool is_moved = false;
   Result<size_t> size = write_or_append(call, handle, arguments, is_moved);
+  if (!size && may_have_later_parts(arguments)) call.request.prepare_wait();
   if (size && is_moved) {
     file.update_size([&](CachedSize& cached) { cached.continue_append_at(offset + *size); });
   } else if (size || !may_have_later_parts(arguments) ||
@@ -104,6 +106,7 @@ Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& fil
                                                  const fuse_write_in& arguments) {
   const uint32_t thread_id = call.request.header.pid;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
+  const std::stop_token stop_token = call.request.prepare_wait();
   const std::optional<bool> is_append = is_thread_appending(thread_id, arguments.flags);
   int max_wait_count = kMaxPartWaitCount;
   if (!is_append.value_or(has_append_flag &&
@@ -118,7 +121,6 @@ Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& fil
       return {};
     if (!is_likely) max_wait_count = kMaxUnknownPartWaitCount;
   }
-  const std::stop_token stop_token = call.request.prepare_wait();
   for (int count = 0; count < max_wait_count && !is_next_part(file.copy_size(), arguments.offset);
        ++count) {
     if (file.failed_writer_id.load() == thread_id) return make_error(EAGAIN);
@@ -143,6 +145,7 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
   Result<size_t> size = handle.file.append(call.caller, data, offset);
   if (size || size.error().code != ECANCELED) return size;
 
+  call.request.prepare_wait();
   const uint32_t thread_id = call.request.header.pid;
   std::optional<bool> is_append = is_thread_appending(thread_id, arguments.flags);
   if (!is_append && has_append_flag && !has_no_append_submission(thread_id, offset)) {

@@ -199,7 +199,10 @@ TEST_P(SlowNetworkTest, AnotherHostMapsAFileRightAfterItWasUnmapped) {
   if (!check_shared_mapping_support(first_)) return;
   write_file(first_ / "file", "..");
   proxy_->set_delay(milliseconds(100));
-  SharedMapping(open_file(slow_ / "file", O_RDWR), 2).store_byte(0, 'a');
+  // munmap() waits for the proxy while it locks the address space, so they need two processes.
+  ForkedProcess writer(
+      [&] { return SharedMapping(open_file(slow_ / "file", O_RDWR), 2).try_store(0, 'a'); });
+  ASSERT_EQ(writer.wait_for_exit(), 0);
   SharedMapping(open_file(first_ / "file", O_RDWR), 2).store_byte(1, 'b');
   EXPECT_EQ(read_file(second_ / "file"), "ab");
 }
