@@ -9,6 +9,12 @@
 #include <mutex>
 #include <thread>
 
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer assumes one descriptor table, and so confuses the descriptors that the
+// MountClient opens with those of other threads.
+extern "C" const char* __tsan_default_suppressions() { return "race:transport/mount_client.cc"; }
+#endif
+
 namespace poolfs::fuse {
 namespace {
 
