@@ -326,7 +326,6 @@ Result<void> File::set_closing(const Caller& caller, bool is_closing) {
   });
 }
 
-// The previous claim may end with munmap(), which nothing announces, so every conflict waits.
 Result<void> File::mark_running(const Caller& caller) {
   const FileLock mark{.type = LockType::kShared,
                       .owner = reinterpret_cast<uintptr_t>(state_.get())};
@@ -334,6 +333,7 @@ Result<void> File::mark_running(const Caller& caller) {
   return {};
 }
 
+// The previous claim may end with munmap(), which nothing announces, so every conflict waits.
 Result<void> File::claim_mapping(const Caller& caller) {
   const auto try_claim = [&] {
     const FileLock claim{.type = LockType::kExclusive,

@@ -58,7 +58,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // Held from a comparison of `content_version` to the end of its invalidation.
   std::mutex synchronization_mutex;
 
-  // The start of the latest OPEN with O_TRUNC.
+  // The start, and then the end, of the latest OPEN with O_TRUNC.
   std::atomic<CachedSize::Clock::time_point> truncating_open_time{};
 
   // Held by a write that the kernel may have computed from its cached size.

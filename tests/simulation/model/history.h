@@ -96,6 +96,8 @@ struct HistoryEntry {
   uint64_t return_time = kNoReturn;
   // When the caller learned that the outcome is unknown. It only guides the checker's search.
   uint64_t abort_time = kNoReturn;
+  // Set by the checker for a set_attributes: an unlink or rename is in progress during the call.
+  bool overlaps_removal = false;
 
   bool has_returned() const { return return_time != kNoReturn; }
 };

@@ -130,7 +130,17 @@ class OrderSearch {
 
 }  // namespace
 
-Result<void> check_linearizability(const ModelState& initial_state, const History& history) {
+Result<void> check_linearizability(const ModelState& initial_state,
+                                   const History& recorded_history) {
+  History history = recorded_history;
+  for (HistoryEntry& entry : history) {
+    if (entry.operation.kind != OperationKind::kSetAttributes) continue;
+    entry.overlaps_removal = std::ranges::any_of(history, [&](const HistoryEntry& other) {
+      const OperationKind kind = other.operation.kind;
+      return (kind == OperationKind::kUnlink || kind == OperationKind::kRename) &&
+             other.call_time < entry.return_time && entry.call_time < other.return_time;
+    });
+  }
   // Late effects are rare, and multiply the orders. Any order without them is also one with them.
   if (OrderSearch(history, LateEffects::kExcluded).extend_order(initial_state, 0, 0, 0)) return {};
   OrderSearch search(history, LateEffects::kIncluded);

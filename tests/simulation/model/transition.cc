@@ -160,8 +160,7 @@ void Transition::expect_attributes(ModelInode& inode, Detail detail) {
          actual.is_pinned == expected.is_pinned);
   if (!S_ISDIR(expected.mode)) {
     // set_attributes reads the link count anew after its commit, and may see a later removal.
-    const bool shows_later_removal =
-        operation.kind == OperationKind::kSetAttributes && actual.link_count == 0;
+    const bool shows_later_removal = entry.overlaps_removal && actual.link_count == 0;
     expect(actual.size == expected.size &&
            (actual.link_count == expected.link_count || shows_later_removal));
   }
