@@ -37,6 +37,7 @@ so itself at every `open` and `mmap` of the file.
 | Case | Cause | Fix |
 |---|---|---|
 | SIGTERM | A lock request waited for an invalidation, with a token that stopped only after the request threads had been joined | It uses the session's token |
+| SIGTERM, again | A request waited for a mutex that the housekeeping held across an invalidation | It polls the mutex, with its token |
 | SIGKILL to the process group | It killed the watchdog too | The watchdog has its own session |
 | SIGSTOP, then SIGKILL, over io_uring | A request that is assigned to a ring ends only with that ring, even after an abort. The ring's mapping lived as long as the thread that waited for the request | `IORING_SETUP_NO_MMAP` |
 

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "common/interruptible_sleep.h"
+
 namespace poolfs::fuse {
 namespace {
 
@@ -18,7 +20,7 @@ constexpr std::chrono::milliseconds kWriteBackPause{5};
 // needs.
 constexpr std::chrono::milliseconds kRangeTimeout{1000};
 
-constexpr std::chrono::milliseconds kLocalChangeWait{1};
+constexpr std::chrono::milliseconds kPollInterval{1};
 constexpr int kMaxLocalChangeWaitCount = 1000;
 
 // Runs `change` with a copy of the file's content version, which `change` may advance.
@@ -178,7 +180,11 @@ Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attr
                                           const PrepareWait& prepare_wait) {
   if (!file.has_pages() || file.content_version == attributes.content_version) return {};
   const Caller caller{.stop_token = prepare_wait()};
-  const std::scoped_lock synchronization_lock(file.synchronization_mutex);
+  // At shutdown, a background thread that holds the mutex stops only after every request has.
+  std::unique_lock synchronization_lock(file.synchronization_mutex, std::defer_lock);
+  while (!synchronization_lock.try_lock()) {
+    if (!sleep_unless_stopped(kPollInterval, caller.stop_token)) return make_error(EINTR);
+  }
   for (int count = 0; file.has_pages(); ++count) {
     std::unique_lock lock(file.mapping_mutex);
     uint64_t old_version = file.content_version;
@@ -191,7 +197,7 @@ Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attr
       file.content_version.compare_exchange_strong(old_version, version);
       break;
     }
-    std::this_thread::sleep_for(kLocalChangeWait);
+    std::this_thread::sleep_for(kPollInterval);
   }
   return {};
 }
