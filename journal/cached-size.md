@@ -34,6 +34,9 @@ and by the housekeeping within about a second. The others destroy data, so they 
 The kernel drops the attributes of a reply that overlapped another request on the file, and does not say so. The first
 version tracked one size and was wrong after such a race; `CachedSize` tracks an interval.
 
+The housekeeping first passed on every size. It once caught a file in the middle of another host's rewrite, and `copy_file_range`
+then stopped at that size. A smaller size now has to last for three rounds.
+
 ## Requests that look alike
 
 A write at a possible cached size first runs as an append that requires that size. If the size is current, both meanings are the

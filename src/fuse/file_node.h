@@ -58,6 +58,10 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // Held from a comparison of `content_version` to the end of its invalidation.
   std::mutex synchronization_mutex;
 
+  // Only the update thread uses these: the version that it saw last, and how often in a row.
+  uint64_t polled_version = 0;
+  uint64_t polled_version_count = 0;
+
   // The start, and then the end, of the latest OPEN with O_TRUNC.
   std::atomic<CachedSize::Clock::time_point> truncating_open_time{};
 

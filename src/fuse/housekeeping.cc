@@ -60,8 +60,15 @@ Result<void> PoolHandler::update_open_file(FileNode& file, const std::stop_token
   const uint64_t change_count = file.copy_size().get_change_count();
   const Attributes attributes =
       TRY(file_system_.get_attributes({.stop_token = stop_token}, file.inode));
+  const uint64_t version = attributes.content_version;
+  if (std::exchange(file.polled_version, version) != version) file.polled_version_count = 0;
+  // A cached size that is too large is harmless, whereas one from the middle of another host's
+  // rewrite would give a false end of the file.
+  constexpr uint64_t kStableVersionCount = 3;
+  const bool may_grow_again = ++file.polled_version_count < kStableVersionCount &&
+                              attributes.size < file.copy_size().get_latest();
   // This host's own write may be what changed the size.
-  if (file.copy_size().get_change_count() != change_count) {
+  if (may_grow_again || file.copy_size().get_change_count() != change_count) {
     return file_cache_.synchronize_pages(file, attributes, prepare_wait);
   }
   return file_cache_.synchronize_file(file, attributes, prepare_wait);
