@@ -71,7 +71,7 @@ that do not overlap in time, which is why CI includes the fault scenarios, for t
 With both annotations, 505 tests gave no report. ASan and UBSan gave none either.
 
 A third kind came with the threads that have a descriptor table of their own: TSan took descriptor 4 of two such threads for one.
-It has no annotation for that, so the reports whose stacks include `mount_client.cc` are suppressed.
+It has no annotation for that, so the reports whose stacks include `mount_client.cc` or `send_notification` are suppressed.
 
 The fault scenarios `pause`, `pause-beyond-lease` and `rename-steps` took 187 to 341 s each on a mapped
 pool under TSan, so CI leaves them to the release build.

@@ -10,9 +10,11 @@
 #include <thread>
 
 #ifdef __SANITIZE_THREAD__
-// ThreadSanitizer assumes one descriptor table, and so confuses the descriptors that the
-// MountClient opens with those of other threads.
-extern "C" const char* __tsan_default_suppressions() { return "race:transport/mount_client.cc"; }
+// ThreadSanitizer assumes one descriptor table, and so confuses the descriptors of the
+// MountClient and of the PageInvalidator with those of other threads.
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:transport/mount_client.cc\nrace:send_notification";
+}
 #endif
 
 namespace poolfs::fuse {
