@@ -129,6 +129,17 @@ class PoolConnection {
   virtual Result<size_t> execute(std::span<PoolOperation> batch,
                                  const std::stop_token& stop_token) = 0;
 
+  // execute() in two phases, so that one thread can have a batch in flight on each of several
+  // connections. start_batch() may send `batch`, and does not wait for its result. The next call on
+  // this connection must be finish_batch() with the same `batch`, whose buffers stay valid until
+  // then. It returns what execute() would, including any error of the first phase.
+  virtual void start_batch(std::span<PoolOperation> /*batch*/,
+                           const std::stop_token& /*stop_token*/) {}
+  virtual Result<size_t> finish_batch(std::span<PoolOperation> batch,
+                                      const std::stop_token& stop_token) {
+    return execute(batch, stop_token);
+  }
+
   // Waits until the connection is usable, and no operation that it sent earlier can still run.
   // Fails with EINTR when `stop_token` ends the wait, and with another code when waiting is
   // useless. ESTALE means that the pool lacks something that this process wrote or read.
