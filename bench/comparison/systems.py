@@ -15,7 +15,7 @@ HOT_DIRECTORIES = [f"bench/d{index}" for index in range(4)]
 PEER_CACHE_MODES = {"moosefs": "default", "glusterfs": "default", "cephfs": "strict",
                     "bindfs": "strict"}
 VARIANTS = ["uring-pinned", "uring", "dev-pinned", "dev"]
-REMOTE_VARIANTS = ["uring-tcp-pinned", "dev-tcp-pinned", "dev-tcp-coalesce-pinned"]
+REMOTE_VARIANTS = ["uring-tcp-pinned", "dev-tcp-pinned"]
 COMMAND_TIMEOUT_SECONDS = 900
 URING_PARAMETER = Path("/sys/module/fuse/parameters/enable_uring")
 
@@ -94,8 +94,6 @@ def start_poolfs(binary: Path, directory: Path, mount_count: int, variant: str) 
     options = ["--size=8G", f"--fuse-transport={variant.partition('-')[0]}"]
     if "-tcp" in variant:
         options.append("--transport=tcp")
-    if "-coalesce" in variant:
-        options.append("--mount-option=--coalesce")
     with start_cluster(binary, directory, mount_count, options) as mounts:
         hot_directories = make_hot_directories(mounts.directories[0])
         if variant.endswith("-pinned"):

@@ -18,10 +18,6 @@ struct PoolOptions {
   // Fails a call with ETIMEDOUT once the memory server has been unreachable for this long. For the
   // functions of admin.h. A host must leave it unset, to learn the outcome of its commits.
   std::optional<std::chrono::milliseconds> reconnect_timeout{};
-  // Sends the concurrent requests of a host to the memory server in one packet. Turn it on where
-  // the packet rate limits the network. It is off because a lost packet then delays all of them,
-  // and each can wait for the one in flight. See journal/remote-round-trips.md.
-  bool should_coalesce_batches = false;
 };
 
 // `location` is a pool file, a DAX device or tcp://HOST:PORT.

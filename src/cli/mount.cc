@@ -137,9 +137,11 @@ void define_mount(CLI::App& program) {
   command.add_flag(
       "--default-permissions", arguments->mount_options.should_force_kernel_permissions,
       "Have the kernel check permissions too, as --allow-other always does, at twice the requests");
-  command.add_flag("--coalesce", arguments->pool.options.should_coalesce_batches,
-                   "Send concurrent requests to a memory server in one packet, for a network "
-                   "whose packet rate is the limit");
+  // Hidden. Refusing the option would fail a line of /etc/fstab at the next boot.
+  command
+      .add_flag_callback("--coalesce",
+                         [] { spdlog::warn("coalescing is automatic; remove --coalesce"); })
+      ->group("");
   command.add_flag("--read-only", arguments->mount_options.is_read_only,
                    "Refuse every change with EROFS");
   command

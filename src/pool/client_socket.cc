@@ -120,6 +120,12 @@ Result<Frame> ClientSocket::exchange_frames(std::span<const std::byte> request,
   return receive_frame(socket_.get(), assembler_, max_body_size);
 }
 
+Result<void> ClientSocket::send_bytes(std::span<const std::byte> bytes,
+                                      const std::stop_token& stop_token) {
+  const auto interrupter = make_interrupter(stop_token, socket_.get());
+  return send_all(socket_.get(), bytes);
+}
+
 Result<void> send_all(int socket, std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
     const ssize_t size = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);

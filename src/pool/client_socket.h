@@ -18,7 +18,7 @@ class ClientSocket {
                                          std::chrono::milliseconds timeout,
                                          const std::stop_token& stop_token);
 
-  // Registers `identity`. On success, no older generation of it can still execute a batch.
+  // Registers `identity`. On success, the connection that it replaces can execute no more.
   Result<Welcome> authenticate(const TokenKey& key, const ConnectionIdentity& identity,
                                const std::stop_token& stop_token,
                                const HistoryPoint& latest_point = {});
@@ -27,6 +27,7 @@ class ClientSocket {
   // call or release_frame().
   Result<Frame> exchange_frames(std::span<const std::byte> request, size_t max_body_size,
                                 const std::stop_token& stop_token);
+  Result<void> send_bytes(std::span<const std::byte> bytes, const std::stop_token& stop_token);
   void release_frame() { assembler_.discard_frame(); }
 
   int get_descriptor() const { return socket_.get(); }

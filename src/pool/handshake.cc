@@ -103,7 +103,7 @@ Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
 
 uint64_t generate_random_id() {
   uint64_t id = 0;
-  randombytes_buf(&id, sizeof(id));
+  while (id == 0) randombytes_buf(&id, sizeof(id));
   return id;
 }
 
@@ -138,7 +138,7 @@ Result<Hello> verify_hello(const TokenKey& key, const Challenge& challenge, cons
 
 Welcome sign_welcome(const TokenKey& key, const Hello& hello, Welcome welcome) {
   welcome.proof = compute_proof(key, Role::kServer, hello, welcome.pool_size, welcome.run_id,
-                                welcome.retained_position);
+                                welcome.retained_position, welcome.epoch);
   return welcome;
 }
 

@@ -19,11 +19,12 @@ using TokenKey = std::array<uint8_t, 32>;
 using Nonce = std::array<uint8_t, 32>;
 using Proof = std::array<uint8_t, 32>;
 
-// Names one PoolConnection across its TCP connections.
+// Names one TCP connection.
 struct ConnectionIdentity {
   uint64_t incarnation = 0;
-  uint64_t connection_id = 0;  // Random.
-  uint64_t generation = 0;     // Rises with every attempt to connect.
+  uint64_t connection_id = 0;  // Random, and new in every attempt to connect.
+  // A connection of the same incarnation, which the server closes before it answers, or 0.
+  uint64_t replaced_id = 0;
 };
 
 // `magic` and `version` stay first in every protocol version.
@@ -45,17 +46,19 @@ struct Welcome {
   uint64_t pool_size = 0;
   uint64_t run_id = 0;
   uint64_t retained_position = 0;  // The pool's last position for the run that the hello names.
+  uint64_t epoch = 0;  // Changes when the server restarts or revokes the incarnation. Never 0.
   Proof proof{};
 };
 
 // The body of a refusal.
 enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritten };
 
-static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 112 && sizeof(Welcome) == 56);
+static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 112 && sizeof(Welcome) == 64);
 
 // Hashes the token, without surrounding white space. An empty path gives the well-known key.
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file);
 
+// Never returns 0.
 uint64_t generate_random_id();
 
 Challenge make_challenge();

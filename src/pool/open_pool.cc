@@ -1,6 +1,5 @@
 #include "poolfs/open_pool.h"
 
-#include "pool/coalescing_pool.h"
 #include "pool/mapped_pool.h"
 #include "pool/remote_pool.h"
 #include "pool/socket_address.h"
@@ -9,10 +8,8 @@ namespace poolfs {
 
 Result<std::shared_ptr<Pool>> open_pool(const std::string& location, const PoolOptions& options) {
   if (!location.starts_with(kTcpScheme)) return TRY(MappedPool::open_path(location));
-  const std::shared_ptr<Pool> pool =
-      TRY(RemotePool::open_url(location, {.token_file = options.token_file,
-                                          .reconnect_timeout = options.reconnect_timeout}));
-  return options.should_coalesce_batches ? make_coalescing_pool(pool) : pool;
+  return TRY(RemotePool::open_url(location, {.token_file = options.token_file,
+                                             .reconnect_timeout = options.reconnect_timeout}));
 }
 
 }  // namespace poolfs

@@ -3,38 +3,54 @@
 #include <algorithm>
 #include <optional>
 
+#include "pool/batch_coalescer.h"
 #include "pool/batch_codec.h"
 
 namespace poolfs {
 
-// R11: a batch is sent at most once. After any failure the socket is dropped, and the server ends
-// its handler when the next generation registers.
+// What the connections of one incarnation share.
+struct RemotePool::Transport {
+  Transport(ServerConnector& connector, uint64_t incarnation) : sockets(connector, incarnation) {}
+
+  SocketPool sockets;
+  BatchCoalescer coalescer{
+      [this](std::span<PoolOperation> operations, uint64_t epoch, const std::stop_token& token) {
+        return sockets.finish_request(sockets.start_request(operations, epoch, token), operations,
+                                      token);
+      }};
+};
+
+// R11: a batch is sent at most once. After any failure, nothing is sent before reconnect().
 class RemotePool::Connection final : public PoolConnection {
  public:
-  Connection(ServerConnector& connector, uint64_t incarnation)
-      : connector_(connector),
-        identity_{.incarnation = incarnation, .connection_id = generate_random_id()} {}
+  Connection(std::shared_ptr<Transport> transport, uint64_t pool_size)
+      : transport_(std::move(transport)), pool_size_(pool_size) {}
 
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
-    if (!socket_) return make_error(ECONNRESET);
-    if (std::ranges::all_of(batch, is_prefetch)) return batch.size();
-    TRY(validate_batch(batch, connector_.get_pool_size()));
-    TRY(encode_batch(batch, request_));
-    Result<size_t> result =
-        socket_->socket.exchange_frames(request_, kMaxFrameBodySize, stop_token)
-            .and_then([&](const Frame& frame) { return accept_result(frame, batch); });
-    release_buffer(request_);
-    socket_->socket.release_frame();
-    if (result) return result;
-    socket_.reset();
-    if (stop_token.stop_requested()) return make_error(EINTR);
-    return make_error(ECONNRESET, "{}: {}", connector_.get_url(), describe_error(result.error()));
+    if (!TRY(needs_request(batch))) return batch.size();
+    return accept_outcome(transport_->coalescer.execute_batch(batch, epoch_, stop_token));
+  }
+
+  // Bypasses the coalescer: a group could not be sent while its members wait for other servers.
+  void start_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) override {
+    if (!needs_request(batch).value_or(false)) return;
+    started_request_ = transport_->sockets.start_request(batch, epoch_, stop_token);
+  }
+
+  Result<size_t> finish_batch(std::span<PoolOperation> batch,
+                              const std::stop_token& stop_token) override {
+    auto request = std::exchange(started_request_, std::nullopt);
+    if (!request) return execute(batch, stop_token);
+    return accept_outcome(
+        transport_->sockets.finish_request(std::move(*request), batch, stop_token));
   }
 
   Result<void> reconnect(const std::stop_token& stop_token) override {
-    socket_.reset();
-    socket_ = TRY(connector_.wait_for_socket(identity_, stop_token));
+    is_broken_ = true;
+    epoch_ = TRY(transport_->sockets.reconnect(epoch_, broken_socket_id_, stop_token));
+    broken_socket_id_ = 0;
+    is_broken_ = false;
     return {};
   }
 
@@ -43,18 +59,26 @@ class RemotePool::Connection final : public PoolConnection {
     return operation.kind == PoolOperation::Kind::kPrefetch;
   }
 
-  Result<size_t> accept_result(const Frame& frame, std::span<PoolOperation> batch) {
-    const size_t failed_index = TRY(decode_batch_result(frame, batch));
-    if (!connector_.record_reply({socket_->run_id, TRY(decode_result_position(frame))})) {
-      return make_error(ECONNRESET, "the result is from a previous server process");
-    }
-    return failed_index;
+  // An invalid batch fails here, where it breaks no socket and no other batch of a group.
+  Result<bool> needs_request(std::span<const PoolOperation> batch) const {
+    if (is_broken_) return make_error(ECONNRESET);
+    if (std::ranges::all_of(batch, is_prefetch)) return false;
+    TRY(validate_batch(batch, pool_size_));
+    return true;
   }
 
-  ServerConnector& connector_;
-  ConnectionIdentity identity_;
-  std::optional<RunSocket> socket_;
-  ByteBuffer request_;
+  Result<size_t> accept_outcome(RequestOutcome outcome) {
+    is_broken_ = !outcome.result && outcome.result.error().code != E2BIG;
+    broken_socket_id_ = outcome.broken_socket_id;
+    return std::move(outcome.result);
+  }
+
+  const std::shared_ptr<Transport> transport_;
+  const uint64_t pool_size_;
+  bool is_broken_ = true;
+  uint64_t epoch_ = 0;
+  uint64_t broken_socket_id_ = 0;
+  std::optional<SocketPool::StartedRequest> started_request_;
 };
 
 Result<std::shared_ptr<RemotePool>> RemotePool::open_url(const std::string& url,
@@ -66,7 +90,14 @@ Result<std::shared_ptr<RemotePool>> RemotePool::open_url(const std::string& url,
 }
 
 std::unique_ptr<PoolConnection> RemotePool::create_connection(uint64_t incarnation) {
-  return std::make_unique<Connection>(connector_, incarnation);
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(transports_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Transport> transport = transports_[incarnation].lock();
+  if (!transport) {
+    transport = std::make_shared<Transport>(connector_, incarnation);
+    transports_[incarnation] = transport;
+  }
+  return std::make_unique<Connection>(std::move(transport), get_size());
 }
 
 Result<void> RemotePool::revoke_incarnation(uint64_t incarnation) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "pool/pool.h"
@@ -8,8 +10,9 @@
 
 namespace poolfs {
 
-// A pool behind a memory server. Each PoolConnection is one TCP connection with one batch in
-// flight, so no thread waits for another's round trip. Connections must not outlive the pool.
+// A pool behind a memory server. The PoolConnections of one incarnation share their sockets
+// (socket_pool.h) and, under congestion, their requests (batch_coalescer.h). They must not outlive
+// the pool.
 class RemotePool final : public Pool {
  public:
   // Fails at once if the server is unreachable or has another token. Later outages are waited for.
@@ -27,8 +30,11 @@ class RemotePool final : public Pool {
 
  private:
   class Connection;
+  struct Transport;
 
   ServerConnector connector_;
+  std::mutex mutex_;
+  std::map<uint64_t, std::weak_ptr<Transport>> transports_;  // By incarnation.
 };
 
 }  // namespace poolfs

@@ -28,7 +28,7 @@ Result<RunSocket> ServerConnector::open_socket(const ConnectionIdentity& identit
                         welcome.pool_size, pool_size_);
     }
     TRY(history_.accept_run(point, welcome.run_id, welcome.retained_position));
-    return RunSocket{std::move(socket), welcome.run_id};
+    return RunSocket{std::move(socket), welcome.run_id, welcome.epoch};
   }();
   if (result) return result;
   return make_error(result.error().code, "{}: {}", url_, describe_error(result.error()));
@@ -41,7 +41,7 @@ Result<RunSocket> ServerConnector::wait_for_socket(ConnectionIdentity& identity,
   const auto start_time = std::chrono::steady_clock::now();
   for (milliseconds delay = kMinRetryDelay; !stop_token.stop_requested();
        delay = std::min(2 * delay, kMaxRetryDelay)) {
-    ++identity.generation;
+    identity.connection_id = generate_random_id();
     Result<RunSocket> socket = open_socket(identity, stop_token);
     if (socket && logged_error_code_.exchange(0) != 0) spdlog::info("{}: reconnected", url_);
     if (socket || socket.error().code == ESTALE) return socket;

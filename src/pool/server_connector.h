@@ -20,6 +20,7 @@ struct RemotePoolOptions {
 struct RunSocket {
   ClientSocket socket;
   uint64_t run_id = 0;  // Of the server process at the other end.
+  uint64_t epoch = 0;   // As in Welcome.
 };
 
 // Opens the authenticated sockets to one memory server. Thread-safe after the first open_socket().
@@ -37,7 +38,7 @@ class ServerConnector {
   // whose result this process has received.
   Result<RunSocket> open_socket(const ConnectionIdentity& identity,
                                 const std::stop_token& stop_token);
-  // Repeats open_socket(), each time with the next generation of `identity`.
+  // Repeats open_socket(), each time with a new `identity.connection_id`.
   Result<RunSocket> wait_for_socket(ConnectionIdentity& identity,
                                     const std::stop_token& stop_token);
 

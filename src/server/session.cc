@@ -65,12 +65,13 @@ Result<void> Session::handle_hello(const Frame& frame) {
   if (!context_.is_pool_intact()) {
     return refuse_hello(RefusalCause::kPoolOverwritten, {ECANCELED, {}});
   }
-  TRY(context_.registry.add_session(identity, gate_));
+  const uint64_t epoch = TRY(context_.registry.add_session(identity, gate_));
   identity_ = identity;
   const Welcome welcome{
       .pool_size = context_.memory.get_size(),
       .run_id = context_.history.get_run_id(),
-      .retained_position = TRY(context_.history.find_last_position(hello->latest_point.run_id))};
+      .retained_position = TRY(context_.history.find_last_position(hello->latest_point.run_id)),
+      .epoch = epoch};
   if (welcome.retained_position < hello->latest_point.position) {
     spdlog::warn(
         "incarnation {:016x} has seen batch {}, which this pool lacks: the pool is an older copy "

@@ -6,8 +6,11 @@
 //    arrive on that connection can reach the pool (R10, R11).
 // 3. Gates are closed under the registry's mutex. So a second caller cannot return while the first
 //    still waits for a batch, and a gate cannot be destroyed while it is being closed.
+// 4. Two sessions of an incarnation have the same epoch only if the same server process registered
+//    both, with no revocation of that incarnation between them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -42,21 +45,23 @@ class ExecutionGate {
 // Thread-safe.
 class SessionRegistry {
  public:
-  // Closes the gate of the identity's previous generation. Fails with ECANCELED if `identity` is
-  // not newer than that, as when its hello was delayed in the network.
-  Result<void> add_session(const ConnectionIdentity& identity, ExecutionGate& gate);
+  // Closes the gate of `identity.replaced_id`. Returns the epoch of the new session.
+  Result<uint64_t> add_session(const ConnectionIdentity& identity, ExecutionGate& gate);
   void remove_session(const ConnectionIdentity& identity, const ExecutionGate& gate);
   // Returns the number of gates that it closed.
   size_t revoke_incarnation(uint64_t incarnation);
 
  private:
-  struct Entry {
-    uint64_t generation = 0;
-    ExecutionGate* gate = nullptr;
-  };
+  // Incarnations may share a counter. That bounds the memory, and costs one needless reconnect().
+  uint64_t& get_revocation_count(uint64_t incarnation) {
+    return revocation_counts_[incarnation % revocation_counts_.size()];
+  }
 
+  const uint64_t first_epoch_ = generate_random_id() / 2 + 1;
   std::mutex mutex_;
-  std::map<std::pair<uint64_t, uint64_t>, Entry> entries_;  // By incarnation and connection ID.
+  // By incarnation and connection ID.
+  std::map<std::pair<uint64_t, uint64_t>, ExecutionGate*> gates_;
+  std::array<uint64_t, 4096> revocation_counts_{};
 };
 
 }  // namespace poolfs

@@ -42,16 +42,12 @@ class RollbackTest : public ServedPoolFixture {
 };
 
 TEST_F(RollbackTest, WriterFailsAfterItsCommitWasLost) {
-  for (const bool should_coalesce : {false, true}) {
-    const TestHost host(REQUIRE(
-        FileSystem::join(REQUIRE(open_pool(url_, {.should_coalesce_batches = should_coalesce})),
-                         {.has_maintenance_thread = false})));
-    copy_pool();
-    REQUIRE(host.write_file("lost", "content"));
-    restart_server_on_copy();
-    expect_permanent_failure(host, "older copy");
-    EXPECT_ERRNO(join_host(url_).read_file("lost"), ENOENT);
-  }
+  const TestHost host = join_host(url_);
+  copy_pool();
+  REQUIRE(host.write_file("lost", "content"));
+  restart_server_on_copy();
+  expect_permanent_failure(host, "older copy");
+  EXPECT_ERRNO(join_host(url_).read_file("lost"), ENOENT);
 }
 
 TEST_F(RollbackTest, ReaderFailsAfterACommitOfAMappedHostWasLost) {

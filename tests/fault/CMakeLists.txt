@@ -14,7 +14,7 @@ target_compile_definitions(fault_parts_test
                            PRIVATE POOLFS_FAULT_BINARY="$<TARGET_FILE:poolfs_fault>")
 add_dependencies(fault_parts_test poolfs_fault)
 
-# `variant` is a transport, optionally followed by flags of `poolfs_fault run`: tcp_pin_coalesce.
+# `variant` is a transport, optionally followed by flags of `poolfs_fault run`: tcp_pin.
 function(add_fault_scenario scenario variant)
   set(name FaultScenario.${scenario}/${variant})
   string(REPLACE "_" ";--" options "--transport=${variant}")
@@ -30,6 +30,6 @@ foreach(transport mmap tcp)
   add_fault_scenario(random-faults ${transport} --hosts 48 --load 0.05 --seconds 60 --size 512M)
 endforeach()
 
-foreach(variant mmap tcp mmap_pin tcp_pin_coalesce)
+foreach(variant mmap tcp mmap_pin tcp_pin)
   add_fault_scenario(full-pool-faults ${variant} --hosts 6 --load 0.05 --seconds 15 --size 256M)
 endforeach()

@@ -99,7 +99,6 @@ void define_run(CLI::App& program, Arguments& arguments) {
   run.add_option("--seconds", arguments.seconds)->check(CLI::PositiveNumber);
   run.add_option("--size", options.pool_size, "Pool size")->transform(CLI::AsSizeValue(false));
   run.add_flag("--pin", options.should_pin, "Pin every second directory of the workload");
-  run.add_flag("--coalesce", options.should_coalesce, "Mount every host with --coalesce");
   run.add_option("--history", options.history_directory, "Keep the history in this new directory")
       ->check(CLI::NonexistentPath);
   run.callback([&] {

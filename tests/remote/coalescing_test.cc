@@ -1,41 +1,19 @@
-// Connections that share one socket behave as if each had its own.
+// Batches share requests under congestion, and behave as if each had a socket of its own.
+#include <spdlog/spdlog.h>
+
 #include <future>
 
 #include "fault_proxy.h"
-#include "pool/coalescing_pool.h"
-#include "server_fixture.h"
+#include "file_system_fixture.h"
 #include "support/commands.h"
 
 namespace poolfs::test {
 namespace {
 
+using std::chrono::milliseconds;
+
 constexpr uint64_t kIncarnation = 42;
-
-class CoalescingTest : public ServerFixture {
- protected:
-  void SetUp() override {
-    restart_server();
-    proxy_ = std::make_unique<FaultProxy>(server_->get_address());
-    pool_ = make_coalescing_pool(
-        REQUIRE(RemotePool::open_url(proxy_->get_url(), {.stall_timeout = std::chrono::hours(1)})));
-    first_ = open_connection(*pool_, kIncarnation);
-    second_ = open_connection(*pool_, kIncarnation);
-  }
-
-  // Leaves a store of `first_` in flight until a stop is requested on `stop_source_`.
-  std::future<Result<size_t>> start_stalled_store() {
-    proxy_->arm_fault({.kind = FaultKind::kDelayRequest, .is_silent = true});
-    auto result = std::async([this] { return store_value(*first_, 1, stop_source_.get_token()); });
-    EXPECT_TRUE(wait_until([&] { return proxy_->get_fault_status() == FaultStatus::kInjected; }));
-    return result;
-  }
-
-  std::unique_ptr<FaultProxy> proxy_;
-  std::shared_ptr<Pool> pool_;
-  std::unique_ptr<PoolConnection> first_;
-  std::unique_ptr<PoolConnection> second_;
-  std::stop_source stop_source_;
-};
+constexpr uint64_t kThreadCount = 8;
 
 // Increments the word at `offset` in every second batch. The others fail their comparison.
 void alternate_failing_batches(PoolConnection& connection, PoolOffset offset, uint64_t count) {
@@ -52,68 +30,138 @@ void alternate_failing_batches(PoolConnection& connection, PoolOffset offset, ui
   }
 }
 
-TEST_F(CoalescingTest, ConcurrentBatchesShareRequestsAndFailIndependently) {
-  constexpr uint64_t kThreadCount = 8;
-  constexpr uint64_t kBatchCount = 300;
+// Calls `function(index, stop_token)` on kThreadCount threads.
+std::vector<std::jthread> start_threads(
+    const std::function<void(uint64_t, const std::stop_token&)>& function) {
   std::vector<std::jthread> threads;
-  threads.reserve(kThreadCount);
   for (uint64_t index = 0; index < kThreadCount; ++index) {
-    threads.emplace_back([index, connection = open_connection(*pool_, kIncarnation)] {
-      alternate_failing_batches(*connection, PoolOffset{index * sizeof(Word)}, kBatchCount);
+    threads.emplace_back([=](const std::stop_token& stop_token) { function(index, stop_token); });
+  }
+  return threads;
+}
+
+class CoalescingTest : public FileSystemFixture {
+ protected:
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::err);
+    restart_server();
+    proxy_ = std::make_unique<FaultProxy>(server_->get_address());
+    pool_ =
+        REQUIRE(RemotePool::open_url(proxy_->get_url(), {.stall_timeout = std::chrono::hours(1)}));
+    connection_ = open_connection(*pool_, kIncarnation);
+    // Measures the round-trip time without a queue.
+    for (int index = 0; index < 50; ++index) REQUIRE(store_value(*connection_, 0));
+  }
+
+  void add_queueing_delay() { proxy_->set_delay(milliseconds(3)); }
+  uint64_t get_request_count() const { return server_->get_statistics().batch_count; }
+
+  // Each thread stores until a store fails, and records the error in `error_codes_`.
+  std::vector<std::jthread> start_stores() {
+    for (auto& connection : connections_) connection = open_connection(*pool_, kIncarnation);
+    return start_threads([this](uint64_t index, const std::stop_token& stop_token) {
+      while (error_codes_[index] == 0) {
+        error_codes_[index] =
+            get_errno(store_value(*connections_[index], ++store_counts_[index], stop_token));
+      }
     });
   }
-  threads.clear();
-  EXPECT_LT(server_->get_statistics().batch_count, kThreadCount * kBatchCount);
+
+  void inject_fault_into_group(Fault fault) {
+    fault.needs_separator = true;
+    proxy_->arm_fault(fault);
+    ASSERT_TRUE(
+        wait_until([&] { return proxy_->get_fault_status() != FaultStatus::kBatchNotReached; }));
+  }
+
+  size_t count_errors(int code) const { return std::ranges::count(error_codes_, code, load_code); }
+  static int load_code(const std::atomic<int>& code) { return code; }
+
+  std::unique_ptr<FaultProxy> proxy_;
+  std::shared_ptr<Pool> pool_;
+  std::unique_ptr<PoolConnection> connection_;
+  std::array<std::unique_ptr<PoolConnection>, kThreadCount> connections_;
+  std::array<std::atomic<int>, kThreadCount> error_codes_{};
+  std::array<uint64_t, kThreadCount> store_counts_{};
+};
+
+TEST_F(CoalescingTest, CongestedBatchesShareRequestsAndFailIndependently) {
+  constexpr uint64_t kBatchCount = 100;
+  add_queueing_delay();
+  const uint64_t initial_request_count = get_request_count();
+  start_threads([&](uint64_t index, const std::stop_token&) {
+    alternate_failing_batches(*open_connection(*pool_, kIncarnation),
+                              PoolOffset{index * sizeof(Word)}, kBatchCount);
+  });
+  EXPECT_LT(get_request_count() - initial_request_count, kThreadCount * kBatchCount / 2);
 }
 
-TEST_F(CoalescingTest, ReconnectionStopsADelayedBatch) {
-  proxy_->arm_fault({.kind = FaultKind::kDelayRequest, .cut_index = 1});
-  ASSERT_ERRNO(store_value(*first_, 1), ECONNRESET);
-  REQUIRE(first_->reconnect({}));
-  EXPECT_FALSE(proxy_->deliver_delayed_bytes());
-  EXPECT_TRUE(is_pool_zero());
+TEST_F(CoalescingTest, AnyMemberOfABrokenGroupStopsItsDelayedRequest) {
+  add_queueing_delay();
+  for (size_t member_index = 0; member_index < 2; ++member_index) {
+    std::ranges::fill(error_codes_, 0);
+    std::vector<std::jthread> threads = start_stores();
+    inject_fault_into_group({.kind = FaultKind::kDelayRequest, .cut_index = 1});
+    ASSERT_TRUE(wait_until([&] { return count_errors(ECONNRESET) >= 2; }));
+    std::vector<PoolConnection*> members;
+    for (size_t index = 0; index < kThreadCount; ++index) {
+      if (error_codes_[index] != 0) members.push_back(connections_[index].get());
+    }
+    threads.clear();
+    REQUIRE(members[member_index]->reconnect({}));
+    EXPECT_FALSE(proxy_->deliver_delayed_bytes());
+  }
 }
 
-// A host learns that it is fenced when it reconnects, so no connection may skip that.
-TEST_F(CoalescingTest, RevocationBreaksAConnectionWhoseSiblingHasReconnected) {
-  const auto other_host = open_connection(*pool_, kIncarnation + 1);
-  REQUIRE(pool_->revoke_incarnation(kIncarnation));
-  EXPECT_ERRNO(store_value(*first_, 1), ECONNRESET);
-  REQUIRE(first_->reconnect({}));
-  EXPECT_ERRNO(store_value(*second_, 1), ECONNRESET);
-  EXPECT_TRUE(is_pool_zero());
-  EXPECT_OK(store_value(*other_host, 1));
+TEST_F(CoalescingTest, StalledGroupDelaysNoOtherBatchAndEndsOnAStopRequest) {
+  add_queueing_delay();
+  std::vector<std::jthread> threads = start_stores();
+  inject_fault_into_group({.kind = FaultKind::kDelayRequest, .is_silent = true});
+  for (int index = 0; index < 10; ++index) EXPECT_OK(store_value(*connection_, 0));
+  EXPECT_EQ(count_errors(0), kThreadCount);
+  // Each thread must end while the later ones have no stop request yet.
+  for (std::jthread& thread : threads) thread = {};
+  EXPECT_EQ(error_codes_[0], EINTR);
+  EXPECT_GE(count_errors(ECONNRESET), 1);
+  EXPECT_EQ(count_errors(EINTR) + count_errors(ECONNRESET), kThreadCount);
 }
 
-TEST_F(CoalescingTest, BatchThatWaitsForTheConnectionIsInterruptible) {
-  auto stalled = start_stalled_store();
-  const std::stop_source stop_source;
-  auto waiting = std::async([&] { return store_value(*second_, 2, stop_source.get_token()); });
-  EXPECT_EQ(waiting.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
-  stop_source.request_stop();
-  EXPECT_ERRNO(waiting.get(), EINTR);
-  stop_source_.request_stop();
-  EXPECT_ERRNO(stalled.get(), EINTR);
-  REQUIRE(second_->reconnect({}));
-  EXPECT_TRUE(is_pool_zero());
-  EXPECT_OK(store_value(*second_, 2));
-}
-
-TEST_F(CoalescingTest, LargeBatchUsesItsOwnConnection) {
-  auto stalled = start_stalled_store();
-  std::vector<std::byte> buffer(size_t{1} << 20);
-  auto read = PoolOperation::make_read({}, buffer);
-  EXPECT_OK(second_->execute({&read, 1}, {}));
-  stop_source_.request_stop();
-}
-
-TEST_F(CoalescingTest, InvalidBatchBreaksNoConnection) {
+TEST_F(CoalescingTest, InvalidBatchFailsNoOtherBatch) {
+  add_queueing_delay();
+  const std::vector<std::jthread> threads = start_stores();
   auto store = PoolOperation::make_store(PoolOffset{kPoolSize}, {});
-  EXPECT_ERRNO(first_->execute({&store, 1}, {}), EFAULT);
-  std::vector<PoolOperation> batch(kMaxBatchOperations + 1);
-  EXPECT_ERRNO(first_->execute(batch, {}), E2BIG);
-  EXPECT_OK(store_value(*first_, 1));
-  EXPECT_OK(store_value(*second_, 1));
+  std::vector<PoolOperation> oversized_batch(kMaxBatchOperations + 1);
+  for (int index = 0; index < 30; ++index) {
+    EXPECT_ERRNO(connection_->execute({&store, 1}, {}), EFAULT);
+    EXPECT_ERRNO(connection_->execute(oversized_batch, {}), E2BIG);
+    EXPECT_OK(store_value(*connection_, 1));
+  }
+  EXPECT_EQ(count_errors(0), kThreadCount);
+}
+
+TEST_F(CoalescingTest, CommitsInBrokenGroupsApplyExactlyOnce) {
+  create_pool({.size = uint64_t{64} << 20, .max_hosts = 4});
+  const TestHost host = join_host(proxy_->get_url());
+  add_queueing_delay();
+  std::array<std::string, kThreadCount> expected_contents;
+  auto threads = start_threads([&](uint64_t index, const std::stop_token& stop_token) {
+    File file = REQUIRE(host.open(std::to_string(index), O_WRONLY | O_CREAT | O_EXCL));
+    while (!stop_token.stop_requested()) {
+      const std::string record = fmt::format("{};", expected_contents[index].size());
+      REQUIRE(append_string(file, record));
+      expected_contents[index] += record;
+    }
+  });
+  for (size_t cut_index = 0; cut_index < 120; cut_index += 5) {
+    inject_fault_into_group({.kind = FaultKind::kExecutePrefix, .cut_index = cut_index});
+    inject_fault_into_group({.kind = FaultKind::kLoseReply, .cut_index = cut_index % 2});
+  }
+  threads.clear();
+  const TestHost observer = join_mapped_host();
+  for (uint64_t index = 0; index < kThreadCount; ++index) {
+    EXPECT_EQ(REQUIRE(observer.read_file(std::to_string(index))), expected_contents[index]);
+  }
+  expect_consistent_pool();
 }
 
 }  // namespace

@@ -33,6 +33,10 @@ bool is_modifying(const PoolOperation& operation) {
          operation.kind == Kind::kCas;
 }
 
+bool is_separator(const PoolOperation& operation) {
+  return operation.kind == Kind::kFence && operation.is_required;
+}
+
 // Even cut points are boundaries, and odd ones lie inside an operation.
 size_t get_cut_offset(std::span<const PoolOperation> batch, size_t cut_index) {
   return (encode_operations(batch.first(cut_index / 2)).size() +
@@ -143,6 +147,7 @@ Result<void> FaultProxy::relay_frames(int client, const std::stop_token& stop_to
 std::optional<Fault> FaultProxy::take_fault(std::span<const PoolOperation> batch) {
   const std::scoped_lock lock(mutex_);
   if (!fault_ || std::ranges::none_of(batch, is_modifying) ||
+      (fault_->needs_separator && std::ranges::none_of(batch, is_separator)) ||
       encode_operations(batch).size() < fault_->min_size || fault_->batch_index-- > 0) {
     return std::nullopt;
   }

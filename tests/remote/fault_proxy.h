@@ -26,7 +26,8 @@ struct Fault {
   FaultKind kind = FaultKind::kCutRequest;
   size_t batch_index = 0;  // Counts the batches that modify the pool, on all connections.
   size_t cut_index = 0;
-  size_t min_size = 0;  // Batches with fewer encoded bytes are not counted.
+  size_t min_size = 0;           // Batches with fewer encoded bytes are not counted.
+  bool needs_separator = false;  // Counts only the requests that carry several batches.
   // Leaves the host's side open, so that only a timeout reveals the fault.
   bool is_silent = false;
   // Runs on a thread of the proxy, before the host can notice the fault.

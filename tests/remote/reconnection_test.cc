@@ -92,6 +92,53 @@ TEST_F(ReconnectionTest, RevocationBreaksExactlyTheConnectionsOfItsIncarnation) 
   EXPECT_ERRNO(pool_->revoke_incarnation(0), EINVAL);
 }
 
+// A host learns that it is fenced when it reconnects, so no connection may skip that.
+TEST_F(ReconnectionTest, RevocationBreaksAConnectionWhoseSiblingHasReconnected) {
+  const auto sibling = open_connection(*pool_, kIncarnation);
+  REQUIRE(pool_->revoke_incarnation(kIncarnation));
+  EXPECT_ERRNO(store_value(*sibling, 1), ECONNRESET);
+  REQUIRE(sibling->reconnect({}));
+  EXPECT_ERRNO(store_value(*connection_, 1), ECONNRESET);
+  EXPECT_TRUE(is_pool_zero());
+}
+
+// The sibling occupies the only socket, so the store opens one, and sees no failure of an old one.
+TEST_F(ReconnectionTest, NewSocketHidesNoRevocationOrRestart) {
+  for (const bool should_restart : {false, true}) {
+    const uint64_t incarnation = should_restart ? 1 : 2;
+    const auto connection = open_connection(*pool_, incarnation);
+    const auto sibling = open_connection(*pool_, incarnation);
+    auto fence = PoolOperation::make_fence();
+    sibling->start_batch({&fence, 1}, {});
+    REQUIRE(pool_->revoke_incarnation(incarnation));
+    if (should_restart) restart_server();
+    EXPECT_ERRNO(store_value(*connection, 1), ECONNRESET);
+    EXPECT_TRUE(is_pool_zero());
+    std::ignore = sibling->finish_batch({&fence, 1}, {});
+  }
+}
+
+TEST_F(ReconnectionTest, SocketsFollowTheBatchesInFlight) {
+  std::vector<std::unique_ptr<PoolConnection>> connections;
+  while (connections.size() < 200) {
+    REQUIRE(store_value(*connections.emplace_back(open_connection(*pool_, kIncarnation)), 1));
+  }
+  EXPECT_TRUE(wait_until([&] { return server_->get_statistics().connection_count == 1; }));
+}
+
+TEST_F(ReconnectionTest, StartedBatchExecutesBeforeItIsFinished) {
+  auto swap = PoolOperation::make_cas({}, {}, {.value = 1}, true);
+  connection_->start_batch({&swap, 1}, {});
+  EXPECT_TRUE(wait_until([&] { return server_->get_statistics().batch_count == 1; }));
+  EXPECT_EQ(REQUIRE(connection_->finish_batch({&swap, 1}, {})), 1);
+
+  proxy_->arm_fault({.kind = FaultKind::kDelayRequest});
+  connection_->start_batch({&swap, 1}, {});
+  EXPECT_ERRNO(connection_->finish_batch({&swap, 1}, {}), ECONNRESET);
+  REQUIRE(connection_->reconnect({}));
+  EXPECT_FALSE(proxy_->deliver_delayed_bytes());
+}
+
 TEST_F(ReconnectionTest, TimeoutDetectsASilentPartition) {
   const auto pool =
       REQUIRE(RemotePool::open_url(proxy_->get_url(), {.stall_timeout = milliseconds(1500)}));

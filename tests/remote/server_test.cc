@@ -160,10 +160,13 @@ TEST_F(ServerTest, UnfinishedHandshakeTimesOut) {
   EXPECT_TRUE(wait_for_close(connect_raw_socket(server_->get_address()).get_descriptor()));
 }
 
-TEST_F(ServerTest, DelayedHelloCannotReplaceANewerGeneration) {
-  ClientSocket newer = connect_authenticated_socket(server_->get_address(), {1, 5, 2});
-  ClientSocket older = connect_raw_socket(server_->get_address());
-  EXPECT_ERRNO(older.authenticate(REQUIRE(load_token_key({})), {1, 5, 1}, {}), ECONNRESET);
+TEST_F(ServerTest, DelayedHelloCannotCloseANewerConnection) {
+  const ClientSocket broken = connect_authenticated_socket(server_->get_address(), {1, 5});
+  ClientSocket newer = connect_authenticated_socket(server_->get_address(), {1, 7, 5});
+  EXPECT_TRUE(wait_for_close(broken.get_descriptor()));
+  connect_authenticated_socket(server_->get_address(), {1, 6, 5});
+  ClientSocket duplicate = connect_raw_socket(server_->get_address());
+  EXPECT_ERRNO(duplicate.authenticate(REQUIRE(load_token_key({})), {1, 7}, {}), ECONNRESET);
   EXPECT_OK(newer.exchange_frames(make_request([](FrameWriter&) {}), kPositionSize, {}));
 }
 

@@ -22,7 +22,6 @@ TestClusterOptions make_cluster_options(const ExperimentOptions& options, const 
   arguments.push_back(fmt::format("--lease={}s", setup.parameters.lease_seconds));
   // No spare record, so a restart must reuse that of its dead predecessor.
   arguments.push_back(fmt::format("--max-hosts={}", options.host_count));
-  if (options.should_coalesce) arguments.emplace_back("--mount-option=--coalesce");
   return {.host_count = options.host_count,
           .size = std::to_string(options.pool_size),
           .extra_arguments = arguments,

@@ -15,7 +15,6 @@ struct ExperimentOptions {
   std::chrono::seconds duration{30};
   uint64_t pool_size = uint64_t{1} << 30;
   bool should_pin = false;  // Pins every second directory, so renames also cross between the kinds.
-  bool should_coalesce = false;  // Mounts every host with --coalesce.
   std::filesystem::path history_directory;
 };
 

@@ -1,0 +1,137 @@
+#include "pool/batch_coalescer.h"
+
+#include <algorithm>
+#include <future>
+
+#include "pool/batch_codec.h"
+
+namespace poolfs {
+namespace {
+
+// A batch that does not fit is sent by itself, so that it delays no other.
+constexpr size_t kMaxGroupSize = size_t{256} << 10;
+constexpr size_t kOperationSize = 48;
+static_assert(kMaxGroupSize / kOperationSize <= kMaxBatchOperations);
+constexpr int kGatherDelaysPerRoundTrip = 8;
+constexpr std::chrono::microseconds kMaxGatherDelay{400};
+constexpr int kRoundTripsPerStall = 4;
+constexpr std::chrono::milliseconds kMaxStallTime{100};
+
+size_t estimate_transfer_size(std::span<const PoolOperation> batch) {
+  size_t size = kOperationSize;
+  for (const PoolOperation& operation : batch) size += kOperationSize + operation.length;
+  return size;
+}
+
+}  // namespace
+
+// Batches that travel in one request. The first member to find it due sends it.
+struct BatchCoalescer::Group {
+  explicit Group(uint64_t member_epoch) : epoch(member_epoch) {}
+
+  const uint64_t epoch;
+  std::vector<PoolOperation> operations;
+  size_t batch_count = 0;
+  size_t transfer_size = 0;
+  std::stop_source stop_source;
+  std::condition_variable_any send_time_changed;  // Only the first member waits here.
+  std::promise<RequestOutcome> promise;
+  std::shared_future<RequestOutcome> outcome = promise.get_future();
+};
+
+RequestOutcome BatchCoalescer::execute_batch(std::span<PoolOperation> batch, uint64_t epoch,
+                                             const std::stop_token& stop_token) {
+  if (stop_token.stop_requested()) return {make_error(EINTR)};
+  const size_t transfer_size = estimate_transfer_size(batch);
+  Lock lock(mutex_);
+  if (transfer_size + (next_group_ ? next_group_->transfer_size : 0) > kMaxGroupSize ||
+      (next_group_ && next_group_->epoch != epoch)) {
+    lock.unlock();
+    return execute_request_(batch, epoch, stop_token);
+  }
+  window_.record_arrival(batch_count_++);
+  if (expected_batch_count_ > 0) --expected_batch_count_;
+  if (!next_group_) {
+    if (get_next_send_time() <= Clock::now()) {
+      return send_request(lock, batch, 1, epoch, stop_token);
+    }
+    next_group_ = std::make_shared<Group>(epoch);
+  }
+  next_group_->transfer_size += transfer_size;
+  return execute_in_group(lock, batch, stop_token);
+}
+
+BatchCoalescer::Clock::time_point BatchCoalescer::get_next_send_time() const {
+  const std::optional<size_t> limit = window_.get_request_limit();
+  if (!limit) return {};
+  const auto gather_time = expected_batch_count_ > 0 ? gather_deadline_ : Clock::time_point{};
+  if (send_times_.size() < *limit) return gather_time;
+  const auto stall_time = std::min<Clock::duration>(
+      kRoundTripsPerStall * window_.get_recent_round_trip(), kMaxStallTime);
+  return std::max(gather_time, send_times_[send_times_.size() - *limit] + stall_time);
+}
+
+RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperation> batch,
+                                                const std::stop_token& stop_token) {
+  const std::shared_ptr<Group> group = next_group_;
+  const bool is_first_member = group->batch_count++ == 0;
+  if (!is_first_member) group->operations.push_back(kBatchSeparator);
+  const size_t first_index = group->operations.size();
+  group->operations.insert(group->operations.end(), batch.begin(), batch.end());
+
+  const std::stop_callback forwarder(stop_token, [&] { group->stop_source.request_stop(); });
+  send_group_when_due(lock, *group, is_first_member);
+  const RequestOutcome& outcome = group->outcome.get();
+  if (!outcome.result) {
+    const int code = stop_token.stop_requested() ? EINTR : ECONNRESET;
+    return {make_error(code, "{}", outcome.result.error().message), outcome.broken_socket_id};
+  }
+  std::ranges::copy(std::span(group->operations).subspan(first_index, batch.size()), batch.begin());
+  return {find_failed_index(batch)};
+}
+
+void BatchCoalescer::send_group_when_due(Lock& lock, Group& group, bool is_first_member) {
+  const std::stop_token stop_token = group.stop_source.get_token();
+  while (next_group_.get() == &group) {
+    const Clock::time_point send_time = get_next_send_time();
+    if (send_time <= Clock::now() || stop_token.stop_requested()) {
+      next_group_.reset();
+      group.promise.set_value(
+          send_request(lock, group.operations, group.batch_count, group.epoch, stop_token));
+      group.send_time_changed.notify_one();
+      return;
+    }
+    if (!is_first_member) break;
+    group.send_time_changed.wait_until(lock, stop_token, send_time, [&] {
+      return next_group_.get() != &group || get_next_send_time() < send_time;
+    });
+  }
+  lock.unlock();
+}
+
+RequestOutcome BatchCoalescer::send_request(Lock& lock, std::span<PoolOperation> operations,
+                                            size_t batch_count, uint64_t epoch,
+                                            const std::stop_token& stop_token) {
+  const Clock::time_point send_time = send_times_.emplace_back(Clock::now());
+  lock.unlock();
+  RequestOutcome outcome = execute_request_(operations, epoch, stop_token);
+  const Clock::time_point end_time = Clock::now();
+
+  lock.lock();
+  send_times_.erase(std::ranges::lower_bound(send_times_, send_time));
+  batch_count_ -= batch_count;
+  if (outcome.result) window_.record_round_trip(send_time, end_time);
+  // A pending deadline stays, or frequent replies could postpone the next request indefinitely.
+  if (expected_batch_count_ == 0 || gather_deadline_ <= end_time) {
+    expected_batch_count_ = 0;
+    gather_deadline_ = end_time + std::min<Clock::duration>(
+                                      window_.get_recent_round_trip() / kGatherDelaysPerRoundTrip,
+                                      kMaxGatherDelay);
+  }
+  expected_batch_count_ += batch_count;
+  if (next_group_) next_group_->send_time_changed.notify_one();
+  lock.unlock();
+  return outcome;
+}
+
+}  // namespace poolfs

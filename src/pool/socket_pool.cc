@@ -1,0 +1,122 @@
+#include "pool/socket_pool.h"
+
+#include "pool/batch_codec.h"
+
+namespace poolfs {
+namespace {
+
+constexpr std::chrono::seconds kMaxIdleTime{60};
+
+tl::unexpected<Error> make_epoch_error() {
+  return make_error(ECONNRESET, "the server has restarted, or has revoked this host");
+}
+
+}  // namespace
+
+Result<uint64_t> SocketPool::reconnect(uint64_t failed_epoch, uint64_t broken_socket_id,
+                                       const std::stop_token& stop_token) {
+  if (broken_socket_id == 0) {
+    const std::scoped_lock lock(mutex_);
+    if (is_healthy_ && epoch_ != failed_epoch) return epoch_;
+  }
+  ConnectionIdentity identity{.incarnation = incarnation_, .replaced_id = broken_socket_id};
+  RunSocket connection = TRY(connector_.wait_for_socket(identity, stop_token));
+  const uint64_t epoch = connection.epoch;
+  release_socket(adopt_socket(std::move(connection), identity.connection_id));
+  return epoch;
+}
+
+SocketPool::StartedRequest SocketPool::start_request(std::span<const PoolOperation> operations,
+                                                     uint64_t epoch,
+                                                     const std::stop_token& stop_token) {
+  if (stop_token.stop_requested()) return {make_error(EINTR)};
+  Result<SocketLease> lease = acquire_socket(epoch, stop_token);
+  if (!lease) return {tl::make_unexpected(std::move(lease.error()))};
+  Socket& socket = lease->front();
+  Result<void> status = encode_batch(operations, socket.request).and_then([&] {
+    return socket.connection.socket.send_bytes(socket.request, stop_token);
+  });
+  release_buffer(socket.request);
+  return {std::move(status), std::move(*lease)};
+}
+
+RequestOutcome SocketPool::finish_request(StartedRequest request,
+                                          std::span<PoolOperation> operations,
+                                          const std::stop_token& stop_token) {
+  Result<size_t> result = request.status.and_then(
+      [&] { return receive_result(request.lease.front(), operations, stop_token); });
+  // A stop request shuts the socket down, even if the reply has already arrived.
+  const bool is_stopped = stop_token.stop_requested();
+  if (result || result.error().code == E2BIG) {
+    if (!is_stopped) release_socket(std::move(request.lease));
+    return {std::move(result)};
+  }
+  const uint64_t socket_id = request.lease.empty() ? 0 : request.lease.front().id;
+  if (is_stopped) return {make_error(EINTR), socket_id};
+  if (socket_id == 0) return {make_error(ECONNRESET, "{}", describe_error(result.error()))};
+  // After a partition, each idle socket could cost another stall timeout.
+  close_idle_sockets();
+  return {make_error(ECONNRESET, "{}: {}", connector_.get_url(), describe_error(result.error())),
+          socket_id};
+}
+
+Result<size_t> SocketPool::receive_result(Socket& socket, std::span<PoolOperation> operations,
+                                          const std::stop_token& stop_token) {
+  RunSocket& connection = socket.connection;
+  const Frame frame = TRY(connection.socket.exchange_frames({}, kMaxFrameBodySize, stop_token));
+  const size_t failed_index = TRY(decode_batch_result(frame, operations));
+  if (!connector_.record_reply({connection.run_id, TRY(decode_result_position(frame))})) {
+    return make_error(ECONNRESET, "the result is from a previous server process");
+  }
+  connection.socket.release_frame();
+  return failed_index;
+}
+
+Result<SocketPool::SocketLease> SocketPool::acquire_socket(uint64_t epoch,
+                                                           const std::stop_token& stop_token) {
+  SocketLease lease;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (epoch != epoch_) return make_epoch_error();
+    if (!idle_sockets_.empty()) {
+      lease.splice(lease.end(), idle_sockets_, idle_sockets_.begin());
+      return lease;
+    }
+  }
+  const uint64_t id = generate_random_id();
+  lease = adopt_socket(TRY(connector_.open_socket({incarnation_, id}, stop_token)), id);
+  if (lease.front().connection.epoch == epoch) return lease;
+  release_socket(std::move(lease));
+  return make_epoch_error();
+}
+
+// Two handshakes can return in the wrong order. `epoch_` is then obsolete until the next request
+// fails, since the server has closed every socket of that epoch.
+SocketPool::SocketLease SocketPool::adopt_socket(RunSocket connection, uint64_t id) {
+  SocketLease lease;
+  lease.push_back({.connection = std::move(connection), .id = id});
+  const uint64_t epoch = lease.front().connection.epoch;
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(epoch_, epoch) != epoch) idle_sockets_.clear();
+  is_healthy_ = true;
+  return lease;
+}
+
+// Whatever remains in `lease` is closed after the mutex is released.
+void SocketPool::release_socket(SocketLease lease) {
+  const auto now = lease.front().release_time = std::chrono::steady_clock::now();
+  const std::scoped_lock lock(mutex_);
+  if (lease.front().connection.epoch != epoch_) return;
+  idle_sockets_.splice(idle_sockets_.begin(), lease);
+  if (now - idle_sockets_.back().release_time > kMaxIdleTime) {
+    lease.splice(lease.end(), idle_sockets_, std::prev(idle_sockets_.end()));
+  }
+}
+
+void SocketPool::close_idle_sockets() {
+  const std::scoped_lock lock(mutex_);
+  is_healthy_ = false;
+  idle_sockets_.clear();
+}
+
+}  // namespace poolfs
