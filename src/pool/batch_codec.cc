@@ -17,7 +17,9 @@ bool has_length(Kind kind) {
   return kind == Kind::kRead || kind == Kind::kWrite || kind == Kind::kLoad;
 }
 bool has_output(Kind kind) { return kind == Kind::kRead || kind == Kind::kLoad; }
-bool has_expected(Kind kind) { return kind == Kind::kCas || kind == Kind::kCompare; }
+bool has_expected(Kind kind) {
+  return kind == Kind::kCas || kind == Kind::kCompare || kind == Kind::kRaise;
+}
 bool has_desired(Kind kind) { return kind == Kind::kCas || kind == Kind::kStore; }
 bool has_required_flag(Kind kind) { return kind == Kind::kCas || kind == Kind::kFence; }
 
@@ -94,7 +96,7 @@ Result<void> execute_separated_batches(const PoolMemory& memory,
 size_t find_failed_index(std::span<const PoolOperation> batch) {
   const auto has_failed = [](const PoolOperation& operation) {
     const bool is_required =
-        operation.kind == Kind::kCompare || (operation.kind == Kind::kCas && operation.is_required);
+        has_expected(operation.kind) && (operation.kind != Kind::kCas || operation.is_required);
     return is_required && operation.observed != operation.expected;
   };
   return static_cast<size_t>(std::ranges::find_if(batch, has_failed) - batch.begin());

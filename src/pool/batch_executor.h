@@ -25,6 +25,17 @@ inline bool compare_and_swap_word(std::byte* target, PoolOperation& operation) {
   return is_swapped;
 }
 
+// Returns `minimum`, or the word at `target` if that has another tag.
+inline Word raise_word(std::byte* target, const Word& minimum) {
+  auto swap = PoolOperation::make_cas({}, {}, minimum);
+  load_atomic_word(target, &swap.observed);
+  while (swap.observed.tag == minimum.tag) {
+    swap.expected = swap.observed;
+    if (swap.expected.value >= minimum.value || compare_and_swap_word(target, swap)) return minimum;
+  }
+  return swap.observed;
+}
+
 inline void write_back_lines(const std::byte* base, uint64_t offset, uint64_t length) {
   for (uint64_t line = offset & ~(kCacheLineSize - 1); line < offset + length;
        line += kCacheLineSize) {
@@ -80,7 +91,7 @@ class BatchExecutor {
 
   bool has_failed() const { return failed_index_ != SIZE_MAX; }
 
-  // Returns false if `operation` is a kCompare or a required kCas that failed.
+  // Returns false if `operation` is a kCompare, a kRaise or a required kCas that failed.
   [[gnu::always_inline]] bool access_memory(PoolOperation& operation) const {
     const uint64_t offset = to_integer(operation.offset);
     switch (operation.kind) {
@@ -114,6 +125,11 @@ class BatchExecutor {
       }
       case Kind::kCompare:
         load_atomic_word(base_ + offset, &operation.observed);
+        return operation.observed == operation.expected;
+      case Kind::kRaise:
+        if (has_failed()) return true;
+        operation.observed = raise_word(base_ + offset, operation.expected);
+        if (has_write_back_) write_back_lines(base_, offset, sizeof(Word));
         return operation.observed == operation.expected;
       case Kind::kFence:
         // A locked instruction orders like `mfence` for write-back memory, and is faster.

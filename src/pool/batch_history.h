@@ -21,11 +21,6 @@ namespace poolfs {
 inline constexpr PoolOffset kBatchHistoryOffset{2112};
 inline constexpr size_t kBatchHistoryRunCount = 124;
 
-struct HistoryPoint {
-  uint64_t run_id = 0;  // 0 if there is no history.
-  uint64_t position = 0;
-};
-
 // The server's side. Thread-safe.
 class BatchHistory {
  public:

@@ -6,8 +6,8 @@
 //    and may tear.
 // 3. Memory order is x86-TSO or stronger: only a store followed by a load may be reordered, and
 //    kFence and kCas prevent that.
-// 4. After a kCompare or a required kCas fails, the rest of the batch skips kWrite, kStore and
-//    kCas. Reads, loads and comparisons still run.
+// 4. After a kCompare, a kRaise or a required kCas fails, the rest of the batch skips kWrite,
+//    kStore, kCas and kRaise. Reads, loads and comparisons still run.
 // 5. A backend never executes an operation twice.
 #pragma once
 
@@ -57,6 +57,8 @@ struct PoolOperation {
     kStore,     // Stores the word `desired`.
     kCas,       // Replaces `expected` by `desired`. `observed` receives the previous word.
     kCompare,   // Loads a word to `observed`, and fails unless it equals `expected`.
+    kRaise,     // Atomic maximum of the word's value and `expected.value`. Fails, and changes
+                // nothing, unless the tags are equal. On success, `observed` equals `expected`.
     kFence,     // Orders earlier stores before later loads.
     kPrefetch,  // A hint that `length` bytes are needed soon. A remote backend does not send it.
   };
@@ -103,10 +105,19 @@ struct PoolOperation {
   static PoolOperation make_compare(PoolOffset offset, Word expected) {
     return {.kind = Kind::kCompare, .offset = offset, .expected = expected};
   }
+  static PoolOperation make_raise(PoolOffset offset, Word minimum) {
+    return {.kind = Kind::kRaise, .offset = offset, .expected = minimum};
+  }
   static PoolOperation make_fence() { return {}; }
   static PoolOperation make_prefetch(PoolOffset offset, uint32_t length) {
     return {.kind = Kind::kPrefetch, .length = length, .offset = offset};
   }
+};
+
+// Identifies a batch that a memory server has executed. See pool/batch_history.h.
+struct HistoryPoint {
+  uint64_t run_id = 0;  // 0 if there is no history.
+  uint64_t position = 0;
 };
 
 class PoolMemory;
@@ -156,6 +167,11 @@ class Pool {
   virtual uint64_t get_size() const = 0;
   // True if a batch costs a round trip, and if its operations can outlive the process that sent it.
   virtual bool is_remote() const = 0;
+  // More than 1 only for a pool that is striped over several memory servers.
+  virtual uint32_t get_member_count() const { return 1; }
+  // For a pool behind one memory server: its current run, and the latest batch whose result any
+  // connection has received.
+  virtual HistoryPoint get_latest_point() const { return {}; }
 
   // Never waits. A remote connection starts broken, so that its first use calls reconnect(), which
   // registers `incarnation` with the server. Incarnation 0 belongs to no host.

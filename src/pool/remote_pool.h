@@ -25,6 +25,7 @@ class RemotePool final : public Pool {
   const std::string& get_location() const override { return connector_.get_url(); }
   uint64_t get_size() const override { return connector_.get_pool_size(); }
   bool is_remote() const override { return true; }
+  HistoryPoint get_latest_point() const override { return connector_.get_latest_point(); }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   Result<void> revoke_incarnation(uint64_t incarnation) override;
 

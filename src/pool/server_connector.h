@@ -31,6 +31,7 @@ class ServerConnector {
 
   const std::string& get_url() const { return url_; }
   uint64_t get_pool_size() const { return pool_size_; }
+  HistoryPoint get_latest_point() const { return history_.get_latest_point(); }
   // Returns false if the reply must be discarded.
   bool record_reply(const HistoryPoint& point) { return history_.record_reply(point); }
 

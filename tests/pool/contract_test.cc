@@ -108,10 +108,18 @@ TEST_P(PoolContractTest, CasComparesBothHalves) {
   EXPECT_EQ(load_word(kSecond), kWordB) << "an optional CAS must not stop the batch";
 }
 
+TEST_P(PoolContractTest, RaiseKeepsTheMaximumValue) {
+  std::array batch{Operation::make_store(kFirst, {5, 1}), Operation::make_raise(kFirst, {7, 1}),
+                   Operation::make_raise(kFirst, {6, 1})};
+  EXPECT_EQ(REQUIRE(connection_->execute(batch, {})), batch.size());
+  EXPECT_EQ(load_word(kFirst), (Word{7, 1}));
+}
+
 TEST_P(PoolContractTest, FailureSkipsLaterModificationsButNotReads) {
   REQUIRE(execute_one(Operation::make_store(kFirst, kWordA)));
   for (const Operation& failing :
-       {Operation::make_compare(kFirst, kWordB), Operation::make_cas(kFirst, kWordB, {}, true)}) {
+       {Operation::make_compare(kFirst, kWordB), Operation::make_cas(kFirst, kWordB, {}, true),
+        Operation::make_raise(kFirst, {.value = UINT64_MAX})}) {
     Word loaded;
     std::array batch{Operation::make_prefetch(kSecond, 256),
                      failing,
@@ -119,7 +127,8 @@ TEST_P(PoolContractTest, FailureSkipsLaterModificationsButNotReads) {
                      Operation::make_cas(kSecond, {}, kWordB, true),
                      Operation::make_write(kSecond, std::as_bytes(std::span(&kWordB, 1))),
                      Operation::make_compare(kFirst, {}),
-                     Operation::make_load(kFirst, {&loaded, 1})};
+                     Operation::make_load(kFirst, {&loaded, 1}),
+                     Operation::make_raise(kSecond, {.value = 1})};
     EXPECT_EQ(REQUIRE(connection_->execute(batch, {})), 1);
     EXPECT_EQ(batch[1].observed, kWordA);
     EXPECT_EQ(batch[5].observed, kWordA);
