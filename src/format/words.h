@@ -161,8 +161,22 @@ enum InodeWord : uint8_t {
   kLastUseWord = kLaneTableWord,  // Of any other inode.
 };
 
-// The words of a lane's line. The entry count is signed, and the time is 0 if there is none.
+// The words of a lane's line. The version advances by 1 for each name record that is added or
+// removed through the lane. The time is 0 if there is none.
 enum LaneWord : uint8_t { kLaneVersionWord, kLaneTimeWord, kLaneEntryCountWord, kLaneRootWord };
+
+// `entry_count` + 2^32 * `record_count`, modulo 2^64. Only the sum of the kLaneEntryCountWord of
+// all lanes of a directory has a meaning.
+struct LaneCounts {
+  int32_t entry_count = 0;   // The visible entries, minus those of the base directory.
+  int32_t record_count = 0;  // The name records, whiteouts included.
+
+  static LaneCounts decode(uint64_t sum) {
+    const auto entry_count = static_cast<int32_t>(sum);
+    return {entry_count, static_cast<int32_t>((sum - entry_count) >> 32)};
+  }
+  uint64_t encode() const { return (static_cast<uint64_t>(record_count) << 32) + entry_count; }
+};
 
 // {subdirectory count: 31, height: 4, page: 29}. Both parts change rarely, so stat can validate it.
 struct LaneRoot {

@@ -143,7 +143,10 @@ Result<void> CheckPass::check_inode(InodeNumber number, const InodeFacts& facts)
     lost_whiteout_count_ -= base.entry_count + facts.entry_count;
     return {};
   }
-  if (static_cast<int64_t>(facts.lane_entry_count) != facts.entry_count ||
+  const auto counts = LaneCounts::decode(facts.lane_entry_count);
+  // Format 1, which needs `convert_record_`, has no record count.
+  if (counts.entry_count != facts.entry_count ||
+      (!convert_record_ && counts.record_count != facts.name_record_count) ||
       extract_bits(facts.lane_subdirectory_count - facts.subdirectory_count, 0,
                    LaneRoot::kSubdirectoryBits) != 0) {
     return make_error(EIO, "the counts of its lanes do not match its entries");

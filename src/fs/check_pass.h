@@ -47,6 +47,7 @@ class CheckPass {
     int64_t name_count = 0;
     InodeNumber naming_directory{};
     int64_t entry_count = 0;
+    int64_t name_record_count = 0;
     int64_t subdirectory_count = 0;
     uint64_t lane_entry_count = 0;
     uint64_t lane_subdirectory_count = 0;

@@ -110,6 +110,7 @@ Result<void> CheckPass::account_entry(SlotIndex slot, uint64_t value,
 Result<void> CheckPass::account_name(const DecodedName& name, RecordReference reference) {
   const NameRecord& record = name.record;
   names_.push_back({record, reference});
+  ++inodes_[record.parent].name_record_count;
   const auto count_name = [&](InodeNumber inode, uint32_t type, int count) {
     if (has_inode_facts(inode, type)) inodes_[inode].name_count += count;
     InodeFacts& parent = inodes_[record.parent];

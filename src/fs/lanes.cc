@@ -62,6 +62,12 @@ Result<std::span<const LaneTableEntry>> refresh_lanes(Context& context, const In
   return lanes;
 }
 
+Result<void> add_to_lane_word(Context& context, const Lane& lane, LaneWord word, uint64_t addend) {
+  if (addend == 0) return {};
+  const PoolOffset address = get_lane_word(context.layout, lane.line, word);
+  return context.txn.store(address, TRY(context.txn.load(address)) + addend);
+}
+
 }  // namespace
 
 Result<std::span<const LaneTableEntry>> load_lanes(Context& context, const Inode& directory) {
@@ -95,7 +101,6 @@ Result<Lane> enter_lane(Context& context, Inode& directory) {
   if (txn.get_channel().is_remote()) txn.prefetch(version_word, kWordsPerLine);
   const Lane lane{
       line, LaneVersion::make(index, TRY(decode_lane_version(TRY(txn.load(version_word)))) + 1)};
-  TRY(txn.store(version_word, lane.version.get_version()));
   const PoolOffset time_word = get_lane_word(context.layout, lane.line, kLaneTimeWord);
   context.observe_change_time(static_cast<Timestamp>(TRY(txn.load(time_word))));
   TRY(txn.store(time_word, context.get_time()));
@@ -105,10 +110,7 @@ Result<Lane> enter_lane(Context& context, Inode& directory) {
 Result<void> add_to_counts(Context& context, const Lane& lane, int entry_count,
                            int subdirectory_count) {
   Transaction& txn = context.txn;
-  if (entry_count != 0) {
-    const PoolOffset address = get_lane_word(context.layout, lane.line, kLaneEntryCountWord);
-    TRY(txn.store(address, TRY(txn.load(address)) + entry_count));
-  }
+  TRY(add_to_lane_word(context, lane, kLaneEntryCountWord, LaneCounts{entry_count, 0}.encode()));
   if (subdirectory_count != 0) {
     const PoolOffset address = get_lane_word(context.layout, lane.line, kLaneRootWord);
     auto root = LaneRoot::decode(TRY(txn.load(address)));
@@ -116,6 +118,13 @@ Result<void> add_to_counts(Context& context, const Lane& lane, int entry_count,
     TRY(txn.store(address, root.encode()));
   }
   return {};
+}
+
+Result<void> count_record_changes(Context& context, const Lane& lane, int added_count,
+                                  int removed_count) {
+  TRY(add_to_lane_word(context, lane, kLaneVersionWord, added_count + removed_count));
+  return add_to_lane_word(context, lane, kLaneEntryCountWord,
+                          LaneCounts{0, added_count - removed_count}.encode());
 }
 
 Result<void> require_unchanged_permissions(Context& context, const Inode& directory) {
@@ -135,7 +144,7 @@ Result<void> require_removable_directory(Context& context, const Inode& director
   for (const LaneTableEntry& lane : lanes) {
     entry_count += TRY(txn.load(get_lane_word(context.layout, lane.line, kLaneEntryCountWord)));
   }
-  if (entry_count != 0) return make_error(ENOTEMPTY);
+  if (LaneCounts::decode(entry_count).entry_count != 0) return make_error(ENOTEMPTY);
   for (const LaneTableEntry& lane : lanes) {
     TRY(txn.list(get_lane_word(context.layout, lane.line, kLaneTimeWord)));
   }

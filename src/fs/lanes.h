@@ -29,6 +29,10 @@ Result<void> store_lanes(Context& context, const Inode& directory,
 Result<Lane> enter_lane(Context& context, Inode& directory);
 Result<void> add_to_counts(Context& context, const Lane& lane, int entry_count,
                            int subdirectory_count);
+// Advances the lane's version and record count. A listing derives from them how many name records
+// it must find, so every addition and removal of one is counted.
+Result<void> count_record_changes(Context& context, const Lane& lane, int added_count,
+                                  int removed_count);
 
 // For a commit that depends on `directory`'s permissions but changes none of its entries: lists a
 // word that every change of those permissions lists (R2).

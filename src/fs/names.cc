@@ -44,6 +44,7 @@ Result<void> write_name_record(Context& context, const Lane& lane, Name& name) {
 
 // The new record takes over the slots of a previous one.
 Result<void> store_name(Context& context, const Lane& lane, Name& name) {
+  TRY(count_record_changes(context, lane, 1, name.entry.is_present ? 1 : 0));
   if (name.entry.is_present) {
     TRY(retire_record(context.worker, name.entry.reference, name.directory, lane.version));
   } else {
@@ -110,6 +111,7 @@ Result<void> bind_name(Context& context, const Lane& lane, Name& name, const Ino
 Result<void> remove_name(Context& context, const Lane& lane, Name& name) {
   TRY(update_counts(context, lane, name, kNoInode, 0, 0));
   if (TRY(find_base_entry(context, name))) return store_name(context, lane, name);
+  TRY(count_record_changes(context, lane, 0, 1));
   TRY(retire_record(context.worker, name.entry.reference, name.directory, lane.version));
   TRY(free_listing_slot(context, name.listing_position));
   return remove_entry(context.txn, name.entry);
@@ -129,6 +131,7 @@ Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
   target.type = source.type;
   target.serial_number = source.serial_number;
   target.listing_position = source.listing_position;
+  TRY(count_record_changes(context, target_lane, 1, 1));
   TRY(write_name_record(context, target_lane, target));
   TRY(retire_record(context.worker, source.entry.reference, source.directory, source_lane.version));
   return remove_entry(context.txn, source.entry);

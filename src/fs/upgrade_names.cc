@@ -58,8 +58,24 @@ Result<uint32_t> load_serial_number(Transaction& txn, InodeNumber inode) {
   return TRY(decode_inode(txn.get_layout(), entry.record)).record.get_serial_number();
 }
 
-// The name keeps its table slot, its listing slot and its birth, so no lane changes. No listing is
-// in progress, so the old record is freed without passing through a retire ring.
+// Format 1 has no record count. Adds 1 to that of the lane whose tree has the leaf `page`.
+Result<void> count_name_record(Transaction& txn, uint32_t page) {
+  const Layout& layout = txn.get_layout();
+  for (uint32_t height = 1; height <= kMaxListingHeight; ++height) {
+    const auto header =
+        PageHeader::decode(TRY(txn.load(TRY(locate_unit(layout, Heap::kPage, page)))));
+    if (header.is_root) {
+      const PoolOffset address = get_word_address(
+          TRY(locate_unit(layout, Heap::kLine, header.parent)), kLaneEntryCountWord);
+      return txn.store(address, TRY(txn.load(address)) + LaneCounts{.record_count = 1}.encode());
+    }
+    page = header.parent;
+  }
+  return make_error(EIO, "listing page {} has an invalid parent", page);
+}
+
+// The name keeps its table slot, its listing slot and its birth. No listing is in progress, so the
+// old record is freed without passing through a retire ring.
 Result<void> rewrite_name(Worker& worker, const Version1Name& name) {
   Transaction& txn = worker.txn;
   TableEntry entry = TRY(load_entry_at(txn, name.slot));
@@ -71,6 +87,7 @@ Result<void> rewrite_name(Worker& worker, const Version1Name& name) {
   TRY(worker.allocator->free_record(entry.reference));
   const PoolOffset page = TRY(locate_unit(txn.get_layout(), Heap::kPage, record.listing_page));
   TRY(txn.store(get_page_slot(page, record.listing_slot), kHasRecord | reference.get_value()));
+  TRY(count_name_record(txn, record.listing_page));
   return store_entry(txn, entry, reference, bytes);
 }
 
