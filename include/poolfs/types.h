@@ -33,6 +33,7 @@ inline constexpr size_t kMaxAtomicWriteSize = size_t{1} << 20;
 inline constexpr size_t kMaxAncestorCount = 2048;
 inline constexpr uint32_t kMaxLinkCount = (uint32_t{1} << 31) - 1;
 inline constexpr uint32_t kMaxHostCount = 1024;
+inline constexpr uint32_t kMaxCacheTreeCount = 65535;
 inline constexpr uint64_t kBlockSize = 4096;
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 43;
 
@@ -75,8 +76,12 @@ struct Attributes {
   Timestamp last_use_time = 0;
   // Changes with every change of a file's content, and never returns to an earlier value.
   uint64_t content_version = 0;
-  bool is_sealed = false;  // Content and attributes never change.
-  bool is_pinned = false;  // A directory whose name, mode and owner never change.
+  bool is_sealed = false;     // Content and attributes never change.
+  bool is_pinned = false;     // A directory whose name, mode and owner never change.
+  bool is_immutable = false;  // A regular file whose size and bytes never change.
+  // The index of a directory's cache tree, or 0. Any other inode has the index that its directory
+  // had when it was created there or renamed there.
+  uint16_t cache_tree = 0;
 };
 
 // The fields that are set change in one atomic step.

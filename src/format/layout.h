@@ -114,6 +114,8 @@ class Layout {
     return get_word_address(global_words_, index);
   }
   PoolOffset get_directory_move_word() const { return get_global_word(0); }
+  // The cache tree index that was tried last. Creating or removing a tree lists it.
+  PoolOffset get_cache_tree_word() const { return get_global_word(6); }
 
   // Two words per host: its record, then the count of hazard slots that may be in use.
   PoolOffset get_host_word(HostIndex host) const {

@@ -77,7 +77,8 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
   if (record.kind != RecordKind::kInode || !is_valid_type(record.mode) ||
       record.size > (S_ISLNK(record.mode) ? kMaxSymlinkLength : kMaxFileSize) ||
       record.line >= layout.get_unit_count(Heap::kLine) ||
-      (record.has_flag(kRestamping) && !S_ISDIR(record.mode))) {
+      (record.has_flag(kRestamping) && !S_ISDIR(record.mode)) ||
+      (record.has_flag(kImmutable) && !S_ISREG(record.mode) && !S_ISDIR(record.mode))) {
     return make_error(EIO, "the record of inode {} is invalid", to_integer(record.number));
   }
   return DecodedInode{
@@ -127,6 +128,14 @@ Result<std::span<const LockEntry>> decode_locks(const Layout& layout,
     }
   }
   return locks;
+}
+
+Result<CacheTreeRecord> decode_cache_tree(std::span<const std::byte> bytes) {
+  const uint64_t index = to_integer(TRY(decode_key(bytes)).owner);
+  if (index == 0 || index > kMaxCacheTreeCount) {
+    return make_error(EIO, "a cache tree has the invalid index {}", index);
+  }
+  return view_as_array<CacheTreeRecord>(bytes).front();
 }
 
 }  // namespace poolfs

@@ -2,6 +2,8 @@
 // into it. They fail with EIO on anything that a correct host cannot have written.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <string_view>
 
 #include "format/words.h"
@@ -18,7 +20,7 @@ constexpr uint32_t get_base_serial_number(InodeNumber inode) {
 
 // {layout revision: 4, key kind: 4}. Only the key kind is hashed, so a record of a new revision
 // takes the table slot of the record that it replaces.
-enum class RecordKind : uint8_t { kInode = 0x01, kName = 0x12, kLocks = 0x03 };
+enum class RecordKind : uint8_t { kInode = 0x01, kName = 0x12, kLocks = 0x03, kCacheTree = 0x05 };
 
 constexpr uint64_t get_key_kind(RecordKind kind) {
   return extract_bits(static_cast<uint64_t>(kind), 0, 4);
@@ -69,7 +71,8 @@ enum InodeFlag : uint8_t {
   kHasExcessBlocks = 8,  // Blocks beyond the size await reclamation.
   kDeleting = 16,        // No host has it open, and it is being freed in steps.
   kDeleted = 32,         // The permanent whiteout of a base inode. It owns no line.
-  // 64 and 128 are reserved: see docs/format.md.
+  kImmutable = 64,       // Of a regular file: its size and bytes never change.
+  // 128 is reserved: see docs/format.md.
 };
 
 // Followed by the root of the extent tree. Bytes of a block that lie beyond `size` are undefined.
@@ -80,7 +83,7 @@ struct InodeRecord {
   uint8_t flags = 0;
   uint8_t tree_height = 0;  // 0 if the root is a leaf.
   uint16_t mode = 0;
-  uint16_t reserved_cache_tree = 0;
+  uint16_t cache_tree = 0;  // See Attributes::cache_tree.
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint32_t link_count = 0;  // 1 for a directory that has a name.
@@ -100,6 +103,7 @@ struct InodeRecord {
   void set_flag(InodeFlag flag, bool is_set = true) {
     flags = static_cast<uint8_t>(is_set ? flags | flag : flags & ~flag);
   }
+  bool is_immutable() const { return S_ISREG(mode) && has_flag(kImmutable); }
   bool is_orphan() const { return link_count == 0 && !has_flag(kDeleted); }
   bool needs_reclamation() const { return is_orphan() || has_flag(kHasExcessBlocks); }
 };
@@ -195,5 +199,19 @@ static_assert(sizeof(LockEntry) == 48 && offsetof(LockEntry, host) == 40);
 
 Result<std::span<const LockEntry>> decode_locks(const Layout& layout,
                                                 std::span<const std::byte> bytes);
+
+// Reserves the index of a cache tree.
+struct CacheTreeRecord {
+  uint64_t index = 0;
+  RecordKind kind = RecordKind::kCacheTree;
+  uint8_t name_length = 0;
+  std::array<uint8_t, 2> unused{};
+  uint32_t reserved_checksum = 0;
+  InodeNumber root{};
+  uint64_t reserved_budget = 0;
+};
+static_assert(sizeof(CacheTreeRecord) == kKeyNameOffset && offsetof(CacheTreeRecord, root) == 16);
+
+Result<CacheTreeRecord> decode_cache_tree(std::span<const std::byte> bytes);
 
 }  // namespace poolfs

@@ -160,6 +160,7 @@ Result<void> CheckPass::check_inode(InodeNumber number, const InodeFacts& facts)
       (facts.naming_directory != kNoInode ? facts.naming_directory : base.parent)) {
     return make_error(EIO, "its parent {} does not have its name", to_integer(record.parent));
   }
+  TRY(check_directory_tree(record));
   return check_reachable(number);
 }
 

@@ -118,6 +118,11 @@ class CheckPass {
   Result<void> check_name(const NameFacts& name, bool is_listed);
   Result<void> check_file_links();
 
+  // check_cache_trees.cc
+  uint16_t get_cache_tree(InodeNumber directory) const;
+  Result<void> check_directory_tree(const InodeRecord& directory) const;
+  Result<void> check_cache_tree_roots() const;
+
   Channel& channel_;
   const Layout& layout_;
   const ImageReader& image_;
@@ -132,6 +137,7 @@ class CheckPass {
   int64_t lost_whiteout_count_ = 0;
 
   std::unordered_map<InodeNumber, InodeFacts> inodes_;
+  std::unordered_map<uint16_t, InodeNumber> cache_tree_roots_;
   std::vector<NameFacts> names_;
   std::vector<FileFacts> files_;
   std::vector<FileFacts> file_names_;

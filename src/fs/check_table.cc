@@ -18,6 +18,9 @@ std::string describe_entry(SlotIndex slot, std::span<const std::byte> record) {
     return fmt::format("entry {:?} of directory {} ({})", key->name, to_integer(key->owner),
                        slot_text);
   }
+  if (key->kind == RecordKind::kCacheTree) {
+    return fmt::format("cache tree {} ({})", to_integer(key->owner), slot_text);
+  }
   return fmt::format("{}inode {} ({})", key->kind == RecordKind::kLocks ? "locks of " : "",
                      to_integer(key->owner), slot_text);
 }
@@ -81,6 +84,8 @@ Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
     TRY(decode_name(record));
   } else if (key.kind == RecordKind::kLocks) {
     TRY(decode_locks(layout_, record));
+  } else if (key.kind == RecordKind::kCacheTree) {
+    TRY(decode_cache_tree(record));
   } else {
     TRY(decode_inode(layout_, record));
   }
@@ -103,6 +108,10 @@ Result<void> CheckPass::account_entry(SlotIndex slot, uint64_t value,
   }
   TRY(ledger_.claim_record(reference, &HeapAccount::live));
   if (key.kind == RecordKind::kName) return account_name(TRY(decode_name(record)), reference);
+  if (key.kind == RecordKind::kCacheTree) {
+    const CacheTreeRecord tree = TRY(decode_cache_tree(record));
+    cache_tree_roots_[tree.index] = tree.root;
+  }
   if (key.name.starts_with('\0')) slots_to_reclaim_.push_back(slot);
   return {};
 }

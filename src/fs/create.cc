@@ -51,6 +51,7 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_
     mode &= ~S_ISGID;
   }
   Inode inode = create_inode(context, mode, gid);
+  inode.record.cache_tree = directory.record.cache_tree;
   if (inode.is_directory()) inode.record.parent = directory.record.number;
   return inode;
 }

@@ -38,7 +38,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
   return transfer_in_parts(data.size(), [&](size_t start, size_t size) {
     VersionChange change;
     const auto write_part = [&](Context& context, BlockRange& blocks) -> Result<size_t> {
-      Inode inode = TRY(load_open_file(context, file));
+      Inode inode = TRY(load_mutable_file(context, file));
       if (context.worker.channel.is_remote()) prefetch_times(context, inode);
       if (required_size && *required_size + start != inode.record.size) {
         return make_error(ECANCELED);
@@ -61,7 +61,7 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
   while (offset < end) {
     VersionChange change;
     offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
-      Inode inode = TRY(load_open_file(context, file));
+      Inode inode = TRY(load_mutable_file(context, file));
       // Another host's mapping may still store into the pages that it has of this range.
       const auto claimer = TRY(find_mapping_host(context, file.get_inode_number()));
       const bool is_mapped_elsewhere = claimer && *claimer != context.host.get_index();
@@ -129,7 +129,7 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   state_->advance_version(reservation);
   VersionChange change;
   TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
-    Inode inode = TRY(load_open_file(context, *state_));
+    Inode inode = TRY(load_mutable_file(context, *state_));
     if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
     change = TRY(store_changed_inode(context, inode));
     return 0;

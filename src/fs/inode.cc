@@ -214,7 +214,9 @@ Attributes get_partial_attributes(const Inode& inode) {
           .device = record.device,
           .content_version = inode.content_version,
           .is_sealed = inode.is_sealed,
-          .is_pinned = record.has_flag(kPinned)};
+          .is_pinned = record.has_flag(kPinned),
+          .is_immutable = record.is_immutable(),
+          .cache_tree = record.cache_tree};
 }
 
 }  // namespace poolfs

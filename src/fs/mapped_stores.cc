@@ -28,7 +28,7 @@ Result<void> save_stores(OpenFile& file, const Caller& caller, const MappedStore
   if (stores.modified.empty()) return {};
   uint64_t new_version = 0;
   TRY(run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
-    Inode inode = TRY(load_open_file(context, file));
+    Inode inode = TRY(load_mutable_file(context, file));
     const bool is_current = inode.content_version == content_version;
     new_version = content_version;
     // Stores beyond the size are lost, as if they had preceded the truncation.
@@ -63,9 +63,11 @@ Result<void> File::reserve_mapped_range(const Caller& caller, uint64_t offset, u
   }));
   if (offset >= size || length == 0) return {};
   BlockReserver reserver(*state_, caller, &content_version);
-  TRY(reserver.reserve_range(get_block_range(offset, offset + std::min(length, size - offset))));
-  reserver.keep_blocks();
-  return {};
+  auto result =
+      reserver.reserve_range(get_block_range(offset, offset + std::min(length, size - offset)));
+  if (result) reserver.keep_blocks();
+  // The mapping of an immutable file needs no blocks, and must still serve loads.
+  return !result && result.error().code == EPERM ? Result<void>() : result;
 }
 
 Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& stores,

@@ -31,7 +31,9 @@ Result<void> check_open(Context& context, const OpenFile& file, const Inode& ino
   const int read_mask = is_execution ? X_OK : R_OK;
   TRY(check_permission(context.caller, inode,
                        (file.is_readable() ? read_mask : 0) | (modifies ? W_OK : 0)));
-  return modifies ? check_not_running(context, inode) : Result<void>();
+  if (!modifies) return {};
+  TRY(check_mutable(inode));
+  return check_not_running(context, inode);
 }
 
 bool is_truncation(const OpenFile& file, const Inode& inode) {

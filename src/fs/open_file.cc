@@ -5,6 +5,7 @@
 
 #include "fs/last_use.h"
 #include "fs/locks.h"
+#include "fs/permissions.h"
 #include "fs/reserved_blocks.h"
 
 namespace poolfs {
@@ -34,6 +35,12 @@ Result<Inode> load_open_file(Context& context, OpenFile& file) {
   if (!inode) return inode;
   if (!S_ISREG(inode->record.mode)) return make_error(inode->is_directory() ? EISDIR : EINVAL);
   TRY(check_handle_locks(context, file));
+  return inode;
+}
+
+Result<Inode> load_mutable_file(Context& context, OpenFile& file) {
+  auto inode = load_open_file(context, file);
+  if (inode) TRY(check_mutable(*inode));
   return inode;
 }
 

@@ -19,6 +19,11 @@ Result<void> check_not_sealed(const Inode& inode) {
   return {};
 }
 
+Result<void> check_mutable(const Inode& inode) {
+  if (!inode.record.is_immutable()) return {};
+  return make_error(EPERM, "the file is immutable, since it was renamed into a cache tree");
+}
+
 Result<void> check_permission(const Caller& caller, const Inode& inode, int mask) {
   const uint32_t mode = inode.record.mode;
   if ((mask & W_OK) != 0 && (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode))) {

@@ -17,6 +17,8 @@ bool is_in_group(const Caller& caller, uint32_t gid);
 // `mask` is a combination of R_OK, W_OK and X_OK. W_OK on a sealed inode gives EROFS.
 Result<void> check_permission(const Caller& caller, const Inode& inode, int mask);
 Result<void> check_not_sealed(const Inode& inode);
+// Fails with EPERM if the size and bytes of `inode` must not change.
+Result<void> check_mutable(const Inode& inode);
 Result<void> check_may_create(const Caller& caller, const Inode& directory);
 // For removing or renaming the name of `inode` in `directory`.
 Result<void> check_may_remove(const Caller& caller, const Inode& directory, const Inode& inode);

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "fs/ancestors.h"
+#include "fs/cache_trees.h"
 #include "fs/last_use.h"
 #include "fs/names.h"
 #include "fs/permissions.h"
@@ -27,11 +28,10 @@ Result<bool> is_ancestor(Context& context, const Side& side, const Side& other) 
 Result<void> check_may_move(const Caller& caller, const Side& side, const Side& other) {
   if (!side.inode) return {};
   if (side.inode->record.has_flag(kPinned)) return make_error(EBUSY);
+  if (!side.is_directory() || &side.directory == &other.directory) return {};
   // Its ".." changes.
-  if (side.is_directory() && &side.directory != &other.directory) {
-    return check_permission(caller, *side.inode, W_OK);
-  }
-  return {};
+  TRY(check_permission(caller, *side.inode, W_OK));
+  return check_cache_tree_boundary(*side.inode, side.directory, other.directory);
 }
 
 Result<void> check_rename(Context& context, const Side& source, const Inode& source_inode,
@@ -51,13 +51,15 @@ Result<void> check_rename(Context& context, const Side& source, const Inode& sou
 }
 
 // Updates `inode` for its new name in `parent`.
-Result<void> move_inode(Context& context, Inode& inode, InodeNumber parent) {
+Result<void> move_inode(Context& context, Inode& inode, const Inode& parent) {
   if (inode.is_directory()) {
     // Of two moves that would form a cycle, this word lets only one commit. Its stamp also tells
     // the mounts that a directory has a new path.
     TRY(context.txn.list(context.layout.get_directory_move_word()));
     // Listing the record also fails this rename if the directory gets pinned.
-    inode.record.parent = parent;
+    inode.record.parent = parent.record.number;
+    TRY(store_inode(context, inode));
+  } else if (assign_cache_tree(inode, parent)) {
     TRY(store_inode(context, inode));
   }
   TRY(update_change_time(context, inode));
@@ -85,13 +87,16 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
   const Lane target_lane = &source.directory == &target.directory
                                ? source_lane
                                : TRY(enter_lane(context, target.directory));
-  TRY(move_inode(context, source_inode, target.name.directory));
+  TRY(move_inode(context, source_inode, target.directory));
   if (target.inode && mode == RenameMode::kExchange) {
-    TRY(move_inode(context, *target.inode, source.name.directory));
+    TRY(move_inode(context, *target.inode, source.directory));
     TRY(bind_name(context, target_lane, target.name, source_inode));
     return bind_name(context, source_lane, source.name, *target.inode);
   }
-  if (target.inode) TRY(drop_link(context, *target.inode));
+  if (target.inode) {
+    TRY(release_cache_tree(context, *target.inode, target.directory));
+    TRY(drop_link(context, *target.inode));
+  }
   return move_name(context, source_lane, source.name, target_lane, target.name);
 }
 

@@ -182,7 +182,7 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
       TRY(volume.run(caller_, Access::kRead, [&](Context& context) -> Result<uint64_t> {
         const uint64_t count = range.end - range.first;
         return count -
-               std::min<uint64_t>(count, TRY(load_open_file(context, file_)).record.block_count);
+               std::min<uint64_t>(count, TRY(load_mutable_file(context, file_)).record.block_count);
       }));
   const auto has_free_space = [&]() -> Result<bool> {
     const Usage usage =
@@ -200,7 +200,7 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
   uint64_t old_version = 0;
   uint64_t end_block = 0;
   const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
-    inode = TRY(load_open_file(context, file_));
+    inode = TRY(load_mutable_file(context, file_));
     old_version = inode.content_version;
     const BlockRange reserved =
         TRY(reserve_first_hole(context, inode, range, kBlocksPerTransaction));

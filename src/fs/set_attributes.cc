@@ -51,10 +51,9 @@ void change_mode(const Caller& caller, Inode& inode, uint32_t mode) {
 Result<void> change_size(Context& context, Inode& inode, uint64_t size, bool is_open_for_writing) {
   if (inode.is_directory()) return make_error(EISDIR);
   if (!S_ISREG(inode.record.mode)) return make_error(EINVAL);
-  if (!is_open_for_writing) {
-    TRY(check_permission(context.caller, inode, W_OK));
-    TRY(check_not_running(context, inode));
-  }
+  if (!is_open_for_writing) TRY(check_permission(context.caller, inode, W_OK));
+  TRY(check_mutable(inode));
+  if (!is_open_for_writing) TRY(check_not_running(context, inode));
   if (!is_superuser(context.caller)) clear_privilege_bits(context.caller, inode);
   return resize_data(context, inode, size);
 }

@@ -1,4 +1,5 @@
 // unlink and rmdir.
+#include "fs/cache_trees.h"
 #include "fs/last_use.h"
 #include "fs/names.h"
 #include "fs/permissions.h"
@@ -21,6 +22,7 @@ Result<void> remove_child(Volume& volume, const Caller& caller, InodeNumber pare
     prefetch_link_drop(context, name, inode);
     TRY(check_inode(context, inode));
     const Lane lane = TRY(enter_lane(context, directory));
+    TRY(release_cache_tree(context, inode, directory));
     TRY(drop_link(context, inode));
     return remove_name(context, lane, name);
   });

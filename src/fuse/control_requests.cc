@@ -1,4 +1,4 @@
-// The requests of `poolfs pin` and `poolfs prune`, as ioctl.h defines them.
+// The requests of `poolfs cache`, `poolfs pin` and `poolfs prune`, as ioctl.h defines them.
 #include <unistd.h>
 
 #include "fuse/ioctl.h"
@@ -32,6 +32,7 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
   if (request == kConditionalUnlinkIoctl) {
     return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
   }
+  if (request == kCreateCacheTreeIoctl) return file_system.create_cache_tree(caller, directory);
   if (request == kPinIoctl) {
     // A pin binds root too, and for good.
     if (caller.uid != 0 && caller.uid != geteuid()) return make_error(EPERM);
@@ -60,6 +61,7 @@ Reply PoolHandler::run_ioctl(const Call& call) {
           fuse_ioctl_out{},
           TRY(load_entry_state(file_system_, call.caller, directory, get_name(arguments))));
     case kPinIoctl:
+    case kCreateCacheTreeIoctl:
     case kConditionalUnlinkIoctl:
     case kReclaimIoctl:
     case kReclaimOrphansIoctl:

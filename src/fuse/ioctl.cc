@@ -30,6 +30,10 @@ Result<EntryState> get_entry_state(int directory_fd, std::string_view name) {
 
 Result<void> DirectoryControl::pin_directory() { return send_request(kPinIoctl, {}); }
 
+Result<void> DirectoryControl::create_cache_tree() {
+  return send_request(kCreateCacheTreeIoctl, {});
+}
+
 Result<void> DirectoryControl::unlink_if_unchanged(std::string_view name,
                                                    const UnlinkCondition& condition) {
   ControlArguments arguments = TRY(make_arguments(name));

@@ -56,6 +56,7 @@ inline constexpr unsigned kPinIoctl = _IOW(kIoctlType, 7, ControlArguments);
 inline constexpr unsigned kConditionalUnlinkIoctl = _IOW(kIoctlType, 8, ControlArguments);
 inline constexpr unsigned kReclaimIoctl = _IOW(kIoctlType, 9, ControlArguments);
 inline constexpr unsigned kReclaimOrphansIoctl = _IOW(kIoctlType, 10, ControlArguments);
+inline constexpr unsigned kCreateCacheTreeIoctl = _IOW(kIoctlType, 11, ControlArguments);
 
 // FileSystem::get_space_usage() for the pool that holds `directory_fd`.
 Result<SpaceUsage> get_space_usage(int directory_fd);
@@ -69,6 +70,7 @@ class DirectoryControl {
 
   // FileSystem::pin_directory(). Only for root and the daemon's user.
   Result<void> pin_directory();
+  Result<void> create_cache_tree();
   // FileSystem::unlink() with a condition.
   Result<void> unlink_if_unchanged(std::string_view name, const UnlinkCondition& condition);
   // FileSystem::reclaim_space() on the host that serves the directory. Needs permission to create

@@ -162,6 +162,10 @@ std::vector<DamageCase> list_file_damage() {
 std::vector<DamageCase> list_namespace_damage() {
   return {
       {"WrongParent", edit_inode("a/b/c", [](auto& inode) { inode.parent = kRootInode; })},
+      {"UnknownCacheTree", edit_inode("a/b/c", [](auto& inode) { ++inode.cache_tree; })},
+      {"DetachedFromCacheTree", edit_inode("many", [](auto& inode) { inode.cache_tree = 1; })},
+      {"RootOutsideItsCacheTree", edit_inode("a/b", [](auto& inode) { inode.cache_tree = 0; })},
+      {"ImmutableFifo", edit_inode("files/fifo", [](auto& inode) { inode.set_flag(kImmutable); })},
       {"WrongEntryType",
        [](const PoolEditor& pool) {
          pool.get_name("files/empty").type = S_IFIFO >> kTypeShift;

@@ -83,6 +83,7 @@ void create_directories(const TestHost& first, const TestHost& second) {
     REQUIRE(first.make_directory(path));
   }
   REQUIRE(first.pin_directory("pinned"));
+  REQUIRE(first.create_cache_tree("a/b"));
   for (int index = 0; index < 90; ++index) {
     REQUIRE((index % 3 == 0 ? second : first).write_file(fmt::format("many/{}", index), ""));
   }

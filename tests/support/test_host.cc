@@ -94,6 +94,11 @@ Result<void> TestHost::rename(std::string_view source_path, std::string_view tar
                               mode);
 }
 
+Result<void> TestHost::create_cache_tree(std::string_view path) const {
+  if (!find_inode(path)) TRY(make_directory(path));
+  return file_system_->create_cache_tree(caller_, TRY(find_inode(path)));
+}
+
 Result<void> TestHost::pin_directory(std::string_view path) const {
   return file_system_->pin_directory(caller_, TRY(find_inode(path)));
 }
