@@ -146,6 +146,9 @@ struct NameRecord {
 static_assert(sizeof(NameRecord) == 40 && offsetof(NameRecord, kind) == 8 &&
               offsetof(NameRecord, inode) == 16 && offsetof(NameRecord, serial_number) == 32);
 inline constexpr unsigned kTypeShift = 12;
+// If a name record does not fill its unit of the record heap, the unit's last 4 bytes may hold the
+// table slot of the inode. They are not part of the record, and a wrong value only costs time.
+inline constexpr size_t kInodeSlotHintOffset = kSmallRecordSize - sizeof(uint32_t);
 
 struct DecodedName {
   NameRecord record;

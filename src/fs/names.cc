@@ -24,6 +24,10 @@ Result<void> update_counts(Context& context, const Lane& lane, Name& name, Inode
   return add_to_counts(context, lane, entry_count, subdirectory_count);
 }
 
+SlotIndex get_slot_hint(const Inode& inode) {
+  return inode.is_in_overlay() ? inode.entry.slot : SlotIndex{0};
+}
+
 // Writes the record for name.inode, at name.listing_position.
 Result<void> write_name_record(Context& context, const Lane& lane, Name& name) {
   const NameRecord record{.parent = name.directory,
@@ -38,6 +42,11 @@ Result<void> write_name_record(Context& context, const Lane& lane, Name& name) {
       context.txn.build_record({get_bytes(record), std::as_bytes(std::span(name.text))});
   const RecordReference reference =
       TRY(context.get_allocator().write_record(bytes, Priority::kNormal));
+  if (bytes.size() <= kInodeSlotHintOffset) {
+    const auto hint = context.txn.allocate_bytes(sizeof(uint32_t));
+    copy_bytes(get_bytes(static_cast<uint32_t>(name.inode_slot)), hint);
+    context.txn.stage_write(TRY(reference.locate(context.layout)) + kInodeSlotHintOffset, hint);
+  }
   TRY(store_listing_slot(context, name.listing_position, reference));
   return store_entry(context.txn, name.entry, reference, bytes);
 }
@@ -55,7 +64,8 @@ Result<void> store_name(Context& context, const Lane& lane, Name& name) {
 
 }  // namespace
 
-Result<Name> find_name(Context& context, const Inode& directory, std::string_view text) {
+Result<Name> find_name(Context& context, const Inode& directory, std::string_view text,
+                       Lookahead lookahead) {
   TRY(check_permission(context.caller, directory, X_OK));
   if (text.empty()) return make_error(ENOENT);
   if (text.size() > kMaxNameLength) return make_error(ENAMETOOLONG);
@@ -68,7 +78,7 @@ Result<Name> find_name(Context& context, const Inode& directory, std::string_vie
   name.text = text;
   // A directory is copied up with its first overlay entry, but a change needs the guard.
   if (directory.is_in_overlay() || (context.txn.get_worker() && !directory.is_sealed)) {
-    name.entry = TRY(find_entry(context.txn, {RecordKind::kName, name.directory, text}));
+    name.entry = TRY(find_entry(context.txn, {RecordKind::kName, name.directory, text}, lookahead));
   }
   if (name.entry.is_present) {
     const NameRecord record = TRY(decode_name(name.entry.record)).record;
@@ -105,6 +115,7 @@ Result<void> prefetch_name_change(Context& context, const Name& name) {
 Result<void> bind_name(Context& context, const Lane& lane, Name& name, const Inode& inode) {
   TRY(update_counts(context, lane, name, inode.record.number, inode.record.mode & S_IFMT,
                     inode.record.get_serial_number()));
+  name.inode_slot = get_slot_hint(inode);
   return store_name(context, lane, name);
 }
 
@@ -118,7 +129,8 @@ Result<void> remove_name(Context& context, const Lane& lane, Name& name) {
 }
 
 Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
-                       const Lane& target_lane, Name& target) {
+                       const Lane& target_lane, Name& target, const Inode& inode) {
+  target.inode_slot = get_slot_hint(inode);
   if (source.directory != target.directory || target.exists() || target.entry.is_present ||
       TRY(find_base_entry(context, source))) {
     TRY(update_counts(context, target_lane, target, source.inode, source.type,

@@ -12,6 +12,7 @@ struct Name {
   InodeNumber inode = kNoInode;
   uint32_t type = 0;  // The S_IFMT bits.
   uint32_t serial_number = 0;
+  SlotIndex inode_slot{};  // Only for writing the record: see kInodeSlotHintOffset.
   TableEntry entry;
   ListingPosition listing_position;  // If `entry` is present.
 
@@ -21,7 +22,8 @@ struct Name {
 inline bool is_dot_or_dot_dot(std::string_view text) { return text == "." || text == ".."; }
 
 // Checks the search permission and the syntax of `text`, which must not be "." or "..".
-Result<Name> find_name(Context& context, const Inode& directory, std::string_view text);
+Result<Name> find_name(Context& context, const Inode& directory, std::string_view text,
+                       Lookahead lookahead = Lookahead::kMetadata);
 // Fails with ENOENT if the name does not exist.
 Result<Inode> load_named_inode(Context& context, const Name& name);
 // Announces the words that changing or removing `name` will list.
@@ -31,9 +33,9 @@ Result<void> prefetch_name_change(Context& context, const Name& name);
 Result<void> bind_name(Context& context, const Lane& lane, Name& name, const Inode& inode);
 // Leaves a whiteout if the base image has the name.
 Result<void> remove_name(Context& context, const Lane& lane, Name& name);
-// Makes `target` refer to the inode of `source`, and removes `source`.
+// Makes `target` refer to `inode`, which is that of `source`, and removes `source`.
 Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
-                       const Lane& target_lane, Name& target);
+                       const Lane& target_lane, Name& target, const Inode& inode);
 
 // Announces the words that drop_link() will list.
 void prefetch_link_drop(Context& context, const Name& name, const Inode& inode);

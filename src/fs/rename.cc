@@ -97,7 +97,7 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
     TRY(release_cache_tree(context, *target.inode, target.directory));
     TRY(drop_link(context, *target.inode));
   }
-  return move_name(context, source_lane, source.name, target_lane, target.name);
+  return move_name(context, source_lane, source.name, target_lane, target.name, source_inode);
 }
 
 }  // namespace

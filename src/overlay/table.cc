@@ -40,12 +40,15 @@ Result<void> resolve_slots(Transaction& txn, Bucket& bucket) {
 }
 
 // Loads both candidate buckets, and returns the home guard as it was before any slot was loaded.
-Result<Word> load_candidates(Transaction& txn, const KeyHash& hash,
-                             std::array<Bucket, 2>& buckets) {
+// With a `kind`, a remote host also fetches the record that it is looking for.
+Result<Word> load_candidates(Transaction& txn, const KeyHash& hash, std::array<Bucket, 2>& buckets,
+                             std::optional<RecordKind> kind = {}, Lookahead lookahead = {}) {
   const PoolOperation second_load = prepare_load(txn, hash, 1, buckets[1]);
   const std::array loads = {PoolOperation::make_prefetch(second_load.offset, kBucketSize),
                             prepare_load(txn, hash, 0, buckets[0]), second_load};
-  TRY(txn.execute_loads(loads));
+  TRY(kind && txn.get_channel().is_remote()
+          ? scan_with_lookahead(txn, std::span(loads).last<2>(), *kind, hash, lookahead)
+          : txn.execute_loads(loads));
   while (!is_clean(buckets[0].words[0])) {
     TRY(txn.resolve(get_guard(txn, hash), buckets[0].words[0]));
     TRY(txn.execute_loads(loads));
@@ -220,19 +223,22 @@ void prefetch_unique_entry(Transaction& txn, const EntryKey& key) {
   txn.refresh(layout.get_bucket(hash.second_bucket), kWordsPerBucket);
 }
 
-Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key) {
+Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key, Lookahead lookahead) {
   Channel& channel = txn.get_channel();
   TableEntry entry = make_unique_entry(txn.get_layout(), key);
   entry.is_guarded = true;
   const auto hinted_slot = channel.get_attachment().slot_hints.find(entry.hash.hint_hash);
-  if (hinted_slot && TRY(match_slot(txn, key, *hinted_slot, entry))) return entry;
+  if (hinted_slot && txn.has_record_hint(txn.get_layout().get_slot(*hinted_slot)) &&
+      TRY(match_slot(txn, key, *hinted_slot, entry))) {
+    return entry;
+  }
   if (TRY(match_absence_hint(txn, key, entry))) return entry;
 
   const size_t read_set_size = txn.get_read_set_size();
   channel.add_count(Counter::kTableLookups);
   channel.add_count(Counter::kBucketsRead, 2);
   std::array<Bucket, 2> buckets;
-  const Word guard = TRY(load_candidates(txn, entry.hash, buckets));
+  const Word guard = TRY(load_candidates(txn, entry.hash, buckets, key.kind, lookahead));
   for (const Bucket& bucket : buckets) {
     if (TRY(match_bucket(txn, key, bucket, entry))) return entry;
   }

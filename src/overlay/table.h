@@ -10,8 +10,7 @@
 // An attempt must not look up a key that it has inserted.
 #pragma once
 
-#include "overlay/key_hash.h"
-#include "txn/transaction.h"
+#include "overlay/lookahead.h"
 
 namespace poolfs {
 
@@ -28,7 +27,8 @@ struct TableEntry {
 
 // Starts the cache misses of a lookup of `key`.
 void prefetch_entry(Transaction& txn, const EntryKey& key);
-Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key);
+Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key,
+                              Lookahead lookahead = Lookahead::kMetadata);
 // For a key that no other transaction can insert: the number of a new inode.
 TableEntry make_unique_entry(const Layout& layout, const EntryKey& key);
 // Fetches hints with the next batch, from which a later insertion of that key chooses its slot.

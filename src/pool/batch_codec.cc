@@ -1,6 +1,7 @@
 #include "pool/batch_codec.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace poolfs {
 namespace {
@@ -14,7 +15,8 @@ constexpr uint8_t kRequiredFlag = 0x80;
 enum class Observation : uint8_t { kExpected, kOtherWord };
 
 bool has_length(Kind kind) {
-  return kind == Kind::kRead || kind == Kind::kWrite || kind == Kind::kLoad;
+  return kind == Kind::kRead || kind == Kind::kWrite || kind == Kind::kLoad ||
+         kind >= Kind::kDependentRead;
 }
 bool has_output(Kind kind) { return kind == Kind::kRead || kind == Kind::kLoad; }
 bool has_expected(Kind kind) {
@@ -48,6 +50,8 @@ void encode_operation(const PoolOperation& operation, FrameWriter& writer) {
   if (has_desired(kind)) writer.append_value(operation.desired);
   if (kind == Kind::kWrite) {
     writer.append_bytes({static_cast<const std::byte*>(operation.input), operation.length});
+  } else if (operation.is_dependent()) {
+    writer.append_bytes({static_cast<const std::byte*>(operation.input), sizeof(Dependency)});
   }
 }
 
@@ -56,7 +60,8 @@ Result<void> decode_operation(FrameReader& reader, PoolOperation& operation) {
   const auto kind = static_cast<Kind>(opcode & ~kRequiredFlag);
   operation.kind = kind;
   operation.is_required = (opcode & kRequiredFlag) != 0;
-  if (kind > Kind::kFence || (operation.is_required && !has_required_flag(kind))) {
+  if (kind > Kind::kDependentLoad || kind == Kind::kPrefetch ||
+      (operation.is_required && !has_required_flag(kind))) {
     return make_error(EPROTO, "unknown opcode {}", opcode);
   }
   if (kind == Kind::kFence) return {};
@@ -71,7 +76,43 @@ Result<void> decode_operation(FrameReader& reader, PoolOperation& operation) {
   if (has_expected(kind)) operation.expected = TRY(reader.read_value<Word>());
   if (has_desired(kind)) operation.desired = TRY(reader.read_value<Word>());
   if (kind == Kind::kWrite) operation.input = TRY(reader.read_bytes(operation.length)).data();
+  if (operation.is_dependent()) operation.input = TRY(reader.read_bytes(sizeof(Dependency))).data();
   return {};
+}
+
+void encode_dependent_output(const PoolOperation& operation, FrameWriter& writer) {
+  const Region range = operation.get_resolved_range();
+  writer.append_varint(range.size);
+  if (range.size == 0) return;
+  writer.append_varint(to_integer(range.offset));
+  writer.append_bytes({static_cast<const std::byte*>(operation.output), range.size});
+}
+
+Result<void> decode_dependent_output(FrameReader& reader, PoolOperation& operation) {
+  Region range{.size = TRY(reader.read_varint())};
+  if (range.size > operation.length) {
+    return make_error(EPROTO, "a dependent read of at most {} bytes returned {}", operation.length,
+                      range.size);
+  }
+  if (range.size != 0) range.offset = PoolOffset{TRY(reader.read_varint())};
+  std::copy_n(TRY(reader.read_bytes(range.size)).data(), range.size,
+              static_cast<std::byte*>(operation.output));
+  operation.set_resolved_range(range);
+  return {};
+}
+
+// The length of a dependent read is not known in advance, so its output cannot be in the response.
+void assign_dependent_outputs(std::span<PoolOperation> batch) {
+  thread_local ByteBuffer outputs;
+  size_t size = 0;
+  for (const PoolOperation& operation : batch)
+    size += operation.is_dependent() ? operation.length : 0;
+  outputs.resize(std::max(outputs.size(), size));
+  std::byte* output = outputs.data();
+  for (PoolOperation& operation : batch) {
+    if (operation.is_dependent())
+      operation.output = std::exchange(output, output + operation.length);
+  }
 }
 
 Result<Word> decode_observed_word(FrameReader& reader, const Word& expected) {
@@ -142,9 +183,12 @@ Result<void> execute_decoded_batch(const PoolMemory& memory, std::span<PoolOpera
     output = output.subspan(operation.length);
   }
 
+  assign_dependent_outputs(batch);
+
   TRY(execute_separated_batches(memory, batch));
 
   for (const PoolOperation& operation : batch) {
+    if (operation.is_dependent()) encode_dependent_output(operation, writer);
     if (!has_expected(operation.kind)) continue;
     const bool is_expected = operation.observed == operation.expected;
     writer.append_value(is_expected ? Observation::kExpected : Observation::kOtherWord);
@@ -172,6 +216,7 @@ Result<size_t> decode_batch_result(const Frame& frame, std::span<PoolOperation> 
                 static_cast<std::byte*>(operation.output));
   }
   for (PoolOperation& operation : batch) {
+    if (operation.is_dependent()) TRY(decode_dependent_output(reader, operation));
     if (!has_expected(operation.kind)) continue;
     operation.observed = TRY(decode_observed_word(reader, operation.expected));
   }

@@ -138,6 +138,11 @@ class BatchExecutor {
       case Kind::kPrefetch:
         prefetch_lines(base_, offset, operation.length);
         return true;
+      case Kind::kDependentRead:
+      case Kind::kDependentLoad:
+        // The caller passes the result of resolve_dependency() in order to run these.
+        operation.set_resolved_range({});
+        return true;
     }
     return true;
   }

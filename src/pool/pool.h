@@ -9,6 +9,7 @@
 // 4. After a kCompare, a kRaise or a required kCas fails, the rest of the batch skips kWrite,
 //    kStore, kCas and kRaise. Reads, loads and comparisons still run.
 // 5. A backend never executes an operation twice.
+// 6. A backend may skip any dependent operation, so a caller uses them only to save round trips.
 #pragma once
 
 #include <cstddef>
@@ -49,6 +50,39 @@ static_assert(sizeof(Word) == 16);
 inline constexpr size_t kMaxBatchOperations = 8192;
 inline constexpr size_t kMaxBatchBytes = size_t{4} << 20;
 
+// Bits of a 16-byte candidate. They must lie within one of its 64-bit halves.
+struct BitField {
+  uint8_t first_bit = 0;
+  uint8_t bit_count = 0;  // Less than 64.
+};
+
+// How a dependent operation takes its range from the output of an earlier operation of its batch.
+// That output is an array of 16-byte candidates, and the first whose `condition` field equals
+// `expected_value` gives:
+//
+//   offset = the operation's offset + `index` * `index_scale`
+//   length = min(the operation's length, `min_length` + `count` * `count_scale`)
+//
+// The operation is skipped if no candidate matches, or if the range is invalid.
+struct Dependency {
+  uint32_t expected_value = 0;
+  uint16_t index_scale = 0;
+  uint16_t count_scale = 0;
+  uint16_t min_length = 0;
+  // The source is this many operations back, with no kPrefetch in between. If that was skipped,
+  // one of the `alternative_count` operations before it is used.
+  uint16_t source_distance = 0;
+  uint16_t alternative_count = 0;
+  uint16_t first_candidate = 0;
+  uint16_t candidate_count = 1;
+  BitField condition{};
+  BitField index{};  // Without bits, the candidate's own index.
+  BitField count{};
+};
+static_assert(sizeof(Dependency) == 24);
+// Larger values of `alternative_count` and `candidate_count` count as this one.
+inline constexpr size_t kMaxCandidateCount = 16;
+
 struct PoolOperation {
   enum class Kind : uint8_t {
     kRead,      // Copies `length` bytes to `output`.
@@ -61,6 +95,9 @@ struct PoolOperation {
                 // nothing, unless the tags are equal. On success, `observed` equals `expected`.
     kFence,     // Orders earlier stores before later loads.
     kPrefetch,  // A hint that `length` bytes are needed soon. A remote backend does not send it.
+    // Like kRead and kLoad, with a Dependency. get_resolved_range() gives what they accessed.
+    kDependentRead,
+    kDependentLoad,
   };
 
   Kind kind = Kind::kFence;
@@ -73,6 +110,20 @@ struct PoolOperation {
   Word desired{};
   Word observed{};  // Unspecified for a skipped kCas.
 
+  bool is_dependent() const { return kind >= Kind::kDependentRead; }
+  // Of a dependent operation that has run. Empty if it was skipped.
+  Region get_resolved_range() const { return {PoolOffset{observed.value}, observed.tag}; }
+  void set_resolved_range(Region range) { observed = {to_integer(range.offset), range.size}; }
+
+  // `dependency` must outlive the operation.
+  static PoolOperation make_dependent(Kind kind, PoolOffset offset, std::span<std::byte> output,
+                                      const Dependency& dependency) {
+    return {.kind = kind,
+            .length = static_cast<uint32_t>(output.size()),
+            .offset = offset,
+            .output = output.data(),
+            .input = &dependency};
+  }
   static PoolOperation make_read(PoolOffset offset, std::span<std::byte> output) {
     return {.kind = Kind::kRead,
             .length = static_cast<uint32_t>(output.size()),

@@ -3,6 +3,7 @@
 #include <cpuid.h>
 
 #include "pool/batch_executor.h"
+#include "pool/dependent_read.h"
 
 namespace poolfs {
 namespace {
@@ -27,7 +28,13 @@ Result<size_t> PoolMemory::execute(std::span<PoolOperation> batch) const {
   for (const PoolOperation& operation : batch) {
     if (operation.kind == PoolOperation::Kind::kCas) prefetch_for_cas(operation.offset);
   }
-  for (PoolOperation& operation : batch) executor.execute_operation(operation);
+  for (size_t index = 0; index < batch.size(); ++index) {
+    if (batch[index].is_dependent()) {
+      executor.push_back(resolve_dependency(batch, index, get_size()));
+    } else {
+      executor.execute_operation(batch[index]);
+    }
+  }
   if (executor.has_invalid_access()) TRY(validate_batch(batch, get_size()));
   return executor.get_failed_index();
 }

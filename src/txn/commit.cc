@@ -43,8 +43,7 @@ void Transaction::add_copy_hint(PoolOffset guard, PoolOffset offset,
 }
 
 void Transaction::stage_hazard(PoolOffset hazard_slot, InodeNumber inode) {
-  hazard_slot_ = hazard_slot;
-  hazard_inode_ = inode;
+  staged_hazard_ = {hazard_slot, inode};
 }
 
 Result<void> Transaction::validate() {
@@ -56,10 +55,7 @@ Result<void> Transaction::validate() {
 
 // Returns the size of `batch` after the last comparison.
 size_t Transaction::append_commit(auto& batch) {
-  if (hazard_slot_) {
-    batch.push_back(PoolOperation::make_write(*hazard_slot_, get_bytes(hazard_inode_)));
-    batch.push_back(PoolOperation::make_fence());
-  }
+  append_hazard(batch);
   // Comparing a remote host's listed words too finds all stale hints at once, before any mark.
   append_comparisons(batch, hints_ != nullptr);
   const size_t comparison_end = batch.size();
@@ -106,7 +102,7 @@ Result<void> Transaction::commit() {
     entries_.push_back({access.original, access.address, access.value});
     if (memory_ != nullptr) memory_->prefetch_for_cas(access.address);
   }
-  if (entries_.empty() && !hazard_slot_) return validate();
+  if (entries_.empty() && !needs_hazard_store()) return validate();
   if (!entries_.empty() && (!worker_ || entries_.size() > kMaxTransactionWords)) {
     TRY(validate());
     return make_error(EIO, "cannot commit a transaction of {} words", entries_.size());
@@ -114,6 +110,7 @@ Result<void> Transaction::commit() {
 
   std::ranges::sort(entries_, {}, &DescriptorEntry::address);
   auto progress = execute_commit();
+  stored_hazard_ = progress ? staged_hazard_ : Hazard{};
   if (progress) {
     if (*progress == CommitProgress::kComparisonFailed) return make_error(kConflict);
     if (entries_.empty()) return {};

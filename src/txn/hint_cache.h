@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "format/layout.h"
+#include "format/words.h"
 #include "txn/hint_log.h"
 
 namespace poolfs {
@@ -93,6 +93,10 @@ struct HintCache {
   // `word_count` is a power of two, and at least 1,024. The cache takes 136 bytes for each.
   explicit HintCache(size_t word_count)
       : words(word_count, 32), copies(word_count / 4, 256), absences(word_count / 4, 64) {}
+
+  void update_word(PoolOffset address, const Word& word) {
+    is_clean(word) ? words.insert(address, word) : words.erase(address);
+  }
 
   HintMap<PoolOffset, Word> words;
   HintMap<PoolOffset, CopyHint> copies;

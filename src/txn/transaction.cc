@@ -20,10 +20,10 @@ void Transaction::begin_attempt() {
   accesses_.clear();
   staged_writes_.clear();
   prefetches_.clear();
-  fresh_words_.clear();
+  snapshot_.clear_results();
   staged_copies_.clear();
   final_load_.reset();
-  hazard_slot_.reset();
+  staged_hazard_ = {};
   arena_.release();
 }
 
@@ -33,51 +33,37 @@ Result<Transaction::Access*> Transaction::fetch_access(PoolOffset address) {
   return &add_access(address, TRY(load_word(channel_, address)));
 }
 
-const Transaction::FreshWord* Transaction::find_fresh_word(PoolOffset address) const {
-  const auto fresh = std::ranges::find(fresh_words_, address, &FreshWord::address);
-  return fresh == fresh_words_.end() ? nullptr : &*fresh;
-}
-
 Result<Word> Transaction::fetch_remote_word(PoolOffset address) {
-  const bool awaits_refresh =
-      std::ranges::any_of(prefetches_, [address](const PoolOperation& load) {
-        return load.offset <= address && address < load.offset + load.length;
-      });
-  if (awaits_refresh) {
-    TRY(fetch_prefetches());
-  } else if (find_fresh_word(address) == nullptr) {
-    if (const auto hint = hints_->words.find(address)) {
-      is_validated_ = false;
-      return *hint;
+  if (snapshot_.find_word(address) == nullptr) {
+    const bool awaits_refresh =
+        std::ranges::any_of(prefetches_, [address](const PoolOperation& load) {
+          return load.offset <= address && address < load.offset + load.length;
+        });
+    if (!awaits_refresh) {
+      if (const auto hint = hints_->words.find(address)) {
+        is_validated_ = false;
+        return *hint;
+      }
+      refresh(address);
     }
-    refresh(address);
-    TRY(fetch_prefetches());
+    begin_snapshot();
+    TRY(fetch_snapshot());
   }
-  const FreshWord fresh = *find_fresh_word(address);
-  is_validated_ = is_validated_ && fresh.is_stable;
-  return resolve(address, fresh.word);
+  const Snapshot::LoadedWord loaded = *snapshot_.find_word(address);
+  is_validated_ = is_validated_ && loaded.is_stable;
+  return resolve(address, loaded.word);
 }
 
-// Loads every prefetched word twice, so that one batch both fetches and validates it.
-Result<void> Transaction::fetch_prefetches() {
-  const size_t load_count = prefetches_.size();
-  batch_.clear();
-  for (const PoolOperation& load : prefetches_) {
-    batch_.push_back(
-        PoolOperation::make_load(load.offset, allocate_words(load.length / kWordSize)));
-  }
-  append_prefetches();
-  TRY(finish_read_batch());
-  for (size_t load_index = 0; load_index < load_count; ++load_index) {
-    const PoolOperation& load = batch_[load_index];
-    const auto* first_copy = static_cast<const Word*>(load.output);
-    const auto* second_copy = static_cast<const Word*>(batch_[load_count + load_index].output);
-    for (size_t index = 0; index < load.length / kWordSize; ++index) {
-      fresh_words_.push_back({second_copy[index], get_word_address(load.offset, index),
-                              first_copy[index] == second_copy[index]});
-    }
-  }
-  return {};
+Snapshot& Transaction::begin_snapshot() {
+  snapshot_.clear_steps();
+  for (const PoolOperation& load : prefetches_) snapshot_.add_words(load);
+  prefetches_.clear();
+  return snapshot_;
+}
+
+Result<void> Transaction::fetch_snapshot() {
+  snapshot_.build_batch(batch_);
+  return finish_read_batch(true);
 }
 
 Result<Word> Transaction::resolve(PoolOffset address, const Word& word) {
@@ -88,16 +74,21 @@ Result<Word> Transaction::resolve(PoolOffset address, const Word& word) {
 
 Result<uint64_t> Transaction::peek(PoolOffset address) {
   // A fetched copy is as recent as the read set only if no word of that changed during the fetch.
-  if (const FreshWord* fresh = find_fresh_word(address); fresh != nullptr && is_validated_) {
-    return TRY(resolve(address, fresh->word)).value;
+  if (const auto* loaded = snapshot_.find_word(address); loaded != nullptr && is_validated_) {
+    return TRY(resolve(address, loaded->word)).value;
   }
   is_validated_ = false;
   return TRY(load_word(channel_, address)).value;
 }
 
 Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t word_count) {
-  is_validated_ = false;
   const std::span<Word> words = allocate_words(word_count);
+  for (uint32_t index = 0; index < word_count && is_validated_; ++index) {
+    const auto* loaded = snapshot_.find_word(get_word_address(address, index));
+    is_validated_ = loaded != nullptr && loaded->is_stable;
+    if (is_validated_) words[index] = loaded->word;
+  }
+  if (is_validated_) return words;
   if (hints_ != nullptr) {
     prefetches_.push_back(PoolOperation::make_load(address, words));
   } else {
@@ -113,7 +104,8 @@ void Transaction::store_private(PoolOffset address, const Word& original, uint64
 }
 
 Result<void> Transaction::observe(PoolOffset address, const Word& word) {
-  is_validated_ = false;
+  const auto* loaded = snapshot_.find_word(address);
+  is_validated_ = is_validated_ && loaded != nullptr && loaded->is_stable && loaded->word == word;
   return observe_guard(address, word);
 }
 
@@ -150,26 +142,32 @@ void Transaction::append_prefetches() {
 
 void Transaction::update_hints() {
   if (hints_ == nullptr) return;
-  const auto update_hint = [this](PoolOffset address, const Word& word) {
-    is_clean(word) ? hints_->words.insert(address, word) : hints_->words.erase(address);
-  };
-  for (const PoolOperation& load : std::exchange(prefetches_, {})) {
+  for (const PoolOperation& load : prefetches_) {
     for (size_t index = 0; index < load.length / kWordSize; ++index) {
-      update_hint(get_word_address(load.offset, index), static_cast<Word*>(load.output)[index]);
+      hints_->update_word(get_word_address(load.offset, index),
+                          static_cast<Word*>(load.output)[index]);
     }
   }
+  prefetches_.clear();
   for (const PoolOperation& operation : batch_) {
-    if (operation.kind == PoolOperation::Kind::kCompare) {
-      update_hint(operation.offset, operation.observed);
+    if (operation.kind == PoolOperation::Kind::kCompare &&
+        operation.observed != operation.expected) {
+      hints_->update_word(operation.offset, operation.observed);
     }
   }
 }
 
 // Sends `batch_`, which includes the prefetches, followed by a comparison of the whole read set.
-Result<void> Transaction::finish_read_batch() {
+Result<void> Transaction::finish_read_batch(bool has_snapshot) {
+  const bool stores_hazard = needs_hazard_store();
+  append_hazard(batch_);
   append_comparisons(batch_, true);
-  fresh_words_.clear();
-  const size_t failed_index = TRY(channel_.execute(batch_));
+  snapshot_.clear_results();
+  if (stores_hazard) stored_hazard_ = {};
+  const size_t failed_index =
+      TRY(stores_hazard ? channel_.execute_writes(batch_) : channel_.execute(batch_));
+  if (stores_hazard) stored_hazard_ = staged_hazard_;
+  if (has_snapshot) snapshot_.collect_results(batch_, *hints_);
   update_hints();
   is_validated_ = failed_index == batch_.size();
   if (!is_validated_) return make_error(kConflict);
@@ -189,11 +187,21 @@ Result<void> Transaction::execute_loads(std::span<const PoolOperation> loads) {
 Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
                                                 std::span<const PoolOperation> reads) {
   const Word guard_word = TRY(load_original(guard));
-  batch_.assign(reads.begin(), reads.end());
   if (hints_ != nullptr) {
+    batch_.clear();
+    for (const PoolOperation& read : reads) {
+      const std::span output(static_cast<std::byte*>(read.output), read.length);
+      auto prefix = snapshot_.find_bytes(guard, guard_word, read.offset);
+      prefix = prefix.first(std::min(prefix.size(), output.size()));
+      const std::span<std::byte> remainder = copy_bytes(prefix, output);
+      if (remainder.empty()) continue;
+      batch_.push_back(PoolOperation::make_read(read.offset + prefix.size(), remainder));
+    }
+    if (batch_.empty()) return {};
     append_prefetches();
     return finish_read_batch();
   }
+  batch_.assign(reads.begin(), reads.end());
   batch_.push_back(PoolOperation::make_compare(guard, guard_word));
   if (TRY(channel_.execute(batch_)) != batch_.size()) return make_error(kConflict);
   if (accesses_.size() == 1) is_validated_ = true;
@@ -206,6 +214,14 @@ std::optional<CopyHint> Transaction::find_copy_hint(PoolOffset guard, const Word
   auto hint = hints_->copies.find(offset);
   if (hint && (hint->guard_address != guard || hint->guard != guard_word)) hint.reset();
   return hint;
+}
+
+bool Transaction::find_record_hint(PoolOffset slot) {
+  if (find_access(slot) != nullptr) return true;
+  const auto word = hints_->words.find(slot);
+  if (!word) return false;
+  const auto offset = RecordReference(word->value).locate(get_layout());
+  return offset && find_copy_hint(slot, *word, *offset);
 }
 
 Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, PoolOffset offset,

@@ -15,6 +15,7 @@
 #include <memory_resource>
 
 #include "txn/protocol.h"
+#include "txn/snapshot.h"
 
 namespace poolfs {
 
@@ -122,6 +123,13 @@ class Transaction {
   // copy_record().
   Result<void> fetch_records(std::span<const PoolOffset> guards);
 
+  // False if copying the record of `slot` would take a remote host a round trip.
+  bool has_record_hint(PoolOffset slot) { return hints_ == nullptr || find_record_hint(slot); }
+  // For a remote host. The caller adds steps to the snapshot, and then fetches it. Until the next
+  // batch, an attempt that uses only its words and bytes needs no further validation.
+  Snapshot& begin_snapshot();
+  Result<void> fetch_snapshot();
+
   // `bytes` must outlive the attempt.
   void stage_write(PoolOffset offset, std::span<const std::byte> bytes);
   // Remembers that the staged `bytes` will be reachable from the listed word `guard`.
@@ -134,7 +142,10 @@ class Transaction {
   Result<void> validate();
   Result<void> commit();
   Result<void> back_off();
-  void reset_conflict_count() { conflict_count_ = 0; }
+  void begin_operation() {
+    conflict_count_ = 0;
+    stored_hazard_ = {};
+  }
   // True if the previous attempt was rolled back, which may have restamped its listed words.
   bool take_rollback() { return std::exchange(was_rolled_back_, false); }
 
@@ -158,15 +169,15 @@ class Transaction {
     std::span<const std::byte> bytes;
   };
 
+  struct Hazard {
+    PoolOffset slot{};
+    InodeNumber inode{};
+
+    bool operator==(const Hazard&) const = default;
+  };
+
   // How far the batch of a commit got.
   enum class CommitProgress { kComparisonFailed, kCasFailed, kCompleted };
-
-  // A word that the latest batch loaded twice. If it is stable, that batch has validated it.
-  struct FreshWord {
-    Word word;
-    PoolOffset address{};
-    bool is_stable = false;
-  };
 
   // `access_hashes_` has one byte per hash value: 0 if no access has that hash, or else a guess of
   // 1 + its index.
@@ -195,11 +206,10 @@ class Transaction {
   }
   Result<Access*> fetch_access(PoolOffset address);
   Result<Word> fetch_remote_word(PoolOffset address);
-  const FreshWord* find_fresh_word(PoolOffset address) const;
+  bool find_record_hint(PoolOffset slot);
   // Returns a copy that is valid while `guard` holds `guard_word`.
   std::optional<CopyHint> find_copy_hint(PoolOffset guard, const Word& guard_word,
                                          PoolOffset offset) const;
-  Result<void> fetch_prefetches();
   std::span<Word> allocate_words(size_t count);
   void append_prefetches();
   void append_comparisons(auto& batch, bool includes_listed) const {
@@ -212,7 +222,16 @@ class Transaction {
   size_t append_commit(auto& batch);
   Result<CommitProgress> execute_commit();
   void update_hints();
-  Result<void> finish_read_batch();
+  void append_hazard(auto& batch) const {
+    if (!needs_hazard_store()) return;
+    batch.push_back(
+        PoolOperation::make_write(staged_hazard_.slot, get_bytes(staged_hazard_.inode)));
+    batch.push_back(PoolOperation::make_fence());
+  }
+  bool needs_hazard_store() const {
+    return staged_hazard_ != Hazard{} && staged_hazard_ != stored_hazard_;
+  }
+  Result<void> finish_read_batch(bool has_snapshot = false);
   Result<void> resolve_commit(bool is_connection_broken);
   void update_hints_after_commit();
 
@@ -230,13 +249,13 @@ class Transaction {
   std::vector<PoolOperation> batch_;
   std::vector<StagedWrite> staged_writes_;
   std::vector<PoolOperation> prefetches_;
-  std::vector<FreshWord> fresh_words_;
   std::vector<StagedCopy> staged_copies_;
   std::optional<PoolOperation> final_load_;
-  std::optional<PoolOffset> hazard_slot_;
-  InodeNumber hazard_inode_{};
+  Hazard staged_hazard_;
+  Hazard stored_hazard_;  // By any attempt of the current run_transaction.
   alignas(Word) std::array<std::byte, 32768> arena_buffer_;
   std::pmr::monotonic_buffer_resource arena_{arena_buffer_.data(), arena_buffer_.size()};
+  Snapshot snapshot_{get_layout(), arena_};
 };
 
 inline bool is_retryable(const Error& error) {
@@ -247,7 +266,7 @@ inline bool is_retryable(const Error& error) {
 // atomically. If it fails, nothing changes.
 template <typename Body>
 auto run_transaction(Transaction& txn, Body&& body) -> decltype(body()) {
-  for (txn.reset_conflict_count();; TRY(txn.back_off())) {
+  for (txn.begin_operation();; TRY(txn.back_off())) {
     txn.begin_attempt();
     auto result = body();
     if (!result && is_retryable(result.error())) continue;

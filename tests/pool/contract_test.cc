@@ -5,6 +5,7 @@
 #include <limits>
 #include <thread>
 
+#include "common/bits.h"
 #include "pool/mapped_pool.h"
 #include "server/memory_server.h"
 #include "support/result_assertions.h"
@@ -55,6 +56,64 @@ class PoolContractTest : public testing::TestWithParam<std::string> {
   std::shared_ptr<Pool> pool_;
   std::unique_ptr<PoolConnection> connection_;
 };
+
+TEST_P(PoolContractTest, DependentReadsFollowAChainOfPointers) {
+  // The second word has the key 7 in its low byte, and refers to word 3 after kSecond. That word
+  // refers to 5 bytes at offset 9000.
+  const std::string text = "hello world";
+  std::array<Word, 2> candidates{};
+  Word pointer;
+  std::string output(text.size(), '-');
+  const Dependency select_key{.expected_value = 7,
+                              .index_scale = sizeof(Word),
+                              .min_length = sizeof(Word),
+                              .source_distance = 1,
+                              .candidate_count = 2,
+                              .condition = {0, 8},
+                              .index = {8, 8}};
+  const Dependency follow_pointer{
+      .index_scale = 1, .count_scale = 1, .source_distance = 1, .index = {0, 32}, .count = {64, 8}};
+  std::array batch{
+      Operation::make_store(kFirst, {.value = 0x0106}),
+      Operation::make_store(kFirst + 16, {.value = 0x0307}),
+      Operation::make_store(kSecond + 48, {.value = 9000, .tag = 5}),
+      Operation::make_write(PoolOffset{9000}, std::as_bytes(std::span(text))),
+      Operation::make_load(kFirst, candidates),
+      Operation::make_dependent(Operation::Kind::kDependentLoad, kSecond,
+                                get_writable_bytes(pointer), select_key),
+      Operation::make_dependent(Operation::Kind::kDependentRead, {},
+                                std::as_writable_bytes(std::span(output)), follow_pointer)};
+  EXPECT_EQ(REQUIRE(connection_->execute(batch, {})), batch.size());
+  EXPECT_EQ(batch[5].get_resolved_range().offset, kSecond + 48);
+  EXPECT_EQ(batch[6].get_resolved_range().size, 5);
+  EXPECT_EQ(output, "hello------");
+}
+
+TEST_P(PoolContractTest, DependentLoadWithoutAValidRangeIsSkipped) {
+  const Dependency valid{
+      .index_scale = 1, .min_length = 16, .source_distance = 1, .index = {0, 63}};
+  const auto get_resolved_size = [&](uint64_t pointer, const Dependency& dependency) {
+    Word source;
+    Word output;
+    std::array batch{Operation::make_store(kFirst, {.value = pointer}),
+                     Operation::make_load(kFirst, {&source, 1}),
+                     Operation::make_dependent(Operation::Kind::kDependentLoad, {},
+                                               get_writable_bytes(output), dependency)};
+    EXPECT_EQ(REQUIRE(connection_->execute(batch, {})), batch.size());
+    return batch[2].get_resolved_range().size;
+  };
+  EXPECT_EQ(get_resolved_size(kPoolSize - 16, valid), 16);
+  EXPECT_EQ(get_resolved_size(kPoolSize, valid), 0);
+  EXPECT_EQ(get_resolved_size(8, valid), 0);
+  Dependency dependency = valid;
+  dependency.expected_value = 1;
+  EXPECT_EQ(get_resolved_size(16, dependency), 0);
+  for (const uint8_t distance : {0, 2, 3, 255}) {
+    dependency = valid;
+    dependency.source_distance = distance;
+    EXPECT_EQ(get_resolved_size(16, dependency), 0);
+  }
+}
 
 TEST_P(PoolContractTest, OperationsTakeEffectInOrder) {
   std::array<Word, 2> before{kWordB, kWordB};

@@ -75,10 +75,10 @@ TEST_F(RoundTripTest, Lookup) {
   expect_round_trips(
       "lookup miss", 1, [](auto&) {}, [&](auto& name) { look_up_missing(name); });
   expect_round_trips(
-      "first lookup", 4, [&](auto& name) { create_elsewhere(name); },
+      "first lookup", 1, [&](auto& name) { create_elsewhere(name); },
       [&](auto& name) { look_up(name); });
   expect_round_trips(
-      "first lookup with the times", 5, [&](auto& name) { create_elsewhere(name); },
+      "first lookup and stat", 2, [&](auto& name) { create_elsewhere(name); },
       [&](auto& name) {
         look_up(name);
         REQUIRE(host_->get_attributes({}, inode_));

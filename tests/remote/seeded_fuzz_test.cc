@@ -12,17 +12,20 @@ namespace {
 
 ByteBuffer generate_request(std::mt19937_64& random) {
   static const ByteBuffer payload(64, std::byte{1});
+  static constexpr Dependency kDependency{
+      .index_scale = 16, .min_length = 32, .source_distance = 1, .index = {0, 8}};
   std::vector<PoolOperation> batch(random() % 8);
   for (PoolOperation& operation : batch) {
     // Few addresses and values, so that comparisons often succeed, and ranges end at the pool's
     // end.
-    operation = {.kind = static_cast<PoolOperation::Kind>(random() % 8),
+    operation = {.kind = static_cast<PoolOperation::Kind>(random() % 10),
                  .is_required = random() % 2 == 0,
                  .length = static_cast<uint32_t>(random() % 4 * sizeof(Word)),
                  .offset = PoolOffset{kFuzzedPoolSize - random() % 16 * sizeof(Word)},
                  .input = payload.data(),
                  .expected = {.value = random() % 2},
                  .desired = {.value = random() % 2}};
+    if (operation.is_dependent()) operation.input = &kDependency;
   }
   ByteBuffer request;
   REQUIRE(encode_batch(batch, request));

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "pool/dependent_read.h"
+
 namespace poolfs::simulation {
 namespace {
 
@@ -35,7 +37,12 @@ std::string format_word(Word word) { return fmt::format("{:x}/{:x}", word.value,
 bool BatchRunner::run_batch(std::span<PoolOperation> batch, Cursor& cursor,
                             uint64_t max_access_count) {
   for (; cursor.operation_index < batch.size(); ++cursor.operation_index, cursor.byte_index = 0) {
-    PoolOperation& operation = batch[cursor.operation_index];
+    std::optional<PoolOperation> resolved_access;
+    if (batch[cursor.operation_index].is_dependent()) {
+      resolved_access =
+          resolve_dependency(batch, cursor.operation_index, simulator_.get_memory().size());
+    }
+    PoolOperation& operation = resolved_access ? *resolved_access : batch[cursor.operation_index];
     if (is_skipped(operation, cursor.failed_index.has_value())) continue;
     do {
       if (max_access_count-- == 0) return false;

@@ -15,7 +15,7 @@ constexpr uint64_t kMaxNetworkDelaySteps = 8192;
 Result<void> validate_batch(std::span<const PoolOperation> batch, uint64_t pool_size) {
   uint64_t byte_count = 0;
   for (const PoolOperation& operation : batch) {
-    if (operation.kind == Kind::kPrefetch) continue;
+    if (operation.kind == Kind::kPrefetch || operation.is_dependent()) continue;
     const bool is_copy = operation.kind == Kind::kRead || operation.kind == Kind::kWrite;
     const uint64_t offset = to_integer(operation.offset);
     const uint64_t length =
@@ -37,6 +37,8 @@ struct DelayedBatch {
   explicit DelayedBatch(std::span<const PoolOperation> batch)
       : operations(batch.begin(), batch.end()) {
     for (PoolOperation& operation : operations) {
+      // Nobody waits for its result, and its Dependency belongs to the sender.
+      if (operation.is_dependent()) operation.kind = Kind::kPrefetch;
       std::vector<Word>& buffer = buffers.emplace_back(operation.length / sizeof(Word) + 1);
       if (operation.kind == Kind::kWrite) {
         std::copy_n(static_cast<const std::byte*>(operation.input), operation.length,

@@ -1,0 +1,19 @@
+// The dependent reads with which a remote host gets a key's record, and what that leads to, in the
+// batch that scans the key's buckets. They only fill the snapshot and the hints.
+#pragma once
+
+#include "overlay/key_hash.h"
+#include "txn/transaction.h"
+
+namespace poolfs {
+
+enum class Lookahead : uint8_t {
+  kMetadata,  // The record, the inode that it names, and that inode's line.
+  kContent,   // Also the first blocks of that inode.
+};
+
+// Runs `bucket_loads`, which are those of the probe positions 0 and 1 of `hash`.
+Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
+                                 RecordKind kind, const KeyHash& hash, Lookahead lookahead);
+
+}  // namespace poolfs
