@@ -239,12 +239,15 @@ Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
 
 Result<void> FileCache::refresh_size(FileNode& file, const PrepareWait& prepare_wait) {
   const uint64_t change_count = file.copy_size().get_change_count();
+  const bool may_be_truncated = file.may_have_truncating_open();
   const Result<uint64_t> kernel_size = client_.refresh_size(file.node_id, prepare_wait());
   if (!kernel_size) {
     return make_error(ESTALE, "cannot give the kernel a file's new size: {}",
                       describe_error(kernel_size.error()));
   }
   file.update_size([&](CachedSize& size) {
+    // The kernel has discarded the size 0, and takes it from the reply to the OPEN.
+    if (may_be_truncated && size.is_exactly(0)) return;
     // The lookup of the refresh is one change.
     if (size.get_change_count() == change_count + 1) size.supersede(*kernel_size);
   });

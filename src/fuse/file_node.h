@@ -41,6 +41,12 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     update(size_);
   }
 
+  // False if the kernel has processed the reply to every OPEN with O_TRUNC. If it is true although
+  // no such call is in progress, the kernel's size is 0.
+  bool may_have_truncating_open() {
+    return truncating_open_count > 0 || (had_truncating_open && copy_size().is_exactly(0));
+  }
+
   bool has_pages() const { return page_read_count != invalidated_read_count; }
 
   const uint64_t node_id;
@@ -62,8 +68,9 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   uint64_t polled_version = 0;
   uint64_t polled_version_count = 0;
 
-  // The start, and then the end, of the latest OPEN with O_TRUNC.
-  std::atomic<CachedSize::Clock::time_point> truncating_open_time{};
+  // The OPENs with O_TRUNC that are in progress, and whether there has been any.
+  std::atomic<uint32_t> truncating_open_count = 0;
+  std::atomic<bool> had_truncating_open = false;
 
   // Held by a write that the kernel may have computed from its cached size.
   std::mutex append_mutex;
@@ -88,6 +95,24 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::mutex cache_mutex_;
   CachedSize size_;
   Permissions permissions_;
+};
+
+// Counts as an OPEN with O_TRUNC of `file`, which may be null, until it is destroyed.
+class TruncatingOpen {
+ public:
+  explicit TruncatingOpen(FileNode* file) : file_(file) {
+    if (file_ == nullptr) return;
+    ++file_->truncating_open_count;
+    file_->had_truncating_open = true;
+  }
+  TruncatingOpen(const TruncatingOpen&) = delete;
+  TruncatingOpen& operator=(const TruncatingOpen&) = delete;
+  ~TruncatingOpen() {
+    if (file_ != nullptr) --file_->truncating_open_count;
+  }
+
+ private:
+  FileNode* file_;
 };
 
 // Counts as a change in progress of `file`, which may be null, until it is destroyed.

@@ -18,8 +18,8 @@ Reply PoolHandler::open_file(const Call& call) {
   const uint32_t flags = call.request.take_arguments<fuse_open_in>().flags;
   if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_planted_file(call, "regular"));
   const std::shared_ptr<FileNode> node = nodes_.find_file(call.request.header.nodeid);
+  const TruncatingOpen truncating_open((flags & O_TRUNC) != 0 ? node.get() : nullptr);
   File file = TRY(retry_while_running(call.request.prepare_wait, [&] {
-    if (node && (flags & O_TRUNC) != 0) node->truncating_open_time = CachedSize::Clock::now();
     return file_system_.open(call.caller, call.node.inode, static_cast<int>(flags & kOpenFlagMask));
   }));
   if (is_own_request(call)) {
@@ -80,7 +80,6 @@ fuse_open_out PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> 
     handle->file.track_content_version(node->content_version);
     if ((flags & O_TRUNC) != 0) {
       node->update_size([](CachedSize& size) { size.truncate_to(0, true); });
-      if (!handle->file.was_created()) node->truncating_open_time = CachedSize::Clock::now();
     }
   }
   handle->node = std::move(node);

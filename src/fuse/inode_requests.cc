@@ -10,8 +10,6 @@ namespace {
 
 // A GETATTR for a permission check may hold a kernel lock that the write-back needs.
 constexpr std::chrono::seconds kStatTimeout{2};
-// Bounds the time until the kernel has processed the reply to an OPEN.
-constexpr std::chrono::seconds kOpenReplyTimeout{2};
 
 }  // namespace
 
@@ -40,9 +38,8 @@ Reply PoolHandler::get_attributes(const Call& call) {
 // opened with O_TRUNC has stored into new ones. So the kernel must learn that size from the OPEN.
 void PoolHandler::report_attributes(const Call& call, FileNode& file,
                                     const Attributes& attributes) {
-  if (attributes.size == 0 &&
-      call.start_time < file.truncating_open_time.load() + kOpenReplyTimeout &&
-      file.has_permissions_of(attributes) && !is_own_request(call)) {
+  if (attributes.size == 0 && file.may_have_truncating_open() &&
+      file.has_permissions_of(attributes)) {
     // This makes the kernel pass the reply to the caller without caching it.
     std::ignore = invalidate_attributes(device_, file.node_id);
   }

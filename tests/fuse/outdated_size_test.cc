@@ -34,6 +34,15 @@ TEST_P(OutdatedSizeTest, LockUpdatesTheSizeOfAFileThatWasMappedBeforeItsLastClos
   EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 15);
 }
 
+TEST_P(OutdatedSizeTest, FstatGivesTheKernelTheSizeZeroRightAfterATruncatingOpen) {
+  const FileDescriptor file = open_log(O_TRUNC | O_APPEND);
+  write_all(file, "local;");
+  resize_file(second_ / "log", 0);
+  EXPECT_EQ(get_status(file).st_size, 0);
+  write_all(file, "new;");
+  EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 4);
+}
+
 TEST_P(OutdatedSizeTest, IoUringAppendDoesNotFillAHoleOfAnotherHost) {
   write_file(second_ / "log", "");
   const FileDescriptor file = open_file(first_ / "log", O_RDWR);
