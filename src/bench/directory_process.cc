@@ -31,6 +31,14 @@ class ArrivalSchedule {
     return offset_;
   }
 
+  // Takes all arrivals before `end_offset` in constant time, and returns their number.
+  uint64_t skip_arrivals(std::chrono::duration<double> end_offset) {
+    const std::scoped_lock lock(mutex_);
+    if (offset_ >= end_offset) return 0;
+    const auto interval = end_offset - std::exchange(offset_, end_offset);
+    return std::poisson_distribution<uint64_t>(rate_ * interval.count())(random_);
+  }
+
  private:
   const double rate_;
   std::mutex mutex_;
@@ -52,7 +60,7 @@ void run_open_loop(const Run& run, Client& client, ArrivalSchedule& schedule,
     if (Clock::now() < deadline) {
       client.run_operation(run.control.start_time + duration_cast<Clock::duration>(offset));
     } else {
-      ++statistics.dropped_operations;
+      statistics.dropped_operations += 1 + schedule.skip_arrivals(run.workload.duration);
     }
   }
 }
