@@ -32,13 +32,31 @@ from a lost read.
 
 The mark holds a hash of the boot ID and one of the device, inode number and birth time. That separates a killed
 process from a power loss and from a copy. It does not separate it from a live copy that `cp` writes back over the
-same inode: every byte is then as after a kill, so the evidence must be outside the content.
+same inode.
 
 | option | why not |
 |---|---|
-| Modification or change time | Stores through a mapping change them too |
-| A file in `/dev/shm` | Its absence proves nothing in a container, so a clean exit would have to leave it behind for good |
-| **An extended attribute with a generation** | Chosen: it ends with the inode. Its limits are in `docs/operations.md` |
+| Modification or change time | Stores through a mapping change them too, and so does a `chmod` or a rename after a kill |
+| A file in `/dev/shm` | Its absence proves nothing in a container |
+| An extended attribute with a generation, raised every 250 ms | Built first (3862891). It missed file systems without attributes, `cp --archive`, a kill within 250 ms, and every copy that began on an idle pool |
+| Refuse every unclean pool, or run `fsck` on it | A kill would need an operator or a scan, and `fsck` cannot check content |
+| A pair of counters for each worker, before and after the heaps | A format 1 pool has no room before its heaps, and the upgrade is in place |
+| **A robust futex for each process, and a generation at both ends** | Chosen |
+
+After a kill the content need not equal that of a live copy: the kernel clears the thread ID of a robust futex when its owner
+dies. A slot that has an ID but no lock holder proves a copy, however short the time between the copy and the kill. If the kernel's
+store fails, the pool is refused, which is the safe error. A `pthread` robust mutex would do the same in 40 bytes, so 12 would
+fit where 128 futexes do. A process that finds no free slot has only the generation.
+
+Slots say nothing about a copy that began while no process ran, or about a device, whose hosts share no locks. The generation
+covers those: a sequential reader gets the mark first and the trailer last, and a trailer that is ahead proves a use in between.
+It is raised when a holder starts and ends, and before the first batch of each clock tick. Raising it for every batch would
+make it a hot word for mapped hosts.
+
+That leaves one window. A copy goes unnoticed if all the changes that it overlaps fall into the tick in which it read the first
+page, *and* it is written back under that same process before the process runs another batch. A mount's heartbeat is such a batch, so
+this needs a pause that begins within one tick of the copy. A server that resumes notices in any case, by its batch count. On a device
+the window is 67 ms, and needs every host to stop or die within it.
 
 The mark changes only by CAS, under a shared lock. An exclusive lock around its transitions was simpler, but a
 paused mount, or a long final sync, would then block every other mount.
@@ -58,6 +76,8 @@ argument, since it can pause right after the comparison. It limits the damage of
 
 ## Wrong guesses
 
+- "A restored live copy equals the pool of a killed process byte for byte, so the evidence must be outside the content." This
+  led to the extended attribute. The kernel can change the content at the kill.
 - The first design had the server write its words into any pool. The test that a refused pool stays unchanged showed that it must
   not, so `serve` now validates the superblock first.
 - It also had `fsck --accept` declare the hosts of a copy dead in the usual way. Recovery would then have deleted the liveness

@@ -75,13 +75,13 @@ struct CheckReport {
 // Completes transactions that are in flight, as any host would, and changes nothing else.
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool);
 
-// Fails with EUCLEAN if `pool` is a file that was in use when it was copied or when its machine
-// lost power. No host or server can use such a file before accept_pool().
+// Fails with EUCLEAN if `pool` is mapped, and was in use when it was copied or when its machine
+// lost power. No host or server can use such a pool before accept_pool().
 Result<void> check_clean_shutdown(const std::shared_ptr<Pool>& pool);
 
-// Makes a pool file usable whatever its origin, after the caller has judged it by check_pool().
+// Makes a mapped pool usable whatever its origin, after the caller has judged it by check_pool().
 // Every host that it lists is declared dead, and fails with EIO if it reconnects. Fails with EBUSY
-// while a host or server uses the file.
+// while a host or server of this machine uses the pool.
 Result<void> accept_pool(const std::shared_ptr<Pool>& pool);
 
 // Declares that the host with `host_index` will never store to the pool again, and recovers its

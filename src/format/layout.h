@@ -93,6 +93,8 @@ class Layout {
   Region get_image() const { return {PoolOffset{kSuperblockSize}, geometry_.image_size}; }
   // Everything that must be zero in a new pool.
   Region get_metadata() const { return {host_areas_, to_integer(end_) - to_integer(host_areas_)}; }
+  // The first byte after the last region.
+  PoolOffset get_end() const { return end_; }
   bool is_word_address(PoolOffset address) const {
     return address >= global_words_ && address < end_ && to_integer(address) % kWordSize == 0;
   }

@@ -6,12 +6,6 @@
 namespace poolfs {
 namespace {
 
-// Returns null unless `pool` is a mapped file.
-Result<const MappedPool*> get_pool_file(const Pool& pool) {
-  const auto* mapped_pool = dynamic_cast<const MappedPool*>(&pool);
-  return mapped_pool == nullptr || TRY(mapped_pool->is_device()) ? nullptr : mapped_pool;
-}
-
 // The hosts of a copy may still use the original. The dead records therefore name no incarnation,
 // so that their recovery does not remove the liveness evidence of those hosts.
 Result<void> declare_all_hosts_dead(Channel& channel) {
@@ -31,27 +25,31 @@ Result<void> declare_all_hosts_dead(Channel& channel) {
 }  // namespace
 
 Result<void> check_clean_shutdown(const std::shared_ptr<Pool>& pool) {
-  const MappedPool* file = TRY(get_pool_file(*pool));
-  return file == nullptr ? Result<void>() : check_use_mark(*file);
+  const auto* mapped_pool = dynamic_cast<const MappedPool*>(pool.get());
+  return mapped_pool == nullptr ? Result<void>() : check_use_mark(*mapped_pool);
 }
 
 Result<void> accept_pool(const std::shared_ptr<Pool>& pool) {
-  const MappedPool* file = TRY(get_pool_file(*pool));
-  if (file == nullptr) {
-    return make_error(EINVAL, "{}: only a pool file can be accepted, by its path",
+  const auto* mapped_pool = dynamic_cast<const MappedPool*>(pool.get());
+  if (mapped_pool == nullptr) {
+    return make_error(EINVAL, "{}: a pool can be accepted only by its path", pool->get_location());
+  }
+  // No lock shows the hosts of other machines. Those of a refused device stop by themselves.
+  if (TRY(mapped_pool->is_device()) && check_use_mark(*mapped_pool)) {
+    return make_error(EINVAL, "{}: the device is not refused, and other machines may be using it",
                       pool->get_location());
   }
-  const FileDescriptor lock_holder = TRY(file->reopen_file());
+  const FileDescriptor lock_holder = TRY(mapped_pool->reopen_file());
   if (!TRY(try_set_file_lock(lock_holder, F_WRLCK, LockByte::kUseMark))) {
     return make_error(EBUSY, "{}: in use by a mount or a server; stop it first",
                       pool->get_location());
   }
   const auto attachment = TRY(attach_pool(pool, get_system_environment()));
   Channel channel(*attachment);
-  // The mark is cleared last, so that an interrupted call leaves the file refused.
-  TRY(clear_batch_history(file->get_memory()));
+  // The mark is cleared last, so that an interrupted call leaves the pool refused.
+  TRY(clear_batch_history(mapped_pool->get_memory()));
   TRY(declare_all_hosts_dead(channel));
-  return clear_use_mark(*file);
+  return reset_use_mark(*mapped_pool, attachment->layout.get_end(), channel.generate_random());
 }
 
 }  // namespace poolfs

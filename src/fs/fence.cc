@@ -34,7 +34,7 @@ Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
   if (host_index >= hosts.size() || hosts[host_index].get_record().state == HostState::kFree) {
     return make_error(ENOENT, "{} has no host {}", pool->get_location(), host_index);
   }
-  TRY(attachment->identity->acquire_use_mark(false));
+  TRY(attachment->identity->acquire_use_mark());
   const HostIndex index{host_index};
   const HostRecord record = hosts[host_index].get_record();
   const bool is_invalid = record.state == kInvalidHostState;

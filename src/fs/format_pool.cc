@@ -59,6 +59,8 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const FormatOptions&
     TRY(swap_word(channel, layout.get_host_word(HostIndex{index}), {}, 0));
   }
   TRY(initialize_root(attachment));
+  auto trailer_stores = make_trailer_stores(pool->get_size(), layout.get_end(), geometry.hash_seed);
+  TRY(channel.execute_private_writes(trailer_stores));
   return write_bytes(channel, PoolOffset{0}, get_bytes(encode_superblock(geometry)));
 }
 

@@ -120,6 +120,17 @@ Result<void> recover_stopped_hosts(Channel& channel, std::span<const HostWords> 
   return {};
 }
 
+// A pool whose mark is not zero got its trailer from an earlier attempt.
+Result<void> add_trailer(Channel& channel) {
+  Word mark;
+  TRY(channel.read_bytes(kUseMarkOffset, get_writable_bytes(mark)));
+  if (mark != Word{}) return {};
+  const Geometry& geometry = channel.get_layout().get_geometry();
+  auto stores =
+      make_trailer_stores(geometry.pool_size, channel.get_layout().get_end(), geometry.hash_seed);
+  return channel.execute_private_writes(stores);
+}
+
 Result<uint64_t> convert_pool(Channel& channel, const Superblock& superblock,
                               const UpgradeOptions& options) {
   const auto hosts = TRY(load_host_table(channel));
@@ -129,6 +140,7 @@ Result<uint64_t> convert_pool(Channel& channel, const Superblock& superblock,
     TRY(cancel_upgrade(channel));
     return tl::make_unexpected(std::move(result.error()));
   }
+  TRY(add_trailer(channel));
   // A mark that a power loss has left stays, for `fsck --accept` after the upgrade.
   const auto use_mark = channel.get_attachment().pool->acquire_use_mark();
   if (!use_mark && use_mark.error().code != EUCLEAN) TRY(use_mark);

@@ -32,7 +32,7 @@ Result<std::unique_ptr<Volume>> Volume::join(std::unique_ptr<Attachment> attachm
   volume->image_ = TRY(ImageReader::open(channel, volume->get_layout().get_image(),
                                          volume->is_remote() ? options.image_cache_size : 0));
   volume->base_root_ = TRY(volume->image_->read_inode(channel, kRootInode));
-  TRY(volume->attachment_->identity->acquire_use_mark(options.has_maintenance_thread));
+  TRY(volume->attachment_->identity->acquire_use_mark());
   TRY(volume->add_incarnation({}));
   TRY(volume->start_clock());
   if (options.has_maintenance_thread) volume->start_threads();

@@ -114,10 +114,7 @@ Result<void> MappedPool::revoke_incarnation(uint64_t /*incarnation*/) {
                     location_);
 }
 
-Result<std::shared_ptr<UseMark>> MappedPool::acquire_use_mark() {
-  if (TRY(is_device())) return nullptr;
-  return UseMark::acquire(*this);
-}
+Result<std::shared_ptr<UseMark>> MappedPool::acquire_use_mark() { return UseMark::acquire(*this); }
 
 Result<bool> MappedPool::is_device() const {
   struct stat status {};
@@ -133,7 +130,7 @@ Result<FileDescriptor> MappedPool::reopen_file() const {
 }
 
 Result<void> MappedPool::sync_prefix(uint64_t size) const {
-  if (msync(mapping_.get_bytes().data(), size, MS_SYNC) == 0) return {};
+  if (TRY(is_device()) || msync(mapping_.get_bytes().data(), size, MS_SYNC) == 0) return {};
   return make_system_error(fmt::format("cannot write {} to its storage", location_));
 }
 

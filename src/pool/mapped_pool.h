@@ -43,11 +43,12 @@ class MappedPool final : public Pool {
   Result<std::shared_ptr<UseMark>> acquire_use_mark() override;
 
   const PoolMemory& get_memory() const { return memory_; }
+  std::span<std::byte> get_mapped_bytes() const { return mapping_.get_bytes(); }
   const FileDescriptor& get_file() const { return file_; }
   Result<bool> is_device() const;
   // Returns a new open file description, whose locks end when it is closed.
   Result<FileDescriptor> reopen_file() const;
-  // Writes the first `size` bytes of a pool file to its storage.
+  // Writes the first `size` bytes of a pool file to its storage. Does nothing for a device.
   Result<void> sync_prefix(uint64_t size) const;
 
   // True if another MappedPool on this machine, in any process, has the same file or device open.

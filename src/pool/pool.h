@@ -233,8 +233,8 @@ class Pool {
   // unreachable.
   virtual Result<void> revoke_incarnation(uint64_t incarnation) = 0;
 
-  // For a formatted pool, before the first store. Returns null unless the pool is a mapped file: a
-  // device has no page cache to lose, and a memory server holds the mark for its clients.
+  // For a formatted pool, before the first store. Returns null unless the pool is mapped: a memory
+  // server holds the mark for its clients.
   virtual Result<std::shared_ptr<UseMark>> acquire_use_mark() { return nullptr; }
 };
 

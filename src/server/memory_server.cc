@@ -57,7 +57,6 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<Mapped
   if (options.is_formatted) {
     ServerContext& context = server->context_;
     context.use_mark = TRY(server->pool_->acquire_use_mark());
-    if (context.use_mark) context.use_mark->start_renewal();
     TRY(context.history.begin_run(context.memory));
   }
 

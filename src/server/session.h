@@ -19,7 +19,7 @@ struct ServerContext {
 
   PoolMemory memory;
   TokenKey key;
-  std::shared_ptr<UseMark> use_mark{};  // Null for a device or an unformatted pool.
+  std::shared_ptr<UseMark> use_mark{};  // Null for an unformatted pool.
   BatchHistory history{};
   std::atomic<bool> is_overwrite_logged = false;
   SessionRegistry registry{};

@@ -6,10 +6,9 @@ namespace poolfs {
 
 static_assert(to_integer(PoolIdentity::kHashSeedOffset) % sizeof(Word) == 0);
 
-Result<void> PoolIdentity::acquire_use_mark(bool should_renew) {
+Result<void> PoolIdentity::acquire_use_mark() {
   if (!hash_seed_) return {};
   use_mark_ = TRY(pool_->acquire_use_mark());
-  if (use_mark_ && should_renew) use_mark_->start_renewal();
   return {};
 }
 

@@ -23,8 +23,8 @@ class PoolIdentity {
       : pool_(std::move(pool)), hash_seed_(hash_seed) {}
 
   const std::optional<uint64_t>& get_hash_seed() const { return hash_seed_; }
-  // Marks a pool file as in use until destruction. Must precede every concurrent call.
-  Result<void> acquire_use_mark(bool should_renew);
+  // Marks a mapped pool as in use until destruction. Must precede every concurrent call.
+  Result<void> acquire_use_mark();
 
   // `memory` is null unless the pool is mapped.
   bool is_valid(const PoolMemory* memory) {
@@ -36,7 +36,7 @@ class PoolIdentity {
     if (word.value != *hash_seed_) [[unlikely]] {
       record_replacement();
     } else if (use_mark_ && !use_mark_->is_intact()) [[unlikely]] {
-      record_loss(pool_->get_location() + ": the file was overwritten with an older copy");
+      record_loss(pool_->get_location() + ": the pool was overwritten with an older copy");
     } else {
       return true;
     }

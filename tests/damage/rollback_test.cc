@@ -18,11 +18,15 @@ class RollbackTest : public ServedPoolFixture {
     start_server();
   }
 
-  // Leaves the detection to the hosts.
+  // The copy is consistent, so a server accepts it, and only the hosts can detect the rollback.
+  void copy_pool_of_killed_server() {
+    stop_server(SIGKILL);
+    copy_pool();
+    start_server();
+  }
   void restart_server_on_copy() {
     stop_server(SIGKILL);
     restore_in_place();
-    remove_attributes();
     start_server();
   }
 
@@ -43,7 +47,7 @@ class RollbackTest : public ServedPoolFixture {
 
 TEST_F(RollbackTest, WriterFailsAfterItsCommitWasLost) {
   const TestHost host = join_host(url_);
-  copy_pool();
+  copy_pool_of_killed_server();
   REQUIRE(host.write_file("lost", "content"));
   restart_server_on_copy();
   expect_permanent_failure(host, "older copy");
@@ -52,7 +56,7 @@ TEST_F(RollbackTest, WriterFailsAfterItsCommitWasLost) {
 
 TEST_F(RollbackTest, ReaderFailsAfterACommitOfAMappedHostWasLost) {
   const TestHost reader = join_host(url_);
-  copy_pool();
+  copy_pool_of_killed_server();
   REQUIRE(join_host(path_).write_file("lost", "content"));
   REQUIRE(reader.get_attributes("lost"));
   restart_server_on_copy();
@@ -61,7 +65,7 @@ TEST_F(RollbackTest, ReaderFailsAfterACommitOfAMappedHostWasLost) {
 
 TEST_F(RollbackTest, IdleHostFailsAfterOthersHaveSentMoreBatchesThanWereLost) {
   const TestHost host = join_host(url_);
-  copy_pool();
+  copy_pool_of_killed_server();
   REQUIRE(host.write_file("lost", "content"));
   restart_server_on_copy();
   for (int restart_count = 0; restart_count < 3; ++restart_count) {
@@ -74,7 +78,7 @@ TEST_F(RollbackTest, IdleHostFailsAfterOthersHaveSentMoreBatchesThanWereLost) {
 
 TEST_F(RollbackTest, FencedHostNeverReadsAnotherFileThroughAnOldHandle) {
   const TestHost reader = join_host(url_);
-  copy_pool();
+  copy_pool_of_killed_server();
   REQUIRE(join_host(url_).write_file("x", "x"));
   File file = REQUIRE(reader.open("x", O_RDONLY));
   restart_server_on_copy();

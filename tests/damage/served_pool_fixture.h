@@ -1,7 +1,6 @@
 #pragma once
 
 #include <gmock/gmock.h>
-#include <sys/xattr.h>
 
 #include <csignal>
 
@@ -37,13 +36,6 @@ class ServedPoolFixture : public testing::Test {
   // Keeps the inode, and never shortens the file, which a process may have mapped.
   void restore_in_place() const {
     run_shell_checked(R"(dd if="$1" of="$2" bs=1M conv=notrunc status=none)", {copy_path_, path_});
-  }
-  // Makes the file look as on a file system without extended attributes. Nothing then tells a
-  // restored copy from the pool of a killed server.
-  void remove_attributes() const {
-    for (const char* name : {"user.poolfs.use_mark", "trusted.poolfs.use_mark"}) {
-      removexattr(path_.c_str(), name);
-    }
   }
 
   TemporaryDirectory directory_;

@@ -1,5 +1,7 @@
 // A pool file that was in use when it was copied, or when its machine lost power.
 
+#include <sys/xattr.h>
+
 #include <thread>
 
 #include "pool/mapped_pool.h"
@@ -43,9 +45,12 @@ class UseMarkTest : public ServedPoolFixture {
       EXPECT_THAT(result.standard_error, names_cause) << arguments[0];
     }
     const ProcessResult check = run_poolfs({"fsck", path});
-    EXPECT_EQ(check.exit_status, 4);
+    const bool is_damaged = !REQUIRE(check_pool(REQUIRE(open_pool(path)))).errors.empty();
+    EXPECT_TRUE(is_copy_torn_ || !is_damaged);
+    EXPECT_EQ(check.exit_status, is_damaged ? 1 : 4);
     EXPECT_THAT(check.standard_output, names_cause);
-    EXPECT_THAT(run_poolfs({"fsck", "--json", path}).standard_output, HasSubstr("unaccepted"));
+    EXPECT_THAT(run_poolfs({"fsck", "--json", path}).standard_output,
+                HasSubstr(is_damaged ? "damaged" : "unaccepted"));
     EXPECT_TRUE(read_file(path) == content) << "the file was modified";
   }
 
@@ -57,6 +62,26 @@ class UseMarkTest : public ServedPoolFixture {
     EXPECT_EQ(REQUIRE(read_pool_status(REQUIRE(open_pool(path)))).hosts.size(), 1);
     run_poolfs_checked({"fsck", path});
   }
+
+  // Writes the copy that a sequential reader gets if the pool changes when it has read one half.
+  void write_torn_copy(const std::string& first_content, const std::string& second_content) {
+    const size_t half_size = first_content.size() / 2;
+    write_file(copy_path_, first_content.substr(0, half_size) + second_content.substr(half_size));
+    is_copy_torn_ = true;
+  }
+
+  // The first write may fall into the renewal period of the previous batch.
+  void write_until_renewal(const TestHost& host) const {
+    const Word mark = load_mark(path_);
+    ASSERT_TRUE(
+        wait_until([&] { return host.write_file("file", "content") && load_mark(path_) != mark; }));
+  }
+
+  // The fixture's directory is on tmpfs, and this path in the build directory.
+  const std::string disk_path_ =
+      get_poolfs_binary().parent_path() / directory_.get_path().filename();
+  const std::unique_ptr<const char, int (*)(const char*)> remover_{disk_path_.c_str(), unlink};
+  bool is_copy_torn_ = false;
 };
 
 TEST_F(UseMarkTest, CopyOfAServedPoolIsRefusedUntilItIsAccepted) {
@@ -81,25 +106,113 @@ TEST_F(UseMarkTest, LiveCopyOverTheSameInodeIsRefusedAfterACleanStop) {
   copy_pool();
   stop_server(SIGTERM);
   restore_in_place();
-  expect_refusal(path_, "was overwritten with a copy");
+  expect_refusal(path_, "is a copy of a pool that was in use");
   expect_acceptance(path_);
 }
 
-TEST_F(UseMarkTest, LiveCopyOverTheSameInodeIsRefusedAfterAKill) {
-  start_server();
-  copy_pool();
-  // The attribute follows the mark, so the second renewal proves that the first is complete.
-  const uint64_t copied_value = load_mark(copy_path_).value;
-  ASSERT_TRUE(wait_until([&] { return load_mark(path_).value >= copied_value + 4; }));
-  stop_server(SIGKILL);
-  restore_in_place();
-  expect_refusal(path_, "was overwritten with a copy");
+// The server executes no batch, so the copy differs from the killed server's pool only by the kill.
+TEST_F(UseMarkTest, LiveCopyOverTheSameInodeIsRefusedAfterAnImmediateKill) {
+  for (const char* restore_command :
+       {R"(cp "$1" "$2")", R"(cp --archive "$1" "$2")", R"(cat "$1" 1<>"$2")"}) {
+    SCOPED_TRACE(restore_command);
+    start_server();
+    run_shell_checked(R"(cp --archive "$1" "$2")", {path_, copy_path_});
+    stop_server(SIGKILL);
+    run_shell_checked(restore_command, {copy_path_, path_});
+    expect_refusal(path_, "is a copy of a pool that was in use");
+    expect_acceptance(path_);
+  }
 }
 
-// A file on tmpfs does not depend on the boot ID, so this pool is in the build directory.
+TEST_F(UseMarkTest, RestoreThatReplacesAttributesAndTimesIsRefusedAfterACleanStop) {
+  start_server();
+  run_shell_checked(R"(cp --archive "$1" "$2")", {path_, copy_path_});
+  stop_server(SIGTERM);
+  run_shell_checked(R"(cp --archive "$1" "$2")", {copy_path_, path_});
+  expect_refusal(path_, "is a copy of a pool that was in use");
+}
+
+TEST_F(UseMarkTest, RestoreIsRefusedWithoutExtendedAttributes) {
+  start_server();
+  copy_pool();
+  stop_server(SIGTERM);
+  restore_in_place();
+  // Each call lists the names that remain.
+  std::array<char, 4096> names{};
+  while (listxattr(path_.c_str(), names.data(), names.size()) > 0 &&
+         removexattr(path_.c_str(), names.data()) == 0) {
+  }
+  expect_refusal(path_, "is a copy of a pool that was in use");
+}
+
+TEST_F(UseMarkTest, CopyThatBeganBeforeAUseIsRefused) {
+  const std::string idle_content = read_file(path_);
+  std::optional<TestHost> host = join_host(path_);
+  REQUIRE(host->write_file("file", "content"));
+  write_torn_copy(idle_content, read_file(path_));
+  expect_refusal(copy_path_, "changed meanwhile");
+  host.reset();
+  write_torn_copy(idle_content, read_file(path_));
+  restore_in_place();
+  expect_refusal(path_, "changed meanwhile");
+}
+
+TEST_F(UseMarkTest, CopyThatBeganAfterAKillAndOverlappedARestartIsRefused) {
+  start_server();
+  stop_server(SIGKILL);
+  const std::string killed_content = read_file(path_);
+  start_server();
+  stop_server(SIGKILL);
+  write_torn_copy(killed_content, read_file(path_));
+  restore_in_place();
+  expect_refusal(path_, "changed meanwhile");
+  expect_acceptance(path_);
+}
+
+TEST_F(UseMarkTest, InterruptedCopyOfAnIdlePoolIsRefused) {
+  const std::string older_content = read_file(path_);
+  REQUIRE(join_host(path_).write_file("file", "content"));
+  for (const std::string& target : {older_content, std::string(older_content.size(), '\0')}) {
+    write_torn_copy(read_file(path_), target);
+    expect_refusal(copy_path_, "incomplete copy");
+  }
+}
+
+TEST_F(UseMarkTest, TornCopyUnderAPausedServerIsRefusedAfterItsKill) {
+  start_server();
+  const std::string earlier_content = read_file(path_);
+  write_until_renewal(join_host(url_));
+  server_->send_signal(SIGSTOP);
+  write_torn_copy(earlier_content, read_file(path_));
+  restore_in_place();
+  stop_server(SIGKILL);
+  expect_refusal(path_, "changed meanwhile");
+}
+
+TEST_F(UseMarkTest, LiveCopyUnderAnIdleHostIsRefusedBeforeAndAfterTheHostNotices) {
+  std::optional<TestHost> host = join_host(path_);
+  copy_pool();
+  write_until_renewal(*host);
+  restore_in_place();
+  expect_refusal(path_, "is a copy of a pool that was in use");
+  EXPECT_ERRNO(host->read_file("file"), EIO);
+  host.reset();
+  expect_refusal(path_, "is a copy of a pool that was in use");
+}
+
+TEST_F(UseMarkTest, UserKilledBetweenTheMarkAndTheTrailerNeedsNoOperator) {
+  for (int count = 0; count < 3; ++count) {
+    start_server();
+    stop_server(SIGKILL);
+    const Word mark = load_mark(path_);
+    store_word(path_, kMarkOffset, {mark.value + 2, mark.tag});
+  }
+  EXPECT_OK(join_host(path_).write_file("file", "content"));
+}
+
+// A file on tmpfs does not depend on the boot ID.
 TEST_F(UseMarkTest, MarkOfAnotherBootIsRefused) {
-  const std::string path = get_poolfs_binary().parent_path() / directory_.get_path().filename();
-  const std::unique_ptr<const char, int (*)(const char*)> remover(path.c_str(), unlink);
+  const std::string& path = disk_path_;
   std::filesystem::copy_file(path_, path);
   Word mark;
   {
@@ -139,6 +252,26 @@ TEST_F(UseMarkTest, KilledUserNeedsNoOperator) {
   // That host was the last user, and left cleanly.
   std::filesystem::copy_file(copy_path_, path_);
   EXPECT_EQ(REQUIRE(join_host(path_).read_file("file")), "content");
+}
+
+// The kernel must then resolve a write fault for the dying thread.
+TEST_F(UseMarkTest, UserKilledAfterWriteBackNeedsNoOperator) {
+  std::filesystem::copy_file(path_, disk_path_);
+  server_ = spawn_poolfs({"serve", disk_path_, "--listen", url_});
+  wait_for_server_url(*server_);
+  run_shell_checked(R"(sync "$1")", {disk_path_});
+  stop_server(SIGKILL);
+  EXPECT_OK(join_host(disk_path_).write_file("file", "content"));
+}
+
+TEST_F(UseMarkTest, MoreUsersThanHolderSlotsShareTheFile) {
+  const auto pool = REQUIRE(open_pool(path_));
+  std::vector<std::shared_ptr<UseMark>> marks(kHolderSlotCount);
+  for (auto& mark : marks) mark = REQUIRE(pool->acquire_use_mark());
+  REQUIRE(join_host(path_).write_file("file", "content"));
+  marks.clear();
+  copy_pool();
+  EXPECT_EQ(REQUIRE(join_host(copy_path_).read_file("file")), "content");
 }
 
 TEST_F(UseMarkTest, ConcurrentUsersNeverLoseTheMark) {
