@@ -61,6 +61,9 @@ class File {
   // lseek(2) with `whence` SEEK_DATA or SEEK_HOLE.
   Result<uint64_t> seek(const Caller& caller, uint64_t offset, int whence);
 
+  // Gives a file of create_unnamed_file() its first name, as if it were renamed there.
+  Result<InodeNumber> publish(const Caller& caller, InodeNumber parent, std::string_view name);
+
   // Sets or clears O_NOATIME for later reads, as fcntl(2) can.
   void set_no_access_time(bool is_set);
   // Makes the times of this host's opens and reads visible to other hosts. Closing does the same,
@@ -146,6 +149,13 @@ class FileSystem {
   // link gives ELOOP without O_PATH.
   Result<File> open_at(const Caller& caller, InodeNumber parent, std::string_view name, int flags,
                        uint32_t mode = 0);
+  // Like O_TMPFILE with O_RDWR. Unless File::publish() names the file, it is freed once the handle
+  // has closed or this host has expired.
+  Result<File> create_unnamed_file(const Caller& caller, InodeNumber directory, uint32_t mode);
+  // Creates a file with `content`, of at most kMaxAtomicWriteSize bytes, and publishes it, all in
+  // one atomic step.
+  Result<InodeNumber> publish_file(const Caller& caller, InodeNumber parent, std::string_view name,
+                                   uint32_t mode, std::span<const std::byte> content);
 
   Result<Attributes> make_directory(const Caller& caller, InodeNumber parent, std::string_view name,
                                     uint32_t mode);

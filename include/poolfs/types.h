@@ -55,6 +55,9 @@ struct Caller {
   std::stop_token stop_token{};
   // Called only when a result depends on it. Null means level 0 for every protection.
   int (*get_protection_level)(Protection protection) = nullptr;
+  // The caller may be in further groups, so a mode's "other" bits grant only what its "group" bits
+  // grant too.
+  bool has_unknown_groups = false;
 };
 
 struct Attributes {

@@ -78,6 +78,7 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
       record.size > (S_ISLNK(record.mode) ? kMaxSymlinkLength : kMaxFileSize) ||
       record.line >= layout.get_unit_count(Heap::kLine) ||
       (record.has_flag(kRestamping) && !S_ISDIR(record.mode)) ||
+      (record.is_unnamed() && (record.link_count != 0 || record.is_immutable())) ||
       (record.has_flag(kImmutable) && !S_ISREG(record.mode) && !S_ISDIR(record.mode))) {
     return make_error(EIO, "the record of inode {} is invalid", to_integer(record.number));
   }

@@ -68,6 +68,7 @@ enum InodeFlag : uint8_t {
   kPinned = 1,
   kRestamping = 2,       // R6: operations that checked the previous attributes may still commit.
   kClearsLaneTimes = 4,  // With kRestamping: utimens has overridden the lanes' times.
+  kUnnamed = 4,          // Of a regular file: an orphan that has never had a name, and may get one.
   kHasExcessBlocks = 8,  // Blocks beyond the size await reclamation.
   kDeleting = 16,        // No host has it open, and it is being freed in steps.
   kDeleted = 32,         // The permanent whiteout of a base inode. It owns no line.
@@ -104,6 +105,7 @@ struct InodeRecord {
     flags = static_cast<uint8_t>(is_set ? flags | flag : flags & ~flag);
   }
   bool is_immutable() const { return S_ISREG(mode) && has_flag(kImmutable); }
+  bool is_unnamed() const { return S_ISREG(mode) && has_flag(kUnnamed); }
   bool is_orphan() const { return link_count == 0 && !has_flag(kDeleted); }
   bool needs_reclamation() const { return is_orphan() || has_flag(kHasExcessBlocks); }
 };

@@ -35,9 +35,10 @@ Result<void> check_permission(const Caller& caller, const Inode& inode, int mask
     is_granted = (mask & X_OK) == 0 || S_ISDIR(mode) || (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   } else if (caller.uid == inode.record.uid) {
     is_granted = grants(6);
+  } else if (grants(3)) {
+    is_granted = grants(0) || is_in_group(caller, inode.record.gid);
   } else {
-    is_granted =
-        grants(3) != grants(0) && is_in_group(caller, inode.record.gid) ? grants(3) : grants(0);
+    is_granted = grants(0) && !caller.has_unknown_groups && !is_in_group(caller, inode.record.gid);
   }
   if (!is_granted) return make_error(EACCES);
   return {};

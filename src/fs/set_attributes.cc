@@ -155,8 +155,10 @@ Result<void> apply_update(Context& context, Inode& inode, const AttributeUpdate&
                                    inode.record.gid != old_record.gid;
   if (changes_permissions && inode.record.has_flag(kPinned)) return make_error(EBUSY);
   const bool is_restamping = inode.is_directory() && (changes_permissions || update.modify_time);
-  inode.record.set_flag(kRestamping, is_restamping);
-  inode.record.set_flag(kClearsLaneTimes, is_restamping && update.modify_time);
+  if (is_restamping) {
+    inode.record.set_flag(kRestamping);
+    inode.record.set_flag(kClearsLaneTimes, update.modify_time.has_value());
+  }
   if (changes_permissions || is_restamping || update.size) TRY(store_inode(context, inode));
 
   // As on tmpfs, truncate(2) to the same size keeps the modification time, and ftruncate(2) sets

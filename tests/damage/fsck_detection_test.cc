@@ -166,6 +166,7 @@ std::vector<DamageCase> list_namespace_damage() {
       {"DetachedFromCacheTree", edit_inode("many", [](auto& inode) { inode.cache_tree = 1; })},
       {"RootOutsideItsCacheTree", edit_inode("a/b", [](auto& inode) { inode.cache_tree = 0; })},
       {"ImmutableFifo", edit_inode("files/fifo", [](auto& inode) { inode.set_flag(kImmutable); })},
+      {"UnnamedWithName", edit_inode("files/empty", [](auto& inode) { inode.set_flag(kUnnamed); })},
       {"WrongEntryType",
        [](const PoolEditor& pool) {
          pool.get_name("files/empty").type = S_IFIFO >> kTypeShift;
