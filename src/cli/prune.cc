@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/progress_line.h"
 #include "cli/report_output.h"
+#include "common/descriptor_limit.h"
 #include "common/units.h"
 #include "prune/pruner.h"
 
@@ -94,10 +95,10 @@ class PruneCommand {
       progress_.show_text(
           fmt::format("scanned {} files, {}", report.scanned_count, format_summary(report)));
     };
-    observer.report_removal = [this](const std::string& path) {
+    observer.report_removal = [this](const prune::CacheFile& file) {
       if (!arguments_.is_verbose && !arguments_.options.is_dry_run) return;
       progress_.clear_line();
-      fmt::print("{}\n", format_path(path));
+      fmt::print("{}\n", format_path(file.get_path()));
     };
     observer.report_failure = [this](const std::string& path, const Error& error) {
       if (printed_failure_count_++ >= kMaxPrintedFailures) return;
@@ -191,6 +192,8 @@ void define_prune(CLI::App& program) {
     if (*max_size) arguments->options.max_size = arguments->max_size;
     if (*max_age) arguments->options.max_age = arguments->max_age;
     if (!arguments->options.is_dry_run) TRY(check_mount_writable(arguments->options.directory));
+    // Each of the --jobs threads holds a few dozen descriptors in a deep tree.
+    TRY(raise_descriptor_limit());
     PruneCommand prune(*arguments);
     return arguments->is_watching ? prune.watch_directory() : prune.prune_once();
   });

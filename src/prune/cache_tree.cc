@@ -13,9 +13,10 @@
 #include <set>
 #include <span>
 
-#include "common/parallel_tasks.h"
 #include "common/timestamp.h"
+#include "prune/directory_cursor.h"
 #include "prune/empty_directories.h"
+#include "prune/traversal_queue.h"
 
 namespace poolfs::prune {
 namespace {
@@ -53,17 +54,57 @@ tl::unexpected<Error> make_lookup_error(int code) {
   return make_error(is_gone ? ENOENT : code);
 }
 
+// Calls `visit_entry` with each entry but "." and "..".
+Result<void> read_entries(int directory_fd, const std::function<void(const dirent&)>& visit_entry) {
+  FileDescriptor descriptor(fcntl(directory_fd, F_DUPFD_CLOEXEC, 0));
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(
+      descriptor.is_valid() ? fdopendir(descriptor.get()) : nullptr, closedir);
+  if (!stream) return make_error(errno);
+  descriptor.release();
+  while (true) {
+    errno = 0;
+    const dirent* entry = readdir(stream.get());
+    if (entry == nullptr) return errno == 0 ? Result<void>() : make_lookup_error(errno);
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") visit_entry(*entry);
+  }
+}
+
+void append_files(const CacheDirectory& directory, std::vector<CacheFile>& files) {
+  for (const char* name = directory.names.c_str(); *name != '\0'; name += strlen(name) + 1) {
+    files.push_back({.directory = &directory, .name = name, .state = {}});
+  }
+}
+
+void assign_preorder_indices(std::deque<CacheDirectory>& directories) {
+  std::vector<size_t> subtree_sizes(directories.size(), 1);
+  // The first loop leaves each index relative to that of the parent.
+  for (size_t index = directories.size() - 1; index > 0; --index) {
+    size_t& parent_size = subtree_sizes[directories[index].parent->index];
+    directories[index].preorder_index = parent_size;
+    parent_size += subtree_sizes[index];
+  }
+  for (CacheDirectory& directory : directories) {
+    if (directory.parent != nullptr) directory.preorder_index += directory.parent->preorder_index;
+  }
+}
+
 class TreeScanner {
  public:
   TreeScanner(int root_fd, size_t thread_count, const ScanObserver& observer)
       : root_fd_(root_fd), thread_count_(thread_count), observer_(observer) {}
 
   Result<CacheTree> scan_tree() {
-    tree_.directories.push_back({.path = ""});
     mount_points_ = TRY(find_mount_points(root_fd_));
-    TRY(list_directories());
+    TraversalQueue queue(tree_.directories.emplace_back());
+    TRY(run_tasks_with_cursors(root_fd_, thread_count_, thread_count_, [&](size_t, auto& cursor) {
+      return queue.visit_directories([&](CacheDirectory& directory, TraversalQueue::Stack& stack) {
+        return skip_local_error(directory, scan_directory(cursor, directory, stack));
+      });
+    }));
+    assign_preorder_indices(tree_.directories);
     mark_removable_directories(tree_.directories);
-    TRY(read_file_states());
+    TRY(scan_large_directories());
     std::erase_if(tree_.files, [](const CacheFile& file) { return file.link_count == 0; });
     std::ranges::sort(tree_.files, {}, [](const CacheFile& file) {
       return std::pair(file.last_use_time, file.state.inode);
@@ -73,65 +114,60 @@ class TreeScanner {
 
  private:
   // Reports a local error, and passes on any other.
-  Result<void> skip_local_error(const std::string& path, Result<void> result) const {
+  Result<void> skip_local_error(const CacheDirectory& directory, Result<void> result) const {
     if (result || result.error().code == ENOENT) return {};
     if (!is_local_error(result.error())) return result;
-    observer_.report_failure(path, result.error());
+    observer_.report_failure(directory.get_path(), result.error());
     return {};
   }
 
-  Result<void> list_directory(CacheDirectory& directory, std::vector<std::string>& child_paths) {
-    FileDescriptor descriptor = TRY(open_cache_directory(root_fd_, directory));
-    const auto state = fuse::get_entry_state(descriptor.get(), ".");
+  // Leaves the files of a large directory to scan_large_directories().
+  Result<void> scan_directory(DirectoryCursor& cursor, CacheDirectory& directory,
+                              TraversalQueue::Stack& stack) {
+    const int descriptor = TRY(cursor.open_directory(directory));
+    const auto state = fuse::get_entry_state(descriptor, ".");
     if (!state) return make_lookup_error(state.error().code);
     directory.inode = state->inode;
     directory.change_time = get_directory_time(*state);
     directory.mode = state->mode;
     directory.uid = state->uid;
-    const std::unique_ptr<DIR, int (*)(DIR*)> stream(fdopendir(descriptor.get()), closedir);
-    if (!stream) return make_error(errno);
-    descriptor.release();
-    while (true) {
-      errno = 0;
-      const dirent* entry = readdir(stream.get());
-      if (entry == nullptr) return errno == 0 ? Result<void>() : make_lookup_error(errno);
-      const std::string_view name = entry->d_name;
-      if (name == "." || name == "..") continue;
+    size_t file_count = 0;
+    TRY(read_entries(descriptor, [&](const dirent& entry) {
       ++directory.entry_count;
-      if (entry->d_type == DT_DIR) {
-        child_paths.push_back(fmt::format("{}{}/", directory.path, name));
-      } else if (entry->d_ino >= kFirstOverlaySerialNumber &&
+      if (entry.d_type == DT_DIR) {
+        stack.push_back(&add_directory(directory, entry.d_name));
+      } else if (entry.d_ino >= kFirstOverlaySerialNumber &&
                  (mount_points_.empty() ||
-                  !mount_points_.contains(directory.path + entry->d_name))) {
-        directory.names.append(name).push_back('\0');
+                  !mount_points_.contains(directory.get_path() + entry.d_name))) {
+        directory.names.append(entry.d_name).push_back('\0');
+        ++file_count;
       }
-    }
-  }
+    }));
 
-  // Breadth first, with the directories of one depth in parallel.
-  Result<void> list_directories() {
-    for (size_t first = 0; first < tree_.directories.size();) {
-      std::vector<std::vector<std::string>> child_paths(tree_.directories.size() - first);
-      TRY(run_parallel_tasks(child_paths.size(), thread_count_, [&](size_t index) {
-        CacheDirectory& directory = tree_.directories[first + index];
-        return skip_local_error(directory.path, list_directory(directory, child_paths[index]));
-      }));
-      for (std::vector<std::string>& paths : child_paths) {
-        const CacheDirectory* parent = &tree_.directories[first++];
-        for (std::string& path : paths) {
-          tree_.directories.push_back(
-              {.path = std::move(path), .index = tree_.directories.size(), .parent = parent});
-        }
-      }
-    }
+    std::vector<CacheFile> files;
+    if (file_count <= kFilesPerTask) append_files(directory, files);
+    if (!files.empty()) TRY(read_file_states(cursor, files));
+    const std::scoped_lock lock(mutex_);
+    tree_.files.insert(tree_.files.end(), files.begin(), files.end());
+    if (file_count > kFilesPerTask) large_directories_.push_back(&directory);
+    total_file_count_ += file_count;
     return {};
   }
 
+  CacheDirectory& add_directory(const CacheDirectory& parent, const char* name) {
+    const std::scoped_lock lock(mutex_);
+    tree_.directories.push_back({.name = name,
+                                 .index = tree_.directories.size(),
+                                 .depth = parent.depth + 1,
+                                 .parent = &parent});
+    return tree_.directories.back();
+  }
+
   // `files` are in one directory. One that is not evictable keeps a link count of 0.
-  Result<void> read_file_states(std::span<CacheFile> files) const {
-    const FileDescriptor directory = TRY(open_cache_directory(root_fd_, *files[0].directory));
+  Result<void> read_file_states(DirectoryCursor& cursor, std::span<CacheFile> files) const {
+    const int descriptor = TRY(cursor.open_directory(*files[0].directory));
     for (CacheFile& file : files) {
-      const Result<CacheFile> state = read_file_state(directory.get(), file);
+      const Result<CacheFile> state = read_file_state(descriptor, file);
       if (state) file = *state;
       if (!state && state.error().code != ENOENT) return tl::make_unexpected(state.error());
     }
@@ -139,48 +175,58 @@ class TreeScanner {
     return {};
   }
 
-  Result<void> read_file_states() {
-    size_t file_count = 0;
-    for (const CacheDirectory& directory : tree_.directories) {
-      file_count += std::ranges::count(directory.names, '\0');
-    }
-    tree_.files.reserve(file_count);
+  // Spreads the files of each directory over all threads.
+  Result<void> scan_large_directories() {
+    std::ranges::sort(large_directories_, {}, &CacheDirectory::preorder_index);
+    tree_.files.reserve(total_file_count_);
     std::vector<std::span<CacheFile>> tasks;
-    for (const CacheDirectory& directory : tree_.directories) {
+    for (const CacheDirectory* directory : large_directories_) {
       const size_t first = tree_.files.size();
-      for (const char* name = directory.names.c_str(); *name != '\0'; name += strlen(name) + 1) {
-        tree_.files.push_back({.directory = &directory, .name = name, .state = {}});
-      }
+      append_files(*directory, tree_.files);
       for (size_t index = first; index < tree_.files.size(); index += kFilesPerTask) {
         tasks.emplace_back(&tree_.files[index],
                            std::min(kFilesPerTask, tree_.files.size() - index));
       }
     }
-    return run_parallel_tasks(tasks.size(), thread_count_, [&](size_t index) {
-      return skip_local_error(tasks[index][0].directory->path, read_file_states(tasks[index]));
-    });
+    return run_tasks_with_cursors(root_fd_, tasks.size(), thread_count_,
+                                  [&](size_t index, DirectoryCursor& cursor) {
+                                    return skip_local_error(*tasks[index][0].directory,
+                                                            read_file_states(cursor, tasks[index]));
+                                  });
   }
 
   int root_fd_;
   size_t thread_count_;
   const ScanObserver& observer_;
   std::set<std::string> mount_points_;
+  std::mutex mutex_;  // Guards the next three members during the traversal.
   CacheTree tree_;
+  std::vector<const CacheDirectory*> large_directories_;
+  size_t total_file_count_ = 0;
 };
 
 }  // namespace
+
+std::string CacheDirectory::get_path() const {
+  std::string path;
+  for (const CacheDirectory* directory = this; directory->depth > 0;
+       directory = directory->parent) {
+    path.append("/").append(directory->name.rbegin(), directory->name.rend());
+  }
+  std::ranges::reverse(path);
+  return path;
+}
 
 Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer) {
   return TreeScanner(root_fd, thread_count, observer).scan_tree();
 }
 
-Result<FileDescriptor> open_cache_directory(int root_fd, const CacheDirectory& directory) {
-  const open_how how = {.flags = O_RDONLY | O_DIRECTORY | O_CLOEXEC,
+Result<FileDescriptor> open_directory_at(int parent_fd, const char* path, int flags) {
+  const open_how how = {.flags = static_cast<uint64_t>(flags | O_DIRECTORY | O_CLOEXEC),
                         .mode = 0,
                         .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
-  const char* path = directory.path.empty() ? "." : directory.path.c_str();
   FileDescriptor descriptor(
-      static_cast<int>(syscall(SYS_openat2, root_fd, path, &how, sizeof how)));
+      static_cast<int>(syscall(SYS_openat2, parent_fd, path, &how, sizeof how)));
   if (!descriptor.is_valid()) return make_lookup_error(errno);
   return descriptor;
 }
@@ -210,8 +256,7 @@ Timestamp get_directory_time(const fuse::EntryState& state) {
 }
 
 bool is_local_error(const Error& error) {
-  return error.code == EACCES || error.code == EPERM || error.code == ENAMETOOLONG ||
-         error.code == EIO;
+  return error.code == EACCES || error.code == EPERM || error.code == EIO;
 }
 
 }  // namespace poolfs::prune

@@ -13,16 +13,21 @@
 namespace poolfs::prune {
 
 struct CacheDirectory {
-  std::string path;     // Relative to the root: empty, or with a trailing slash.
+  std::string name;     // Empty for the root.
   std::string names{};  // Of its files, each NUL-terminated.
   size_t entry_count = 0;
   size_t index = 0;                        // In CacheTree::directories.
+  size_t depth = 0;                        // 0 for the root.
+  size_t preorder_index = 0;               // In a depth-first traversal of the tree.
   const CacheDirectory* parent = nullptr;  // Null for the root.
   InodeNumber inode{};                     // 0 if the directory could not be listed.
   Timestamp change_time = 0;               // From get_directory_time().
   uint32_t mode = 0;
   uint32_t uid = 0;
   bool is_removable = false;  // Once it is empty.
+
+  // Relative to the root: empty, or with a trailing slash.
+  std::string get_path() const;
 };
 
 // One name of a regular file or symbolic link, as the scan saw it.
@@ -34,11 +39,11 @@ struct CacheFile {
   uint32_t block_count = 0;
   uint32_t link_count = 0;
 
-  std::string get_path() const { return directory->path + name; }
+  std::string get_path() const { return directory->get_path() + name; }
 };
 
 struct CacheTree {
-  std::deque<CacheDirectory> directories;
+  std::deque<CacheDirectory> directories;  // Parents precede their children.
   // Least recently used first, in an order on which all hosts agree. The names of one inode are
   // adjacent.
   std::vector<CacheFile> files;
@@ -54,9 +59,9 @@ struct ScanObserver {
 // directory that cannot be read is reported and skipped.
 Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer);
 
-// Fails with ENOENT if `directory` is gone, or if its path now has a symbolic link or a mount
-// point.
-Result<FileDescriptor> open_cache_directory(int root_fd, const CacheDirectory& directory);
+// `flags` is O_RDONLY or O_PATH. Fails with ENOENT if the directory is gone, or if `path` has a
+// symbolic link or a mount point.
+Result<FileDescriptor> open_directory_at(int parent_fd, const char* path, int flags);
 
 // Returns the current state of `file`. Fails with ENOENT if its name is gone or is not evictable.
 Result<CacheFile> read_file_state(int directory_fd, CacheFile file);

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "common/parallel_tasks.h"
 #include "common/timestamp.h"
 #include "fuse/ioctl.h"
+#include "prune/directory_cursor.h"
 
 namespace poolfs::prune {
 namespace {
@@ -13,13 +13,8 @@ namespace {
 // A publisher changes a directory at about the time of its file's last use.
 constexpr Timestamp kPublishDuration = kNanosecondsPerSecond;
 
-std::string get_name(const CacheDirectory& directory) {
-  const size_t start = directory.parent->path.size();
-  return directory.path.substr(start, directory.path.size() - start - 1);
-}
-
 bool has_fan_out_name(const CacheDirectory& directory) {
-  const std::string name = get_name(directory);
+  const std::string& name = directory.name;
   return name.size() <= 2 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
@@ -33,16 +28,17 @@ bool can_be_recreated(const CacheDirectory& directory) {
 }
 
 // Returns false if `directory` is in use, is gone, or may not be removed by this user.
-Result<bool> remove_directory(int root_fd, const CacheDirectory& directory, bool is_emptied) {
+Result<bool> remove_directory(DirectoryCursor& cursor, const CacheDirectory& directory,
+                              bool is_emptied) {
   auto result = [&]() -> Result<bool> {
-    const FileDescriptor parent = TRY(open_cache_directory(root_fd, *directory.parent));
-    const std::string name = get_name(directory);
-    const fuse::EntryState state = TRY(fuse::get_entry_state(parent.get(), name));
+    const int parent_fd = TRY(cursor.open_directory(*directory.parent));
+    const std::string& name = directory.name;
+    const fuse::EntryState state = TRY(fuse::get_entry_state(parent_fd, name));
     if (state.inode != directory.inode ||
         (!is_emptied && get_directory_time(state) != directory.change_time)) {
       return false;
     }
-    if (unlinkat(parent.get(), name.c_str(), AT_REMOVEDIR) != 0) return make_error(errno);
+    if (unlinkat(parent_fd, name.c_str(), AT_REMOVEDIR) != 0) return make_error(errno);
     return true;
   }();
   if (result) return result;
@@ -64,7 +60,7 @@ void mark_removable_directories(std::deque<CacheDirectory>& directories) {
   }
   for (CacheDirectory& directory : directories) {
     if (directory.parent == nullptr || is_base_inode(directory.inode)) continue;
-    const std::string name = get_name(directory);
+    const std::string& name = directory.name;
     // The names are those of the top levels of Bazel and ccache.
     const bool is_expected_by_tool =
         name == "ac" || name == "cas" || name == "tmp" || name == "lock" ||
@@ -80,17 +76,18 @@ EmptyDirectories::EmptyDirectories(const CacheTree& tree) {
   }
 }
 
-void EmptyDirectories::subtract_entry(const CacheDirectory& directory,
+bool EmptyDirectories::subtract_entry(const CacheDirectory& directory,
                                       std::optional<Timestamp> last_use_time) {
   State& state = states_[directory.index];
   state.last_use_time = std::max(state.last_use_time, last_use_time);
-  if (--state.entry_count == 0 && directory.is_removable) candidates_.push_back(&directory);
+  return --state.entry_count == 0 && directory.is_removable;
 }
 
 void EmptyDirectories::subtract_victim(const Victim& victim) {
   const bool is_removed = victim.outcome == EvictionOutcome::kRemoved;
   for (const CacheFile& name : victim.names) {
-    subtract_entry(*name.directory, is_removed ? std::optional(name.last_use_time) : std::nullopt);
+    const auto last_use_time = is_removed ? std::optional(name.last_use_time) : std::nullopt;
+    if (subtract_entry(*name.directory, last_use_time)) candidates_.push_back(name.directory);
   }
 }
 
@@ -107,25 +104,29 @@ Result<uint64_t> EmptyDirectories::remove_directories(int root_fd, Timestamp cut
     return directory->change_time > cutoff_time &&
            (!last_use_time || directory->change_time - kPublishDuration > *last_use_time);
   };
+  const auto due = std::ranges::partition(candidates_, must_wait);
+  std::vector<const CacheDirectory*> directories(due.begin(), due.end());
+  candidates_.erase(due.begin(), due.end());
+  std::ranges::sort(directories, {}, &CacheDirectory::preorder_index);
+
+  std::mutex mutex;  // Guards `removed_count`, `candidates_` and the states of the ancestors.
   uint64_t removed_count = 0;
-  while (true) {
-    const auto due = std::ranges::partition(candidates_, must_wait);
-    const std::vector<const CacheDirectory*> directories(due.begin(), due.end());
-    if (directories.empty()) return removed_count;
-    candidates_.erase(due.begin(), due.end());
-    std::vector<uint8_t> is_removed(directories.size());
-    TRY(run_parallel_tasks(directories.size(), thread_count, [&](size_t index) -> Result<void> {
-      const CacheDirectory& directory = *directories[index];
-      const bool is_emptied = states_[directory.index].last_use_time.has_value();
-      is_removed[index] = TRY(remove_directory(root_fd, directory, is_emptied)) ? 1 : 0;
-      return {};
-    }));
-    for (size_t index = 0; index < directories.size(); ++index) {
-      if (is_removed[index] == 0) continue;
+  // Whoever empties a parent removes it too, while its cursor is still there.
+  const auto remove_upwards = [&](size_t index, DirectoryCursor& cursor) -> Result<void> {
+    for (const CacheDirectory* directory = directories[index];; directory = directory->parent) {
+      const bool is_emptied = states_[directory->index].last_use_time.has_value();
+      if (!TRY(remove_directory(cursor, *directory, is_emptied))) return {};
+      const std::scoped_lock lock(mutex);
       ++removed_count;
-      subtract_entry(*directories[index]->parent, directories[index]->change_time);
+      if (!subtract_entry(*directory->parent, directory->change_time)) return {};
+      if (must_wait(directory->parent)) {
+        candidates_.push_back(directory->parent);
+        return {};
+      }
     }
-  }
+  };
+  TRY(run_tasks_with_cursors(root_fd, directories.size(), thread_count, remove_upwards));
+  return removed_count;
 }
 
 }  // namespace poolfs::prune

@@ -37,7 +37,8 @@ class EmptyDirectories {
     std::optional<Timestamp> last_use_time{};
   };
 
-  void subtract_entry(const CacheDirectory& directory, std::optional<Timestamp> last_use_time);
+  // Returns true if `directory` is now empty and removable.
+  bool subtract_entry(const CacheDirectory& directory, std::optional<Timestamp> last_use_time);
 
   std::vector<State> states_;  // By CacheDirectory::index.
   std::vector<const CacheDirectory*> candidates_;

@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "common/bits.h"
-#include "common/parallel_tasks.h"
 #include "fuse/ioctl.h"
+#include "prune/directory_cursor.h"
 
 namespace poolfs::prune {
 namespace {
@@ -13,30 +13,28 @@ constexpr size_t kVictimsPerTask = 256;
 // The kernel reports the last close of a file to its daemon after close(2) has returned.
 constexpr std::chrono::milliseconds kCloseDelay{100};
 
-// Keeps the directory of the previous name open.
+// Keeps the write token of the previous name's directory.
 class NameRemover {
  public:
-  explicit NameRemover(int root_fd) : root_fd_(root_fd) {}
+  explicit NameRemover(DirectoryCursor& cursor) : cursor_(cursor) {}
 
   Result<void> remove_name(const CacheFile& file) {
-    if (file.directory != directory_) {
-      descriptor_ = TRY(open_cache_directory(root_fd_, *file.directory));
-      control_ = fuse::DirectoryControl(descriptor_.get());
-      directory_ = file.directory;
-    }
+    const CacheDirectory* previous_directory = std::exchange(directory_, nullptr);
+    const int descriptor = TRY(cursor_.open_directory(*file.directory));
+    directory_ = file.directory;
+    if (directory_ != previous_directory) control_ = fuse::DirectoryControl(descriptor);
     UnlinkCondition condition = file.state;
     // Removing one hard link sets the change time of the others. A use still shows in the other
     // times.
     if (file.link_count > 1) {
-      condition.change_time = TRY(read_file_state(descriptor_.get(), file)).state.change_time;
+      condition.change_time = TRY(read_file_state(descriptor, file)).state.change_time;
     }
     return control_.unlink_if_unchanged(file.name, condition);
   }
 
  private:
-  int root_fd_;
+  DirectoryCursor& cursor_;
   const CacheDirectory* directory_ = nullptr;
-  FileDescriptor descriptor_;
   fuse::DirectoryControl control_{-1};
 };
 
@@ -59,8 +57,8 @@ Result<EvictionOutcome> evict_inode(NameRemover& remover, std::span<const CacheF
 Result<void> try_victims(int root_fd, std::span<Victim> victims, size_t thread_count,
                          const std::function<void(const Victim&)>& report_victim) {
   const size_t task_count = divide_up(victims.size(), kVictimsPerTask);
-  return run_parallel_tasks(task_count, thread_count, [&](size_t task_index) -> Result<void> {
-    NameRemover remover(root_fd);
+  const auto run_task = [&](size_t task_index, DirectoryCursor& cursor) -> Result<void> {
+    NameRemover remover(cursor);
     const size_t end = std::min(victims.size(), (task_index + 1) * kVictimsPerTask);
     for (size_t index = task_index * kVictimsPerTask; index < end; ++index) {
       Victim& victim = victims[index];
@@ -71,7 +69,8 @@ Result<void> try_victims(int root_fd, std::span<Victim> victims, size_t thread_c
       report_victim(victim);
     }
     return {};
-  });
+  };
+  return run_tasks_with_cursors(root_fd, task_count, thread_count, run_task);
 }
 
 }  // namespace
@@ -80,8 +79,8 @@ Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thre
                            int retry_count,
                            const std::function<void(const Victim&)>& report_victim) {
   // Opening a directory costs more requests than a removal.
-  std::ranges::stable_sort(victims, {},
-                           [](const Victim& victim) { return victim.names[0].directory; });
+  std::ranges::stable_sort(
+      victims, {}, [](const Victim& victim) { return victim.names[0].directory->preorder_index; });
   const auto is_settled = [](const Victim& victim) {
     return victim.outcome != EvictionOutcome::kOpen;
   };

@@ -127,6 +127,8 @@ Result<Pruner::Scan> Pruner::scan_tree() {
 }
 
 Result<void> Pruner::replace_scan() {
+  earlier_writable_path_ = get_writable_path();
+  writable_directory_ = nullptr;
   remaining_files_ = {};
   skipped_files_.clear();
   empty_directories_ = {};
@@ -188,15 +190,21 @@ Result<bool> Pruner::remove_directories(int root_fd, bool is_metadata_scarce) {
   return count > 0;
 }
 
+std::string Pruner::get_writable_path() const {
+  return writable_directory_ != nullptr ? writable_directory_->get_path() : earlier_writable_path_;
+}
+
 // A user who may not write to the root sends the request through a directory below it.
 Result<void> Pruner::reclaim_space(int root_fd, ReclaimScope scope) const {
   auto result = fuse::reclaim_space(root_fd, scope);
   const auto is_denied = [&] {
-    return !result && (result.error().code == EACCES || result.error().code == ENOENT);
+    const int code = result ? 0 : result.error().code;
+    return code == EACCES || code == ENOENT || code == ENAMETOOLONG;
   };
-  for (std::filesystem::path path = writable_path_; is_denied() && !path.empty();
+  if (!is_denied()) return result;
+  for (std::filesystem::path path = get_writable_path(); is_denied() && !path.empty();
        path = path.parent_path()) {
-    result = open_cache_directory(root_fd, {.path = path}).and_then([&](FileDescriptor directory) {
+    result = open_directory_at(root_fd, path.c_str(), O_RDONLY).and_then([&](auto directory) {
       return fuse::reclaim_space(directory.get(), scope);
     });
   }
@@ -256,8 +264,8 @@ void Pruner::record_victim(const Victim& victim) {
     case EvictionOutcome::kRemoved:
       ++report_.removed_count;
       report_.removed_bytes += victim.get_byte_count();
-      for (const CacheFile& name : victim.names) observer_.report_removal(name.get_path());
-      writable_path_ = victim.names[0].directory->path;
+      for (const CacheFile& name : victim.names) observer_.report_removal(name);
+      writable_directory_ = victim.names[0].directory;
       [[fallthrough]];
     case EvictionOutcome::kAlreadyGone:
       tree_bytes_ -= victim.get_byte_count();

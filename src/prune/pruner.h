@@ -44,7 +44,7 @@ struct PruneReport {
 // Called from any thread, one call at a time. Paths are relative to PruneOptions::directory.
 struct PruneObserver {
   std::function<void(const PruneReport&)> report_progress = [](auto&) {};
-  std::function<void(const std::string& path)> report_removal = [](auto&) {};
+  std::function<void(const CacheFile&)> report_removal = [](auto&) {};
   std::function<void(const std::string& path, const Error&)> report_failure = [](auto&, auto&) {};
 };
 
@@ -75,6 +75,7 @@ class Pruner {
   // Works on the current scan, and returns a description of a target that it cannot meet.
   Result<std::string> evict_to_targets(int root_fd);
   Result<double> get_min_free_fraction(const SpaceUsage& usage) const;
+  std::string get_writable_path() const;
   Result<void> reclaim_space(int root_fd, ReclaimScope scope) const;
   // Returns false if it removed none.
   Result<bool> remove_directories(int root_fd, bool is_metadata_scarce);
@@ -99,7 +100,9 @@ class Pruner {
   EmptyDirectories empty_directories_;
   uint64_t outdated_victim_count_ = 0;  // Those of the current scan that are gone or have changed.
   uint64_t kept_victim_count_ = 0;      // Those that are open or could not be removed.
-  std::string writable_path_;           // A directory from which this user has removed a file.
+  // A directory from which this user has removed a file: in the current scan, or in an earlier one.
+  const CacheDirectory* writable_directory_ = nullptr;
+  std::string earlier_writable_path_;
 
   std::mutex mutex_;  // Guards `report_` and the observer.
   PruneReport report_;
