@@ -20,7 +20,8 @@ struct PoolOptions {
   std::optional<std::chrono::milliseconds> reconnect_timeout{};
 };
 
-// `location` is a pool file, a DAX device or tcp://HOST:PORT.
+// `location` is a pool file, a DAX device or tcp://HOST:PORT. For a striped pool it lists the
+// servers of all members in order: tcp://HOST0:PORT,HOST1:PORT.
 Result<std::shared_ptr<Pool>> open_pool(const std::string& location,
                                         const PoolOptions& options = {});
 

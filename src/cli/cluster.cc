@@ -1,6 +1,7 @@
 #include "cluster/cluster.h"
 
 #include "cli/mkfs_options.h"
+#include "fs/pool_member.h"
 #include "fuse/transport/session.h"
 #include "poolfs/types.h"
 
@@ -12,7 +13,7 @@ constexpr uint32_t kSmallestDefaultMaxHosts = 8;
 
 struct UpArguments {
   std::string directory;
-  std::string transport = "mmap";
+  std::string transport;
   std::string fuse_transport = "auto";
   ClusterOptions cluster;
   MakePoolOptions pool{.size = uint64_t{2} << 30};
@@ -23,7 +24,31 @@ struct RestartArguments {
   std::string directory;
   uint32_t host_index = 0;
   bool is_server = false;
+  uint32_t member_index = 0;
 };
+
+// Returns the number of members.
+Result<uint32_t> initialize_pool(const UpArguments& arguments, const Cluster& cluster) {
+  const std::filesystem::path path = cluster.get_pool_path();
+  const bool should_create =
+      !exists(path) || std::ranges::any_of(arguments.mkfs_options, [](const CLI::Option* option) {
+        return option->count() > 0;
+      });
+  uint32_t member_count = arguments.pool.server_count;
+  if (const auto label = should_create ? std::nullopt : read_member_label(*TRY(open_pool(path)))) {
+    member_count = label->geometry.member_count;
+  }
+  if (member_count > 1 && arguments.transport == "mmap") {
+    return make_error(EINVAL, "a pool on {} servers needs --transport tcp", member_count);
+  }
+  if (!should_create) return member_count;
+  TRY(run_mkfs(path, arguments.pool));
+  for (uint32_t index = 1; index < member_count; ++index) {
+    TRY(make_pool_member(cluster.get_pool_path(index), *TRY(open_pool(path)), index,
+                         arguments.pool.should_overwrite));
+  }
+  return member_count;
+}
 
 Result<int> start_cluster(UpArguments& arguments) {
   ClusterOptions& options = arguments.cluster;
@@ -36,13 +61,8 @@ Result<int> start_cluster(UpArguments& arguments) {
   if (arguments.pool.max_hosts == 0 && options.host_count >= kSmallestDefaultMaxHosts) {
     arguments.pool.max_hosts = std::min(options.host_count * 4 / 3, kMaxHostCount);
   }
-  const bool has_mkfs_option = std::ranges::any_of(
-      arguments.mkfs_options, [](const CLI::Option* option) { return option->count() > 0; });
-  const auto initialize_pool = [&](const std::filesystem::path& path) -> Result<void> {
-    if (!has_mkfs_option && exists(path)) return {};
-    return run_mkfs(path, arguments.pool);
-  };
-  const Cluster cluster = TRY(Cluster::start(arguments.directory, options, initialize_pool));
+  const Cluster cluster = TRY(
+      Cluster::start(arguments.directory, options, std::bind_front(initialize_pool, arguments)));
   fmt::print("{} is mounted at {}{}\n", cluster.get_pool_location(),
              (cluster.get_directory() / get_host_name(0)).string(),
              options.host_count > 1 ? " to " + get_host_name(options.host_count - 1) : "");
@@ -69,9 +89,9 @@ void define_up(CLI::App& parent) {
       ->required();
   command
       .add_option("--transport", arguments->transport,
-                  "How hosts reach the pool: mapped, or through a memory server on loopback")
-      ->check(CLI::IsMember({"mmap", "tcp"}))
-      ->capture_default_str();
+                  "How hosts reach the pool: mapped, or through a memory server on loopback "
+                  "(default: mmap, or tcp for a striped pool)")
+      ->check(CLI::IsMember({"mmap", "tcp"}));
   command.add_option("--fuse-transport", arguments->fuse_transport, "As for `poolfs mount`")
       ->check(CLI::IsMember(fuse::get_transport_choices()))
       ->capture_default_str();
@@ -97,11 +117,20 @@ void define_restart(CLI::App& parent) {
   CLI::Option* host = add_count_option(command, "--host", arguments->host_index,
                                        {0, kMaxHostCount - 1}, "Restart the mount at DIR/hostK")
                           ->type_name("K");
-  command.add_flag("--server", arguments->is_server, "Restart the memory server")->excludes(host);
-  set_action(command, [arguments, host]() -> Result<int> {
+  CLI::Option* server =
+      command.add_flag("--server", arguments->is_server, "Restart the memory servers")
+          ->excludes(host);
+  CLI::Option* member =
+      add_count_option(command, "--member", arguments->member_index, {0, kMaxMemberCount - 1},
+                       "Restart only the server of member K")
+          ->type_name("K")
+          ->needs(server);
+  set_action(command, [arguments, host, member]() -> Result<int> {
     if (!*host && !arguments->is_server) throw CLI::RequiredError("--host or --server");
     Cluster cluster = TRY(Cluster::load(arguments->directory));
-    TRY(*host ? cluster.restart_host(arguments->host_index) : cluster.restart_server());
+    TRY(*host ? cluster.restart_host(arguments->host_index)
+              : cluster.restart_servers(*member ? std::optional(arguments->member_index)
+                                                : std::nullopt));
     return kExitSuccess;
   });
 }

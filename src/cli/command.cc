@@ -86,13 +86,19 @@ void add_metrics_option(CLI::App& command, std::string& address) {
       ->type_name("HOST:PORT");
 }
 
-void add_pool_arguments(CLI::App& command, PoolArguments& arguments) {
-  command.add_option("POOL", arguments.location, "Pool file, DAX device or tcp://HOST:PORT")
-      ->required();
-  command
-      .add_option("--token-file", arguments.options.token_file,
+CLI::Option* add_token_option(CLI::App& command, PoolOptions& options) {
+  return command
+      .add_option("--token-file", options.token_file,
                   "File with the token that the memory server requires")
       ->type_name("FILE");
+}
+
+void add_pool_arguments(CLI::App& command, PoolArguments& arguments) {
+  command
+      .add_option("POOL", arguments.location,
+                  "Pool file, DAX device or tcp://HOST:PORT[,HOST:PORT...]")
+      ->required();
+  add_token_option(command, arguments.options);
 }
 
 Result<std::shared_ptr<Pool>> open_pool_with_timeout(const PoolArguments& arguments) {

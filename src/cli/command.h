@@ -69,6 +69,7 @@ struct PoolArguments {
   PoolOptions options;
 };
 
+CLI::Option* add_token_option(CLI::App& command, PoolOptions& options);
 // Adds the positional POOL and --token-file.
 void add_pool_arguments(CLI::App& command, PoolArguments& arguments);
 

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/report_output.h"
+#include "fs/pool_member.h"
 #include "poolfs/admin.h"
 
 namespace poolfs {
@@ -87,8 +88,25 @@ void print_text_report(const std::string& location, const FsckResult& fsck_resul
   }
 }
 
-Result<FsckResult> check_and_accept_pool(const FsckArguments& arguments) {
-  const auto pool = TRY(open_pool_with_timeout(arguments.pool));
+Result<int> accept_member(const FsckArguments& arguments, const std::shared_ptr<Pool>& member) {
+  const std::string& location = arguments.pool.location;
+  if (!arguments.is_forced) {
+    return make_error(EINVAL,
+                      "{}: a member of a striped pool cannot be checked alone; accept the file of "
+                      "every member with --force, serve them, and then check the pool by its URL",
+                      location);
+  }
+  TRY(accept_pool(member));
+  if (arguments.is_json) {
+    print_json_line({{"pool", location}, {"result", "unchecked"}});
+  } else {
+    fmt::print("{}: accepted, and not checked\n", location);
+  }
+  return kExitSuccess;
+}
+
+Result<FsckResult> check_and_accept_pool(const FsckArguments& arguments,
+                                         const std::shared_ptr<Pool>& pool) {
   FsckResult result{.report = TRY(check_pool(pool))};
   if (arguments.should_accept && (result.report.errors.empty() || arguments.is_forced)) {
     TRY(accept_pool(pool));
@@ -104,7 +122,12 @@ Result<FsckResult> check_and_accept_pool(const FsckArguments& arguments) {
 
 Result<int> run_fsck(const FsckArguments& arguments) {
   const std::string& location = arguments.pool.location;
-  const Result<FsckResult> result = check_and_accept_pool(arguments);
+  const auto pool = open_pool_with_timeout(arguments.pool);
+  if (pool && arguments.should_accept && read_member_label(**pool)) {
+    return accept_member(arguments, *pool);
+  }
+  const Result<FsckResult> result =
+      pool.and_then(std::bind_front(check_and_accept_pool, arguments));
   if (!result && arguments.is_json) {
     print_json_line({{"pool", location},
                      {"result", "unreadable"},

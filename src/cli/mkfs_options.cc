@@ -4,6 +4,7 @@
 
 #include "cli/progress_line.h"
 #include "common/units.h"
+#include "pool/striped_layout.h"
 
 namespace poolfs {
 namespace {
@@ -32,6 +33,8 @@ std::string format_progress(const MakePoolProgress& progress) {
 void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
   add_size_option(command, "--size", options.size,
                   "Size of the pool file, such as 8G; a DAX device has its own");
+  add_count_option(command, "--servers", options.server_count, {1, kMaxMemberCount},
+                   "Stripe the file data over N memory servers; --size is then their total");
   CLI::Option* base =
       command
           .add_option_function<std::string>(

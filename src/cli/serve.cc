@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "common/descriptor_limit.h"
+#include "fs/pool_member.h"
 #include "metrics/metrics_endpoint.h"
 #include "server/memory_server.h"
 #include "txn/channel.h"
@@ -56,8 +57,8 @@ Result<int> run_serve(const ServeArguments& arguments) {
   ServerOptions options = arguments.options;
   // check-fabric needs a server for a zero-filled pool. Every other client refuses such a pool.
   const auto attachment = attach_pool(pool, get_system_environment());
-  options.is_formatted = attachment.has_value();
-  if (!attachment) {
+  options.is_formatted = attachment || read_member_label(*pool);
+  if (!options.is_formatted) {
     const auto superblock = fetch_unchecked_superblock(*pool);
     if (superblock && superblock->needs_upgrade()) return tl::make_unexpected(attachment.error());
     spdlog::warn("{}", describe_error(attachment.error()));

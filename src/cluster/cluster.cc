@@ -17,7 +17,6 @@ namespace poolfs {
 namespace {
 
 constexpr const char* kStateFileName = "cluster.json";
-constexpr const char* kServerName = "server";
 constexpr std::string_view kServerUrlPrefix = "tcp://127.0.0.1:";
 constexpr std::chrono::seconds kStopGracePeriod{10};
 
@@ -52,9 +51,19 @@ uint16_t parse_server_port(std::string_view output) {
   return port;
 }
 
+std::string add_member_suffix(const std::string& name, uint32_t member_index) {
+  return member_index == 0 ? name : name + std::to_string(member_index);
+}
+
+bool is_running(const Daemon& daemon) { return daemon.find_process().has_value(); }
+
 }  // namespace
 
 std::string get_host_name(uint32_t host_index) { return fmt::format("host{}", host_index); }
+
+std::string get_server_name(uint32_t member_index) {
+  return add_member_suffix("server", member_index);
+}
 
 Cluster::Cluster(const std::filesystem::path& directory, ClusterOptions options)
     : directory_(std::filesystem::canonical(directory)), options_(std::move(options)) {}
@@ -74,9 +83,12 @@ Result<Cluster> Cluster::start(const std::filesystem::path& directory,
   }
 
   Cluster cluster(directory, options);
-  TRY(initialize_pool(cluster.get_pool_path()));
+  const uint32_t member_count = TRY(initialize_pool(cluster));
+  cluster.options_.has_server |= member_count > 1;
+  if (cluster.options_.has_server) cluster.server_ports_.resize(member_count);
   TRY(cluster.save_state());
-  Result<void> result = options.has_server ? cluster.start_server() : Result<void>();
+  Result<void> result =
+      cluster.options_.has_server ? cluster.restart_servers(std::nullopt) : Result<void>();
   if (result) result = cluster.start_hosts(0, options.host_count);
   if (result) return cluster;
   TRY(cluster.stop_all());
@@ -91,7 +103,11 @@ Result<Cluster> Cluster::load(const std::filesystem::path& directory) {
     const auto state = nlohmann::json::parse(file);
     Cluster cluster(directory, {state.at("host_count"), state.at("has_server"),
                                 state.at("mount_options").get<std::vector<std::string>>()});
-    cluster.server_port_ = state.at("server_port");
+    if (cluster.options_.has_server) {
+      cluster.server_ports_ = state.value("further_server_ports", std::vector<uint16_t>());
+      cluster.server_ports_.insert(cluster.server_ports_.begin(),
+                                   state.at("server_port").get<uint16_t>());
+    }
     return cluster;
   } catch (const nlohmann::json::exception& error) {
     return make_error(EINVAL, "{}: {}", path.string(), error.what());
@@ -99,10 +115,13 @@ Result<Cluster> Cluster::load(const std::filesystem::path& directory) {
 }
 
 Result<void> Cluster::save_state() const {
-  const nlohmann::json state = {{"host_count", options_.host_count},
-                                {"has_server", options_.has_server},
-                                {"server_port", server_port_},
-                                {"mount_options", options_.mount_options}};
+  nlohmann::json state = {{"host_count", options_.host_count},
+                          {"has_server", options_.has_server},
+                          {"mount_options", options_.mount_options}};
+  if (options_.has_server) {
+    state["server_port"] = server_ports_.front();
+    state["further_server_ports"] = std::vector(server_ports_.begin() + 1, server_ports_.end());
+  }
   const std::filesystem::path path = directory_ / kStateFileName;
   const std::string temporary_path = path.string() + ".new";
   std::ofstream file(temporary_path);
@@ -114,9 +133,14 @@ Result<void> Cluster::save_state() const {
   return {};
 }
 
+std::filesystem::path Cluster::get_pool_path(uint32_t member_index) const {
+  return directory_ / add_member_suffix("pool", member_index);
+}
+
 std::string Cluster::get_pool_location() const {
-  return options_.has_server ? fmt::format("{}{}", kServerUrlPrefix, server_port_)
-                             : get_pool_path().string();
+  return options_.has_server
+             ? fmt::format("{}{}", kServerUrlPrefix, fmt::join(server_ports_, ",127.0.0.1:"))
+             : get_pool_path().string();
 }
 
 Result<void> Cluster::restart_host(uint32_t host_index) {
@@ -128,22 +152,31 @@ Result<void> Cluster::restart_host(uint32_t host_index) {
   return start_hosts(host_index, 1);
 }
 
-Result<void> Cluster::restart_server() {
+Result<void> Cluster::restart_servers(std::optional<uint32_t> member_index) {
   if (!options_.has_server) {
     return make_error(EINVAL, "{}: the cluster has no server, since its transport is mmap",
                       directory_.string());
   }
-  TRY(stop_server());
-  return start_server();
+  const std::vector<Daemon> servers = get_servers();
+  if (member_index && *member_index >= servers.size()) {
+    return make_error(EINVAL, "{}: there is no member {}; the members are 0 to {}",
+                      directory_.string(), *member_index, servers.size() - 1);
+  }
+  for (uint32_t index = 0; index < servers.size(); ++index) {
+    if (member_index.value_or(index) != index) continue;
+    TRY(stop_daemons({&servers[index], 1}, kStopGracePeriod));
+    TRY(start_server(index));
+  }
+  return {};
 }
 
 Result<void> Cluster::stop_all() {
-  // Hosts need the server in order to leave the pool.
-  if (const auto server = Daemon(directory_, kServerName).find_process()) {
-    server->send_signal(SIGCONT);
+  // Hosts need the servers in order to leave the pool.
+  for (const Daemon& server : get_servers()) {
+    if (const auto process = server.find_process()) process->send_signal(SIGCONT);
   }
   Result<void> host_result = stop_hosts(0, options_.host_count);
-  TRY(stop_server());
+  TRY(stop_daemons(get_servers(), kStopGracePeriod));
   return host_result;
 }
 
@@ -151,20 +184,24 @@ bool Cluster::has_running_daemon() const {
   for (uint32_t index = 0; index < options_.host_count; ++index) {
     if (Daemon(directory_, get_host_name(index)).find_process()) return true;
   }
-  return Daemon(directory_, kServerName).find_process().has_value();
+  return std::ranges::any_of(get_servers(), is_running);
 }
 
-Result<void> Cluster::start_server() {
-  Daemon server(directory_, kServerName);
-  TRY(server.start({"serve", get_pool_path(), fmt::format("--listen=127.0.0.1:{}", server_port_)}));
+Result<void> Cluster::start_server(uint32_t member_index) {
+  Daemon server(directory_, get_server_name(member_index));
+  TRY(server.start({"serve", get_pool_path(member_index),
+                    fmt::format("--listen=127.0.0.1:{}", server_ports_[member_index])}));
   TRY(server.wait_until_ready([&] { return parse_server_port(server.read_output()) != 0; }));
-  server_port_ = parse_server_port(server.read_output());
+  server_ports_[member_index] = parse_server_port(server.read_output());
   return save_state();
 }
 
-Result<void> Cluster::stop_server() {
-  const Daemon server(directory_, kServerName);
-  return stop_daemons({&server, 1}, kStopGracePeriod);
+std::vector<Daemon> Cluster::get_servers() const {
+  std::vector<Daemon> servers;
+  for (uint32_t index = 0; index < server_ports_.size(); ++index) {
+    servers.emplace_back(directory_, get_server_name(index));
+  }
+  return servers;
 }
 
 Result<void> Cluster::start_hosts(uint32_t first_index, uint32_t count) {
@@ -190,7 +227,7 @@ Result<void> Cluster::stop_hosts(uint32_t first_index, uint32_t count) {
     daemons.emplace_back(directory_, get_host_name(index));
   }
   // A host whose server is gone would wait for it throughout the grace period.
-  const bool can_leave = !options_.has_server || Daemon(directory_, kServerName).find_process();
+  const bool can_leave = std::ranges::all_of(get_servers(), is_running);
   TRY(stop_daemons(daemons, can_leave ? kStopGracePeriod : std::chrono::seconds(0)));
   for (uint32_t index = first_index; index < first_index + count; ++index) {
     TRY(remove_mount_point(directory_ / get_host_name(index)));

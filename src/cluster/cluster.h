@@ -12,16 +12,19 @@ namespace poolfs {
 
 struct ClusterOptions {
   uint32_t host_count = 0;
-  bool has_server = false;
+  bool has_server = false;                 // A striped pool has servers regardless.
   std::vector<std::string> mount_options;  // Appended to each `poolfs mount` command.
 };
 
 // The name of a host's mount point, and the stem of its pid file and log.
 std::string get_host_name(uint32_t host_index);
+// The stem of the pid file and log of a member's server.
+std::string get_server_name(uint32_t member_index);
 
 class Cluster {
  public:
-  using PoolInitializer = std::function<Result<void>(const std::filesystem::path& pool_path)>;
+  // Creates the pool files of `cluster`, and returns their count.
+  using PoolInitializer = std::function<Result<uint32_t>(const Cluster& cluster)>;
 
   // Calls `initialize_pool`, then starts every daemon. On failure nothing stays running.
   static Result<Cluster> start(const std::filesystem::path& directory,
@@ -30,13 +33,14 @@ class Cluster {
   static Result<Cluster> load(const std::filesystem::path& directory);
 
   const std::filesystem::path& get_directory() const { return directory_; }
-  std::filesystem::path get_pool_path() const { return directory_ / "pool"; }
+  std::filesystem::path get_pool_path(uint32_t member_index = 0) const;
   // The POOL argument of the mounts.
   std::string get_pool_location() const;
 
   // These work whether the daemons are running, paused or dead.
   Result<void> restart_host(uint32_t host_index);
-  Result<void> restart_server();
+  // Restarts every server, or only that of `member_index`.
+  Result<void> restart_servers(std::optional<uint32_t> member_index);
   // Keeps the pool and the logs.
   Result<void> stop_all();
 
@@ -45,14 +49,14 @@ class Cluster {
 
   Result<void> save_state() const;
   bool has_running_daemon() const;
-  Result<void> start_server();
-  Result<void> stop_server();
+  std::vector<Daemon> get_servers() const;
+  Result<void> start_server(uint32_t member_index);
   Result<void> start_hosts(uint32_t first_index, uint32_t count);
   Result<void> stop_hosts(uint32_t first_index, uint32_t count);
 
   std::filesystem::path directory_;
   ClusterOptions options_;
-  uint16_t server_port_ = 0;  // 0 until the first server has chosen one.
+  std::vector<uint16_t> server_ports_;  // For each member. 0 until its first server has chosen one.
 };
 
 }  // namespace poolfs

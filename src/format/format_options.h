@@ -3,8 +3,6 @@
 #include <chrono>
 #include <cstdint>
 
-#include "common/result.h"
-
 namespace poolfs {
 
 // A count of 0 selects a default that suits the pool size.
@@ -13,6 +11,7 @@ struct FormatOptions {
   uint64_t max_entries = 0;  // Overlay inodes plus overlay names: a file takes two.
   uint32_t max_hosts = 0;
   std::chrono::milliseconds lease = std::chrono::seconds(120);
+  uint32_t member_count = 1;    // The memory servers over which the data heap is striped.
   bool is_zero_filled = false;  // True for a new file: formatting then skips clearing the words.
 
   // Tests shrink these, to reach overflow, reuse and exhaustion quickly.
@@ -26,9 +25,8 @@ struct FormatOptions {
   uint64_t word_line_count = 0;
   uint64_t listing_page_count = 0;
   uint64_t data_block_count = 0;
+  // The blocks of one bitmap word, so that a write of 1 MiB reaches up to 8 members.
+  uint32_t stripe_size = 128 << 10;
 };
-
-// Fails with a message that names the cause if `options` do not fit into `pool_size` bytes.
-Result<void> validate_format_options(uint64_t pool_size, const FormatOptions& options);
 
 }  // namespace poolfs

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pool/striped_layout.h"
+
 namespace poolfs {
 namespace {
 
@@ -51,7 +53,7 @@ T choose_count(T requested, uint64_t default_count) {
 
 }  // namespace
 
-Layout::Layout(const Geometry& geometry)
+Layout::Layout(const Geometry& geometry, bool is_striped)
     : geometry_(geometry),
       host_area_size_(round_up(kHostInfoSize + geometry.hazard_slots_per_host * sizeof(InodeNumber),
                                kUnitSizes[Heap::kLine])),
@@ -68,7 +70,7 @@ Layout::Layout(const Geometry& geometry)
   };
   append_region(kSuperblockSize + geometry.image_size);
   append_heap(Heap::kRecord);
-  append_heap(Heap::kData);
+  if (!is_striped) append_heap(Heap::kData);
   host_areas_ = append_region(geometry.max_hosts * host_area_size_);
   heartbeats_ = append_region(geometry.max_hosts * kWordSize);
   descriptors_ =
@@ -83,11 +85,13 @@ Layout::Layout(const Geometry& geometry)
   append_heap(Heap::kLine);
   append_heap(Heap::kPage);
   table_ = append_region(get_table_word_count() * kWordSize);
+  words_end_ = end_;
+  if (is_striped) append_heap(Heap::kData);
 }
 
-Result<Layout> Layout::compute(const Geometry& geometry) {
+Result<Layout> Layout::compute(const Geometry& geometry, bool is_striped) {
   TRY(check_ranges(geometry));
-  const uint64_t size = compute_size(geometry);
+  const uint64_t size = compute_size(geometry, is_striped);
   if (size > geometry.pool_size) {
     return make_error(ENOSPC,
                       "a pool of {} bytes is too small: a base image of {} bytes, {} hosts and {} "
@@ -96,11 +100,13 @@ Result<Layout> Layout::compute(const Geometry& geometry) {
                       geometry.pool_size, geometry.image_size, geometry.max_hosts,
                       geometry.unit_counts[Heap::kRecord], size);
   }
-  return Layout(geometry);
+  return Layout(geometry, is_striped);
 }
 
 Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options) {
   TRY(check_range("the entry limit", options.max_entries, 0, kMaxEntries));
+  TRY(check_range("the server count", options.member_count, 1, kMaxMemberCount));
+  const bool is_striped = options.member_count > 1;
   const uint64_t overlay_size = pool_size - std::min(pool_size, options.image_size);
   const uint64_t entry_count =
       choose_count(options.max_entries,
@@ -136,21 +142,16 @@ Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options)
   // A directory with one file takes five records and 16/15 pages, so the records run out first.
   set_unit_count(Heap::kPage, options.listing_page_count, entry_count / 4 + worker_count);
   set_unit_count(Heap::kData, options.data_block_count, kMinDataBlocks);
-  TRY(Layout::compute(geometry));
+  TRY(Layout::compute(geometry, is_striped));
 
   if (options.data_block_count == 0) {
     // One block of slack covers the alignment of the regions that follow the longer bitmap.
-    const uint64_t spare_size = pool_size - Layout::compute_size(geometry);
+    const uint64_t spare_size = pool_size - Layout::compute_size(geometry, is_striped);
     const uint64_t usable_size = spare_size - std::min(spare_size, kBlockSize);
     geometry.unit_counts[Heap::kData] +=
         usable_size / (kUnitsPerBitmapWord * kBlockSize + kWordSize) * kUnitsPerBitmapWord;
   }
   return geometry;
-}
-
-Result<void> validate_format_options(uint64_t pool_size, const FormatOptions& options) {
-  TRY(plan_geometry(pool_size, options));
-  return {};
 }
 
 }  // namespace poolfs

@@ -4,6 +4,7 @@
 //
 // `words` holds the global, host and worker words, the bitmaps, the line and page heaps, and last
 // the overlay table, so that the highest address of a transaction is a table slot if it lists one.
+// In a striped pool the data heap follows the words, as pool/striped_layout.h requires.
 #pragma once
 
 #include <array>
@@ -82,23 +83,29 @@ constexpr PoolOffset get_word_address(PoolOffset first_word, uint64_t word_index
 class Layout {
  public:
   // Fails if a field of `geometry` is out of range, or if the regions exceed its pool size.
-  static Result<Layout> compute(const Geometry& geometry);
+  static Result<Layout> compute(const Geometry& geometry, bool is_striped = false);
   // The bytes that the regions of `geometry` take, whatever its pool size is.
-  static uint64_t compute_size(const Geometry& geometry) {
-    return to_integer(Layout(geometry).end_);
+  static uint64_t compute_size(const Geometry& geometry, bool is_striped = false) {
+    return to_integer(Layout(geometry, is_striped).end_);
   }
 
   const Geometry& get_geometry() const { return geometry_; }
   uint32_t get_worker_count() const { return geometry_.max_hosts * geometry_.workers_per_host; }
   Region get_image() const { return {PoolOffset{kSuperblockSize}, geometry_.image_size}; }
   // Everything that must be zero in a new pool.
-  Region get_metadata() const { return {host_areas_, to_integer(end_) - to_integer(host_areas_)}; }
+  Region get_metadata() const {
+    return {host_areas_, to_integer(words_end_) - to_integer(host_areas_)};
+  }
   // The first byte after the last region.
   PoolOffset get_end() const { return end_; }
+  bool is_striped() const { return words_end_ != end_; }
   bool is_word_address(PoolOffset address) const {
-    return address >= global_words_ && address < end_ && to_integer(address) % kWordSize == 0;
+    return address >= global_words_ && address < words_end_ && to_integer(address) % kWordSize == 0;
   }
 
+  Region get_data_heap() const {
+    return {heaps_[Heap::kData], get_unit_count(Heap::kData) * kBlockSize};
+  }
   uint64_t get_unit_count(Heap heap) const { return geometry_.unit_counts[heap]; }
   PoolOffset get_unit(Heap heap, uint64_t unit) const {
     return heaps_[heap] + unit * kUnitSizes[heap];
@@ -173,7 +180,7 @@ class Layout {
  private:
   static constexpr uint32_t kWorkerHeaderWords = 2 * kWordsPerLine;
 
-  explicit Layout(const Geometry& geometry);
+  Layout(const Geometry& geometry, bool is_striped);
 
   PoolOffset get_worker_word(WorkerIndex worker, uint64_t index) const {
     return get_word_address(worker_words_,
@@ -193,6 +200,7 @@ class Layout {
   PoolOffset worker_words_{};
   PoolOffset reclaim_bitmap_{};
   PoolOffset table_{};
+  PoolOffset words_end_{};
   PoolOffset end_{};
 };
 

@@ -3,7 +3,22 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <functional>
+
 namespace poolfs {
+namespace {
+
+Result<void> check_label(const Superblock& superblock, const Layout& layout) {
+  const MemberLabel& label = superblock.label;
+  if (!superblock.is_striped() ||
+      (label.is_valid() && label.geometry.region == layout.get_data_heap())) {
+    return {};
+  }
+  return make_error(EINVAL, "member {} of {} with stripes of {} bytes does not fit the data heap",
+                    label.member_index, label.geometry.member_count, label.geometry.stripe_size);
+}
+
+}  // namespace
 
 uint64_t compute_superblock_checksum(Superblock superblock) {
   if (superblock.upgrade_state != UpgradeState::kComplete) superblock.version1_fields = {};
@@ -13,6 +28,28 @@ uint64_t compute_superblock_checksum(Superblock superblock) {
 
 Superblock encode_superblock(const Geometry& geometry) {
   Superblock superblock{.magic = kMagic, .format_version = kFormatVersion, .geometry = geometry};
+  superblock.checksum = compute_superblock_checksum(superblock);
+  return superblock;
+}
+
+Result<Superblock> plan_superblock(uint64_t pool_size, const FormatOptions& options,
+                                   uint64_t hash_seed) {
+  Geometry geometry = TRY(plan_geometry(pool_size, options));
+  geometry.hash_seed = hash_seed;
+  Superblock superblock = encode_superblock(geometry);
+  if (options.member_count == 1) return superblock;
+  superblock.features |= kStripingFeature;
+  const Layout layout = TRY(superblock.compute_layout());
+  superblock.label.geometry = {.pool_id = hash_seed,
+                               .region = layout.get_data_heap(),
+                               .stripe_size = options.stripe_size,
+                               .member_count = options.member_count};
+  TRY(check_label(superblock, layout));
+  return make_member_superblock(superblock, 0);
+}
+
+Superblock make_member_superblock(Superblock superblock, uint32_t member_index) {
+  superblock.label.member_index = member_index;
   superblock.checksum = compute_superblock_checksum(superblock);
   return superblock;
 }
@@ -49,13 +86,13 @@ Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock)
                       "{}: the pool uses the unsupported feature bits {:#x}; upgrade poolfs",
                       location, unknown_features);
   }
-  if (superblock.geometry.pool_size > pool.get_size()) {
-    return make_error(EIO, "{}: the pool is truncated: it has {} of its {} bytes", location,
-                      pool.get_size(), superblock.geometry.pool_size);
+  auto layout = superblock.compute_layout();
+  if (const auto result = layout.and_then(std::bind_front(check_label, superblock)); !result) {
+    return make_error(EIO, "{}: the superblock is corrupt: {}", location, result.error().message);
   }
-  auto layout = Layout::compute(superblock.geometry);
-  if (!layout) {
-    return make_error(EIO, "{}: the superblock is corrupt: {}", location, layout.error().message);
+  if (pool.get_member_count() == 1 && superblock.get_file_size() > pool.get_size()) {
+    return make_error(EIO, "{}: the pool is truncated: it has {} of its {} bytes", location,
+                      pool.get_size(), superblock.get_file_size());
   }
   return layout;
 }
@@ -75,6 +112,13 @@ Result<Layout> read_superblock(const Pool& pool, PoolReader& reader) {
                       "{}: the upgrade to format version {} is incomplete; run `poolfs upgrade` "
                       "again",
                       location, kFormatVersion);
+  }
+  if (layout && superblock.is_striped() && pool.get_member_count() == 1) {
+    return make_error(EINVAL,
+                      "{}: is only member {} of a pool on {} servers; list them all, as in "
+                      "tcp://HOST0:PORT,HOST1:PORT",
+                      location, superblock.label.member_index,
+                      superblock.label.geometry.member_count);
   }
   return layout;
 }

@@ -3,14 +3,16 @@
 #include <array>
 
 #include "format/layout.h"
+#include "pool/striped_layout.h"
 
 namespace poolfs {
 
 inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr std::array<char, 8> kMagic = {'p', 'o', 'o', 'l', 'f', 's', '\r', '\n'};
 
+inline constexpr uint64_t kStripingFeature = 1;
 // The bits of Superblock::features that this program implements.
-inline constexpr uint64_t kSupportedFeatures = 0;
+inline constexpr uint64_t kSupportedFeatures = kStripingFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
@@ -26,25 +28,41 @@ struct Superblock {
   std::array<std::byte, 112> version1_fields{};
   Geometry geometry;
   uint64_t features = 0;                // A program must implement each bit that is set.
-  std::array<uint64_t, 34> reserved{};  // For the parameters of features.
+  MemberLabel label{};                  // Zero without kStripingFeature.
+  std::array<uint64_t, 29> reserved{};  // For the parameters of features.
   // XXH3-64 of the preceding bytes, as they are once any upgrade is complete.
   uint64_t checksum = 0;
 
+  bool is_striped() const { return (features & kStripingFeature) != 0; }
+  // The size of the file that starts with this superblock: the pool, or one member of it.
+  uint64_t get_file_size() const {
+    return is_striped() ? label.geometry.get_member_size(label.member_index) : geometry.pool_size;
+  }
+  Result<Layout> compute_layout() const { return Layout::compute(geometry, is_striped()); }
   bool needs_upgrade() const {
     return format_version < kFormatVersion || upgrade_state != UpgradeState::kComplete;
   }
 };
 static_assert(sizeof(Superblock) == 512 && offsetof(Superblock, format_version) == 8 &&
-              offsetof(Superblock, geometry) == 128 && offsetof(Superblock, features) == 224);
+              offsetof(Superblock, geometry) == 128 && offsetof(Superblock, features) == 224 &&
+              offsetof(Superblock, label) == to_integer(kMemberLabelOffset) &&
+              kSuperblockSize == kMemberHeaderSize);
 
 uint64_t compute_superblock_checksum(Superblock superblock);
 Superblock encode_superblock(const Geometry& geometry);
+// Returns the superblock of a new pool, or of its member 0.
+Result<Superblock> plan_superblock(uint64_t pool_size, const FormatOptions& options,
+                                   uint64_t hash_seed);
+// `superblock` belongs to any member of the same pool.
+Superblock make_member_superblock(Superblock superblock, uint32_t member_index);
 
 // Refuses a foreign or newer pool, and checks nothing else.
 Result<Superblock> read_unchecked_superblock(const Pool& pool, PoolReader& reader);
 // Refuses a corrupt or truncated pool, and unknown features. Ignores `upgrade_state`.
+// `pool` may be one member of a striped pool.
 Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock);
-// Both of the above. Also refuses a pool that needs an upgrade. Each error names its cause.
+// Both of the above. Also refuses a pool that needs an upgrade, and a single member. Each error
+// names its cause.
 Result<Layout> read_superblock(const Pool& pool, PoolReader& reader);
 
 }  // namespace poolfs

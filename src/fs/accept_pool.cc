@@ -1,6 +1,8 @@
+#include "fs/pool_member.h"
 #include "host/host_table.h"
 #include "pool/batch_history.h"
 #include "pool/file_lock.h"
+#include "pool/striped_member.h"
 #include "pool/use_mark.h"
 
 namespace poolfs {
@@ -44,12 +46,16 @@ Result<void> accept_pool(const std::shared_ptr<Pool>& pool) {
     return make_error(EBUSY, "{}: in use by a mount or a server; stop it first",
                       pool->get_location());
   }
-  const auto attachment = TRY(attach_pool(pool, get_system_environment()));
+  const std::optional<MemberLabel> label = read_member_label(*pool);
+  const auto attachment =
+      TRY((label ? attach_member : attach_pool)(pool, get_system_environment()));
   Channel channel(*attachment);
   // The mark is cleared last, so that an interrupted call leaves the pool refused.
   TRY(clear_batch_history(mapped_pool->get_memory()));
-  TRY(declare_all_hosts_dead(channel));
-  return reset_use_mark(*mapped_pool, attachment->layout.get_end(), channel.generate_random());
+  if (label) TRY(clear_witnesses(mapped_pool->get_memory()));
+  if (!label || label->member_index == 0) TRY(declare_all_hosts_dead(channel));
+  return reset_use_mark(*mapped_pool, label ? label->get_trailer() : attachment->layout.get_end(),
+                        channel.generate_random());
 }
 
 }  // namespace poolfs

@@ -1,6 +1,5 @@
 #include "fs/format_pool.h"
 
-#include "format/superblock.h"
 #include "fs/lanes.h"
 
 namespace poolfs {
@@ -40,12 +39,19 @@ Result<void> initialize_root(const Attachment& attachment) {
 Result<void> format_pool(const std::shared_ptr<Pool>& pool, const FormatOptions& options,
                          const std::function<Result<void>(Region)>& write_image,
                          Environment& environment) {
-  Geometry geometry = TRY(plan_geometry(pool->get_size(), options));
-  geometry.hash_seed = environment.generate_random();
-  Attachment attachment(pool, TRY(Layout::compute(geometry)), environment);
+  return format_pool(pool,
+                     TRY(plan_superblock(pool->get_size(), options, environment.generate_random())),
+                     options.is_zero_filled, write_image, environment);
+}
+
+Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& superblock,
+                         bool is_zero_filled,
+                         const std::function<Result<void>(Region)>& write_image,
+                         Environment& environment) {
+  Attachment attachment(pool, TRY(superblock.compute_layout()), environment);
   const Layout& layout = attachment.layout;
   Channel channel(attachment);
-  if (!options.is_zero_filled) {
+  if (!is_zero_filled) {
     TRY(clear_region(channel, {PoolOffset{0}, kSuperblockSize}));
     TRY(clear_region(channel, layout.get_metadata()));
   }
@@ -55,13 +61,19 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const FormatOptions&
             ->allocator->fill_emergency_reserve());
   }
   // R1 across pools: a paused joiner of the previous pool must not find the word that it expects.
-  for (uint32_t index = 0; index < geometry.max_hosts; ++index) {
+  for (uint32_t index = 0; index < superblock.geometry.max_hosts; ++index) {
     TRY(swap_word(channel, layout.get_host_word(HostIndex{index}), {}, 0));
   }
   TRY(initialize_root(attachment));
-  auto trailer_stores = make_trailer_stores(pool->get_size(), layout.get_end(), geometry.hash_seed);
-  TRY(channel.execute_private_writes(trailer_stores));
-  return write_bytes(channel, PoolOffset{0}, get_bytes(encode_superblock(geometry)));
+  // The trailer belongs to a file, so it has no offset in a pool of several members.
+  if (pool->get_member_count() == 1) {
+    auto trailer_stores = make_trailer_stores(
+        pool->get_size(),
+        superblock.is_striped() ? superblock.label.get_trailer() : layout.get_end(),
+        superblock.geometry.hash_seed);
+    TRY(channel.execute_private_writes(trailer_stores));
+  }
+  return write_bytes(channel, PoolOffset{0}, get_bytes(superblock));
 }
 
 }  // namespace poolfs

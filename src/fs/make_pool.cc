@@ -1,6 +1,5 @@
 #include "poolfs/make_pool.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -12,10 +11,9 @@
 #include "fs/format_pool.h"
 #include "fs/invalidate_pool.h"
 #include "fs/make_pool_in_place.h"
+#include "fs/new_pool_file.h"
 #include "image/image_writer.h"
 #include "image/source_directory.h"
-#include "pool/backing_store.h"
-#include "pool/socket_address.h"
 
 namespace poolfs {
 namespace {
@@ -66,33 +64,27 @@ Result<ImagePlan> plan_base_image(const MakePoolOptions& options) {
        .report_progress = [&](uint64_t name_count) { progress.add_completed(name_count); }});
 }
 
-FormatOptions get_format_options(const MakePoolOptions& options, const ImagePlan& plan,
-                                 bool is_zero_filled) {
-  return {.image_size = plan.get_size(),
-          .max_entries = options.max_entries,
-          .max_hosts = options.max_hosts,
-          .lease = options.lease,
-          .is_zero_filled = is_zero_filled,
-          .record_count = options.record_count,
-          .word_line_count = options.word_line_count,
-          .listing_page_count = options.listing_page_count};
+Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, const ImagePlan& plan) {
+  const FormatOptions format_options{.image_size = plan.get_size(),
+                                     .max_entries = options.max_entries,
+                                     .max_hosts = options.max_hosts,
+                                     .lease = options.lease,
+                                     .member_count = options.server_count,
+                                     .record_count = options.record_count,
+                                     .word_line_count = options.word_line_count,
+                                     .listing_page_count = options.listing_page_count};
+  return plan_superblock(size, format_options, get_system_environment().generate_random());
 }
 
 Result<void> write_pool(const std::shared_ptr<Pool>& pool, const MakePoolOptions& options,
-                        const ImagePlan& plan, const FormatOptions& format_options) {
+                        const ImagePlan& plan, const Superblock& superblock, bool is_zero_filled) {
   PhaseProgress progress(options, Phase::kCopying, plan.get_size());
-  return format_pool(pool, format_options, [&](Region region) {
+  return format_pool(pool, superblock, is_zero_filled, [&](Region region) {
     return write_image(
         plan, *pool, region,
         {.thread_count = get_thread_count(),
          .report_progress = [&](uint64_t byte_count) { progress.add_completed(byte_count); }});
   });
-}
-
-Result<void> check_unused(const MappedPool& pool) {
-  if (!TRY(pool.is_open_elsewhere())) return {};
-  return make_error(EBUSY, "{}: in use by a mount or a server on this machine; stop it first",
-                    pool.get_location());
 }
 
 Result<bool> is_zero_filled(const MappedPool& pool) {
@@ -107,72 +99,18 @@ Result<bool> is_zero_filled(const MappedPool& pool) {
   return true;
 }
 
-tl::unexpected<Error> make_overwrite_error(const std::string& location) {
-  return make_error(EEXIST, "{}: already holds a pool or other data; use --force to overwrite it",
-                    location);
-}
-
-// Returns the status of the file that a new pool at `path` may replace, if there is one.
-Result<std::optional<struct stat>> check_replaceable(const std::filesystem::path& path,
-                                                     const MakePoolOptions& options) {
-  struct stat status {};
-  if (lstat(path.c_str(), &status) != 0) {
-    if (errno == ENOENT) return std::nullopt;
-    return make_system_error(path.native());
-  }
-  if (!S_ISREG(status.st_mode)) {
-    return make_error(EINVAL, "{}: a pool must be a regular file or a DAX device", path.native());
-  }
-  if (status.st_size == 0) return status;
-  TRY(check_unused(*TRY(MappedPool::open_path(path))));
-  if (!options.should_overwrite) return make_overwrite_error(path);
-  return status;
-}
-
-// Gives the unnamed file at `descriptor_path` the name `path`.
-Result<void> publish_file(const std::string& descriptor_path, const std::filesystem::path& path,
-                          const MakePoolOptions& options) {
-  const auto link_file = [&](const std::filesystem::path& name) -> Result<void> {
-    if (linkat(AT_FDCWD, descriptor_path.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) != 0) {
-      return make_system_error(name.native());
-    }
-    return {};
-  };
-  const std::optional<struct stat> replaced = TRY(check_replaceable(path, options));
-  if (!replaced) return link_file(path);
-  if (chown(descriptor_path.c_str(), replaced->st_uid, replaced->st_gid) != 0 ||
-      chmod(descriptor_path.c_str(), replaced->st_mode & ACCESSPERMS) != 0) {
-    return make_system_error(fmt::format("{}: cannot keep its owner and mode", path.native()));
-  }
-  const auto temporary_path =
-      path.parent_path() / fmt::format(".poolfs-{:x}", get_system_environment().generate_random());
-  TRY(link_file(temporary_path));
-  if (rename(temporary_path.c_str(), path.c_str()) == 0) return {};
-  const auto error = make_system_error(path.native());
-  unlink(temporary_path.c_str());
-  return error;
-}
-
 Result<void> make_pool_file(const std::filesystem::path& path, const MakePoolOptions& options) {
+  const std::filesystem::path target = TRY(resolve_pool_path(path));
   if (options.size == 0) return make_error(EINVAL, "{}: a pool file needs --size", path.native());
-  const bool is_replacing = TRY(check_replaceable(path, options)).has_value();
-  // The file has no name until it is complete, so not even SIGKILL leaves anything behind.
-  const FileDescriptor file(open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  if (!file.is_valid()) return make_system_error(fmt::format("cannot create {}", path.native()));
+  const NewPoolFile file = TRY(NewPoolFile::create(target, options.should_overwrite));
   const ImagePlan plan = TRY(plan_base_image(options));
-  const FormatOptions format_options = get_format_options(options, plan, true);
-  TRY(validate_format_options(options.size, format_options));
+  const Superblock superblock = TRY(plan_pool(options.size, options, plan));
 
-  PhaseProgress progress(options, Phase::kAllocating, options.size);
-  if (const auto result = allocate_backing_store(file.get(), options.size); !result) {
-    return make_error(result.error().code, "{}: {}{}", path.native(), result.error().message,
-                      is_replacing ? "; remove the old file first to reuse its space" : "");
-  }
-  progress.add_completed(options.size);
-  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.get());
-  TRY(write_pool(TRY(MappedPool::open_path(descriptor_path)), options, plan, format_options));
-  if (fsync(file.get()) != 0) return make_system_error(path.native());
-  return publish_file(descriptor_path, path, options);
+  PhaseProgress progress(options, Phase::kAllocating, superblock.get_file_size());
+  const auto pool = TRY(file.allocate_pool(superblock.get_file_size()));
+  progress.add_completed(superblock.get_file_size());
+  TRY(write_pool(pool, options, plan, superblock, true));
+  return file.publish_file();
 }
 
 }  // namespace
@@ -189,34 +127,19 @@ Result<void> make_pool_in_place(const std::shared_ptr<MappedPool>& pool,
     return make_overwrite_error(pool->get_location());
   }
   const ImagePlan plan = TRY(plan_base_image(options));
-  const FormatOptions format_options = get_format_options(options, plan, !options.should_overwrite);
-  TRY(validate_format_options(pool->get_size(), format_options));
+  const Superblock superblock = TRY(plan_pool(pool->get_size(), options, plan));
   // The scan may have taken minutes.
   TRY(check_unused(*pool));
   TRY(invalidate_pool(pool, get_system_environment()));
-  return write_pool(pool, options, plan, format_options);
+  return write_pool(pool, options, plan, superblock, !options.should_overwrite);
 }
 
 Result<void> make_pool(const std::filesystem::path& path, const MakePoolOptions& options) {
-  if (path.native().starts_with(kTcpScheme)) {
-    return make_error(EINVAL, "{}: run mkfs on the machine of the memory server, before it starts",
-                      path.native());
-  }
   std::error_code error;
-  if (is_character_file(path, error)) {
+  if (options.server_count == 1 && is_character_file(path, error)) {
     return make_pool_in_place(TRY(MappedPool::open_path(path)), options);
   }
-  // Replaces the target of a symbolic link, not the link.
-  const std::filesystem::path target = weakly_canonical(absolute(path, error), error);
-  if (error) return make_error(error.value(), "{}: {}", path.native(), error.message());
-  if (!target.has_filename()) {
-    return make_error(EINVAL, "\"{}\": a pool path must name a file", path.native());
-  }
-  // A mistyped device name would become a file that no other host can see.
-  if (target.parent_path() == "/dev") {
-    return make_error(ENODEV, "{}: no such DAX device; `daxctl list` shows them", target.native());
-  }
-  return make_pool_file(target, options);
+  return make_pool_file(path, options);
 }
 
 }  // namespace poolfs

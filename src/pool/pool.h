@@ -35,6 +35,8 @@ constexpr PoolOffset operator+(PoolOffset offset, uint64_t byte_count) {
 struct Region {
   PoolOffset offset{};
   uint64_t size = 0;
+
+  bool operator==(const Region&) const = default;
 };
 
 // The unit of atomic access. The transaction layer gives `tag` its meaning.

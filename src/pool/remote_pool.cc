@@ -83,7 +83,12 @@ class RemotePool::Connection final : public PoolConnection {
 
 Result<std::shared_ptr<RemotePool>> RemotePool::open_url(const std::string& url,
                                                          const RemotePoolOptions& options) {
-  const TokenKey key = TRY(load_token_key(options.token_file));
+  return open_url(url, TRY(load_token_key(options.token_file)), options);
+}
+
+Result<std::shared_ptr<RemotePool>> RemotePool::open_url(const std::string& url,
+                                                         const TokenKey& key,
+                                                         const RemotePoolOptions& options) {
   auto pool = std::make_shared<RemotePool>(url, key, options);
   TRY(pool->connector_.open_socket({.connection_id = generate_random_id()}, {}));
   return pool;

@@ -18,6 +18,9 @@ class RemotePool final : public Pool {
   // Fails at once if the server is unreachable or has another token. Later outages are waited for.
   static Result<std::shared_ptr<RemotePool>> open_url(const std::string& url,
                                                       const RemotePoolOptions& options = {});
+  // The same with the `key` of options.token_file, which may be a pipe that can be read only once.
+  static Result<std::shared_ptr<RemotePool>> open_url(const std::string& url, const TokenKey& key,
+                                                      const RemotePoolOptions& options);
 
   RemotePool(std::string url, const TokenKey& key, RemotePoolOptions options)
       : connector_(std::move(url), key, std::move(options)) {}

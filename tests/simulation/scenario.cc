@@ -9,10 +9,11 @@ namespace poolfs::simulation {
 
 using enum OperationKind;
 
-Scenario::Scenario(bool is_remote)
+Scenario::Scenario(bool is_remote, uint32_t member_count)
     : cluster({.simulator = {.is_remote = is_remote, .is_clock_frozen = true},
                .format = {.max_hosts = 3,
                           .lease = kLeaseTicks * kTickInterval,
+                          .member_count = member_count,
                           .workers_per_host = 1,
                           .hazard_slots_per_host = 16,
                           .ring_capacity = 2,
@@ -22,7 +23,8 @@ Scenario::Scenario(bool is_remote)
                           .record_count = 256,
                           .word_line_count = 128,
                           .listing_page_count = 128,
-                          .data_block_count = 128},
+                          .data_block_count = 128,
+                          .stripe_size = kBlockSize},
                .has_base_content = true}) {
   cluster.report_error(cluster.join_host(survivor_host));
   cluster.report_error(cluster.join_host(victim_host));

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "pool/batch_executor.h"
 #include "pool/dependent_read.h"
 
 namespace poolfs::simulation {
@@ -72,7 +73,8 @@ uint32_t BatchRunner::choose_fragment_length(const PoolOperation& operation, uin
 bool BatchRunner::apply_fragment(PoolOperation& operation, uint32_t byte_index, uint32_t length) {
   const PoolOffset offset = operation.offset + byte_index;
   std::byte* const address = simulator_.get_memory().data() + to_integer(offset);
-  if (is_mutation(operation.kind) && operation.kind != Kind::kCas && simulator_.store_observer_) {
+  if ((operation.kind == Kind::kWrite || operation.kind == Kind::kStore) &&
+      simulator_.store_observer_) {
     simulator_.store_observer_(connection_.incarnation, offset, length);
   }
   switch (operation.kind) {
@@ -101,6 +103,10 @@ bool BatchRunner::apply_fragment(PoolOperation& operation, uint32_t byte_index, 
         simulator_.cas_observer_(offset, operation.expected, operation.desired);
       }
       return true;
+    case Kind::kRaise:
+      process_.drain_store_buffer();
+      operation.observed = raise_word(address, operation.expected);
+      return operation.observed == operation.expected;
     default:
       process_.drain_store_buffer();
       return true;
@@ -133,6 +139,9 @@ void BatchRunner::trace_fragment(const PoolOperation& operation, uint32_t byte_i
                                     outcome);
     case Kind::kCompare:
       return simulator_.trace_event("  compare {} == {}{}", location,
+                                    format_word(operation.expected), outcome);
+    case Kind::kRaise:
+      return simulator_.trace_event("  raise   {} to {}{}", location,
                                     format_word(operation.expected), outcome);
     default:
       return simulator_.trace_event("  fence");

@@ -137,8 +137,8 @@ class SimulatedConnection final : public PoolConnection {
 }  // namespace
 
 std::unique_ptr<PoolConnection> SimulatedPool::create_connection(uint64_t incarnation) {
-  auto state = std::make_shared<ConnectionState>(
-      ConnectionState{.incarnation = incarnation, .is_broken = is_remote()});
+  auto state = std::make_shared<ConnectionState>(ConnectionState{
+      .incarnation = incarnation, .member_index = member_index_, .is_broken = is_remote()});
   simulator_.connections_.push_back(state);
   return std::make_unique<SimulatedConnection>(simulator_, process_, std::move(state));
 }
@@ -149,7 +149,8 @@ Result<void> SimulatedPool::revoke_incarnation(uint64_t incarnation) {
   if (process_.has_crashed()) return make_error(EIO, "{} has crashed", process_.get_name());
   simulator_.trace_event("revokes incarnation {:x}", incarnation);
   for (const auto& connection : simulator_.connections_) {
-    if (connection->incarnation != incarnation) continue;
+    if (connection->incarnation != incarnation || connection->member_index != member_index_)
+      continue;
     connection->is_broken = true;
     ++connection->generation;
   }

@@ -7,8 +7,8 @@ namespace poolfs::simulation {
 // The simulator's memory as one process sees it.
 class SimulatedPool final : public Pool {
  public:
-  SimulatedPool(Simulator& simulator, Process& process)
-      : simulator_(simulator), process_(process) {}
+  SimulatedPool(Simulator& simulator, Process& process, uint32_t member_index = 0)
+      : simulator_(simulator), process_(process), member_index_(member_index) {}
 
   const std::string& get_location() const override { return location_; }
   uint64_t get_size() const override { return simulator_.get_memory().size(); }
@@ -19,6 +19,7 @@ class SimulatedPool final : public Pool {
  private:
   Simulator& simulator_;
   Process& process_;
+  uint32_t member_index_;  // Each member has its own connections.
   std::string location_ = "simulated pool";
 };
 

@@ -17,6 +17,7 @@
 #include "pool/pool.h"
 #include "simulation/backend/process.h"
 #include "simulation/backend/scheduler.h"
+#include "simulation/backend/simulated_server.h"
 
 namespace poolfs::simulation {
 
@@ -24,6 +25,9 @@ struct SimulatorOptions {
   uint64_t seed = 0;
   SchedulerOptions scheduler{};
   bool is_remote = false;
+  // Zero unless the pool is striped. It is then remote, and `disconnect_period` also causes faults
+  // of its servers.
+  StripeGeometry stripes{};
   // One remote batch in this many breaks its connection. 0: none does.
   uint64_t disconnect_period = 0;
   // Processes always read the same time. Sleeps still end.
@@ -36,6 +40,7 @@ struct SimulatorOptions {
 
 struct ConnectionState {
   uint64_t incarnation = 0;
+  uint32_t member_index = 0;
   bool is_broken = false;
   // Incremented by reconnection and revocation. A batch runs only while this is unchanged.
   uint64_t generation = 0;
@@ -79,6 +84,8 @@ class Simulator {
 
   const SimulatorOptions& get_options() const { return options_; }
   std::span<std::byte> get_memory() const { return memory_; }
+  // Empty unless the pool is striped.
+  std::span<SimulatedServer> get_servers() { return servers_; }
   Scheduler& get_scheduler() { return scheduler_; }
   Random& get_random() { return random_; }
 
@@ -86,6 +93,7 @@ class Simulator {
   friend class BatchRunner;
   friend class Process;
   friend class SimulatedPool;
+  friend class SimulatedServer;
 
   struct LivenessEvidence {
     const Process* owner = nullptr;
@@ -102,6 +110,7 @@ class Simulator {
   StoreObserver store_observer_;
   std::map<uint64_t, LivenessEvidence> liveness_evidence_;
   std::vector<std::shared_ptr<ConnectionState>> connections_;
+  std::vector<SimulatedServer> servers_;
   std::vector<std::unique_ptr<Process>> processes_;
   Scheduler scheduler_;
 };

@@ -15,10 +15,16 @@ namespace {
 constexpr uint64_t kMaxStepCount = 4'000'000;
 
 // `options` set every count, so the size does not depend on the upper bound.
-uint64_t compute_pool_size(FormatOptions options, const ImagePlan& image) {
+Superblock plan_pool(const ClusterOptions& cluster_options) {
   constexpr uint64_t kMaxPoolSize = 1 << 30;
-  options.image_size = image.get_size();
-  return Layout::compute_size(plan_geometry(kMaxPoolSize, options).value());
+  FormatOptions options = cluster_options.format;
+  options.image_size = get_base_image(cluster_options.has_base_content).get_size();
+  return plan_superblock(kMaxPoolSize, options, 0).value();
+}
+
+uint64_t compute_memory_size(const Superblock& superblock) {
+  return superblock.is_striped() ? compute_striped_memory_size(superblock.label.geometry)
+                                 : Layout::compute_size(superblock.geometry);
 }
 
 }  // namespace
@@ -32,11 +38,9 @@ Statistics& Statistics::operator+=(const Statistics& other) {
 }
 
 Cluster::Cluster(ClusterOptions options)
-    : memory_(compute_pool_size(options.format, get_base_image(options.has_base_content)) /
-              sizeof(Word)),
+    : memory_(compute_memory_size(plan_pool(options)) / sizeof(Word)),
       initial_state_(create_initial_state(get_base_image(options.has_base_content))),
-      simulator_(std::as_writable_bytes(std::span(memory_)),
-                 add_offset_names(std::move(options.simulator))) {
+      simulator_(std::as_writable_bytes(std::span(memory_)), make_simulator_options(options)) {
   // Expiry and fencing are logged as warnings, and happen in most simulations.
   static std::once_flag log_level_flag;
   std::call_once(log_level_flag, [] { spdlog::set_level(spdlog::level::off); });
@@ -62,7 +66,9 @@ Cluster::Cluster(ClusterOptions options)
 
 Cluster::~Cluster() { simulator_.shut_down(); }
 
-SimulatorOptions Cluster::add_offset_names(SimulatorOptions options) {
+SimulatorOptions Cluster::make_simulator_options(const ClusterOptions& cluster_options) {
+  SimulatorOptions options = cluster_options.simulator;
+  options.stripes = plan_pool(cluster_options).label.geometry;
   options.describe_offset = [this](PoolOffset offset) {
     return monitor_ ? monitor_->describe_offset(offset) : std::to_string(to_integer(offset));
   };

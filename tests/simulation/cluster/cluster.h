@@ -83,7 +83,7 @@ class Cluster {
   Statistics get_statistics();
 
  private:
-  SimulatorOptions add_offset_names(SimulatorOptions options);
+  SimulatorOptions make_simulator_options(const ClusterOptions& cluster_options);
   void handle_host_record(const HostRecord& record);
   void mark_host_expired(Host& host);
   void record_event(const Host& host, OperationKind kind);

@@ -15,7 +15,7 @@ constexpr std::array kPlainHeaps = {Heap::kRecord, Heap::kData};
 Layout read_layout(std::span<const std::byte> memory) {
   Superblock superblock;
   std::memcpy(&superblock, memory.data(), sizeof(superblock));
-  return Layout::compute(superblock.geometry).value();
+  return superblock.compute_layout().value();
 }
 
 // Returns the index of the element that contains `offset`, in an array that starts at `start`.

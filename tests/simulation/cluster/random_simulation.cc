@@ -35,6 +35,10 @@ Result<Statistics> run_random_simulation(uint64_t seed,
     options.format.listing_page_count = 512;
     options.format.bucket_count *= 4;
   }
+  if (options.simulator.is_remote && seed % 3 == 0) {
+    options.format.member_count = random.choose_value({2, 3, 4});
+    options.format.stripe_size = kBlockSize * random.choose_value({1, 1, 3});
+  }
   Cluster cluster(std::move(options));
   Workload workload(cluster);
 

@@ -1,0 +1,15 @@
+// One member of a striped pool, without the others.
+#pragma once
+
+#include "txn/channel.h"
+
+namespace poolfs {
+
+// Returns nothing unless `pool` is a single member with a valid superblock.
+std::optional<MemberLabel> read_member_label(Pool& pool);
+
+// Like attach_pool(). The layout is valid only for member 0, and there only outside the data heap.
+Result<std::unique_ptr<Attachment>> attach_member(std::shared_ptr<Pool> member,
+                                                  Environment& environment);
+
+}  // namespace poolfs

@@ -1,0 +1,56 @@
+// Where the bytes of a striped pool are. Its last region is divided into stripes, which the members
+// hold in rotation. Member 0 also holds everything before that region, at unchanged offsets:
+//
+//   member 0:      superblock page | rest of the unstriped bytes | stripes | version words |
+//   trailer other members: superblock page | stripes | version words | trailer
+#pragma once
+
+#include "pool/pool.h"
+
+namespace poolfs {
+
+inline constexpr uint32_t kMaxMemberCount = 64;
+inline constexpr uint64_t kMemberHeaderSize = 4096;
+inline constexpr PoolOffset kMemberLabelOffset{232};
+
+// The part of a stripe from some logical offset to the stripe's end.
+struct StripePiece {
+  uint32_t member_index = 0;
+  Region region;              // In the member.
+  PoolOffset version_word{};  // Of the stripe, in the member.
+};
+
+// Equal in all members of a pool, and zero in a pool that is not striped.
+struct StripeGeometry {
+  uint64_t pool_id = 0;
+  Region region;  // The logical offsets that are striped.
+  uint32_t stripe_size = 0;
+  uint32_t member_count = 0;
+
+  bool operator==(const StripeGeometry&) const = default;
+  // The other functions require this.
+  bool is_valid() const;
+
+  uint64_t get_pool_size() const { return to_integer(region.offset) + region.size; }
+  uint64_t get_member_size(uint32_t member_index) const;
+  // The bytes of a member that hold its stripes.
+  Region get_member_stripes(uint32_t member_index) const;
+  // `offset` is inside `region`.
+  StripePiece locate_offset(PoolOffset offset) const;
+};
+
+// At kMemberLabelOffset of each member, inside its superblock.
+struct MemberLabel {
+  StripeGeometry geometry;
+  uint32_t member_index = 0;
+  uint32_t reserved = 0;
+
+  bool is_valid() const { return geometry.is_valid() && member_index < geometry.member_count; }
+  // See pool/use_mark.h.
+  PoolOffset get_trailer() const {
+    return PoolOffset{geometry.get_member_size(member_index) - sizeof(Word)};
+  }
+};
+static_assert(sizeof(MemberLabel) == 40 && offsetof(MemberLabel, member_index) == 32);
+
+}  // namespace poolfs

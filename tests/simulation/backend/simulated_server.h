@@ -1,0 +1,58 @@
+// The memory servers of a striped pool.
+//
+// The simulator's memory has every byte at its logical offset, so that observers need not know of
+// stripes. The header pages and version words of the members follow.
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "pool/striped_layout.h"
+
+namespace poolfs::simulation {
+
+class Process;
+class Simulator;
+
+uint64_t compute_striped_memory_size(const StripeGeometry& geometry);
+
+class SimulatedServer {
+ public:
+  SimulatedServer(Simulator& simulator, uint32_t member_index);
+
+  uint32_t get_member_index() const { return member_index_; }
+  uint64_t get_size() const { return geometry_.get_member_size(member_index_); }
+  // Converts an offset of this member to one of the simulator's memory.
+  PoolOffset translate_offset(PoolOffset offset) const;
+
+  // As in BatchHistory.
+  uint64_t get_run_id() const { return run_id_; }
+  uint64_t find_last_position(uint64_t run_id) const;
+  uint64_t advance_position() { return ++get_run_word(run_id_).value; }
+
+  // New batches and connections wait for `duration`.
+  void pause_for(std::chrono::nanoseconds duration);
+  void wait_until_available(Process& process) const;
+  // Breaks every connection. The batches in flight continue.
+  void cut_off();
+  // Kills the server, which ends the batches in flight, and starts a new run.
+  void restart();
+  std::vector<std::byte> copy_member() const;
+  // Restarts on a result of copy_member().
+  void roll_back(std::span<const std::byte> copy);
+
+ private:
+  Word& get_run_word(uint64_t run_id) const;
+  std::span<std::byte> get_page(uint64_t offset) const;
+
+  Simulator& simulator_;
+  const StripeGeometry& geometry_;
+  uint32_t member_index_;
+  uint64_t run_id_ = 0;
+  std::chrono::nanoseconds resume_time_{};
+};
+
+// Returns the real striped pool over the simulator's servers, as `process` sees them.
+std::shared_ptr<Pool> make_simulated_striped_pool(Simulator& simulator, Process& process);
+
+}  // namespace poolfs::simulation

@@ -1,0 +1,130 @@
+// Pauses a host at every access of a transfer on a striped pool, and injects one fault meanwhile.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "simulation/cluster/final_check.h"
+#include "simulation/model/linearizability.h"
+#include "simulation/scenario.h"
+#include "simulation/test_scale.h"
+#include "support/result_assertions.h"
+
+namespace poolfs::simulation {
+namespace {
+
+using enum OperationKind;
+
+constexpr uint32_t kMemberCount = 3;
+
+// The blocks are on all members.
+Scenario::Action prepare_write(Scenario& scenario) {
+  return scenario.make_victim_action(make_transfer(kWrite, scenario.file_handle, 50,
+                                                   {.source_offset = 2, .length = 5 * kBlockSize}));
+}
+
+Scenario::Action prepare_read(Scenario& scenario) {
+  return scenario.make_victim_action(
+      make_transfer(kRead, scenario.file_handle, 0, {.length = Scenario::kFileSize}));
+}
+
+// Gives every block of the victim's file, and every other free block, new content.
+void reuse_blocks(Scenario& scenario) {
+  read_tree(scenario.survivor, kRootInode);
+  scenario.execute_checked(scenario.survivor, make_update(scenario.file, {.size = 0}));
+  scenario.cluster.reclaim_space(scenario.survivor_host);
+  fill_data_heap(scenario.survivor);
+}
+
+void explore_pause_points(const Scenario::Preparation& prepare,
+                          const std::function<void(Scenario&)>& inject_fault) {
+  uint64_t access_index = 0;
+  for (bool is_stopped = true; is_stopped; access_index += kSamplingPeriod) {
+    Scenario scenario(true, kMemberCount);
+    scenario.cluster.get_simulator().set_clock_frozen(false);
+    is_stopped =
+        scenario.run_victim(prepare, access_index, [&] { scenario.victim_host.process.pause(); });
+    scenario.run_as_survivor([&] {
+      inject_fault(scenario);
+      reuse_blocks(scenario);
+    });
+    ASSERT_OK(scenario.finish_scenario()) << "pause before access " << access_index;
+  }
+  EXPECT_GT(access_index, 10U);
+}
+
+TEST(StripedRaceTest, ReadAndReuseOfItsBlocks) {
+  explore_pause_points(prepare_read, [](Scenario&) {});
+}
+
+TEST(StripedRaceTest, WriteOfAKilledHost) {
+  explore_pause_points(prepare_write, [](Scenario& scenario) {
+    scenario.cluster.crash_host(scenario.victim_host, CrashKind::kKill);
+    scenario.cluster.fence_records(nullptr, scenario.survivor_host.process);
+  });
+}
+
+TEST(StripedRaceTest, WriteOfAFencedHost) {
+  explore_pause_points(prepare_write, [](Scenario& scenario) {
+    scenario.cluster.fence_records(&scenario.victim_host.process, scenario.survivor_host.process);
+  });
+}
+
+class MemberFaultTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  static SimulatedServer& get_server(Scenario& scenario) {
+    return scenario.cluster.get_simulator().get_servers()[GetParam()];
+  }
+
+  static void explore_transfers(const std::function<void(SimulatedServer&)>& inject_fault) {
+    for (const auto prepare : {prepare_write, prepare_read}) {
+      explore_pause_points(prepare,
+                           [&](Scenario& scenario) { inject_fault(get_server(scenario)); });
+    }
+  }
+};
+
+TEST_P(MemberFaultTest, Killed) { explore_transfers(&SimulatedServer::restart); }
+
+TEST_P(MemberFaultTest, CutOff) { explore_transfers(&SimulatedServer::cut_off); }
+
+TEST_P(MemberFaultTest, Paused) {
+  explore_transfers(
+      [](SimulatedServer& server) { server.pause_for(2 * kLeaseTicks * kTickInterval); });
+}
+
+// The member returns to its state before the write. A new host has seen none of the lost batches.
+// It must be refused, or else read correct bytes, also after the victim has resumed its commit.
+TEST_P(MemberFaultTest, RolledBack) {
+  std::set<bool> join_outcomes;
+  bool is_stopped = true;
+  for (uint64_t access_index = 0; is_stopped; access_index += kSamplingPeriod) {
+    SCOPED_TRACE(fmt::format("pause before access {}", access_index));
+    Scenario scenario(true, kMemberCount);
+    Cluster& cluster = scenario.cluster;
+    Process& victim = scenario.victim_host.process;
+    const std::vector<std::byte> copy = get_server(scenario).copy_member();
+    is_stopped = scenario.run_victim(prepare_write, access_index, [&] { victim.pause(); });
+    get_server(scenario).roll_back(copy);
+    // Makes the history record an EIO of the write as an unknown outcome.
+    scenario.victim_host.was_fenced = true;
+
+    Host& new_host = cluster.add_host();
+    const bool has_joined = cluster.join_host(new_host).has_value();
+    join_outcomes.insert(has_joined);
+    ASSERT_TRUE(is_stopped || !has_joined) << "the loss of a completed write went unnoticed";
+    victim.resume();
+    cluster.run_fibers();
+    if (has_joined) {
+      Client client(cluster, new_host);
+      read_tree(client, kRootInode);
+    }
+    ASSERT_EQ(cluster.get_failure(), std::nullopt);
+    ASSERT_OK(check_linearizability(cluster.get_initial_state(), cluster.get_history()));
+  }
+  EXPECT_EQ(join_outcomes.size(), 2U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, MemberFaultTest, testing::Range(0U, kMemberCount));
+
+}  // namespace
+}  // namespace poolfs::simulation
