@@ -18,8 +18,14 @@ constexpr int kRoundTripsPerStall = 4;
 constexpr std::chrono::milliseconds kMaxStallTime{100};
 
 size_t estimate_transfer_size(std::span<const PoolOperation> batch) {
-  size_t size = kOperationSize;
-  for (const PoolOperation& operation : batch) size += kOperationSize + operation.length;
+  // A dependent operation usually returns a small part of its `length`. With this divisor, the
+  // lengths of a full group still fit into one batch.
+  constexpr size_t kDependentLengthDivisor = kMaxBatchBytes / kMaxGroupSize;
+  size_t size = kOperationSize * (1 + batch.size());
+  for (const PoolOperation& operation : batch) {
+    size +=
+        operation.is_dependent() ? operation.length / kDependentLengthDivisor : operation.length;
+  }
   return size;
 }
 

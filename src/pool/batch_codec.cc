@@ -18,26 +18,14 @@ bool has_length(Kind kind) {
   return kind == Kind::kRead || kind == Kind::kWrite || kind == Kind::kLoad ||
          kind >= Kind::kDependentRead;
 }
-bool has_output(Kind kind) { return kind == Kind::kRead || kind == Kind::kLoad; }
+bool has_inline_output(const PoolOperation& operation) {
+  return (operation.kind == Kind::kRead || operation.kind == Kind::kLoad) && !is_bulk(operation);
+}
 bool has_expected(Kind kind) {
   return kind == Kind::kCas || kind == Kind::kCompare || kind == Kind::kRaise;
 }
 bool has_desired(Kind kind) { return kind == Kind::kCas || kind == Kind::kStore; }
 bool has_required_flag(Kind kind) { return kind == Kind::kCas || kind == Kind::kFence; }
-
-bool is_separator(const PoolOperation& operation) {
-  return operation.kind == Kind::kFence && operation.is_required;
-}
-
-Result<void> check_batch_limits(std::span<const PoolOperation> batch) {
-  uint64_t byte_count = 0;
-  for (const PoolOperation& operation : batch) {
-    if (has_length(operation.kind)) byte_count += operation.length;
-  }
-  if (batch.size() <= kMaxBatchOperations && byte_count <= kMaxBatchBytes) return {};
-  return make_error(E2BIG, "batch of {} operations and {} bytes exceeds the limits of {} and {}",
-                    batch.size(), byte_count, kMaxBatchOperations, kMaxBatchBytes);
-}
 
 void encode_operation(const PoolOperation& operation, FrameWriter& writer) {
   const Kind kind = operation.kind;
@@ -48,7 +36,7 @@ void encode_operation(const PoolOperation& operation, FrameWriter& writer) {
   if (has_length(kind)) writer.append_varint(operation.length);
   if (has_expected(kind)) writer.append_value(operation.expected);
   if (has_desired(kind)) writer.append_value(operation.desired);
-  if (kind == Kind::kWrite) {
+  if (kind == Kind::kWrite && !is_bulk(operation)) {
     writer.append_bytes({static_cast<const std::byte*>(operation.input), operation.length});
   } else if (operation.is_dependent()) {
     writer.append_bytes({static_cast<const std::byte*>(operation.input), sizeof(Dependency)});
@@ -75,7 +63,9 @@ Result<void> decode_operation(FrameReader& reader, PoolOperation& operation) {
   }
   if (has_expected(kind)) operation.expected = TRY(reader.read_value<Word>());
   if (has_desired(kind)) operation.desired = TRY(reader.read_value<Word>());
-  if (kind == Kind::kWrite) operation.input = TRY(reader.read_bytes(operation.length)).data();
+  if (kind == Kind::kWrite && !is_bulk(operation)) {
+    operation.input = TRY(reader.read_bytes(operation.length)).data();
+  }
   if (operation.is_dependent()) operation.input = TRY(reader.read_bytes(sizeof(Dependency))).data();
   return {};
 }
@@ -102,8 +92,7 @@ Result<void> decode_dependent_output(FrameReader& reader, PoolOperation& operati
 }
 
 // The length of a dependent read is not known in advance, so its output cannot be in the response.
-void assign_dependent_outputs(std::span<PoolOperation> batch) {
-  thread_local ByteBuffer outputs;
+void assign_dependent_outputs(std::span<PoolOperation> batch, ByteBuffer& outputs) {
   size_t size = 0;
   for (const PoolOperation& operation : batch)
     size += operation.is_dependent() ? operation.length : 0;
@@ -122,17 +111,35 @@ Result<Word> decode_observed_word(FrameReader& reader, const Word& expected) {
   return make_error(EPROTO, "unknown observation {}", static_cast<int>(observation));
 }
 
-Result<void> execute_separated_batches(const PoolMemory& memory,
-                                       std::span<PoolOperation> operations) {
-  for (auto first = operations.begin(); first != operations.end();) {
-    const auto end = std::find_if(first + 1, operations.end(), is_separator);
-    TRY(memory.execute({first, end}));
-    first = end;
+}  // namespace
+
+size_t get_bulk_size(std::span<const PoolOperation> batch, Kind kind) {
+  size_t size = 0;
+  for (const PoolOperation& operation : batch) {
+    if (operation.kind == kind && is_bulk(operation)) size += operation.length;
   }
-  return {};
+  return size;
 }
 
-}  // namespace
+void append_bulk_buffers(std::span<const PoolOperation> batch, Kind kind,
+                         std::vector<iovec>& buffers) {
+  static_assert(kMaxBatchBytes / kMinBulkSize < UIO_MAXIOV);
+  for (const PoolOperation& operation : batch) {
+    if (operation.kind != kind || !is_bulk(operation)) continue;
+    buffers.push_back({kind == Kind::kRead ? operation.output : const_cast<void*>(operation.input),
+                       operation.length});
+  }
+}
+
+Result<void> check_batch_limits(std::span<const PoolOperation> batch) {
+  uint64_t byte_count = 0;
+  for (const PoolOperation& operation : batch) {
+    if (has_length(operation.kind)) byte_count += operation.length;
+  }
+  if (batch.size() <= kMaxBatchOperations && byte_count <= kMaxBatchBytes) return {};
+  return make_error(E2BIG, "batch of {} operations and {} bytes exceeds the limits of {} and {}",
+                    batch.size(), byte_count, kMaxBatchOperations, kMaxBatchBytes);
+}
 
 size_t find_failed_index(std::span<const PoolOperation> batch) {
   const auto has_failed = [](const PoolOperation& operation) {
@@ -165,28 +172,26 @@ Result<void> decode_batch(const Frame& frame, uint64_t pool_size,
   return validate_batch(batch, pool_size);
 }
 
-Result<void> execute_decoded_batch(const PoolMemory& memory, std::span<PoolOperation> batch,
-                                   ByteBuffer& response) {
+FrameWriter begin_batch_result(std::span<PoolOperation> batch, ByteBuffer& response,
+                               ByteBuffer& dependent_outputs) {
   size_t output_size = 0;
   for (const PoolOperation& operation : batch) {
-    if (has_output(operation.kind)) output_size += operation.length;
+    if (has_inline_output(operation)) output_size += operation.length;
   }
-  response.reserve(kFrameHeaderSize + sizeof(uint64_t) + output_size +
-                   batch.size() * (1 + sizeof(Word)));
   FrameWriter writer(response, FrameType::kBatchResult);
-  writer.append_value(uint64_t{0});  // For set_result_position().
   std::span<std::byte> output = writer.append_space(output_size);
   for (PoolOperation& operation : batch) {
     operation.observed = operation.expected;  // Stays so for a skipped kCas.
-    if (!has_output(operation.kind)) continue;
+    if (!has_inline_output(operation)) continue;
     operation.output = output.data();
     output = output.subspan(operation.length);
   }
+  assign_dependent_outputs(batch, dependent_outputs);
+  return writer;
+}
 
-  assign_dependent_outputs(batch);
-
-  TRY(execute_separated_batches(memory, batch));
-
+size_t finish_batch_result(std::span<const PoolOperation> batch, uint64_t history_position,
+                           FrameWriter& writer) {
   for (const PoolOperation& operation : batch) {
     if (operation.is_dependent()) encode_dependent_output(operation, writer);
     if (!has_expected(operation.kind)) continue;
@@ -194,24 +199,15 @@ Result<void> execute_decoded_batch(const PoolMemory& memory, std::span<PoolOpera
     writer.append_value(is_expected ? Observation::kExpected : Observation::kOtherWord);
     if (!is_expected) writer.append_value(operation.observed);
   }
-  writer.finish_frame();
-  return {};
+  writer.append_value(history_position);
+  return writer.finish_frame();
 }
 
-void set_result_position(ByteBuffer& response, uint64_t position) {
-  std::memcpy(&response[kFrameHeaderSize], &position, sizeof(position));
-}
-
-Result<uint64_t> decode_result_position(const Frame& frame) {
-  return FrameReader(frame.body).read_value<uint64_t>();
-}
-
-Result<size_t> decode_batch_result(const Frame& frame, std::span<PoolOperation> batch) {
+Result<uint64_t> decode_batch_result(const Frame& frame, std::span<PoolOperation> batch) {
   TRY(expect_frame_type(frame, FrameType::kBatchResult));
   FrameReader reader(frame.body);
-  TRY(reader.read_value<uint64_t>());
   for (const PoolOperation& operation : batch) {
-    if (!has_output(operation.kind)) continue;
+    if (!has_inline_output(operation)) continue;
     std::copy_n(TRY(reader.read_bytes(operation.length)).data(), operation.length,
                 static_cast<std::byte*>(operation.output));
   }
@@ -220,8 +216,9 @@ Result<size_t> decode_batch_result(const Frame& frame, std::span<PoolOperation> 
     if (!has_expected(operation.kind)) continue;
     operation.observed = TRY(decode_observed_word(reader, operation.expected));
   }
+  const auto history_position = TRY(reader.read_value<uint64_t>());
   TRY(reader.expect_end());
-  return find_failed_index(batch);
+  return history_position;
 }
 
 }  // namespace poolfs

@@ -78,6 +78,64 @@ Result<void> check_transfer_error(int socket) {
   return make_error(ETIMEDOUT, "the server did not respond within the timeout");
 }
 
+iovec make_iovec(std::span<const std::byte> bytes) {
+  return {const_cast<std::byte*>(bytes.data()), bytes.size()};
+}
+
+msghdr make_message(std::span<iovec> buffers) {
+  msghdr message{};
+  message.msg_iov = buffers.data();
+  message.msg_iovlen = buffers.size();
+  return message;
+}
+
+// Removes up to `size` bytes from the front of `buffers`. Returns the rest of `size`.
+size_t consume_buffers(std::span<iovec>& buffers, size_t size) {
+  for (; !buffers.empty(); buffers = buffers.subspan(1)) {
+    iovec& first = buffers.front();
+    if (first.iov_len > size) {
+      first = {static_cast<std::byte*>(first.iov_base) + size, first.iov_len - size};
+      return 0;
+    }
+    size -= first.iov_len;
+  }
+  return size;
+}
+
+Result<void> send_all_buffers(int socket, std::span<iovec> buffers) {
+  consume_buffers(buffers, 0);
+  while (!buffers.empty()) {
+    const msghdr message = make_message(buffers);
+    const ssize_t size = sendmsg(socket, &message, MSG_NOSIGNAL);
+    if (size < 0) {
+      TRY(check_transfer_error(socket));
+    } else {
+      consume_buffers(buffers, static_cast<size_t>(size));
+    }
+  }
+  return {};
+}
+
+Result<Frame> receive_bulk_and_frame(int socket, FrameAssembler& assembler, size_t max_body_size,
+                                     std::vector<iovec>& bulk_buffers) {
+  assembler.discard_frame();
+  bulk_buffers.emplace_back();  // For the frame, so that one system call can receive everything.
+  std::span<iovec> unfilled = std::span(bulk_buffers).first(bulk_buffers.size() - 1);
+  while (true) {
+    bulk_buffers.back() = make_iovec(assembler.get_free_space());
+    msghdr message = make_message({unfilled.data(), unfilled.size() + 1});
+    const ssize_t size = recvmsg(socket, &message, 0);
+    if (size == 0) return make_error(ECONNRESET, "the peer closed the connection");
+    if (size < 0) {
+      TRY(check_transfer_error(socket));
+      continue;
+    }
+    const size_t frame_byte_count = consume_buffers(unfilled, static_cast<size_t>(size));
+    const auto frame = TRY(assembler.add_received_bytes(frame_byte_count, max_body_size));
+    if (frame) return *frame;
+  }
+}
+
 }  // namespace
 
 Result<ClientSocket> ClientSocket::connect_to(std::string_view address, milliseconds timeout,
@@ -115,42 +173,35 @@ Result<Welcome> ClientSocket::authenticate(const TokenKey& key, const Connection
 Result<Frame> ClientSocket::exchange_frames(std::span<const std::byte> request,
                                             size_t max_body_size,
                                             const std::stop_token& stop_token) {
-  const auto interrupter = make_interrupter(stop_token, socket_.get());
-  TRY(send_all(socket_.get(), request));
-  return receive_frame(socket_.get(), assembler_, max_body_size);
+  iovec buffer = make_iovec(request);
+  TRY(send_buffers({&buffer, 1}, stop_token));
+  std::vector<iovec> bulk_buffers;
+  return receive_reply(bulk_buffers, max_body_size, stop_token);
 }
 
-Result<void> ClientSocket::send_bytes(std::span<const std::byte> bytes,
-                                      const std::stop_token& stop_token) {
+Result<void> ClientSocket::send_buffers(std::span<iovec> buffers,
+                                        const std::stop_token& stop_token) {
   const auto interrupter = make_interrupter(stop_token, socket_.get());
-  return send_all(socket_.get(), bytes);
+  return send_all_buffers(socket_.get(), buffers);
+}
+
+Result<Frame> ClientSocket::receive_reply(std::vector<iovec>& bulk_buffers, size_t max_body_size,
+                                          const std::stop_token& stop_token) {
+  const auto interrupter = make_interrupter(stop_token, socket_.get());
+  const Frame frame =
+      TRY(receive_bulk_and_frame(socket_.get(), assembler_, max_body_size, bulk_buffers));
+  TRY(check_trailing_size(frame));
+  return frame;
 }
 
 Result<void> send_all(int socket, std::span<const std::byte> bytes) {
-  while (!bytes.empty()) {
-    const ssize_t size = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (size < 0) {
-      TRY(check_transfer_error(socket));
-    } else {
-      bytes = bytes.subspan(static_cast<size_t>(size));
-    }
-  }
-  return {};
+  iovec buffer = make_iovec(bytes);
+  return send_all_buffers(socket, {&buffer, 1});
 }
 
 Result<Frame> receive_frame(int socket, FrameAssembler& assembler, size_t max_body_size) {
-  assembler.discard_frame();
-  while (true) {
-    const std::span<std::byte> space = assembler.get_free_space();
-    const ssize_t size = recv(socket, space.data(), space.size(), 0);
-    if (size == 0) return make_error(ECONNRESET, "the peer closed the connection");
-    if (size < 0) {
-      TRY(check_transfer_error(socket));
-      continue;
-    }
-    const auto frame = TRY(assembler.add_received_bytes(static_cast<size_t>(size), max_body_size));
-    if (frame) return *frame;
-  }
+  std::vector<iovec> bulk_buffers;
+  return receive_bulk_and_frame(socket, assembler, max_body_size, bulk_buffers);
 }
 
 }  // namespace poolfs

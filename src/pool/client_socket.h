@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include <chrono>
 #include <stop_token>
 #include <string_view>
@@ -27,7 +29,10 @@ class ClientSocket {
   // call or release_frame().
   Result<Frame> exchange_frames(std::span<const std::byte> request, size_t max_body_size,
                                 const std::stop_token& stop_token);
-  Result<void> send_bytes(std::span<const std::byte> bytes, const std::stop_token& stop_token);
+  // The two halves of an exchange with bulk data. Both consume their list of buffers.
+  Result<void> send_buffers(std::span<iovec> buffers, const std::stop_token& stop_token);
+  Result<Frame> receive_reply(std::vector<iovec>& bulk_buffers, size_t max_body_size,
+                              const std::stop_token& stop_token);
   void release_frame() { assembler_.discard_frame(); }
 
   int get_descriptor() const { return socket_.get(); }

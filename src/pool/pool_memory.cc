@@ -39,6 +39,10 @@ Result<size_t> PoolMemory::execute(std::span<PoolOperation> batch) const {
   return executor.get_failed_index();
 }
 
+void PoolMemory::write_back_range(Region region) const {
+  if (has_write_back_) write_back_lines(bytes_.data(), to_integer(region.offset), region.size);
+}
+
 Result<Word> PoolMemory::load_word(PoolOffset address) const {
   Word word;
   auto load = PoolOperation::make_load(address, {&word, 1});

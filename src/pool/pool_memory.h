@@ -52,6 +52,13 @@ class PoolMemory {
   // Returns false if the word differed from `expected`.
   Result<bool> swap_word(PoolOffset address, const Word& expected, const Word& desired) const;
 
+  // For a system call that takes the place of a kRead or kWrite of `region`, which must be valid.
+  // After a store to these bytes, call write_back_range() before the next operation.
+  std::span<std::byte> get_bytes(Region region) const {
+    return bytes_.subspan(to_integer(region.offset), region.size);
+  }
+  void write_back_range(Region region) const;
+
   // Single operations, without the cost of a batch. They return false in place of EFAULT.
   bool try_load(PoolOffset address, Word& word) const {
     if (to_integer(address) % sizeof(Word) != 0 || !contains(address, sizeof(Word))) return false;

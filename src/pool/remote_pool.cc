@@ -64,11 +64,12 @@ class RemotePool::Connection final : public PoolConnection {
     if (is_broken_) return make_error(ECONNRESET);
     if (std::ranges::all_of(batch, is_prefetch)) return false;
     TRY(validate_batch(batch, pool_size_));
+    TRY(check_batch_limits(batch));
     return true;
   }
 
   Result<size_t> accept_outcome(RequestOutcome outcome) {
-    is_broken_ = !outcome.result && outcome.result.error().code != E2BIG;
+    is_broken_ = !outcome.result;
     broken_socket_id_ = outcome.broken_socket_id;
     return std::move(outcome.result);
   }

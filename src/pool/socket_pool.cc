@@ -1,5 +1,9 @@
 #include "pool/socket_pool.h"
 
+#include <sched.h>
+
+#include <algorithm>
+
 #include "pool/batch_codec.h"
 
 namespace poolfs {
@@ -34,7 +38,9 @@ SocketPool::StartedRequest SocketPool::start_request(std::span<const PoolOperati
   if (!lease) return {tl::make_unexpected(std::move(lease.error()))};
   Socket& socket = lease->front();
   Result<void> status = encode_batch(operations, socket.request).and_then([&] {
-    return socket.connection.socket.send_bytes(socket.request, stop_token);
+    socket.buffers.assign({{socket.request.data(), socket.request.size()}});
+    append_bulk_buffers(operations, PoolOperation::Kind::kWrite, socket.buffers);
+    return socket.connection.socket.send_buffers(socket.buffers, stop_token);
   });
   release_buffer(socket.request);
   return {std::move(status), std::move(*lease)};
@@ -47,7 +53,7 @@ RequestOutcome SocketPool::finish_request(StartedRequest request,
       [&] { return receive_result(request.lease.front(), operations, stop_token); });
   // A stop request shuts the socket down, even if the reply has already arrived.
   const bool is_stopped = stop_token.stop_requested();
-  if (result || result.error().code == E2BIG) {
+  if (result) {
     if (!is_stopped) release_socket(std::move(request.lease));
     return {std::move(result)};
   }
@@ -63,13 +69,15 @@ RequestOutcome SocketPool::finish_request(StartedRequest request,
 Result<size_t> SocketPool::receive_result(Socket& socket, std::span<PoolOperation> operations,
                                           const std::stop_token& stop_token) {
   RunSocket& connection = socket.connection;
-  const Frame frame = TRY(connection.socket.exchange_frames({}, kMaxFrameBodySize, stop_token));
-  const size_t failed_index = TRY(decode_batch_result(frame, operations));
-  if (!connector_.record_reply({connection.run_id, TRY(decode_result_position(frame))})) {
+  socket.buffers.clear();
+  append_bulk_buffers(operations, PoolOperation::Kind::kRead, socket.buffers);
+  const Frame frame =
+      TRY(connection.socket.receive_reply(socket.buffers, kMaxFrameBodySize, stop_token));
+  if (!connector_.record_reply({connection.run_id, TRY(decode_batch_result(frame, operations))})) {
     return make_error(ECONNRESET, "the result is from a previous server process");
   }
   connection.socket.release_frame();
-  return failed_index;
+  return find_failed_index(operations);
 }
 
 Result<SocketPool::SocketLease> SocketPool::acquire_socket(uint64_t epoch,
@@ -79,7 +87,11 @@ Result<SocketPool::SocketLease> SocketPool::acquire_socket(uint64_t epoch,
     const std::scoped_lock lock(mutex_);
     if (epoch != epoch_) return make_epoch_error();
     if (!idle_sockets_.empty()) {
-      lease.splice(lease.end(), idle_sockets_, idle_sockets_.begin());
+      // The scheduler moves a thread towards the CPU that wakes it. Sockets that alternate between
+      // CPUs therefore gather all their threads on a few (journal/transport-speed.md).
+      const auto local = std::ranges::find(idle_sockets_, sched_getcpu(), &Socket::last_cpu);
+      lease.splice(lease.end(), idle_sockets_,
+                   local != idle_sockets_.end() ? local : idle_sockets_.begin());
       return lease;
     }
   }
@@ -104,6 +116,7 @@ SocketPool::SocketLease SocketPool::adopt_socket(RunSocket connection, uint64_t 
 
 // Whatever remains in `lease` is closed after the mutex is released.
 void SocketPool::release_socket(SocketLease lease) {
+  lease.front().last_cpu = sched_getcpu();
   const auto now = lease.front().release_time = std::chrono::steady_clock::now();
   const std::scoped_lock lock(mutex_);
   if (lease.front().connection.epoch != epoch_) return;

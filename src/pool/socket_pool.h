@@ -31,6 +31,8 @@ class SocketPool {
     RunSocket connection;
     uint64_t id = 0;
     ByteBuffer request{};
+    std::vector<iovec> buffers{};
+    int last_cpu = 0;
     std::chrono::steady_clock::time_point release_time{};
   };
   // Holds one socket. As a list node, it moves to and from the pool without an allocation.

@@ -57,9 +57,13 @@ void prepare_growth(ByteBuffer& buffer, size_t size) {
 
 }  // namespace
 
+void append_to_buffer(ByteBuffer& buffer, std::span<const std::byte> bytes) {
+  prepare_growth(buffer, buffer.size() + bytes.size());
+  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+}
+
 void FrameWriter::append_bytes(std::span<const std::byte> bytes) {
-  prepare_growth(buffer_, buffer_.size() + bytes.size());
-  buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+  append_to_buffer(buffer_, bytes);
 }
 
 void FrameWriter::append_varint(uint64_t value) {
@@ -75,9 +79,10 @@ std::span<std::byte> FrameWriter::append_space(size_t size) {
   return std::span(buffer_).last(size);
 }
 
-void FrameWriter::finish_frame() {
+size_t FrameWriter::finish_frame() {
   const auto body_size = static_cast<uint32_t>(buffer_.size() - kFrameHeaderSize);
   std::memcpy(buffer_.data(), &body_size, sizeof(body_size));
+  return buffer_.size();
 }
 
 Result<void> FrameReader::expect_end() const {
@@ -110,6 +115,12 @@ Result<void> expect_frame_type(const Frame& frame, FrameType expected_type) {
                     static_cast<int>(frame.type));
 }
 
+Result<void> check_trailing_size(const Frame& frame, size_t bulk_size) {
+  if (frame.trailing_bytes.size() <= bulk_size) return {};
+  return make_error(EPROTO, "{} bytes follow a frame that has not been answered",
+                    frame.trailing_bytes.size() - bulk_size);
+}
+
 void release_buffer(ByteBuffer& buffer) {
   buffer.clear();
   if (buffer.capacity() > kMaxRetainedBufferSize) {
@@ -139,12 +150,9 @@ Result<std::optional<Frame>> FrameAssembler::add_received_bytes(size_t size, siz
   }
   frame_size_ = kFrameHeaderSize + body_size;
   if (received_size_ < frame_size_) return std::nullopt;
-  if (received_size_ > frame_size_) {
-    return make_error(EPROTO, "{} bytes follow a frame that has not been answered",
-                      received_size_ - frame_size_);
-  }
   return Frame{.type = static_cast<FrameType>(buffer_[sizeof(body_size)]),
-               .body = std::span(buffer_).subspan(kFrameHeaderSize, body_size)};
+               .body = std::span(buffer_).subspan(kFrameHeaderSize, body_size),
+               .trailing_bytes = std::span(buffer_).first(received_size_).subspan(frame_size_)};
 }
 
 void FrameAssembler::discard_frame() {

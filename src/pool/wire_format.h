@@ -37,6 +37,7 @@ inline constexpr size_t kMaxFrameBodySize = kMaxBatchBytes + 48 * kMaxBatchOpera
 struct Frame {
   FrameType type{};
   std::span<const std::byte> body;
+  std::span<const std::byte> trailing_bytes{};  // Received after the frame.
 };
 
 // A type whose bytes can be sent as they are. poolfs runs only on little-endian CPUs.
@@ -58,7 +59,8 @@ class FrameWriter {
   void append_varint(uint64_t value);
   // The result is valid until the next append.
   std::span<std::byte> append_space(size_t size);
-  void finish_frame();
+  // Returns the size of the frame.
+  size_t finish_frame();
 
  private:
   ByteBuffer& buffer_;
@@ -85,6 +87,8 @@ class FrameReader {
 };
 
 Result<void> expect_frame_type(const Frame& frame, FrameType expected_type);
+// Fails with EPROTO if the peer has sent more than `frame` and its `bulk_size` bytes of bulk data.
+Result<void> check_trailing_size(const Frame& frame, size_t bulk_size = 0);
 
 // Encodes a frame whose body is exactly `message`.
 template <WireValue T>
@@ -103,6 +107,7 @@ Result<T> decode_message(FrameType expected_type, const Frame& frame) {
   return message;
 }
 
+void append_to_buffer(ByteBuffer& buffer, std::span<const std::byte> bytes);
 // Empties `buffer`, and gives up its memory if a large frame made it grow.
 void release_buffer(ByteBuffer& buffer);
 
@@ -113,8 +118,7 @@ class FrameAssembler {
   // Returns the memory to receive into. Never empty.
   std::span<std::byte> get_free_space();
   // Accounts for `size` bytes stored there. Returns the frame once it is complete, valid until
-  // discard_frame(). Fails with EPROTO for a body over `max_body_size` or for bytes after the
-  // frame.
+  // discard_frame(). Fails with EPROTO for a body over `max_body_size`.
   Result<std::optional<Frame>> add_received_bytes(size_t size, size_t max_body_size);
   void discard_frame();
 

@@ -23,22 +23,27 @@ Result<void> watch_descriptor(int epoll, int operation, int descriptor, uint32_t
   return {};
 }
 
-Result<void> receive_input(int socket, Session& session) {
-  const std::span<std::byte> space = session.get_receive_space();
-  const ssize_t size = recv(socket, space.data(), space.size(), 0);
-  if (size > 0) return session.handle_received_bytes(static_cast<size_t>(size));
-  if (size < 0 && errno == EAGAIN) return {};
-  return make_error(ECONNRESET);
-}
+class SocketStream final : public ByteStream {
+ public:
+  explicit SocketStream(int socket) : socket_(socket) {}
 
-Result<void> send_output(int socket, Session& session) {
-  const std::span<const std::byte> output = session.get_output();
-  if (output.empty()) return {};
-  const ssize_t size = send(socket, output.data(), output.size(), MSG_NOSIGNAL);
-  if (size < 0 && errno != EAGAIN) return make_error(ECONNRESET);
-  if (size > 0) session.consume_output(static_cast<size_t>(size));
-  return {};
-}
+  Result<size_t> receive_bytes(std::span<std::byte> output) override {
+    return convert_result(recv(socket_, output.data(), output.size(), 0));
+  }
+  Result<size_t> send_bytes(std::span<const std::byte> bytes, bool has_more) override {
+    return convert_result(
+        send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL | (has_more ? MSG_MORE : 0)));
+  }
+
+ private:
+  static Result<size_t> convert_result(ssize_t size) {
+    if (size > 0) return size;
+    if (size < 0 && errno == EAGAIN) return 0;
+    return make_error(ECONNRESET);
+  }
+
+  const int socket_;
+};
 
 }  // namespace
 
@@ -141,14 +146,9 @@ void EventLoop::serve_connection(Connection& connection) {
 
 Result<void> EventLoop::transfer_bytes(Connection& connection) {
   const int socket = connection.accepted.socket.get();
-  Session& session = connection.session;
-  Result<void> received;
-  if (session.get_output().empty()) received = receive_input(socket, session);
-  const Result<void> sent = send_output(socket, session);
-  if (!received) return received;
-  TRY(sent);
-
-  const uint32_t events = session.get_output().empty() ? EPOLLIN : EPOLLOUT;
+  SocketStream stream(socket);
+  TRY(connection.session.transfer_bytes(stream));
+  const uint32_t events = connection.session.has_output() ? EPOLLOUT : EPOLLIN;
   const uint32_t previous_events = std::exchange(connection.watched_events, events);
   if (events == previous_events) return {};
   return watch_descriptor(epoll_.get(), previous_events == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD,

@@ -26,7 +26,7 @@ struct AcceptedSocket {
 };
 
 // One thread that serves many connections. It never waits for a peer, and gives each ready
-// connection one receive and one send in turn.
+// connection at most one request in turn.
 class EventLoop {
  public:
   static Result<std::unique_ptr<EventLoop>> start(ServerContext& context,

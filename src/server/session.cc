@@ -2,9 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "pool/batch_codec.h"
-
 namespace poolfs {
+namespace {
+
+// A decoded batch can take 640 KiB, too much to keep for each connection.
+thread_local std::unique_ptr<BatchExecution> spare_execution;
+
+}  // namespace
 
 bool ServerContext::is_pool_intact() {
   if (history.is_intact() && (!use_mark || use_mark->is_intact())) return true;
@@ -27,27 +31,42 @@ Session::~Session() {
   --context_.statistics.connection_count;
 }
 
-Result<void> Session::handle_received_bytes(size_t size) {
+Result<void> Session::transfer_bytes(ByteStream& stream) {
+  Result<void> result;
+  if (!execution_ && output_.empty()) result = receive_frame(stream);
+  if (result && execution_) result = continue_batch(stream);
+  // After an error, the output is a refusal.
+  const Result<void> sent = has_output() ? send_output(stream) : Result<void>();
+  return result ? sent : result;
+}
+
+Result<void> Session::receive_frame(ByteStream& stream) {
+  const size_t size = TRY(stream.receive_bytes(assembler_.get_free_space()));
   const size_t max_body_size = is_authenticated() ? kMaxFrameBodySize : kMaxHandshakeBodySize;
   const std::optional<Frame> frame = TRY(assembler_.add_received_bytes(size, max_body_size));
   if (!frame) return {};
-  TRY(handle_frame(*frame));
+  if (is_authenticated() && frame->type != FrameType::kRevoke) {
+    execution_ = spare_execution ? std::move(spare_execution) : std::make_unique<BatchExecution>();
+    return execution_->decode_request(context_.memory, *frame, output_);
+  }
+  TRY(check_trailing_size(*frame));
+  TRY(is_authenticated() ? handle_revoke(*frame) : handle_hello(*frame));
   context_.statistics.received_bytes += kFrameHeaderSize + frame->body.size();
   context_.statistics.sent_bytes += output_.size();
   assembler_.discard_frame();
   return {};
 }
 
-void Session::consume_output(size_t size) {
-  sent_size_ += size;
-  if (sent_size_ < output_.size()) return;
-  sent_size_ = 0;
-  release_buffer(output_);
-}
-
-Result<void> Session::handle_frame(const Frame& frame) {
-  if (!is_authenticated()) return handle_hello(frame);
-  return frame.type == FrameType::kRevoke ? handle_revoke(frame) : handle_batch(frame);
+Result<void> Session::send_output(ByteStream& stream) {
+  for (ByteBuffer* buffer : {&bulk_output_, &output_}) {
+    if (buffer->empty()) continue;
+    sent_size_ +=
+        TRY(stream.send_bytes(std::span(*buffer).subspan(sent_size_), buffer != &output_));
+    if (sent_size_ < buffer->size()) break;
+    sent_size_ = 0;
+    release_buffer(*buffer);
+  }
+  return {};
 }
 
 tl::unexpected<Error> Session::refuse_hello(RefusalCause cause, const Error& error) {
@@ -82,24 +101,25 @@ Result<void> Session::handle_hello(const Frame& frame) {
   return {};
 }
 
-Result<void> Session::handle_batch(const Frame& frame) {
-  // A decoded batch can take 640 KiB, too much to keep for each connection.
-  thread_local std::vector<PoolOperation> batch;
+// After an error `execution_` stays set, so that its partial result is never sent.
+Result<void> Session::continue_batch(ByteStream& stream) {
   const auto start_time = std::chrono::steady_clock::now();
-  TRY(decode_batch(frame, context_.memory.get_size(), batch));
   if (!context_.is_pool_intact()) return make_error(ECANCELED);
-  const Result<void> result = gate_.run_if_open([&]() -> Result<void> {
-    TRY(execute_decoded_batch(context_.memory, batch, output_));
-    set_result_position(output_, TRY(context_.history.advance_position()));
+  bool is_finished = false;
+  TRY(gate_.run_if_open([&]() -> Result<void> {
+    is_finished = TRY(execution_->execute_operations(stream, bulk_output_));
+    if (is_finished) execution_->finish_result(TRY(context_.history.advance_position()));
     return {};
-  });
-  // The output is sent even after an error.
-  if (!result) output_.clear();
-  TRY(result);
-  context_.statistics.batch_latencies.record_latency(0,
-                                                     std::chrono::steady_clock::now() - start_time);
-  ++context_.statistics.batch_count;
-  context_.statistics.operation_count += batch.size();
+  }));
+  if (!is_finished) return {};
+  ServerStatistics& statistics = context_.statistics;
+  statistics.batch_latencies.record_latency(0, std::chrono::steady_clock::now() - start_time);
+  ++statistics.batch_count;
+  statistics.operation_count += execution_->get_operation_count();
+  statistics.received_bytes += execution_->get_request_size();
+  statistics.sent_bytes += execution_->get_reply_size();
+  spare_execution = std::move(execution_);
+  assembler_.discard_frame();
   return {};
 }
 

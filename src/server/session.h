@@ -7,6 +7,7 @@
 #include "pool/pool_memory.h"
 #include "pool/use_mark.h"
 #include "pool/wire_format.h"
+#include "server/batch_execution.h"
 #include "server/server_statistics.h"
 #include "server/session_registry.h"
 
@@ -26,8 +27,8 @@ struct ServerContext {
   ServerStatistics statistics{};
 };
 
-// The server's side of the protocol on one connection, without the socket. A batch executes only
-// after all of it has arrived and is valid, so a cut or malformed frame changes nothing.
+// The server's side of the protocol on one connection, without the socket. A batch starts only
+// after its whole frame has arrived and is valid, so a cut or malformed frame changes nothing.
 class Session {
  public:
   // Leaves the challenge in the output. `on_close` runs on any thread, when the connection has been
@@ -39,20 +40,19 @@ class Session {
 
   bool is_authenticated() const { return identity_.has_value(); }
 
-  // Receive only while the output is empty: that bounds the memory of a peer that does not read.
-  std::span<std::byte> get_receive_space() { return assembler_.get_free_space(); }
-  // After an error, send the output if that needs no wait, and close the connection.
-  Result<void> handle_received_bytes(size_t size);
-
-  std::span<const std::byte> get_output() const { return std::span(output_).subspan(sent_size_); }
-  void consume_output(size_t size);
+  // Receives, executes and answers at most one request, as far as that needs no wait. After an
+  // error, close the connection.
+  Result<void> transfer_bytes(ByteStream& stream);
+  // If true, the next transfer only sends. That bounds the memory of a peer that does not read.
+  bool has_output() const { return !execution_ && !output_.empty(); }
 
  private:
-  Result<void> handle_frame(const Frame& frame);
+  Result<void> receive_frame(ByteStream& stream);
   Result<void> handle_hello(const Frame& frame);
   tl::unexpected<Error> refuse_hello(RefusalCause cause, const Error& error);
-  Result<void> handle_batch(const Frame& frame);
+  Result<void> continue_batch(ByteStream& stream);
   Result<void> handle_revoke(const Frame& frame);
+  Result<void> send_output(ByteStream& stream);
 
   ServerContext& context_;
   const Result<void> admission_;
@@ -60,8 +60,10 @@ class Session {
   std::optional<ConnectionIdentity> identity_;
   ExecutionGate gate_;
   FrameAssembler assembler_;
+  std::unique_ptr<BatchExecution> execution_;  // Between calls, only while it waits for bulk data.
+  ByteBuffer bulk_output_;                     // Precedes `output_`.
   ByteBuffer output_;
-  size_t sent_size_ = 0;
+  size_t sent_size_ = 0;  // Of the first of these two that is not empty.
 };
 
 }  // namespace poolfs

@@ -33,7 +33,7 @@ class ExecutionGate {
     return function();
   }
 
-  // Waits for at most one batch, which never waits for the network.
+  // Never waits for the network: a batch releases the mutex while it lacks bulk data.
   void close_gate();
 
  private:

@@ -39,7 +39,7 @@ const std::array kOperations{
     Operation{"Append",
               [](const TestHost& host) -> Result<void> {
                 File file = TRY(host.open("d/a", O_WRONLY));
-                return discard_value(append_string(file, generate_content(3, 10'000)));
+                return discard_value(append_string(file, generate_content(3, 40'000)));
               }},
     Operation{"Rename", [](const TestHost& host) { return host.rename("d/a", "d/b"); }},
     Operation{

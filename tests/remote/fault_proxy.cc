@@ -7,6 +7,7 @@
 #include "pool/batch_codec.h"
 #include "pool/socket_address.h"
 #include "raw_socket.h"
+#include "request_bytes.h"
 #include "support/result_assertions.h"
 
 namespace poolfs::test {
@@ -28,20 +29,47 @@ ByteBuffer encode_operations(std::span<const PoolOperation> batch) {
   return bytes;
 }
 
+// Receives the bulk data that follows `frame` into `bulk_data`, and decodes the operations.
+Result<void> receive_batch(int client, const Frame& frame, std::vector<PoolOperation>& batch,
+                           ByteBuffer& bulk_data) {
+  TRY(decode_batch(frame, std::numeric_limits<uint64_t>::max(), batch));
+  bulk_data.assign(frame.trailing_bytes.begin(), frame.trailing_bytes.end());
+  bulk_data.resize(get_bulk_size(batch, Kind::kWrite));
+  for (auto space = std::span(bulk_data).subspan(frame.trailing_bytes.size()); !space.empty();) {
+    const ssize_t size = TEMP_FAILURE_RETRY(recv(client, space.data(), space.size(), 0));
+    if (size <= 0) return make_error(ECONNRESET);
+    space = space.subspan(size);
+  }
+  attach_bulk_inputs(batch, bulk_data);
+  return {};
+}
+
+// Sends `request`, and returns all bytes of the reply.
+Result<ByteBuffer> exchange_bytes(ClientSocket& server, std::span<std::byte> request,
+                                  size_t bulk_read_size, const std::stop_token& stop_token = {}) {
+  std::vector<iovec> buffers{{request.data(), request.size()}};
+  TRY(server.send_buffers(buffers, stop_token));
+  ByteBuffer reply(bulk_read_size);
+  buffers = {{reply.data(), reply.size()}};
+  const Frame frame = TRY(server.receive_reply(buffers, kMaxFrameBodySize, stop_token));
+  append_to_buffer(reply, encode_frame(frame));
+  return reply;
+}
+
 bool is_modifying(const PoolOperation& operation) {
   return operation.kind == Kind::kWrite || operation.kind == Kind::kStore ||
          operation.kind == Kind::kCas;
 }
 
-bool is_separator(const PoolOperation& operation) {
-  return operation.kind == Kind::kFence && operation.is_required;
-}
-
 // Even cut points are boundaries, and odd ones lie inside an operation.
 size_t get_cut_offset(std::span<const PoolOperation> batch, size_t cut_index) {
-  return (encode_operations(batch.first(cut_index / 2)).size() +
-          encode_operations(batch.first((cut_index + 1) / 2)).size()) /
-         2;
+  const auto before = batch.first(cut_index / 2);
+  const auto after = batch.first((cut_index + 1) / 2);
+  // From the first bulk write on, the server has the whole frame, and executes a prefix.
+  const size_t bulk_size =
+      (get_bulk_size(before, Kind::kWrite) + get_bulk_size(after, Kind::kWrite)) / 2;
+  if (bulk_size > 0) return encode_operations(batch).size() + bulk_size;
+  return (encode_operations(before).size() + encode_operations(after).size()) / 2;
 }
 
 std::vector<PoolOperation> get_prefix(std::span<const PoolOperation> batch, size_t cut_index) {
@@ -50,10 +78,6 @@ std::vector<PoolOperation> get_prefix(std::span<const PoolOperation> batch, size
     prefix.emplace_back(batch[cut_index / 2]).length /= 2;
   }
   return prefix;
-}
-
-bool is_batch_result(const Result<Frame>& reply) {
-  return reply && reply->type == FrameType::kBatchResult;
 }
 
 }  // namespace
@@ -87,8 +111,9 @@ void FaultProxy::disarm_fault() {
 bool FaultProxy::deliver_delayed_bytes() {
   const std::scoped_lock lock(mutex_);
   DelayedBatch& delayed = delayed_batch_.value();
-  return is_batch_result(delayed.server.exchange_frames(
-      std::span(delayed.request).subspan(delayed.sent_size), kMaxFrameBodySize, {}));
+  return exchange_bytes(delayed.server, std::span(delayed.request).subspan(delayed.sent_size),
+                        delayed.bulk_read_size)
+      .has_value();
 }
 
 bool FaultProxy::replay_on_new_connection() {
@@ -96,7 +121,8 @@ bool FaultProxy::replay_on_new_connection() {
   ClientSocket server = connect_raw_socket(server_address_);
   REQUIRE(server.exchange_frames({}, kMaxHandshakeBodySize, {}));
   REQUIRE(server.exchange_frames(delayed_batch_.value().hello, kMaxHandshakeBodySize, {}));
-  return is_batch_result(server.exchange_frames(delayed_batch_->request, kMaxFrameBodySize, {}));
+  return exchange_bytes(server, delayed_batch_->request, delayed_batch_->bulk_read_size)
+      .has_value();
 }
 
 void FaultProxy::accept_connections(const std::stop_token& stop_token) {
@@ -128,18 +154,22 @@ Result<void> FaultProxy::relay_frames(int client, const std::stop_token& stop_to
   FrameAssembler assembler;
   ByteBuffer hello;
   ByteBuffer request;
+  ByteBuffer bulk_data;
   std::vector<PoolOperation> batch;
   while (true) {
-    const Frame reply = TRY(server.exchange_frames(request, kMaxFrameBodySize, stop_token));
-    TRY(send_all(client, encode_frame(reply)));
+    const ByteBuffer reply =
+        TRY(exchange_bytes(server, request, get_bulk_size(batch, Kind::kRead), stop_token));
+    TRY(send_all(client, reply));
     const Frame frame = TRY(receive_frame(client, assembler, kMaxFrameBodySize));
     request = encode_frame(frame);
     if (frame.type == FrameType::kHello) hello = request;
     if (frame.type != FrameType::kBatch) continue;
     std::this_thread::sleep_for(delay_.load());
-    TRY(decode_batch(frame, std::numeric_limits<uint64_t>::max(), batch));
+    TRY(receive_batch(client, frame, batch, bulk_data));
+    append_to_buffer(request, bulk_data);
     if (const std::optional<Fault> fault = take_fault(batch)) {
-      return inject_fault(*fault, batch, client, {std::move(server), hello, request});
+      return inject_fault(*fault, batch, client,
+                          {std::move(server), hello, request, get_bulk_size(batch, Kind::kRead)});
     }
   }
 }
@@ -148,7 +178,7 @@ std::optional<Fault> FaultProxy::take_fault(std::span<const PoolOperation> batch
   const std::scoped_lock lock(mutex_);
   if (!fault_ || std::ranges::none_of(batch, is_modifying) ||
       (fault_->needs_separator && std::ranges::none_of(batch, is_separator)) ||
-      encode_operations(batch).size() < fault_->min_size || fault_->batch_index-- > 0) {
+      encode_request(batch).size() < fault_->min_size || fault_->batch_index-- > 0) {
     return std::nullopt;
   }
   const size_t cut_count = fault_->kind == FaultKind::kLoseReply       ? 2
@@ -165,11 +195,11 @@ Result<void> FaultProxy::inject_fault(const Fault& fault, std::span<const PoolOp
   ClientSocket& server = connection.server;
   ByteBuffer partial_reply;
   if (fault.kind == FaultKind::kExecutePrefix) {
-    TRY(server.exchange_frames(encode_operations(get_prefix(batch, fault.cut_index)),
-                               kMaxFrameBodySize, {}));
+    const std::vector<PoolOperation> prefix = get_prefix(batch, fault.cut_index);
+    ByteBuffer request = encode_request(prefix);
+    TRY(exchange_bytes(server, request, get_bulk_size(prefix, Kind::kRead)));
   } else if (fault.kind == FaultKind::kLoseReply) {
-    partial_reply =
-        encode_frame(TRY(server.exchange_frames(connection.request, kMaxFrameBodySize, {})));
+    partial_reply = TRY(exchange_bytes(server, connection.request, connection.bulk_read_size));
     partial_reply.resize(partial_reply.size() * fault.cut_index / 2);
   } else {
     // An operation of one byte has no inside, so a cut point there can equal the end of the frame.

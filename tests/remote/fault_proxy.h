@@ -59,6 +59,7 @@ class FaultProxy {
     ClientSocket server;
     ByteBuffer hello;
     ByteBuffer request;
+    size_t bulk_read_size = 0;
     size_t sent_size = 0;
   };
 

@@ -4,14 +4,13 @@
 #include <random>
 
 #include "fuzz/protocol_fuzzer.h"
-#include "pool/batch_codec.h"
-#include "support/result_assertions.h"
+#include "request_bytes.h"
 
 namespace poolfs::test {
 namespace {
 
-ByteBuffer generate_request(std::mt19937_64& random) {
-  static const ByteBuffer payload(64, std::byte{1});
+std::vector<PoolOperation> generate_batch(std::mt19937_64& random) {
+  static const ByteBuffer payload(kMinBulkSize + 64, std::byte{1});
   static constexpr Dependency kDependency{
       .index_scale = 16, .min_length = 32, .source_distance = 1, .index = {0, 8}};
   std::vector<PoolOperation> batch(random() % 8);
@@ -26,10 +25,12 @@ ByteBuffer generate_request(std::mt19937_64& random) {
                  .expected = {.value = random() % 2},
                  .desired = {.value = random() % 2}};
     if (operation.is_dependent()) operation.input = &kDependency;
+    if (operation.kind <= PoolOperation::Kind::kWrite && random() % 32 == 0) {
+      operation.length += kMinBulkSize - sizeof(Word);
+      operation.offset = PoolOffset{to_integer(operation.offset) - kMinBulkSize};
+    }
   }
-  ByteBuffer request;
-  REQUIRE(encode_batch(batch, request));
-  return request;
+  return batch;
 }
 
 void mutate_bytes(std::mt19937_64& random, ByteBuffer& bytes) {
@@ -55,8 +56,12 @@ TEST(SeededFuzzTest, MutatedFramesGiveNoFinding) {
   std::mt19937_64 random(1);
   for (uint64_t index = 0; index < kInputCount; ++index) {
     const auto mode = static_cast<FuzzMode>(random() % static_cast<int>(FuzzMode::kCount));
-    ByteBuffer input = generate_request(random);
-    if (mode >= FuzzMode::kBatchBody) input.erase(input.begin(), input.begin() + kFrameHeaderSize);
+    const std::vector<PoolOperation> batch = generate_batch(random);
+    ByteBuffer input = encode_request(batch);
+    if (mode >= FuzzMode::kBatchBody) {
+      input.resize(input.size() - get_bulk_size(batch, PoolOperation::Kind::kWrite));
+      input.erase(input.begin(), input.begin() + kFrameHeaderSize);
+    }
     for (uint64_t count = random() % 3; count > 0; --count) mutate_bytes(random, input);
     input.insert(input.begin(),
                  {static_cast<std::byte>(mode), static_cast<std::byte>(random() % 10)});

@@ -11,7 +11,7 @@ namespace {
 
 using Operation = PoolOperation;
 
-// Every batch result starts with its position in the batch history.
+// Every batch result ends with its position in the batch history.
 constexpr size_t kPositionSize = sizeof(uint64_t);
 
 class ServerTest : public ServerFixture {

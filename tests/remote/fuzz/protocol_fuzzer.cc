@@ -9,7 +9,7 @@
 #include <array>
 #include <cstdlib>
 
-#include "pool/batch_codec.h"
+#include "../request_bytes.h"
 #include "server/session.h"
 
 namespace poolfs::test {
@@ -30,7 +30,9 @@ struct GuardedPool {
   std::array<Word, 8> upper_guard{};
 
   PoolMemory get_memory() { return {std::as_writable_bytes(std::span(words)), false}; }
-  bool operator==(const GuardedPool&) const = default;
+  bool operator==(const GuardedPool& other) const {
+    return std::memcmp(this, &other, sizeof(other)) == 0;
+  }
 };
 
 struct FuzzedServer {
@@ -43,33 +45,60 @@ FuzzedServer& get_server() {
   return server;
 }
 
-Frame parse_frame(std::span<const std::byte> bytes) {
-  return {.type = static_cast<FrameType>(bytes[kFrameHeaderSize - 1]),
-          .body = bytes.subspan(kFrameHeaderSize)};
+// Returns nothing if `bytes` does not start with a complete frame.
+std::optional<Frame> parse_frame(std::span<const std::byte> bytes) {
+  FrameReader reader(bytes);
+  const uint32_t body_size = reader.read_value<uint32_t>().value_or(UINT32_MAX);
+  const Result<FrameType> type = reader.read_value<FrameType>();
+  const auto body = reader.read_bytes(body_size);
+  if (!type || !body) return std::nullopt;
+  return Frame{*type, *body, bytes.subspan(kFrameHeaderSize + body_size)};
 }
 
-// Stops at the first error or response, and removes what it delivered from `bytes`.
-Result<void> deliver_bytes(Session& session, std::span<const std::byte>& bytes,
-                           size_t receive_size) {
-  while (!bytes.empty() && session.get_output().empty()) {
-    const std::span<std::byte> space = session.get_receive_space();
-    const size_t size = std::min({bytes.size(), space.size(), receive_size});
-    std::ranges::copy(bytes.first(size), space.begin());
-    bytes = bytes.subspan(size);
-    TRY(session.handle_received_bytes(size));
+// A socket that transfers at most `transfer_size` bytes in a call, and nothing in every third.
+struct MockStream final : ByteStream {
+  size_t limit_size(size_t size) {
+    return ++call_count % 3 == 0 ? 0 : std::min(size, transfer_size);
+  }
+
+  Result<size_t> receive_bytes(std::span<std::byte> space) override {
+    const size_t size = limit_size(std::min(input.size(), space.size()));
+    std::ranges::copy(input.first(size), space.begin());
+    input = input.subspan(size);
+    return size;
+  }
+
+  Result<size_t> send_bytes(std::span<const std::byte> bytes, bool /*has_more*/) override {
+    bytes = bytes.first(limit_size(bytes.size()));
+    output.insert(output.end(), bytes.begin(), bytes.end());
+    return bytes.size();
+  }
+
+  size_t transfer_size = kMaxFrameBodySize;
+  size_t call_count = 0;
+  std::span<const std::byte> input;
+  ByteBuffer output;
+};
+
+// Stops at an error, at the end of the input, or when a request has been answered.
+Result<void> deliver_input(Session& session, MockStream& stream) {
+  const ServerStatistics& statistics = get_server().context.statistics;
+  const uint64_t initial_size = statistics.received_bytes;
+  while (session.has_output() ||
+         (!stream.input.empty() && statistics.received_bytes == initial_size)) {
+    TRY(session.transfer_bytes(stream));
   }
   return {};
 }
 
 void authenticate_session(Session& session) {
-  const Challenge challenge = decode_challenge(parse_frame(session.get_output())).value();
-  session.consume_output(session.get_output().size());
+  MockStream stream;
+  require_condition(deliver_input(session, stream).has_value(), "the challenge is sent");
+  const Challenge challenge = decode_challenge(parse_frame(stream.output).value()).value();
   ByteBuffer hello;
-  encode_message(FrameType::kHello, make_hello(get_server().context.key, challenge, {1, 1, 1}),
-                 hello);
-  std::span<const std::byte> bytes = hello;
-  require_condition(deliver_bytes(session, bytes, hello.size()).has_value(),
-                    "a valid hello is accepted");
+  encode_message(FrameType::kHello, make_hello(get_server().context.key, challenge, {1, 1}), hello);
+  stream.input = hello;
+  require_condition(deliver_input(session, stream).has_value(), "a valid hello is accepted");
 }
 
 ByteBuffer attach_outputs(std::span<PoolOperation> batch) {
@@ -99,43 +128,61 @@ size_t execute_directly(const PoolMemory& memory, std::span<PoolOperation> opera
   return failed_index;
 }
 
-// Repeats an accepted request on `reference`, through the client's encoder and without the server.
-void verify_response(const Frame& request, const Frame& response, GuardedPool& reference) {
+// Repeats `request` on `reference`, through the client's encoder and without the server, as far as
+// its bulk data goes. Compares the results if there is a `reply`.
+void repeat_request(const Frame& request, std::span<const std::byte> reply,
+                    GuardedPool& reference) {
   std::vector<PoolOperation> remote_batch;
-  require_condition(decode_batch(request, kFuzzedPoolSize, remote_batch).has_value(),
-                    "the batch is valid");
-  const ByteBuffer remote_outputs = attach_outputs(remote_batch);
-  const size_t remote_index = decode_batch_result(response, remote_batch).value();
-
+  if (!decode_batch(request, kFuzzedPoolSize, remote_batch)) {
+    return require_condition(reply.empty(), "only a valid batch is answered");
+  }
   ByteBuffer encoded;
   std::vector<PoolOperation> direct_batch;
   require_condition(encode_batch(remote_batch, encoded) &&
-                        decode_batch(parse_frame(encoded), kFuzzedPoolSize, direct_batch),
+                        decode_batch(parse_frame(encoded).value(), kFuzzedPoolSize, direct_batch),
                     "a decoded batch can be encoded and decoded");
+  attach_bulk_inputs(direct_batch, request.trailing_bytes);
   const ByteBuffer direct_outputs = attach_outputs(direct_batch);
   const size_t direct_index = execute_directly(reference.get_memory(), direct_batch);
+  if (reply.empty()) return;
 
-  require_condition(remote_index == direct_index && remote_outputs == direct_outputs &&
+  const ByteBuffer remote_outputs = attach_outputs(remote_batch);
+  std::vector<iovec> bulk_buffers;
+  append_bulk_buffers(remote_batch, Kind::kRead, bulk_buffers);
+  for (const iovec& buffer : bulk_buffers) {
+    std::memcpy(buffer.iov_base, reply.data(), buffer.iov_len);
+    reply = reply.subspan(buffer.iov_len);
+  }
+  require_condition(decode_batch_result(parse_frame(reply).value(), remote_batch).has_value() &&
+                        find_failed_index(remote_batch) == direct_index,
+                    "the same operation fails as in direct execution");
+  // The server skips an operation that depends on a bulk read.
+  if (!bulk_buffers.empty() && std::ranges::any_of(remote_batch, &PoolOperation::is_dependent))
+    return;
+  require_condition(remote_outputs == direct_outputs &&
                         std::ranges::equal(remote_batch, direct_batch, {}, &PoolOperation::observed,
                                            &PoolOperation::observed),
                     "the result equals that of direct execution");
 }
 
-void fuzz_server(std::span<const std::byte> bytes, size_t receive_size, bool is_authenticated) {
+void fuzz_server(std::span<const std::byte> bytes, size_t transfer_size, bool is_authenticated) {
   FuzzedServer& server = get_server();
   server.pool = {};
   GuardedPool reference;
   Session session(server.context, [] {});
   if (is_authenticated) authenticate_session(session);
-  for (bool is_open = true; is_open && !bytes.empty();) {
-    session.consume_output(session.get_output().size());
-    const std::span<const std::byte> request = bytes;
-    is_open = deliver_bytes(session, bytes, receive_size).has_value();
-    const std::span<const std::byte> response = session.get_output();
-    if (is_open && !response.empty() && parse_frame(response).type == FrameType::kBatchResult) {
-      verify_response(parse_frame(request.first(request.size() - bytes.size())),
-                      parse_frame(response), reference);
-    }
+  MockStream stream;
+  stream.transfer_size = transfer_size;
+  stream.input = bytes;
+  for (bool is_open = true; is_open && !stream.input.empty();) {
+    const std::span<const std::byte> input = stream.input;
+    const uint64_t batch_count = get_fuzzed_batch_count();
+    stream.output.clear();
+    is_open = deliver_input(session, stream).has_value();
+    if (get_fuzzed_batch_count() == batch_count) stream.output.clear();
+    const std::optional<Frame> request =
+        parse_frame(input.first(input.size() - stream.input.size()));
+    if (is_open && request) repeat_request(*request, stream.output, reference);
     require_condition(server.pool == reference, "only accepted batches change the pool");
   }
   require_condition(session.is_authenticated() == is_authenticated, "no input authenticates");
@@ -153,8 +200,7 @@ void fuzz_client(const Frame& frame) {
                                    {.kind = Kind::kLoad, .length = sizeof(Word)},
                                    {.kind = Kind::kCompare}};
   const ByteBuffer outputs = attach_outputs(batch);
-  require_condition(decode_batch_result(frame, batch).value_or(0) <= batch.size(),
-                    "the index is in range");
+  std::ignore = decode_batch_result(frame, batch);
 }
 
 void fuzz_protocol(FuzzMode mode, uint8_t parameter, std::span<const std::byte> bytes) {
@@ -166,6 +212,12 @@ void fuzz_protocol(FuzzMode mode, uint8_t parameter, std::span<const std::byte> 
     FrameWriter writer(request, FrameType::kBatch);
     writer.append_bytes(bytes);
     writer.finish_frame();
+    std::vector<PoolOperation> batch;
+    if (decode_batch(parse_frame(request).value(), kFuzzedPoolSize, batch)) {
+      for (size_t count = get_bulk_size(batch, Kind::kWrite); count > 0; --count) {
+        request.push_back(static_cast<std::byte>(count % 251));
+      }
+    }
     fuzz_server(request, receive_size, true);
   } else {
     fuzz_server(bytes, receive_size, mode == FuzzMode::kAuthenticatedStream);

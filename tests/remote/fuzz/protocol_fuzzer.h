@@ -5,14 +5,14 @@
 
 namespace poolfs::test {
 
-inline constexpr uint64_t kFuzzedPoolSize = 4096;
+inline constexpr uint64_t kFuzzedPoolSize = 20 << 10;  // Above kMinBulkSize.
 
-// The first byte of an input, modulo kCount. The second is the size of each receive (0 for no
+// The first byte of an input, modulo kCount. The second is the size of each transfer (0 for no
 // limit), or the frame type for kServerFrame.
 enum class FuzzMode : uint8_t {
   kUnauthenticatedStream,
   kAuthenticatedStream,
-  kBatchBody,    // Gets a valid frame header.
+  kBatchBody,    // Gets a valid frame header, and its bulk data.
   kServerFrame,  // A frame body for the client's decoders.
   kCount,
 };

@@ -1,0 +1,93 @@
+#include "server/batch_execution.h"
+
+#include <array>
+
+#include "pool/batch_codec.h"
+#include "pool/dependent_read.h"
+
+namespace poolfs {
+
+using Kind = PoolOperation::Kind;
+
+Result<void> BatchExecution::decode_request(const PoolMemory& memory, const Frame& request,
+                                            ByteBuffer& result) {
+  TRY(decode_batch(request, memory.get_size(), operations_));
+  const size_t bulk_input_size = get_bulk_size(operations_, Kind::kWrite);
+  TRY(check_trailing_size(request, bulk_input_size));
+  memory_ = &memory;
+  result_writer_.emplace(begin_batch_result(operations_, result, dependent_outputs_));
+  next_index_ = 0;
+  buffered_input_ = request.trailing_bytes;
+  request_size_ = kFrameHeaderSize + request.body.size() + bulk_input_size;
+  reply_size_ = 0;
+  for (const PoolOperation& operation : operations_) {
+    if (operation.kind == Kind::kCas) memory.prefetch_for_cas(operation.offset);
+  }
+  begin_batch();
+  return {};
+}
+
+void BatchExecution::begin_batch() {
+  executor_.emplace(*memory_);
+  batch_start_index_ = next_index_;
+}
+
+Result<bool> BatchExecution::execute_operations(ByteStream& stream, ByteBuffer& unsent_bytes) {
+  for (; next_index_ < operations_.size(); ++next_index_) {
+    PoolOperation& operation = operations_[next_index_];
+    if (is_separator(operation)) begin_batch();
+    if (operation.is_dependent()) {
+      executor_->push_back(resolve_dependency(std::span(operations_).subspan(batch_start_index_),
+                                              next_index_ - batch_start_index_,
+                                              memory_->get_size()));
+    } else if (!is_bulk(operation)) {
+      executor_->execute_operation(operation);
+    } else if (operation.kind == Kind::kRead) {
+      TRY(send_bulk_data(operation, stream, unsent_bytes));
+    } else if (!TRY(receive_bulk_data(operation, stream))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Result<bool> BatchExecution::receive_bulk_data(const PoolOperation& write, ByteStream& stream) {
+  thread_local ByteBuffer discarded_bytes(size_t{64} << 10);
+  const bool is_skipped = executor_->get_failed_index() < executor_->size();
+  while (written_size_ < write.length) {
+    const Region remainder{write.offset + written_size_, write.length - written_size_};
+    const std::span<std::byte> target =
+        is_skipped
+            ? std::span(discarded_bytes).first(std::min(remainder.size, discarded_bytes.size()))
+            : memory_->get_bytes(remainder);
+    size_t size = std::min(target.size(), buffered_input_.size());
+    if (size == 0) {
+      size = TRY(stream.receive_bytes(target));
+      if (size == 0) return false;
+    } else {
+      std::ranges::copy(buffered_input_.first(size), target.begin());
+      buffered_input_ = buffered_input_.subspan(size);
+    }
+    if (!is_skipped) memory_->write_back_range({remainder.offset, size});
+    written_size_ += size;
+  }
+  written_size_ = 0;
+  return true;
+}
+
+Result<void> BatchExecution::send_bulk_data(PoolOperation& read, ByteStream& stream,
+                                            ByteBuffer& unsent_bytes) {
+  // `read` has no output. With length 0, a dependent operation treats it as skipped.
+  std::span<const std::byte> bytes =
+      memory_->get_bytes({read.offset, std::exchange(read.length, 0)});
+  reply_size_ += bytes.size();
+  if (unsent_bytes.empty()) bytes = bytes.subspan(TRY(stream.send_bytes(bytes, true)));
+  append_to_buffer(unsent_bytes, bytes);
+  return {};
+}
+
+void BatchExecution::finish_result(uint64_t history_position) {
+  reply_size_ += finish_batch_result(operations_, history_position, *result_writer_);
+}
+
+}  // namespace poolfs

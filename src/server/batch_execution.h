@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "pool/batch_executor.h"
+#include "pool/wire_format.h"
+#include "server/byte_stream.h"
+
+namespace poolfs {
+
+// Executes one request, and copies its bulk data directly between the socket and the pool.
+//
+// Invariants:
+// 1. The first operation runs only after all of them have been decoded and validated.
+// 2. Only a bulk write waits for the network. The operations after it wait too, so the pool is as a
+//    mapped host leaves it that pauses inside that write.
+// 3. A bulk read has been copied, to the socket or to a buffer, before the next operation runs. The
+//    loads that validate it (R3) depend on that, so sendfile() and MSG_ZEROCOPY would be wrong.
+class BatchExecution {
+ public:
+  // `memory`, `request` and `result` must stay valid until finish_result().
+  Result<void> decode_request(const PoolMemory& memory, const Frame& request, ByteBuffer& result);
+  // Returns false if it must be called again when more bytes have arrived. Appends the bulk bytes
+  // that `stream` does not accept to `unsent_bytes`.
+  Result<bool> execute_operations(ByteStream& stream, ByteBuffer& unsent_bytes);
+  void finish_result(uint64_t history_position);
+
+  size_t get_operation_count() const { return operations_.size(); }
+  // Both include the bulk data.
+  size_t get_request_size() const { return request_size_; }
+  size_t get_reply_size() const { return reply_size_; }
+
+ private:
+  // Starts the independent batch at `next_index_`.
+  void begin_batch();
+  Result<bool> receive_bulk_data(const PoolOperation& write, ByteStream& stream);
+  Result<void> send_bulk_data(PoolOperation& read, ByteStream& stream, ByteBuffer& unsent_bytes);
+
+  const PoolMemory* memory_ = nullptr;
+  std::vector<PoolOperation> operations_;
+  ByteBuffer dependent_outputs_;
+  std::optional<FrameWriter> result_writer_;
+  std::optional<BatchExecutor> executor_;
+  size_t batch_start_index_ = 0;
+  size_t next_index_ = 0;
+  std::span<const std::byte> buffered_input_;  // Bulk data that was received with the frame.
+  size_t written_size_ = 0;                    // Of the bulk write at `next_index_`.
+  size_t request_size_ = 0;
+  size_t reply_size_ = 0;
+};
+
+}  // namespace poolfs
