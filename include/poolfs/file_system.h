@@ -70,6 +70,10 @@ class File {
   // and so does the maintenance, half a second after the access.
   void save_access_times(const Caller& caller);
 
+  // Saves a remote host the round trip of closing. Other hosts then see the file as open until this
+  // host's next heartbeat, and cannot free it before.
+  void defer_release();
+
   // Acquires, converts or releases a lock that excludes across hosts. On a conflict it waits if
   // `should_wait`, and otherwise fails with EAGAIN. Closing releases the locks set through this
   // handle. After another host has broken one of them, reads and writes fail with EIO.
@@ -112,6 +116,41 @@ struct Listing {
   uint32_t parent_serial_number = 0;  // `serial_number` if the parent has been freed.
 };
 
+// What the caller of FileSystem::resolve_paths() will do with the last name of each path.
+enum class PathPurpose : uint8_t {
+  kLookUp,
+  kStat,    // It needs the result of get_attributes().
+  kRead,    // The call opens the last path, if that is a regular file that the caller may read.
+  kRemove,  // It will remove or replace the name. The call fetches hints for that.
+};
+
+struct PathQuery {
+  InodeNumber directory = kRootInode;
+  std::span<const std::string> paths{};  // Relative to `directory`.
+  PathPurpose purpose = PathPurpose::kLookUp;
+  int open_flags = 0;  // For kRead: O_NOATIME and kOpenForExecution.
+  bool should_stat_directories =
+      false;  // Treats `directory` and each directory below as for kStat.
+};
+
+struct PathStep {
+  InodeNumber parent{};
+  std::string_view name;          // Part of PathQuery::paths.
+  Result<Attributes> attributes;  // As from lookup(), or from get_attributes() for kStat.
+};
+
+struct ResolvedPaths {
+  Attributes directory;
+  // One for each name. A path ends after an error, and after anything but a directory.
+  std::vector<PathStep> steps;
+  std::optional<File> file;
+};
+
+struct FileContent {
+  Attributes attributes;  // As from lookup().
+  size_t read_size = 0;
+};
+
 // One host of a pool. Thread-safe. Every operation is linearizable across all hosts, checks POSIX
 // permissions and reports the errno of the matching system call. An inode number whose inode was
 // freed gives ESTALE. A `mode` is used as given: the caller applies the umask.
@@ -132,6 +171,15 @@ class FileSystem {
   Result<Attributes> lookup(const Caller& caller, InodeNumber parent, std::string_view name);
   // Looks up each component of `path`, from the root. Does not follow symbolic links.
   Result<Attributes> lookup_path(const Caller& caller, std::string_view path);
+  // Looks up all names at one instant. That takes a remote host one round trip, and at most one
+  // more for each further name that it has not seen recently.
+  Result<ResolvedPaths> resolve_paths(const Caller& caller, const PathQuery& query);
+  // Finds the regular file at `path`, from the root, and reads the start of its content, at one
+  // instant. Counts as a read. `buffer` has at most kMaxAtomicWriteSize bytes. Fails with EXDEV if
+  // `requires_cache_tree` and the file's directory is in none, with ELOOP for a symbolic link, and
+  // with EISDIR or ENXIO for another type.
+  Result<FileContent> read_file(const Caller& caller, std::string_view path,
+                                std::span<std::byte> buffer, bool requires_cache_tree = false);
   Result<Attributes> get_attributes(const Caller& caller, InodeNumber inode);
   // chmod, chown, truncate and utimens. The link count of the result is from the change or later.
   Result<Attributes> set_attributes(const Caller& caller, InodeNumber inode,

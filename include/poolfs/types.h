@@ -162,6 +162,7 @@ enum class Counter {
   kRetries,
   kHelps,
   kRollbacks,
+  kAnnouncements,
   kBatches,
   kReconnects,
   kTableLookups,

@@ -91,6 +91,9 @@ Result<void> replace_in_leaf(Context& context, Inode& inode, Node leaf, BlockRan
     const Extent removed = clip_extent(extent, range);
     if (removed.block_count == 0) continue;
     inode.record.block_count -= removed.block_count;
+    if (!extent.is_unwritten() && removed.first_block < inode.record.size / kBlockSize) {
+      TRY(list_overwrite_guard(context, inode));
+    }
     if (const auto unit = find_data_unit(context.layout, extent);
         unit && old_blocks == OldBlocks::kFree) {
       TRY(context.get_allocator().free_range(

@@ -92,6 +92,12 @@ void File::track_content_version(std::atomic<uint64_t>& version) {
 
 Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::byte> buffer) {
   if (!state_->is_readable()) return make_error(EBADF);
+  if (state_->attributes.is_immutable && state_->lock_incarnation == 0 &&
+      state_->volume.is_remote()) {
+    ContentCache& cache = state_->volume.get_content_cache();
+    if (const auto count = cache.read_content(state_->get_inode_number(), offset, buffer))
+      return *count;
+  }
   return transfer_in_parts(buffer.size(), [&](size_t start, size_t size) {
     return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<size_t> {
       const Inode inode = TRY(load_open_file(context, *state_));

@@ -99,6 +99,45 @@ Result<void> prepare_growth(Context& context, Inode& inode, uint64_t new_size,
                           std::min(round_up(size, kBlockSize), new_size));
 }
 
+// After a conflict, a read validates the bytes that it copies instead of the inode's slot.
+bool should_ignore_appends(const Context& context, const Inode& inode) {
+  return context.txn.get_conflict_count() > 0 && !context.txn.get_worker() &&
+         inode.is_in_overlay() && !inode.record.is_immutable();
+}
+
+// Freeing a small file in one transaction lists its line instead of the overwrite guard.
+Result<void> ignore_appends(Context& context, const Inode& inode) {
+  return context.txn.restrict_validation(
+      std::array{get_overwrite_guard(context.layout, inode),
+                 get_inode_word(context.layout, inode, kAccessTimeWord)});
+}
+
+// An append replaces the partial last block, and the extent nodes above it. It changes neither a
+// block before the returned one, nor an extent node on the way to such a block.
+uint64_t get_first_appendable_block(const Inode& inode) {
+  const uint64_t last_block = inode.record.size / kBlockSize;
+  if (inode.record.tree_height == 0) return last_block;
+  const auto next = std::ranges::upper_bound(inode.root, last_block, {}, &Extent::first_block);
+  return next - inode.root.begin() < 2 ? 0 : std::prev(next)->first_block;
+}
+
+// `tail` is the part of the output that lies in the partial last block. A mapped host copies that
+// first, which is quick enough to succeed between two appends.
+Result<void> execute_data_reads(Context& context, const Inode& inode,
+                                std::span<PoolOperation> reads, std::span<std::byte> tail) {
+  const PoolOffset slot = get_inode_slot(context.layout, inode);
+  if (should_ignore_appends(context, inode) && !context.volume.is_remote()) {
+    PoolOperation& last = reads.back();
+    if (!tail.empty() && static_cast<std::byte*>(last.output) + last.length > tail.data()) {
+      last.length -= tail.size();
+      const auto tail_read = PoolOperation::make_read(last.offset + last.length, tail);
+      TRY(context.txn.execute_guarded_reads(slot, {&tail_read, 1}));
+    }
+    TRY(ignore_appends(context, inode));
+  }
+  return context.txn.execute_guarded_reads(slot, reads);
+}
+
 }  // namespace
 
 Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
@@ -106,6 +145,10 @@ Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
   if (offset >= inode.record.size || output.empty()) return 0;
   output = output.first(std::min<uint64_t>(output.size(), inode.record.size - offset));
   const uint64_t end = offset + output.size();
+  if (should_ignore_appends(context, inode) &&
+      end <= get_first_appendable_block(inode) * kBlockSize) {
+    TRY(ignore_appends(context, inode));
+  }
   std::pmr::vector<PoolOperation> reads(context.txn.get_arena());
   uint64_t position = offset;
   const auto fill_hole = [&](uint64_t hole_end) {
@@ -127,10 +170,30 @@ Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
   }
   fill_hole(end);
   if (reads.empty()) return output.size();
-  auto result = context.txn.execute_guarded_reads(get_inode_slot(context.layout, inode), reads);
+  const uint64_t tail_start = std::max(offset, inode.record.size / kBlockSize * kBlockSize);
+  auto result =
+      execute_data_reads(context, inode, reads, output.subspan(std::min(tail_start, end) - offset));
   if (!result) zero_bytes(output);
   TRY(std::move(result));
   return output.size();
+}
+
+bool is_content_cacheable(const Context& context, const Inode& inode) {
+  return inode.record.is_immutable() && inode.record.size <= ContentCache::kMaxFileSize &&
+         context.volume.is_remote();
+}
+
+Result<size_t> read_cacheable_data(Context& context, const Inode& inode,
+                                   std::span<std::byte> output) {
+  ContentCache& cache = context.volume.get_content_cache();
+  if (const auto count = cache.read_content(inode.record.number, 0, output)) return *count;
+  const size_t size = inode.record.size;
+  const auto content =
+      output.size() >= size ? output.first(size) : context.txn.allocate_bytes(size);
+  TRY(read_data(context, inode, 0, content));
+  cache.insert_content(inode.record.number, content);
+  if (output.size() < size) copy_bytes(content.first(output.size()), output);
+  return std::min(size, output.size());
 }
 
 Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
@@ -147,6 +210,7 @@ Result<void> resize_data(Context& context, Inode& inode, uint64_t size) {
   if (size > kMaxFileSize) return make_error(EFBIG);
   const bool is_growing = size > inode.record.size;
   if (is_growing) TRY(prepare_growth(context, inode, size, std::nullopt));
+  if (size / kBlockSize < inode.record.size / kBlockSize) TRY(list_overwrite_guard(context, inode));
   inode.record.size = size;
   if (is_growing) return {};
   context.priority = Priority::kEmergency;

@@ -12,6 +12,11 @@ namespace poolfs {
 // Returns the count of bytes read. On an error, `output` holds no byte of the pool.
 Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
                          std::span<std::byte> output);
+// True if a remote host keeps the content of `inode` in its ContentCache.
+bool is_content_cacheable(const Context& context, const Inode& inode);
+// Like read_data(), for such an inode. Adds it to the cache.
+Result<size_t> read_cacheable_data(Context& context, const Inode& inode,
+                                   std::span<std::byte> output);
 // `data` has 1 to kMaxAtomicWriteSize bytes, and must outlive the attempt.
 Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
                         std::span<const std::byte> data);

@@ -64,6 +64,7 @@ Result<bool> free_data(Context& context, Inode& inode) {
 
 Result<bool> free_orphan(Context& context, Inode& inode) {
   if (!TRY(inode.is_directory() ? free_lanes(context, inode) : free_data(context, inode))) {
+    if (!inode.record.has_flag(kDeleting)) TRY(list_overwrite_guard(context, inode));
     inode.record.set_flag(kDeleting);
     TRY(store_inode(context, inode));
     return false;

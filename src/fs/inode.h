@@ -50,6 +50,16 @@ inline PoolOffset get_inode_slot(const Layout& layout, const Inode& inode) {
   return layout.get_slot(inode.entry.slot);
 }
 
+// An append changes only the inode's slot. Whatever else unmaps a block that lies wholly below the
+// size, or lowers the size, also lists this word. So a read of such blocks can ignore the slot.
+inline PoolOffset get_overwrite_guard(const Layout& layout, const Inode& inode) {
+  return layout.get_bucket(inode.entry.hash.home_bucket);
+}
+inline Result<void> list_overwrite_guard(Context& context, const Inode& inode) {
+  if (!inode.is_in_overlay()) return {};
+  return context.txn.list(get_overwrite_guard(context.layout, inode));
+}
+
 void prefetch_times(Context& context, const Inode& inode);
 // Like prefetch_times(), when the values matter.
 void refresh_times(Context& context, const Inode& inode);

@@ -165,6 +165,12 @@ Result<void> finish_restamping(Context& context, Inode& directory) {
   return store_inode(context, directory);
 }
 
+Result<void> refresh_attributes(Context& context, const Inode& inode) {
+  if (inode.is_directory()) TRY(refresh_lanes(context, inode));
+  refresh_times(context, inode);
+  return {};
+}
+
 Result<Attributes> load_attributes(Context& context, const Inode& inode) {
   refresh_times(context, inode);
   std::span<const LaneTableEntry> lanes;

@@ -45,5 +45,7 @@ Result<void> finish_restamping(Context& context, Inode& directory);
 
 // Combines the record, the times and the lanes of any inode.
 Result<Attributes> load_attributes(Context& context, const Inode& inode);
+// Announces the words that load_attributes() will load.
+Result<void> refresh_attributes(Context& context, const Inode& inode);
 
 }  // namespace poolfs

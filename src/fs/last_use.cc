@@ -11,8 +11,11 @@ namespace {
 // Readers store a time that is this recent no second time, so a hot file makes no hot word.
 constexpr Timestamp kUseResolution = kNanosecondsPerSecond;
 constexpr Timestamp kMaxAccessTimeAge = 86'400 * kNanosecondsPerSecond;
-// A file that changes this often has its last-use time stored by those changes.
-constexpr uint32_t kMaxConflictCount = 8;
+// A file that changes this often has its last-use time stored by those changes. Giving up
+// precedes an announcement, so a reader delays no writer.
+constexpr uint32_t kMaxConflictCount = 3;
+constexpr size_t kAccessesPerCommit = 32;
+constexpr uint32_t kMaxGroupConflictCount = 2;
 
 bool has_last_use(const Inode& inode) { return inode.is_in_overlay() && !inode.is_directory(); }
 
@@ -88,6 +91,25 @@ Result<void> store_access(Context& context, InodeNumber number, const PendingAcc
                         is_current ? std::max(last_use_time, access.use_time) : access.use_time));
   // R2: fails a conditional unlink that has loaded the times.
   return context.txn.list(get_inode_word(context.layout, inode, kChangeTimeWord));
+}
+
+// Saves the entries in one transaction, and keeps them after an error or repeated conflicts.
+void save_access_group(Volume& volume, const std::stop_token& stop_token,
+                       std::span<const InodeNumber> inodes) {
+  std::vector<std::pair<InodeNumber, PendingAccess>> accesses;
+  for (const InodeNumber inode : inodes) {
+    if (const auto access = volume.get_pending_accesses().find_entry(inode)) {
+      accesses.emplace_back(inode, *access);
+    }
+  }
+  const auto store_accesses = [&](Context& context) -> Result<void> {
+    if (context.txn.get_conflict_count() >= kMaxGroupConflictCount) return make_error(EAGAIN);
+    for (const auto& [inode, access] : accesses) TRY(store_access(context, inode, access));
+    return {};
+  };
+  if (!volume.run({.stop_token = stop_token}, Access::kCoordinate, store_accesses)) return;
+  for (const auto& [inode, access] : accesses)
+    volume.get_pending_accesses().remove_entry(inode, access);
 }
 
 }  // namespace
@@ -167,8 +189,12 @@ void save_overdue_accesses(Volume& volume, const std::stop_token& stop_token,
   const auto is_overdue = [&](const PendingAccess& access) {
     return std::abs(now - access.creation_time) >= min_age.count();
   };
-  for (const InodeNumber inode : volume.get_pending_accesses().select_inodes(is_overdue)) {
-    save_pending_access(volume, stop_token, inode);
+  const std::vector<InodeNumber> inodes = volume.get_pending_accesses().select_inodes(is_overdue);
+  for (size_t start = 0; start < inodes.size(); start += kAccessesPerCommit) {
+    const auto group =
+        std::span(inodes).subspan(start, std::min(inodes.size() - start, kAccessesPerCommit));
+    if (group.size() > 1) save_access_group(volume, stop_token, group);
+    for (const InodeNumber inode : group) save_pending_access(volume, stop_token, inode);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "txn/recent_word.h"
+
 namespace poolfs {
 namespace {
 
@@ -127,8 +129,16 @@ Result<void> free_listing_slot(Context& context, ListingPosition position) {
 
 void prefetch_listing_slot(Context& context, ListingPosition position) {
   if (const auto page = locate_unit(context.layout, Heap::kPage, position.page)) {
-    context.txn.prefetch(*page, kWordsPerPage);
+    context.txn.prefetch(*page);
+    context.txn.prefetch(get_page_slot(*page, position.slot % PageHeader::kSlotCount));
   }
+}
+
+bool has_listing_slot_hint(Context& context, ListingPosition position, RecordReference record) {
+  const auto page = locate_unit(context.layout, Heap::kPage, position.page);
+  if (!page) return false;
+  const auto word = find_recent_word(context.worker.channel, get_page_slot(*page, position.slot));
+  return word && word->value == (kHasRecord | record.get_value());
 }
 
 void refresh_listing_slot(Context& context, ListingPosition position) {

@@ -28,6 +28,7 @@ Result<void> store_listing_slot(Context& context, ListingPosition position, Reco
 Result<void> free_listing_slot(Context& context, ListingPosition position);
 void prefetch_listing_slot(Context& context, ListingPosition position);
 void refresh_listing_slot(Context& context, ListingPosition position);
+bool has_listing_slot_hint(Context& context, ListingPosition position, RecordReference record);
 
 // Returns any used slot of the lane with `line`, and its record.
 Result<std::optional<std::span<const std::byte>>> copy_any_listed_record(Context& context,

@@ -14,29 +14,6 @@ Result<Name> look_up_name(Context& context, InodeNumber parent, std::string_view
   return find_name(context, TRY(load_directory(context, parent)), text);
 }
 
-// The times do not join the read set, so the touches of a hot file repeat no lookup.
-Result<Attributes> look_up_attributes(Context& context, InodeNumber parent, std::string_view text) {
-  const Name name = TRY(look_up_name(context, parent, text));
-  const auto sample_times = [&](uint32_t line) -> Result<std::span<const Word>> {
-    return context.txn.sample(TRY(locate_unit(context.layout, Heap::kLine, line)),
-                              InodeTimes().size());
-  };
-  // The name has the line, so a remote host loads the times in the batch that finds the inode.
-  std::span<const Word> times;
-  if (name.exists() && !is_base_inode(name.inode)) {
-    times = TRY(sample_times(name.serial_number - kFirstOverlaySerialNumber));
-  }
-  const Inode inode = TRY(load_named_inode(context, name));
-  if (!inode.is_in_overlay()) return load_attributes(context, inode);
-  if (times.empty()) times = TRY(sample_times(inode.record.line));
-  TRY(context.txn.validate());
-  Attributes attributes = get_partial_attributes(inode);
-  attributes.access_time = static_cast<Timestamp>(times[kAccessTimeWord].value);
-  attributes.modify_time = static_cast<Timestamp>(times[kModifyTimeWord].value);
-  attributes.change_time = static_cast<Timestamp>(times[kChangeTimeWord].value);
-  return attributes;
-}
-
 }  // namespace
 
 Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view text) {
@@ -49,6 +26,21 @@ Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_vi
   return load_directory(context, directory.record.parent);
 }
 
+Result<std::span<const Word>> sample_times(Context& context, const Inode& inode) {
+  if (!inode.is_in_overlay()) return std::span<const Word>();
+  return context.txn.sample(get_inode_word(context.layout, inode, kAccessTimeWord), kWordsPerLine);
+}
+
+Result<Attributes> make_lookup_attributes(Context& context, const Inode& inode,
+                                          std::span<const Word> times) {
+  if (!inode.is_in_overlay()) return load_attributes(context, inode);
+  Attributes attributes = get_partial_attributes(inode);
+  attributes.access_time = static_cast<Timestamp>(times[kAccessTimeWord].value);
+  attributes.modify_time = static_cast<Timestamp>(times[kModifyTimeWord].value);
+  attributes.change_time = static_cast<Timestamp>(times[kChangeTimeWord].value);
+  return attributes;
+}
+
 Result<Attributes> get_lookup_attributes(Context& context, const Inode& inode) {
   return inode.is_sealed ? load_attributes(context, inode) : get_partial_attributes(inode);
 }
@@ -59,23 +51,11 @@ Result<Attributes> FileSystem::lookup(const Caller& caller, InodeNumber parent,
     if (is_dot_or_dot_dot(name)) {
       return load_attributes(context, TRY(look_up_inode(context, parent, name)));
     }
-    return look_up_attributes(context, parent, name);
+    const Inode inode = TRY(look_up_inode(context, parent, name));
+    const auto times = TRY(sample_times(context, inode));
+    TRY(context.txn.validate());
+    return make_lookup_attributes(context, inode, times);
   });
-}
-
-Result<Attributes> FileSystem::lookup_path(const Caller& caller, std::string_view path) {
-  std::optional<Attributes> attributes;
-  for (size_t start = 0; start < path.size();) {
-    const size_t end = std::min(path.find('/', start), path.size());
-    if (end > start) {
-      attributes = TRY(lookup(caller, attributes ? attributes->inode : kRootInode,
-                              path.substr(start, end - start)));
-    }
-    start = end + 1;
-  }
-  if (!attributes) return get_attributes(caller, kRootInode);
-  if (path.ends_with('/') && !S_ISDIR(attributes->mode)) return make_error(ENOTDIR);
-  return *attributes;
 }
 
 Result<Attributes> FileSystem::get_attributes(const Caller& caller, InodeNumber inode) {

@@ -8,5 +8,10 @@ namespace poolfs {
 Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view text);
 // The attributes that cost no further pool access.
 Result<Attributes> get_lookup_attributes(Context& context, const Inode& inode);
+// The times do not join the read set, so the touches of a hot file repeat no lookup.
+Result<std::span<const Word>> sample_times(Context& context, const Inode& inode);
+// `times` are from sample_times(), and the transaction has been validated since.
+Result<Attributes> make_lookup_attributes(Context& context, const Inode& inode,
+                                          std::span<const Word> times);
 
 }  // namespace poolfs

@@ -99,7 +99,7 @@ Result<void> Volume::run_monitor(const std::stop_token& stop_token, bool should_
 
   Channel& channel = incarnation.host->get_monitor_channel();
   channel.exchange_stop_token(&stop_token);
-  auto result = incarnation.monitor.send_heartbeat();
+  auto result = incarnation.monitor.send_heartbeat(hazards_);
   if (result && incarnation.monitor.take_expiry()) {
     spdlog::warn("this host had expired, and is live again");
     are_open_inodes_unprotected_ = true;

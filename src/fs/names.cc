@@ -2,6 +2,7 @@
 
 #include "fs/permissions.h"
 #include "host/retire_ring.h"
+#include "txn/recent_word.h"
 
 namespace poolfs {
 namespace {
@@ -149,8 +150,7 @@ Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
   return remove_entry(context.txn, source.entry);
 }
 
-void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) {
-  // This takes a round trip anyway, so it need not risk a stale hint for another host's page.
+void refresh_link_drop(Context& context, const Name& name, const Inode& inode) {
   if (name.entry.is_present && context.volume.is_remote()) {
     refresh_listing_slot(context, name.listing_position);
   }
@@ -159,6 +159,17 @@ void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) 
   } else if (inode.is_in_overlay()) {
     prefetch_reclaim_bit(context.txn, inode.entry.slot);
   }
+}
+
+// Another host's listing page changes often, so its hints are used only if they seem to be from a
+// lookup that has prepared this removal.
+void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) {
+  const Channel& channel = context.worker.channel;
+  const bool has_hints =
+      channel.is_remote() && name.entry.is_present && inode.is_in_overlay() &&
+      find_recent_word(channel, get_reclaim_word(context.layout, inode.entry.slot)) &&
+      has_listing_slot_hint(context, name.listing_position, name.entry.reference);
+  if (!has_hints) refresh_link_drop(context, name, inode);
 }
 
 Result<void> drop_link(Context& context, Inode& inode) {

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include "fs/create.h"
+#include "fs/file_data.h"
 #include "fs/last_use.h"
 #include "fs/locks.h"
 #include "fs/lookup.h"
@@ -40,20 +41,6 @@ bool is_truncation(const OpenFile& file, const Inode& inode) {
   return (file.flags & O_TRUNC) != 0 && S_ISREG(inode.record.mode);
 }
 
-Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
-  if (file.flags != O_PATH) TRY(check_open(context, file, inode));
-  if (is_truncation(file, inode)) {
-    TRY(require_write_access(context));
-    TRY(apply_update(context, inode, {.size = 0}, true));
-  }
-  // The batch that sets the hazard slot also fetches hints for the touch that often follows.
-  if (context.volume.is_remote()) refresh_times(context, inode);
-  note_open(context, file, inode);
-  file.was_created = false;
-  file.attributes = TRY(get_lookup_attributes(context, inode));
-  return file.protect_inode(context, inode);
-}
-
 // A truncation lists the inode's record and change time, which cover its name.
 Result<void> open_child(Context& context, OpenFile& file, const Inode& directory,
                         const Inode& inode) {
@@ -70,6 +57,31 @@ Access choose_access(const Volume& volume, int flags) {
 }
 
 }  // namespace
+
+Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
+  if (file.flags != O_PATH) TRY(check_open(context, file, inode));
+  if (is_truncation(file, inode)) {
+    TRY(require_write_access(context));
+    TRY(apply_update(context, inode, {.size = 0}, true));
+  }
+  // The batch that sets the hazard slot also fetches hints for the touch that often follows.
+  if (context.volume.is_remote() && inode.is_in_overlay()) {
+    refresh_times(context, inode);
+    if (file.is_writable()) context.txn.prefetch(get_overwrite_guard(context.layout, inode));
+  }
+  file.was_created = false;
+  file.attributes = TRY(get_lookup_attributes(context, inode));
+  TRY(file.protect_inode(context, inode));
+  if (!inode.record.is_immutable() || !file.is_readable()) {
+    note_open(context, file, inode);
+    return {};
+  }
+  // Reads of an immutable file may come from a cache, so its open counts as the read.
+  if (is_content_cacheable(context, inode)) TRY(read_cacheable_data(context, inode, {}));
+  if (context.volume.is_remote()) TRY(context.txn.validate());
+  if (!file.has_no_access_time) note_read(context, inode);
+  return {};
+}
 
 Result<File> FileSystem::open(const Caller& caller, InodeNumber inode, int flags) {
   auto file = std::make_unique<OpenFile>(*volume_, normalize_flags(flags & ~O_CREAT));

@@ -44,6 +44,8 @@ Result<Inode> load_mutable_file(Context& context, OpenFile& file) {
   return inode;
 }
 
+void File::defer_release() { state_->is_release_deferred = state_->volume.is_remote(); }
+
 OpenFile::~OpenFile() {
   if (lock_incarnation != 0) {
     if (const auto result = release_handle_locks(*this); !result) {
@@ -57,6 +59,10 @@ OpenFile::~OpenFile() {
   save_pending_access(volume, {}, get_inode_number());
   // A failure means that this incarnation has ended, and its hazard slots with it.
   hazard_slot->inode.store(kNoInode, std::memory_order_release);
+  if (is_release_deferred) {
+    volume.get_hazards().release_uncleared_slot(*hazard_slot);
+    return;
+  }
   std::ignore = volume.run_with_worker(WorkerKind::kReader, {}, [this](const WorkerLease& lease) {
     auto write = PoolOperation::make_write(
         volume.get_layout().get_hazard_slot(lease.host.get_index(), hazard_slot->index),

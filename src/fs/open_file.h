@@ -35,6 +35,7 @@ struct OpenFile {
   const int flags;
   Attributes attributes;
   bool was_created = false;
+  bool is_release_deferred = false;
   std::atomic<uint64_t>* tracked_version = nullptr;
   std::atomic<bool> has_no_access_time = (flags & O_NOATIME) != 0;
   std::atomic<bool> has_reserved_blocks = false;
@@ -43,6 +44,8 @@ struct OpenFile {
   std::atomic<uint64_t> lock_incarnation = 0;  // The incarnation that set the first lock.
 };
 
+// Checks the permissions, applies O_TRUNC, and makes `file` refer to `inode`.
+Result<void> open_existing(Context& context, OpenFile& file, Inode inode);
 // Fails unless the inode is a regular file, and the locks that `file` has set are intact.
 Result<Inode> load_open_file(Context& context, OpenFile& file);
 // Like load_open_file(), for an attempt that changes the file's size, bytes or blocks.

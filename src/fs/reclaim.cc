@@ -126,7 +126,9 @@ Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_t
                                    std::span<const SlotWord> slots, ReclaimProgress& progress,
                                    const WorkerLease* writer = nullptr) {
   if (slots.empty()) return {};
-  const auto protected_inodes = TRY(volume.run_with_channel(stop_token, load_protected_inodes));
+  const auto protected_inodes = TRY(volume.run_with_channel(stop_token, [&](Channel& channel) {
+    return load_protected_inodes(channel, volume.get_hazards());
+  }));
   const Caller caller{.stop_token = stop_token};
   size_t group_size = volume.is_remote() ? 24 : 8;
   while (!slots.empty()) {

@@ -43,8 +43,9 @@ Result<void> require_condition(Context& context, const Inode& inode,
     return make_error(ECANCELED);
   }
   // An open file's use may not be stored yet. It is by the time that its hazard slot is cleared.
-  if (std::ranges::binary_search(TRY(load_protected_inodes(context.worker.channel)),
-                                 inode.record.number)) {
+  if (std::ranges::binary_search(
+          TRY(load_protected_inodes(context.worker.channel, context.volume.get_hazards())),
+          inode.record.number)) {
     return make_error(EBUSY);
   }
   // Every change of a time lists the change time, or copies the inode up.

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "fs/content_cache.h"
 #include "fs/orphan_queue.h"
 #include "fs/pending_accesses.h"
 #include "fs/space_search.h"
@@ -74,6 +75,7 @@ class Volume {
   }
   PoolClock& get_clock() { return clock_; }
   HazardTable& get_hazards() { return hazards_; }
+  ContentCache& get_content_cache() { return content_cache_; }
   OrphanQueue& get_orphans() { return orphans_; }
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
   WorkerPool& get_workers() { return workers_; }
@@ -205,6 +207,7 @@ class Volume {
   PoolClock clock_{get_environment()};
   WorkerPool workers_;
   HazardTable hazards_;
+  ContentCache content_cache_;
   OrphanQueue orphans_;
   PendingAccesses pending_accesses_;
   std::atomic<uint32_t> handle_count_ = 0;

@@ -21,7 +21,34 @@ Result<HazardSlot*> HazardTable::acquire_slot() {
 
 void HazardTable::release_slot(HazardSlot& slot) {
   const std::scoped_lock lock(mutex_);
+  slot.is_uncleared = false;
   free_slots_.push_back(&slot);
+}
+
+void HazardTable::release_uncleared_slot(HazardSlot& slot) {
+  const std::scoped_lock lock(mutex_);
+  slot.is_uncleared = true;
+  free_slots_.push_back(&slot);
+}
+
+// The slots are not free meanwhile, since a clearing write could overtake the next user's write.
+Result<void> HazardTable::clear_slots(Channel& channel, std::vector<PoolOperation> batch) {
+  static constexpr InodeNumber kEmptySlot{};
+  std::unique_lock lock(mutex_);
+  const auto uncleared_range = std::ranges::partition(
+      free_slots_, [](const HazardSlot* slot) { return !slot->is_uncleared; });
+  const std::vector slots(uncleared_range.begin(), uncleared_range.end());
+  free_slots_.resize(free_slots_.size() - slots.size());
+  lock.unlock();
+  const HostIndex host = channel.get_attachment().host.value_or(HostIndex{});
+  for (const HazardSlot* slot : slots) {
+    batch.push_back(PoolOperation::make_write(
+        channel.get_layout().get_hazard_slot(host, slot->index), get_bytes(kEmptySlot)));
+  }
+  if (batch.empty()) return {};
+  Result<void> result = channel.execute_private_writes(batch);
+  for (HazardSlot* slot : slots) result ? release_slot(*slot) : release_uncleared_slot(*slot);
+  return result;
 }
 
 std::vector<InodeNumber> HazardTable::copy_slots() {
@@ -60,7 +87,8 @@ Result<std::vector<InodeNumber>> read_hazard_slots(
 
 // A slot that is read while it is written may tear. Its opener validates the entry afterwards,
 // finds the orphan, and restamps it.
-Result<std::vector<InodeNumber>> load_protected_inodes(Channel& channel) {
+Result<std::vector<InodeNumber>> load_protected_inodes(Channel& channel, HazardTable& own_hazards) {
+  TRY(own_hazards.clear_slots(channel));
   const auto hosts = TRY(load_host_table(channel));
   auto inodes = TRY(read_hazard_slots(channel, hosts, [&](uint32_t host) {
     return hosts[host].get_record().state == HostState::kLive;

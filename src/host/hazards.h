@@ -12,6 +12,7 @@ struct HazardSlot {
   uint32_t index = 0;
   // What the slot in the pool holds or is about to hold. It is set before the pool is written.
   std::atomic<InodeNumber> inode{};
+  bool is_uncleared = false;  // The slot is free, but its copy in the pool still holds an inode.
 };
 
 // This process's copy of its hazard slots. It outlives an incarnation. Thread-safe.
@@ -23,6 +24,11 @@ class HazardTable {
   Result<HazardSlot*> acquire_slot();
   // `slot` and its copy in the pool must have been cleared.
   void release_slot(HazardSlot& slot);
+  // Leaves the copy in the pool to the slot's next user, or to clear_slots().
+  void release_uncleared_slot(HazardSlot& slot);
+  // Sends `batch`, which writes to the private area of the channel's host, followed by the writes
+  // that clear the uncleared slots. Sends nothing if both are empty.
+  Result<void> clear_slots(Channel& channel, std::vector<PoolOperation> batch = {});
   // Returns the content of each slot that has ever been used.
   std::vector<InodeNumber> copy_slots();
 
@@ -40,6 +46,6 @@ Result<std::vector<InodeNumber>> read_hazard_slots(
 
 // Returns, sorted, the inodes that the unexpired hosts have open. The caller has already loaded the
 // entries that it intends to free.
-Result<std::vector<InodeNumber>> load_protected_inodes(Channel& channel);
+Result<std::vector<InodeNumber>> load_protected_inodes(Channel& channel, HazardTable& own_hazards);
 
 }  // namespace poolfs

@@ -44,7 +44,7 @@ uint64_t Monitor::get_heartbeats_per_watch(const Layout& layout, bool is_remote)
          kMaxPollInterval;
 }
 
-Result<void> Monitor::send_heartbeat() {
+Result<void> Monitor::send_heartbeat(HazardTable& hazards) {
   const Layout& layout = channel_.get_layout();
   while (true) {
     const Word word = TRY(load_word(channel_, layout.get_host_word(host_.get_index())));
@@ -56,9 +56,9 @@ Result<void> Monitor::send_heartbeat() {
     was_expired_ = true;
     TRY(change_host_state(channel_, host_.get_index(), word, HostState::kLive));
   }
-  auto store = PoolOperation::make_store(layout.get_heartbeat(host_.get_index()),
-                                         clock_.get_heartbeat().encode(++beat_count_));
-  return channel_.execute_private_writes({&store, 1});
+  const auto store = PoolOperation::make_store(layout.get_heartbeat(host_.get_index()),
+                                               clock_.get_heartbeat().encode(++beat_count_));
+  return hazards.clear_slots(channel_, {store});
 }
 
 Result<void> Monitor::watch_hosts() {

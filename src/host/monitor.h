@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/hazards.h"
 #include "host/host.h"
 #include "host/pool_clock.h"
 
@@ -17,7 +18,7 @@ class Monitor {
 
   // Makes this host live again if it has been expired, and fails with kFenced if it has been
   // fenced.
-  Result<void> send_heartbeat();
+  Result<void> send_heartbeat(HazardTable& hazards);
   // True if this host has found itself expired since the previous call.
   bool take_expiry() { return std::exchange(was_expired_, false); }
 

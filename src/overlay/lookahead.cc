@@ -1,5 +1,7 @@
 #include "overlay/lookahead.h"
 
+#include <bit>
+
 namespace poolfs {
 namespace {
 
@@ -44,16 +46,29 @@ void add_content(Snapshot& snapshot, Source inode_slot, Source inode_record) {
   }
 }
 
+void add_removal_words(Snapshot& snapshot, const Layout& layout, Source name_record) {
+  snapshot.add_dependent_words(
+      name_record, select_index(offsetof(NameRecord, listing_page), 32, kUnitSizes[Heap::kPage]),
+      layout.get_unit(Heap::kPage, 0), kWordsPerPage);
+  constexpr int kShift = std::countr_zero(kSlotsPerReclaimWord);
+  Dependency reclaim_word = select_index(kInodeSlotHintOffset, 32 - kShift, kWordSize);
+  reclaim_word.index.first_bit += kShift;
+  snapshot.add_dependent_words(name_record, reclaim_word, layout.get_reclaim_word(0), 1);
+}
+
 }  // namespace
 
 Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
                                  RecordKind kind, const KeyHash& hash, Lookahead lookahead) {
   const Layout& layout = txn.get_layout();
+  // An inode's home guard also validates reads of its data.
+  if (kind == RecordKind::kInode) txn.refresh(bucket_loads[0].offset);
   Snapshot& snapshot = txn.begin_snapshot();
   Source slot = add_matching_slot(snapshot, bucket_loads, hash);
   std::optional<Source> name_record;
   if (kind == RecordKind::kName) {
     name_record = snapshot.add_record(slot, Heap::kRecord, true);
+    if (lookahead == Lookahead::kRemoval) add_removal_words(snapshot, layout, *name_record);
     slot = snapshot.add_dependent_words(*name_record,
                                         select_index(kInodeSlotHintOffset, 32, kWordSize),
                                         layout.get_slot(SlotIndex{0}), 1);

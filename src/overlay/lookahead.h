@@ -10,6 +10,7 @@ namespace poolfs {
 enum class Lookahead : uint8_t {
   kMetadata,  // The record, the inode that it names, and that inode's line.
   kContent,   // Also the first blocks of that inode.
+  kRemoval,   // Also the name's listing page, and the inode's word of the reclaim bitmap.
 };
 
 // Runs `bucket_loads`, which are those of the probe positions 0 and 1 of `hash`.

@@ -304,13 +304,12 @@ Result<void> remove_entry(Transaction& txn, TableEntry& entry) {
 }
 
 void prefetch_reclaim_bit(Transaction& txn, SlotIndex slot) {
-  txn.refresh(
-      txn.get_layout().get_reclaim_word(static_cast<uint64_t>(slot) / kSlotsPerReclaimWord));
+  txn.refresh(get_reclaim_word(txn.get_layout(), slot));
 }
 
 Result<void> set_reclaim_bit(Transaction& txn, SlotIndex slot, bool is_set) {
   const auto index = static_cast<uint64_t>(slot);
-  const PoolOffset address = txn.get_layout().get_reclaim_word(index / kSlotsPerReclaimWord);
+  const PoolOffset address = get_reclaim_word(txn.get_layout(), slot);
   const uint64_t bit = uint64_t{1} << (index % kSlotsPerReclaimWord);
   const uint64_t bits = TRY(txn.load(address));
   return txn.store(address, is_set ? bits | bit : bits & ~bit);

@@ -45,6 +45,9 @@ Result<void> store_entry(Transaction& txn, TableEntry& entry, RecordReference re
 Result<void> remove_entry(Transaction& txn, TableEntry& entry);
 
 // The reclaim bitmap has one bit per slot, set while the entry needs a reclaimer's attention.
+inline PoolOffset get_reclaim_word(const Layout& layout, SlotIndex slot) {
+  return layout.get_reclaim_word(static_cast<uint64_t>(slot) / kSlotsPerReclaimWord);
+}
 void prefetch_reclaim_bit(Transaction& txn, SlotIndex slot);
 Result<void> set_reclaim_bit(Transaction& txn, SlotIndex slot, bool is_set);
 

@@ -6,21 +6,6 @@
 #include "txn/transaction.h"
 
 namespace poolfs {
-namespace {
-
-using std::chrono::nanoseconds;
-
-struct BackoffPolicy {
-  // Hints go stale during a sleep, and each failed attempt refreshes some. So a remote host makes
-  // several attempts in a row.
-  uint32_t attempts_per_sleep;
-  nanoseconds initial_window;
-  nanoseconds max_window;
-};
-constexpr BackoffPolicy kMappedBackoff{1, nanoseconds(500), nanoseconds(2'048'000)};
-constexpr BackoffPolicy kRemoteBackoff{4, nanoseconds(400'000), nanoseconds(12'800'000)};
-
-}  // namespace
 
 std::span<const std::byte> Transaction::build_record(
     std::initializer_list<std::span<const std::byte>> parts) {
@@ -109,6 +94,11 @@ Result<void> Transaction::commit() {
   }
 
   std::ranges::sort(entries_, {}, &DescriptorEntry::address);
+  if (!entries_.empty()) {
+    TRY(announcement_.wait_for_others(entries_));
+    if (hints_ != nullptr)
+      refresh(Announcement::get_address(get_layout()), Announcement::kWordCount);
+  }
   auto progress = execute_commit();
   stored_hazard_ = progress ? staged_hazard_ : Hazard{};
   if (progress) {
@@ -174,18 +164,6 @@ void Transaction::update_hints_after_commit() {
                                         get_new_word(find_access(copy.guard)->value),
                                         {copy.bytes.begin(), copy.bytes.end()}});
   }
-}
-
-Result<void> Transaction::back_off() {
-  channel_.add_count(Counter::kRetries);
-  if (channel_.is_stop_requested()) return make_error(EINTR);
-  const BackoffPolicy& policy = hints_ != nullptr ? kRemoteBackoff : kMappedBackoff;
-  if (++conflict_count_ % policy.attempts_per_sleep != 0) return {};
-  const uint32_t exponent = std::min(conflict_count_ / policy.attempts_per_sleep - 1, 20U);
-  const nanoseconds window = std::min(policy.initial_window * (1 << exponent), policy.max_window);
-  channel_.get_attachment().environment.sleep_for(
-      nanoseconds(channel_.generate_random() % window.count()));
-  return {};
 }
 
 }  // namespace poolfs

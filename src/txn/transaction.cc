@@ -133,6 +133,9 @@ void Transaction::prefetch(PoolOffset address, uint32_t word_count) {
 
 void Transaction::refresh(PoolOffset address, uint32_t word_count) {
   if (hints_ == nullptr) return prefetch_memory({address, word_count * kWordSize});
+  for (const PoolOperation& load : prefetches_) {
+    if (load.offset == address && load.length >= word_count * kWordSize) return;
+  }
   prefetches_.push_back(PoolOperation::make_load(address, allocate_words(word_count)));
 }
 
@@ -202,9 +205,18 @@ Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
     return finish_read_batch();
   }
   batch_.assign(reads.begin(), reads.end());
+  if (!find_access(guard)->is_compared) return finish_read_batch();
   batch_.push_back(PoolOperation::make_compare(guard, guard_word));
   if (TRY(channel_.execute(batch_)) != batch_.size()) return make_error(kConflict);
   if (accesses_.size() == 1) is_validated_ = true;
+  return {};
+}
+
+Result<void> Transaction::restrict_validation(std::span<const PoolOffset> guards) {
+  for (const PoolOffset guard : guards) TRY(load(guard));
+  TRY(validate());
+  for (Access& access : accesses_)
+    access.is_compared = std::ranges::count(guards, access.address) > 0;
   return {};
 }
 

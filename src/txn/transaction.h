@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <memory_resource>
 
+#include "txn/announcement.h"
 #include "txn/protocol.h"
 #include "txn/snapshot.h"
 
@@ -114,6 +115,10 @@ class Transaction {
   // Runs reads of immutable bytes that are reachable from `guard`, a word of the read set, and
   // fails with kConflict unless `guard` is unchanged afterwards.
   Result<void> execute_guarded_reads(PoolOffset guard, std::span<const PoolOperation> reads);
+  // For an attempt that stores nothing, and will load no further word. Validates the read set, so
+  // the result holds at this instant. Later reads are validated by `guards` alone, so whoever frees
+  // their bytes must list one of those.
+  Result<void> restrict_validation(std::span<const PoolOffset> guards);
   // Like execute_guarded_reads(), into the arena. Also finds staged bytes and hints.
   Result<std::span<const std::byte>> copy_guarded(PoolOffset guard, PoolOffset offset, size_t size);
   Result<std::span<const std::byte>> copy_record(PoolOffset guard, RecordReference reference) {
@@ -146,6 +151,9 @@ class Transaction {
     conflict_count_ = 0;
     stored_hazard_ = {};
   }
+  void end_operation() {
+    if (announcement_.is_published()) announcement_.withdraw_words();
+  }
   // True if the previous attempt was rolled back, which may have restamped its listed words.
   bool take_rollback() { return std::exchange(was_rolled_back_, false); }
 
@@ -158,6 +166,7 @@ class Transaction {
     PoolOffset address;
     uint64_t value;
     bool is_listed = false;
+    bool is_compared = true;
   };
   struct StagedWrite {
     PoolOffset offset{};
@@ -214,7 +223,7 @@ class Transaction {
   void append_prefetches();
   void append_comparisons(auto& batch, bool includes_listed) const {
     for (const Access& access : accesses_) {
-      if (includes_listed || !access.is_listed) {
+      if (access.is_compared && (includes_listed || !access.is_listed)) {
         batch.push_back(PoolOperation::make_compare(access.address, access.original));
       }
     }
@@ -234,6 +243,7 @@ class Transaction {
   Result<void> finish_read_batch(bool has_snapshot = false);
   Result<void> resolve_commit(bool is_connection_broken);
   void update_hints_after_commit();
+  Result<void> announce_conflicts(std::chrono::nanoseconds timeout);
 
   Channel& channel_;
   const PoolMemory* const memory_;
@@ -241,6 +251,8 @@ class Transaction {
   std::optional<WorkerIndex> worker_;
   uint64_t sequence_ = 0;
   uint32_t conflict_count_ = 0;
+  std::chrono::nanoseconds first_conflict_time_{};
+  Announcement announcement_{channel_};
   bool was_rolled_back_ = false;
   bool is_validated_ = true;
   std::array<uint8_t, 1 << kAccessHashBits> access_hashes_{};
@@ -266,6 +278,8 @@ inline bool is_retryable(const Error& error) {
 // atomically. If it fails, nothing changes.
 template <typename Body>
 auto run_transaction(Transaction& txn, Body&& body) -> decltype(body()) {
+  const auto end_operation = [](Transaction* transaction) { transaction->end_operation(); };
+  const std::unique_ptr<Transaction, decltype(end_operation)> scope(&txn);
   for (txn.begin_operation();; TRY(txn.back_off())) {
     txn.begin_attempt();
     auto result = body();

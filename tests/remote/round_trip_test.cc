@@ -92,7 +92,7 @@ TEST_F(RoundTripTest, StatAndTouch) {
   const Step prepare = [&](auto& name) { create_and_look_up(name); };
   expect_round_trips("stat", 1, prepare,
                      [&](auto&) { REQUIRE(host_->get_attributes({}, inode_)); });
-  expect_round_trips("touch", 2, prepare, [&](auto&) {
+  expect_round_trips("touch", 1, prepare, [&](auto&) {
     REQUIRE(host_->set_attributes({}, inode_, {.access_time = kTimeNow, .modify_time = kTimeNow}));
   });
 }
@@ -164,6 +164,55 @@ TEST_F(RoundTripTest, CreateUnlinkAndRename) {
         [&](auto& name) { REQUIRE(host_->rename({}, parent_, name + ".tmp", parent_, name)); },
         kRefillExcess);
   }
+}
+
+TEST_F(RoundTripTest, WholePaths) {
+  REQUIRE(host_->create_cache_tree({}, parent_));
+  for (const char* path : {"d/a", "d/a/b", "d/a/b/c"}) REQUIRE(host_.make_directory(path));
+  const std::string content = generate_content(1, 30'000);
+  const Step publish = [&](auto& name) {
+    REQUIRE(other_host_.write_file("d/tmp", content));
+    REQUIRE(other_host_.rename("d/tmp", "d/a/b/c/" + name));
+  };
+  const Step read_file = [&](auto& name) {
+    std::string buffer(content.size() + 1, '\0');
+    buffer.resize(REQUIRE(host_->read_file({}, "d/a/b/c/" + name,
+                                           std::as_writable_bytes(std::span(buffer)), true))
+                      .read_size);
+    EXPECT_TRUE(buffer == content);
+  };
+  std::optional<File> file;
+  const auto resolve_path = [&](const std::string& name, PathPurpose purpose) {
+    const std::string path = "d/a/b/c/" + name;
+    ResolvedPaths result = REQUIRE(host_->resolve_paths({}, {kRootInode, {&path, 1}, purpose}));
+    EXPECT_EQ(REQUIRE(result.steps.at(4).attributes).size, content.size());
+    file = std::move(result.file);
+    return result.steps.back().parent;
+  };
+  const Step fetch_file = [&](auto& name) {
+    resolve_path(name, PathPurpose::kRead);
+    EXPECT_TRUE(REQUIRE(read_string(file.value(), 0, 2 * content.size())) == content);
+    REQUIRE(file->set_attributes({}, {.access_time = kTimeNow, .modify_time = kTimeNow}));
+    file->defer_release();
+    file.reset();
+  };
+  expect_round_trips("first read_file", 1, publish, read_file);
+  expect_round_trips("first stat of a path", 1, publish,
+                     [&](auto& name) { resolve_path(name, PathPurpose::kStat); });
+  expect_round_trips("first fetch", 3, publish, fetch_file);
+  expect_round_trips(
+      "repeated fetch", 2,
+      [&](auto& name) {
+        publish(name);
+        read_file(name);
+      },
+      fetch_file);
+  expect_round_trips(
+      "unlink of a path", 2, publish,
+      [&](auto& name) {
+        REQUIRE(host_->unlink({}, resolve_path(name, PathPurpose::kRemove), name));
+      },
+      kRefillExcess);
 }
 
 TEST_F(RoundTripTest, ListingOfTenThousandEntries) {

@@ -1,0 +1,203 @@
+// The operations that look up a whole path in one transaction.
+#include "fs/file_data.h"
+#include "fs/last_use.h"
+#include "fs/lookup.h"
+#include "fs/names.h"
+#include "fs/permissions.h"
+
+namespace poolfs {
+namespace {
+
+// The read set of a longer path could exceed the limits of a batch.
+constexpr size_t kMaxNamesPerTransaction = 256;
+
+// Removes the first name from `path`, and the slashes around it.
+std::string_view take_name(std::string_view& path) {
+  const auto skip_slashes = [&] {
+    path.remove_prefix(std::min(path.find_first_not_of('/'), path.size()));
+  };
+  skip_slashes();
+  const std::string_view name = path.substr(0, path.find('/'));
+  path.remove_prefix(name.size());
+  skip_slashes();
+  return name;
+}
+
+Result<void> check_name_count(std::string_view path) {
+  size_t name_count = 0;
+  while (!take_name(path).empty()) ++name_count;
+  if (name_count <= kMaxNamesPerTransaction) return {};
+  return make_error(ENAMETOOLONG, "the path has {} names, and the limit is {}", name_count,
+                    kMaxNamesPerTransaction);
+}
+
+// True for the errors that describe the file system, and not the attempt.
+bool is_lookup_result(const Error& error) {
+  return error.code == ENOENT || error.code == EACCES || error.code == ENAMETOOLONG;
+}
+
+// One attempt of resolve_paths(). It first finds every inode and announces the words of its
+// attributes, so that a remote host loads all of those in the batch that validates.
+class PathResolver {
+ public:
+  PathResolver(Context& context, const PathQuery& query) : context_(context), query_(query) {}
+
+  // Returns true in `is_open` if `file` was opened.
+  Result<ResolvedPaths> resolve_paths(OpenFile* file, bool& is_open) {
+    const Inode directory = TRY(load_directory(context_, query_.directory));
+    TRY(add_inode(directory, query_.should_stat_directories));
+    std::optional<Inode> last_inode;
+    for (const std::string& path : query_.paths) last_inode = TRY(walk_path(directory, path));
+
+    is_open = file != nullptr && last_inode && S_ISREG(last_inode->record.mode);
+    if (is_open) {
+      const Result<void> result = open_existing(context_, *file, *last_inode);
+      is_open = result.has_value();
+      if (!result && result.error().code != EACCES) return tl::make_unexpected(result.error());
+    }
+    TRY(load_all_attributes());
+    return std::move(result_);
+  }
+
+ private:
+  struct FoundInode {
+    Inode inode;
+    size_t step_count = 0;  // Of the steps up to its own. 0 for the query's directory.
+    bool needs_stat = false;
+    std::span<const Word> times{};
+  };
+
+  Result<void> add_inode(const Inode& inode, bool needs_stat) {
+    FoundInode& found = inodes_.emplace_back(inode, result_.steps.size(), needs_stat);
+    if (needs_stat) return refresh_attributes(context_, inode);
+    found.times = TRY(sample_times(context_, inode));
+    return {};
+  }
+
+  Result<Inode> find_child(const Inode& directory, std::string_view text, bool is_last) {
+    if (is_dot_or_dot_dot(text)) return look_up_inode(context_, directory.record.number, text);
+    const bool is_removal = is_last && query_.purpose == PathPurpose::kRemove;
+    const Name name = TRY(find_name(context_, directory, text, is_removal ? Lookahead::kRemoval : Lookahead::kMetadata));
+    const Inode inode = TRY(load_named_inode(context_, name));
+    if (is_removal) refresh_link_drop(context_, name, inode);
+    return inode;
+  }
+
+  // Returns the inode of the last name, if the walk gets there.
+  Result<std::optional<Inode>> walk_path(Inode inode, std::string_view path) {
+    for (auto text = take_name(path); !text.empty(); text = take_name(path)) {
+      if (!inode.is_directory()) return std::nullopt;
+      Result<Inode> child = find_child(inode, text, path.empty());
+      if (!child && !is_lookup_result(child.error())) return tl::make_unexpected(child.error());
+      result_.steps.push_back(
+          {inode.record.number, text, child.map([](const Inode&) { return Attributes{}; })});
+      if (!child) return std::nullopt;
+      inode = *child;
+      TRY(add_inode(inode, (path.empty() && query_.purpose == PathPurpose::kStat) ||
+                               (inode.is_directory() && query_.should_stat_directories)));
+    }
+    return inode;
+  }
+
+  Result<void> load_all_attributes() {
+    const auto get_output = [&](const FoundInode& found) -> Attributes& {
+      return found.step_count == 0 ? result_.directory
+                                   : *result_.steps[found.step_count - 1].attributes;
+    };
+    for (const FoundInode& found : inodes_) {
+      if (found.needs_stat) get_output(found) = TRY(load_attributes(context_, found.inode));
+    }
+    TRY(context_.txn.validate());
+    for (const FoundInode& found : inodes_) {
+      if (found.needs_stat) continue;
+      get_output(found) = TRY(make_lookup_attributes(context_, found.inode, found.times));
+    }
+    return {};
+  }
+
+  Context& context_;
+  const PathQuery& query_;
+  std::pmr::vector<FoundInode> inodes_{context_.txn.get_arena()};
+  ResolvedPaths result_;
+};
+
+Result<Inode> find_regular_file(Context& context, std::string_view path, bool requires_cache_tree,
+                                Lookahead lookahead) {
+  const bool has_trailing_slash = path.ends_with('/');
+  Inode inode = TRY(load_inode(context, kRootInode));
+  for (auto text = take_name(path); !text.empty(); text = take_name(path)) {
+    if (!inode.is_directory()) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENOTDIR);
+    if (path.empty() && requires_cache_tree && inode.record.cache_tree == 0) {
+      return make_error(EXDEV);
+    }
+    inode = TRY(path.empty() && !is_dot_or_dot_dot(text)
+                    ? load_named_inode(context, TRY(find_name(context, inode, text, lookahead)))
+                    : look_up_inode(context, inode.record.number, text));
+  }
+  if (inode.is_directory()) return make_error(EISDIR);
+  if (!S_ISREG(inode.record.mode)) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENXIO);
+  if (has_trailing_slash) return make_error(ENOTDIR);
+  return inode;
+}
+
+}  // namespace
+
+Result<ResolvedPaths> FileSystem::resolve_paths(const Caller& caller, const PathQuery& query) {
+  for (const std::string& path : query.paths) TRY(check_name_count(path));
+  std::unique_ptr<OpenFile> file;
+  if (query.purpose == PathPurpose::kRead) {
+    file = std::make_unique<OpenFile>(*volume_, query.open_flags & (O_NOATIME | kOpenForExecution));
+    // A failed attempt may have set a hazard slot for a file that the last one does not open.
+    file->is_release_deferred = volume_->is_remote();
+  }
+  bool is_open = false;
+  ResolvedPaths result = TRY(volume_->run(caller, Access::kRead, [&](Context& context) {
+    return PathResolver(context, query).resolve_paths(file.get(), is_open);
+  }));
+  if (!is_open) return result;
+  file->is_release_deferred = false;
+  result.file = File(std::move(file));
+  return result;
+}
+
+Result<Attributes> FileSystem::lookup_path(const Caller& caller, std::string_view path) {
+  const bool has_trailing_slash = path.ends_with('/');
+  Attributes attributes{.inode = kRootInode, .mode = S_IFDIR};
+  do {
+    if (!S_ISDIR(attributes.mode)) return make_error(ENOTDIR);
+    const std::string_view start = path;
+    size_t name_count = 0;
+    while (name_count < kMaxNamesPerTransaction && !take_name(path).empty()) ++name_count;
+    if (name_count == 0) return get_attributes(caller, attributes.inode);
+    const std::string part(start.substr(0, start.size() - path.size()));
+    const ResolvedPaths result = TRY(resolve_paths(caller, {attributes.inode, {&part, 1}}));
+    attributes = TRY(result.steps.back().attributes);
+    if (result.steps.size() < name_count) return make_error(ENOTDIR);
+  } while (!path.empty());
+  if (has_trailing_slash && !S_ISDIR(attributes.mode)) return make_error(ENOTDIR);
+  return attributes;
+}
+
+Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view path,
+                                          std::span<std::byte> buffer, bool requires_cache_tree) {
+  TRY(check_name_count(path));
+  if (buffer.size() > kMaxAtomicWriteSize) {
+    return make_error(EINVAL, "the buffer has {} bytes, and the limit is {}", buffer.size(),
+                      kMaxAtomicWriteSize);
+  }
+  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<FileContent> {
+    const Inode inode =
+        TRY(find_regular_file(context, path, requires_cache_tree,
+                              buffer.empty() ? Lookahead::kMetadata : Lookahead::kContent));
+    TRY(check_permission(caller, inode, R_OK));
+    const auto times = TRY(sample_times(context, inode));
+    const size_t read_size = TRY(is_content_cacheable(context, inode) && !buffer.empty()
+                                     ? read_cacheable_data(context, inode, buffer)
+                                     : read_data(context, inode, 0, buffer));
+    TRY(context.txn.validate());
+    note_read(context, inode);
+    return FileContent{TRY(make_lookup_attributes(context, inode, times)), read_size};
+  });
+}
+
+}  // namespace poolfs

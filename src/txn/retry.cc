@@ -1,0 +1,56 @@
+// What happens between a conflict and the next attempt.
+#include "txn/recent_word.h"
+#include "txn/transaction.h"
+
+namespace poolfs {
+namespace {
+
+using std::chrono::nanoseconds;
+
+struct BackoffPolicy {
+  // Hints go stale during a sleep, and each failed attempt refreshes some. So a remote host makes
+  // several attempts in a row.
+  uint32_t attempts_per_sleep;
+  nanoseconds initial_window;
+  nanoseconds max_window;
+  uint32_t conflicts_before_announcement;
+};
+constexpr BackoffPolicy kMappedBackoff{1, nanoseconds(500), nanoseconds(2'048'000), 8};
+constexpr BackoffPolicy kRemoteBackoff{4, nanoseconds(400'000), nanoseconds(12'800'000), 4};
+// An attempt that fails early is shorter than the one that will succeed.
+constexpr int kTimeoutPerElapsedTime = 4;
+
+}  // namespace
+
+// Table slots have the highest addresses, and every change of an inode or a name lists one.
+Result<void> Transaction::announce_conflicts(nanoseconds timeout) {
+  std::pmr::vector<PoolOffset> addresses(get_arena());
+  for (const Access& access : accesses_) {
+    if (find_recent_word(channel_, access.address) != access.original) {
+      addresses.push_back(access.address);
+    }
+  }
+  if (addresses.empty()) return {};
+  std::ranges::sort(addresses, std::greater());
+  return announcement_.publish_words(addresses, timeout);
+}
+
+Result<void> Transaction::back_off() {
+  channel_.add_count(Counter::kRetries);
+  if (channel_.is_stop_requested()) return make_error(EINTR);
+  const BackoffPolicy& policy = hints_ != nullptr ? kRemoteBackoff : kMappedBackoff;
+  Environment& environment = channel_.get_attachment().environment;
+  if (++conflict_count_ == 1) first_conflict_time_ = environment.get_monotonic_time();
+  if (conflict_count_ >= policy.conflicts_before_announcement) {
+    const auto result = announce_conflicts(
+        kTimeoutPerElapsedTime * (environment.get_monotonic_time() - first_conflict_time_));
+    if (announcement_.is_published() || (!result && !is_retryable(result.error()))) return result;
+  }
+  if (conflict_count_ % policy.attempts_per_sleep != 0) return {};
+  const uint32_t exponent = std::min(conflict_count_ / policy.attempts_per_sleep - 1, 20U);
+  const nanoseconds window = std::min(policy.initial_window * (1 << exponent), policy.max_window);
+  environment.sleep_for(nanoseconds(channel_.generate_random() % window.count()));
+  return {};
+}
+
+}  // namespace poolfs
