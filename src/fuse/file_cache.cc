@@ -93,8 +93,10 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     return source.read(caller, offset, buffer);
   }
   if (!file.mapping) {
-    file.mapping =
-        std::make_unique<WritableMapping>(TRY(file_system_.open(caller, file.inode, O_RDWR)));
+    Result<File> writer = file_system_.open(caller, file.inode, O_RDWR);
+    // The file has become immutable. Loads still work, and a write-back fails.
+    if (!writer && writer.error().code == EPERM) return source.read(caller, offset, buffer);
+    file.mapping = std::make_unique<WritableMapping>(TRY(std::move(writer)));
     file.has_mapping = true;
     ++mapping_count_;
   }

@@ -1,0 +1,59 @@
+// Descriptors and mappings that were writable before their file was renamed into a cache tree.
+#include "fixtures.h"
+#include "support/shared_mapping.h"
+
+namespace poolfs::test {
+namespace {
+
+class EarlierWriterTest : public TwoMountTest {
+ protected:
+  void SetUp() override {
+    TwoMountTest::SetUp();
+    if (!IsSkipped()) run_poolfs_checked({"cache", "create", first_ / "cache"});
+  }
+
+  void expect_content(const std::string& content) {
+    for (const Path& mount : {first_, second_}) {
+      const FileDescriptor file = open_file(mount / "cache/object", O_RDONLY);
+      EXPECT_EQ(read_range(file, 0, content.size() + 1), content) << mount;
+      EXPECT_EQ(Mapping(file, content.size(), PROT_READ, MAP_PRIVATE).get_content(), content)
+          << mount;
+    }
+  }
+};
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(EarlierWriterTest, get_pool_transports());
+
+TEST_P(EarlierWriterTest, SystemCallsFail) {
+  for (const Path& mount : {first_, second_}) {
+    const FileDescriptor file = open_file(first_ / "temporary", O_RDWR | O_CREAT);
+    write_all(file, "content");
+    rename(mount / "temporary", mount / "cache/object");
+    EXPECT_EQ(get_call_errno(write(file.get(), "x", 1)), EPERM);
+    EXPECT_EQ(get_call_errno(pwrite(file.get(), "x", 1, 0)), EPERM);
+    EXPECT_EQ(get_call_errno(ftruncate(file.get(), 0)), EPERM);
+    EXPECT_EQ(get_call_errno(fallocate(file.get(), 0, 0, 100)), EPERM);
+    EXPECT_EQ(get_call_errno(truncate((mount / "cache/object").c_str(), 0)), EPERM);
+    expect_content("content");
+  }
+}
+
+TEST_P(EarlierWriterTest, OnlyStoresBeforeTheRenameAreSaved) {
+  if (!check_shared_mapping_support(first_)) return;
+  for (const Path& mount : {first_, second_}) {
+    const FileDescriptor file = open_file(first_ / "temporary", O_RDWR | O_CREAT);
+    write_all(file, "content");
+    const SharedMapping mapping(file, kPageSize);
+    mapping.store_byte(0, 'C');
+    // A rename saves the stores of its own host.
+    if (mount != first_) {
+      ASSERT_EQ(mapping.try_sync(), 0);
+    }
+    rename(mount / "temporary", mount / "cache/object");
+    mapping.store_byte(1, 'x');
+    EXPECT_NE(mapping.try_sync(), 0);
+    expect_content("Content");
+  }
+}
+
+}  // namespace
+}  // namespace poolfs::test
