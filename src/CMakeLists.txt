@@ -16,7 +16,8 @@ file(GLOB_RECURSE service_sources CONFIGURE_DEPENDS */*.cc)
 list(REMOVE_ITEM service_sources ${library_sources} ${command_sources})
 add_library(poolfs_services STATIC ${service_sources})
 target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json PkgConfig::uring
-                                             prometheus-cpp::core prometheus-cpp::pull)
+                                             prometheus-cpp::core prometheus-cpp::pull
+                                             PkgConfig::microhttpd)
 
 add_executable(poolfs_cli ${command_sources})
 target_compile_definitions(poolfs_cli PRIVATE POOLFS_VERSION="${PROJECT_VERSION}")

@@ -7,6 +7,7 @@
 #include "fuse/pool_handler.h"
 #include "fuse/timed_handler.h"
 #include "fuse/transport/session.h"
+#include "http/server.h"
 #include "metrics/mount_monitor.h"
 #include "pool/socket_address.h"
 
@@ -19,8 +20,19 @@ struct MountArguments {
   std::string transport = "auto";
   std::string metrics_address;
   fuse::KernelMountOptions mount_options;
+  http::Options http_options;
   bool is_foreground = false;
 };
+
+Result<std::optional<http::Listener>> open_http_listener(const MountArguments& arguments,
+                                                         const std::filesystem::path& mount_point) {
+  http::Options options = arguments.http_options;
+  if (options.listen_address.empty()) return std::nullopt;
+  options.mount_point = mount_point;
+  options.should_allow_other = arguments.mount_options.should_allow_other;
+  options.is_read_only |= arguments.mount_options.is_read_only;
+  return TRY(http::Listener::open(std::move(options)));
+}
 
 // Serves the mount until it ends. Calls `on_ready` once programs can use it.
 Result<int> run_mount(MountArguments& arguments, const std::function<Result<void>()>& on_ready) {
@@ -30,6 +42,8 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
   options.source =
       location.starts_with(kTcpScheme) ? location : std::filesystem::absolute(location).native();
   const auto mount_point = TRY(fuse::prepare_mount_point(arguments.mount_point, options));
+  auto http_listener = TRY(open_http_listener(arguments, mount_point));
+  http::Statistics http_statistics;
   // Each step of the startup may wait for a memory server.
   auto join_watcher = fuse::watch_termination_signals([&] {
     spdlog::error("a signal ended the wait to join {:?}", location);
@@ -54,6 +68,12 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
   const std::string& transport = session->get_transport_description();
   // The transport comes first, since the pool keeps only the start of a long description.
   TRY(file_system->set_description(fmt::format("{} on {}", transport, mount_point.native())));
+  std::unique_ptr<http::Server> http_server;
+  if (http_listener) {
+    http_server =
+        TRY(http::Server::start(std::move(*http_listener), *file_system, http_statistics));
+    monitor->add_metric_sources(http_statistics.make_metric_sources());
+  }
   spdlog::info("mounted {:?} on {:?} as host {}, over {}", location, mount_point.native(),
                file_system->get_host_index(), transport);
   startup_watcher = {};
@@ -122,6 +142,31 @@ Result<int> run_mount_in_background(MountArguments& arguments) {
   });
 }
 
+void add_http_options(CLI::App& command, http::Options& options) {
+  CLI::Option* listen =
+      command
+          .add_option("--http-listen", options.listen_address,
+                      "Serve the cache trees over HTTP, to ccache, Bazel, Gradle and sccache. A "
+                      "URL's path is the path below the mount point")
+          ->type_name("HOST:PORT");
+  command
+      .add_option("--http-token-file", options.token_file,
+                  "File with the secret that HTTP clients must send, as Bearer token or as "
+                  "password. Required for any address but loopback")
+      ->type_name("FILE")
+      ->needs(listen);
+  command
+      .add_option("--http-user", options.remote_user,
+                  "The user that HTTP clients on other machines act as (default: the daemon's). "
+                  "A local client always acts as its own user")
+      ->type_name("USER")
+      ->needs(listen);
+  command
+      .add_flag("--http-read-only", options.is_read_only,
+                "Refuse every change over HTTP. Hits still count as use")
+      ->needs(listen);
+}
+
 void define_mount(CLI::App& program) {
   auto arguments = std::make_shared<MountArguments>();
   CLI::App& command =
@@ -151,6 +196,7 @@ void define_mount(CLI::App& program) {
           "where it is enabled (auto)")
       ->check(CLI::IsMember(fuse::get_transport_choices()))
       ->capture_default_str();
+  add_http_options(command, arguments->http_options);
   add_metrics_option(command, arguments->metrics_address);
   set_action(command, [arguments] {
     return arguments->is_foreground ? run_mount(*arguments, [] { return Result<void>(); })

@@ -83,12 +83,16 @@ Result<std::unique_ptr<MetricsEndpoint>> MetricsEndpoint::start(const std::strin
                       "cannot serve metrics on {}: the address is in use, invalid or not local",
                       listen_address);
   }
-  endpoint->collector_ = std::make_shared<Collector>(std::move(sources));
-  endpoint->exposer_->RegisterCollectable(endpoint->collector_);
+  endpoint->add_sources(std::move(sources));
   endpoint->url_ = fmt::format("http://{}:{}/metrics", listen_address.substr(0, colon),
                                endpoint->exposer_->GetListeningPorts().front());
   spdlog::info("serving metrics on {}", endpoint->url_);
   return endpoint;
+}
+
+void MetricsEndpoint::add_sources(MetricSources sources) {
+  exposer_->RegisterCollectable(
+      collectors_.emplace_back(std::make_shared<Collector>(std::move(sources))));
 }
 
 }  // namespace poolfs

@@ -39,12 +39,14 @@ class MetricsEndpoint {
                                                         MetricSources sources);
   ~MetricsEndpoint();
 
+  // Exports further metrics, under another prefix.
+  void add_sources(MetricSources sources);
   const std::string& get_url() const { return url_; }
 
  private:
   MetricsEndpoint();
 
-  std::shared_ptr<prometheus::Collectable> collector_;
+  std::vector<std::shared_ptr<prometheus::Collectable>> collectors_;
   std::unique_ptr<prometheus::Exposer> exposer_;
   std::string url_;
 };

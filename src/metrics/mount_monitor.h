@@ -19,6 +19,10 @@ class MountMonitor {
                                                      const LatencyHistograms& latencies,
                                                      const std::string& metrics_address);
 
+  void add_metric_sources(MetricSources sources) {
+    if (endpoint_) endpoint_->add_sources(std::move(sources));
+  }
+
  private:
   explicit MountMonitor(FileSystem& file_system) : file_system_(file_system) {}
 

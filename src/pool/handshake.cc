@@ -95,7 +95,10 @@ tl::unexpected<Error> make_refusal_error(RefusalCause cause) {
 
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
   if (sodium_init() < 0) return make_error(EIO, "cannot initialize libsodium");
-  const std::string token = token_file.empty() ? std::string() : TRY(read_token(token_file));
+  return derive_token_key(token_file.empty() ? std::string() : TRY(read_token(token_file)));
+}
+
+TokenKey derive_token_key(std::string_view token) {
   TokenKey key{};
   crypto_hash_sha256(key.data(), reinterpret_cast<const uint8_t*>(token.data()), token.size());
   return key;

@@ -55,6 +55,7 @@ enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritte
 
 static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 112 && sizeof(Welcome) == 64);
 
+TokenKey derive_token_key(std::string_view token);
 // Hashes the token, without surrounding white space. An empty path gives the well-known key.
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file);
 

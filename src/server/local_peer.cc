@@ -119,6 +119,13 @@ Result<uid_t> search_socket_owner(const SocketAddress& peer, const SocketAddress
   return make_unknown_peer_error();
 }
 
+Result<uid_t> find_socket_owner(const SocketAddress& peer, const SocketAddress& local) {
+  Result<uid_t> owner = query_socket_owner(peer, local);
+  if (!owner && owner.error().code != ECONNRESET) owner = search_socket_owner(peer, local);
+  if (!owner || !is_ambiguous_user(*owner)) return owner;
+  return make_error(EACCES, "user {} stands for every user outside this user namespace", *owner);
+}
+
 Result<void> check_local_peer(const FileDescriptor& socket, const SocketAddress& peer,
                               const FileDescriptor& pool_file) {
   SocketAddress local;
@@ -127,10 +134,8 @@ Result<void> check_local_peer(const FileDescriptor& socket, const SocketAddress&
       fstat(pool_file.get(), &status) != 0) {
     return make_system_error("cannot identify the peer");
   }
-  Result<uid_t> owner = query_socket_owner(peer, local);
-  if (!owner && owner.error().code != ECONNRESET) owner = search_socket_owner(peer, local);
-  const uid_t uid = TRY(std::move(owner));
-  if ((uid == 0 || uid == status.st_uid || uid == geteuid()) && !is_ambiguous_user(uid)) return {};
+  const uid_t uid = TRY(find_socket_owner(peer, local));
+  if (uid == 0 || uid == status.st_uid || uid == geteuid()) return {};
   return make_error(EACCES, "user {} does not own the pool, and the server has no --token-file",
                     uid);
 }

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Bazel's --disk_cache in the pool. Each host has its own workspace and output base.
+# Bazel's --disk_cache in the pool, or with HTTP_URLS its --remote_cache. Each host has its own
+# workspace and output base.
 # shellcheck source=common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -27,7 +28,9 @@ build_workspace() {
 (build_workspace reference)
 
 build_and_compare() {
-  build_workspace "host$1" --disk_cache="$2/bazel-cache"
+  local option=--disk_cache=$2/bazel-cache
+  ((${#urls[@]} == 0)) || option=--remote_cache=${urls[$1]}/bazel-http
+  build_workspace "host$1" "$option"
   cmp "$local_directory/reference/bazel-bin/program" bazel-bin/program
   if grep -E 'WARNING.*[Cc]ache' "$local_directory/host$1.log"; then
     exit_with_error "cache warning"

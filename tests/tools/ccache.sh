@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# ccache, with its cache directory in the pool and with `file:` remote storage in the pool.
+# ccache, with its cache directory in the pool, and with `file:` and `http:` remote storage.
 # shellcheck source=common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -14,6 +14,7 @@ build_project() {
   else
     export CCACHE_DIR=$local_directory/ccache$index
     export CCACHE_REMOTE_STORAGE="file:$mount/remote|update-mtime=true" CCACHE_REMOTE_ONLY=1
+    [[ $mode != http ]] || CCACHE_REMOTE_STORAGE=${urls[index]}/http
   fi
   write_c_project "$mount/$mode$index"
   make -s -j2 -C "$mount/$mode$index" LAUNCHER=ccache
@@ -27,4 +28,6 @@ check_hits() {
   echo "ccache $mode: $hit_count of $source_count hits"
 }
 
-for mode in directory remote; do fill_cache_then_expect_hits build_project check_hits; done
+for mode in directory remote ${urls[0]:+http}; do
+  fill_cache_then_expect_hits build_project check_hits
+done

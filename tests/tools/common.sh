@@ -1,13 +1,16 @@
 # shellcheck shell=bash
 # Sourced by each tool's script, whose arguments are: LOCAL_DIRECTORY MOUNT MOUNT MOUNT...
 # LOCAL_DIRECTORY is empty and outside the pool, and holds the reference results.
+# If the mounts are cache trees, the variable HTTP_URLS has the URL of each.
 set -euo pipefail
 
 local_directory=$1
 mounts=("${@:2}")
+# shellcheck disable=SC2034 # The scripts use it.
+read -ra urls <<<"${HTTP_URLS:-}"
 # The user's configuration must not affect the tools.
 export HOME=$local_directory/home
-unset "${!CCACHE_@}" "${!GIT_@}" "${!XDG_@}"
+unset "${!CCACHE_@}" "${!GIT_@}" "${!SCCACHE_@}" "${!XDG_@}" {http,all}_proxy {HTTP,ALL}_PROXY
 mkdir "$HOME"
 
 exit_with_error() {

@@ -6,25 +6,48 @@ namespace {
 
 class ToolTest : public MountTest {
  protected:
+  // Returns the script's variable HTTP_URLS.
+  virtual std::string prepare_cluster(const TestCluster&) { return ""; }
+
   void run_script(const std::string& name) {
     const TemporaryDirectory local_directory;
-    const TestCluster& cluster = start_cluster({.host_count = 3, .size = "384M"});
-    const ProcessResult result = run_shell(
-        R"(exec "$@")", {get_source_directory() / "tests/tools" / name, local_directory.get_path(),
-                         cluster.get_mount(0), cluster.get_mount(1), cluster.get_mount(2)});
+    const TestCluster& cluster =
+        start_cluster({.host_count = 3,
+                       .size = "384M",
+                       .extra_arguments = {"--mount-option=--http-listen=127.0.0.1:0"}});
+    const ProcessResult result =
+        run_shell(R"(HTTP_URLS=$1 exec "${@:2}")",
+                  {prepare_cluster(cluster), get_source_directory() / "tests/tools" / name,
+                   local_directory.get_path(), cluster.get_mount(0), cluster.get_mount(1),
+                   cluster.get_mount(2)});
     EXPECT_EQ(result.exit_status, 0) << result.standard_error;
     fmt::print("{}", result.standard_output);
   }
 };
 
-TEST_P(ToolTest, Ccache) { run_script("ccache.sh"); }
-TEST_P(ToolTest, GoBuildCache) { run_script("go.sh"); }
-TEST_P(ToolTest, MakeAndNinja) { run_script("make_ninja.sh"); }
-TEST_P(ToolTest, Linkers) { run_script("linkers.sh"); }
-TEST_P(ToolTest, Git) { run_script("git.sh"); }
-TEST_P(ToolTest, TarCpAndRsync) { run_script("copy.sh"); }
+// The whole pool is one cache tree.
+class CacheTreeToolTest : public ToolTest {
+ protected:
+  std::string prepare_cluster(const TestCluster& cluster) override {
+    run_poolfs_checked({"cache", "create", cluster.get_mount(0)});
+    return run_shell_checked(R"(sed -n 's/.*serving cache trees on //p' "$1"/host?.log | xargs)",
+                             {cluster.get_directory()});
+  }
+};
+
+#define POOLFS_TOOL_TEST(name, script)           \
+  TEST_P(ToolTest, name) { run_script(script); } \
+  TEST_P(CacheTreeToolTest, name) { run_script(script); }
+
+POOLFS_TOOL_TEST(Ccache, "ccache.sh")
+POOLFS_TOOL_TEST(GoBuildCache, "go.sh")
+POOLFS_TOOL_TEST(MakeAndNinja, "make_ninja.sh")
+POOLFS_TOOL_TEST(Linkers, "linkers.sh")
+POOLFS_TOOL_TEST(Git, "git.sh")
+POOLFS_TOOL_TEST(TarCpAndRsync, "copy.sh")
 
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(ToolTest, get_pool_transports());
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(CacheTreeToolTest, std::vector{MountTransports{"tcp"}});
 
 }  // namespace
 }  // namespace poolfs

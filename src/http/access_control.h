@@ -1,0 +1,29 @@
+#pragma once
+
+#include "http/options.h"
+#include "http/request.h"
+#include "pool/handshake.h"
+#include "pool/socket_address.h"
+
+namespace poolfs::http {
+
+// Decides who may send which requests, and as which user. Thread-safe.
+class AccessControl {
+ public:
+  // Fails if `options` give no safe way to serve `address`.
+  static Result<AccessControl> create(const Options& options, const SocketAddress& address);
+
+  Result<void> check_request(MHD_Connection* connection, Method method) const;
+  // A client on this machine acts as the user of its socket, even if it has the token.
+  Result<Caller> identify_peer(int socket) const;
+
+ private:
+  Result<void> check_token(MHD_Connection* connection) const;
+  Result<void> check_host(MHD_Connection* connection) const;
+
+  Options options_;
+  std::optional<TokenKey> token_key_;
+  Caller remote_caller_;
+};
+
+}  // namespace poolfs::http

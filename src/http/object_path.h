@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace poolfs::http {
+
+// A path from the root of the pool. No component is empty, "." or "..", or has a slash or a NUL.
+class ObjectPath {
+ public:
+  // `target` is the path of a URL, still percent-encoded and without the query.
+  static Result<ObjectPath> parse(std::string_view target);
+
+  const std::vector<std::string>& get_components() const { return components_; }
+  // The root has the name ".", and is its own parent.
+  std::string_view get_name() const;
+  size_t get_parent_depth() const { return components_.empty() ? 0 : components_.size() - 1; }
+  // Returns the first `depth` components, each after a slash.
+  std::string format_prefix(size_t depth) const;
+  std::string format_parent() const { return format_prefix(get_parent_depth()) + '/'; }
+  std::string format_text() const { return format_prefix(components_.size()); }
+  // Percent-encodes everything that has a meaning in a URL or in XML.
+  std::string encode_text() const;
+
+ private:
+  std::vector<std::string> components_;
+};
+
+}  // namespace poolfs::http

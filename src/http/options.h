@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace poolfs::http {
+
+struct Options {
+  std::string listen_address{};  // HOST:PORT. Port 0 selects a free one.
+  std::filesystem::path token_file{};
+  std::string remote_user{};  // What a client on another machine acts as. Empty: this process.
+  bool is_read_only = false;
+  // A client on this machine gets what this mount would give its user.
+  std::filesystem::path mount_point{};
+  bool should_allow_other = false;
+  // Each takes a thread, and during a transfer 1 MiB and one of at least 4,096 hazard slots.
+  size_t max_connection_count = 2048;
+};
+
+}  // namespace poolfs::http

@@ -1,0 +1,51 @@
+// Requests and responses, on libmicrohttpd.
+#pragma once
+
+#include <microhttpd.h>
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "http/object_path.h"
+#include "poolfs/file_system.h"
+
+namespace poolfs::http {
+
+enum class Method { kGet, kHead, kPropfind, kPut, kDelete, kMkcol, kOther };
+inline constexpr std::array<std::string_view, 7> kMethodNames = {
+    "GET", "HEAD", "PROPFIND", "PUT", "DELETE", "MKCOL", "OTHER"};
+
+Method parse_method(std::string_view name);
+std::optional<std::string_view> find_header(MHD_Connection* connection, const char* name);
+
+// A request that AccessControl has admitted.
+struct Request {
+  // Fails with EPERM if the directory `path_text` is in no cache tree.
+  Result<Attributes> look_up_cache_directory(std::string_view path_text) const;
+
+  FileSystem& file_system;
+  Caller caller;
+  ObjectPath path;
+};
+
+struct Response {
+  struct Deleter {
+    void operator()(MHD_Response* response) const { MHD_destroy_response(response); }
+  };
+
+  // Owns `new_body`, which has `body_size` bytes, and is null if memory ran out.
+  Response(unsigned status_code, MHD_Response* new_body, uint64_t body_size,
+           const char* content_type);
+  void add_header(const char* name, const char* value) const;
+
+  unsigned status;
+  std::unique_ptr<MHD_Response, Deleter> body;
+  uint64_t size;
+};
+
+Response make_text_response(unsigned status, std::string text = {},
+                            const char* content_type = "text/plain");
+Response make_error_response(Method method, const Error& error);
+
+}  // namespace poolfs::http

@@ -1,0 +1,92 @@
+#include "http/users.h"
+
+#include <fmt/format.h>
+#include <grp.h>
+#include <pwd.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <vector>
+
+#include "fs/permissions.h"
+
+namespace poolfs::http {
+namespace {
+
+Caller get_process_caller() {
+  return {.uid = geteuid(), .gid = getegid(), .has_supplementary_group = [](uint32_t gid) {
+            return group_member(gid) != 0;
+          }};
+}
+
+std::vector<gid_t> load_groups(const passwd& user) {
+  std::vector<gid_t> groups(64);
+  int count = std::ssize(groups);
+  while (getgrouplist(user.pw_name, user.pw_gid, groups.data(), &count) < 0) groups.resize(count);
+  groups.resize(count);
+  return groups;
+}
+
+// `look_up_user` is getpwuid_r or getpwnam_r.
+template <typename Key>
+Result<Caller> load_caller(const auto& look_up_user, Key key) {
+  passwd entry{};
+  passwd* user = nullptr;
+  std::vector<char> buffer(1024);
+  while (look_up_user(key, &entry, buffer.data(), buffer.size(), &user) == ERANGE) {
+    buffer.resize(2 * buffer.size());
+  }
+  if (user == nullptr) return make_error(EACCES, "user {} is not in the user database", key);
+  const auto has_group = [groups = load_groups(*user)](uint32_t gid) {
+    return std::ranges::find(groups, gid) != groups.end();
+  };
+  return Caller{.uid = user->pw_uid, .gid = user->pw_gid, .has_supplementary_group = has_group};
+}
+
+Result<void> check_search_permission(const Caller& caller, const std::filesystem::path& directory) {
+  struct stat status {};
+  if (stat(directory.c_str(), &status) != 0) return make_error(EACCES);
+  // An ACL can deny what the mode grants.
+  if (status.st_uid != caller.uid &&
+      getxattr(directory.c_str(), "system.posix_acl_access", nullptr, 0) > 0) {
+    return make_error(EACCES);
+  }
+  Inode inode;
+  inode.record = {
+      .mode = static_cast<uint16_t>(status.st_mode), .uid = status.st_uid, .gid = status.st_gid};
+  return check_permission(caller, inode, X_OK);
+}
+
+}  // namespace
+
+Result<Caller> find_remote_caller(const Options& options) {
+  const std::string_view name = options.remote_user;
+  if (name.empty()) return get_process_caller();
+  uid_t uid = 0;
+  const auto [end, error] = std::from_chars(name.begin(), name.end(), uid);
+  return error == std::errc() && end == name.end() ? load_caller(getpwuid_r, uid)
+                                                   : load_caller(getpwnam_r, name.data());
+}
+
+Result<Caller> find_local_caller(const Options& options, uid_t uid) {
+  if (uid == geteuid()) return get_process_caller();
+  if (!options.should_allow_other) {
+    return make_error(EACCES, "user {} cannot use a mount of user {} without --allow-other", uid,
+                      geteuid());
+  }
+  Caller caller = TRY(load_caller(getpwuid_r, uid));
+  caller.has_unknown_groups = true;
+  for (auto path = options.mount_point; uid != 0 && path.has_relative_path();) {
+    path = path.parent_path();
+    if (!check_search_permission(caller, path)) {
+      return make_error(EACCES,
+                        "an ancestor of the mount point denies user {} access, or has an ACL", uid);
+    }
+  }
+  return caller;
+}
+
+}  // namespace poolfs::http

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "http/server.h"
+#include "http_client.h"
+#include "remote/file_system_fixture.h"
+#include "support/commands.h"
+
+namespace poolfs::test {
+
+// An HTTP server in this process, on a remote host. `other_` is a mapped host of the same pool, in
+// which "cache" is a cache tree.
+class HttpTest : public FileSystemFixture {
+ protected:
+  void SetUp() override {
+    create_pool({.size = uint64_t{64} << 20, .max_hosts = 4});
+    host_ = join_host(server_->get_url());
+    other_ = join_mapped_host();
+    REQUIRE(other_.make_directory("cache", 0777));
+    REQUIRE(other_.create_cache_tree("cache"));
+    start_http_server({});
+  }
+
+  void TearDown() override {
+    http_server_.reset();
+    if (!IsSkipped()) expect_consistent_pool();
+  }
+
+  void start_http_server(http::Options options) {
+    if (options.listen_address.empty()) options.listen_address = "http://127.0.0.1:0/";
+    http::Listener listener = REQUIRE(http::Listener::open(options));
+    url_ = listener.url;
+    http_server_ =
+        REQUIRE(http::Server::start(std::move(listener), *host_.operator->(), statistics_));
+  }
+
+  HttpResponse send_request(std::string_view request, std::string_view body = {},
+                            std::string_view headers = {}) const {
+    return HttpClient(url_, uid_).execute_request(request, body, headers);
+  }
+
+  TestHost host_;
+  TestHost other_;
+  http::Statistics statistics_;
+  std::unique_ptr<http::Server> http_server_;
+  std::string url_;
+  uid_t uid_ = geteuid();  // Of the client.
+};
+
+}  // namespace poolfs::test

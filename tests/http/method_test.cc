@@ -1,0 +1,150 @@
+#include <future>
+
+#include "http_fixture.h"
+#include "support/test_pool.h"
+
+namespace poolfs::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr size_t kMebibyte = size_t{1} << 20;
+
+TEST_F(HttpTest, StoresAndServesObjectsOfEachSizeOnOneConnection) {
+  HttpClient client(url_);
+  for (const size_t size : {size_t{0}, size_t{1}, kMebibyte, kMebibyte + 1, 3 * kMebibyte}) {
+    const std::string content = generate_content(size, size);
+    ASSERT_EQ(client.execute_request("PUT /cache/a//b/x%20y+z?query", content).status, 201);
+    EXPECT_TRUE(REQUIRE(other_.read_file("cache/a/b/x y+z")) == content) << size;
+    EXPECT_ERRNO(other_.open("cache/a/b/x y+z", O_WRONLY), EPERM);
+    EXPECT_THAT(client.execute_request("HEAD /cache/a/b/x%20y+z").headers,
+                HasSubstr(fmt::format("Content-Length: {}\r\n", size)));
+    const HttpResponse response = client.execute_request("GET /cache/a/b/x%20y%2bz");
+    EXPECT_EQ(response.status, 200);
+    EXPECT_TRUE(response.body == content) << size;
+  }
+  EXPECT_EQ(client.execute_request("DELETE /cache/a/b/x%20y+z").status, 204);
+  for (const char* method : {"GET", "HEAD", "DELETE"}) {
+    EXPECT_EQ(client.execute_request(fmt::format("{} /cache/a/b/x%20y+z", method)).status, 404);
+  }
+}
+
+TEST_F(HttpTest, AcceptsChunkedBody) {
+  HttpClient client(url_);
+  client.send_headers("PUT /cache/object",
+                      "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\n");
+  ASSERT_EQ(client.receive_headers().status, 100);
+  client.send_bytes("3\r\ncon\r\n4\r\ntent\r\n0\r\n\r\n");
+  ASSERT_EQ(client.receive_headers().status, 201);
+  EXPECT_EQ(REQUIRE(other_.read_file("cache/object")), "content");
+}
+
+TEST_F(HttpTest, AnswersWebDavRequests) {
+  EXPECT_EQ(send_request("PROPFIND /cache/a&b/", "", "Depth: 0\r\n").status, 404);
+  EXPECT_EQ(send_request("MKCOL /cache/a&b/").status, 201);
+  const HttpResponse directory = send_request("PROPFIND /cache/a&b/", "<x/>", "Depth: 0\r\n");
+  EXPECT_EQ(directory.status, 207);
+  EXPECT_THAT(directory.body, AllOf(HasSubstr(">/cache/a%26b/<"), HasSubstr("<D:collection/>")));
+  REQUIRE(other_.write_file("cache/file", "content"));
+  REQUIRE(other_.set_attributes("cache/file", {.modify_time = 0}));
+  EXPECT_THAT(send_request("PROPFIND /cache/file", "", "Depth: 0\r\n").body,
+              AllOf(HasSubstr("length>7<"), HasSubstr(">Thu, 01 Jan 1970 00:00:00 GMT<"),
+                    Not(HasSubstr("collection"))));
+}
+
+TEST_F(HttpTest, RefusesWhatItCannotDoExactly) {
+  REQUIRE(other_.make_directory("cache/directory"));
+  REQUIRE(other_.write_file("cache/file", "content"));
+  EXPECT_EQ(send_request("GET /cache/directory").status, 404);
+  EXPECT_EQ(send_request("GET /cache/file/below").status, 404);
+  for (const char* request : {"PUT /cache/directory", "DELETE /cache/directory",
+                              "PUT /cache/file/below", "MKCOL /cache/file"}) {
+    EXPECT_EQ(send_request(request).status, 409) << request;
+  }
+  EXPECT_EQ(send_request("POST /cache/file").status, 501);
+  EXPECT_EQ(send_request("PROPFIND /cache", "", "Depth: 1\r\n").status, 501);
+  EXPECT_EQ(send_request("PUT /cache/file", "x", "Content-Range: bytes 1-1/7\r\n").status, 400);
+  EXPECT_EQ(send_request("PUT /cache/new/" + std::string(256, 'n')).status, 414);
+  HttpClient client(url_);
+  client.send_headers("PUT /cache/file", "Transfer-Encoding: gzip\r\nExpect: 100-continue\r\n");
+  EXPECT_EQ(client.receive_headers().status, 400);
+  EXPECT_THAT(REQUIRE(other_.list_names("cache")), ElementsAre("directory", "file"));
+  EXPECT_EQ(send_request("GET /cache/file").body, "content");
+}
+
+TEST_F(HttpTest, InterruptedPutLeavesNothing) {
+  const uint64_t inode_count = REQUIRE(check_pool(memory_)).inode_count;
+  for (const size_t size : {size_t{10}, 2 * kMebibyte}) {
+    for (const bool is_chunked : {false, true}) {
+      const uint64_t expected_bytes = statistics_.received_bytes + size;
+      HttpClient client(url_);
+      client.send_headers("PUT /cache/new/object", is_chunked ? "Transfer-Encoding: chunked\r\n"
+                                                              : "Content-Length: 3000000\r\n");
+      const std::string data(size, 'x');
+      client.send_bytes(is_chunked ? fmt::format("{:x}\r\n{}\r\n", size, data) : data);
+      ASSERT_TRUE(wait_until([&] { return statistics_.received_bytes == expected_bytes; }));
+    }
+  }
+  ASSERT_TRUE(wait_until([&] { return statistics_.connection_count == 0; }));
+  REQUIRE(other_->reclaim_space());
+  EXPECT_EQ(REQUIRE(check_pool(memory_)).inode_count, inode_count);
+}
+
+TEST_F(HttpTest, ObjectThatExceedsThePoolLeavesNothing) {
+  EXPECT_EQ(send_request("PUT /cache/new/object", std::string(64 * kMebibyte, 'x')).status, 507);
+  EXPECT_THAT(REQUIRE(other_.list_names("cache")), IsEmpty());
+  EXPECT_EQ(send_request("PUT /cache/object", std::string(8 * kMebibyte, 'x')).status, 201);
+}
+
+TEST_F(HttpTest, DownloadNeverMixesVersions) {
+  // The socket buffers take less than this.
+  const std::string content = generate_content(1, 16 * kMebibyte);
+  ASSERT_EQ(send_request("PUT /cache/immutable", content).status, 201);
+  REQUIRE(other_.write_file("cache/mutable", content));
+  HttpClient immutable_client(url_);
+  HttpClient mutable_client(url_);
+  immutable_client.send_headers("GET /cache/immutable");
+  mutable_client.send_headers("GET /cache/mutable");
+  ASSERT_EQ(immutable_client.receive_headers().status, 200);
+  ASSERT_EQ(mutable_client.receive_headers().status, 200);
+
+  ASSERT_EQ(send_request("PUT /cache/immutable", "new").status, 201);
+  REQUIRE(other_->reclaim_space());
+  File file = REQUIRE(other_.open("cache/mutable", O_WRONLY));
+  REQUIRE(write_string(file, content.size() - 3, "new"));
+  EXPECT_TRUE(immutable_client.receive_bytes(content.size()) == content);
+  EXPECT_LT(mutable_client.receive_bytes(content.size()).size(), content.size());
+}
+
+TEST_F(HttpTest, PutsRaceForDirectoriesAndNames) {
+  const auto put_objects = [&] {
+    HttpClient client(url_);
+    for (int index = 0; index < 30; ++index) {
+      EXPECT_EQ(client.execute_request(fmt::format("PUT /cache/{}/a/b", index), "x").status, 201);
+    }
+  };
+  std::array<std::future<void>, 4> tasks;
+  for (auto& task : tasks) task = std::async(std::launch::async, put_objects);
+  for (auto& task : tasks) task.get();
+  EXPECT_EQ(REQUIRE(other_.list_names("cache")).size(), 30);
+}
+
+TEST_F(HttpTest, StalledClientsExcludeNobody) {
+  start_http_server({.max_connection_count = 16});
+  HttpClient uploader(url_);
+  uploader.send_headers("PUT /cache/object", "Content-Length: 4\r\nExpect: 100-continue\r\n");
+  ASSERT_EQ(uploader.receive_headers().status, 100);
+  std::vector<HttpClient> stalled_clients;
+  for (int index = 0; index < 300; ++index) {
+    stalled_clients.emplace_back(url_).send_bytes("GET /cache/");
+    ASSERT_EQ(send_request("PUT /cache/object", "fast").status, 201) << index;
+  }
+  uploader.send_bytes("slow");
+  EXPECT_EQ(uploader.receive_headers().status, 201);
+}
+
+}  // namespace
+}  // namespace poolfs::test
