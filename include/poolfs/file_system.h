@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "poolfs/directory_snapshot.h"
 #include "poolfs/open_pool.h"
 #include "poolfs/result.h"
 #include "poolfs/types.h"
@@ -225,7 +226,10 @@ class FileSystem {
                       RenameMode mode = RenameMode::kReplace);
 
   // Returns the entries that `directory` had at one instant. Requires no permission: opening the
-  // directory is the check.
+  // directory is the check. While an earlier snapshot exists, and for 10 s longer, this copies only
+  // the entries that have changed since.
+  Result<DirectorySnapshot> take_directory_snapshot(const Caller& caller, InodeNumber directory);
+  // Copies all entries of a snapshot.
   Result<Listing> list_directory(const Caller& caller, InodeNumber directory);
   // Returns a value that changes whenever any directory is renamed.
   Result<uint64_t> get_directory_rename_version(const Caller& caller);

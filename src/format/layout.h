@@ -150,6 +150,10 @@ class Layout {
   }
   PoolOffset get_status_word(WorkerIndex worker) const { return get_worker_word(worker, 0); }
   PoolOffset get_ring_word(WorkerIndex worker) const { return get_worker_word(worker, 1); }
+  // Holds a LaneRoot. See fs/retained_names.h.
+  PoolOffset get_retention_root_word(WorkerIndex worker) const {
+    return get_worker_word(worker, 3);
+  }
   // The units that `worker` took from the bitmap minus those that it returned, modulo 2^64.
   PoolOffset get_usage_word(WorkerIndex worker, Heap heap) const {
     return get_worker_word(worker, kWordsPerLine + static_cast<uint64_t>(heap));

@@ -200,11 +200,13 @@ struct LaneRoot {
 struct PageHeader {
   static constexpr uint32_t kSlotCount = kWordsPerPage - 1;
   static constexpr uint32_t kAllSlots = make_mask(kSlotCount);
+  static constexpr uint32_t kWorkerSlot = 1;
 
   uint32_t used_mask = 0;
   uint32_t full_mask = 0;  // Slots with no room below them. Equal to `used_mask` in a leaf.
   uint32_t parent_slot = 0;
-  uint32_t parent = 0;  // A page, or the line of the lane if `is_root`.
+  // A page. If `is_root`: the line of a lane, or a worker if `parent_slot` is kWorkerSlot.
+  uint32_t parent = 0;
   bool is_root = false;
 
   static PageHeader decode(uint64_t value) {

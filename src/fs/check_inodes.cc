@@ -1,6 +1,6 @@
 // The part of fsck that checks what inodes own, and the counts and parents of directories.
 #include "fs/check_pass.h"
-#include "fs/listing_pages.h"
+#include "fs/retained_names.h"
 
 namespace poolfs {
 
@@ -91,6 +91,16 @@ Result<void> CheckPass::account_lanes(const InodeRecord& directory, UnitLedger::
   return {};
 }
 
+Result<void> CheckPass::account_retention_trees() {
+  const std::vector<LaneRoot> roots = TRY(load_retention_roots(channel_));
+  for (uint32_t worker = 0; worker < roots.size(); ++worker) {
+    if (roots[worker].height == 0) continue;
+    TRY(account_page(kNoInode, roots[worker].page, roots[worker].height,
+                     make_retention_root_header(WorkerIndex{worker}), &HeapAccount::retired));
+  }
+  return {};
+}
+
 Result<PageHeader> CheckPass::account_page(InodeNumber directory, uint64_t page, uint32_t height,
                                            const PageHeader& expected_link,
                                            UnitLedger::Category category) {
@@ -102,7 +112,9 @@ Result<PageHeader> CheckPass::account_page(InodeNumber directory, uint64_t page,
     const uint64_t value = words[slot + 1].value;
     if (value == 0) continue;
     bool is_full = true;
-    if (height == 1) {
+    if (height == 1 && directory == kNoInode) {
+      TRY(ledger_.claim_record(RecordReference(value), category));
+    } else if (height == 1) {
       listing_slots_.push_back({page * kWordsPerPage + slot, value, directory});
     } else {
       const PageHeader link{.parent_slot = slot, .parent = static_cast<uint32_t>(page)};

@@ -108,6 +108,8 @@ class CheckPass {
   Result<void> account_extents(std::span<const Extent> node, uint32_t height,
                                UnitLedger::Category category, BlockTotals& totals);
   Result<void> account_lanes(const InodeRecord& directory, UnitLedger::Category category);
+  Result<void> account_retention_trees();
+  // `directory` is kNoInode for a page of a retention tree.
   Result<PageHeader> account_page(InodeNumber directory, uint64_t page, uint32_t height,
                                   const PageHeader& expected_link, UnitLedger::Category category);
   Result<void> check_inode(InodeNumber number, const InodeFacts& facts);

@@ -77,6 +77,7 @@ Result<void> CheckPass::run() {
   }
   TRY(record_error(ledger_.claim_reservations(channel_), false, [] { return "reservations"; }));
   TRY(record_error(ledger_.claim_retired_records(channel_), false, [] { return "retire rings"; }));
+  TRY(record_error(account_retention_trees(), false, [] { return "retention trees"; }));
   for (const Heap heap : kHeaps) {
     TRY(record_error(ledger_.compare_with_bitmap(channel_, heap), false,
                      [&] { return fmt::format("{} heap", kHeapNames[heap]); }));

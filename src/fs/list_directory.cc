@@ -1,114 +1,143 @@
-// readdir: takes the cut, scans the overlay entries and merges those of the base image.
-#include <algorithm>
-#include <unordered_set>
-
-#include "fs/listing_pages.h"
-#include "fs/listing_scan.h"
+// readdir: shares the host's latest snapshot of a directory, or advances that to a new cut.
+//
+// A snapshot is complete in host memory before its first entry is returned. So a program may read
+// it as slowly as it likes, and needs nothing to stay in the pool.
+#include "fs/snapshot_builder.h"
 #include "host/retire_ring.h"
 
 namespace poolfs {
 namespace {
 
-// Loading every ring costs more than listing a small directory, which rarely changes meanwhile.
-constexpr uint32_t kMaxHeightWithoutRings = 2;
+// For fewer entries, building a second snapshot costs less than waiting for another thread's.
+constexpr uint64_t kMinEntryCountToWait = 1024;
+constexpr std::chrono::microseconds kMinWaitInterval{100};
+constexpr std::chrono::microseconds kMaxWaitInterval{5000};
+// Loading the state of every ring costs about as much as scanning this many records.
+constexpr uint64_t kMinRecordCountForRings = 4096;
+// Retention makes writers do more work, so the rings alone get a second attempt.
+constexpr int kAttemptCountWithoutRetention = 2;
+// The requested retention time, as a multiple of the duration of the attempt that failed.
+constexpr int kRetentionTimeFactor = 8;
 
-Result<uint32_t> load_parent_serial_number(Context& context, const InodeRecord& directory) {
-  if (is_base_inode(directory.parent)) return get_base_serial_number(directory.parent);
-  const auto parent = load_unsettled_inode(context, directory.parent);
-  // Only a removed directory can outlive its parent.
-  if (!parent && parent.error().code == ESTALE && directory.is_orphan()) {
-    return directory.get_serial_number();
-  }
-  return parent.map([](const Inode& inode) { return inode.record.get_serial_number(); });
-}
+using SharedState = std::shared_ptr<const SnapshotState>;
 
-Listing make_listing(const Cut& cut, std::vector<DirectoryEntry> entries) {
-  return {cut.parent, std::move(entries), cut.serial_number, cut.parent_serial_number};
-}
+class DirectoryLister {
+ public:
+  DirectoryLister(Volume& volume, const Caller& caller, InodeNumber directory)
+      : volume_(volume), caller_(caller), directory_(directory) {}
 
-// Validation is the second collect that makes the lanes one snapshot.
-Result<Cut> load_cut(Context& context, InodeNumber number) {
-  Transaction& txn = context.txn;
-  const Inode directory = TRY(load_directory(context, number));
-  Cut cut{directory.record.parent, directory.record.is_orphan(),
-          directory.record.get_serial_number(),
-          TRY(load_parent_serial_number(context, directory.record))};
-  if (cut.is_removed || !directory.is_in_overlay()) return cut;
-  const auto lanes = TRY(load_lanes(context, directory));
-  for (const LaneTableEntry& lane : lanes) {
-    txn.refresh(get_lane_word(context.layout, lane.line, kLaneVersionWord), kWordsPerLine);
-  }
-  const auto add_comparison = [&](PoolOffset address) -> Result<uint64_t> {
-    cut.comparisons.push_back(
-        PoolOperation::make_compare(address, TRY(txn.load_original(address))));
-    return cut.comparisons.back().expected.value;
-  };
-  TRY(add_comparison(get_inode_word(context.layout, directory, kLaneTableWord)));
-  for (const LaneTableEntry& lane : lanes) {
-    cut.lane_versions.push_back(
-        TRY(add_comparison(get_lane_word(context.layout, lane.line, kLaneVersionWord))));
-    const auto root =
-        LaneRoot::decode(TRY(txn.load(get_lane_word(context.layout, lane.line, kLaneRootWord))));
-    if (root.height > kMaxListingHeight)
-      return make_error(EIO, "a listing tree has height {}", root.height);
-    if (root.height > 0) cut.roots.push_back({root.page, root.height});
-  }
-  return cut;
-}
+  // Returns a complete snapshot whose cut has at least the events of `cut`.
+  Result<SharedState> find_or_build_snapshot(const Cut& cut) {
+    if (cut.is_removed) return std::make_shared<const SnapshotState>(SnapshotState{cut});
+    SnapshotCache& cache = volume_.get_snapshot_cache();
+    SharedState snapshot;
+    const auto find_current_snapshot = [&] {
+      snapshot = cache.find_snapshot(directory_);
+      return snapshot && snapshot->cut.count_events() >= cut.count_events();
+    };
+    if (find_current_snapshot()) return snapshot;
 
-Result<void> merge_base_entries(const ImageReader& image, Channel& channel, InodeNumber directory,
-                                std::vector<DirectoryEntry>& entries) {
-  std::vector<DirectoryEntry> base_entries =
-      TRY(image.list_entries(channel, TRY(image.read_inode(channel, directory))));
-  std::unordered_set<std::string_view> overlay_names;
-  for (const DirectoryEntry& entry : entries) overlay_names.insert(entry.name);
-  std::erase_if(base_entries,
-                [&](const DirectoryEntry& entry) { return overlay_names.contains(entry.name); });
-  std::erase_if(entries, [](const DirectoryEntry& entry) { return entry.inode == kNoInode; });
-  std::ranges::move(base_entries, std::back_inserter(entries));
-  return {};
-}
-
-// Fails with kConflict if it must start again with `uses_rings`.
-Result<Listing> take_snapshot(Volume& volume, const Caller& caller, InodeNumber directory,
-                              bool uses_rings) {
-  std::vector<RingState> rings;
-  if (uses_rings) rings = TRY(volume.run_with_channel(caller.stop_token, load_ring_states));
-  Cut cut = TRY(volume.run(caller, Access::kRead,
-                           [&](Context& context) { return load_cut(context, directory); }));
-  if (cut.is_removed) return make_listing(cut, {});
-  if (!uses_rings && std::ranges::any_of(cut.roots, [](const auto& root) {
-        return root.height > kMaxHeightWithoutRings;
-      })) {
-    return make_error(kConflict);
+    const ImageInode base = TRY(read_base_directory());
+    const bool should_wait = cut.record_count + base.entry_count >= kMinEntryCountToWait;
+    std::shared_ptr<void> update;
+    for (auto interval = kMinWaitInterval; should_wait && !update;
+         interval = std::min(2 * interval, kMaxWaitInterval)) {
+      update = cache.try_begin_update(directory_);
+      if (!update && caller_.stop_token.stop_requested()) return make_error(EINTR);
+      if (!update) volume_.get_environment().sleep_for(interval);
+      if (find_current_snapshot()) return snapshot;
+    }
+    if (!snapshot) {
+      snapshot = std::make_shared<const SnapshotState>(TRY(run_with_channel([&](Channel& channel) {
+        return load_base_snapshot(channel, volume_.get_image(), base);
+      })));
+    }
+    snapshot = TRY(build_snapshot(std::move(snapshot), cut));
+    if (!snapshot->cut.is_removed) cache.store_snapshot(directory_, snapshot);
+    return snapshot;
   }
 
-  auto listing =
-      volume.run_with_channel(caller.stop_token, [&](Channel& channel) -> Result<Listing> {
-        auto entries = scan_listing(channel, directory, cut, rings);
-        if (!entries && entries.error().code == kConflict)
-          channel.add_count(Counter::kListingRestarts);
-        if (entries && is_base_inode(directory))
-          TRY(merge_base_entries(volume.get_image(), channel, directory, *entries));
-        return make_listing(cut, TRY(std::move(entries)));
-      });
-  // The whiteouts of a removed directory are freed without passing through a ring.
-  if (listing && is_base_inode(directory) && !cut.roots.empty()) {
-    TRY(volume.run(caller, Access::kRead, [&](Context& context) {
-      return load_inode(context, directory).map([](const Inode&) {});
-    }));
+ private:
+  template <typename Function>
+  std::invoke_result_t<Function, Channel&> run_with_channel(const Function& function) {
+    return volume_.run_with_channel(caller_.stop_token, function);
   }
-  return listing;
-}
+
+  Result<ImageInode> read_base_directory() {
+    if (!is_base_inode(directory_)) return ImageInode{};
+    return run_with_channel(
+        [&](Channel& channel) { return volume_.read_base_inode(channel, directory_); });
+  }
+
+  // Each attempt starts from the records that the previous one found.
+  Result<SharedState> build_snapshot(SharedState snapshot, Cut cut) {
+    std::optional<std::chrono::nanoseconds> retention_time;
+    for (int attempt_count = 1;; ++attempt_count) {
+      const auto start_time = volume_.get_environment().get_monotonic_time();
+      std::vector<RingState> rings;
+      if (attempt_count > 1 || cut.record_count >= kMinRecordCountForRings) {
+        rings = TRY(run_with_channel(load_ring_states));
+        cut = TRY(load_cut(volume_, caller_, directory_, retention_time));
+        if (cut.is_removed) return std::make_shared<const SnapshotState>(SnapshotState{cut});
+      }
+      if (attempt_count > 1 && cut.count_events() == snapshot->cut.count_events()) {
+        return make_error(EIO, "directory {} lists {} name records, but its lanes count {}",
+                          to_integer(directory_), snapshot->records.get_size(), cut.record_count);
+      }
+      snapshot = std::make_shared<const SnapshotState>(TRY(run_with_channel([&](Channel& channel) {
+        if (attempt_count > 1) channel.add_count(Counter::kListingRestarts);
+        return advance_snapshot(channel, directory_, *snapshot, cut, rings,
+                                retention_time.has_value());
+      })));
+      if (snapshot->is_complete()) return snapshot;
+      if (caller_.stop_token.stop_requested()) return make_error(EINTR);
+      if (attempt_count >= kAttemptCountWithoutRetention) {
+        retention_time =
+            kRetentionTimeFactor * (volume_.get_environment().get_monotonic_time() - start_time);
+      }
+    }
+  }
+
+  Volume& volume_;
+  const Caller& caller_;
+  const InodeNumber directory_;
+};
 
 }  // namespace
 
+size_t DirectorySnapshot::get_entry_count() const {
+  return state_->base_entries.get_visible_count() + state_->records.get_visible_count();
+}
+
+void DirectorySnapshot::visit_entries(
+    size_t first_index, const std::function<bool(const DirectoryEntryView&)>& visit_entry) const {
+  if (!state_->base_entries.visit_visible_entries(first_index, visit_entry)) return;
+  first_index -= std::min(first_index, state_->base_entries.get_visible_count());
+  state_->records.visit_visible_entries(first_index, visit_entry);
+}
+
+Result<DirectorySnapshot> FileSystem::take_directory_snapshot(const Caller& caller,
+                                                              InodeNumber directory) {
+  const Cut cut = TRY(load_cut(*volume_, caller, directory));
+  const SharedState state =
+      TRY(DirectoryLister(*volume_, caller, directory).find_or_build_snapshot(cut));
+  // A snapshot with the same events may be from before this call, when the directory had another
+  // parent. Any other cut was loaded after `cut`.
+  const bool is_later = state->cut.is_removed || state->cut.count_events() != cut.count_events();
+  return DirectorySnapshot((is_later ? state->cut : cut).dot_entries, state);
+}
+
 Result<Listing> FileSystem::list_directory(const Caller& caller, InodeNumber directory) {
-  for (bool uses_rings = false;; uses_rings = true) {
-    auto listing = take_snapshot(*volume_, caller, directory, uses_rings);
-    if (listing || listing.error().code != kConflict) return listing;
-    if (caller.stop_token.stop_requested()) return make_error(EINTR);
-  }
+  const DirectorySnapshot snapshot = TRY(take_directory_snapshot(caller, directory));
+  const DotEntries& dots = snapshot.get_dot_entries();
+  Listing listing{dots.parent, {}, dots.serial_number, dots.parent_serial_number};
+  listing.entries.reserve(snapshot.get_entry_count());
+  snapshot.visit_entries(0, [&](const DirectoryEntryView& entry) {
+    listing.entries.push_back(
+        {std::string(entry.name), entry.inode, entry.type, entry.serial_number});
+    return true;
+  });
+  return listing;
 }
 
 }  // namespace poolfs

@@ -41,18 +41,27 @@ Result<void> store_header(Context& context, const Page& page) {
   return context.txn.store(page.address, page.header.encode());
 }
 
-Result<LaneRoot> load_root(Context& context, uint32_t line) {
-  TRY(locate_unit(context.layout, Heap::kLine, line));
+// Returns the word that refers to the root page with `root_header`.
+Result<PoolOffset> locate_root_word(const Layout& layout, const PageHeader& root_header) {
+  if (root_header.parent_slot == PageHeader::kWorkerSlot &&
+      root_header.parent < layout.get_worker_count()) {
+    return layout.get_retention_root_word(WorkerIndex{root_header.parent});
+  }
+  return get_word_address(TRY(locate_unit(layout, Heap::kLine, root_header.parent)), kLaneRootWord);
+}
+
+Result<LaneRoot> load_root(Context& context, const PageHeader& root_header) {
   const auto root =
-      LaneRoot::decode(TRY(context.txn.load(get_lane_word(context.layout, line, kLaneRootWord))));
+      LaneRoot::decode(TRY(context.txn.load(TRY(locate_root_word(context.layout, root_header)))));
   if (root.height > kMaxListingHeight)
     return make_error(EIO, "a listing tree has height {}", root.height);
   return root;
 }
 
-Result<void> store_root(Context& context, uint32_t line, uint32_t page, uint32_t height) {
-  const LaneRoot root{page, height, TRY(load_root(context, line)).subdirectory_count};
-  return context.txn.store(get_lane_word(context.layout, line, kLaneRootWord), root.encode());
+Result<void> store_root(Context& context, const PageHeader& root_header, uint32_t page,
+                        uint32_t height) {
+  const LaneRoot root{page, height, TRY(load_root(context, root_header)).subdirectory_count};
+  return context.txn.store(TRY(locate_root_word(context.layout, root_header)), root.encode());
 }
 
 // Marks the first free slot below `page` as used, and updates the masks on the way back.
@@ -79,24 +88,34 @@ Result<ListingPosition> insert_below(Context& context, Page& page, uint32_t heig
   return position;
 }
 
-}  // namespace
-
-Result<ListingPosition> allocate_listing_slot(Context& context, const Lane& lane) {
-  const LaneRoot root = TRY(load_root(context, lane.line));
+// `root_header` is the header of an empty root page of the tree.
+Result<ListingPosition> allocate_slot(Context& context, const PageHeader& root_header) {
+  const LaneRoot root = TRY(load_root(context, root_header));
   std::optional<Page> old_root;
   if (root.height > 0) {
     old_root = TRY(load_page(context, root.page));
     if (!old_root->is_full()) return insert_below(context, *old_root, root.height);
   }
-  Page page = TRY(allocate_page(context, {.parent = lane.line, .is_root = true}));
+  Page page = TRY(allocate_page(context, root_header));
   if (old_root) {
     old_root->header = {PageHeader::kAllSlots, PageHeader::kAllSlots, 0, page.index};
     TRY(store_header(context, *old_root));
     TRY(context.txn.store(get_page_slot(page.address, 0), kHasPage | old_root->index));
     page.header.used_mask = page.header.full_mask = 1;
   }
-  TRY(store_root(context, lane.line, page.index, root.height + 1));
+  TRY(store_root(context, root_header, page.index, root.height + 1));
   return insert_below(context, page, root.height + 1);
+}
+
+}  // namespace
+
+Result<ListingPosition> allocate_listing_slot(Context& context, const Lane& lane) {
+  return allocate_slot(context, {.parent = lane.line, .is_root = true});
+}
+
+Result<ListingPosition> allocate_retention_slot(Context& context) {
+  return allocate_slot(context,
+                       make_retention_root_header(get_stamp_worker(context.txn.get_stamp())));
 }
 
 Result<void> store_listing_slot(Context& context, ListingPosition position,
@@ -120,7 +139,7 @@ Result<void> free_listing_slot(Context& context, ListingPosition position) {
     is_slot_empty = page.header.used_mask == 0;
     TRY(context.txn.store(page.address, is_slot_empty ? 0 : page.header.encode()));
     if (is_slot_empty) TRY(context.get_allocator().free_range(Heap::kPage, page.index, 1));
-    if (page.header.is_root && is_slot_empty) return store_root(context, page.header.parent, 0, 0);
+    if (page.header.is_root && is_slot_empty) return store_root(context, page.header, 0, 0);
     if (page.header.is_root || !(was_full || is_slot_empty)) return {};
     position = {page.header.parent, page.header.parent_slot};
   }
@@ -150,7 +169,7 @@ void refresh_listing_slot(Context& context, ListingPosition position) {
 
 Result<std::optional<std::span<const std::byte>>> copy_any_listed_record(Context& context,
                                                                          uint32_t line) {
-  const LaneRoot root = TRY(load_root(context, line));
+  const LaneRoot root = TRY(load_root(context, {.parent = line}));
   if (root.height == 0) return std::nullopt;
   Page page = TRY(load_page(context, root.page));
   for (uint32_t height = root.height;; --height) {

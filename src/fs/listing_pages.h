@@ -22,8 +22,16 @@ inline PoolOffset get_page_slot(PoolOffset page, uint32_t slot) {
   return get_word_address(page, slot + 1);
 }
 
+inline PageHeader make_retention_root_header(WorkerIndex worker) {
+  return {.parent_slot = PageHeader::kWorkerSlot,
+          .parent = static_cast<uint32_t>(worker),
+          .is_root = true};
+}
+
 // Marks a slot as used. The caller then stores a record in it.
 Result<ListingPosition> allocate_listing_slot(Context& context, const Lane& lane);
+// Like allocate_listing_slot(), in the retention tree of the attempt's worker.
+Result<ListingPosition> allocate_retention_slot(Context& context);
 Result<void> store_listing_slot(Context& context, ListingPosition position, RecordReference record);
 Result<void> free_listing_slot(Context& context, ListingPosition position);
 void prefetch_listing_slot(Context& context, ListingPosition position);

@@ -1,39 +1,48 @@
-// A listing is a snapshot, and never delays a writer. specs/listing.pml models the protocol.
-//
-// The cut is the version of every lane at one instant. An entry existed at the cut if it was born
-// at or before it, and is either still in a listing page or died after it into a retire ring.
+// Reads trees of listing pages in large batches, outside any transaction, while writers change
+// them. A slot that keeps its record during the whole scan is always returned. A page may also have
+// been freed and reused meanwhile, so the caller checks by its content that a record is relevant.
 #pragma once
+
+#include <functional>
 
 #include "format/records.h"
 #include "txn/channel.h"
+#include "txn/record_batch.h"
 
 namespace poolfs {
 
-struct PageReference {
-  uint32_t page = 0;
-  uint32_t height = 0;
-  std::optional<uint32_t> parent{};
+// The index of a listing slot's word in the page heap.
+constexpr uint64_t make_slot_key(uint64_t page, uint32_t slot) {
+  return page * kWordsPerPage + slot + 1;
+}
+
+struct ListedSlot {
+  Word word;  // Clean.
+  uint64_t key = 0;
+
+  uint32_t get_page() const { return static_cast<uint32_t>(key / kWordsPerPage); }
+  uint32_t get_slot() const { return key % kWordsPerPage - 1; }
 };
 
-struct Cut {
-  InodeNumber parent{};
-  bool is_removed = false;
-  uint32_t serial_number = 0;
-  uint32_t parent_serial_number = 0;
-  std::vector<uint64_t> lane_versions{};
-  // The lane table word and the version words. While they are unchanged, so is the directory.
-  std::vector<PoolOperation> comparisons{};
-  std::vector<PageReference> roots{};
+// Returns the leaves below `roots`, in ascending order.
+Result<std::vector<uint32_t>> collect_leaf_pages(Channel& channel, std::span<const LaneRoot> roots);
 
-  bool is_before(LaneVersion event) const {
-    return event.get_lane() >= lane_versions.size() ||
-           lane_versions[event.get_lane()] < event.get_version();
-  }
+// Calls `visit_slots` for successive parts of the ascending `leaves`, with those of their slots
+// whose value has the bit `flag`, in the order of their keys.
+Result<void> scan_leaf_pages(
+    Channel& channel, std::span<const uint32_t> leaves, uint64_t flag,
+    const std::function<Result<void>(std::vector<ListedSlot> slots)>& visit_slots);
+
+struct CopiedRecord {
+  ListedSlot slot;
+  std::span<const std::byte> bytes;
 };
-
-// Collects the overlay entries, with whiteouts, that a directory had at a cut. Fails with kConflict
-// if a ring has lost a record, or if the directory has changed and there are no `rings`.
-Result<std::vector<DirectoryEntry>> scan_listing(Channel& channel, InodeNumber directory, Cut& cut,
-                                                 std::vector<RingState> rings);
+struct CopiedRecords {
+  std::vector<CopiedRecord> records;
+  RecordBatch storage;
+};
+// Returns validated copies (R3) of the records of `slots`, in the same order. Omits the slots that
+// no longer refer to their record.
+Result<CopiedRecords> copy_listed_records(Channel& channel, std::vector<ListedSlot> slots);
 
 }  // namespace poolfs

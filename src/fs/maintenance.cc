@@ -4,6 +4,7 @@
 #include "common/interruptible_sleep.h"
 #include "fs/last_use.h"
 #include "fs/reclaim.h"
+#include "fs/retained_names.h"
 #include "host/clock_synchronizer.h"
 #include "host/retire_ring.h"
 
@@ -156,7 +157,9 @@ Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
   const auto now = get_environment().get_monotonic_time();
   if (now < next_sweep_time_) return {};
   next_sweep_time_ = now + kSweepInterval;
+  snapshot_cache_.drop_idle_snapshots();
   TRY(advance_sweep(*this, stop_token, sweep_));
+  TRY(release_expired_names(*this, stop_token));
   auto result = release_idle_workers(stop_token);
   return !result && result.error().code == kFenced ? Result<void>() : result;
 }

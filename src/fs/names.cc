@@ -1,6 +1,7 @@
 #include "fs/names.h"
 
 #include "fs/permissions.h"
+#include "fs/retained_names.h"
 #include "host/retire_ring.h"
 #include "txn/recent_word.h"
 
@@ -52,11 +53,17 @@ Result<void> write_name_record(Context& context, const Lane& lane, Name& name) {
   return store_entry(context.txn, name.entry, reference, bytes);
 }
 
+// Keeps the record of `name` available to the listings whose cut precedes its removal.
+Result<void> retire_name(Context& context, const Lane& lane, const Name& name) {
+  TRY(retain_name(context, name, lane.version));
+  return retire_record(context.worker, name.entry.reference, name.directory, lane.version);
+}
+
 // The new record takes over the slots of a previous one.
 Result<void> store_name(Context& context, const Lane& lane, Name& name) {
   TRY(count_record_changes(context, lane, 1, name.entry.is_present ? 1 : 0));
   if (name.entry.is_present) {
-    TRY(retire_record(context.worker, name.entry.reference, name.directory, lane.version));
+    TRY(retire_name(context, lane, name));
   } else {
     name.listing_position = TRY(allocate_listing_slot(context, lane));
   }
@@ -124,7 +131,7 @@ Result<void> remove_name(Context& context, const Lane& lane, Name& name) {
   TRY(update_counts(context, lane, name, kNoInode, 0, 0));
   if (TRY(find_base_entry(context, name))) return store_name(context, lane, name);
   TRY(count_record_changes(context, lane, 0, 1));
-  TRY(retire_record(context.worker, name.entry.reference, name.directory, lane.version));
+  TRY(retire_name(context, lane, name));
   TRY(free_listing_slot(context, name.listing_position));
   return remove_entry(context.txn, name.entry);
 }
@@ -146,7 +153,7 @@ Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
   target.listing_position = source.listing_position;
   TRY(count_record_changes(context, target_lane, 1, 1));
   TRY(write_name_record(context, target_lane, target));
-  TRY(retire_record(context.worker, source.entry.reference, source.directory, source_lane.version));
+  TRY(retire_name(context, source_lane, source));
   return remove_entry(context.txn, source.entry);
 }
 

@@ -6,6 +6,7 @@
 #include "fs/content_cache.h"
 #include "fs/orphan_queue.h"
 #include "fs/pending_accesses.h"
+#include "fs/snapshot_cache.h"
 #include "fs/space_search.h"
 #include "host/hazards.h"
 #include "host/monitor.h"
@@ -78,6 +79,7 @@ class Volume {
   ContentCache& get_content_cache() { return content_cache_; }
   OrphanQueue& get_orphans() { return orphans_; }
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
+  SnapshotCache& get_snapshot_cache() { return snapshot_cache_; }
   WorkerPool& get_workers() { return workers_; }
   HostIndex get_host_index();
   uint32_t generate_handle_number() { return ++handle_count_; }
@@ -171,7 +173,8 @@ class Volume {
                       get_layout(),
                       caller,
                       access == Access::kReclaim ? Priority::kEmergency : Priority::kNormal};
-      if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()));
+      // The second word is the RetentionRequest.
+      if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 2);
       auto result = body(context);
       preparation = context.preparation;
       slot_to_reclaim = context.slot_to_reclaim;
@@ -210,6 +213,7 @@ class Volume {
   ContentCache content_cache_;
   OrphanQueue orphans_;
   PendingAccesses pending_accesses_;
+  SnapshotCache snapshot_cache_;
   std::atomic<uint32_t> handle_count_ = 0;
   std::atomic<uint64_t> reclaimed_inode_count_ = 0;
 

@@ -9,7 +9,7 @@ namespace poolfs::fuse {
 namespace {
 
 // Returns the size of the record, or 0 if it does not fit in `buffer`.
-size_t encode_directory_entry(const DirectoryEntry& entry, uint64_t next_offset,
+size_t encode_directory_entry(const DirectoryEntryView& entry, uint64_t next_offset,
                               std::span<std::byte> buffer) {
   const size_t size = FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
   if (size > buffer.size()) return 0;
@@ -44,21 +44,26 @@ Reply PoolHandler::open_directory(const Call& call) {
 // An offset is an index into the snapshot, which is taken anew at offset 0.
 Reply PoolHandler::read_directory(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_read_in>();
-  std::optional<Listing>& listing = HandleTable::get_handle(arguments.fh).listing;
-  if (arguments.offset == 0 || !listing) {
-    listing = TRY(file_system_.list_directory(call.caller, call.node.inode));
-    listing->entries.insert(listing->entries.begin(),
-                            {{".", call.node.inode, S_IFDIR, listing->serial_number},
-                             {"..", listing->parent, S_IFDIR, listing->parent_serial_number}});
+  std::optional<DirectorySnapshot>& snapshot = HandleTable::get_handle(arguments.fh).snapshot;
+  if (arguments.offset == 0 || !snapshot) {
+    snapshot = TRY(file_system_.take_directory_snapshot(call.caller, call.node.inode));
   }
+  const DotEntries& dots = snapshot->get_dot_entries();
+  const std::array<DirectoryEntryView, 2> dot_entries = {
+      {{".", call.node.inode, S_IFDIR, dots.serial_number},
+       {"..", dots.parent, S_IFDIR, dots.parent_serial_number}}};
   const std::span<std::byte> buffer = call.request.reply_buffer.first(arguments.size);
   size_t reply_size = 0;
-  for (uint64_t index = arguments.offset; index < listing->entries.size(); ++index) {
-    const size_t size =
-        encode_directory_entry(listing->entries[index], index + 1, buffer.subspan(reply_size));
-    if (size == 0) break;
+  uint64_t offset = arguments.offset;
+  const auto append_entry = [&](const DirectoryEntryView& entry) {
+    const size_t size = encode_directory_entry(entry, ++offset, buffer.subspan(reply_size));
     reply_size += size;
+    return size != 0;
+  };
+  while (offset < dot_entries.size()) {
+    if (!append_entry(dot_entries[offset])) return reply_size;
   }
+  snapshot->visit_entries(offset - dot_entries.size(), append_entry);
   return reply_size;
 }
 

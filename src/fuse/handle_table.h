@@ -23,7 +23,7 @@ struct Handle {
   PositionGuard position_guard{};
   bool has_directory_lock = false;
   // For a directory: the snapshot that READDIR serves. The kernel serializes those requests.
-  std::optional<Listing> listing{};
+  std::optional<DirectorySnapshot> snapshot{};
   uint64_t age_in_ticks = 0;  // Only the update thread uses it.
 
   std::atomic<bool> has_set_lock = false;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "alloc/allocator.h"
 
 namespace poolfs {
@@ -11,6 +13,13 @@ struct LaneHint {
   PoolOffset table_address{};
   uint32_t index = 0;
   uint32_t line = 0;
+};
+
+// The lane versions of each directory when a worker first removed a name from it while the
+// retention request word held `request_word`.
+struct RetentionBounds {
+  Word request_word;
+  std::unordered_map<InodeNumber, std::vector<uint64_t>> lane_versions{};
 };
 
 // Runs one transaction at a time. A worker without an index owns nothing in the pool and only
@@ -25,6 +34,7 @@ struct alignas(kCacheLineSize) Worker {
   Transaction txn;
   std::unique_ptr<Allocator> allocator;
   std::array<LaneHint, 31> lane_hints{};  // By the directory's line.
+  RetentionBounds retention_bounds;
   std::optional<InodeNumber> next_inode_number;
 };
 

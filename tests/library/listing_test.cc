@@ -1,4 +1,5 @@
 // Directory listings are snapshots, also while other hosts change the directory.
+#include <fstream>
 #include <numeric>
 #include <random>
 #include <set>
@@ -30,6 +31,7 @@ class ListingTest : public LibraryTest {
       }
       const TestHost host = pool_->join_host({.has_maintenance_thread = true});
       for (int step = 0; !stop.stop_requested(); ++step, ++step_count) change(host, index, step);
+      ring_wrap_count_ += host->get_counter(Counter::kRingWraps);
     });
   }
 
@@ -53,6 +55,8 @@ class ListingTest : public LibraryTest {
           ASSERT_EQ(ids, expected_ids);
         });
   }
+
+  std::atomic<uint64_t> ring_wrap_count_ = 0;  // Of the writers.
 };
 INSTANTIATE_FOR_BACKENDS(ListingTest);
 
@@ -80,6 +84,53 @@ TEST_P(ListingTest, MatchesSetThroughGrowthAndShrinkage) {
   }
 }
 
+// Each listing advances the previous snapshot: by the rings after few changes, and otherwise by
+// comparing all slots. Earlier snapshots must not change.
+TEST_P(ListingTest, MatchesModelAfterEachGroupOfChanges) {
+  constexpr int kNameCount = 12'000;
+  std::map<std::string, uint32_t> expected_types;
+  create_pool({.format = {.max_entries = 60'000, .ring_capacity = 64},
+               .populate_base = [&](const std::filesystem::path& base) {
+                 for (int number = 0; number < kNameCount; number += 10) {
+                   std::ofstream(base / std::to_string(number));
+                   expected_types[std::to_string(number)] = S_IFREG;
+                 }
+               }});
+  const TestHost writer = pool_->join_mapped_host();
+  std::mt19937 random(1);
+  const auto change_directory = [&] {
+    const std::string name = std::to_string(random() % kNameCount);
+    const std::string target = std::to_string(random() % kNameCount);
+    if (!expected_types.contains(name)) {
+      expected_types[name] = random() % 2 == 0 ? S_IFIFO : S_IFSOCK;
+      REQUIRE(writer.make_node(name, expected_types[name]));
+    } else if (const uint32_t type = expected_types.extract(name).mapped(); random() % 2 == 0) {
+      REQUIRE(writer.rename(name, target));
+      expected_types[target] = type;
+    } else {
+      REQUIRE(writer.unlink(name));
+    }
+  };
+  // Reads 100 entries at a time, as readdir does.
+  const auto read_types = [](const DirectorySnapshot& snapshot) {
+    std::map<std::string, uint32_t> types;
+    for (size_t index = 0; index < snapshot.get_entry_count(); index += 100) {
+      snapshot.visit_entries(index, [&](const DirectoryEntryView& entry) {
+        EXPECT_TRUE(types.emplace(entry.name, entry.type).second) << entry.name;
+        return types.size() < index + 100;
+      });
+    }
+    return types;
+  };
+  std::vector<std::pair<DirectorySnapshot, std::map<std::string, uint32_t>>> history;
+  for (const int change_count : {0, 1, 9000, 1, 1, 2, 0, 30, 1000, 5, 60, 1, 3000, 40, 40}) {
+    for (int index = 0; index < change_count; ++index) change_directory();
+    history.emplace_back(REQUIRE(first_->take_directory_snapshot({}, kRootInode)), expected_types);
+  }
+  for (const auto& [snapshot, types] : history) EXPECT_TRUE(read_types(snapshot) == types);
+  EXPECT_EQ(first_->get_counter(Counter::kListingRestarts), 0);
+}
+
 TEST_P(ListingTest, ShowsExactlyOneNameOfEachRenamedFile) {
   create_pool();
   check_renames_are_atomic(200);
@@ -88,6 +139,7 @@ TEST_P(ListingTest, ShowsExactlyOneNameOfEachRenamedFile) {
 TEST_P(ListingTest, ShowsExactlyOneNameWhenRingsWrap) {
   create_pool({.format = {.ring_capacity = 8}});
   check_renames_are_atomic(10);
+  EXPECT_GT(ring_wrap_count_, 2000);
 }
 
 // A writer creates N + 1 before it removes N, so a snapshot has one or two consecutive numbers.

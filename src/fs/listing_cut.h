@@ -1,0 +1,32 @@
+// The cut of a directory: the words of all its lanes at one instant.
+#pragma once
+
+#include "format/records.h"
+#include "fs/volume.h"
+
+namespace poolfs {
+
+struct Cut {
+  DotEntries dot_entries{};
+  bool is_removed = false;
+  uint64_t record_count = 0;  // Of the directory's name records, whiteouts included.
+  std::vector<uint64_t> lane_versions{};
+  std::vector<LaneRoot> roots{};
+
+  // True if the birth or death `event` happened after the cut.
+  bool is_before(LaneVersion event) const {
+    return event.get_lane() >= lane_versions.size() ||
+           lane_versions[event.get_lane()] < event.get_version();
+  }
+  // Grows by 1 with each birth and each death, so it orders the cuts of one directory.
+  uint64_t count_events() const;
+  // The name records that were removed between `earlier_cut` and this cut.
+  uint64_t count_deaths_since(const Cut& earlier_cut) const;
+};
+
+// With a `retention_time`, also asks the writers to keep the records that they remove after the cut
+// for that long. See fs/retained_names.h.
+Result<Cut> load_cut(Volume& volume, const Caller& caller, InodeNumber directory,
+                     std::optional<std::chrono::nanoseconds> retention_time = std::nullopt);
+
+}  // namespace poolfs

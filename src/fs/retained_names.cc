@@ -1,0 +1,91 @@
+#include "fs/retained_names.h"
+
+#include <algorithm>
+
+#include "format/retention_words.h"
+
+namespace poolfs {
+namespace {
+
+using std::chrono::nanoseconds;
+
+constexpr nanoseconds kMinRetentionTime = std::chrono::seconds(1);
+// More than a lane's version advances between the request and the cut, which are in one batch.
+constexpr uint64_t kVersionMargin = 512;
+// A copy is made only if this many units remain for it and for the rest of the transaction.
+constexpr uint32_t kRequiredRecordCount = 8;
+constexpr uint32_t kRequiredPageCount = 2 * kMaxListingHeight;
+
+// True if the record of `name` was born after the cut of each listing that has made a request. This
+// limits the copies per request to about the size of the directory, however fast it changes.
+Result<bool> is_born_after_cuts(Context& context, const Word& request_word, const Name& name) {
+  RetentionBounds& bounds = context.worker.retention_bounds;
+  if (bounds.request_word != request_word) bounds = {request_word};
+  if (!bounds.lane_versions.contains(name.directory)) {
+    std::vector<uint64_t> versions;
+    const Inode directory = TRY(load_unsettled_inode(context, name.directory));
+    for (const LaneTableEntry& lane : TRY(load_lanes(context, directory))) {
+      versions.push_back(
+          TRY(context.txn.peek(get_lane_word(context.layout, lane.line, kLaneVersionWord))));
+    }
+    bounds.lane_versions.emplace(name.directory, std::move(versions));
+  }
+  const std::vector<uint64_t>& versions = bounds.lane_versions.at(name.directory);
+  const LaneVersion birth = TRY(decode_name(name.entry.record)).record.birth;
+  const uint64_t version = birth.get_lane() < versions.size() ? versions[birth.get_lane()] : 0;
+  return birth.get_version() > version + kVersionMargin;
+}
+
+}  // namespace
+
+Result<Word> peek_retention_request(Channel& channel) {
+  const PoolOffset address = RetentionRequest::get_address(channel.get_layout());
+  if (channel.is_remote())
+    return channel.get_attachment().hints->words.find(address).value_or(Word{});
+  Word word;
+  if (channel.get_memory() != nullptr && channel.get_memory()->try_load(address, word)) return word;
+  return load_word(channel, address);
+}
+
+Result<PoolOperation> make_retention_request(Context& context, InodeNumber directory,
+                                             nanoseconds retention_time) {
+  const PoolOffset address = RetentionRequest::get_address(context.layout);
+  const Word word = TRY(load_word(context.worker.channel, address));
+  auto request = RetentionRequest::decode(word.value);
+  const Timestamp now = context.get_time();
+  if (has_retention_expired(request.deadline, now)) request = {};
+  request.deadline =
+      std::max(request.deadline,
+               now + std::clamp(retention_time, kMinRetentionTime, kMaxRetentionTime).count());
+  request.directory_mask |= RetentionRequest::compute_mask(directory);
+  const Stamp stamp = make_stamp(kNoWorker, context.volume.get_environment().generate_random());
+  return PoolOperation::make_cas(address, word,
+                                 make_word(request.encode(), stamp, WordState::kClean));
+}
+
+Result<void> retain_name(Context& context, const Name& name, LaneVersion death) {
+  const Word request_word = TRY(peek_retention_request(context.worker.channel));
+  const auto request = RetentionRequest::decode(request_word.value);
+  if ((request.directory_mask & RetentionRequest::compute_mask(name.directory)) == 0 ||
+      has_retention_expired(request.deadline, context.get_time())) {
+    return {};
+  }
+  // A remote host may not have seen the latest request yet, so it copies every record.
+  if (!context.volume.is_remote() && TRY(is_born_after_cuts(context, request_word, name)))
+    return {};
+
+  const RetainedHeader header{death, request.deadline};
+  const auto bytes = context.txn.build_record({get_bytes(header), name.entry.record});
+  Allocator& allocator = context.get_allocator();
+  if (!TRY(allocator.try_require(Allocator::get_record_heap(bytes.size()), kRequiredRecordCount)) ||
+      !TRY(allocator.try_require(Heap::kPage, kRequiredPageCount))) {
+    return {};
+  }
+  const RecordReference copy = TRY(allocator.write_record(bytes, Priority::kNormal));
+  const ListingPosition position = TRY(allocate_retention_slot(context));
+  return context.txn.store(
+      get_page_slot(context.layout.get_unit(Heap::kPage, position.page), position.slot),
+      kHasRetainedName | copy.get_value());
+}
+
+}  // namespace poolfs
