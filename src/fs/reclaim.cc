@@ -5,6 +5,7 @@
 #include "fs/file_data.h"
 #include "fs/free_inode.h"
 #include "fs/locks.h"
+#include "fs/retained_names.h"
 #include "host/retire_ring.h"
 
 namespace poolfs {
@@ -211,8 +212,12 @@ Result<void> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_tok
 
 Result<void> reclaim_pool(Volume& volume, const std::stop_token& stop_token, ReclaimScope scope) {
   std::vector<RingState> rings;
-  if (scope == ReclaimScope::kEverything)
+  if (scope == ReclaimScope::kEverything) {
+    TRY(volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token, [&](const auto& lease) {
+      return release_retained_names(volume, stop_token, lease, kAllHeaps);
+    }));
     rings = TRY(volume.run_with_channel(stop_token, load_ring_states));
+  }
   for (uint32_t owner = 0; owner < rings.size(); ++owner) {
     if (rings[owner].count == 0) continue;
     TRY(volume.run_with_worker(

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "fs/reclaim.h"
+#include "fs/retained_names.h"
 #include "host/retire_ring.h"
 
 namespace poolfs {
@@ -47,7 +48,8 @@ class SpaceSearch {
   Result<bool> retry_with_each_source() {
     if ((TRY(return_reservations(volume_, stop_token_, exhausted_heaps_)) && retry_operation()) ||
         TRY(retry_with_orphans(volume_.get_orphans().copy_slots())) ||
-        TRY(retry_with_all_orphans()) || TRY(retry_with_retired_records())) {
+        TRY(retry_with_all_orphans()) || TRY(retry_with_retained_names()) ||
+        TRY(retry_with_retired_records())) {
       return true;
     }
     // Other reclaimers may have freed the orphans that this one did not find.
@@ -78,6 +80,11 @@ class SpaceSearch {
       if (has_progress && retry_operation()) return true;
     }
     return false;
+  }
+
+  Result<bool> retry_with_retained_names() {
+    return TRY(release_retained_names(volume_, stop_token_, writer_, exhausted_heaps_)) &&
+           retry_operation();
   }
 
   // Releasing a ring restarts listings, which a pruner needs most when the data heap is full.
