@@ -5,8 +5,8 @@
  * writers retained every record.
  *
  * verify: -DOPERATION_COUNT=3 -DRING_CAPACITY=1
- * verify: -DOPERATION_COUNT=2 -DRING_CAPACITY=2
- * verify: -DOPERATION_COUNT=2 -DRING_CAPACITY=1 -DHAS_RETENTION
+ * verify: -DOPERATION_COUNT=3 -DRING_CAPACITY=2
+ * verify: -DOPERATION_COUNT=3 -DRING_CAPACITY=1 -DHAS_RETENTION
  *
  * A transaction is one step, as transaction.pml justifies. Writer i uses lane i and ring i; lane 1
  * is allocated by its first use. Sets of records are bit masks, and record 0 means none.
