@@ -53,8 +53,10 @@ class ListingCostTest : public ManualClockTest {
     return directory + "/" + get_name(id, generation);
   }
 
+  TestHost join_mapped_host() { return pool_->join_mapped_host(environment_.make_host_options()); }
+
   void create_files(const std::string& directory, int file_count) {
-    const TestHost host = pool_->join_mapped_host();
+    const TestHost host = join_mapped_host();
     REQUIRE(host.make_directory(directory));
     for (int id = 0; id < file_count; ++id)
       REQUIRE(host.make_node(get_path(directory, id, 0), S_IFREG | 0644));
@@ -117,7 +119,7 @@ INSTANTIATE_FOR_BACKENDS(ListingCostTest);
 TEST_P(ListingCostTest, RenamesInAnotherDirectoryCauseNoRestart) {
   create_files("listed", 20'000);
   create_files("other", 1);
-  writer_ = pool_->join_mapped_host();
+  writer_ = join_mapped_host();
   list_during_changes("listed", [&] {
     REQUIRE(second_.make_node("listed/temporary", S_IFREG | 0644));
     REQUIRE(second_.unlink("listed/temporary"));
@@ -128,7 +130,7 @@ TEST_P(ListingCostTest, RenamesInAnotherDirectoryCauseNoRestart) {
 }
 
 TEST_P(ListingCostTest, EndsWhileMappedHostRenamesAllFiles) {
-  writer_ = pool_->join_mapped_host();
+  writer_ = join_mapped_host();
   for (const int file_count : {1, 2000}) {
     const std::string directory = std::to_string(file_count);
     create_files(directory, file_count);
@@ -149,7 +151,7 @@ TEST_P(ListingCostTest, EndsWhileHostOfSameBackendRenamesAllFiles) {
 
 TEST_P(ListingCostTest, EndsWhileBaseEntriesAreRenamed) {
   generations_["base"].resize(100);
-  writer_ = pool_->join_mapped_host();
+  writer_ = join_mapped_host();
   list_during_changes("base",
                       [&] { rename_files("base", batch_count_ < 8 ? 10 : kChangesPerBatch); });
   EXPECT_LE(count_restarts(), 2);
@@ -167,7 +169,7 @@ TEST_P(ListingCostTest, WriterFreesRetainedNamesAfterDeadline) {
 
 TEST_P(ListingCostTest, AnotherHostFreesRetainedNamesOfPausedWriter) {
   create_files("listed", 100);
-  writer_ = pool_->join_mapped_host();
+  writer_ = join_mapped_host();
   list_during_changes("listed", [&] { rename_files("listed", kChangesPerBatch); });
   EXPECT_GT(count_retention_pages(), 0);
   run_maintenance_for(8s, {second_});
@@ -176,21 +178,21 @@ TEST_P(ListingCostTest, AnotherHostFreesRetainedNamesOfPausedWriter) {
 
 TEST_P(ListingCostTest, RetainedNamesNeverCauseNoSpaceError) {
   create_files("listed", 500);
-  writer_ = pool_->join_mapped_host();
+  writer_ = join_mapped_host();
   list_during_changes("listed", [&] { rename_files("listed", kChangesPerBatch); });
   EXPECT_GT(count_retention_pages(), 0);
   int file_count = 0;
   while (writer_.make_node(std::to_string(file_count), S_IFREG | 0644)) ++file_count;
   EXPECT_GT(writer_->get_counter(Counter::kNoRecordSpace), 0);
   EXPECT_EQ(pool_->check_exactly().records.retired, 0);
-  // The request is still active for `first_`, whose clock stands still.
-  EXPECT_OK(first_.clear_directory("listed"));
+  // R8: deleting works on the full pool while the request is still active.
+  EXPECT_OK(writer_.clear_directory("listed"));
 }
 
 TEST_P(ListingCostTest, RepeatedListingReadsOnlyChanges) {
   constexpr int kFileCount = 20'000;
   create_files("listed", kFileCount);
-  writer_ = pool_->join_mapped_host();
+  writer_ = join_mapped_host();
   EXPECT_LT(count_listing_bytes("listed", kFileCount), 100 * kFileCount);
   EXPECT_LT(count_listing_bytes("listed", kFileCount), 4000);
 

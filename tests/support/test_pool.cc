@@ -62,9 +62,9 @@ TestHost TestPool::join_host(const FileSystemOptions& options) const {
   return TestHost(REQUIRE(FileSystem::join(open(), options)));
 }
 
-TestHost TestPool::join_mapped_host() const {
-  return TestHost(REQUIRE(FileSystem::join(REQUIRE(open_pool(directory_.get_path() / "pool")),
-                                           {.has_maintenance_thread = false})));
+TestHost TestPool::join_mapped_host(const FileSystemOptions& options) const {
+  return TestHost(
+      REQUIRE(FileSystem::join(REQUIRE(open_pool(directory_.get_path() / "pool")), options)));
 }
 
 PoolStatus TestPool::read_status() const { return REQUIRE(read_pool_status(open())); }

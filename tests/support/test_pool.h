@@ -35,7 +35,8 @@ class TestPool {
   std::shared_ptr<Pool> open() const;
   TestHost join_host(const FileSystemOptions& options = {.has_maintenance_thread = false}) const;
   // Maps the pool file whatever the backend is, for setup and checks that need many operations.
-  TestHost join_mapped_host() const;
+  TestHost join_mapped_host(const FileSystemOptions& options = {
+                                .has_maintenance_thread = false}) const;
 
   PoolStatus read_status() const;
   HostState read_host_state(uint32_t host_index) const;
