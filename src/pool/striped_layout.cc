@@ -25,6 +25,8 @@ Region StripeGeometry::get_member_stripes(uint32_t member_index) const {
 }
 
 StripePiece StripeGeometry::locate_offset(PoolOffset offset) const {
+  if (offset < region.offset)
+    return {.region = {offset, to_integer(region.offset) - to_integer(offset)}};
   const uint64_t region_offset = to_integer(offset) - to_integer(region.offset);
   const uint64_t stripe_index = region_offset / stripe_size;
   const uint64_t stripe_offset = region_offset % stripe_size;

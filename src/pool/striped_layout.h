@@ -35,7 +35,7 @@ struct StripeGeometry {
   uint64_t get_member_size(uint32_t member_index) const;
   // The bytes of a member that hold its stripes.
   Region get_member_stripes(uint32_t member_index) const;
-  // `offset` is inside `region`.
+  // The bytes before `region` count as one stripe of member 0, without a version word.
   StripePiece locate_offset(PoolOffset offset) const;
 };
 

@@ -33,3 +33,5 @@ endforeach()
 foreach(variant mmap tcp mmap_pin tcp_pin)
   add_fault_scenario(full-pool-faults ${variant} --hosts 6 --load 0.05 --seconds 15 --size 256M)
 endforeach()
+
+add_fault_scenario(server-faults tcp --servers 3 --hosts 6 --load 0.05 --seconds 8 --size 256M)

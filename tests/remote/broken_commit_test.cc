@@ -9,6 +9,7 @@
 
 #include "fault_proxy.h"
 #include "file_system_fixture.h"
+#include "striped_servers.h"
 #include "support/commands.h"
 #include "support/test_pool.h"
 
@@ -24,6 +25,8 @@ using DirectoryState = std::map<std::string, std::string>;
 struct Operation {
   const char* name;
   Result<void> (*run)(const TestHost& host);
+  // If set, the pool is striped, and this member is the fixture's server behind the proxy.
+  std::optional<uint32_t> member_index{};
 };
 
 template <typename T>
@@ -50,21 +53,38 @@ const std::array kOperations{
     Operation{"Unlink", [](const TestHost& host) { return host.unlink("d/a"); }},
 };
 
+// Writes to every member of a striped pool.
+Result<void> append_stripes(const TestHost& host) {
+  File file = TRY(host.open("d/a", O_WRONLY));
+  return discard_value(append_string(file, generate_content(3, 30'000)));
+}
+
 void PrintTo(const Operation& operation, std::ostream* stream) { *stream << operation.name; }
 
 class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInterface<Operation> {
  protected:
   void SetUp() override {
     spdlog::set_level(spdlog::level::err);
-    create_pool({.size = uint64_t{6} << 20, .max_hosts = 4});
+    if (const auto index = GetParam().member_index) {
+      members_.emplace().stop_server(*index);
+      serve_pool(members_->get_path(*index));
+    } else {
+      create_pool({.size = uint64_t{6} << 20, .max_hosts = 4});
+    }
+    observed_pool_ = members_ ? REQUIRE(open_pool(make_url(server_->get_url()))) : memory_;
     proxy_ = std::make_unique<FaultProxy>(server_->get_address());
-    observer_ = join_mapped_host();
+    observer_ =
+        TestHost(REQUIRE(FileSystem::join(observed_pool_, {.has_maintenance_thread = false})));
     REQUIRE(observer_.make_directory("d"));
     reset_directory();
     state_before_ = read_state();
     REQUIRE(GetParam().run(observer_));
     state_after_ = read_state();
     ASSERT_NE(state_before_, state_after_);
+  }
+
+  std::string make_url(const std::string& server_url) const {
+    return members_ ? members_->make_url(GetParam().member_index.value(), server_url) : server_url;
   }
 
   void reset_directory() {
@@ -103,7 +123,7 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
       for (int attempt = 0; attempt < 3 && status != FaultStatus::kInjected; ++attempt) {
         reset_directory();
         status = run_case(fault);
-        expect_consistent_pool();
+        expect_consistent_pool(observed_pool_);
       }
       if (status == FaultStatus::kBatchNotReached) break;
       if (status == FaultStatus::kInjected) {
@@ -113,13 +133,15 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
         fault = {.kind = kind, .batch_index = fault.batch_index + 1};
       }
     }
-    EXPECT_GE(injected_count, kind == FaultKind::kLoseReply ? 2 : 10);
+    // A member that has only data may get a single batch of three operations.
+    const size_t min_cut_count = GetParam().member_index.value_or(0) == 0 ? 10 : 6;
+    EXPECT_GE(injected_count, kind == FaultKind::kLoseReply ? 2 : min_cut_count);
     fmt::print("injected {} faults\n", injected_count);
   }
 
   // The host survives, so it must report success and apply the operation exactly once.
   void sweep_surviving_host(FaultKind kind, const std::function<void()>& on_injection = {}) {
-    const TestHost host = join_host(proxy_->get_url());
+    const TestHost host = join_host(make_url(proxy_->get_url()));
     sweep_cut_points(kind, [&](Fault fault) {
       fault.on_injection = on_injection;
       proxy_->arm_fault(fault);
@@ -137,7 +159,7 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
   FaultStatus run_killed_host(Fault fault) {
     const pid_t pid = fork();
     if (pid == 0) {
-      const TestHost host = join_host(proxy_->get_url());
+      const TestHost host = join_host(make_url(proxy_->get_url()));
       raise(SIGSTOP);
       _exit(GetParam().run(host) ? 0 : 1);
     }
@@ -151,10 +173,10 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     EXPECT_TRUE(wait_status == 0 ||
                 wait_until([&] { return proxy_->get_fault_status() == FaultStatus::kInjected; }));
 
-    const TestHost restarted_host = join_host(server_->get_url());
+    const TestHost restarted_host = join_host(make_url(server_->get_url()));
     EXPECT_TRUE(wait_until([&] {
       REQUIRE(restarted_host->run_maintenance());
-      return REQUIRE(read_pool_status(memory_)).hosts.size() == 2;
+      return REQUIRE(read_pool_status(observed_pool_)).hosts.size() == 2;
     }));
     const DirectoryState state = read_state();
     EXPECT_THAT(state, AnyOf(state_before_, state_after_));
@@ -181,7 +203,9 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     EXPECT_THAT(read_state(), AnyOf(state_before_, state_after_));
   }
 
+  std::optional<StripedServers> members_;
   std::unique_ptr<FaultProxy> proxy_;
+  std::shared_ptr<Pool> observed_pool_;  // Without the proxy.
   TestHost observer_;
   DirectoryState state_before_;
   DirectoryState state_after_;
@@ -217,10 +241,21 @@ TEST_P(BrokenCommitTest, LateBytesAfterHostRestart) {
 TEST_P(BrokenCommitTest, PrefixOfAKilledHost) {
   sweep_cut_points(FaultKind::kExecutePrefix,
                    [this](const Fault& fault) { return run_killed_host(fault); });
-  EXPECT_EQ(states_after_kills_.size(), 2) << "the cuts must lie on both sides of the commit";
+  if (GetParam().member_index.value_or(0) == 0) {
+    EXPECT_EQ(states_after_kills_.size(), 2) << "the cuts must lie on both sides of the commit";
+  } else {
+    EXPECT_THAT(states_after_kills_, testing::ElementsAre(state_before_))
+        << "data precedes its commit";
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, BrokenCommitTest, testing::ValuesIn(kOperations),
+                         testing::PrintToStringParamName());
+
+INSTANTIATE_TEST_SUITE_P(Striped, BrokenCommitTest,
+                         testing::Values(Operation{"Member0", append_stripes, 0},
+                                         Operation{"Member1", append_stripes, 1},
+                                         Operation{"Member2", append_stripes, 2}),
                          testing::PrintToStringParamName());
 
 // Operations that succeed only once.
@@ -228,7 +263,7 @@ class BrokenCommitRaceTest : public BrokenCommitTest {};
 
 // Another host attempts the same operation while the first one's outcome is unknown.
 TEST_P(BrokenCommitRaceTest, ExactlyOneHostSucceeds) {
-  const TestHost host = join_host(proxy_->get_url());
+  const TestHost host = join_host(make_url(proxy_->get_url()));
   std::map<bool, size_t> outcome_counts;
   sweep_cut_points(FaultKind::kExecutePrefix, [&](Fault fault) {
     std::atomic<bool> has_observer_succeeded = false;

@@ -14,6 +14,10 @@ class FileSystemFixture : public ServerFixture {
   void create_pool(const MakePoolOptions& options) {
     const std::filesystem::path path = directory_.get_path() / "pool";
     REQUIRE(make_pool(path, options));
+    serve_pool(path);
+  }
+
+  void serve_pool(const std::filesystem::path& path) {
     memory_ = REQUIRE(MappedPool::open_path(path));
     options_.is_formatted = true;
     restart_server();
@@ -34,8 +38,10 @@ class FileSystemFixture : public ServerFixture {
     return server_->get_statistics().batch_count - initial_count;
   }
 
-  void expect_consistent_pool() const {
-    const CheckReport report = REQUIRE(check_pool(memory_));
+  void expect_consistent_pool() const { expect_consistent_pool(memory_); }
+
+  static void expect_consistent_pool(const std::shared_ptr<Pool>& pool) {
+    const CheckReport report = REQUIRE(check_pool(pool));
     EXPECT_TRUE(report.is_exact);
     EXPECT_THAT(report.errors, testing::IsEmpty());
   }

@@ -44,6 +44,28 @@ void kill_daemon(const std::filesystem::path& directory, const std::string& name
   if (!process.wait_for_exit(kCommandTimeout)) throw std::runtime_error(name + " did not exit");
 }
 
+void pause_daemon(const std::filesystem::path& directory, const std::string& name) {
+  find_daemon_process(directory, name).send_signal(SIGSTOP);
+  const pid_t pid = read_pid(directory / (name + ".pid"));
+  if (!wait_until([&] { return are_all_threads_stopped(pid); })) {
+    throw std::runtime_error(name + " did not stop");
+  }
+}
+
+// The members of a striped pool can be checked only through their servers.
+void check_stopped_pool(const std::filesystem::path& directory, int server_count) {
+  const Cluster cluster = Cluster::load(directory).value();
+  std::vector<std::unique_ptr<ChildProcess>> servers;
+  std::vector<std::string> urls;
+  for (int index = 0; server_count > 1 && index < server_count; ++index) {
+    servers.push_back(
+        spawn_poolfs({"serve", cluster.get_pool_path(index), "--listen=127.0.0.1:0"}));
+    urls.push_back(wait_for_server_url(*servers.back()));
+  }
+  run_poolfs_checked({"fsck", urls.empty() ? cluster.get_pool_path().string()
+                                           : fmt::to_string(fmt::join(urls, ","))});
+}
+
 void print_logs(const std::filesystem::path& directory) {
   fmt::print(stderr, "{}", run_shell(R"(tail -v -n 10 "$1"/*.log)", {directory}).standard_output);
 }
@@ -66,6 +88,8 @@ TestCluster::TestCluster(const MountTransports& transports, TestClusterOptions o
                                         "--size=" + options_.size,
                                         "--transport=" + transports.pool,
                                         "--fuse-transport=" + transports.fuse};
+  if (options_.server_count > 1)
+    arguments.push_back(fmt::format("--servers={}", options_.server_count));
   arguments.insert(arguments.end(), options_.extra_arguments.begin(),
                    options_.extra_arguments.end());
   run_poolfs_checked(arguments);
@@ -76,7 +100,7 @@ TestCluster::~TestCluster() {
       << "the cluster exceeded its timeout of " << options_.timeout.count() << " s";
   EXPECT_NO_THROW(run_poolfs_checked({"cluster", "down", get_directory()}));
   if (options_.should_check_pool) {
-    EXPECT_NO_THROW(run_poolfs_checked({"fsck", get_directory() / "pool"}));
+    EXPECT_NO_THROW(check_stopped_pool(get_directory(), options_.server_count));
   }
   test::remove_host_state_files(get_directory() / "pool");
   if (testing::Test::HasFailure()) print_logs(get_directory());
@@ -99,11 +123,7 @@ pid_t TestCluster::get_host_pid(int host_index) const {
 pid_t TestCluster::get_server_pid() const { return read_pid(get_directory() / "server.pid"); }
 
 void TestCluster::pause_host(int host_index) const {
-  find_daemon_process(get_directory(), get_host_name(host_index)).send_signal(SIGSTOP);
-  const pid_t pid = get_host_pid(host_index);
-  if (!wait_until([&] { return are_all_threads_stopped(pid); })) {
-    throw std::runtime_error(get_host_name(host_index) + " did not stop");
-  }
+  pause_daemon(get_directory(), get_host_name(host_index));
 }
 
 void TestCluster::resume_host(int host_index) const {
@@ -118,10 +138,22 @@ void TestCluster::restart_host(int host_index) const {
   run_poolfs_checked({"cluster", "restart", get_directory(), "--host", std::to_string(host_index)});
 }
 
-void TestCluster::kill_server() const { kill_daemon(get_directory(), "server"); }
+void TestCluster::pause_server(int member_index) const {
+  pause_daemon(get_directory(), get_server_name(member_index));
+}
 
-void TestCluster::restart_server() const {
-  run_poolfs_checked({"cluster", "restart", get_directory(), "--server"});
+void TestCluster::resume_server(int member_index) const {
+  find_daemon_process(get_directory(), get_server_name(member_index)).send_signal(SIGCONT);
+}
+
+void TestCluster::kill_server(int member_index) const {
+  kill_daemon(get_directory(), get_server_name(member_index));
+}
+
+void TestCluster::restart_server(int member_index) const {
+  std::vector<std::string> arguments = {"cluster", "restart", get_directory(), "--server"};
+  if (options_.server_count > 1) arguments.push_back(fmt::format("--member={}", member_index));
+  run_poolfs_checked(arguments);
 }
 
 TestCluster& MountTest::start_cluster(TestClusterOptions options) {

@@ -20,6 +20,7 @@ void PrintTo(const MountTransports& transports, std::ostream* stream);
 
 struct TestClusterOptions {
   int host_count = 2;
+  int server_count = 1;  // Above 1, the pool is striped.
   std::string size = "128M";
   // For `cluster up`: mkfs options, and --mount-option=--OPTION for each option of `mount`.
   std::vector<std::string> extra_arguments{};
@@ -49,8 +50,10 @@ class TestCluster {
   void resume_host(int host_index) const;
   void kill_host(int host_index) const;
   void restart_host(int host_index) const;
-  void kill_server() const;
-  void restart_server() const;
+  void pause_server(int member_index = 0) const;
+  void resume_server(int member_index = 0) const;
+  void kill_server(int member_index = 0) const;
+  void restart_server(int member_index = 0) const;
 
  private:
   TestClusterOptions options_;

@@ -8,6 +8,8 @@
 
 #include "common/environment.h"
 #include "fs/format_pool.h"
+#include "fs/pool_member.h"
+#include "host/host_table.h"
 #include "image/image_writer.h"
 #include "image/source_directory.h"
 #include "pool/mapped_pool.h"
@@ -88,10 +90,12 @@ CheckReport TestPool::check_exactly() const {
 }
 
 void remove_host_state_files(const std::filesystem::path& pool_path) {
-  const Result<PoolStatus> status = open_pool(pool_path).and_then(read_pool_status);
-  if (!status) return;
-  for (const HostStatus& host : status->hosts) {
-    get_system_environment().remove_liveness_evidence(host.incarnation);
+  const auto attachment = open_pool(pool_path).and_then(
+      [](const auto& pool) { return attach_member(pool, get_system_environment()); });
+  if (!attachment) return;
+  Channel channel(**attachment);
+  for (const HostWords& host : load_host_table(channel).value_or(std::vector<HostWords>())) {
+    get_system_environment().remove_liveness_evidence(host.get_record().incarnation);
   }
 }
 

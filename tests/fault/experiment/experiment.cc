@@ -23,6 +23,7 @@ TestClusterOptions make_cluster_options(const ExperimentOptions& options, const 
   // No spare record, so a restart must reuse that of its dead predecessor.
   arguments.push_back(fmt::format("--max-hosts={}", options.host_count));
   return {.host_count = options.host_count,
+          .server_count = options.server_count,
           .size = std::to_string(options.pool_size),
           .extra_arguments = arguments,
           .timeout = options.duration + 500s,

@@ -69,7 +69,20 @@ class Injector {
       if (choice == 1) pause_host(host, std::chrono::seconds(kRandomFaultLeaseSeconds), 4s);
       if (choice == 2) kill_host(host);
       if (choice == 3) restart_host(host);
-      if (experiment_.is_remote() && index_ == 0 && draw_below(8) == 0) restart_server();
+      if (experiment_.is_remote() && index_ == 0 && draw_below(8) == 0) {
+        restart_server(draw_below(experiment_.get_options().server_count));
+      }
+    }
+  }
+
+  // Kills and pauses every server, at least once.
+  void inject_server_faults() {
+    const int server_count = experiment_.get_options().server_count;
+    for (int count = 0; count < server_count || experiment_.has_time_left(); ++count) {
+      restart_server(count % server_count);
+      sleep_up_to(1s);
+      pause_server(count % server_count);
+      sleep_up_to(1s);
     }
   }
 
@@ -111,12 +124,21 @@ class Injector {
   }
 
   // Hosts wait for the server, and no call may fail.
-  void restart_server() {
+  void restart_server(int member_index) {
     const std::scoped_lock lock(restart_mutex_);
     experiment_.record_fault(recorder_, EventKind::kPause, kAllHosts, [&](const auto&) {
-      cluster_.kill_server();
+      cluster_.kill_server(member_index);
       sleep_up_to(1s);
-      cluster_.restart_server();
+      cluster_.restart_server(member_index);
+    });
+  }
+
+  void pause_server(int member_index) {
+    const std::scoped_lock lock(restart_mutex_);
+    experiment_.record_fault(recorder_, EventKind::kPause, kAllHosts, [&](const auto&) {
+      cluster_.pause_server(member_index);
+      sleep_up_to(1s);
+      cluster_.resume_server(member_index);
     });
   }
 
@@ -142,6 +164,20 @@ Scenario make_random_faults_scenario(const ExperimentOptions& /*options*/) {
             auto memory = std::async(std::launch::async, watch_memory, std::cref(experiment));
             inject_random_faults(experiment, [&] { return experiment.has_time_left(); });
             return memory.get();
+          }};
+}
+
+Scenario make_server_faults_scenario(const ExperimentOptions& /*options*/) {
+  return {{.parameters = {.lease_seconds = kRandomFaultLeaseSeconds}}, [](Experiment& experiment) {
+            require_coverage(experiment.is_remote(), "it needs --transport tcp");
+            std::mutex restart_mutex;
+            run_in_parallel(kInjectorCount + 1, [&](int index) {
+              Injector injector(experiment, index, restart_mutex);
+              if (index == kInjectorCount) return injector.inject_server_faults();
+              injector.inject_faults([&] { return experiment.has_time_left(); });
+            });
+            return fmt::format("killed and paused each of {} servers",
+                               experiment.get_options().server_count);
           }};
 }
 

@@ -25,6 +25,8 @@ Scenario make_kill_after_return_scenario(const ExperimentOptions& options);
 Scenario make_exhaustion_scenario(const ExperimentOptions& options, const std::string& resource);
 // Kills, pauses and restarts random hosts, and watches the memory of daemons that survive.
 Scenario make_random_faults_scenario(const ExperimentOptions& options);
+// Injects the same faults while each memory server in turn is killed and paused.
+Scenario make_server_faults_scenario(const ExperimentOptions& options);
 // Injects the same faults while the data heap is held full.
 Scenario make_full_pool_faults_scenario(const ExperimentOptions& options);
 
