@@ -54,6 +54,8 @@ Snapshot::Source Snapshot::add_record(Source slot, Heap heap, bool is_whole_unit
 
 void Snapshot::add_dependent_bytes(Source source, const Dependency& dependency, size_t max_size,
                                    Source guard) {
+  // Member 0 would send bytes of another stripe, which the striped pool then discards.
+  if (layout_.is_striped()) return;
   add_dependent_step(Role::kBytes, source, dependency, {}, max_size);
   steps_.back().guard = guard;
 }
