@@ -49,6 +49,12 @@ TEST_P(StripedClusterTest, FenceRevokesTheHostOnEveryServer) {
   }
 }
 
+TEST(StripedMountHelperTest, PassesTheListOfServersAsOneArgument) {
+  EXPECT_THAT(run_shell_checked(R"("$1" tcp://a.invalid:1,b.invalid:2 /mnt/pool -f -o ro,nofail)",
+                                {get_source_directory() / "packaging/mount.poolfs"}),
+              HasSubstr("'mount' 'tcp://a.invalid:1,b.invalid:2' '/mnt/pool' '--read-only'"));
+}
+
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(StripedClusterTest, std::vector<MountTransports>(1, {"tcp"}));
 
 TEST(StripedMkfsTest, MemberIsCreatedFromTheServerOfMemberZero) {
