@@ -31,7 +31,7 @@ size_t estimate_transfer_size(std::span<const PoolOperation> batch) {
 
 }  // namespace
 
-// Batches that travel in one request. The first member to find it due sends it.
+// Batches that travel in one request. The thread of the first one sends it.
 struct BatchCoalescer::Group {
   explicit Group(uint64_t member_epoch) : epoch(member_epoch) {}
 
@@ -40,7 +40,7 @@ struct BatchCoalescer::Group {
   size_t batch_count = 0;
   size_t transfer_size = 0;
   std::stop_source stop_source;
-  std::condition_variable_any send_time_changed;  // Only the first member waits here.
+  std::condition_variable_any send_time_changed;
   std::promise<RequestOutcome> promise;
   std::shared_future<RequestOutcome> outcome = promise.get_future();
 };
@@ -56,7 +56,6 @@ RequestOutcome BatchCoalescer::execute_batch(std::span<PoolOperation> batch, uin
     return execute_request_(batch, epoch, stop_token);
   }
   window_.record_arrival(batch_count_++);
-  if (expected_batch_count_ > 0) --expected_batch_count_;
   if (!next_group_) {
     if (get_next_send_time() <= Clock::now()) {
       return send_request(lock, batch, 1, epoch, stop_token);
@@ -70,11 +69,10 @@ RequestOutcome BatchCoalescer::execute_batch(std::span<PoolOperation> batch, uin
 BatchCoalescer::Clock::time_point BatchCoalescer::get_next_send_time() const {
   const std::optional<size_t> limit = window_.get_request_limit();
   if (!limit) return {};
-  const auto gather_time = expected_batch_count_ > 0 ? gather_deadline_ : Clock::time_point{};
-  if (send_times_.size() < *limit) return gather_time;
+  if (send_times_.size() < *limit) return gather_deadline_;
   const auto stall_time = std::min<Clock::duration>(
       kRoundTripsPerStall * window_.get_recent_round_trip(), kMaxStallTime);
-  return std::max(gather_time, send_times_[send_times_.size() - *limit] + stall_time);
+  return std::max(gather_deadline_, send_times_[send_times_.size() - *limit] + stall_time);
 }
 
 RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperation> batch,
@@ -86,7 +84,11 @@ RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperat
   group->operations.insert(group->operations.end(), batch.begin(), batch.end());
 
   const std::stop_callback forwarder(stop_token, [&] { group->stop_source.request_stop(); });
-  send_group_when_due(lock, *group, is_first_member);
+  if (is_first_member) {
+    group->promise.set_value(send_group_when_due(lock, *group));
+  } else {
+    lock.unlock();
+  }
   const RequestOutcome& outcome = group->outcome.get();
   if (!outcome.result) {
     const int code = stop_token.stop_requested() ? EINTR : ECONNRESET;
@@ -96,29 +98,21 @@ RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperat
   return {find_failed_index(batch)};
 }
 
-void BatchCoalescer::send_group_when_due(Lock& lock, Group& group, bool is_first_member) {
+RequestOutcome BatchCoalescer::send_group_when_due(Lock& lock, Group& group) {
   const std::stop_token stop_token = group.stop_source.get_token();
-  while (next_group_.get() == &group) {
-    const Clock::time_point send_time = get_next_send_time();
-    if (send_time <= Clock::now() || stop_token.stop_requested()) {
-      next_group_.reset();
-      group.promise.set_value(
-          send_request(lock, group.operations, group.batch_count, group.epoch, stop_token));
-      group.send_time_changed.notify_one();
-      return;
-    }
-    if (!is_first_member) break;
-    group.send_time_changed.wait_until(lock, stop_token, send_time, [&] {
-      return next_group_.get() != &group || get_next_send_time() < send_time;
-    });
+  for (auto send_time = get_next_send_time();
+       send_time > Clock::now() && !stop_token.stop_requested(); send_time = get_next_send_time()) {
+    group.send_time_changed.wait_until(lock, stop_token, send_time,
+                                       [&] { return get_next_send_time() < send_time; });
   }
-  lock.unlock();
+  next_group_.reset();
+  return send_request(lock, group.operations, group.batch_count, group.epoch, stop_token);
 }
 
 RequestOutcome BatchCoalescer::send_request(Lock& lock, std::span<PoolOperation> operations,
                                             size_t batch_count, uint64_t epoch,
                                             const std::stop_token& stop_token) {
-  const Clock::time_point send_time = send_times_.emplace_back(Clock::now());
+  const Clock::time_point send_time = last_send_time_ = send_times_.emplace_back(Clock::now());
   lock.unlock();
   RequestOutcome outcome = execute_request_(operations, epoch, stop_token);
   const Clock::time_point end_time = Clock::now();
@@ -127,14 +121,12 @@ RequestOutcome BatchCoalescer::send_request(Lock& lock, std::span<PoolOperation>
   send_times_.erase(std::ranges::lower_bound(send_times_, send_time));
   batch_count_ -= batch_count;
   if (outcome.result) window_.record_round_trip(send_time, end_time);
-  // A pending deadline stays, or frequent replies could postpone the next request indefinitely.
-  if (expected_batch_count_ == 0 || gather_deadline_ <= end_time) {
-    expected_batch_count_ = 0;
-    gather_deadline_ = end_time + std::min<Clock::duration>(
-                                      window_.get_recent_round_trip() / kGatherDelaysPerRoundTrip,
-                                      kMaxGatherDelay);
+  // Only the first reply after a request sets the deadline, so that later ones cannot postpone it.
+  if (gather_deadline_ <= last_send_time_) {
+    gather_deadline_ =
+        end_time + std::min<Clock::duration>((end_time - send_time) / kGatherDelaysPerRoundTrip,
+                                             kMaxGatherDelay);
   }
-  expected_batch_count_ += batch_count;
   if (next_group_) next_group_->send_time_changed.notify_one();
   lock.unlock();
   return outcome;

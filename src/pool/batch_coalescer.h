@@ -44,7 +44,7 @@ class BatchCoalescer {
   // These three take `lock` locked, and leave it unlocked.
   RequestOutcome execute_in_group(Lock& lock, std::span<PoolOperation> batch,
                                   const std::stop_token& stop_token);
-  void send_group_when_due(Lock& lock, Group& group, bool is_first_member);
+  RequestOutcome send_group_when_due(Lock& lock, Group& group);
   RequestOutcome send_request(Lock& lock, std::span<PoolOperation> operations, size_t batch_count,
                               uint64_t epoch, const std::stop_token& stop_token);
 
@@ -54,10 +54,10 @@ class BatchCoalescer {
   CongestionWindow window_;
   std::vector<Clock::time_point> send_times_;  // Of the requests in flight, in ascending order.
   size_t batch_count_ = 0;                     // In flight or in `next_group_`.
+  Clock::time_point last_send_time_{};
   std::shared_ptr<Group> next_group_;
   // The threads that the last reply woke usually send again at once. The next request waits for
   // them until `gather_deadline_`, since each would otherwise wait for a whole round trip.
-  size_t expected_batch_count_ = 0;
   Clock::time_point gather_deadline_{};
 };
 
