@@ -24,6 +24,9 @@ struct FileSystemOptions {
   bool updates_access_time = true;
   // Bounds the cache of base image bytes on a host that uses a memory server.
   size_t image_cache_size = size_t{256} << 20;
+  // Bounds what such a host fetches ahead of the sequential readers of immutable files. Each MiB
+  // that is in use has a thread.
+  size_t read_ahead_size = size_t{32} << 20;
   // When false, the program calls run_maintenance() itself, about every 100 ms.
   bool has_maintenance_thread = true;
   // Replaces the clocks, randomness and process liveness, for simulation. Not owned.

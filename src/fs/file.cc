@@ -30,6 +30,33 @@ Result<VersionChange> store_changed_inode(Context& context, Inode& inode) {
   return VersionChange{old_version, inode.content_version};
 }
 
+Result<size_t> read_part(OpenFile& file, const Caller& caller, uint64_t offset,
+                         std::span<std::byte> buffer) {
+  return file.volume.run(caller, Access::kRead, [&](Context& context) -> Result<size_t> {
+    const Inode inode = TRY(load_open_file(context, file));
+    refresh_times(context, inode);
+    const size_t count = TRY(read_data(context, inode, offset, buffer));
+    if (!file.has_no_access_time) note_read(context, inode);
+    return count;
+  });
+}
+
+Result<size_t> read_immutable_part(OpenFile& file, const Caller& caller, uint64_t offset,
+                                   std::span<std::byte> buffer) {
+  std::call_once(file.read_ahead_creation, [&file] {
+    file.read_ahead = std::make_unique<ReadAhead>(
+        file.attributes.size, file.volume.get_read_ahead_budget(),
+        [&file](uint64_t chunk_offset, std::span<std::byte> chunk, const std::stop_token& token) {
+          return read_part(file, {.stop_token = token}, chunk_offset, chunk);
+        });
+  });
+  const size_t count = TRY(file.read_ahead->read_prefix(offset, buffer, caller.stop_token));
+  const uint64_t end = offset + count;
+  // A read of an empty file still sets its access time.
+  if (end > 0 && (count == buffer.size() || end >= file.attributes.size)) return count;
+  return count + TRY(read_part(file, caller, end, buffer.subspan(count)));
+}
+
 // Appends if there is no `offset`.
 Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<uint64_t> offset,
                           std::span<const std::byte> data, std::optional<uint64_t> required_size) {
@@ -92,21 +119,17 @@ void File::track_content_version(std::atomic<uint64_t>& version) {
 
 Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::byte> buffer) {
   if (!state_->is_readable()) return make_error(EBADF);
-  if (state_->attributes.is_immutable && state_->lock_incarnation == 0 &&
-      state_->volume.is_remote()) {
+  // The read of a handle with locks must check that they are intact.
+  const bool can_use_copies = state_->attributes.is_immutable && state_->lock_incarnation == 0 &&
+                              state_->volume.is_remote();
+  if (can_use_copies) {
     ContentCache& cache = state_->volume.get_content_cache();
     if (const auto count = cache.read_content(state_->get_inode_number(), offset, buffer))
       return *count;
   }
   return transfer_in_parts(buffer.size(), [&](size_t start, size_t size) {
-    return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<size_t> {
-      const Inode inode = TRY(load_open_file(context, *state_));
-      refresh_times(context, inode);
-      const size_t count =
-          TRY(read_data(context, inode, offset + start, buffer.subspan(start, size)));
-      if (!state_->has_no_access_time) note_read(context, inode);
-      return count;
-    });
+    const auto read = can_use_copies ? read_immutable_part : read_part;
+    return read(*state_, caller, offset + start, buffer.subspan(start, size));
   });
 }
 

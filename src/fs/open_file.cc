@@ -47,6 +47,7 @@ Result<Inode> load_mutable_file(Context& context, OpenFile& file) {
 void File::defer_release() { state_->is_release_deferred = state_->volume.is_remote(); }
 
 OpenFile::~OpenFile() {
+  read_ahead.reset();
   if (lock_incarnation != 0) {
     if (const auto result = release_handle_locks(*this); !result) {
       spdlog::warn("cannot release the locks of inode {}: {}", to_integer(get_inode_number()),

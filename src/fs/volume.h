@@ -6,6 +6,7 @@
 #include "fs/content_cache.h"
 #include "fs/orphan_queue.h"
 #include "fs/pending_accesses.h"
+#include "fs/read_ahead.h"
 #include "fs/snapshot_cache.h"
 #include "fs/space_search.h"
 #include "host/hazards.h"
@@ -77,6 +78,7 @@ class Volume {
   PoolClock& get_clock() { return clock_; }
   HazardTable& get_hazards() { return hazards_; }
   ContentCache& get_content_cache() { return content_cache_; }
+  ReadAhead::Budget& get_read_ahead_budget() { return read_ahead_budget_; }
   OrphanQueue& get_orphans() { return orphans_; }
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
   SnapshotCache& get_snapshot_cache() { return snapshot_cache_; }
@@ -211,6 +213,7 @@ class Volume {
   WorkerPool workers_;
   HazardTable hazards_;
   ContentCache content_cache_;
+  ReadAhead::Budget read_ahead_budget_{options_.read_ahead_size / ReadAhead::kChunkSize};
   OrphanQueue orphans_;
   PendingAccesses pending_accesses_;
   SnapshotCache snapshot_cache_;

@@ -68,7 +68,7 @@ RequestOutcome BatchCoalescer::execute_batch(std::span<PoolOperation> batch, uin
 
 BatchCoalescer::Clock::time_point BatchCoalescer::get_next_send_time() const {
   const std::optional<size_t> limit = window_.get_request_limit();
-  if (!limit) return {};
+  if (!limit || send_times_.size() + 1 < *limit) return {};
   if (send_times_.size() < *limit) return gather_deadline_;
   const auto stall_time = std::min<Clock::duration>(
       kRoundTripsPerStall * window_.get_recent_round_trip(), kMaxStallTime);

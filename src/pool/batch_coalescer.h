@@ -56,8 +56,9 @@ class BatchCoalescer {
   size_t batch_count_ = 0;                     // In flight or in `next_group_`.
   Clock::time_point last_send_time_{};
   std::shared_ptr<Group> next_group_;
-  // The threads that the last reply woke usually send again at once. The next request waits for
-  // them until `gather_deadline_`, since each would otherwise wait for a whole round trip.
+  // The threads that the last reply woke usually send again at once. A request that fills the
+  // window waits for them until `gather_deadline_`, since each would otherwise wait for a whole
+  // round trip.
   Clock::time_point gather_deadline_{};
 };
 

@@ -57,6 +57,11 @@ void prepare_growth(ByteBuffer& buffer, size_t size) {
 
 }  // namespace
 
+void resize_buffer(ByteBuffer& buffer, size_t size) {
+  prepare_growth(buffer, size);
+  buffer.resize(size);
+}
+
 void append_to_buffer(ByteBuffer& buffer, std::span<const std::byte> bytes) {
   prepare_growth(buffer, buffer.size() + bytes.size());
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
@@ -74,8 +79,7 @@ void FrameWriter::append_varint(uint64_t value) {
 }
 
 std::span<std::byte> FrameWriter::append_space(size_t size) {
-  prepare_growth(buffer_, buffer_.size() + size);
-  buffer_.resize(buffer_.size() + size);
+  resize_buffer(buffer_, buffer_.size() + size);
   return std::span(buffer_).last(size);
 }
 

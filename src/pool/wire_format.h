@@ -107,6 +107,8 @@ Result<T> decode_message(FrameType expected_type, const Frame& frame) {
   return message;
 }
 
+// These two take a large buffer from a cache of the process, to which release_buffer() returns it.
+void resize_buffer(ByteBuffer& buffer, size_t size);
 void append_to_buffer(ByteBuffer& buffer, std::span<const std::byte> bytes);
 // Empties `buffer`, and gives up its memory if a large frame made it grow.
 void release_buffer(ByteBuffer& buffer);

@@ -86,6 +86,7 @@ Result<void> Cluster::join_host(Host& host) {
   simulator_.trace_event("JOIN");
   host.file_system = TRY(FileSystem::join(host.process.get_pool(), {.updates_access_time = false,
                                                                     .image_cache_size = 0,
+                                                                    .read_ahead_size = 0,
                                                                     .has_maintenance_thread = false,
                                                                     .environment = &host.process}));
   return {};
