@@ -15,7 +15,7 @@ buildCache {
   remote(HttpBuildCache) { url = '${urls[$1]}/gradle/'; push = true }
 }
 SETTINGS
-  GRADLE_USER_HOME=$PWD.home gradle --offline --no-daemon --build-cache compileJava &>log ||
+  GRADLE_USER_HOME=$PWD.home gradle --no-daemon --build-cache compileJava &>log ||
     exit_with_error "$(<log)"
   if grep -i 'remote build cache' log; then exit_with_error "cache warning"; fi
 }
