@@ -18,7 +18,7 @@ namespace {
 
 using testing::AnyOf;
 
-// Maps each name of the directory "d" to its mode, link count and a digest of its content.
+// Maps each name of the directory "d" to some of its attributes and a digest of its content.
 using DirectoryState = std::map<std::string, std::string>;
 
 // Applied twice, each of these fails or leaves another state.
@@ -27,6 +27,7 @@ struct Operation {
   Result<void> (*run)(const TestHost& host);
   // If set, the pool is striped, and this member is the fixture's server behind the proxy.
   std::optional<uint32_t> member_index{};
+  bool is_in_cache_tree = false;
 };
 
 template <typename T>
@@ -51,6 +52,26 @@ const std::array kOperations{
     Operation{"Link",
               [](const TestHost& host) { return discard_value(host.link("d/a", "d/new")); }},
     Operation{"Unlink", [](const TestHost& host) { return host.unlink("d/a"); }},
+};
+
+// These are idempotent, except for the rename. expect_consistent_pool() finds a leak.
+const std::array kCacheTreeOperations{
+    Operation{"CreateCacheTree", [](const TestHost& host) { return host.create_cache_tree("d"); }},
+    Operation{.name = "RenameInCacheTree", .run = kOperations[2].run, .is_in_cache_tree = true},
+    Operation{.name = "PublishFile",
+              .run = [](const TestHost& host) -> Result<void> {
+                const std::string content = generate_content(3, 5000);
+                return discard_value(host->publish_file({}, TRY(host.find_inode("d")), "a", 0644,
+                                                        std::as_bytes(std::span(content))));
+              },
+              .is_in_cache_tree = true},
+    Operation{.name = "PublishUnnamedFile",
+              .run = [](const TestHost& host) -> Result<void> {
+                const InodeNumber directory = TRY(host.find_inode("d"));
+                File file = TRY(host->create_unnamed_file({}, directory, 0644));
+                return discard_value(file.publish({}, directory, "a"));
+              },
+              .is_in_cache_tree = true},
 };
 
 // Writes to every member of a striped pool.
@@ -87,8 +108,16 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     return members_ ? members_->make_url(GetParam().member_index.value(), server_url) : server_url;
   }
 
+  bool is_cache_tree() { return REQUIRE(observer_.get_attributes("d")).cache_tree != 0; }
+
   void reset_directory() {
     REQUIRE(observer_.clear_directory("d"));
+    if (GetParam().is_in_cache_tree) {
+      REQUIRE(observer_.create_cache_tree("d"));
+    } else if (is_cache_tree()) {
+      REQUIRE(observer_.remove_directory("d"));
+      REQUIRE(observer_.make_directory("d"));
+    }
     REQUIRE(observer_->reclaim_space());
     REQUIRE(observer_.write_file("d/a", generate_content(1, 5000)));
     REQUIRE(observer_.write_file("d/b", generate_content(2, 100)));
@@ -100,7 +129,8 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     if (get_errno(file) == ENOENT) return {};
     const Attributes attributes =
         REQUIRE(observer_->get_attributes({}, file.value().get_initial_attributes().inode));
-    return fmt::format("{:o} {} {:x}", attributes.mode, attributes.link_count,
+    return fmt::format("{:o} {} {} {:x}", attributes.mode, attributes.link_count,
+                       attributes.is_immutable,
                        std::hash<std::string>()(REQUIRE(read_to_end(*file))));
   }
 
@@ -110,6 +140,7 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     for (const std::string& name : REQUIRE(observer_.list_names("d"))) {
       state[name] = describe_file(name);
     }
+    if (is_cache_tree()) state["."] = "cache tree";
     return state;
   }
 
@@ -250,6 +281,9 @@ TEST_P(BrokenCommitTest, PrefixOfAKilledHost) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, BrokenCommitTest, testing::ValuesIn(kOperations),
+                         testing::PrintToStringParamName());
+
+INSTANTIATE_TEST_SUITE_P(CacheTree, BrokenCommitTest, testing::ValuesIn(kCacheTreeOperations),
                          testing::PrintToStringParamName());
 
 INSTANTIATE_TEST_SUITE_P(Striped, BrokenCommitTest,

@@ -95,6 +95,8 @@ std::map<std::string, Operation> list_single_operations(const ScenarioTree& tree
       {"RenameBaseDirectory", make_rename(kRootInode, "n1", second, "n3")},
       {"Exchange", make_rename(first, "n2", second, "n0", RenameMode::kExchange)},
       {"Pin", make_operation(kPin, first)},
+      {"CreateCacheTree", make_cache_tree_creation(tree)},
+      {"CreateUnnamedFile", make_operation(kCreateUnnamedFile, first)},
       {"Lookup", make_operation(kLookup, first, "n1")},
       {"List", make_operation(kList, first)},
       {"Write", make_transfer(kWrite, handle, 50, kLargePayload)},
@@ -112,6 +114,38 @@ std::map<std::string, Operation> list_single_operations(const ScenarioTree& tree
   };
 }
 
+// The empty directory becomes a cache tree before `make_action` is called.
+Scenario::Preparation prepare_cache_tree(const std::function<Operation(Scenario&)>& make_action) {
+  return [make_action](Scenario& scenario) {
+    scenario.execute_checked(scenario.victim,
+                             make_operation(kCreateCacheTree, scenario.empty_directory));
+    return scenario.make_victim_action(make_action(scenario));
+  };
+}
+
+std::vector<CrashCase> list_cache_tree_cases() {
+  return {
+      {"RenameIntoCacheTree", prepare_cache_tree([](Scenario& scenario) {
+         return make_rename(scenario.first_directory, "n0", scenario.empty_directory, "n0");
+       })},
+      {"RemoveCacheTree", prepare_cache_tree([](Scenario& scenario) {
+         return make_operation(kRemoveDirectory, scenario.first_directory, "n2");
+       })},
+      {"PublishFile", prepare_cache_tree([](Scenario& scenario) {
+         return Operation{.kind = kPublishFile,
+                          .inode = scenario.empty_directory,
+                          .name = "n0",
+                          .payload = kLargePayload};
+       })},
+      {"PublishHandle", prepare_cache_tree([](Scenario& scenario) {
+         scenario.execute_checked(scenario.victim,
+                                  make_operation(kPublishFile, scenario.empty_directory, "n0"));
+         return make_publication(scenario.create_unnamed_file(scenario.victim),
+                                 scenario.empty_directory, "n0");
+       })},
+  };
+}
+
 std::vector<CrashCase> list_crash_cases() {
   std::vector<CrashCase> cases = {{"OpenOrphan", prepare_orphan_open},
                                   {"WriteBaseFile", prepare_base_write},
@@ -124,6 +158,7 @@ std::vector<CrashCase> list_crash_cases() {
                            list_single_operations(scenario).at(name));
                      }});
   }
+  std::ranges::move(list_cache_tree_cases(), std::back_inserter(cases));
   return cases;
 }
 
@@ -135,8 +170,9 @@ void run_conflicting_operations(Scenario& scenario) {
   if (scenario.first_action_index < first_own_index) {
     Operation operation = history[scenario.first_action_index].operation;
     if (operation.handle != kNoHandle) {
-      operation.handle =
-          scenario.execute_checked(client, make_operation(kOpen, operation.inode)).id;
+      Operation open = make_operation(kOpen, operation.inode);
+      if (operation.kind == kPublishHandle) open.flags = O_RDONLY;
+      operation.handle = scenario.execute_checked(client, open).id;
     }
     if (operation.kind < kExpireHost) client.execute(operation);
   }

@@ -406,6 +406,77 @@ TEST_P(RaceTest, ListingAndRepeatedChanges) {
   }
 }
 
+TEST_P(RaceTest, MkdirAndCacheTreeCreation) {
+  const auto make_mkdir = [](Scenario& scenario) {
+    return make_operation(kMakeDirectory, scenario.empty_directory, "n3");
+  };
+  explore_directory_race(make_mkdir, make_cache_tree_creation);
+  explore_directory_race(make_cache_tree_creation, make_mkdir);
+}
+
+TEST_P(RaceTest, RenameAndCacheTreeCreation) {
+  for (const char* name : {"n0", "n7"}) {
+    explore_directory_race(
+        [&](Scenario& scenario) {
+          return make_rename(kRootInode, name, scenario.empty_directory, "n3");
+        },
+        make_cache_tree_creation);
+  }
+}
+
+// The directory moves from one that the creation has not listed into one that it has.
+TEST_P(RaceTest, CacheTreeCreationAndMoveBehindIt) {
+  explore_race(
+      [](Scenario& scenario) {
+        scenario.execute_checked(scenario.victim,
+                                 make_operation(kMakeDirectory, scenario.empty_directory, "n3"));
+        return scenario.make_victim_action(make_cache_tree_creation(scenario));
+      },
+      [](Scenario& scenario) {
+        scenario.survivor.execute(
+            make_rename(scenario.empty_directory, "n3", scenario.first_directory, "n3"));
+      });
+}
+
+TEST_P(RaceTest, ChangeOfContentAndRenameIntoCacheTree) {
+  for (const OperationKind kind : {kWrite, kPunchHole, kAllocate, kSetAttributes, kOpen}) {
+    explore_race(
+        [&](Scenario& scenario) {
+          scenario.execute_checked(scenario.survivor, make_cache_tree_creation(scenario));
+          return scenario.make_victim_action(
+              {.kind = kind,
+               .inode = scenario.file,
+               .handle = kind == kOpen ? kNoHandle : scenario.file_handle,
+               .flags = O_RDWR | O_TRUNC,
+               .offset = Scenario::kFileSize - 50,
+               .payload = Scenario::kSmallPayload,
+               .update = {.size = 50}});
+        },
+        [](Scenario& scenario) {
+          scenario.execute_checked(scenario.survivor, make_rename(scenario.first_directory, "n0",
+                                                                  scenario.first_directory, "n3"));
+        });
+  }
+}
+
+// The host of the unnamed file has expired, and publishes it while the other one reclaims it.
+TEST_P(RaceTest, ReclamationAndPublication) {
+  OperationId handle = kNoHandle;
+  std::set<int> errors;
+  explore_race(
+      [&](Scenario& scenario) {
+        handle = scenario.create_unnamed_file(scenario.survivor);
+        scenario.cluster.expire_other_hosts(scenario.victim_host);
+        return [&] { scenario.cluster.reclaim_space(scenario.victim_host); };
+      },
+      [&](Scenario& scenario) {
+        errors.insert(
+            scenario.survivor.execute(make_publication(handle, scenario.first_directory, "n3"))
+                .outcome.error);
+      });
+  EXPECT_EQ(errors, (std::set{0, ESTALE})) << "each host must win at some access";
+}
+
 INSTANTIATE_TEST_SUITE_P(Simulation, RaceTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Remote" : "Mapped"; });
 

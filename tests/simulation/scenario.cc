@@ -91,6 +91,13 @@ const HistoryEntry& Scenario::execute_checked(Client& client, Operation operatio
   return entry;
 }
 
+OperationId Scenario::create_unnamed_file(Client& client) {
+  const OperationId handle =
+      execute_checked(client, make_operation(kCreateUnnamedFile, first_directory)).id;
+  execute_checked(client, make_transfer(kAppend, handle, 0, kSmallPayload));
+  return handle;
+}
+
 Scenario::Action Scenario::make_victim_action(Operation operation) {
   return [this, operation = std::move(operation)] { victim.execute(operation); };
 }
@@ -114,6 +121,21 @@ Operation make_rename(InodeNumber source_parent, std::string source_name, InodeN
           .target_parent = target_parent,
           .target_name = std::move(target_name),
           .rename_mode = mode};
+}
+
+Operation make_cache_tree_creation(const ScenarioTree& tree) {
+  return {.kind = kCreateCacheTree,
+          .inode = tree.first_directory,
+          .subdirectories = {{tree.first_directory, "n2"},
+                             {tree.first_directory, "n3"},
+                             {tree.empty_directory, "n3"}}};
+}
+
+Operation make_publication(OperationId handle, InodeNumber parent, std::string name) {
+  return {.kind = kPublishHandle,
+          .target_parent = parent,
+          .target_name = std::move(name),
+          .handle = handle};
 }
 
 Operation make_update(InodeNumber inode, const AttributeUpdate& update) {

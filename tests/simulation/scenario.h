@@ -38,6 +38,8 @@ class Scenario : public ScenarioTree {
 
   // Reports a failure unless the operation succeeds.
   const HistoryEntry& execute_checked(Client& client, Operation operation);
+  // Returns the handle of an unnamed file with content.
+  OperationId create_unnamed_file(Client& client);
   Action make_victim_action(Operation operation);
 
   Cluster cluster;
@@ -55,6 +57,9 @@ Operation make_operation(OperationKind kind, InodeNumber inode, std::string name
 Operation make_create(InodeNumber parent, std::string name);
 Operation make_rename(InodeNumber source_parent, std::string source_name, InodeNumber target_parent,
                       std::string target_name, RenameMode mode = RenameMode::kReplace);
+// For /n6. Besides n2, it may get the directories n3 and n2/n3 meanwhile.
+Operation make_cache_tree_creation(const ScenarioTree& tree);
+Operation make_publication(OperationId handle, InodeNumber parent, std::string name);
 Operation make_update(InodeNumber inode, const AttributeUpdate& update);
 Operation make_transfer(OperationKind kind, OperationId handle, uint64_t offset, Payload payload);
 Operation make_exclusive_lock(OperationId handle);

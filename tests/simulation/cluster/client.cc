@@ -22,6 +22,11 @@ const HistoryEntry& Client::execute(Operation operation) {
   const bool uses_handle = operation.handle != kNoHandle;
   if (uses_handle) operation.inode = handles_.at(operation.handle).get_initial_attributes().inode;
   HistoryEntry& entry = cluster_.record_call(host_, std::move(operation));
+  std::vector<HistoryEntry*> steps;
+  for (const auto& [parent, name] : entry.operation.subdirectories) {
+    steps.push_back(
+        &cluster_.record_call(host_, {.kind = kInheritCacheTree, .inode = parent, .name = name}));
+  }
   const uint64_t initial_access_count = host_.process.get_access_count();
   const Caller caller = make_caller(entry.operation);
   Outcome outcome;
@@ -30,6 +35,7 @@ const HistoryEntry& Client::execute(Operation operation) {
   max_access_count_ =
       std::max(max_access_count_, host_.process.get_access_count() - initial_access_count);
   if (!result) outcome = {.error = result.error().code, .error_message = result.error().message};
+  for (HistoryEntry* step : steps) cluster_.record_return(host_, *step, outcome);
   cluster_.record_return(host_, entry, std::move(outcome));
   return entry;
 }
@@ -95,6 +101,18 @@ Result<void> Client::call_file_system(const Caller& caller, const HistoryEntry& 
       return {};
     case kUnlink:
       return file_system.unlink(caller, inode, name, operation.condition);
+    case kCreateUnnamedFile:
+      keep_handle(entry.id, TRY(file_system.create_unnamed_file(caller, inode, operation.mode)),
+                  outcome);
+      return {};
+    case kPublishFile:
+      outcome.attributes = {
+          .inode = TRY(file_system.publish_file(caller, inode, name, operation.mode,
+                                                get_payload_bytes(operation.payload))),
+          .mode = S_IFREG};
+      return {};
+    case kCreateCacheTree:
+      return file_system.create_cache_tree(caller, inode);
     case kPin:
       return file_system.pin_directory(caller, inode);
     case kRemoveDirectory:
@@ -127,6 +145,9 @@ Result<void> Client::call_file(const Caller& caller, const Operation& operation,
       return file.allocate(caller, 0, operation.offset, operation.payload.length);
     case kSetAttributes:
       outcome.attributes = TRY(file.set_attributes(caller, operation.update));
+      return {};
+    case kPublishHandle:
+      TRY(file.publish(caller, operation.target_parent, operation.target_name));
       return {};
     case kSetLock:
       return file.set_lock(

@@ -27,7 +27,7 @@ void KnownTree::learn_outcome(const HistoryEntry& entry) {
     bind_name(operation.target_parent, operation.target_name, source);
     if (operation.rename_mode == RenameMode::kExchange)
       bind_name(operation.inode, operation.name, target);
-  } else if (operation.kind == OperationKind::kLink) {
+  } else if (!operation.target_name.empty()) {
     bind_name(operation.target_parent, operation.target_name, operation.inode);
   } else if (!operation.name.empty()) {
     bind_name(operation.inode, operation.name, outcome.attributes.inode);

@@ -33,14 +33,25 @@ const std::vector<std::vector<OperationKind>> kFocusedMixes = {
     {kSetLock, kSetLock, kSetLock, kWrite, kWrite, kRead, kOpen},
 };
 
+// With cache trees, one of these is added to the other kinds.
+const std::vector<std::vector<OperationKind>> kCacheTreeMixes = {
+    {kRename, kRename, kOpenAt, kOpenAt, kWrite, kSetAttributes, kUnlink},
+    {kCreateUnnamedFile, kCreateUnnamedFile, kAppend, kPublishHandle, kPublishHandle, kOpen},
+    {kPublishFile, kPublishFile, kCreateUnnamedFile, kPublishHandle},
+};
+
+bool opens_handle(OperationKind kind) {
+  return kind == kOpen || kind == kOpenAt || kind == kCreateUnnamedFile;
+}
+
 bool needs_handle(OperationKind kind) {
   return kind == kRead || kind == kClose || kind == kWrite || kind == kAppend ||
-         kind == kPunchHole || kind == kAllocate || kind == kSetLock;
+         kind == kPunchHole || kind == kAllocate || kind == kSetLock || kind == kPublishHandle;
 }
 
 }  // namespace
 
-Workload::Workload(Cluster& cluster)
+Workload::Workload(Cluster& cluster, bool uses_cache_trees)
     : cluster_(cluster),
       random_(cluster.get_random().generate()),
       name_count_(random_.choose_value<size_t>({2, 2, 3, 3, 4, 6, 16, kTestNameCount})),
@@ -48,9 +59,11 @@ Workload::Workload(Cluster& cluster)
       max_file_offset_(random_.choose_value<uint64_t>({1, 3, 12, 64}) * kBlockSize),
       uses_permissions_(random_.is_one_in(2)),
       uses_whole_blocks_(random_.is_one_in(4)),
-      interrupt_period_(random_.choose_value({0, 0, 0, 4})) {
+      interrupt_period_(random_.choose_value({0, 0, 0, 4})),
+      uses_cache_trees_(uses_cache_trees) {
+  if (uses_cache_trees_) weighted_kinds_ = random_.choose_element(kCacheTreeMixes);
   if (random_.is_one_in(2)) {
-    weighted_kinds_ = random_.choose_element(kFocusedMixes);
+    std::ranges::copy(random_.choose_element(kFocusedMixes), std::back_inserter(weighted_kinds_));
     name_count_ = random_.choose_value({2, 3, 4});
     return;
   }
@@ -65,12 +78,21 @@ Workload::Workload(Cluster& cluster)
 }
 
 void Workload::populate_pool(Client& client, size_t file_count) {
-  execute_operation(client, {.kind = kList, .inode = kRootInode});
+  const HistoryEntry& listing = execute_operation(client, {.kind = kList, .inode = kRootInode});
+  if (uses_cache_trees_ && listing.outcome.error == 0 && listing.outcome.entries.empty() &&
+      random_.is_one_in(2)) {
+    execute_operation(client, {.kind = kCreateCacheTree, .inode = kRootInode});
+  }
   for (uint64_t count = random_.choose_value({0, 1, 2, 3, 6}); count > 0; --count) {
-    execute_operation(client, {.kind = kMakeDirectory,
-                               .inode = tree_.choose_inode(true),
-                               .name = get_test_name(count),
-                               .mode = ACCESSPERMS});
+    const HistoryEntry& entry = execute_operation(client, {.kind = kMakeDirectory,
+                                                           .inode = tree_.choose_inode(true),
+                                                           .name = get_test_name(count),
+                                                           .mode = ACCESSPERMS});
+    // The directory is empty, so the creation is one step. Scripted tests cover the others.
+    if (uses_cache_trees_ && entry.outcome.error == 0 && !random_.is_one_in(4)) {
+      execute_operation(client,
+                        {.kind = kCreateCacheTree, .inode = entry.outcome.attributes.inode});
+    }
   }
   for (size_t index = 0; index < file_count; ++index) {
     const HistoryEntry& entry = execute_operation(client, {.kind = kOpenAt,
@@ -91,7 +113,7 @@ const HistoryEntry& Workload::run_random_operation(Client& client) {
   OperationKind kind = random_.choose_element(weighted_kinds_);
   const size_t handle_count = client.get_handles().size();
   if (needs_handle(kind) && handle_count == 0) kind = kOpenAt;
-  if ((kind == kOpen || kind == kOpenAt) && handle_count == kMaxHandlesPerClient) kind = kClose;
+  if (opens_handle(kind) && handle_count == kMaxHandlesPerClient) kind = kClose;
   const bool uses_handle =
       needs_handle(kind) || (kind == kSetAttributes && handle_count != 0 && random_.is_one_in(2));
   Operation operation =
@@ -121,7 +143,7 @@ KnownTree::Binding Workload::choose_location(bool prefers_existing_name) {
 Operation Workload::generate_operation(OperationKind kind) {
   Operation operation{.kind = kind};
   if (uses_permissions_) operation.uid = random_.generate_below(kUserCount);
-  if (kind == kList) {
+  if (kind == kList || kind == kCreateUnnamedFile) {
     operation.inode = choose_location(false).parent;
   } else if (kind == kGetAttributes || kind == kSetAttributes) {
     operation.inode = choose_subject(random_.is_one_in(2));
@@ -152,7 +174,12 @@ Operation Workload::generate_operation(OperationKind kind) {
     operation.flags = random_.choose_value({O_RDONLY, O_RDWR, O_RDWR | O_CREAT, O_RDWR | O_CREAT,
                                             O_RDWR | O_CREAT | O_EXCL, O_RDWR | O_CREAT | O_TRUNC});
   }
-  if (kind == kOpenAt || kind == kMakeDirectory) operation.mode = generate_mode(kind != kOpenAt);
+  if (kind == kCreateUnnamedFile) operation.flags = O_RDWR;
+  if (kind == kPublishFile) operation.payload = generate_payload();
+  if (kind == kOpenAt || kind == kMakeDirectory || kind == kCreateUnnamedFile ||
+      kind == kPublishFile) {
+    operation.mode = generate_mode(kind == kMakeDirectory);
+  }
   if (kind == kSetAttributes)
     operation.update = generate_update(tree_.is_directory(operation.inode));
   if (operation.update.uid || (operation.update.mode && random_.is_one_in(2))) operation.uid = 0;
@@ -179,6 +206,10 @@ Operation Workload::generate_handle_operation(Client& client, OperationKind kind
   if (kind == kSetLock) {
     operation.lock_type =
         random_.choose_value({LockType::kUnlock, LockType::kShared, LockType::kExclusive});
+  } else if (kind == kPublishHandle) {
+    KnownTree::Binding location = choose_location(random_.is_one_in(2));
+    operation.target_parent = location.parent;
+    operation.target_name = std::move(location.name);
   } else if (kind == kSetAttributes) {
     operation.update.size = generate_offset();
   } else if (kind == kRead && random_.is_one_in(2)) {

@@ -9,7 +9,7 @@ namespace poolfs::simulation {
 // operations and sizes (swarm testing: Groce et al., 2012), so that the few enabled ones collide.
 class Workload {
  public:
-  explicit Workload(Cluster& cluster);
+  Workload(Cluster& cluster, bool uses_cache_trees);
 
   // Creates some directories and `file_count` files, ignoring errors.
   void populate_pool(Client& client, size_t file_count);
@@ -36,6 +36,7 @@ class Workload {
   bool uses_permissions_;
   bool uses_whole_blocks_;
   uint64_t interrupt_period_;
+  bool uses_cache_trees_;
   KnownTree tree_{random_};
   std::vector<const Operation*> operations_in_flight_;
   std::map<InodeNumber, UnlinkCondition> conditions_;

@@ -16,10 +16,34 @@ using enum OperationKind;
 constexpr Timestamp kMaxExplicitTime = 1'000'000'000;
 constexpr size_t kMaxPrintedNameLength = 8;
 
-constexpr std::array kOperationNames = {
-    "lookup", "stat",   "list",       "readlink", "read",    "open",    "open_at", "close",
-    "write",  "append", "punch_hole", "allocate", "setattr", "mkdir",   "symlink", "link",
-    "unlink", "rmdir",  "rename",     "flock",    "pin",     "expired", "revived"};
+constexpr std::array kOperationNames = {"lookup",
+                                        "stat",
+                                        "list",
+                                        "readlink",
+                                        "read",
+                                        "open",
+                                        "open_at",
+                                        "close",
+                                        "write",
+                                        "append",
+                                        "punch_hole",
+                                        "allocate",
+                                        "setattr",
+                                        "mkdir",
+                                        "symlink",
+                                        "link",
+                                        "unlink",
+                                        "rmdir",
+                                        "rename",
+                                        "flock",
+                                        "pin",
+                                        "create_unnamed",
+                                        "publish_handle",
+                                        "publish_file",
+                                        "create_cache_tree",
+                                        "inherit_cache_tree",
+                                        "expired",
+                                        "revived"};
 static_assert(kOperationNames.size() == static_cast<size_t>(kReviveHost) + 1);
 
 std::string format_inode(InodeNumber inode) {
@@ -60,10 +84,11 @@ std::string format_name(std::string_view name) {
 }
 
 std::string format_attributes(const Attributes& attributes) {
-  return fmt::format("inode={} mode={:o} links={} owner={} size={} atime={} mtime={}",
-                     format_inode(attributes.inode), attributes.mode, attributes.link_count,
-                     attributes.uid, attributes.size, format_time(attributes.access_time),
-                     format_time(attributes.modify_time));
+  return fmt::format(
+      "inode={} mode={:o} links={} owner={} size={} atime={} mtime={}{}{}",
+      format_inode(attributes.inode), attributes.mode, attributes.link_count, attributes.uid,
+      attributes.size, format_time(attributes.access_time), format_time(attributes.modify_time),
+      attributes.cache_tree != 0 ? " in_tree" : "", attributes.is_immutable ? " immutable" : "");
 }
 
 std::string format_call(const HistoryEntry& entry) {

@@ -34,6 +34,11 @@ enum class OperationKind : uint8_t {
   kRename,
   kSetLock,
   kPin,  // Atomic only if the parent is pinned, so random workloads leave it out.
+  kCreateUnnamedFile,
+  kPublishHandle,
+  kPublishFile,
+  kCreateCacheTree,   // Its step for the root.
+  kInheritCacheTree,  // Its step for one of Operation::subdirectories.
   // Not calls of the library: the simulator records when a host's hazard slots and locks stop
   // counting, and when they count again.
   kExpireHost,
@@ -68,6 +73,8 @@ struct Operation {
   AttributeUpdate update{};
   std::optional<UnlinkCondition> condition{};
   LockType lock_type = LockType::kUnlock;
+  // For kCreateCacheTree: each parent and name below `inode` that may refer to a directory.
+  std::vector<std::pair<InodeNumber, std::string>> subdirectories{};
   // After this delay, a stop is requested through the caller's token.
   std::optional<std::chrono::nanoseconds> interrupt_delay{};
 };

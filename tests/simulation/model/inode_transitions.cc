@@ -17,15 +17,14 @@ void resize_file(ModelInode& inode, uint64_t size) {
   inode.attributes.modify_time = kTimeNow;
 }
 
-// A write lists its handle's lock, so it must notice a broken one. A read only may.
+}  // namespace
+
 void check_lock_state(Transition& transition, bool is_write) {
   const ModelHandle* handle = transition.state.find_handle(transition.operation.handle);
   if (handle == nullptr) return;
   if (handle->may_lock_be_broken) transition.allow_error(EIO);
   transition.require(!is_write || !handle->is_lock_broken, EIO);
 }
-
-}  // namespace
 
 void add_handle(Transition& transition, const ModelInode& inode) {
   const HistoryEntry& entry = transition.entry;
@@ -39,6 +38,7 @@ void apply_open(Transition& transition, ModelInode& inode) {
   transition.require(!S_ISLNK(inode.attributes.mode), ELOOP);
   transition.require(!is_writable || !S_ISDIR(inode.attributes.mode), EISDIR);
   transition.require(!is_writable || !inode.attributes.is_sealed, EROFS);
+  transition.require(!is_writable || !inode.attributes.is_immutable, EPERM);
   transition.require_access(inode, is_writable ? R_OK | W_OK : R_OK);
   if (!transition.begin_effect()) return;
   if ((flags & O_TRUNC) != 0) resize_file(inode, 0);
@@ -62,6 +62,7 @@ void apply_read(Transition& transition, ModelInode& inode) {
 
 void apply_write(Transition& transition, ModelInode& inode) {
   const Operation& operation = transition.operation;
+  transition.require(!inode.attributes.is_immutable, EPERM);
   check_lock_state(transition, true);
   if (!transition.begin_effect()) return;
   const uint64_t size = inode.attributes.size;
@@ -92,6 +93,7 @@ void apply_set_attributes(Transition& transition, ModelInode& inode) {
   }
   if (update.size) {
     transition.require(S_ISREG(attributes.mode), S_ISDIR(attributes.mode) ? EISDIR : EINVAL);
+    transition.require(!attributes.is_immutable, EPERM);
     if (operation.handle == kNoHandle) transition.require_access(inode, W_OK);
     check_lock_state(transition, true);
   }
@@ -114,6 +116,24 @@ void apply_set_attributes(Transition& transition, ModelInode& inode) {
 void apply_pin(Transition& transition, ModelInode& directory) {
   transition.require(directory.attributes.link_count != 0, ENOENT);
   if (transition.begin_effect()) directory.attributes.is_pinned = true;
+}
+
+void apply_create_cache_tree(Transition& transition, ModelInode& directory) {
+  transition.require(directory.attributes.link_count != 0, ENOENT);
+  uint16_t& tree = directory.attributes.cache_tree;
+  if (!transition.begin_effect() || tree != 0) return;
+  tree = transition.state.get_inode(directory.parent).attributes.cache_tree;
+  if (tree == 0) tree = transition.entry.id + 1;
+}
+
+void apply_inherit_cache_tree(Transition& transition, ModelInode& parent) {
+  // This orders the step after that of its parent.
+  transition.require(parent.attributes.cache_tree != 0 || parent.attributes.link_count == 0,
+                     EAGAIN);
+  const ModelName* name = transition.state.find_name(parent.id, transition.operation.name);
+  if (!transition.begin_effect() || name == nullptr) return;
+  Attributes& child = transition.state.get_inode(name->inode).attributes;
+  if (S_ISDIR(child.mode) && child.cache_tree == 0) child.cache_tree = parent.attributes.cache_tree;
 }
 
 void apply_set_lock(Transition& transition, ModelInode& inode) {

@@ -137,7 +137,8 @@ Result<void> check_linearizability(const ModelState& initial_state,
     if (entry.operation.kind != OperationKind::kSetAttributes) continue;
     entry.overlaps_removal = std::ranges::any_of(history, [&](const HistoryEntry& other) {
       const OperationKind kind = other.operation.kind;
-      return (kind == OperationKind::kUnlink || kind == OperationKind::kRename) &&
+      return (kind == OperationKind::kUnlink || kind == OperationKind::kRename ||
+              kind == OperationKind::kPublishHandle || kind == OperationKind::kPublishFile) &&
              other.call_time < entry.return_time && entry.call_time < other.return_time;
     });
   }

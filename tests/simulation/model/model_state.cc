@@ -97,12 +97,13 @@ uint64_t ModelState::compute_hash() const {
   uint64_t hash = expired_host_mask;
   for (const ModelInode& inode : inodes) {
     const Attributes& attributes = inode.attributes;
-    hash += combine_hashes({inode.id, static_cast<uint64_t>(attributes.inode), attributes.mode,
-                            attributes.uid, attributes.size,
-                            static_cast<uint64_t>(attributes.is_pinned),
-                            static_cast<uint64_t>(attributes.access_time),
-                            static_cast<uint64_t>(attributes.modify_time),
-                            static_cast<uint64_t>(inode.allocation), inode.content.compute_hash()});
+    hash += combine_hashes(
+        {inode.id, static_cast<uint64_t>(attributes.inode), attributes.mode, attributes.uid,
+         attributes.size, static_cast<uint64_t>(attributes.is_pinned),
+         static_cast<uint64_t>(attributes.is_immutable), attributes.cache_tree,
+         static_cast<uint64_t>(inode.is_unnamed), static_cast<uint64_t>(attributes.access_time),
+         static_cast<uint64_t>(attributes.modify_time), static_cast<uint64_t>(inode.allocation),
+         inode.content.compute_hash()});
   }
   for (const ModelName& name : names) {
     hash += combine_hashes({name.parent, std::hash<std::string_view>()(name.name), name.inode});

@@ -47,6 +47,7 @@ struct ModelInode {
   InodeId parent = 0;  // Of a directory.
   Allocation allocation = Allocation::kAllocated;
   FileContent content{};
+  bool is_unnamed = false;  // It has never had a name.
 };
 
 struct ModelName {

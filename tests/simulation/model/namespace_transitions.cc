@@ -69,12 +69,18 @@ void remove_name(ModelState& state, ModelInode& parent, std::string_view name, M
   parent.attributes.modify_time = kTimeNow;
 }
 
-// Returns null unless the inode was created.
-ModelInode* create_inode(Transition& transition, ModelInode& parent, uint32_t mode) {
+// The name that a rename or a publication adds.
+void add_moved_name(ModelState& state, ModelInode& parent, std::string_view name,
+                    ModelInode& child) {
+  add_name(state, parent, name, child);
+  if (is_directory(child)) return;
+  Attributes& attributes = child.attributes;
+  attributes.cache_tree = parent.attributes.cache_tree;
+  attributes.is_immutable |= attributes.cache_tree != 0 && S_ISREG(attributes.mode);
+}
+
+ModelInode& add_inode(Transition& transition, const ModelInode& parent, uint32_t mode) {
   const Operation& operation = transition.operation;
-  transition.require(find_child(transition, parent, operation.name) == nullptr, EEXIST);
-  require_changeable_directory(transition, parent);
-  if (!transition.begin_effect()) return nullptr;
   ModelInode& inode = transition.state.inodes.emplace_back(
       ModelInode{.id = kFirstCreatedInodeId + transition.entry.id,
                  .attributes = {.mode = mode,
@@ -82,11 +88,35 @@ ModelInode* create_inode(Transition& transition, ModelInode& parent, uint32_t mo
                                 .gid = operation.uid,
                                 .size = operation.payload.length,
                                 .access_time = kTimeNow,
-                                .modify_time = kTimeNow}});
+                                .modify_time = kTimeNow,
+                                .cache_tree = parent.attributes.cache_tree}});
   inode.content.write_payload(0, operation.payload);
+  return inode;
+}
+
+// Returns null unless the inode was created.
+ModelInode* create_inode(Transition& transition, ModelInode& parent, uint32_t mode) {
+  const Operation& operation = transition.operation;
+  transition.require(find_child(transition, parent, operation.name) == nullptr, EEXIST);
+  require_changeable_directory(transition, parent);
+  if (!transition.begin_effect()) return nullptr;
+  ModelInode& inode = add_inode(transition, parent, mode);
   add_name(transition.state, parent, operation.name, inode);
   transition.expect_attributes(inode, Detail::kComplete);
   return &inode;
+}
+
+// Returns true if a publication takes effect, after removing what `name` referred to.
+bool begin_publication(Transition& transition, ModelInode& parent, std::string_view name) {
+  ModelInode* target = find_child(transition, parent, name);
+  require_changeable_directory(transition, parent);
+  if (target != nullptr) {
+    require_removable_name(transition, parent, *target);
+    require_replaceable_inode(transition, *target, false);
+  }
+  if (!transition.begin_effect()) return false;
+  if (target != nullptr) remove_name(transition.state, parent, name, *target);
+  return true;
 }
 
 void require_movable_directory(Transition& transition, const ModelInode& inode,
@@ -94,6 +124,10 @@ void require_movable_directory(Transition& transition, const ModelInode& inode,
   if (!is_directory(inode) || inode.parent == new_parent.id) return;
   transition.require(!is_ancestor(transition.state, inode, new_parent), EINVAL);
   transition.require_access(inode, W_OK);
+  const uint16_t tree = inode.attributes.cache_tree;
+  const uint16_t old_tree = transition.state.get_inode(inode.parent).attributes.cache_tree;
+  transition.require(tree == old_tree ? tree == new_parent.attributes.cache_tree : tree != 0,
+                     EXDEV);
 }
 
 }  // namespace
@@ -206,8 +240,37 @@ void apply_rename(Transition& transition, ModelInode& source_parent, ModelInode&
   if (!transition.begin_effect()) return;
   remove_name(state, source_parent, operation.name, *source);
   if (target != nullptr) remove_name(state, target_parent, operation.target_name, *target);
-  add_name(state, target_parent, operation.target_name, *source);
-  if (target != nullptr && is_exchange) add_name(state, source_parent, operation.name, *target);
+  add_moved_name(state, target_parent, operation.target_name, *source);
+  if (target != nullptr && is_exchange)
+    add_moved_name(state, source_parent, operation.name, *target);
+}
+
+void apply_create_unnamed_file(Transition& transition, ModelInode& directory) {
+  transition.require(is_directory(directory), ENOTDIR);
+  transition.require_access(directory, X_OK);
+  require_changeable_directory(transition, directory);
+  if (!transition.begin_effect()) return;
+  ModelInode& inode = add_inode(transition, directory, S_IFREG | transition.operation.mode);
+  inode.is_unnamed = true;
+  transition.expect_attributes(inode, Detail::kComplete);
+  add_handle(transition, inode);
+}
+
+void apply_publish_handle(Transition& transition, ModelInode& inode, ModelInode& target_parent) {
+  const std::string& name = transition.operation.target_name;
+  transition.require(inode.is_unnamed, EINVAL);
+  check_lock_state(transition, true);
+  if (!begin_publication(transition, target_parent, name)) return;
+  inode.is_unnamed = false;
+  add_moved_name(transition.state, target_parent, name, inode);
+}
+
+void apply_publish_file(Transition& transition, ModelInode& parent) {
+  const Operation& operation = transition.operation;
+  if (!begin_publication(transition, parent, operation.name)) return;
+  ModelInode& inode = add_inode(transition, parent, S_IFREG | operation.mode);
+  add_moved_name(transition.state, parent, operation.name, inode);
+  transition.expect_inode_number(inode, transition.outcome.attributes.inode);
 }
 
 }  // namespace poolfs::simulation

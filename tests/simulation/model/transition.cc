@@ -43,6 +43,16 @@ void dispatch_operation(Transition& transition, ModelInode& inode, ModelInode& t
       return apply_remove(transition, inode);
     case kRename:
       return apply_rename(transition, inode, target_parent);
+    case kCreateUnnamedFile:
+      return apply_create_unnamed_file(transition, inode);
+    case kPublishHandle:
+      return apply_publish_handle(transition, inode, target_parent);
+    case kPublishFile:
+      return apply_publish_file(transition, inode);
+    case kCreateCacheTree:
+      return apply_create_cache_tree(transition, inode);
+    case kInheritCacheTree:
+      return apply_inherit_cache_tree(transition, inode);
     case kPin:
       return apply_pin(transition, inode);
     default:
@@ -158,6 +168,9 @@ void Transition::expect_attributes(ModelInode& inode, Detail detail) {
   expect_inode_number(inode, actual.inode);
   expect(actual.mode == expected.mode && actual.uid == expected.uid && actual.gid == expected.gid &&
          actual.is_pinned == expected.is_pinned);
+  // The model numbers the trees in its own way.
+  expect((actual.cache_tree != 0) == (expected.cache_tree != 0) &&
+         actual.is_immutable == expected.is_immutable);
   if (!S_ISDIR(expected.mode)) {
     // set_attributes reads the link count anew after its commit, and may see a later removal.
     const bool shows_later_removal = entry.overlaps_removal && actual.link_count == 0;

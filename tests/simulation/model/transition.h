@@ -62,14 +62,21 @@ void apply_make_inode(Transition& transition, ModelInode& parent, uint32_t mode)
 void apply_link(Transition& transition, ModelInode& inode, ModelInode& target_parent);
 void apply_remove(Transition& transition, ModelInode& parent);
 void apply_rename(Transition& transition, ModelInode& source_parent, ModelInode& target_parent);
+void apply_create_unnamed_file(Transition& transition, ModelInode& directory);
+void apply_publish_handle(Transition& transition, ModelInode& inode, ModelInode& target_parent);
+void apply_publish_file(Transition& transition, ModelInode& parent);
 
 void apply_open(Transition& transition, ModelInode& inode);
 void apply_read(Transition& transition, ModelInode& inode);
 void apply_write(Transition& transition, ModelInode& inode);
 void apply_set_attributes(Transition& transition, ModelInode& inode);
 void apply_pin(Transition& transition, ModelInode& directory);
+void apply_create_cache_tree(Transition& transition, ModelInode& directory);
+void apply_inherit_cache_tree(Transition& transition, ModelInode& parent);
 void apply_set_lock(Transition& transition, ModelInode& inode);
 
+// A write lists its handle's lock, so it must notice a broken one. A read only may.
+void check_lock_state(Transition& transition, bool is_write);
 void add_handle(Transition& transition, const ModelInode& inode);
 
 }  // namespace poolfs::simulation
