@@ -95,16 +95,13 @@ class File {
   // opening it for writing and from truncating it without a handle.
   Result<void> mark_running(const Caller& caller);
 
-  // The next three serve a writable memory mapping. They advance `content_version` if their own
-  // change is the only one since that version.
+  // The next three serve a writable memory mapping.
   // Claims the file for this host until the handle closes, or fails with EBUSY after 2 s.
   Result<void> claim_mapping(const Caller& caller);
   // Reserves the part of the range that is below the size, and changes no time.
-  Result<void> reserve_mapped_range(const Caller& caller, uint64_t offset, uint64_t length,
-                                    uint64_t& content_version);
+  Result<void> reserve_mapped_range(const Caller& caller, uint64_t offset, uint64_t length);
   // Writes the bytes that the stores have changed, and no others. Never changes the size.
-  Result<void> save_mapped_stores(const Caller& caller, const MappedStores& stores,
-                                  uint64_t& content_version);
+  Result<void> save_mapped_stores(const Caller& caller, const MappedStores& stores);
 
  private:
   friend class FileSystem;

@@ -103,7 +103,6 @@ struct MappedStores {
   uint64_t offset = 0;
   std::span<const std::byte> original{};
   std::span<const std::byte> modified{};  // As long as `original`: at most kMaxAtomicWriteSize.
-  bool should_keep_modify_time = false;
 };
 
 struct DirectoryEntry {

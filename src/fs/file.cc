@@ -150,12 +150,8 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   if (length > kMaxFileSize || offset > kMaxFileSize - length) return make_error(EFBIG);
   const uint64_t end = offset + length;
   if (is_punch) return punch_range(*state_, caller, offset, end);
-  VersionChange reservation;
-  if (state_->tracked_version != nullptr)
-    reservation.from = reservation.to = *state_->tracked_version;
-  BlockReserver reserver(*state_, caller, &reservation.to);
+  BlockReserver reserver(*state_, caller);
   TRY(reserver.reserve_range(get_block_range(offset, end)));
-  state_->advance_version(reservation);
   VersionChange change;
   TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
     Inode inode = TRY(load_mutable_file(context, *state_));

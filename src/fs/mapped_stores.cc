@@ -10,27 +10,26 @@ namespace {
 // Returns the stores in the `size` bytes from index `start`.
 MappedStores select_stores(const MappedStores& stores, size_t start, size_t size) {
   return {stores.offset + start, stores.original.subspan(start, size),
-          stores.modified.subspan(start, size), stores.should_keep_modify_time};
+          stores.modified.subspan(start, size)};
 }
 
 // Drops the unchanged bytes at both ends.
 MappedStores trim_stores(const MappedStores& stores) {
-  const auto& [offset, original, modified, should_keep_modify_time] = stores;
+  const auto& [offset, original, modified] = stores;
   const size_t start = std::ranges::mismatch(original, modified).in1 - original.begin();
   size_t end = original.size();
   while (end > start && original[end - 1] == modified[end - 1]) --end;
   return select_stores(stores, start, end - start);
 }
 
-Result<void> save_stores(OpenFile& file, const Caller& caller, const MappedStores& untrimmed_stores,
-                         uint64_t& content_version) {
+Result<void> save_stores(OpenFile& file, const Caller& caller,
+                         const MappedStores& untrimmed_stores) {
   const MappedStores stores = trim_stores(untrimmed_stores);
   if (stores.modified.empty()) return {};
-  uint64_t new_version = 0;
+  VersionChange change;
   TRY(run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
     Inode inode = TRY(load_mutable_file(context, file));
-    const bool is_current = inode.content_version == content_version;
-    new_version = content_version;
+    change = {inode.content_version, inode.content_version};
     // Stores beyond the size are lost, as if they had preceded the truncation.
     auto bytes = context.txn.allocate_bytes(stores.modified.size());
     bytes = bytes.first(TRY(read_data(context, inode, stores.offset, bytes)));
@@ -42,19 +41,17 @@ Result<void> save_stores(OpenFile& file, const Caller& caller, const MappedStore
     blocks = get_block_range(stores.offset, stores.offset + bytes.size());
     TRY(write_data(context, inode, stores.offset, bytes));
     TRY(store_inode(context, inode));
-    TRY(stores.should_keep_modify_time ? update_change_time(context, inode)
-                                       : update_modify_time(context, inode));
-    if (is_current) new_version = inode.content_version;
+    TRY(update_modify_time(context, inode));
+    change.to = inode.content_version;
     return bytes.size();
   }));
-  content_version = new_version;
+  file.advance_version(change);
   return {};
 }
 
 }  // namespace
 
-Result<void> File::reserve_mapped_range(const Caller& caller, uint64_t offset, uint64_t length,
-                                        uint64_t& content_version) {
+Result<void> File::reserve_mapped_range(const Caller& caller, uint64_t offset, uint64_t length) {
   if (!state_->is_writable()) return make_error(EBADF);
   const uint64_t size = TRY(state_->volume.run(caller, Access::kRead, [&](Context& context) {
     return load_open_file(context, *state_).map([](const Inode& inode) {
@@ -62,7 +59,7 @@ Result<void> File::reserve_mapped_range(const Caller& caller, uint64_t offset, u
     });
   }));
   if (offset >= size || length == 0) return {};
-  BlockReserver reserver(*state_, caller, &content_version);
+  BlockReserver reserver(*state_, caller);
   auto result =
       reserver.reserve_range(get_block_range(offset, offset + std::min(length, size - offset)));
   if (result) reserver.keep_blocks();
@@ -70,19 +67,17 @@ Result<void> File::reserve_mapped_range(const Caller& caller, uint64_t offset, u
   return !result && result.error().code == EPERM ? Result<void>() : result;
 }
 
-Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& stores,
-                                      uint64_t& content_version) {
+Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& stores) {
   if (!state_->is_writable()) return make_error(EBADF);
   const size_t size = stores.modified.size();
   if (size != stores.original.size() || size > kMaxAtomicWriteSize) return make_error(EINVAL);
-  Result<void> result = save_stores(*state_, caller, stores, content_version);
+  Result<void> result = save_stores(*state_, caller, stores);
   if (result || result.error().code != ENOSPC) return result;
   // The spare blocks cover only a short overwrite at a time.
   constexpr size_t kPartSize = (kOverwriteBlockCount - 1) * kBlockSize;
   for (size_t start = 0; start < size; start += kPartSize) {
     TRY(save_stores(*state_, caller,
-                    select_stores(stores, start, std::min(size - start, kPartSize)),
-                    content_version));
+                    select_stores(stores, start, std::min(size - start, kPartSize))));
   }
   return {};
 }

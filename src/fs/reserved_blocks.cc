@@ -212,9 +212,7 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
     const BlockRange reserved = TRY(file_.volume.run(caller_, Access::kWrite, reserve_next_hole));
     append_range(reserved_ranges_, reserved);
     range.first = reserved.end;
-    if (content_version_ != nullptr && *content_version_ == old_version) {
-      *content_version_ = inode.content_version;
-    }
+    file_.advance_version({old_version, inode.content_version});
   }
   const uint64_t total_count = inode.record.block_count;
   return BlockCounts{total_count,

@@ -20,9 +20,7 @@ inline constexpr uint64_t kOverwriteBlockCount = 8;
 // Reserves blocks in several transactions. Destruction frees them, unless keep_blocks() was called.
 class BlockReserver {
  public:
-  // `*content_version` advances with each transaction that is the only change since that version.
-  BlockReserver(OpenFile& file, const Caller& caller, uint64_t* content_version = nullptr)
-      : file_(file), caller_(caller), content_version_(content_version) {}
+  BlockReserver(OpenFile& file, const Caller& caller) : file_(file), caller_(caller) {}
   BlockReserver(const BlockReserver&) = delete;
   BlockReserver& operator=(const BlockReserver&) = delete;
   ~BlockReserver();
@@ -43,7 +41,6 @@ class BlockReserver {
 
   OpenFile& file_;
   const Caller& caller_;
-  uint64_t* const content_version_;
   std::vector<BlockRange> reserved_ranges_;
 };
 

@@ -24,6 +24,7 @@ class CachedSize {
   // The size that the kernel has unless it dropped a reply.
   uint64_t get_latest() const { return latest_; }
   uint64_t get_upper_bound() const { return current_.high; }
+  uint64_t get_current_lower_bound() const { return current_.low; }
   uint64_t get_lower_bound() const { return superseded_.value_or(current_).merge(current_).low; }
   // The distance from the largest possible size up to `offset`.
   uint64_t get_gap_before(uint64_t offset) const {

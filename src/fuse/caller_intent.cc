@@ -11,7 +11,6 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
-#include <sstream>
 #include <vector>
 
 #include "common/bits.h"
@@ -59,18 +58,11 @@ std::vector<io_uring_sqe> read_ring_transfers(uint32_t thread_id) {
   const std::set<uint8_t> opcodes = {IORING_OP_READ,  IORING_OP_READV,  IORING_OP_READ_FIXED,
                                      IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
   std::vector<io_uring_sqe> transfers;
-  std::ifstream mappings(fmt::format("/proc/{}/maps", thread_id));
-  for (std::string line; std::getline(mappings, line);) {
-    if (!line.ends_with("anon_inode:[io_uring]")) continue;
-    uint64_t start = 0;
-    uint64_t end = 0;
-    uint64_t offset = 0;
-    char separator = 0;
-    std::string permissions;
-    std::istringstream(line) >> std::hex >> start >> separator >> end >> permissions >> offset;
-    if (offset != IORING_OFF_SQES) continue;
-    std::vector<io_uring_sqe> array((end - start) / sizeof(io_uring_sqe));
-    if (!read_thread_memory(thread_id, start, std::as_writable_bytes(std::span(array)))) continue;
+  for (const MemoryMapping& mapping : find_memory_mappings(thread_id, "anon_inode:[io_uring]")) {
+    if (mapping.file_offset != IORING_OFF_SQES) continue;
+    std::vector<io_uring_sqe> array((mapping.end - mapping.start) / sizeof(io_uring_sqe));
+    if (!read_thread_memory(thread_id, mapping.start, std::as_writable_bytes(std::span(array))))
+      continue;
     std::ranges::copy_if(array, std::back_inserter(transfers),
                          [&](const io_uring_sqe& entry) { return opcodes.contains(entry.opcode); });
   }

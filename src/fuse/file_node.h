@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "fuse/cached_size.h"
+#include "fuse/transport/page_invalidator.h"
 #include "fuse/writable_mapping.h"
 
 namespace poolfs::fuse {
@@ -47,22 +48,27 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     return truncating_open_count > 0 || (had_truncating_open && copy_size().is_exactly(0));
   }
 
-  bool has_pages() const { return page_read_count != invalidated_read_count; }
+  bool has_invalidations() const { return was_paged && *invalidation_count > 0; }
+  // Each change sets a later condition before it clears an earlier one.
+  bool has_pages() const { return has_mapping || has_uncopied_pages || has_invalidations(); }
+  // Whether the kernel's size may be inside a page of `mapping`. Needs `mapping_mutex`.
+  bool has_partial_page() {
+    const uint64_t size = copy_size().get_upper_bound();
+    return mapping->find_next_page(size - size % kBlockSize) < size;
+  }
 
   const uint64_t node_id;
   const InodeNumber inode;
   std::atomic<uint32_t> handle_count = 0;
   std::atomic<uint32_t> read_write_handle_count = 0;
 
-  // Counts the READs into the page cache. The pages of the first `invalidated_read_count` are gone.
-  std::atomic<uint64_t> page_read_count = 0;
-  std::atomic<uint64_t> invalidated_read_count = 0;
-  // Every cached page has the content of this version, or of a later one.
+  // Set by the first READ into the page cache, after it has allocated `invalidation_count`.
+  std::atomic<bool> was_paged = false;
+  PageInvalidator::Counter invalidation_count;
+  // The kernel may have pages of which `mapping` has no copy.
+  std::atomic<bool> has_uncopied_pages = false;
+  // Every cached page has the content of this version or a later one, or is being invalidated.
   std::atomic<uint64_t> content_version;
-  // Requests that may have committed a change and not yet advanced `content_version`.
-  std::atomic<uint32_t> local_change_count = 0;
-  // Held from a comparison of `content_version` to the end of its invalidation.
-  std::mutex synchronization_mutex;
 
   // Only the update thread uses these: the version that it saw last, and how often in a row.
   uint64_t polled_version = 0;
@@ -77,7 +83,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // The thread of the latest write that has failed since the previous truncation.
   std::atomic<std::optional<uint32_t>> failed_writer_id{};
 
-  // Guards `mapping`. It is held across pool accesses, but never across an invalidation.
+  // Guards `mapping` and the changes of `has_uncopied_pages`. It is held across pool accesses, but
+  // never across a wait for the kernel. `has_mapping` is for the requests that must not wait.
   std::mutex mapping_mutex;
   std::unique_ptr<WritableMapping> mapping;
   std::atomic<bool> has_mapping = false;
@@ -109,22 +116,6 @@ class TruncatingOpen {
   TruncatingOpen& operator=(const TruncatingOpen&) = delete;
   ~TruncatingOpen() {
     if (file_ != nullptr) --file_->truncating_open_count;
-  }
-
- private:
-  FileNode* file_;
-};
-
-// Counts as a change in progress of `file`, which may be null, until it is destroyed.
-class LocalChange {
- public:
-  explicit LocalChange(FileNode* file) : file_(file) {
-    if (file_ != nullptr) ++file_->local_change_count;
-  }
-  LocalChange(const LocalChange&) = delete;
-  LocalChange& operator=(const LocalChange&) = delete;
-  ~LocalChange() {
-    if (file_ != nullptr) --file_->local_change_count;
   }
 
  private:

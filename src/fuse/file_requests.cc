@@ -23,9 +23,9 @@ Reply PoolHandler::open_file(const Call& call) {
     return file_system_.open(call.caller, call.node.inode, static_cast<int>(flags & kOpenFlagMask));
   }));
   if (is_own_request(call)) {
-    // This handle only starts write-back, so it must drop no page and cause no further request.
+    // This handle writes back and reads the cached pages, and must drop none.
     fuse_open_out reply = add_file_handle(std::move(file), nullptr, flags);
-    reply.open_flags |= FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
+    reply.open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
     return call.request.write_reply(reply);
   }
   // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size,
@@ -35,12 +35,11 @@ Reply PoolHandler::open_file(const Call& call) {
     const Result<void> result = file_cache_.refresh_size(*node, call.request.prepare_wait);
     if (!result && !call.follows_lookup) return tl::make_unexpected(result.error());
   }
-  // The kernel drops the pages after this reply anyway. Later, they could be in use again.
-  if (node && (flags & O_ACCMODE) == O_RDWR) {
-    std::ignore = file_cache_.synchronize_pages(*node, file.get_initial_attributes(),
-                                                call.request.prepare_wait);
+  fuse_open_out reply = add_file_handle(std::move(file), node, flags);
+  if (node && file_cache_.prepare_pages_for_open(HandleTable::get_handle(reply.fh),
+                                                 call.request.prepare_wait)) {
+    reply.open_flags |= FOPEN_KEEP_CACHE;
   }
-  const fuse_open_out reply = add_file_handle(std::move(file), node, flags);
   if (node && (flags & FileSystem::kOpenForExecution) != 0) {
     HandleTable::get_handle(reply.fh).execution_mark =
         mark_running(file_system_, *node, call.caller);
@@ -76,7 +75,7 @@ fuse_open_out PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> 
   auto handle = std::make_shared<Handle>(std::move(file));
   handle->is_read_write = (flags & O_ACCMODE) == O_RDWR;
   if (node) {
-    FileCache::add_handle(*node, handle->is_read_write);
+    file_cache_.add_handle(*node, handle->is_read_write);
     handle->file.track_content_version(node->content_version);
     if ((flags & O_TRUNC) != 0) {
       node->update_size([](CachedSize& size) { size.truncate_to(0, true); });
@@ -91,14 +90,25 @@ Reply PoolHandler::read_file(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_read_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
   const std::span<std::byte> buffer = call.request.reply_buffer.first(arguments.size);
+  if (is_own_request(call)) {
+    return FileCache::refuse_own_read(*nodes_.find_file(call.request.header.nodeid),
+                                      {arguments.offset, arguments.size},
+                                      call.request.prepare_wait);
+  }
   handle.file.set_no_access_time((arguments.flags & O_NOATIME) != 0);
   if (!handle.node) return handle.file.read(call.caller, arguments.offset, buffer);
   // Only a read into the page cache lacks a lock owner.
   if ((arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
-    return handle.position_guard.run_transfer(
+    const size_t size = TRY(handle.position_guard.run_transfer(
         {call.request.header.pid, arguments.flags, arguments.offset, handle.file,
          call.request.prepare_wait},
-        [&] { return handle.file.read(call.caller, arguments.offset, buffer); });
+        [&] { return handle.file.read(call.caller, arguments.offset, buffer); }));
+    if (!file_cache_.has_mappings()) return size;
+    TRY(mapped_reads_.store_data(
+        {call.request.header.pid, handle.file.get_initial_attributes().serial_number,
+         arguments.offset},
+        buffer.first(size), file_cache_.get_fault_count(), call.request));
+    return size;
   }
   Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,
                                       call.request.prepare_wait);

@@ -19,6 +19,7 @@ void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
   while (sleep_unless_stopped(kTickInterval, stop_token)) {
     retry_guard_.advance_tick();
     threads_.advance_tick();
+    mapped_reads_.advance_tick();
     // A kernel that refuses the notification forgets nodes when it needs their memory.
     const std::vector<uint64_t> idle_nodes = nodes_.collect_idle_nodes();
     if (!idle_nodes.empty()) prune_nodes(device_, idle_nodes);

@@ -3,7 +3,6 @@
 #include "fuse/pool_handler.h"
 #include "fuse/reply_encoding.h"
 #include "fuse/running_programs.h"
-#include "fuse/transport/notification.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -24,26 +23,13 @@ Reply PoolHandler::get_attributes(const Call& call) {
   if (S_ISDIR(attributes.mode)) {
     TRY(repair_path(call));
   } else if (file) {
-    // An invalidation makes the kernel drop the size in this reply, so it gets that separately.
-    if (file->handle_count > 0 && file->has_pages() &&
-        file->content_version != attributes.content_version) {
+    // The kernel does not take a new size from this reply then, so it gets that separately.
+    if (file->handle_count > 0 && file->has_pages() && !is_own_request(call)) {
       TRY(file_cache_.synchronize_file(*file, attributes, call.request.prepare_wait));
     }
-    report_attributes(call, *file, attributes);
+    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.start_time);
   }
   return call.request.write_reply(encode_attributes(attributes));
-}
-
-// A reply that shrinks the file makes its receiver drop pages, possibly after the program that
-// opened with O_TRUNC has stored into new ones. So the kernel must learn that size from the OPEN.
-void PoolHandler::report_attributes(const Call& call, FileNode& file,
-                                    const Attributes& attributes) {
-  if (attributes.size == 0 && file.may_have_truncating_open() &&
-      file.has_permissions_of(attributes)) {
-    // This makes the kernel pass the reply to the caller without caching it.
-    std::ignore = invalidate_attributes(device_, file.node_id);
-  }
-  FileCache::report_attributes(file, attributes, call.start_time);
 }
 
 // A directory that the thread has just looked up is in its place. Any other was reached from a
@@ -63,18 +49,21 @@ Reply PoolHandler::set_attributes(const Call& call) {
       });
     }
     Handle& handle = HandleTable::get_handle(arguments.fh);
-    const LocalChange change(handle.node.get());
     return update.size && handle.node ? truncate_handle(call, handle, update)
                                       : handle.file.set_attributes(call.caller, update);
   };
   const auto file = nodes_.find_file(call.request.header.nodeid);
-  const Attributes attributes =
-      TRY(file && update.modify_time
-              ? file_cache_.set_modify_time(*file, update.size.has_value(), apply_update,
-                                            call.request.prepare_wait)
-              : apply_update());
-  if (file) file->set_permissions(attributes);
-  if (file) file->update_size([&](CachedSize& size) { size.truncate_to(attributes.size, false); });
+  // The write-back of an earlier store would overwrite the time.
+  if (file && update.modify_time) TRY(file_cache_.save_stores(*file, call.request.prepare_wait));
+  Attributes attributes = TRY(apply_update());
+  if (file) {
+    // The kernel drops every page if this reply changes its size, which no caller sees.
+    if (file->has_mapping && !update.size) {
+      attributes.size = std::min(attributes.size, file->copy_size().get_upper_bound());
+    }
+    file->set_permissions(attributes);
+    file->update_size([&](CachedSize& size) { size.truncate_to(attributes.size, false); });
+  }
   return call.request.write_reply(encode_attributes(attributes));
 }
 

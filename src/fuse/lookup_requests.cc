@@ -153,7 +153,8 @@ uint64_t PoolHandler::bind_node(const Call& call, const BindingKey& key,
 std::shared_ptr<FileNode> PoolHandler::add_lookup(const Call& call, uint64_t node_id,
                                                   const Attributes& attributes) {
   std::shared_ptr<FileNode> file = nodes_.add_lookup(node_id, attributes);
-  if (file) report_attributes(call, *file, attributes);
+  if (file)
+    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.start_time);
   return file;
 }
 

@@ -36,6 +36,7 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       nodes_(root),
       client_(mount),
       file_cache_(file_system, mount, client_),
+      mapped_reads_(mount.get_device_number()),
       housekeeping_thread_([this](const std::stop_token& token) { run_housekeeping(token); }),
       update_thread_([this](const std::stop_token& token) { run_kernel_updates(token); }) {}
 

@@ -6,6 +6,7 @@
 #include "fuse/file_cache.h"
 #include "fuse/handle_table.h"
 #include "fuse/lock_owners.h"
+#include "fuse/mapped_reads.h"
 #include "fuse/node_table.h"
 #include "fuse/retry_guard.h"
 #include "fuse/thread_table.h"
@@ -79,7 +80,6 @@ class PoolHandler final : public RequestHandler {
 
   // inode_requests.cc
   Reply get_attributes(const Call& call);
-  void report_attributes(const Call& call, FileNode& file, const Attributes& attributes);
   Result<void> repair_path(const Call& call);
   Reply set_attributes(const Call& call);
   Result<Attributes> truncate_handle(const Call& call, Handle& handle, AttributeUpdate update);
@@ -126,6 +126,7 @@ class PoolHandler final : public RequestHandler {
   ThreadTable threads_;
   MountClient client_;
   FileCache file_cache_;
+  MappedReads mapped_reads_;
   PathRepair paths_{file_system_, nodes_, directories_, client_};
   DirectoryLocks directory_locks_{file_system_, client_, paths_};
   HandleTable handles_;

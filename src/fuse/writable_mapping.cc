@@ -1,6 +1,7 @@
 #include "fuse/writable_mapping.h"
 
 #include <algorithm>
+#include <cstring>
 #include <vector>
 
 #include "common/bits.h"
@@ -17,11 +18,27 @@ std::span<Byte> select_page(std::span<Byte> bytes, size_t start) {
   return bytes.subspan(start, std::min<size_t>(bytes.size() - start, kBlockSize));
 }
 
+void append_page(std::vector<ByteRange>& ranges, uint64_t offset) {
+  if (ranges.empty() || ranges.back().get_end() != offset ||
+      ranges.back().size == kMaxAtomicWriteSize) {
+    ranges.push_back({offset, 0});
+  }
+  ranges.back().size += kBlockSize;
+}
+
 }  // namespace
 
-void WritableMapping::Page::store_bytes(std::span<const std::byte> content) {
+std::span<const std::byte> WritableMapping::Page::get_bytes() const {
   static constexpr PageBytes kZeros{};
-  if (!bytes && std::equal(content.begin(), content.end(), kZeros.begin())) return;
+  return bytes ? *bytes : kZeros;
+}
+
+bool WritableMapping::Page::starts_with(std::span<const std::byte> content) const {
+  return std::memcmp(content.data(), get_bytes().data(), content.size()) == 0;
+}
+
+void WritableMapping::Page::store_bytes(std::span<const std::byte> content) {
+  if (!bytes && starts_with(content)) return;
   if (!bytes) bytes = std::make_unique<PageBytes>();
   copy_bytes(content, *bytes);
 }
@@ -39,77 +56,131 @@ Result<void> WritableMapping::claim_file(const Caller& caller) {
   return tl::make_unexpected(*claim_error_);
 }
 
+Result<size_t> WritableMapping::reserve_and_read(const Caller& caller, uint64_t offset,
+                                                 std::span<std::byte> buffer) {
+  TRY(file_.reserve_mapped_range(caller, offset, buffer.size()));
+  return file_.read(caller, offset, buffer);
+}
+
 Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset,
-                                           std::span<std::byte> buffer, uint64_t read_index,
-                                           uint64_t visible_size, uint64_t& content_version) {
+                                           std::span<std::byte> buffer, uint64_t visible_size) {
   TRY(claim_file(caller));
-  TRY(file_.reserve_mapped_range(caller, offset, buffer.size(), content_version));
-  const auto content = buffer.first(TRY(file_.read(caller, offset, buffer)));
+  file_.set_no_access_time(false);
+  const auto content = buffer.first(TRY(reserve_and_read(caller, offset, buffer)));
   zero_bytes(
       content.subspan(std::min(content.size(), visible_size - std::min(visible_size, offset))));
+  ++update_count_;
   for (size_t start = 0; start < buffer.size(); start += kBlockSize) {
-    Page& page = pages_[offset + start] = {read_index};
+    Page& page = pages_[offset + start] = {update_count_, update_count_};
     if (start < content.size()) page.store_bytes(select_page(content, start));
   }
   return content.size();
 }
 
 Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
-                                          std::span<const std::byte> data,
-                                          uint64_t& content_version) {
+                                          std::span<const std::byte> data) {
   std::vector<std::byte> original(data.size());
-  bool should_keep_modify_time = true;
   for (size_t start = 0; start < data.size(); start += kBlockSize) {
     const auto output = select_page(std::span(original), start);
-    const auto page = pages_.find(offset + start);
-    if (page == pages_.end()) {
+    if (const auto page = pages_.find(offset + start); page != pages_.end()) {
+      copy_bytes(page->second.get_bytes().first(output.size()), output);
+    } else {
       // Without a copy, every byte counts as changed.
       std::ranges::transform(select_page(data, start), output.begin(), std::bit_not());
-    } else if (page->second.bytes) {
-      copy_bytes(std::span(*page->second.bytes).first(output.size()), output);
     }
-    should_keep_modify_time &= page != pages_.end() && page->second.read_index <= timed_read_index_;
   }
-  TRY(file_.save_mapped_stores(caller, {offset, original, data, should_keep_modify_time},
-                               content_version));
+  TRY(file_.save_mapped_stores(caller, {offset, original, data}));
+  ++update_count_;
   for (size_t start = 0; start < data.size(); start += kBlockSize) {
     const auto page = pages_.find(offset + start);
-    if (page != pages_.end()) page->second.store_bytes(select_page(data, start));
+    if (page == pages_.end()) continue;
+    page->second.store_bytes(select_page(data, start));
+    page->second.update_index = update_count_;
   }
-  write_time_ = Clock::now();
-  written_page_count_ += divide_up(data.size(), kBlockSize);
   return {};
 }
 
-std::vector<WritableMapping::ByteRange> WritableMapping::find_ranges(uint64_t read_index) const {
+Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offset,
+                                             std::span<const std::byte> data,
+                                             uint64_t update_count) {
+  std::vector<ByteRange> changed_ranges;
+  for (size_t start = 0; start < data.size(); start += kBlockSize) {
+    const auto page = pages_.find(offset + start);
+    if (page != pages_.end() && page->second.update_index <= update_count &&
+        !page->second.starts_with(select_page(data, start))) {
+      append_page(changed_ranges, offset + start);
+    }
+  }
+  for (const ByteRange range : changed_ranges) {
+    TRY(write_pages(caller, range.offset,
+                    data.subspan(range.offset - offset)
+                        .first(std::min(range.size, offset + data.size() - range.offset))));
+  }
+  return {};
+}
+
+std::vector<ByteRange> WritableMapping::find_ranges(uint64_t update_count) const {
   std::vector<ByteRange> ranges;
   for (const auto& [offset, page] : pages_) {
-    if (page.read_index > read_index) continue;
-    if (ranges.empty() || ranges.back().offset + ranges.back().size != offset) {
-      ranges.push_back({offset, 0});
-    }
-    ranges.back().size += kBlockSize;
+    if (page.read_index <= update_count) append_page(ranges, offset);
   }
   return ranges;
 }
 
-uint64_t WritableMapping::get_median_read_index() const {
+Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Caller& caller) {
+  std::vector<ByteRange> cached_ranges;
+  for (const auto& [offset, page] : pages_) {
+    if (!page.is_invalidated) append_page(cached_ranges, offset);
+  }
+  file_.set_no_access_time(true);
+  std::vector<ByteRange> outdated_ranges;
+  for (const ByteRange range : cached_ranges) {
+    std::vector<std::byte> content(range.size);
+    const Result<size_t> size = reserve_and_read(caller, range.offset, content);
+    if (!size && size.error().code == EINTR) return tl::make_unexpected(size.error());
+    // A repeated attempt of the read may have left bytes there.
+    zero_bytes(std::span(content).subspan(size.value_or(0)));
+    for (size_t start = 0; start < range.size; start += kBlockSize) {
+      // After a failure, the next fault on the page reports it.
+      if (!size ||
+          !pages_.at(range.offset + start).starts_with(select_page(std::span(content), start))) {
+        append_page(outdated_ranges, range.offset + start);
+      }
+    }
+  }
+  return outdated_ranges;
+}
+
+void WritableMapping::mark_invalidated(ByteRange range) {
+  const auto end = pages_.lower_bound(range.get_end());
+  const uint64_t first_offset = range.offset - range.offset % kBlockSize;
+  for (auto page = pages_.lower_bound(first_offset); page != end; ++page) {
+    page->second.is_invalidated = true;
+  }
+}
+
+void WritableMapping::forget_pages(ByteRange range) {
+  pages_.erase(pages_.lower_bound(range.offset), pages_.lower_bound(range.get_end()));
+}
+
+uint64_t WritableMapping::find_next_page(uint64_t offset) const {
+  const auto page = pages_.lower_bound(offset);
+  return page != pages_.end() ? page->first : UINT64_MAX;
+}
+
+std::vector<ByteRange> WritableMapping::evict_older_half() {
   std::vector<uint64_t> indexes;
   indexes.reserve(pages_.size());
   for (const auto& [offset, page] : pages_) indexes.push_back(page.read_index);
   const auto median = indexes.begin() + std::ssize(indexes) / 2;
   std::ranges::nth_element(indexes, median);
-  return *median;
+  evicted_read_index_ = *median;
+  return find_ranges(evicted_read_index_);
 }
 
-void WritableMapping::mark_pages_dropped(uint64_t read_index) {
-  dropped_read_index_ = std::max(dropped_read_index_, read_index);
-  write_time_ = {};
-}
-
-void WritableMapping::forget_dropped_pages() {
+void WritableMapping::forget_evicted_pages() {
   std::erase_if(pages_,
-                [this](const auto& page) { return page.second.read_index <= dropped_read_index_; });
+                [this](const auto& page) { return page.second.read_index <= evicted_read_index_; });
 }
 
 }  // namespace poolfs::fuse

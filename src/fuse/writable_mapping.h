@@ -11,6 +11,15 @@
 
 namespace poolfs::fuse {
 
+struct ByteRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+
+  uint64_t get_end() const { return offset + size; }
+};
+
+inline constexpr ByteRange kWholeFile{0, INT64_MAX};
+
 // The pages of a file that a program of this host may store into. Not thread-safe.
 //
 // The kernel reports neither mmap() nor a store: only a READ for a page fault, and much later a
@@ -21,56 +30,64 @@ namespace poolfs::fuse {
 // 3. It keeps a copy, so that the write-back saves only the bytes that stores have changed.
 class WritableMapping {
  public:
-  using Clock = std::chrono::steady_clock;
-
-  struct ByteRange {
-    uint64_t offset = 0;
-    uint64_t size = 0;
-  };
-
   explicit WritableMapping(File file) : file_(std::move(file)) {}
 
-  // `read_index` orders the READs of the file. Bytes from `visible_size` on are served as zeros,
-  // as the kernel may zero them itself, which must not look like a store.
+  // Bytes from `visible_size` on are served as zeros, as the kernel may zero them itself, which
+  // must not look like a store.
   Result<size_t> read_pages(const Caller& caller, uint64_t offset, std::span<std::byte> buffer,
-                            uint64_t read_index, uint64_t visible_size, uint64_t& content_version);
-  Result<void> write_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data,
-                           uint64_t& content_version);
+                            uint64_t visible_size);
+  Result<void> write_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data);
+  // Counts the calls of read_pages() and write_pages().
+  uint64_t get_update_count() const { return update_count_; }
+  // Like write_pages(), for `data` that was read from the page cache after `update_count`. A page
+  // that has been updated since is skipped, because its copy may be newer than `data`.
+  Result<void> write_snapshot(const Caller& caller, uint64_t offset,
+                              std::span<const std::byte> data, uint64_t update_count);
 
-  // The stores into the pages of the READs up to `read_index` precede an explicit mtime.
-  void keep_modify_time(uint64_t read_index) { timed_read_index_ = read_index; }
-  // The kernel has dropped the pages of the READs up to `read_index`. Their copies stay,
-  // since a write-back may arrive after the invalidation.
-  void mark_pages_dropped(uint64_t read_index);
-  void forget_dropped_pages();
-  // Returns the pages of the READs up to `read_index`.
-  std::vector<ByteRange> find_ranges(uint64_t read_index) const;
-  // There must be a page.
-  uint64_t get_median_read_index() const;
+  // These return ranges of whole pages, each of at most kMaxAtomicWriteSize bytes.
+  // The pages whose latest READ was one of the first `update_count` updates.
+  std::vector<ByteRange> find_ranges(uint64_t update_count) const;
+  // The pages that differ from the pool or have lost their reservation, unless already invalidated.
+  Result<std::vector<ByteRange>> find_outdated_ranges(const Caller& caller);
+
+  // The copies stay, since a write-back may arrive after the invalidation.
+  void mark_invalidated(ByteRange range);
+  // The kernel must have neither these pages nor a WRITE of them in progress.
+  void forget_pages(ByteRange range);
+  // Returns the first offset of a page from `offset` on, or UINT64_MAX.
+  uint64_t find_next_page(uint64_t offset) const;
   size_t count_pages() const { return pages_.size(); }
-  uint64_t count_written_pages() const { return written_page_count_; }
-  // Of the latest write-back since mark_pages_dropped().
-  Clock::time_point get_write_time() const { return write_time_; }
+
+  // Returns the half of the pages that was read first. The caller invalidates them, and calls
+  // forget_evicted_pages() after their write-back. There must be a page.
+  std::vector<ByteRange> evict_older_half();
+  void forget_evicted_pages();
 
  private:
+  using Clock = std::chrono::steady_clock;
   using PageBytes = std::array<std::byte, kBlockSize>;
   struct Page {
+    std::span<const std::byte> get_bytes() const;
+    bool starts_with(std::span<const std::byte> content) const;
     void store_bytes(std::span<const std::byte> content);
 
+    // The values of `update_count_` after the page's latest READ, and its latest READ or WRITE.
     uint64_t read_index = 0;
+    uint64_t update_index = 0;
+    bool is_invalidated = false;
     std::unique_ptr<PageBytes> bytes{};  // Null if all are zero.
   };
 
   Result<void> claim_file(const Caller& caller);
+  Result<size_t> reserve_and_read(const Caller& caller, uint64_t offset,
+                                  std::span<std::byte> buffer);
 
   File file_;
   bool is_claimed_ = false;
   std::optional<Error> claim_error_;
   Clock::time_point claim_time_{};
-  Clock::time_point write_time_{};
-  uint64_t written_page_count_ = 0;
-  uint64_t timed_read_index_ = 0;
-  uint64_t dropped_read_index_ = 0;
+  uint64_t update_count_ = 0;
+  uint64_t evicted_read_index_ = 0;
   std::map<uint64_t, Page> pages_;  // By offset.
 };
 

@@ -136,7 +136,6 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
   const std::span<const std::byte> data = call.request.payload.first(arguments.size);
   const uint64_t offset = arguments.offset;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
-  const LocalChange change(handle.node.get());
   const CachedSize cached_size = handle.node->copy_size();
   if (!has_append_flag && !cached_size.is_possible(offset)) {
     return handle.file.write(call.caller, offset, data);
@@ -170,13 +169,14 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
 Reply PoolHandler::allocate_range(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_fallocate_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
-  const LocalChange change(handle.node.get());
   TRY(handle.file.allocate(call.caller, static_cast<int>(arguments.mode), arguments.offset,
                            arguments.length));
   if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
     extend_cached_size(*handle.node, arguments.offset, arguments.length);
   }
-  invalidate_changed_pages(call, *handle.node, arguments.offset, arguments.length);
+  if ((arguments.mode & FALLOC_FL_PUNCH_HOLE) != 0) {
+    invalidate_changed_pages(call, *handle.node, arguments.offset, arguments.length);
+  }
   return 0;
 }
 
@@ -191,7 +191,6 @@ Reply PoolHandler::copy_range(const Call& call) {
     const size_t size = TRY(HandleTable::get_handle(arguments.fh_in)
                                 .file.read(call.caller, arguments.off_in + offset, buffer));
     if (size == 0) return 0;
-    const LocalChange change(target.node.get());
     return target.file.write(call.caller, arguments.off_out + offset, buffer.first(size));
   };
   uint64_t copied_size = 0;
@@ -211,7 +210,7 @@ void PoolHandler::invalidate_changed_pages(const Call& call, FileNode& file, uin
                                            uint64_t size) {
   // The change has committed, so its reply must say so. A dropped wait leaves the task queued.
   if (size > 0)
-    std::ignore = file_cache_.invalidate_pages(file, offset, size, call.request.prepare_wait);
+    std::ignore = file_cache_.invalidate_pages(file, {offset, size}, call.request.prepare_wait);
 }
 
 }  // namespace poolfs::fuse

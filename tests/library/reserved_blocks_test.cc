@@ -55,13 +55,12 @@ class ReservedBlocksTest : public LibraryTest {
 
   void save_stores(File& file, uint64_t offset, std::string_view original,
                    std::string_view modified) {
-    REQUIRE(file.save_mapped_stores({}, {offset, view_bytes(original), view_bytes(modified)},
-                                    content_version_));
+    REQUIRE(file.save_mapped_stores({}, {offset, view_bytes(original), view_bytes(modified)}));
   }
 
+  std::atomic<uint64_t> content_version_ = 0;
   std::optional<File> file_;
   std::optional<File> filler_;
-  uint64_t content_version_ = 0;
 };
 
 TEST_P(ReservedBlocksTest, SequentialWritesSucceedOnAFullPool) {
@@ -116,7 +115,7 @@ TEST_P(ReservedBlocksTest, TruncationAndPunchingFreeReservedBlocks) {
 
 TEST_P(ReservedBlocksTest, MappedStoresAreSavedRepeatedlyOnAFullPool) {
   File file = REQUIRE(first_.open("base_file", O_RDWR));
-  ASSERT_OK(file.reserve_mapped_range({}, 0, 2 * kSize, content_version_));
+  ASSERT_OK(file.reserve_mapped_range({}, 0, 2 * kSize));
   const std::string first = generate_content(9, kSize);
   const std::string second = generate_content(1, kSize);
   write_shuffled_blocks([&](uint64_t offset) {
@@ -132,12 +131,13 @@ TEST_P(ReservedBlocksTest, MappedStoresAreSavedRepeatedlyOnAFullPool) {
 }
 
 TEST_P(ReservedBlocksTest, MappedStoresKeepOtherWritesAndTheSize) {
+  file_->track_content_version(content_version_);
   ASSERT_OK(second_.write_file("file", "aXcd"));
   save_stores(*file_, 0, "abcdef", "AbCdEF");
   EXPECT_EQ(REQUIRE(second_.read_file("file")), "AXCd");
   EXPECT_EQ(content_version_, 0) << "another host's change must stay visible in the version";
   content_version_ = REQUIRE(second_.get_attributes("file")).content_version;
-  ASSERT_OK(file_->reserve_mapped_range({}, 0, 4, content_version_));
+  ASSERT_OK(file_->reserve_mapped_range({}, 0, 4));
   save_stores(*file_, 0, "AXCd", "AXCD");
   EXPECT_EQ(content_version_, REQUIRE(second_.get_attributes("file")).content_version);
 }

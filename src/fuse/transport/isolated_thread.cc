@@ -11,9 +11,9 @@
 
 #ifdef __SANITIZE_THREAD__
 // ThreadSanitizer assumes one descriptor table, and so confuses the descriptors of the
-// MountClient and of the PageInvalidator with those of other threads.
+// MountClient, the PageInvalidator and MappedReads with those of other threads.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:transport/mount_client.cc\nrace:send_notification";
+  return "race:transport/mount_client.cc\nrace:send_notification\nrace:fuse/mapped_reads.cc";
 }
 #endif
 
@@ -74,6 +74,12 @@ IsolatedThread::IsolatedThread(const char* name, int kept_descriptor)
 IsolatedThread::~IsolatedThread() {
   const std::scoped_lock lock(queue_->mutex);
   queue_->is_closed = true;
+  queue_->task_added.notify_one();
+}
+
+void IsolatedThread::start_task(Task task) {
+  const std::scoped_lock lock(queue_->mutex);
+  queue_->tasks.push_back(std::make_shared<QueuedTask>(QueuedTask{std::move(task)}));
   queue_->task_added.notify_one();
 }
 

@@ -29,6 +29,8 @@ class IsolatedThread {
   // The task still runs after `stop_token` (EINTR) or `timeout` (ETIMEDOUT) has ended the wait.
   Result<void> run_task(Task task, const std::stop_token& stop_token,
                         std::optional<std::chrono::milliseconds> timeout = std::nullopt);
+  // Does not wait.
+  void start_task(Task task);
 
  private:
   struct Queue;

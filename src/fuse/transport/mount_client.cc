@@ -12,6 +12,8 @@ namespace poolfs::fuse {
 namespace {
 
 constexpr std::chrono::seconds kTimeout{2};
+// A page fault waits for this, and the holder of the root directory's lock may wait for its page.
+constexpr std::chrono::milliseconds kNodeNameTimeout{100};
 // Longer than any name in a pool, so that it hides none.
 const std::string kNodeNamePrefix(NAME_MAX, '.');
 
@@ -68,14 +70,26 @@ Result<void> MountClient::run_task(const std::stop_token& stop_token,
                           stop_token, kTimeout);
 }
 
-Result<uint64_t> MountClient::refresh_size(uint64_t node_id, const std::stop_token& stop_token) {
+Result<uint64_t> MountClient::look_up_node(IsolatedThread& thread,
+                                           const std::shared_ptr<State>& state, uint64_t node_id,
+                                           const std::stop_token& stop_token,
+                                           std::chrono::milliseconds timeout) {
   const auto size = std::make_shared<uint64_t>();
-  TRY(run_task(stop_token, [node_id, size](State& state) -> Result<void> {
-    const FileDescriptor root = TRY(state.open_path({}));
+  const auto task = [state, node_id, size]() -> Result<void> {
+    const FileDescriptor root = TRY(state->open_path({}));
     *size = TRY(get_cached_status(root.get(), make_node_name(node_id))).stx_size;
     return {};
-  }));
+  };
+  TRY(thread.run_task(task, stop_token, timeout));
   return *size;
+}
+
+Result<uint64_t> MountClient::refresh_size(uint64_t node_id, const std::stop_token& stop_token) {
+  return look_up_node(thread_, state_, node_id, stop_token, kTimeout);
+}
+
+Result<uint64_t> MountClient::cache_node_name(uint64_t node_id, const std::stop_token& stop_token) {
+  return look_up_node(page_thread_, page_state_, node_id, stop_token, kNodeNameTimeout);
 }
 
 uint64_t MountClient::parse_node_name(std::string_view name) {
@@ -122,34 +136,58 @@ Result<void> MountClient::close_directory(uint64_t key, const std::stop_token& s
   });
 }
 
-Result<void> MountClient::write_back_file(uint64_t node_id, const std::stop_token& stop_token,
-                                          std::optional<std::chrono::milliseconds> timeout) {
-  const auto sync_file = [node_id](State& state) -> Result<void> {
-    if (!state.descriptors.contains(node_id)) {
-      state.clone_mount();
-      const FileDescriptor root = TRY(state.open_path({}));
+Result<void> MountClient::State::use_file(uint64_t node_id,
+                                          const std::function<Result<void>(int)>& action) {
+  const auto open_and_run = [&]() -> Result<void> {
+    if (!descriptors.contains(node_id)) {
+      clone_mount();
+      const FileDescriptor root = TRY(open_path({}));
       const int file = openat(root.get(), make_node_name(node_id).c_str(), O_RDONLY | O_NONBLOCK);
       if (file < 0) return make_error(errno);
-      state.descriptors[node_id] = file;
+      descriptors[node_id] = file;
     }
-    if (fdatasync(state.descriptors[node_id]) != 0) return make_error(errno);
+    return action(descriptors[node_id]);
+  };
+  Result<void> result = open_and_run();
+  if (!result || private_root < 0) close_descriptor(node_id);
+  return result;
+}
+
+Result<void> MountClient::write_back_file(uint64_t node_id, const std::stop_token& stop_token,
+                                          std::optional<std::chrono::milliseconds> timeout) {
+  const auto sync_file = [](int file) -> Result<void> {
+    if (fdatasync(file) != 0) return make_error(errno);
     return {};
   };
   return write_back_thread_.run_task(
-      [node_id, sync_file, state = write_back_state_] {
-        Result<void> result = sync_file(*state);
-        if (!result || state->private_root < 0) state->close_descriptor(node_id);
-        return result;
-      },
-      stop_token, timeout);
+      [=, state = write_back_state_] { return state->use_file(node_id, sync_file); }, stop_token,
+      timeout);
+}
+
+Result<std::vector<std::byte>> MountClient::read_cached_pages(uint64_t node_id, uint64_t offset,
+                                                              size_t size,
+                                                              const std::stop_token& stop_token) {
+  const auto content = std::make_shared<std::vector<std::byte>>(size);
+  const auto read_file = [content, offset](int file) -> Result<void> {
+    const ssize_t count = pread(file, content->data(), content->size(), static_cast<off_t>(offset));
+    // Depending on its version, the kernel reports a failed READ with its errno or with EIO.
+    if (count < 0 && errno != ENODATA && errno != EIO) return make_error(errno);
+    content->resize(std::max<ssize_t>(count, 0));
+    return {};
+  };
+  TRY(page_thread_.run_task(
+      [=, state = page_state_] { return state->use_file(node_id, read_file); }, stop_token,
+      kTimeout));
+  return std::move(*content);
 }
 
 void MountClient::close_file(uint64_t node_id) {
-  const auto task = [node_id, state = write_back_state_]() -> Result<void> {
+  const auto close_descriptor = [node_id](const std::shared_ptr<State>& state) -> Result<void> {
     state->close_descriptor(node_id);
     return {};
   };
-  std::ignore = write_back_thread_.run_task(task, {}, std::chrono::milliseconds(0));
+  write_back_thread_.start_task(std::bind_front(close_descriptor, write_back_state_));
+  page_thread_.start_task(std::bind_front(close_descriptor, page_state_));
 }
 
 }  // namespace poolfs::fuse

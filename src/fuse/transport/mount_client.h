@@ -22,8 +22,10 @@ class MountClient {
 
   // `thread_id` is from the header of a request.
   bool is_own_thread(uint32_t thread_id) const {
-    return thread_id == thread_.get_thread_id() || thread_id == write_back_thread_.get_thread_id();
+    return is_refresh_thread(thread_id) || thread_id == write_back_thread_.get_thread_id() ||
+           thread_id == page_thread_.get_thread_id();
   }
+  bool is_refresh_thread(uint32_t thread_id) const { return thread_id == thread_.get_thread_id(); }
 
   // Has the kernel look up the node, and returns the size that the kernel then caches.
   Result<uint64_t> refresh_size(uint64_t node_id, const std::stop_token& stop_token);
@@ -43,6 +45,12 @@ class MountClient {
   // the file and the root directory, and may keep a descriptor until close_file().
   Result<void> write_back_file(uint64_t node_id, const std::stop_token& stop_token,
                                std::optional<std::chrono::milliseconds> timeout);
+  // Reads through the page cache, up to the first page whose READ fails. It may keep a descriptor
+  // too. It needs no lock of the file, nor after cache_node_name() that of the root directory.
+  Result<std::vector<std::byte>> read_cached_pages(uint64_t node_id, uint64_t offset, size_t size,
+                                                   const std::stop_token& stop_token);
+  // Returns the size that the kernel caches.
+  Result<uint64_t> cache_node_name(uint64_t node_id, const std::stop_token& stop_token);
   // Does not wait.
   void close_file(uint64_t node_id);
 
@@ -55,6 +63,8 @@ class MountClient {
     // Sets `private_root` if the daemon may, which only root does.
     void clone_mount();
     void close_descriptor(uint64_t key);
+    // Runs `action` with a descriptor of a regular file.
+    Result<void> use_file(uint64_t node_id, const std::function<Result<void>(int)>& action);
 
     const std::filesystem::path mount_point;
     const dev_t device_number;
@@ -66,11 +76,17 @@ class MountClient {
 
   Result<void> run_task(const std::stop_token& stop_token,
                         std::function<Result<void>(State&)> task);
+  static Result<uint64_t> look_up_node(IsolatedThread& thread, const std::shared_ptr<State>& state,
+                                       uint64_t node_id, const std::stop_token& stop_token,
+                                       std::chrono::milliseconds timeout);
 
   const std::shared_ptr<State> state_;
   const std::shared_ptr<State> write_back_state_ = std::make_shared<State>(*state_);
+  const std::shared_ptr<State> page_state_ = std::make_shared<State>(*state_);
   IsolatedThread thread_{"fuse-client", -1};
   IsolatedThread write_back_thread_{"fuse-writeback", -1};
+  // `write_back_thread_` may be waiting for the lock of the request that needs this one.
+  IsolatedThread page_thread_{"fuse-pages", -1};
 };
 
 }  // namespace poolfs::fuse

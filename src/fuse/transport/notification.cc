@@ -32,9 +32,7 @@ Result<void> prune_nodes(int device, std::span<const uint64_t> node_ids) {
 Result<void> invalidate_pages(int device, uint64_t node_id, uint64_t offset, uint64_t size) {
   const fuse_notify_inval_inode_out arguments{node_id, static_cast<int64_t>(offset),
                                               static_cast<int64_t>(size)};
-  Result<void> result = send_notification(device, FUSE_NOTIFY_INVAL_INODE, arguments);
-  // An inode that the kernel has evicted has no pages.
-  return !result && result.error().code == ENOENT ? Result<void>() : result;
+  return send_notification(device, FUSE_NOTIFY_INVAL_INODE, arguments);
 }
 
 Result<void> invalidate_attributes(int device, uint64_t node_id) {

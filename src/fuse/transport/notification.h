@@ -12,8 +12,8 @@ namespace poolfs::fuse {
 // Fails with EINVAL before Linux 6.18.
 Result<void> prune_nodes(int device, std::span<const uint64_t> node_ids);
 
-// Has the kernel write back and drop the node's pages in a range, and waits for that. A `size` of 0
-// reaches the end of the file. Only PageInvalidator may call this.
+// Has the kernel write back and drop the node's pages in a range, and waits for that.
+// Only PageInvalidator may call this.
 Result<void> invalidate_pages(int device, uint64_t node_id, uint64_t offset, uint64_t size);
 // Makes the kernel ignore the node's attributes in the replies that it is waiting for.
 Result<void> invalidate_attributes(int device, uint64_t node_id);

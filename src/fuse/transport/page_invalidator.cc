@@ -35,18 +35,27 @@ PageInvalidator::~PageInvalidator() {
   if (watchdog_pid_ != 0) waitpid(watchdog_pid_, nullptr, 0);
 }
 
-Result<void> PageInvalidator::invalidate_pages(uint64_t node_id, uint64_t offset, uint64_t size,
-                                               const std::stop_token& stop_token,
-                                               std::optional<std::chrono::milliseconds> timeout) {
+void PageInvalidator::start_invalidation(uint64_t node_id, uint64_t offset, uint64_t size,
+                                         const Counter& counter) {
   std::call_once(watchdog_start_, [this] {
     if (const Result<void> result = start_watchdog(); !result) {
       spdlog::warn("{}; after a kill of the daemon, this mount may need `umount --force`",
                    describe_error(result.error()));
     }
   });
-  return thread_.run_task(
-      [=, device = device_] { return fuse::invalidate_pages(device, node_id, offset, size); },
-      stop_token, timeout);
+  ++*counter;
+  const auto task = [=, device = device_] {
+    // This fails only if the kernel has evicted the inode or ended the connection.
+    Result<void> result = invalidate_pages(device, node_id, offset, size);
+    --*counter;
+    return result;
+  };
+  thread_.start_task(task);
+}
+
+Result<void> PageInvalidator::wait_for_invalidations(
+    const std::stop_token& stop_token, std::optional<std::chrono::milliseconds> timeout) {
+  return thread_.run_task([] { return Result<void>(); }, stop_token, timeout);
 }
 
 Result<void> PageInvalidator::start_watchdog() {

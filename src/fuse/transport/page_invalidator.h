@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "fuse/transport/isolated_thread.h"
@@ -14,15 +15,18 @@ namespace poolfs::fuse {
 // notification, aborts the connection when the daemon's other threads are gone.
 class PageInvalidator {
  public:
+  // Counts the invalidations of one file that have not ended. They can outlive their requests.
+  using Counter = std::shared_ptr<std::atomic<uint32_t>>;
+
   explicit PageInvalidator(const KernelMount& mount);
   PageInvalidator(const PageInvalidator&) = delete;
   PageInvalidator& operator=(const PageInvalidator&) = delete;
   ~PageInvalidator();
 
-  // A `size` of 0 reaches the end of the file.
-  Result<void> invalidate_pages(uint64_t node_id, uint64_t offset, uint64_t size,
-                                const std::stop_token& stop_token,
-                                std::optional<std::chrono::milliseconds> timeout);
+  void start_invalidation(uint64_t node_id, uint64_t offset, uint64_t size, const Counter& counter);
+  // Waits for the invalidations of all files that have been started.
+  Result<void> wait_for_invalidations(const std::stop_token& stop_token,
+                                      std::optional<std::chrono::milliseconds> timeout);
 
  private:
   Result<void> start_watchdog();

@@ -29,7 +29,7 @@ constexpr uint64_t kRequestedFlags =
     FUSE_INIT_EXT | FUSE_ASYNC_READ | FUSE_ASYNC_DIO | FUSE_BIG_WRITES | FUSE_MAX_PAGES |
     FUSE_ATOMIC_O_TRUNC | FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS |
     FUSE_HAS_IOCTL_DIR | FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
-    kInitDirectIoAllowMmap;
+    FUSE_EXPLICIT_INVAL_DATA | kInitDirectIoAllowMmap;
 
 sigset_t get_termination_signals() {
   sigset_t signals;

@@ -36,6 +36,12 @@ class ThreadStatus {
   std::string text_;
 };
 
+std::chrono::nanoseconds read_run_time(uint32_t thread_id) {
+  int64_t nanoseconds = 0;
+  std::ifstream(fmt::format("/proc/{}/schedstat", thread_id)) >> nanoseconds;
+  return std::chrono::nanoseconds(nanoseconds);
+}
+
 }  // namespace
 
 bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
@@ -75,14 +81,36 @@ bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byt
          std::ssize(output);
 }
 
-std::optional<SystemCall> read_system_call(uint32_t thread_id) {
+std::vector<MemoryMapping> find_memory_mappings(uint32_t thread_id, std::string_view text) {
+  std::vector<MemoryMapping> mappings;
+  std::ifstream lines(fmt::format("/proc/{}/maps", thread_id));
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find(text) == std::string::npos) continue;
+    MemoryMapping& mapping = mappings.emplace_back();
+    char separator = 0;
+    std::string permissions;
+    std::istringstream(line) >> std::hex >> mapping.start >> separator >> mapping.end >>
+        permissions >> mapping.file_offset;
+    mapping.is_shared = permissions.ends_with('s');
+  }
+  return mappings;
+}
+
+std::optional<SystemCall> read_system_call(uint32_t thread_id,
+                                           std::optional<std::chrono::nanoseconds> max_run_time) {
   using namespace std::chrono_literals;
   // A request can arrive before its thread has gone to sleep.
   std::string text;
+  std::optional<std::chrono::nanoseconds> first_run_time;
   for (auto delay = 50us; delay < 5s; delay *= 2) {
     text.clear();
     std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread_id)), text);
     if (text != "running") break;
+    if (max_run_time) {
+      const std::chrono::nanoseconds run_time = read_run_time(thread_id);
+      if (!first_run_time) first_run_time = run_time;
+      if (run_time - *first_run_time >= *max_run_time) break;
+    }
     std::this_thread::sleep_for(delay);
   }
   std::istringstream fields(text);

@@ -3,9 +3,12 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string_view>
+#include <vector>
 
 namespace poolfs::fuse {
 
@@ -20,6 +23,16 @@ bool has_fatal_signal(uint32_t thread_id);
 
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output);
 
+struct MemoryMapping {
+  uint64_t start = 0;
+  uint64_t end = 0;
+  uint64_t file_offset = 0;
+  bool is_shared = false;
+};
+
+// Returns the mappings whose line in /proc/PID/maps contains `text`.
+std::vector<MemoryMapping> find_memory_mappings(uint32_t thread_id, std::string_view text);
+
 struct SystemCall {
   int number = 0;
   std::array<uint64_t, 6> arguments{};
@@ -27,7 +40,9 @@ struct SystemCall {
 };
 
 // Returns the system call in which the thread waits for its reply. Returns nothing if the daemon
-// may not trace the thread, or if it is a worker of the kernel.
-std::optional<SystemCall> read_system_call(uint32_t thread_id);
+// may not trace the thread, if it is a worker of the kernel, or if it uses more than `max_run_time`
+// of CPU time without sleeping.
+std::optional<SystemCall> read_system_call(
+    uint32_t thread_id, std::optional<std::chrono::nanoseconds> max_run_time = std::nullopt);
 
 }  // namespace poolfs::fuse
