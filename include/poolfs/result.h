@@ -8,6 +8,9 @@ namespace poolfs {
 struct Error {
   int code = 0;         // An errno value.
   std::string message;  // Empty when `code` says everything, as for ENOENT.
+  // With EIO: the timeout or an AbortScope has ended a wait for the memory server. A change of the
+  // call takes effect whole or not at all, and before any later call of this host reaches the pool.
+  bool is_outage = false;
 };
 
 template <typename T>

@@ -1,6 +1,8 @@
 #include "txn/channel.h"
 
 #include "format/superblock.h"
+#include "poolfs/abort_scope.h"
+#include "txn/protocol.h"
 
 namespace poolfs {
 namespace {
@@ -48,7 +50,8 @@ Attachment::Attachment(std::shared_ptr<Pool> attached_pool, const Layout& pool_l
       hints(create_hint_cache(*pool, layout)),
       slot_hints(choose_slot_hint_count(*pool, layout)),
       identity(std::make_shared<PoolIdentity>(
-          pool, has_superblock ? std::optional(layout.get_geometry().hash_seed) : std::nullopt)) {}
+          pool, has_superblock ? std::optional(layout.get_geometry().hash_seed) : std::nullopt)),
+      abandoned_writes(std::make_shared<DeferredTasks<Channel&>>(environment)) {}
 
 Attachment::Attachment(const Attachment& origin, HostIndex host_index, uint64_t host_incarnation)
     : pool(origin.pool),
@@ -58,7 +61,9 @@ Attachment::Attachment(const Attachment& origin, HostIndex host_index, uint64_t 
       incarnation(host_incarnation),
       hints(origin.hints),
       slot_hints(origin.slot_hints),
-      identity(origin.identity) {}
+      identity(origin.identity),
+      abandoned_writes(origin.abandoned_writes),
+      abort_source(origin.abort_source) {}
 
 bool Attachment::confirm_membership(const Word& word) {
   if (HostRecord::decode(word.value).is_joined_as(incarnation)) return true;
@@ -83,6 +88,7 @@ Result<std::unique_ptr<Attachment>> attach_pool(std::shared_ptr<Pool> pool,
 Channel::Channel(Attachment& attachment)
     : attachment_(attachment),
       identity_(*attachment.identity),
+      abandoned_writes_(*attachment.abandoned_writes),
       connection_(attachment.pool->create_connection(attachment.incarnation)),
       memory_(connection_->get_memory()),
       is_connected_(!attachment.pool->is_remote()),
@@ -93,11 +99,33 @@ uint64_t Channel::generate_random() {
   return (*random_engine_)();
 }
 
+bool Channel::is_stop_requested() const {
+  return (stop_token_ != nullptr && stop_token_->stop_requested()) ||
+         abort_token_.stop_requested() || AbortScope::get_current_token().stop_requested();
+}
+
+auto Channel::run_wait(const std::stop_token* stop_token, const auto& wait) {
+  if (!wait_source_.stop_possible() || wait_source_.stop_requested()) wait_source_ = {};
+  const auto end_wait = [this] { wait_source_.request_stop(); };
+  const std::stop_token caller_token = stop_token != nullptr ? *stop_token : std::stop_token();
+  const std::stop_callback on_stop(caller_token, end_wait);
+  const std::stop_callback on_host_abort(abort_token_, end_wait);
+  const std::stop_callback on_thread_abort(AbortScope::get_current_token(), end_wait);
+  auto result = wait(wait_source_.get_token());
+  if (!result && result.error().code == EINTR && !caller_token.stop_requested()) {
+    result = make_error(kUnreachable, "{}: the wait for the memory server was aborted",
+                        attachment_.pool->get_location());
+  }
+  return result;
+}
+
 Result<size_t> Channel::send_batch(std::span<PoolOperation> batch,
-                                   const std::stop_token& stop_token) {
+                                   const std::stop_token* stop_token) {
   add_count(Counter::kBatches);
-  auto result = connection_->execute(batch, stop_token);
-  if (!result && is_remote()) [[unlikely]] {
+  if (!is_remote()) return connection_->execute(batch, {});
+  auto result = run_wait(
+      stop_token, [&](const std::stop_token& token) { return connection_->execute(batch, token); });
+  if (!result) [[unlikely]] {
     is_connected_ = false;
     add_count(Counter::kReconnects);
   }
@@ -113,14 +141,17 @@ Result<void> Channel::verify_pool_identity() {
   return {};
 }
 
-Result<void> Channel::ensure_connected(const std::stop_token& stop_token) {
+Result<void> Channel::reconnect(PoolConnection& connection, const std::stop_token* stop_token) {
+  auto result = run_wait(stop_token,
+                         [&](const std::stop_token& token) { return connection.reconnect(token); });
+  if (result || result.error().code != ESTALE) return result;
+  identity_.record_loss(result.error().message);
+  return identity_.get_error();
+}
+
+Result<void> Channel::ensure_connected(const std::stop_token* stop_token) {
   while (!is_connected_ && !attachment_.is_fenced && has_original_pool()) {
-    auto connection = connection_->reconnect(stop_token);
-    if (!connection && connection.error().code == ESTALE) {
-      identity_.record_loss(connection.error().message);
-      break;
-    }
-    TRY(std::move(connection));
+    TRY(reconnect(*connection_, stop_token));
     is_connected_ = true;
     if (!attachment_.host) break;
     // Transactions list a host record with an unchanged value, so a mark does not hide it.
@@ -136,24 +167,54 @@ Result<void> Channel::ensure_connected(const std::stop_token& stop_token) {
   return {};
 }
 
+Result<void> Channel::ensure_ready() {
+  TRY(ensure_connected(stop_token_));
+  if (is_settling_ || abandoned_writes_.is_empty()) return {};
+  is_settling_ = true;
+  auto result = abandoned_writes_.run_tasks([this] { return is_stop_requested(); }, *this);
+  is_settling_ = false;
+  return result;
+}
+
+// The task owns the connection, so any thread can run it while this channel is idle or in use.
+void Channel::abandon_connection() {
+  const std::shared_ptr<PoolConnection> connection =
+      std::exchange(connection_, attachment_.pool->create_connection(attachment_.incarnation));
+  is_connected_ = false;
+  abandoned_writes_.add_task([connection](Channel& channel) {
+    return channel.reconnect(*connection, channel.stop_token_);
+  });
+}
+
+// settle_worker() only loads and helps, so it is safe after a recoverer has taken `worker` over.
+void Channel::abandon_commit(WorkerIndex worker) {
+  abandoned_writes_.add_task(
+      [worker](Channel& channel) { return settle_worker(channel, worker).map([](uint64_t) {}); });
+}
+
 Result<size_t> Channel::execute(std::span<PoolOperation> batch) {
   if (!is_ready()) [[unlikely]] {
-    TRY(ensure_connected(get_stop_token()));
+    TRY(ensure_ready());
   }
-  return send_batch(batch, get_stop_token());
+  return send_batch(batch, stop_token_);
 }
 
 Result<size_t> Channel::execute_writes(std::span<PoolOperation> batch) {
   if (!is_ready()) [[unlikely]] {
-    TRY(ensure_connected(get_stop_token()));
+    TRY(ensure_ready());
   }
-  auto result = send_batch(batch, abort_token_);
+  auto result = send_batch(batch, nullptr);
   if (result) return result;
-  if (is_broken(result) && ensure_connected(abort_token_)) return result;
-  // The worker's state in the pool is unknown, so nothing may use this incarnation again.
-  attachment_.is_fenced = true;
-  return make_error(EIO, "the outcome of a write is unknown: this host lost its access to {}",
-                    attachment_.pool->get_location());
+  const Result<void> reconnection =
+      is_broken(result) ? ensure_connected(nullptr) : tl::make_unexpected(result.error());
+  if (reconnection) return result;
+  if (is_remote()) abandon_connection();
+  const bool is_unreachable = reconnection.error().code == kUnreachable;
+  // No other cause is temporary, so nothing may use this incarnation again.
+  if (!is_unreachable) attachment_.is_fenced = true;
+  return make_error(is_unreachable ? kUnreachable : EIO,
+                    "the outcome of a write is unknown, since this host lost its access: {}",
+                    describe_error(reconnection.error()));
 }
 
 Result<void> Channel::execute_reads(std::span<PoolOperation> batch) {

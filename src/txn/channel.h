@@ -3,10 +3,15 @@
 //    the server confirms that the batch can no longer run.
 // 2. After every reconnect, a host loads its record before it writes.
 // 3. Once the pool is not the one that was attached (PoolIdentity), every batch fails with EIO.
+// 4. If a timeout, an abort or a fence ends the wait of 1 or the wait for a commit's outcome, that
+//    write is abandoned. No channel of the process, in any incarnation, starts another batch before
+//    the write is settled: it can no longer run, and its transaction has left no mark. Otherwise
+//    the network or a helper could commit it after a later call.
 #pragma once
 
 #include <random>
 
+#include "common/deferred_tasks.h"
 #include "common/environment.h"
 #include "format/words.h"
 #include "pool/pool_memory.h"
@@ -20,6 +25,10 @@ inline constexpr int kConflict = ERESTART;       // Run the transaction again.
 inline constexpr int kShortage = ENOBUFS;        // Refill the reservation, and run it again.
 inline constexpr int kBroken = ECONNRESET;       // Any prefix of the batch ran.
 inline constexpr int kFenced = ENOTRECOVERABLE;  // This incarnation has lost its host record.
+// The timeout or an abort has ended a wait for the server. A FileSystem reports it as EIO.
+inline constexpr int kUnreachable = ETIMEDOUT;
+
+class Channel;
 
 // What all channels of one incarnation share.
 struct Attachment {
@@ -39,8 +48,10 @@ struct Attachment {
   const std::shared_ptr<HintCache> hints;  // Null for a mapped pool.
   SlotHints slot_hints;
   const std::shared_ptr<PoolIdentity> identity;
+  // The tasks that settle abandoned writes. All incarnations share them.
+  const std::shared_ptr<DeferredTasks<Channel&>> abandoned_writes;
   std::atomic<bool> is_fenced = false;
-  // Ends even the waits of writes. Their outcome is then unknown, and the host must not continue.
+  // Acts as an AbortScope around every call. All incarnations share it.
   std::stop_source abort_source;
 };
 
@@ -66,22 +77,25 @@ class Channel final : public PoolReader {
 
   // Sends nothing. False for good if the pool has been replaced or has lost a change.
   bool has_original_pool() const { return identity_.is_valid(memory_); }
-  // False if the next batch must reconnect first, or would fail.
-  bool is_ready() const { return is_connected_ && !attachment_.is_fenced && has_original_pool(); }
+  // False if the next batch must reconnect or settle a write first, or would fail.
+  bool is_ready() const {
+    return is_connected_ && !attachment_.is_fenced && abandoned_writes_.is_empty() && has_original_pool();
+  }
   // Reads the superblock, and fails with EIO if it belongs to another pool.
   Result<void> verify_pool_identity();
 
-  // Until it is replaced, `*stop_token` interrupts every wait that has no write in flight. Null
-  // selects the attachment's abort source. Returns the previous token.
+  // Until it is replaced, `*stop_token` interrupts every wait that has no write in flight. It may
+  // be null. Returns the previous token.
   const std::stop_token* exchange_stop_token(const std::stop_token* stop_token) {
     return std::exchange(stop_token_, stop_token);
   }
-  bool is_stop_requested() const { return get_stop_token().stop_requested(); }
+  // True also after an abort.
+  bool is_stop_requested() const;
 
   // For a batch without kWrite and kStore. May fail with kBroken.
   Result<size_t> execute(std::span<PoolOperation> batch);
-  // Fails with kBroken only once no operation of `batch` can still run, and with EIO if that
-  // cannot be established.
+  // Fails with kBroken only once no operation of `batch` can still run. After kUnreachable or
+  // EIO, any prefix may run until the batch is settled.
   Result<size_t> execute_writes(std::span<PoolOperation> batch);
   // For any number of reads and loads. Waits through broken connections.
   Result<void> execute_reads(std::span<PoolOperation> batch);
@@ -89,6 +103,8 @@ class Channel final : public PoolReader {
   // after a broken connection.
   Result<void> execute_private_writes(std::span<PoolOperation> batch);
   Result<void> read_bytes(PoolOffset offset, std::span<std::byte> output) override;
+  // For a transaction of `worker` whose outcome is unknown. See invariant 4.
+  void abandon_commit(WorkerIndex worker);
 
   void add_count(Counter counter, uint64_t count = 1) {
     auto& total = counters_[static_cast<size_t>(counter)];
@@ -100,18 +116,24 @@ class Channel final : public PoolReader {
   }
 
  private:
-  const std::stop_token& get_stop_token() const {
-    return stop_token_ != nullptr ? *stop_token_ : abort_token_;
-  }
-  Result<void> ensure_connected(const std::stop_token& stop_token);
-  Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token);
+  // In these, `*stop_token` ends a wait with EINTR, and an abort with kUnreachable. It may be null.
+  auto run_wait(const std::stop_token* stop_token, const auto& wait);
+  Result<void> ensure_connected(const std::stop_token* stop_token);
+  Result<void> reconnect(PoolConnection& connection, const std::stop_token* stop_token);
+  Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token);
+
+  Result<void> ensure_ready();
+  void abandon_connection();
 
   Attachment& attachment_;
   PoolIdentity& identity_;
+  DeferredTasks<Channel&>& abandoned_writes_;
   std::unique_ptr<PoolConnection> connection_;
   const PoolMemory* memory_;
   bool is_connected_;
+  bool is_settling_ = false;
   std::stop_token abort_token_;
+  std::stop_source wait_source_{std::nostopstate};  // Used by run_wait().
   const std::stop_token* stop_token_ = nullptr;
   std::optional<std::minstd_rand> random_engine_;
   std::array<std::atomic<uint64_t>, kCounterCount> counters_{};
