@@ -40,6 +40,14 @@ Result<void> Allocator::load_reservation() {
   return has_check_codes ? Result<void>() : run_with_reservation(set_used_slots);
 }
 
+// The channel settles the abandoned commit before the first load, so the words show its outcome.
+Result<void> Allocator::reload_reservation() {
+  for (uint32_t slot = 0; slot < slot_limit_; ++slot) set_slot(slot, 0);
+  TRY(load_reservation());
+  txn_.clear_abandoned_commit();
+  return {};
+}
+
 void Allocator::set_slot(uint32_t slot, uint64_t value) {
   const auto old_units = Reservation::decode(values_[slot]);
   const auto new_units = Reservation::decode(value);

@@ -43,6 +43,7 @@ class Allocator {
   template <typename Body>
   auto run(Body&& body) -> decltype(body()) {
     is_exhausted_ = {};
+    if (txn_.has_abandoned_commit()) TRY(reload_reservation());
     if (!keeps_surplus_) TRY(return_surplus());
     while (true) {
       auto result = run_with_reservation(body);
@@ -86,7 +87,7 @@ class Allocator {
   // The heaps that could not supply the latest run().
   const HeapSet& get_exhausted_heaps() const { return is_exhausted_; }
   bool has_returnable_units(const HeapSet& heaps) const {
-    return !select_surplus({}, heaps).empty();
+    return txn_.has_abandoned_commit() || !select_surplus({}, heaps).empty();
   }
   // Returns most of a reservation that frees have made large.
   Result<void> return_surplus() {
@@ -110,6 +111,7 @@ class Allocator {
     return result;
   }
 
+  Result<void> reload_reservation();
   Result<void> begin_attempt();
   void end_attempt(bool is_committed);
   Result<void> stage_reservation();

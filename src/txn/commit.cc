@@ -105,6 +105,8 @@ Result<void> Transaction::commit() {
     if (*progress == CommitProgress::kComparisonFailed) return make_error(kConflict);
     if (entries_.empty()) return {};
   } else if (progress.error().code != kBroken || entries_.empty()) {
+    const int code = progress.error().code;
+    if (!entries_.empty() && (code == kUnreachable || code == EIO)) abandon_commit();
     return tl::make_unexpected(std::move(progress.error()));
   }
   if (progress != CommitProgress::kCompleted) {
@@ -115,6 +117,8 @@ Result<void> Transaction::commit() {
     auto outcome = resolve_commit(!progress);
     channel_.exchange_stop_token(stop_token);
     if (!outcome && outcome.error().code != kConflict) {
+      abandon_commit();
+      if (outcome.error().code == kUnreachable) return outcome;
       channel_.get_attachment().is_fenced = true;
       return make_error(EIO, "the outcome of a commit is unknown: {}",
                         describe_error(outcome.error()));
@@ -124,6 +128,11 @@ Result<void> Transaction::commit() {
   channel_.add_count(Counter::kCommits);
   update_hints_after_commit();
   return {};
+}
+
+void Transaction::abandon_commit() {
+  channel_.abandon_commit(get_stamp_worker(get_stamp()));
+  has_abandoned_commit_ = true;
 }
 
 // A failed CAS may mean that a helper was faster, so only the status word tells the outcome.

@@ -148,9 +148,16 @@ Result<uint64_t> settle_worker(Channel& channel, WorkerIndex worker) {
   const Layout& layout = channel.get_layout();
   const Word status = TRY(load_raw_word(channel, layout.get_status_word(worker)));
   // An owner that died while it wrote the entries has placed no mark.
-  for (const DescriptorEntry& entry : TRY(copy_descriptor(channel, worker, status))) {
-    if (layout.is_word_address(entry.address)) TRY(load_word_or_damage(channel, entry.address));
+  const auto entries = TRY(copy_descriptor(channel, worker, status));
+  std::vector<Word> words(entries.size());
+  std::vector<PoolOperation> loads;
+  for (const DescriptorEntry& entry : entries) {
+    if (!layout.is_word_address(entry.address)) continue;
+    loads.push_back(PoolOperation::make_load(entry.address, {&words[loads.size()], 1}));
   }
+  // A helper can place further marks for as long as the first entry has one.
+  if (!loads.empty()) TRY(load_word_or_damage(channel, loads.front().offset));
+  TRY(load_batch_or_damage(channel, loads));
   return get_stamp_sequence(get_stamp(status));
 }
 

@@ -156,6 +156,9 @@ class Transaction {
   }
   // True if the previous attempt was rolled back, which may have restamped its listed words.
   bool take_rollback() { return std::exchange(was_rolled_back_, false); }
+  // True from a commit whose outcome is unknown until the allocator has reloaded its reservation.
+  bool has_abandoned_commit() const { return has_abandoned_commit_; }
+  void clear_abandoned_commit() { has_abandoned_commit_ = false; }
 
  private:
   struct Access {
@@ -242,6 +245,7 @@ class Transaction {
   }
   Result<void> finish_read_batch(bool has_snapshot = false);
   Result<void> resolve_commit(bool is_connection_broken);
+  void abandon_commit();
   void update_hints_after_commit();
   Result<void> announce_conflicts(std::chrono::nanoseconds timeout);
 
@@ -254,6 +258,7 @@ class Transaction {
   std::chrono::nanoseconds first_conflict_time_{};
   Announcement announcement_{channel_};
   bool was_rolled_back_ = false;
+  bool has_abandoned_commit_ = false;
   bool is_validated_ = true;
   std::array<uint8_t, 1 << kAccessHashBits> access_hashes_{};
   std::vector<Access> accesses_;
