@@ -80,7 +80,8 @@ class File {
 
   // Acquires, converts or releases a lock that excludes across hosts. On a conflict it waits if
   // `should_wait`, and otherwise fails with EAGAIN. Closing releases the locks set through this
-  // handle. After another host has broken one of them, reads and writes fail with EIO.
+  // handle. After another host has broken one of them, reads and writes fail with EIO. A release
+  // that fails with Error::is_outage takes effect when the server is back.
   Result<void> set_lock(const Caller& caller, const FileLock& lock, bool should_wait);
   Result<std::optional<FileLock>> find_conflicting_lock(const Caller& caller, const FileLock& lock);
   // For a caller that learns of the last close late: while this is set, a request that conflicts
@@ -257,6 +258,8 @@ class FileSystem {
   uint32_t get_host_index() const;
   // True if operations wait for a network.
   bool is_remote() const;
+  // Returns one element for each memory server. Never waits.
+  std::vector<ServerStatus> get_server_statuses() const;
   // Sets a line of text that `status` shows for this host, such as its mount point and transport.
   Result<void> set_description(std::string_view description);
 

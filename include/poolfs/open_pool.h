@@ -13,11 +13,23 @@ namespace poolfs {
 // Raw access to the memory of a pool. Opaque outside the library.
 class Pool;
 
+inline constexpr std::chrono::seconds kDefaultReconnectTimeout{15};
+
 struct PoolOptions {
   std::filesystem::path token_file{};  // For a memory server that requires a token.
-  // Fails a call with ETIMEDOUT once the memory server has been unreachable for this long. For the
-  // functions of admin.h. A host must leave it unset, to learn the outcome of its commits.
-  std::optional<std::chrono::milliseconds> reconnect_timeout{};
+  // Calls wait this long for a memory server that is unreachable. Then they fail, and later ones
+  // fail at once, until it is back: those of a FileSystem with EIO and Error::is_outage, and the
+  // others with ETIMEDOUT. Without a value, calls wait indefinitely.
+  std::optional<std::chrono::milliseconds> reconnect_timeout = kDefaultReconnectTimeout;
+};
+
+// A memory server, as one process has seen it since open_pool().
+struct ServerStatus {
+  std::string url;
+  bool is_connected = true;
+  bool is_timed_out = false;  // The current outage has outlasted `reconnect_timeout`.
+  uint64_t outage_count = 0;
+  std::chrono::milliseconds outage_duration{};  // Of all outages, the current one included.
 };
 
 // `location` is a pool file, a DAX device or tcp://HOST:PORT. For a striped pool it lists the

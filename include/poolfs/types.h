@@ -51,7 +51,8 @@ struct Caller {
   uint32_t gid = 0;
   // Called only when the result of a permission check depends on it. Empty means no groups.
   std::function<bool(uint32_t gid)> has_supplementary_group{};
-  // Ends a wait for the network or for a file lock with EINTR, unless a commit is in flight.
+  // Ends a wait for the network or for a file lock with EINTR, unless a commit is in flight. An
+  // AbortScope ends that wait too.
   std::stop_token stop_token{};
   // Called only when a result depends on it. Null means level 0 for every protection.
   int (*get_protection_level)(Protection protection) = nullptr;

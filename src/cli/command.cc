@@ -23,6 +23,14 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, T& ta
   return command.add_option_function<std::string>(name, store_value, description);
 }
 
+Result<std::optional<std::chrono::milliseconds>> parse_reconnect_timeout(std::string_view text) {
+  if (CLI::detail::to_lower(std::string(text)) == "never") return std::nullopt;
+  const Result<std::chrono::milliseconds> timeout = parse_duration(text);
+  // 0 could mean either extreme, and a shorter timeout than this expires on one lost packet.
+  if (timeout && *timeout >= std::chrono::seconds(1)) return *timeout;
+  return make_error(EINVAL, "{:?} is neither a duration of at least 1s nor \"never\"", text);
+}
+
 }  // namespace
 
 CommandRegistration::CommandRegistration(Definition definition) noexcept {
@@ -99,6 +107,15 @@ void add_pool_arguments(CLI::App& command, PoolArguments& arguments) {
                   "Pool file, DAX device or tcp://HOST:PORT[,HOST:PORT...]")
       ->required();
   add_token_option(command, arguments.options);
+}
+
+void add_reconnect_timeout_option(CLI::App& command, PoolOptions& options) {
+  add_parsed_option(command, "--reconnect-timeout", options.reconnect_timeout,
+                    parse_reconnect_timeout,
+                    "Fail calls with EIO once a memory server has been unreachable for this long, "
+                    "until it is back. With \"never\", calls wait indefinitely")
+      ->type_name("DURATION")
+      ->default_str(fmt::format("{}s", kDefaultReconnectTimeout.count()));
 }
 
 Result<std::shared_ptr<Pool>> open_pool_with_timeout(const PoolArguments& arguments) {

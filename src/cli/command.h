@@ -72,6 +72,7 @@ struct PoolArguments {
 CLI::Option* add_token_option(CLI::App& command, PoolOptions& options);
 // Adds the positional POOL and --token-file.
 void add_pool_arguments(CLI::App& command, PoolArguments& arguments);
+void add_reconnect_timeout_option(CLI::App& command, PoolOptions& options);
 
 // Unlike a mount, the caller does not wait through a long outage of the memory server.
 Result<std::shared_ptr<Pool>> open_pool_with_timeout(const PoolArguments& arguments);

@@ -59,7 +59,7 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
 
   const auto mount = TRY(fuse::KernelMount::create(mount_point, options));
   fuse::PoolHandler pool_handler(*file_system, root, *mount);
-  fuse::TimedHandler timed_handler(pool_handler, latencies);
+  fuse::TimedHandler timed_handler(pool_handler, latencies, monitor->get_timed_out_count());
   fuse::RequestHandler& handler = arguments.metrics_address.empty()
                                       ? static_cast<fuse::RequestHandler&>(pool_handler)
                                       : timed_handler;
@@ -196,6 +196,7 @@ void define_mount(CLI::App& program) {
           "where it is enabled (auto)")
       ->check(CLI::IsMember(fuse::get_transport_choices()))
       ->capture_default_str();
+  add_reconnect_timeout_option(command, arguments->pool.options);
   add_http_options(command, arguments->http_options);
   add_metrics_option(command, arguments->metrics_address);
   set_action(command, [arguments] {

@@ -17,7 +17,8 @@ Result<size_t> transfer_in_parts(size_t size, const Transfer& transfer) {
   do {
     const size_t part_size = std::min(size - total, kMaxAtomicWriteSize);
     Result<size_t> count = transfer(total, part_size);
-    if (!count) return total > 0 ? total : count;
+    // After an outage the part may have been written, which a short count would deny.
+    if (!count) return total > 0 && !count.error().is_outage ? total : count;
     total += *count;
     if (*count < part_size) break;
   } while (total < size);

@@ -42,6 +42,10 @@ uint32_t FileSystem::get_host_index() const {
 
 bool FileSystem::is_remote() const { return volume_->is_remote(); }
 
+std::vector<ServerStatus> FileSystem::get_server_statuses() const {
+  return volume_->get_server_statuses();
+}
+
 Result<void> FileSystem::set_description(std::string_view description) {
   return volume_->set_description(description);
 }

@@ -175,7 +175,7 @@ void save_pending_access(Volume& volume, const std::stop_token& stop_token, Inod
         if (!may_need_commit(context.worker.channel, *access)) return {};
         return context.request_preparation(Preparation::kBorrowWriter);
       });
-  if (!result && result.error().code == EINTR) return;
+  if (!result && is_temporary(result.error())) return;
   if (!result && result.error().code != ESTALE) {
     spdlog::warn("cannot store the last use of inode {}: {}", to_integer(inode),
                  describe_error(result.error()));

@@ -190,6 +190,21 @@ Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
   return std::nullopt;
 }
 
+// Programs do not repeat a failed unlock, and close() cannot.
+void defer_unlock(const OpenFile& file, const FileLock& lock, LockKind kind) {
+  file.volume.defer_transaction(
+      fmt::format("release the lock of kind {} and owner {:x} on bytes {} to {} of inode {}",
+                  static_cast<int>(kind), lock.owner, lock.first_byte, lock.last_byte,
+                  to_integer(file.get_inode_number())),
+      [attributes = file.attributes, lock, kind](Context& context) -> Result<void> {
+        // `file` may be closed by now, and any handle can release an owner's locks.
+        OpenFile handle(context.volume, O_PATH);
+        handle.attributes = attributes;
+        TRY(try_set_lock(context, handle, lock, kind));
+        return {};
+      });
+}
+
 Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& caller,
                                                   const FileLock& lock, LockKind kind) {
   uint32_t no_number = 0;
@@ -197,6 +212,9 @@ Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& 
   auto conflict = file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
     return try_set_lock(context, file, lock, kind);
   });
+  if (!conflict && conflict.error().is_outage && lock.type == LockType::kUnlock) {
+    defer_unlock(file, lock, kind);
+  }
   return !conflict && conflict.error().code == ENOSPC ? make_error(ENOLCK) : conflict;
 }
 
@@ -244,12 +262,20 @@ Result<void> check_handle_locks(Context& context, OpenFile& file) {
 }
 
 Result<void> release_handle_locks(OpenFile& file) {
-  return file.volume.run({}, Access::kCoordinate, [&](Context& context) -> Result<void> {
-    LockSet set = TRY(load_locks(context, file.get_inode_number()));
+  const auto release = [inode = file.get_inode_number(), incarnation = file.lock_incarnation.load(),
+                        handle = file.handle_number.load()](Context& context) -> Result<void> {
+    LockSet set = TRY(load_locks(context, inode));
     LockVector locks(set.locks, context.txn.get_arena());
-    std::erase_if(locks, [&](const LockEntry& lock) { return is_set_through(lock, file); });
+    std::erase_if(locks, [&](const LockEntry& lock) {
+      return lock.incarnation == incarnation && lock.handle == handle;
+    });
     return store_locks(context, set, locks);
-  });
+  };
+  Result<void> result = file.volume.run({}, Access::kCoordinate, release);
+  if (result || !result.error().is_outage) return result;
+  file.volume.defer_transaction(
+      fmt::format("release the locks of handle {}", file.handle_number.load()), release);
+  return {};
 }
 
 Result<void> remove_abandoned_locks(Context& context, InodeNumber inode) {

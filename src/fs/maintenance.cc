@@ -45,8 +45,9 @@ std::jthread start_periodic_thread(const char* name,
     std::string logged_message;
     while (!stop_token.stop_requested()) {
       const auto result = task(stop_token);
-      if (!result && !stop_token.stop_requested() &&
-          describe_error(result.error()) != logged_message) {
+      // The pool logs an outage once.
+      if (!result && !stop_token.stop_requested() && !result.error().is_outage &&
+          result.error().code != kUnreachable && describe_error(result.error()) != logged_message) {
         logged_message = describe_error(result.error());
         spdlog::error("{}: {}", name, logged_message);
       }
@@ -134,7 +135,7 @@ Result<void> Volume::release_idle_workers(const std::stop_token& stop_token) {
     WriterActivity& activity = writer_activities_[index];
     if (activity.commit_count != commit_count) {
       activity = {commit_count, false};
-    } else if (!activity.is_released) {
+    } else if (!activity.is_released || worker.txn.has_abandoned_commit()) {
       TRY(release_ring(worker, get_stamp_worker(worker.txn.get_stamp())));
       TRY(worker.allocator->return_reservation());
       activity = {worker.channel.get_count(Counter::kCommits), true};
@@ -152,6 +153,7 @@ Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
       return result;
     }
   }
+  TRY(finish_deferred_work(stop_token));
   save_overdue_accesses(*this, stop_token);
   TRY(reclaim_own_orphans(*this, stop_token, kGracePeriod));
   const auto now = get_environment().get_monotonic_time();

@@ -9,6 +9,45 @@
 #include "fs/reserved_blocks.h"
 
 namespace poolfs {
+namespace {
+
+// What a file holds in the pool once its locks are released.
+struct ClosedFile {
+  // Fails only with a temporary error, and must then be called again.
+  Result<void> release_resources(const std::stop_token& stop_token) const {
+    if (has_reserved_blocks) {
+      // After another failure, the file keeps the blocks until it is truncated or freed.
+      Result<void> result = trim_spare_blocks(volume, inode);
+      if (!result && is_temporary(result.error())) return result;
+    }
+    if (hazard_slot == nullptr) return {};
+    save_pending_access(volume, stop_token, inode);
+    hazard_slot->inode.store(kNoInode, std::memory_order_release);
+    if (is_release_deferred) {
+      volume.get_hazards().release_uncleared_slot(*hazard_slot);
+      return {};
+    }
+    auto result =
+        volume.run_with_worker(WorkerKind::kReader, stop_token, [this](const WorkerLease& lease) {
+          auto write = PoolOperation::make_write(
+              volume.get_layout().get_hazard_slot(lease.host.get_index(), hazard_slot->index),
+              get_bytes(kNoInode));
+          return lease.worker.channel.execute_private_writes({&write, 1});
+        });
+    // Another failure means that this incarnation has ended, and its hazard slots with it.
+    if (!result && is_temporary(result.error())) return result;
+    volume.get_hazards().release_slot(*hazard_slot);
+    return {};
+  }
+
+  Volume& volume;
+  InodeNumber inode;
+  bool has_reserved_blocks;
+  bool is_release_deferred;
+  HazardSlot* hazard_slot;
+};
+
+}  // namespace
 
 bool OpenFile::is_readable() const {
   return (flags & O_PATH) == 0 && (flags & O_ACCMODE) != O_WRONLY;
@@ -21,6 +60,8 @@ bool OpenFile::is_writable() const {
 Result<void> OpenFile::protect_inode(Context& context, const Inode& inode) {
   if (inode.is_sealed) return {};
   TRY(restamp_orphan(context, inode));
+  // An open can get here on hints alone, and no slot can be cleared and reused during an outage.
+  if (context.worker.channel.is_remote()) TRY(context.worker.channel.ensure_ready());
   if (hazard_slot == nullptr) hazard_slot = TRY(volume.get_hazards().acquire_slot());
   hazard_slot->inode.store(inode.record.number, std::memory_order_release);
   TRY(context.host.raise_hazard_count(context.worker.channel, hazard_slot->index));
@@ -54,23 +95,11 @@ OpenFile::~OpenFile() {
                    describe_error(result.error()));
     }
   }
-  // After a failure, the file keeps the blocks until it is truncated or freed.
-  if (has_reserved_blocks) std::ignore = trim_spare_blocks(*this);
-  if (hazard_slot == nullptr) return;
-  save_pending_access(volume, {}, get_inode_number());
-  // A failure means that this incarnation has ended, and its hazard slots with it.
-  hazard_slot->inode.store(kNoInode, std::memory_order_release);
-  if (is_release_deferred) {
-    volume.get_hazards().release_uncleared_slot(*hazard_slot);
-    return;
+  const ClosedFile file{volume, get_inode_number(), has_reserved_blocks, is_release_deferred,
+                        hazard_slot};
+  if (!file.release_resources({})) {
+    volume.defer_cleanup(std::bind_front(&ClosedFile::release_resources, file));
   }
-  std::ignore = volume.run_with_worker(WorkerKind::kReader, {}, [this](const WorkerLease& lease) {
-    auto write = PoolOperation::make_write(
-        volume.get_layout().get_hazard_slot(lease.host.get_index(), hazard_slot->index),
-        get_bytes(kNoInode));
-    return lease.worker.channel.execute_private_writes({&write, 1});
-  });
-  volume.get_hazards().release_slot(*hazard_slot);
 }
 
 }  // namespace poolfs

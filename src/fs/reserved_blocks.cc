@@ -95,11 +95,11 @@ Result<BlockRange> free_unwritten_blocks(Context& context, InodeNumber number, B
 }
 
 // Frees every unwritten block of `range`.
-Result<void> free_range(OpenFile& file, BlockRange range) {
+Result<void> free_range(Volume& volume, InodeNumber number, BlockRange range) {
   for (uint64_t first = range.first; first < range.end;) {
     const BlockRange window{first, std::min(range.end, first + kBlocksPerTransaction)};
-    const BlockRange freed = TRY(file.volume.run({}, Access::kWrite, [&](Context& context) {
-      return free_unwritten_blocks(context, file.get_inode_number(), window, kBlocksPerTransaction);
+    const BlockRange freed = TRY(volume.run({}, Access::kWrite, [&](Context& context) {
+      return free_unwritten_blocks(context, number, window, kBlocksPerTransaction);
     }));
     if (freed.first <= window.first) first = window.end;
   }
@@ -161,7 +161,9 @@ class BlockLoan {
 
 BlockReserver::~BlockReserver() {
   // After a failure, the file keeps the blocks until it is truncated or freed.
-  for (const BlockRange range : reserved_ranges_) std::ignore = free_range(file_, range);
+  for (const BlockRange range : reserved_ranges_) {
+    std::ignore = free_range(file_.volume, file_.get_inode_number(), range);
+  }
 }
 
 Result<void> BlockReserver::reserve_range(BlockRange range) {
@@ -246,11 +248,11 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
   return file.volume.run_with_worker(WorkerKind::kWriter, {}, write);
 }
 
-Result<void> trim_spare_blocks(OpenFile& file) {
+Result<void> trim_spare_blocks(Volume& volume, InodeNumber number) {
   const BlockRange surplus =
-      TRY(file.volume.run({}, Access::kRead, [&](Context& context) -> Result<BlockRange> {
-        if (TRY(find_mapping_host(context, file.get_inode_number()))) return BlockRange{};
-        const Inode inode = TRY(load_inode(context, file.get_inode_number()));
+      TRY(volume.run({}, Access::kRead, [&](Context& context) -> Result<BlockRange> {
+        if (TRY(find_mapping_host(context, number))) return BlockRange{};
+        const Inode inode = TRY(load_inode(context, number));
         uint64_t unwritten_count = 0;
         uint64_t end_block = 0;
         for (const Extent& extent : TRY(find_extents(context, inode, {0, kMaxExtentBlocks}))) {
@@ -262,7 +264,7 @@ Result<void> trim_spare_blocks(OpenFile& file) {
         if (unwritten_count == 0) return BlockRange{kSpareBlocks.first, end_block};
         return BlockRange{get_spare_range(context.layout, unwritten_count).end, end_block};
       }));
-  return free_range(file, surplus);
+  return free_range(volume, number, surplus);
 }
 
 }  // namespace poolfs

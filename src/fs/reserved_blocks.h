@@ -71,6 +71,6 @@ Result<size_t> run_write(OpenFile& file, const Caller& caller, const Body& body)
 }
 
 // Frees the spare blocks that the file's unwritten blocks do not need, unless it is mapped.
-Result<void> trim_spare_blocks(OpenFile& file);
+Result<void> trim_spare_blocks(Volume& volume, InodeNumber number);
 
 }  // namespace poolfs

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/abortable_wait.h"
 #include "common/interruptible_sleep.h"
 #include "fs/file_data.h"
 #include "fs/lanes.h"
@@ -66,7 +67,7 @@ Result<void> Volume::add_incarnation(const std::stop_token& stop_token) {
 Result<void> Volume::rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token) {
   if (is_leaving_) return make_error(EIO, "this host was fenced or cannot reach its server");
   while (is_joining_.exchange(true)) {
-    if (stop_token.stop_requested()) return make_error(EINTR);
+    if (is_stopped_or_aborted(stop_token)) return translate_error({EINTR, {}}, stop_token);
     get_environment().sleep_for(kJoinWait);
   }
   Result<void> result;
@@ -79,7 +80,9 @@ Result<void> Volume::rejoin(uint64_t fenced_incarnation, const std::stop_token& 
   }
   is_joining_ = false;
   if (result || result.error().code == kFenced) return {};
-  if (result.error().code == EINTR) return result;
+  if (result.error().code == EINTR || result.error().code == kUnreachable) {
+    return translate_error(result.error(), stop_token);
+  }
   return make_error(EIO, "cannot join the pool again: {}", describe_error(result.error()));
 }
 
@@ -101,12 +104,7 @@ HostIndex Volume::get_host_index() {
 void Volume::begin_leave() {
   if (is_leaving_.exchange(true) || !is_remote() || options_.environment != nullptr) return;
   leave_timer_ = std::jthread([this](const std::stop_token& stop_token) {
-    if (!sleep_unless_stopped(kLeaveTimeout, stop_token)) return;
-    attachment_->abort_source.request_stop();
-    const std::scoped_lock lock(mutex_);
-    for (const Incarnation& incarnation : incarnations_) {
-      incarnation.host->get_attachment().abort_source.request_stop();
-    }
+    if (sleep_unless_stopped(kLeaveTimeout, stop_token)) attachment_->abort_source.request_stop();
   });
 }
 
@@ -126,6 +124,7 @@ Volume::~Volume() {
 }
 
 Result<void> Volume::leave() {
+  TRY(finish_deferred_work({}));
   save_overdue_accesses(*this, {}, {});
   if (const auto result = reclaim_own_orphans(*this, {}, {}); !result) {
     spdlog::warn("cannot reclaim orphans: {}", describe_error(result.error()));

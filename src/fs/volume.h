@@ -1,6 +1,7 @@
 // The state behind a FileSystem, and the loop that runs its operations.
 #pragma once
 
+#include <set>
 #include <thread>
 
 #include "fs/content_cache.h"
@@ -31,6 +32,9 @@ struct Preparation {
   InodeNumber inode{};
 };
 inline constexpr int kNeedsPreparation = EINPROGRESS;
+
+// True if the call ended while it waited, so that a later one can succeed.
+inline bool is_temporary(const Error& error) { return error.code == EINTR || error.is_outage; }
 
 // One attempt of one operation.
 struct Context {
@@ -96,12 +100,18 @@ class Volume {
     while (true) {
       uint64_t fenced_incarnation = 0;
       {
-        const WorkerLease lease = TRY(workers_.borrow_worker(kind, stop_token));
+        const Result<WorkerLease> borrowed = workers_.borrow_worker(kind, stop_token);
+        if (!borrowed) return translate_error(borrowed.error(), stop_token);
+        const WorkerLease& lease = *borrowed;
         if (!lease.worker.channel.has_original_pool()) [[unlikely]] {
           return attachment_->identity->get_error();
         }
         auto result = function(lease);
-        if (result || result.error().code != kFenced) return result;
+        if (result) return result;
+        const int code = result.error().code;
+        if (code == kUnreachable || code == EINTR)
+          return translate_error(result.error(), stop_token);
+        if (code != kFenced) return result;
         fenced_incarnation = lease.host.get_attachment().incarnation;
       }
       TRY(rejoin(fenced_incarnation, stop_token));
@@ -121,6 +131,9 @@ class Volume {
   auto run(const Caller& caller, Access access, Body&& body)
       -> decltype(body(std::declval<Context&>())) {
     if (access == Access::kWrite && is_read_only()) return make_error(EROFS);
+    if (!deferred_transactions_.is_empty()) [[unlikely]] {
+      TRY(run_deferred_tasks(deferred_transactions_, caller.stop_token));
+    }
     while (true) {
       const auto kind = access == Access::kRead ? WorkerKind::kReader : WorkerKind::kWriter;
       Preparation preparation;
@@ -139,6 +152,19 @@ class Volume {
     return run_on_worker(writer, caller, Access::kReclaim, preparation, body);
   }
 
+  // For an idempotent `body` that must take effect although is_temporary() has ended its run(),
+  // such as an unlock. It runs with Access::kCoordinate before any later run(), and may request no
+  // preparation. It is dropped if one with the same `description` is pending.
+  void defer_transaction(const std::string& description,
+                         std::function<Result<void>(Context&)> body);
+  // Has the maintenance repeat `task` until it succeeds. It may fail only with a temporary error.
+  void defer_cleanup(std::function<Result<void>(const std::stop_token&)> task) {
+    deferred_cleanups_.add_task(std::move(task));
+  }
+
+  std::vector<ServerStatus> get_server_statuses() const {
+    return attachment_->pool->get_server_statuses();
+  }
   Result<void> set_description(std::string_view description);
   void begin_leave();
   // Each does nothing while another thread is in it.
@@ -147,6 +173,8 @@ class Volume {
   Result<void> exchange_time(const std::stop_token& stop_token, bool can_wait);
 
  private:
+  using DeferredCalls = DeferredTasks<const std::stop_token&>;
+
   struct Incarnation {
     Incarnation(std::unique_ptr<Host> joined_host, PoolClock& clock)
         : host(std::move(joined_host)), monitor(*host, clock) {}
@@ -195,6 +223,11 @@ class Volume {
     return result;
   }
 
+  // Reports the end of a wait as an outage, unless `stop_token` has caused it.
+  static tl::unexpected<Error> translate_error(const Error& error,
+                                               const std::stop_token& stop_token);
+  static Result<void> run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token);
+  Result<void> finish_deferred_work(const std::stop_token& stop_token);
   Result<void> prepare(const Caller& caller, const Preparation& preparation, Access& access);
   Result<void> add_incarnation(const std::stop_token& stop_token);
   Result<void> rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token);
@@ -219,8 +252,11 @@ class Volume {
   SnapshotCache snapshot_cache_;
   std::atomic<uint32_t> handle_count_ = 0;
   std::atomic<uint64_t> reclaimed_inode_count_ = 0;
+  DeferredCalls deferred_transactions_{get_environment()};
+  DeferredCalls deferred_cleanups_{get_environment()};
 
-  std::mutex mutex_;  // Guards the next three members.
+  std::mutex mutex_;  // Guards the next four members.
+  std::set<std::string> deferred_descriptions_;
   // All but the last are fenced. Only run_monitor() removes them.
   std::deque<Incarnation> incarnations_;
   std::array<uint64_t, kCounterCount> fenced_counts_{};  // Of the removed incarnations.

@@ -76,7 +76,7 @@ Reply PoolHandler::handle_request(Request& request) {
                     : route_call(call);
   if (reply) return reply;
   if (reply.error().code == ESTALE) retry_guard_.begin_retry(header.pid);
-  if (reply.error().code == EIO || reply.error().code == ESPIPE) {
+  if ((reply.error().code == EIO && !reply.error().is_outage) || reply.error().code == ESPIPE) {
     spdlog::error("FUSE request {} failed: {}", header.opcode, describe_error(reply.error()));
   }
   return reply;

@@ -67,6 +67,7 @@ Reply TimedHandler::handle_request(Request& request) {
   if (opcode < kOpcodeLimit && (kRecordedOpcodeMask >> opcode & 1) != 0) {
     latencies_.record_latency(opcode, std::chrono::steady_clock::now() - start);
   }
+  if (!reply && reply.error().is_outage && !request.stop_token.stop_requested()) ++timed_out_count_;
   return reply;
 }
 

@@ -1,5 +1,7 @@
 #include "host/worker_pool.h"
 
+#include "common/abortable_wait.h"
+
 namespace poolfs {
 namespace {
 
@@ -26,7 +28,7 @@ Result<WorkerLease> WorkerPool::borrow_worker(WorkerKind kind, const std::stop_t
       const size_t index = kind == WorkerKind::kBackgroundWriter ? end - 1 - step : begin + step;
       if (auto lease = try_borrow_worker(index, stop_token)) return std::move(*lease);
     }
-    if (stop_token.stop_requested()) return make_error(EINTR);
+    if (is_stopped_or_aborted(stop_token)) return make_error(EINTR);
     environment_.sleep_for(wait);
   }
 }

@@ -55,7 +55,7 @@ class Collector final : public prometheus::Collectable {
     }
     prometheus::ClientMetric& metric = family->metric.emplace_back();
     for (const auto& [label, value] : sample.labels) metric.label.push_back({label, value});
-    metric.counter.value = metric.gauge.value = static_cast<double>(sample.value);
+    metric.counter.value = metric.gauge.value = static_cast<double>(sample.value) * sample.scale;
   }
 
   MetricSources sources_;

@@ -21,6 +21,7 @@ struct MetricSample {
   std::string help;
   uint64_t value = 0;
   std::map<std::string, std::string> labels{};
+  double scale = 1;  // Converts `value` to the unit in `name`.
 };
 
 struct MetricSources {

@@ -59,6 +59,17 @@ std::vector<MetricSample> MountMonitor::collect_samples() {
                        file_system_.get_counter(counter)});
   }
   samples.push_back({"host_index", "Index of this host in status", file_system_.get_host_index()});
+  samples.push_back({"timed_out_requests_total", "Requests that failed after --reconnect-timeout",
+                     timed_out_count_});
+  for (const ServerStatus& server : file_system_.get_server_statuses()) {
+    const std::map<std::string, std::string> labels = {{"server", server.url}};
+    samples.push_back({"server_connected", "0 during an outage", server.is_connected, labels});
+    samples.push_back(
+        {"server_timed_out", "1 while requests fail at once", server.is_timed_out, labels});
+    samples.push_back({"server_outages_total", "Outages that began", server.outage_count, labels});
+    samples.push_back({"server_outage_seconds_total", "Duration of all outages so far",
+                       static_cast<uint64_t>(server.outage_duration.count()), labels, 1e-3});
+  }
   const std::lock_guard lock(mutex_);
   if (!space_) return samples;
   for (const SpaceResource& resource : kSpaceResources) {

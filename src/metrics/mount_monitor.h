@@ -22,6 +22,7 @@ class MountMonitor {
   void add_metric_sources(MetricSources sources) {
     if (endpoint_) endpoint_->add_sources(std::move(sources));
   }
+  std::atomic<uint64_t>& get_timed_out_count() { return timed_out_count_; }
 
  private:
   explicit MountMonitor(FileSystem& file_system) : file_system_(file_system) {}
@@ -30,6 +31,7 @@ class MountMonitor {
   std::vector<MetricSample> collect_samples();
 
   FileSystem& file_system_;
+  std::atomic<uint64_t> timed_out_count_ = 0;
   std::mutex mutex_;
   std::optional<SpaceUsage> space_;
   std::jthread sampler_;

@@ -18,6 +18,7 @@
 #include <span>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "poolfs/open_pool.h"
@@ -225,6 +226,8 @@ class Pool {
   // For a pool behind one memory server: its current run, and the latest batch whose result any
   // connection has received.
   virtual HistoryPoint get_latest_point() const { return {}; }
+  // Returns one element for each memory server. Never waits.
+  virtual std::vector<ServerStatus> get_server_statuses() { return {}; }
 
   // Never waits. A remote connection starts broken, so that its first use calls reconnect(), which
   // registers `incarnation` with the server. Incarnation 0 belongs to no host.

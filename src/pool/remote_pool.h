@@ -29,6 +29,7 @@ class RemotePool final : public Pool {
   uint64_t get_size() const override { return connector_.get_pool_size(); }
   bool is_remote() const override { return true; }
   HistoryPoint get_latest_point() const override { return connector_.get_latest_point(); }
+  std::vector<ServerStatus> get_server_statuses() override { return {connector_.get_status()}; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   Result<void> revoke_incarnation(uint64_t incarnation) override;
 

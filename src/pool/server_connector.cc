@@ -1,10 +1,9 @@
 #include "pool/server_connector.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "common/interruptible_sleep.h"
+#include "pool/socket_address.h"
 
 namespace poolfs {
 namespace {
@@ -14,12 +13,65 @@ using std::chrono::milliseconds;
 constexpr milliseconds kMinRetryDelay{2};
 constexpr milliseconds kMaxRetryDelay{250};
 
+// One stalled connection must be replaced well before calls fail.
+milliseconds choose_stall_timeout(const RemotePoolOptions& options) {
+  constexpr milliseconds kMaxStallTimeout{5000};
+  return options.stall_timeout.value_or(
+      std::clamp(options.reconnect_timeout.value_or(milliseconds::max()) / 2, milliseconds(1),
+                 kMaxStallTimeout));
+}
+
 }  // namespace
+
+ServerConnector::ServerConnector(std::string url, const TokenKey& key, RemotePoolOptions options)
+    : url_(std::move(url)),
+      key_(key),
+      stall_timeout_(choose_stall_timeout(options)),
+      outages_(url_, options.reconnect_timeout, stall_timeout_,
+               std::bind_front(&ServerConnector::probe_server, this)) {}
+
+void ServerConnector::record_failed_request(const Error& error) {
+  // After any other error, the reconnection shows at once whether the server is gone.
+  if (error.code != ETIMEDOUT) return;
+  outages_.record_failure({error.code, fmt::format("{}: {}", url_, describe_error(error))},
+                          stall_timeout_);
+}
 
 Result<RunSocket> ServerConnector::open_socket(const ConnectionIdentity& identity,
                                                const std::stop_token& stop_token) {
+  if (outages_.has_outage()) return make_error(ETIMEDOUT, "{}: the server is unreachable", url_);
+  std::unique_lock lock(address_mutex_);
+  const std::string address = address_;
+  lock.unlock();
+  const auto start_time = OutageTracker::Clock::now();
+  Result<RunSocket> socket = connect_to(address, identity, stop_token);
+  if (!socket && pool_size_ != 0 && socket.error().code != ESTALE && !stop_token.stop_requested()) {
+    outages_.record_failure(socket.error(), OutageTracker::Clock::now() - start_time);
+  }
+  return socket;
+}
+
+// A server that was restarted with a wrong token or version is waited for too: the operator can
+// correct that. Each connection finds ESTALE by itself.
+Result<void> ServerConnector::probe_server(const std::stop_token& stop_token) {
+  auto socket = connect_to(url_, {.connection_id = generate_random_id()}, stop_token);
+  if (socket || socket.error().code == ESTALE) return {};
+  return tl::make_unexpected(std::move(socket.error()));
+}
+
+void ServerConnector::record_address(const ClientSocket& socket) {
+  SocketAddress peer;
+  if (getpeername(socket.get_descriptor(), peer.get_pointer(), &peer.size) != 0) return;
+  const std::scoped_lock lock(address_mutex_);
+  address_ = peer.format_text();
+}
+
+Result<RunSocket> ServerConnector::connect_to(const std::string& address,
+                                              const ConnectionIdentity& identity,
+                                              const std::stop_token& stop_token) {
   auto result = [&]() -> Result<RunSocket> {
-    ClientSocket socket = TRY(ClientSocket::connect_to(url_, options_.stall_timeout, stop_token));
+    ClientSocket socket = TRY(ClientSocket::connect_to(address, stall_timeout_, stop_token));
+    record_address(socket);
     const HistoryPoint point = history_.get_latest_point();
     const Welcome welcome = TRY(socket.authenticate(key_, identity, stop_token, point));
     if (pool_size_ == 0) pool_size_ = welcome.pool_size;
@@ -30,33 +82,23 @@ Result<RunSocket> ServerConnector::open_socket(const ConnectionIdentity& identit
     TRY(history_.accept_run(point, welcome.run_id, welcome.retained_position));
     return RunSocket{std::move(socket), welcome.run_id, welcome.epoch};
   }();
-  if (result) return result;
-  return make_error(result.error().code, "{}: {}", url_, describe_error(result.error()));
+  if (!result)
+    return make_error(result.error().code, "{}: {}", url_, describe_error(result.error()));
+  result->timeout_callback = std::make_unique<std::stop_callback<std::function<void()>>>(
+      outages_.get_timeout_token(),
+      [descriptor = result->socket.get_descriptor()] { shutdown(descriptor, SHUT_RDWR); });
+  return result;
 }
 
-// A server that was restarted with a wrong token or version is waited for too: the operator can
-// correct that, and the outcome of a request may still be unknown.
 Result<RunSocket> ServerConnector::wait_for_socket(ConnectionIdentity& identity,
                                                    const std::stop_token& stop_token) {
-  const auto start_time = std::chrono::steady_clock::now();
-  for (milliseconds delay = kMinRetryDelay; !stop_token.stop_requested();
-       delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (milliseconds delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    TRY(outages_.wait_for_server(stop_token));
     identity.connection_id = generate_random_id();
     Result<RunSocket> socket = open_socket(identity, stop_token);
-    if (socket && logged_error_code_.exchange(0) != 0) spdlog::info("{}: reconnected", url_);
     if (socket || socket.error().code == ESTALE) return socket;
-    if (stop_token.stop_requested()) break;
-    if (const auto& timeout = options_.reconnect_timeout;
-        timeout && std::chrono::steady_clock::now() - start_time >= *timeout) {
-      return make_error(ETIMEDOUT, "{}; stopped reconnecting after {} ms", socket.error().message,
-                        timeout->count());
-    }
-    if (logged_error_code_.exchange(socket.error().code) != socket.error().code) {
-      spdlog::warn("{}; retrying", socket.error().message);
-    }
     sleep_unless_stopped(delay, stop_token);
   }
-  return make_error(EINTR);
 }
 
 }  // namespace poolfs

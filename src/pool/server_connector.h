@@ -1,19 +1,19 @@
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <string>
 
 #include "pool/client_socket.h"
+#include "pool/outage_tracker.h"
 
 namespace poolfs {
 
 struct RemotePoolOptions {
   std::filesystem::path token_file{};
   // A connection on which no byte moves for this long is replaced. No safety property depends on
-  // it.
-  std::chrono::milliseconds stall_timeout = std::chrono::seconds(5);
+  // it. The default is 5 s, or half of `reconnect_timeout` if that is less.
+  std::optional<std::chrono::milliseconds> stall_timeout{};
   std::optional<std::chrono::milliseconds> reconnect_timeout{};  // As in PoolOptions.
 };
 
@@ -21,22 +21,29 @@ struct RunSocket {
   ClientSocket socket;
   uint64_t run_id = 0;  // Of the server process at the other end.
   uint64_t epoch = 0;   // As in Welcome.
+  // Shuts `socket` down when an outage times out, so that no request on it waits any longer.
+  std::unique_ptr<std::stop_callback<std::function<void()> > > timeout_callback{};
 };
 
 // Opens the authenticated sockets to one memory server. Thread-safe after the first open_socket().
 class ServerConnector {
  public:
-  ServerConnector(std::string url, const TokenKey& key, RemotePoolOptions options)
-      : url_(std::move(url)), key_(key), options_(std::move(options)) {}
+  ServerConnector(std::string url, const TokenKey& key, RemotePoolOptions options);
 
   const std::string& get_url() const { return url_; }
   uint64_t get_pool_size() const { return pool_size_; }
   HistoryPoint get_latest_point() const { return history_.get_latest_point(); }
   // Returns false if the reply must be discarded.
-  bool record_reply(const HistoryPoint& point) { return history_.record_reply(point); }
+  bool record_reply(const HistoryPoint& point) {
+    outages_.record_reply();
+    return history_.record_reply(point);
+  }
+  // For a request on an open socket.
+  void record_failed_request(const Error& error);
+  ServerStatus get_status() { return outages_.get_status(); }
 
-  // Makes one attempt. Fails with ESTALE if the server's pool has another size, or has lost a batch
-  // whose result this process has received.
+  // Makes one attempt, or none during an outage. Fails with ESTALE if the server's pool has another
+  // size, or has lost a batch whose result this process has received.
   Result<RunSocket> open_socket(const ConnectionIdentity& identity,
                                 const std::stop_token& stop_token);
   // Repeats open_socket(), each time with a new `identity.connection_id`.
@@ -44,13 +51,21 @@ class ServerConnector {
                                     const std::stop_token& stop_token);
 
  private:
+  Result<RunSocket> connect_to(const std::string& address, const ConnectionIdentity& identity,
+                               const std::stop_token& stop_token);
+  Result<void> probe_server(const std::stop_token& stop_token);
+  void record_address(const ClientSocket& socket);
+
   const std::string url_;
   const TokenKey key_;
-  const RemotePoolOptions options_;
+  const std::chrono::milliseconds stall_timeout_;
   uint64_t pool_size_ = 0;  // Constant after the first open_socket().
   ObservedHistory history_;
-  // The cause of the current outage, or 0. Keeps the connections from each logging it.
-  std::atomic<int> logged_error_code_ = 0;
+  std::mutex address_mutex_;
+  // Numeric after the first connection. Only probes resolve `url_` again, since nothing can
+  // interrupt a name resolution.
+  std::string address_ = url_;
+  OutageTracker outages_;
 };
 
 }  // namespace poolfs

@@ -60,6 +60,7 @@ RequestOutcome SocketPool::finish_request(StartedRequest request,
   const uint64_t socket_id = request.lease.empty() ? 0 : request.lease.front().id;
   if (is_stopped) return {make_error(EINTR), socket_id};
   if (socket_id == 0) return {make_error(ECONNRESET, "{}", describe_error(result.error()))};
+  connector_.record_failed_request(result.error());
   // After a partition, each idle socket could cost another stall timeout.
   close_idle_sockets();
   return {make_error(ECONNRESET, "{}: {}", connector_.get_url(), describe_error(result.error())),

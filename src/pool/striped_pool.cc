@@ -34,6 +34,14 @@ class StripedPool final : public Pool {
   uint32_t get_member_count() const override { return geometry_.member_count; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
 
+  std::vector<ServerStatus> get_server_statuses() override {
+    std::vector<ServerStatus> statuses;
+    for (const auto& member : members_) {
+      std::ranges::copy(member->get_server_statuses(), std::back_inserter(statuses));
+    }
+    return statuses;
+  }
+
   Result<void> revoke_incarnation(uint64_t incarnation) override {
     for (const auto& member : members_) TRY(member->revoke_incarnation(incarnation));
     return {};

@@ -79,8 +79,11 @@ class Channel final : public PoolReader {
   bool has_original_pool() const { return identity_.is_valid(memory_); }
   // False if the next batch must reconnect or settle a write first, or would fail.
   bool is_ready() const {
-    return is_connected_ && !attachment_.is_fenced && abandoned_writes_.is_empty() && has_original_pool();
+    return is_connected_ && !attachment_.is_fenced && abandoned_writes_.is_empty() &&
+           has_original_pool();
   }
+  // Waits as the next batch would before it is sent.
+  Result<void> ensure_ready();
   // Reads the superblock, and fails with EIO if it belongs to another pool.
   Result<void> verify_pool_identity();
 
@@ -121,8 +124,6 @@ class Channel final : public PoolReader {
   Result<void> ensure_connected(const std::stop_token* stop_token);
   Result<void> reconnect(PoolConnection& connection, const std::stop_token* stop_token);
   Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token);
-
-  Result<void> ensure_ready();
   void abandon_connection();
 
   Attachment& attachment_;

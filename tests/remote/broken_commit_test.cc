@@ -220,6 +220,42 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     return proxy_->get_fault_status();
   }
 
+  // The call times out at the cut. `run_early_step` follows once the server is reachable again, and
+  // then a call that reads none of the operation's words. After that, the outcome must be final.
+  void sweep_timed_out_call(FaultKind kind, const std::function<void()>& run_early_step = {}) {
+    const TestHost host =
+        join_host(proxy_->get_url(), {.stall_timeout = std::chrono::hours(1),
+                                      .reconnect_timeout = std::chrono::milliseconds(0)});
+    sweep_cut_points(kind, [&](Fault fault) {
+      fault.on_injection = [this] { proxy_->set_link_state(LinkState::kResetting); };
+      proxy_->arm_fault(fault);
+      const Result<void> result = GetParam().run(host);
+      proxy_->disarm_fault();
+      const FaultStatus status = proxy_->get_fault_status();
+      EXPECT_TRUE(result || (result.error().is_outage && status == FaultStatus::kInjected));
+      if (status != FaultStatus::kInjected) return status;
+      EXPECT_ERRNO(host->get_space_usage({}), EIO);
+
+      proxy_->set_link_state(LinkState::kConnected);
+      wait_for_reconnection(host);
+      timed_out_host_index_ = host->get_host_index();
+      if (run_early_step) run_early_step();
+      EXPECT_OK(host->get_directory_rename_version({}));
+      const DirectoryState state = read_state();
+      EXPECT_THAT(state, AnyOf(result ? state_after_ : state_before_, state_after_));
+      if (!result) states_after_timeouts_.insert(state);
+
+      if (kind == FaultKind::kDelayRequest && !run_early_step) expect_no_late_write();
+      expect_consistent_pool();  // This helps every transaction that has left a mark.
+      EXPECT_OK(host->run_maintenance());
+      EXPECT_EQ(read_state(), state);
+      return status;
+    });
+    for (const HostStatus& status : REQUIRE(read_pool_status(memory_)).hosts) {
+      EXPECT_EQ(status.open_file_count, 0);
+    }
+  }
+
   void expect_no_late_write() {
     const std::string pool_content = copy_pool();
     EXPECT_FALSE(proxy_->deliver_delayed_bytes());
@@ -241,6 +277,8 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
   DirectoryState state_before_;
   DirectoryState state_after_;
   std::set<DirectoryState> states_after_kills_;
+  std::set<DirectoryState> states_after_timeouts_;
+  uint32_t timed_out_host_index_ = 0;
 };
 
 TEST_P(BrokenCommitTest, CutRequest) { sweep_surviving_host(FaultKind::kCutRequest); }
@@ -280,6 +318,16 @@ TEST_P(BrokenCommitTest, PrefixOfAKilledHost) {
   }
 }
 
+TEST_P(BrokenCommitTest, TimedOutBytesArriveAfterALaterCall) {
+  sweep_timed_out_call(FaultKind::kDelayRequest);
+  EXPECT_THAT(states_after_timeouts_, testing::ElementsAre(state_before_));
+}
+
+TEST_P(BrokenCommitTest, PrefixOfATimedOutCall) {
+  sweep_timed_out_call(FaultKind::kExecutePrefix);
+  EXPECT_EQ(states_after_timeouts_.size(), 2) << "the cuts must lie on both sides of the commit";
+}
+
 INSTANTIATE_TEST_SUITE_P(, BrokenCommitTest, testing::ValuesIn(kOperations),
                          testing::PrintToStringParamName());
 
@@ -290,6 +338,24 @@ INSTANTIATE_TEST_SUITE_P(Striped, BrokenCommitTest,
                          testing::Values(Operation{"Member0", append_stripes, 0},
                                          Operation{"Member1", append_stripes, 1},
                                          Operation{"Member2", append_stripes, 2}),
+testing::PrintToStringParamName());
+
+// Cases that do not depend on the operation.
+class TimedOutCommitTest : public BrokenCommitTest {};
+
+TEST_P(TimedOutCommitTest, BytesArriveBeforeTheNextCall) {
+  sweep_timed_out_call(FaultKind::kDelayRequest,
+                       [this] { EXPECT_TRUE(proxy_->deliver_delayed_bytes()); });
+  EXPECT_THAT(states_after_timeouts_, testing::Contains(state_after_));
+}
+
+TEST_P(TimedOutCommitTest, HostIsFencedBeforeTheNextCall) {
+  sweep_timed_out_call(FaultKind::kExecutePrefix, [this] {
+    EXPECT_OK(fence_host(REQUIRE(open_pool(server_->get_url())), timed_out_host_index_));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(, TimedOutCommitTest, testing::Values(kOperations[1]),
                          testing::PrintToStringParamName());
 
 // Operations that succeed only once.

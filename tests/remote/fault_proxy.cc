@@ -4,6 +4,7 @@
 #include <atomic>
 #include <limits>
 
+#include "common/interruptible_sleep.h"
 #include "pool/batch_codec.h"
 #include "pool/socket_address.h"
 #include "raw_socket.h"
@@ -157,8 +158,10 @@ Result<void> FaultProxy::relay_frames(int client, const std::stop_token& stop_to
   ByteBuffer bulk_data;
   std::vector<PoolOperation> batch;
   while (true) {
+    TRY(wait_for_link(stop_token));
     const ByteBuffer reply =
         TRY(exchange_bytes(server, request, get_bulk_size(batch, Kind::kRead), stop_token));
+    TRY(wait_for_link(stop_token));
     TRY(send_all(client, reply));
     const Frame frame = TRY(receive_frame(client, assembler, kMaxFrameBodySize));
     request = encode_frame(frame);
@@ -172,6 +175,14 @@ Result<void> FaultProxy::relay_frames(int client, const std::stop_token& stop_to
                           {std::move(server), hello, request, get_bulk_size(batch, Kind::kRead)});
     }
   }
+}
+
+Result<void> FaultProxy::wait_for_link(const std::stop_token& stop_token) const {
+  while (link_state_ == LinkState::kSilent) {
+    if (!sleep_unless_stopped(std::chrono::milliseconds(2), stop_token)) return make_error(EINTR);
+  }
+  if (link_state_ == LinkState::kResetting) return make_error(ECONNRESET);
+  return {};
 }
 
 std::optional<Fault> FaultProxy::take_fault(std::span<const PoolOperation> batch) {

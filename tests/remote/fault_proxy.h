@@ -36,6 +36,12 @@ struct Fault {
 
 enum class FaultStatus { kBatchNotReached, kCutIndexOutOfRange, kInjected };
 
+enum class LinkState {
+  kConnected,
+  kResetting,  // Closes each connection at its next frame, as a killed server does.
+  kSilent,     // Holds every frame until the state changes, as a partition does.
+};
+
 class FaultProxy {
  public:
   explicit FaultProxy(std::string server_address);
@@ -45,6 +51,7 @@ class FaultProxy {
 
   // Holds each later batch for `delay` before the server receives it.
   void set_delay(std::chrono::milliseconds delay) { delay_ = delay; }
+  void set_link_state(LinkState state) { link_state_ = state; }
 
   void arm_fault(Fault fault);
   FaultStatus get_fault_status();
@@ -65,6 +72,7 @@ class FaultProxy {
 
   void accept_connections(const std::stop_token& stop_token);
   Result<void> relay_frames(int client, const std::stop_token& stop_token);
+  Result<void> wait_for_link(const std::stop_token& stop_token) const;
   std::optional<Fault> take_fault(std::span<const PoolOperation> batch);
   Result<void> inject_fault(const Fault& fault, std::span<const PoolOperation> batch, int client,
                             DelayedBatch connection);
@@ -74,6 +82,7 @@ class FaultProxy {
   FileDescriptor listener_;
 
   std::atomic<std::chrono::milliseconds> delay_{};
+  std::atomic<LinkState> link_state_ = LinkState::kConnected;
   std::mutex mutex_;
   std::optional<Fault> fault_;
   FaultStatus fault_status_ = FaultStatus::kBatchNotReached;

@@ -3,6 +3,7 @@
 #include "poolfs/admin.h"
 #include "poolfs/make_pool.h"
 #include "server_fixture.h"
+#include "support/commands.h"
 #include "support/paths.h"
 #include "support/test_host.h"
 
@@ -26,6 +27,15 @@ class FileSystemFixture : public ServerFixture {
   static TestHost join_host(const std::string& url) {
     return TestHost(
         REQUIRE(FileSystem::join(REQUIRE(open_pool(url)), {.has_maintenance_thread = false})));
+  }
+
+  static TestHost join_host(const std::string& url, const RemotePoolOptions& options) {
+    return TestHost(REQUIRE(FileSystem::join(REQUIRE(RemotePool::open_url(url, options)),
+                                             {.has_maintenance_thread = false})));
+  }
+
+  static void wait_for_reconnection(const TestHost& host) {
+    EXPECT_TRUE(wait_until([&] { return host->get_server_statuses().at(0).is_connected; }));
   }
 
   TestHost join_mapped_host() const {

@@ -2,12 +2,15 @@
 
 #include "common/thread_sanitizer.h"
 #include "fuse/transport/thread_status.h"
+#include "poolfs/abort_scope.h"
 
 namespace poolfs::fuse {
 namespace {
 
 // For an interrupted thread outside the daemon's PID namespace, whose signals are unknown.
 constexpr std::chrono::seconds kUnknownSignalDelay{30};
+// With a reachable server, a commit in flight and the cleanup of a killed request end before this.
+constexpr int kTicksBeforeAbort = 2;
 
 }  // namespace
 
@@ -39,6 +42,7 @@ Reply Dispatcher::dispatch_request(Request& request, const std::function<void()>
   }
   request.stop_token = position->stop_source.get_token();
   request.prepare_wait = [&request] { return request.stop_token; };
+  const AbortScope abort_scope(position->abort_source.get_token());
   lock.unlock();
   Reply reply = handler_.handle_request(request);
   lock.lock();
@@ -52,12 +56,16 @@ Reply Dispatcher::dispatch_request(Request& request, const std::function<void()>
 void Dispatcher::stop_killed_requests() {
   const std::scoped_lock lock(mutex_);
   for (BlockingRequest& request : blocking_requests_) {
+    const bool is_new = !std::exchange(request.was_checked_for_signals, true);
     // Over io_uring, the kernel sends no interrupt for a signal that preceded the delivery.
-    if (!std::exchange(request.was_checked_for_signals, true) && !request.interrupt_time &&
-        has_pending_signal(request.thread_id)) {
+    if (is_new && !request.interrupt_time && has_pending_signal(request.thread_id)) {
       interrupt_request(request);
     }
-    if (is_killed(request)) request.stop_source.request_stop();
+    // Nor does it for asynchronous I/O, or for the FLUSH of a thread that has taken its signal.
+    const bool may_be_killed = request.interrupt_time || (!is_new && request.opcode != FUSE_SETLKW);
+    if (request.killed_tick_count == 0 && !(may_be_killed && is_killed(request))) continue;
+    request.stop_source.request_stop();
+    if (request.killed_tick_count++ >= kTicksBeforeAbort) request.abort_source.request_stop();
   }
 }
 
@@ -84,9 +92,13 @@ void Dispatcher::interrupt_request(BlockingRequest& request) {
 
 // The kernel sends one interrupt, for the first signal, so a later fatal one must be polled for.
 bool Dispatcher::is_killed(const BlockingRequest& request) {
-  if (!request.interrupt_time) return false;
-  if (request.thread_id == 0) return *request.interrupt_time + kUnknownSignalDelay <= Clock::now();
-  return has_fatal_signal(request.thread_id);
+  if (request.thread_id == 0) {
+    return request.interrupt_time && *request.interrupt_time + kUnknownSignalDelay <= Clock::now();
+  }
+  if (has_fatal_signal(request.thread_id)) return true;
+  // The kernel discards a SIGKILL for a process that is exiting, and the result of its FLUSH.
+  const ExitCause cause = read_exit_cause(request.thread_id);
+  return cause == ExitCause::kSignal || (cause == ExitCause::kExit && request.opcode == FUSE_FLUSH);
 }
 
 }  // namespace poolfs::fuse

@@ -14,6 +14,9 @@ namespace poolfs::fuse {
 // The kernel sends an interrupt for every handled signal, and does not restart a file system call
 // that fails with EINTR. Programs expect EINTR from a wait for a lock, but not from readdir() or
 // read(), so other requests are stopped only by a signal that ends the process.
+//
+// A killed thread stays in state D until its request has a reply. So each request runs in an
+// AbortScope, which ends the waits that its stop token does not, shortly after the kill.
 class Dispatcher {
  public:
   explicit Dispatcher(RequestHandler& handler) : handler_(handler) {}
@@ -36,7 +39,9 @@ class Dispatcher {
     uint32_t opcode = 0;
     uint32_t thread_id = 0;
     bool was_checked_for_signals = false;
+    int killed_tick_count = 0;
     std::stop_source stop_source{};
+    std::stop_source abort_source{};
     std::optional<Clock::time_point> interrupt_time{};
   };
 

@@ -74,6 +74,20 @@ bool has_fatal_signal(uint32_t thread_id) {
   return signals != 0;
 }
 
+ExitCause read_exit_cause(uint32_t thread_id) {
+  constexpr uint64_t kExitingFlag = 0x4;     // PF_EXITING
+  constexpr uint64_t kSignaledFlag = 0x400;  // PF_SIGNALED
+  constexpr int kFieldsBetweenNameAndFlags = 6;
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int count = 0; count < kFieldsBetweenNameAndFlags; ++count) fields >> text;
+  uint64_t flags = 0;
+  fields >> flags;
+  if ((flags & kSignaledFlag) != 0) return ExitCause::kSignal;
+  return (flags & kExitingFlag) != 0 ? ExitCause::kExit : ExitCause::kNotExiting;
+}
+
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output) {
   const iovec local{output.data(), output.size()};
   const iovec remote{reinterpret_cast<void*>(address), output.size()};

@@ -21,6 +21,9 @@ bool has_pending_signal(uint32_t thread_id);
 // True if a signal is pending that will end the thread's process.
 bool has_fatal_signal(uint32_t thread_id);
 
+enum class ExitCause { kNotExiting, kExit, kSignal };
+ExitCause read_exit_cause(uint32_t thread_id);
+
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output);
 
 struct MemoryMapping {
