@@ -6,8 +6,7 @@
 
 namespace poolfs {
 
-tl::unexpected<Error> Volume::translate_error(const Error& error,
-                                              const std::stop_token& stop_token) {
+tl::unexpected<Error> translate_error(const Error& error, const std::stop_token& stop_token) {
   const bool is_aborted = error.code == EINTR && !stop_token.stop_requested();
   if (!is_aborted && error.code != kUnreachable) return tl::make_unexpected(error);
   return tl::make_unexpected(Error{.code = EIO,

@@ -20,8 +20,8 @@ Result<SpaceUsage> FileSystem::get_space_usage(const Caller& caller) {
 }
 
 Result<void> FileSystem::reclaim_space(ReclaimScope scope) {
-  TRY(reclaim_pool(*volume_, {}, scope));
-  return {};
+  const Result<void> result = reclaim_pool(*volume_, {}, scope);
+  return result ? result : translate_error(result.error(), {});
 }
 
 Result<void> FileSystem::run_maintenance() {

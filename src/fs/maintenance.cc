@@ -47,7 +47,7 @@ std::jthread start_periodic_thread(const char* name,
       const auto result = task(stop_token);
       // The pool logs an outage once.
       if (!result && !stop_token.stop_requested() && !result.error().is_outage &&
-          result.error().code != kUnreachable && describe_error(result.error()) != logged_message) {
+          describe_error(result.error()) != logged_message) {
         logged_message = describe_error(result.error());
         spdlog::error("{}: {}", name, logged_message);
       }
@@ -110,7 +110,7 @@ Result<void> Volume::run_monitor(const std::stop_token& stop_token, bool should_
   channel.exchange_stop_token(nullptr);
   const Attachment& attachment = channel.get_attachment();
   if (attachment.is_fenced) return rejoin(attachment.incarnation, stop_token);
-  return result;
+  return result ? result : translate_error(result.error(), stop_token);
 }
 
 // R9: a reclaimer may have scanned while it could not see this host's hazard slots.
@@ -163,7 +163,8 @@ Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
   TRY(advance_sweep(*this, stop_token, sweep_));
   TRY(release_expired_names(*this, stop_token));
   auto result = release_idle_workers(stop_token);
-  return !result && result.error().code == kFenced ? Result<void>() : result;
+  if (result || result.error().code == kFenced) return {};
+  return translate_error(result.error(), stop_token);
 }
 
 }  // namespace poolfs

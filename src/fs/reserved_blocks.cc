@@ -192,7 +192,10 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
     return missing_count <= usage.capacity - usage.used;
   };
   if (TRY(has_free_space())) return {};
-  TRY(reclaim_pool(volume, caller_.stop_token, ReclaimScope::kOrphans));
+  if (const auto result = reclaim_pool(volume, caller_.stop_token, ReclaimScope::kOrphans);
+      !result) {
+    return translate_error(result.error(), caller_.stop_token);
+  }
   if (TRY(has_free_space())) return {};
   return make_error(ENOSPC, "the pool has fewer than {} free data blocks", missing_count);
 }

@@ -146,9 +146,19 @@ Result<void> Volume::set_description(std::string_view description) {
     const std::scoped_lock lock(mutex_);
     description_ = description;
   }
-  return run_with_worker(WorkerKind::kReader, {}, [&](const WorkerLease& lease) {
-    return lease.host.write_info(lease.worker.channel, description);
-  });
+  const auto write_description = [this](const std::stop_token& stop_token) {
+    std::unique_lock lock(mutex_);
+    const std::string text = description_;
+    lock.unlock();
+    return run_with_worker(WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) {
+      return lease.host.write_info(lease.worker.channel, text);
+    });
+  };
+  Result<void> result = write_description({});
+  if (result || !result.error().is_outage || is_leaving_) return result;
+  // A mount calls this when programs already use it.
+  defer_cleanup(write_description);
+  return {};
 }
 
 Result<void> Volume::prepare(const Caller& caller, const Preparation& preparation, Access& access) {

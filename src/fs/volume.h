@@ -36,6 +36,9 @@ inline constexpr int kNeedsPreparation = EINPROGRESS;
 // True if the call ended while it waited, so that a later one can succeed.
 inline bool is_temporary(const Error& error) { return error.code == EINTR || error.is_outage; }
 
+// Reports the end of a wait as an outage, unless `stop_token` has caused it.
+tl::unexpected<Error> translate_error(const Error& error, const std::stop_token& stop_token);
+
 // One attempt of one operation.
 struct Context {
   Volume& volume;
@@ -223,9 +226,6 @@ class Volume {
     return result;
   }
 
-  // Reports the end of a wait as an outage, unless `stop_token` has caused it.
-  static tl::unexpected<Error> translate_error(const Error& error,
-                                               const std::stop_token& stop_token);
   static Result<void> run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token);
   Result<void> finish_deferred_work(const std::stop_token& stop_token);
   Result<void> prepare(const Caller& caller, const Preparation& preparation, Access& access);

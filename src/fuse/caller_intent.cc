@@ -9,6 +9,7 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
 #include <fstream>
 #include <vector>
@@ -20,6 +21,7 @@ namespace poolfs::fuse {
 namespace {
 
 constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, Linux 6.9.
+constexpr uint64_t kPageSize = 4096;
 constexpr uint64_t kMaxControlBlockCount = 1024;
 
 bool is_append(uint64_t write_flags, bool has_append_flag) {
@@ -133,6 +135,26 @@ std::optional<bool> is_thread_renaming(uint32_t thread_id) {
   constexpr std::array kRenameCalls = {SYS_rename, SYS_renameat, SYS_renameat2, 38, 302, 353};
   if (!call) return std::nullopt;
   return std::ranges::find(kRenameCalls, call->number) != kRenameCalls.end();
+}
+
+std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_view name) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  if (!call || call->may_be_32_bit) return std::nullopt;
+  if (call->number != SYS_mkdir && call->number != SYS_mkdirat) return false;
+  const uint64_t address = call->arguments[call->number == SYS_mkdir ? 0 : 1];
+  // The page after the end of the path may be unmapped.
+  std::string path;
+  while (path.find('\0') == std::string::npos) {
+    std::string part(kPageSize - (address + path.size()) % kPageSize, '\0');
+    if (path.size() >= PATH_MAX || !read_thread_memory(thread_id, address + path.size(),
+                                                       std::as_writable_bytes(std::span(part)))) {
+      return std::nullopt;
+    }
+    path += part;
+  }
+  path.resize(path.find('\0'));
+  path.resize(path.find_last_not_of('/') + 1);
+  return path.substr(path.rfind('/') + 1) == name;
 }
 
 std::set<int> find_position_descriptors(uint32_t thread_id) {

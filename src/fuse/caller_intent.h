@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <string_view>
 
 namespace poolfs::fuse {
 
@@ -25,6 +26,7 @@ std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags)
 std::optional<bool> is_thread_truncating(uint32_t thread_id);
 // A LOOKUP does not say which call it serves.
 std::optional<bool> is_thread_renaming(uint32_t thread_id);
+std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_view name);
 
 // A submission stays in an io_uring's memory until a later one replaces it, so these show what the
 // process has asked for recently.

@@ -93,6 +93,13 @@ Reply PoolHandler::reply_to_failed_lookup(const Call& call, const BindingKey& ke
   }
   const std::optional<DirectoryTree::Link> link = directories_.rebind_name(key);
   if (!link) return tl::make_unexpected(error);
+  // mkdir() would send no next request, and return EEXIST, which programs take for success. ENOMEM
+  // is the one error that removes no name and that programs do not retry.
+  if (error.is_outage &&
+      is_thread_making_directory(call.request.header.pid, key.name).value_or(true)) {
+    directories_.forget_node(link->node_id, 1);
+    return tl::make_unexpected(Error{ENOMEM, error.message, true});
+  }
   threads_.access_record(call.request.header.pid, [&](ThreadRecord& record) {
     record_lookup(record, key, link->inode, link->node_id);
     record.deferred_error = error;

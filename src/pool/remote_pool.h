@@ -22,8 +22,8 @@ class RemotePool final : public Pool {
   static Result<std::shared_ptr<RemotePool>> open_url(const std::string& url, const TokenKey& key,
                                                       const RemotePoolOptions& options);
 
-  RemotePool(std::string url, const TokenKey& key, RemotePoolOptions options)
-      : connector_(std::move(url), key, std::move(options)) {}
+  RemotePool(std::string url, const TokenKey& key, const RemotePoolOptions& options)
+      : connector_(std::move(url), key, options) {}
 
   const std::string& get_location() const override { return connector_.get_url(); }
   uint64_t get_size() const override { return connector_.get_pool_size(); }

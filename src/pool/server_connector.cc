@@ -23,7 +23,8 @@ milliseconds choose_stall_timeout(const RemotePoolOptions& options) {
 
 }  // namespace
 
-ServerConnector::ServerConnector(std::string url, const TokenKey& key, RemotePoolOptions options)
+ServerConnector::ServerConnector(std::string url, const TokenKey& key,
+                                 const RemotePoolOptions& options)
     : url_(std::move(url)),
       key_(key),
       stall_timeout_(choose_stall_timeout(options)),

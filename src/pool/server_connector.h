@@ -28,7 +28,7 @@ struct RunSocket {
 // Opens the authenticated sockets to one memory server. Thread-safe after the first open_socket().
 class ServerConnector {
  public:
-  ServerConnector(std::string url, const TokenKey& key, RemotePoolOptions options);
+  ServerConnector(std::string url, const TokenKey& key, const RemotePoolOptions& options);
 
   const std::string& get_url() const { return url_; }
   uint64_t get_pool_size() const { return pool_size_; }

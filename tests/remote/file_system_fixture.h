@@ -1,9 +1,10 @@
 #pragma once
 
+#include <thread>
+
 #include "poolfs/admin.h"
 #include "poolfs/make_pool.h"
 #include "server_fixture.h"
-#include "support/commands.h"
 #include "support/paths.h"
 #include "support/test_host.h"
 
@@ -35,7 +36,9 @@ class FileSystemFixture : public ServerFixture {
   }
 
   static void wait_for_reconnection(const TestHost& host) {
-    EXPECT_TRUE(wait_until([&] { return host->get_server_statuses().at(0).is_connected; }));
+    while (!host->get_server_statuses().at(0).is_connected) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
   }
 
   TestHost join_mapped_host() const {

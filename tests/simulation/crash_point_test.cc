@@ -239,5 +239,31 @@ INSTANTIATE_TEST_SUITE_P(Simulation, CrashPointTest,
                                   (std::get<1>(info.param) ? "Remote" : "Mapped");
                          });
 
+using OutagePointTest = testing::TestWithParam<CrashCase>;
+
+// The victim's next call touches none of the words of its action, which must be final afterwards.
+TEST_P(OutagePointTest, TimedOutChangePrecedesTheNextCall) {
+  bool is_stopped = true;
+  for (uint64_t access_index = 0; is_stopped; access_index += kSamplingPeriod) {
+    Scenario scenario(true);
+    Host& host = scenario.victim_host;
+    scenario.run_victim(GetParam().prepare, access_index, [&] { host.process.begin_outage(); });
+    is_stopped = host.process.has_outage();
+    host.process.end_outage();
+    if (host.file_system) scenario.victim.execute(make_operation(kGetAttributes, kRootInode));
+    scenario.run_as_survivor([&] { read_tree(scenario.survivor, kRootInode); });
+    if (host.file_system) {
+      fill_data_heap(scenario.victim);
+      scenario.cluster.run_maintenance(host);
+    }
+    const Result<Statistics> result = scenario.finish_scenario();
+    ASSERT_TRUE(result) << "before access " << access_index << ": "
+                        << describe_error(result.error());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, OutagePointTest, testing::ValuesIn(list_crash_cases()),
+                         testing::PrintToStringParamName());
+
 }  // namespace
 }  // namespace poolfs::simulation

@@ -1,4 +1,7 @@
 // Runs unmodified tools on three mounts at once. Each script states what it checks.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
 #include "support/test_cluster.h"
 
 namespace poolfs {
@@ -48,6 +51,35 @@ POOLFS_TOOL_TEST(TarCpAndRsync, "copy.sh")
 
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(ToolTest, get_pool_transports());
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(CacheTreeToolTest, std::vector{MountTransports{"tcp"}});
+
+using ToolOutageTest = MountTest;
+
+TEST_P(ToolOutageTest, CcacheCompilesWithoutTheServer) {
+  const TemporaryDirectory local_directory;
+  const TestCluster& cluster = start_cluster(
+      {.host_count = 1, .extra_arguments = {"--mount-option=--reconnect-timeout=3s"}});
+  // Returns ccache's statistics.
+  const auto compile = [&] {
+    return run_shell_checked(R"(
+      cd "$1"
+      rm -f main.o statistics
+      echo 'int main(void) { return 0; }' >main.c
+      export CCACHE_DIR=$1/ccache CCACHE_STATSLOG=statistics
+      CCACHE_REMOTE_STORAGE="file:$2/remote|update-mtime=true" CCACHE_REMOTE_ONLY=1 ccache cc -c main.c
+      cc main.o -o main
+      ./main
+      cat statistics)",
+                             {local_directory.get_path(), cluster.get_mount(0)});
+  };
+  EXPECT_THAT(compile(), testing::HasSubstr("\ncache_miss\n"));
+  cluster.kill_server();
+  EXPECT_THAT(compile(), testing::HasSubstr("\ncache_miss\n"));
+  cluster.restart_server();
+  EXPECT_TRUE(wait_until([&] { return access(cluster.get_mount(0).c_str(), W_OK) == 0; }));
+  EXPECT_THAT(compile(), testing::HasSubstr("\nremote_storage_hit\n"));
+}
+
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(ToolOutageTest, std::vector{MountTransports{.pool = "tcp"}});
 
 }  // namespace
 }  // namespace poolfs

@@ -48,7 +48,8 @@ bool BatchRunner::run_batch(std::span<PoolOperation> batch, Cursor& cursor,
     do {
       if (max_access_count-- == 0) return false;
       process_.begin_access(compute_site(batch, cursor), operation.kind);
-      if (process_.has_crashed() || connection_.generation != generation_) return false;
+      if (process_.has_crashed() || process_.has_outage() || connection_.generation != generation_)
+        return false;
       const uint32_t length = choose_fragment_length(operation, cursor.byte_index);
       if (!apply_fragment(operation, cursor.byte_index, length) && !cursor.failed_index) {
         cursor.failed_index = cursor.operation_index;

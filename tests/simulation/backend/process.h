@@ -46,6 +46,15 @@ class Process final : public Environment {
   void pause();
   void resume();
   bool is_paused() const { return fiber_group_.is_paused; }
+  // As an outage that has timed out: the current batch breaks, and reconnections fail with
+  // ETIMEDOUT.
+  void begin_outage() {
+    has_outage_ = true;
+    ++outage_count_;
+  }
+  void end_outage() { has_outage_ = false; }
+  bool has_outage() const { return has_outage_; }
+  uint64_t get_outage_count() const { return outage_count_; }
   // Shifts the wall clock, and makes both clocks run at `rate_percent` of the true rate.
   void set_clock_skew(std::chrono::nanoseconds offset, int64_t rate_percent = 100);
 
@@ -89,6 +98,8 @@ class Process final : public Environment {
   uint32_t fiber_count_ = 0;
   bool has_crashed_ = false;
   bool has_lost_power_ = false;
+  bool has_outage_ = false;
+  uint64_t outage_count_ = 0;
   std::chrono::nanoseconds clock_offset_{};
   int64_t clock_rate_percent_ = 100;
   uint64_t access_count_ = 0;

@@ -91,6 +91,7 @@ class SimulatedConnection final : public PoolConnection {
     if (simulator_.get_options().is_remote) process_.sleep_for(choose_network_delay() / 16);
     if (process_.has_crashed()) return report_crash();
     if (stop_token.stop_requested()) return make_error(EINTR);
+    if (process_.has_outage()) return make_error(ETIMEDOUT);
     ++state_->generation;
     state_->is_broken = false;
     simulator_.trace_event("connects as incarnation {:x}", state_->incarnation);
@@ -147,6 +148,7 @@ Result<void> SimulatedPool::revoke_incarnation(uint64_t incarnation) {
   if (!is_remote()) return make_error(ENOTSUP, "a mapped pool cannot revoke an incarnation");
   simulator_.get_scheduler().take_step();
   if (process_.has_crashed()) return make_error(EIO, "{} has crashed", process_.get_name());
+  if (process_.has_outage()) return make_error(ETIMEDOUT);
   simulator_.trace_event("revokes incarnation {:x}", incarnation);
   for (const auto& connection : simulator_.connections_) {
     if (connection->incarnation != incarnation || connection->member_index != member_index_)

@@ -29,12 +29,17 @@ const HistoryEntry& Client::execute(Operation operation) {
   }
   const uint64_t initial_access_count = host_.process.get_access_count();
   const Caller caller = make_caller(entry.operation);
+  const Process& process = host_.process;
+  const uint64_t ended_outage_count = process.get_outage_count() - (process.has_outage() ? 1 : 0);
   Outcome outcome;
   const Result<void> result = uses_handle ? call_file(caller, entry.operation, outcome)
                                           : call_file_system(caller, entry, outcome);
   max_access_count_ =
       std::max(max_access_count_, host_.process.get_access_count() - initial_access_count);
   if (!result) outcome = {.error = result.error().code, .error_message = result.error().message};
+  outcome.is_outage = entry.operation.kind == kClose
+                          ? process.get_outage_count() != ended_outage_count
+                          : !result && result.error().is_outage;
   for (HistoryEntry* step : steps) cluster_.record_return(host_, *step, outcome);
   cluster_.record_return(host_, entry, std::move(outcome));
   return entry;

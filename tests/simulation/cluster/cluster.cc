@@ -111,8 +111,9 @@ void Cluster::fence_records(const Process* owner, Process& operator_process) {
   if (!status) return;
   for (const HostStatus& record : status->hosts) {
     const Process* actual_owner = simulator_.find_incarnation_owner(record.incarnation);
-    const bool has_ended = actual_owner->has_crashed() || record.state == HostState::kFenced ||
-                           record.state == HostState::kDead;
+    // An outage can keep a host from leaving.
+    const bool has_ended = actual_owner->has_crashed() || actual_owner->get_outage_count() > 0 ||
+                           record.state == HostState::kFenced || record.state == HostState::kDead;
     if (owner == nullptr ? !has_ended : actual_owner != owner) continue;
     simulator_.trace_event("FENCE {}", actual_owner->get_name());
     // A refusal is legal: another host may have recovered the record and reused it meanwhile.
@@ -161,8 +162,10 @@ void Cluster::record_return(const Host& host, HistoryEntry& entry, Outcome outco
   if (host.was_fenced && outcome.error_message.find("lock on inode") != std::string::npos)
     outcome.error = ENOLCK;
   const bool is_call = entry.operation.kind < OperationKind::kExpireHost;
-  if (is_call && (host.process.has_crashed() || (host.was_fenced && outcome.error == EIO))) {
+  if (is_call && (host.process.has_crashed() || outcome.is_outage ||
+                  (host.was_fenced && outcome.error == EIO))) {
     ++statistics_.unknown_outcome_count;
+    entry.has_timed_out = outcome.is_outage;
     entry.abort_time = ++history_time_;
   } else {
     entry.outcome = std::move(outcome);
@@ -215,6 +218,7 @@ void Cluster::record_event(const Host& host, OperationKind kind) {
 void Cluster::check_background_result(const Host& host, std::string_view task,
                                       const Result<void>& result) {
   if (result || host.process.has_crashed() || host.was_fenced) return;
+  if (result.error().is_outage && host.process.get_outage_count() > 0) return;
   report_failure(fmt::format("host{}: {}: {}", host.number, task, describe_error(result.error())));
 }
 

@@ -81,6 +81,8 @@ class ConcurrentSimulation {
       if (unknown_outcome_count == kMaxUnknownOutcomesPerClient) return;
       if (random_.is_one_in(sleep_period_)) sleep_for_ticks(random_.generate_log_uniform(5));
       wait_for_resumption(host);
+      while (host.process.has_outage() && !host.process.has_crashed() && !random_.is_one_in(16))
+        sleep_for_ticks(1);
       if (random_.is_one_in(reclaim_period_)) cluster_.reclaim_space(host);
       if (host.process.has_crashed()) return;
       if (!workload_.run_random_operation(client).has_returned()) ++unknown_outcome_count;
@@ -113,7 +115,7 @@ class ConcurrentSimulation {
   // Runs in a fiber of `host`, just before a pool access.
   void inject_fault(Host& host) {
     Process& controller = cluster_.get_simulator().get_controller();
-    switch (random_.generate_below(4)) {
+    switch (random_.generate_below(is_remote_ ? 6 : 4)) {
       case 0:
         cluster_.crash_host(host, random_.choose_value({CrashKind::kKill, CrashKind::kPowerLoss}));
         return controller.spawn_fiber([this, &host] {
@@ -125,6 +127,15 @@ class ConcurrentSimulation {
         // Only this thread stalls: the host's heartbeat goes on.
         schedule_fault(host);
         return host.process.sleep_for(choose_fault_duration());
+      case 4:
+      case 5:
+        host.process.begin_outage();
+        return controller.spawn_fiber([this, &host] {
+          if (random_.is_one_in(6)) start_fence(host);
+          sleep_for_fault_duration();
+          schedule_fault(host);
+          host.process.end_outage();
+        });
       default:
         host.process.pause();
         return controller.spawn_fiber([this, &host] {

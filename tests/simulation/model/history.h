@@ -82,6 +82,7 @@ struct Operation {
 struct Outcome {
   int error = 0;
   std::string error_message{};
+  bool is_outage = false;
   Attributes attributes{};
   bool was_created = false;
   InodeNumber parent{};
@@ -101,8 +102,11 @@ struct HistoryEntry {
   // and the operation takes effect at any time after its call, or never.
   uint64_t call_time = 0;
   uint64_t return_time = kNoReturn;
-  // When the caller learned that the outcome is unknown. It only guides the checker's search.
+  // When the caller learned that the outcome is unknown. It guides the checker's search.
   uint64_t abort_time = kNoReturn;
+  // An outage has ended the call. It takes effect before any call that its host starts after
+  // `abort_time` succeeds, or never.
+  bool has_timed_out = false;
   // Set by the checker for a set_attributes: an unlink or rename is in progress during the call.
   bool overlaps_removal = false;
 

@@ -15,6 +15,14 @@ bool is_without_effect(const HistoryEntry& entry) {
   return is_query(entry.operation.kind) || entry.outcome.error != 0;
 }
 
+// A close has no result, and so is no evidence of having reached the pool.
+bool must_precede(const HistoryEntry& first, const HistoryEntry& second) {
+  const OperationKind kind = second.operation.kind;
+  return first.has_timed_out && second.host == first.host && second.call_time > first.abort_time &&
+         second.has_returned() && second.outcome.error == 0 && kind != OperationKind::kClose &&
+         kind < OperationKind::kExpireHost;
+}
+
 // Whether an operation may be ordered after a change that was called after its abort time.
 enum class LateEffects { kExcluded, kIncluded };
 
@@ -46,8 +54,13 @@ class OrderSearch {
         return true;
       }
       is_ordered_[index] = 0;
-      // If an accepted entry changes nothing, any order that exists can start with it.
-      if (is_without_effect(entry) && next_state.compute_hash() == state.compute_hash()) break;
+      // If an accepted entry changes nothing, any order that exists can start with it, unless a
+      // timed-out call must precede it.
+      if (is_without_effect(entry) && next_state.compute_hash() == state.compute_hash() &&
+          std::ranges::none_of(
+              candidates, [&](size_t other) { return must_precede(*entries_[other], entry); })) {
+        break;
+      }
     }
     failed_.insert(set_hash + state.compute_hash());
     if (depth >= longest_depth_) {
@@ -100,6 +113,13 @@ class OrderSearch {
     });
   }
 
+  bool has_ordered_later_call(const HistoryEntry& entry) const {
+    for (size_t index = 0; index < entries_.size(); ++index) {
+      if (is_ordered_[index] != 0 && must_precede(entry, *entries_[index])) return true;
+    }
+    return false;
+  }
+
   // Returns the unordered entries that were called before the first of them returned.
   std::vector<size_t> find_candidates(const ModelState& state, size_t first_index) const {
     const uint64_t min_abort_time =
@@ -107,7 +127,8 @@ class OrderSearch {
     std::vector<size_t> candidates;
     for (size_t index = first_index; index < entries_.size(); ++index) {
       if (is_ordered_[index] == 0 && entries_[index]->abort_time > min_abort_time &&
-          entries_[index]->call_time < entries_[first_index]->return_time) {
+          entries_[index]->call_time < entries_[first_index]->return_time &&
+          !(entries_[index]->has_timed_out && has_ordered_later_call(*entries_[index]))) {
         candidates.push_back(index);
       }
     }
