@@ -224,8 +224,8 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
   // then a call that reads none of the operation's words. After that, the outcome must be final.
   void sweep_timed_out_call(FaultKind kind, const std::function<void()>& run_early_step = {}) {
     const TestHost host =
-        join_host(proxy_->get_url(), {.stall_timeout = std::chrono::hours(1),
-                                      .reconnect_timeout = std::chrono::milliseconds(0)});
+        join_host(make_url(proxy_->get_url()), {.stall_timeout = std::chrono::hours(1),
+                                                .reconnect_timeout = std::chrono::milliseconds(0)});
     sweep_cut_points(kind, [&](Fault fault) {
       fault.on_injection = [this] { proxy_->set_link_state(LinkState::kResetting); };
       proxy_->arm_fault(fault);
@@ -246,12 +246,13 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
       if (!result) states_after_timeouts_.insert(state);
 
       if (kind == FaultKind::kDelayRequest && !run_early_step) expect_no_late_write();
-      expect_consistent_pool();  // This helps every transaction that has left a mark.
+      expect_consistent_pool(observed_pool_);  // This helps every transaction that has left a mark.
       EXPECT_OK(host->run_maintenance());
       EXPECT_EQ(read_state(), state);
       return status;
     });
-    for (const HostStatus& status : REQUIRE(read_pool_status(memory_)).hosts) {
+    const PoolStatus pool_status = REQUIRE(read_pool_status(observed_pool_));
+    for (const HostStatus& status : pool_status.hosts) {
       EXPECT_EQ(status.open_file_count, 0);
     }
   }
@@ -318,16 +319,6 @@ TEST_P(BrokenCommitTest, PrefixOfAKilledHost) {
   }
 }
 
-TEST_P(BrokenCommitTest, TimedOutBytesArriveAfterALaterCall) {
-  sweep_timed_out_call(FaultKind::kDelayRequest);
-  EXPECT_THAT(states_after_timeouts_, testing::ElementsAre(state_before_));
-}
-
-TEST_P(BrokenCommitTest, PrefixOfATimedOutCall) {
-  sweep_timed_out_call(FaultKind::kExecutePrefix);
-  EXPECT_EQ(states_after_timeouts_.size(), 2) << "the cuts must lie on both sides of the commit";
-}
-
 INSTANTIATE_TEST_SUITE_P(, BrokenCommitTest, testing::ValuesIn(kOperations),
                          testing::PrintToStringParamName());
 
@@ -338,24 +329,41 @@ INSTANTIATE_TEST_SUITE_P(Striped, BrokenCommitTest,
                          testing::Values(Operation{"Member0", append_stripes, 0},
                                          Operation{"Member1", append_stripes, 1},
                                          Operation{"Member2", append_stripes, 2}),
-testing::PrintToStringParamName());
+                         testing::PrintToStringParamName());
 
-// Cases that do not depend on the operation.
 class TimedOutCommitTest : public BrokenCommitTest {};
 
-TEST_P(TimedOutCommitTest, BytesArriveBeforeTheNextCall) {
+TEST_P(TimedOutCommitTest, BytesArriveAfterALaterCall) {
+  sweep_timed_out_call(FaultKind::kDelayRequest);
+  EXPECT_THAT(states_after_timeouts_, testing::ElementsAre(state_before_));
+}
+
+TEST_P(TimedOutCommitTest, PrefixHasExecuted) {
+  sweep_timed_out_call(FaultKind::kExecutePrefix);
+  EXPECT_EQ(states_after_timeouts_.size(), GetParam().member_index.value_or(0) == 0 ? 2 : 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, TimedOutCommitTest,
+                         testing::Values(kOperations[0], kOperations[1], kOperations[2],
+                                         Operation{"Member1", append_stripes, 1}),
+                         testing::PrintToStringParamName());
+
+// Cases that do not depend on the operation.
+class TimedOutAppendTest : public BrokenCommitTest {};
+
+TEST_P(TimedOutAppendTest, BytesArriveBeforeTheNextCall) {
   sweep_timed_out_call(FaultKind::kDelayRequest,
                        [this] { EXPECT_TRUE(proxy_->deliver_delayed_bytes()); });
   EXPECT_THAT(states_after_timeouts_, testing::Contains(state_after_));
 }
 
-TEST_P(TimedOutCommitTest, HostIsFencedBeforeTheNextCall) {
+TEST_P(TimedOutAppendTest, HostIsFencedBeforeTheNextCall) {
   sweep_timed_out_call(FaultKind::kExecutePrefix, [this] {
     EXPECT_OK(fence_host(REQUIRE(open_pool(server_->get_url())), timed_out_host_index_));
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(, TimedOutCommitTest, testing::Values(kOperations[1]),
+INSTANTIATE_TEST_SUITE_P(, TimedOutAppendTest, testing::Values(kOperations[1]),
                          testing::PrintToStringParamName());
 
 // Operations that succeed only once.

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <sstream>
 #include <thread>
 
+#include "pool/striped_pool.h"
 #include "poolfs/admin.h"
 #include "poolfs/make_pool.h"
 #include "server_fixture.h"
@@ -30,13 +32,20 @@ class FileSystemFixture : public ServerFixture {
         REQUIRE(FileSystem::join(REQUIRE(open_pool(url)), {.has_maintenance_thread = false})));
   }
 
-  static TestHost join_host(const std::string& url, const RemotePoolOptions& options) {
-    return TestHost(REQUIRE(FileSystem::join(REQUIRE(RemotePool::open_url(url, options)),
-                                             {.has_maintenance_thread = false})));
+  // `location` may list the members of a striped pool.
+  static TestHost join_host(const std::string& location, const RemotePoolOptions& options) {
+    std::vector<std::shared_ptr<Pool>> members;
+    std::istringstream urls(location);
+    for (std::string url; std::getline(urls, url, ',');) {
+      members.push_back(REQUIRE(RemotePool::open_url(url, options)));
+    }
+    const auto pool =
+        members.size() == 1 ? members[0] : REQUIRE(open_striped_pool(location, members));
+    return TestHost(REQUIRE(FileSystem::join(pool, {.has_maintenance_thread = false})));
   }
 
   static void wait_for_reconnection(const TestHost& host) {
-    while (!host->get_server_statuses().at(0).is_connected) {
+    while (!std::ranges::all_of(host->get_server_statuses(), &ServerStatus::is_connected)) {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
