@@ -11,15 +11,15 @@ namespace {
 
 // The properties that a WebDAV client needs to tell a file from a directory.
 Result<Response> find_properties(const Request& request) {
-  const auto& [file_system, caller, path] = request;
-  Attributes attributes = TRY(file_system.lookup_path(caller, path.format_text()));
-  const bool is_directory = S_ISDIR(attributes.mode);
-  if (!is_directory) attributes = TRY(file_system.lookup_path(caller, path.format_parent()));
-  if (attributes.cache_tree == 0) return make_error(ENOENT);
-  if (!is_directory) {
-    attributes = TRY(file_system.lookup(caller, attributes.inode, path.get_name()));
-    if (!S_ISREG(attributes.mode)) return make_error(ENOENT);
+  const ObjectPath& path = request.path;
+  const auto location = request.find_location(path.get_depth());
+  if (!location && location.error().code == EPERM) return make_error(ENOENT);
+  const auto [directory, depth, child] = TRY(location);
+  const bool is_directory = depth == path.get_depth();
+  if (!is_directory && (depth < path.get_parent_depth() || !child || !S_ISREG(child->mode))) {
+    return make_error(ENOENT);
   }
+  const Attributes& attributes = is_directory ? directory : *child;
   return make_text_response(
       MHD_HTTP_MULTI_STATUS,
       fmt::format(R"(<?xml version="1.0" encoding="utf-8"?>
@@ -94,12 +94,13 @@ Result<Response> Exchange::execute_request() {
       TRY(upload_->publish_object());
       return make_text_response(MHD_HTTP_CREATED);
     case Method::kDelete: {
-      const Attributes parent = TRY(request.look_up_cache_directory(path.format_parent()));
-      TRY(file_system.unlink(caller, parent.inode, path.get_name()));
+      const Location location = TRY(request.find_location(path.get_parent_depth()));
+      if (location.depth < path.get_parent_depth()) return make_error(ENOENT);
+      TRY(file_system.unlink(caller, location.directory.inode, path.get_name()));
       return make_text_response(MHD_HTTP_NO_CONTENT);
     }
     case Method::kMkcol:
-      TRY(make_directories(request, path.get_components().size()));
+      TRY(make_directories(request, path.get_depth()));
       return make_text_response(MHD_HTTP_CREATED);
     default:
       return make_error(ENOSYS, "the methods are GET, HEAD, PUT, DELETE, PROPFIND and MKCOL");

@@ -3,7 +3,6 @@
 #include <microhttpd.h>
 
 #include <climits>
-#include <span>
 
 namespace poolfs::http {
 
@@ -24,6 +23,7 @@ Result<ObjectPath> ObjectPath::parse(std::string_view target) {
     if (component.size() > NAME_MAX) return make_error(ENAMETOOLONG);
     if (!component.empty()) path.components_.push_back(std::move(component));
   }
+  if (path.components_.size() > kMaxDepth) return make_error(ENAMETOOLONG);
   return path;
 }
 
@@ -31,9 +31,9 @@ std::string_view ObjectPath::get_name() const {
   return components_.empty() ? "." : std::string_view(components_.back());
 }
 
-std::string ObjectPath::format_prefix(size_t depth) const {
+std::string ObjectPath::format_text() const {
   std::string text;
-  for (const std::string& component : std::span(components_).first(depth)) text += '/' + component;
+  for (const std::string& component : components_) text += '/' + component;
   return text;
 }
 

@@ -17,14 +17,15 @@ class ObjectPath {
   // The root has the name ".", and is its own parent.
   std::string_view get_name() const;
   size_t get_parent_depth() const { return components_.empty() ? 0 : components_.size() - 1; }
-  // Returns the first `depth` components, each after a slash.
-  std::string format_prefix(size_t depth) const;
-  std::string format_parent() const { return format_prefix(get_parent_depth()) + '/'; }
-  std::string format_text() const { return format_prefix(components_.size()); }
+  size_t get_depth() const { return components_.size(); }
+  // Returns the components, each after a slash.
+  std::string format_text() const;
   // Percent-encodes everything that has a meaning in a URL or in XML.
   std::string encode_text() const;
 
  private:
+  static constexpr size_t kMaxDepth = 256;  // The limit of FileSystem::read_file().
+
   std::vector<std::string> components_;
 };
 

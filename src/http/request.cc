@@ -51,10 +51,18 @@ std::optional<std::string_view> find_header(MHD_Connection* connection, const ch
   return value;
 }
 
-Result<Attributes> Request::look_up_cache_directory(std::string_view path_text) const {
-  const Attributes directory = TRY(file_system.lookup_path(caller, path_text));
-  if (!S_ISDIR(directory.mode)) return make_error(ENOTDIR);
-  if (directory.cache_tree != 0) return directory;
+Result<Location> Request::find_location(size_t max_depth) const {
+  const std::string text = path.format_text();
+  const ResolvedPaths resolved = TRY(
+      file_system.resolve_paths(caller, {.paths = {&text, 1}, .purpose = PathPurpose::kRemove}));
+  Location location{resolved.directory};
+  for (const PathStep& step : resolved.steps) {
+    if (!step.attributes && step.attributes.error().code == ENOENT) break;
+    location.child = TRY(step.attributes);
+    if (location.depth == max_depth || !S_ISDIR(location.child->mode)) break;
+    location = {*location.child, location.depth + 1};
+  }
+  if (location.directory.cache_tree != 0) return location;
   return make_error(EPERM, "{} is in no cache tree; see `poolfs cache create`", path.encode_text());
 }
 

@@ -19,10 +19,18 @@ inline constexpr std::array<std::string_view, 7> kMethodNames = {
 Method parse_method(std::string_view name);
 std::optional<std::string_view> find_header(MHD_Connection* connection, const char* name);
 
+// How much of a path exists.
+struct Location {
+  Attributes directory;  // Of the first `depth` components.
+  size_t depth = 0;
+  std::optional<Attributes> child{};  // Of the next component.
+};
+
 // A request that AccessControl has admitted.
 struct Request {
-  // Fails with EPERM if the directory `path_text` is in no cache tree.
-  Result<Attributes> look_up_cache_directory(std::string_view path_text) const;
+  // Descends through at most `max_depth` directories, in one transaction. Fails with EPERM if the
+  // last of them is in no cache tree.
+  Result<Location> find_location(size_t max_depth) const;
 
   FileSystem& file_system;
   Caller caller;

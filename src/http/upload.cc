@@ -7,11 +7,6 @@ namespace {
 
 constexpr int kMaxAttemptCount = 16;
 
-struct Ancestor {
-  Attributes directory;
-  size_t depth = 0;
-};
-
 uint32_t get_file_mode(const Attributes& directory) { return directory.mode & DEFFILEMODE; }
 
 // Repeats `step` if another client has created a directory since its lookup (EEXIST), or `prune`
@@ -27,15 +22,6 @@ auto retry_directory_races(const Step& step) {
   }
 }
 
-Result<Ancestor> find_deepest_directory(const Request& request, size_t max_depth) {
-  for (size_t depth = max_depth;; --depth) {
-    auto directory = request.look_up_cache_directory(request.path.format_prefix(depth));
-    if (directory || directory.error().code != ENOENT || depth == 0) {
-      return Ancestor{TRY(std::move(directory)), depth};
-    }
-  }
-}
-
 Result<Attributes> make_directory(const Request& request, const Attributes& parent,
                                   std::string_view name) {
   auto child = request.file_system.make_directory(request.caller, parent.inode, name, parent.mode);
@@ -46,7 +32,8 @@ Result<Attributes> make_directory(const Request& request, const Attributes& pare
 }
 
 Result<Attributes> try_make_directories(const Request& request, size_t max_depth) {
-  auto [directory, depth] = TRY(find_deepest_directory(request, max_depth));
+  auto [directory, depth, child] = TRY(request.find_location(max_depth));
+  if (child && depth < max_depth) return make_error(ENOTDIR);
   for (; depth < max_depth; ++depth) {
     directory = TRY(make_directory(request, directory, request.path.get_components()[depth]));
   }
@@ -74,7 +61,7 @@ Result<void> Upload::write_buffer() {
     // A missing directory will inherit the mode and group that the file takes from this one.
     file_ = TRY(retry_directory_races([&]() -> Result<File> {
       const Attributes directory =
-          TRY(find_deepest_directory(request_, request_.path.get_parent_depth())).directory;
+          TRY(request_.find_location(request_.path.get_parent_depth())).directory;
       return request_.file_system.create_unnamed_file(request_.caller, directory.inode,
                                                       get_file_mode(directory));
     }));

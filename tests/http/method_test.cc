@@ -32,6 +32,34 @@ TEST_F(HttpTest, StoresAndServesObjectsOfEachSizeOnOneConnection) {
   }
 }
 
+TEST_F(HttpTest, RoundTrips) {
+  constexpr size_t kSampleCount = 64;
+  const std::string content = generate_content(1, 30'000);
+  for (size_t index = 0; index < kSampleCount; ++index) {
+    const InodeNumber parent = REQUIRE(other_.make_directory(fmt::format("cache/{}", index))).inode;
+    REQUIRE(other_->publish_file({}, parent, "hit", 0644, std::as_bytes(std::span(content))));
+  }
+  const auto measure_median = [&](std::string_view method, const char* name, int status) {
+    std::vector<uint64_t> counts;
+    while (counts.size() < kSampleCount) {
+      const auto request = fmt::format("{} /cache/{}/{}", method, counts.size(), name);
+      counts.push_back(count_round_trips([&] {
+        EXPECT_EQ(send_request(request, method == "PUT" ? content : "").status, status);
+      }));
+    }
+    std::ranges::sort(counts);
+    fmt::print("round trips: {} {}: median {}, maximum {}\n", method, name,
+               counts[kSampleCount / 2], counts.back());
+    return counts[kSampleCount / 2];
+  };
+  EXPECT_LE(measure_median("GET", "miss", 404), 2) << "the host has not seen the directory";
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(measure_median("GET", "hit", 200), 1);
+  EXPECT_EQ(measure_median("HEAD", "hit", 200), 1);
+  EXPECT_EQ(measure_median("GET", "new", 404), 1);
+  EXPECT_LE(measure_median("PUT", "first", 201), 5) << "the host has not seen the lane";
+  EXPECT_LE(measure_median("PUT", "second", 201), 2);
+}
+
 TEST_F(HttpTest, AcceptsChunkedBody) {
   HttpClient client(url_);
   client.send_headers("PUT /cache/object",

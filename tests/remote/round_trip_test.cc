@@ -141,6 +141,27 @@ TEST_F(RoundTripTest, Write) {
   }
 }
 
+TEST_F(RoundTripTest, ImmutabilityAddsNoneToRename) {
+  const auto count_renames = [&](const std::string& directory) {
+    uint64_t count = 0;
+    for (size_t index = 0; index < kSampleCount; ++index) {
+      const std::string name = std::to_string(index);
+      const InodeNumber parent = REQUIRE(host_.find_inode(directory));
+      REQUIRE(host_.write_file(directory + "/temporary", "content"));
+      EXPECT_ERRNO(host_->lookup({}, parent, name), ENOENT);
+      count +=
+          count_round_trips([&] { REQUIRE(host_->rename({}, parent, "temporary", parent, name)); });
+    }
+    return count;
+  };
+  REQUIRE(host_.create_cache_tree("cache"));
+  const uint64_t plain_count = count_renames("d");
+  const uint64_t cache_count = count_renames("cache");
+  fmt::print("round trips of {} renames: {}, and {} in a cache tree\n", kSampleCount, plain_count,
+             cache_count);
+  EXPECT_LE(cache_count, plain_count + kSampleCount / 20);
+}
+
 TEST_F(RoundTripTest, CreateUnlinkAndRename) {
   std::optional<File> file;
   expect_round_trips(
