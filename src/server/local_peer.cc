@@ -53,12 +53,16 @@ tl::unexpected<Error> make_unknown_peer_error() {
 
 // A user namespace shows every user that it does not map as the overflow user.
 bool is_ambiguous_user(uid_t uid) {
+  // A namespace's map never changes.
+  static const bool maps_every_user = [] {
+    std::array<uint32_t, 3> first_range{};
+    std::ifstream("/proc/self/uid_map") >> first_range[0] >> first_range[1] >> first_range[2];
+    return first_range[2] == UINT32_MAX;
+  }();
+  if (maps_every_user) return false;
   uid_t overflow_uid = 65534;
   std::ifstream("/proc/sys/kernel/overflowuid") >> overflow_uid;
-  if (uid != overflow_uid) return false;
-  std::array<uint32_t, 3> first_range{};
-  std::ifstream("/proc/self/uid_map") >> first_range[0] >> first_range[1] >> first_range[2];
-  return first_range[2] != UINT32_MAX;
+  return uid == overflow_uid;
 }
 
 }  // namespace
