@@ -6,6 +6,7 @@
 # Usage: bench/round-trips.sh POOLFS [MEASURED_POOLFS]
 # POOLFS generates the load. MEASURED_POOLFS, by default the same, is the server and the mount.
 # Objects have 30,000 bytes, and hits are repeated ones. FUSE_TRANSPORT is passed to the mount.
+# STATES selects among "unpinned pinned cache-tree". Version 1.0 has no cache trees.
 set -euo pipefail
 
 generator=${1:?usage: bench/round-trips.sh POOLFS [MEASURED_POOLFS]}
@@ -45,7 +46,7 @@ count_events() {
   local batch_count request_count operation_count
   batch_count=$(get_batch_count)
   request_count=$(get_request_count)
-  operation_count=$("$generator" bench "$mount_point" --pattern "$1" --cache-name "$1" --json \
+  operation_count=$("$generator" bench "$mount_point" --pattern "$1" --cache-name "$cache_name" --json \
     --mix "$2=1" --rate "$3" --duration 3s --clients 1 --sizes 30000 --shared-names 16 \
     --working-set 1G --keep 2>"$directory/bench.log" | jq ".total.operations.$2.count") ||
     { cat "$directory/bench.log" >&2 && return 1; }
@@ -68,11 +69,13 @@ mount_metrics=$(wait_for_match "$directory/mount.log" 'http://[^ ]+')
 
 echo "pattern directories operation round_trips fuse_requests"
 for pattern in minimal ccache bazel; do
-  for state in unpinned pinned; do
-    if [[ $state == pinned ]]; then
-      find "$mount_point/$pattern" -type d -exec "$poolfs" pin {} + >/dev/null
-    fi
+  for state in ${STATES:-unpinned pinned cache-tree}; do
+    cache_name=$pattern-$state
+    if [[ $state == cache-tree ]]; then "$poolfs" cache create "$mount_point/$cache_name" >/dev/null; fi
     count_events "$pattern" publish 300 >/dev/null # Creates the entries and warms the host's hints.
+    if [[ $state == pinned ]]; then
+      find "$mount_point/$cache_name" -type d -exec "$poolfs" pin {} + >/dev/null
+    fi
     count_events "$pattern" miss 0.001 >/dev/null # The first setup after stores takes more batches.
     idle_counts=$(count_events "$pattern" miss 0.001)
     for operation in hit miss publish; do

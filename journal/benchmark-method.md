@@ -65,3 +65,15 @@ The floor saves the copy between the FUSE buffer and the pool, which no real fil
 - I took a dependent cache miss for a constant of the machine. The same probe gave 390 ns on the
   loaded development machine and 160 ns on an idle one of the same type. Every published figure
   comes from an idle machine.
+
+## A network on one machine
+
+| Way to a round trip of 0.4 ms | Why not |
+|---|---|
+| netem on a veth pair | The test machine's kernel lacks it |
+| A TCP proxy that delays | It accepts a connection at once and acknowledges locally, so ccache's new connection for each compilation and its slow start would be free |
+| **Two TUN devices and a polling forwarder** | Chosen. With segmentation offload it carries over 2 GB/s, and a handshake takes 0.45 ms |
+
+Round trips are counted by time on a link of 10 ms. The server's batch counter cannot see which batches overlap or follow the
+caller's return, and nginx and valkey have none. For bc2c8dd the two methods differ by the one batch of the last `close`:
+31 and 37 against 32 and 38 for a repeated and a first ccache hit. `bench/round-trips.sh` still counts batches, which are the server's load.

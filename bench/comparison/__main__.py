@@ -8,13 +8,13 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
-from . import library
+from . import library, network_suite
 from .charts import draw_charts
 from .compilation import measure_compilation
 from .main_job import EXPERIMENTS, measure_main_job
 from .results import Figures, Results, ResultWriter
 from .systems import SOURCE_DIRECTORY, Builds, enable_fuse_uring
-from .targets import format_target_table
+from .targets import format_target_table, list_targets
 
 Measurement = Callable[[], dict[str, Figures]]
 
@@ -48,6 +48,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="bench/compare", epilog="Example: sudo bench/compare --rounds 1 --only closed",
         description="Runs the comparison. It needs root, Linux 6.14 and 40 GiB of memory.")
+    parser.add_argument("suite", nargs="?", choices=["mapped", "network"], default="mapped",
+                        help="a mapped pool (the default), or a memory server; before any option")
     parser.add_argument("--baseline-build", type=Path, required=True, help=argparse.SUPPRESS)
     parser.add_argument("--rounds", type=int, default=3, help="runs of each case (default: 3)")
     parser.add_argument("--only", default="", metavar="REGEX",
@@ -74,8 +76,11 @@ def run_rounds(measurements: list[Measurement], round_count: int, results_path: 
 def run_program() -> None:
     arguments = parse_arguments()
     builds = Builds(SOURCE_DIRECTORY / "build/release", arguments.baseline_build.resolve())
-    selected = {name: measure for name, measure in list_measurements(builds)
-                if re.search(arguments.only, name)}
+    measurements, targets = list_measurements(builds), list_targets()
+    if arguments.suite == "network":
+        measurements = (name_case(*case) for case in network_suite.list_cases(builds))
+        targets = network_suite.list_targets()
+    selected = {name: measure for name, measure in measurements if re.search(arguments.only, name)}
     if not selected:
         raise RuntimeError(f"no case matches '{arguments.only}'; see --list")
     if arguments.list:
@@ -85,7 +90,7 @@ def run_program() -> None:
     if not arguments.redraw:
         run_rounds(list(selected.values()), arguments.rounds, results_path)
     results = Results(results_path)
-    (arguments.output / "targets.md").write_text(format_target_table(results))
+    (arguments.output / "targets.md").write_text(format_target_table(results, targets))
     draw_charts(results, arguments.output)
     print(f"The results, targets and charts are in {arguments.output}", file=sys.stderr)
 

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -25,6 +26,9 @@ class Builds:
     current: Path
     baseline: Path
 
+    def get_binary(self, kind: str) -> Path:
+        return (self.baseline if kind == "baseline" else self.current) / "poolfs"
+
 
 @dataclass
 class Mounts:
@@ -34,13 +38,32 @@ class Mounts:
     has_own_capacity: bool = False
 
 
-def run_command(*arguments: str | Path, directory: Path | None = None) -> str:
+def run_command(*arguments: str | Path, directory: Path | None = None,
+                environment: dict[str, str] | None = None) -> str:
     result = subprocess.run(arguments, capture_output=True, text=True, errors="replace",
-                            cwd=directory, timeout=COMMAND_TIMEOUT_SECONDS, check=False)
+                            cwd=directory, env=environment, timeout=COMMAND_TIMEOUT_SECONDS,
+                            check=False)
     if result.returncode != 0:
         raise RuntimeError(f"{' '.join(map(str, arguments))}: exit status {result.returncode}\n"
                            f"{result.stderr[-1000:]}")
     return result.stdout
+
+
+@contextlib.contextmanager
+def start_daemon(*arguments: str | Path, descriptors: tuple[int, ...] = ()) -> Iterator[None]:
+    """The daemon inherits `descriptors`. Its log is printed if an exception ends the scope."""
+    # Like a poolfs daemon it gets a session, which the kernel schedules as a group.
+    with (tempfile.TemporaryFile("w+") as log,
+          subprocess.Popen(arguments, stdout=log, stderr=log, pass_fds=descriptors,
+                           start_new_session=True) as daemon):
+        try:
+            yield
+        except Exception:
+            log.seek(0)
+            sys.stderr.write(log.read()[-1000:])
+            raise
+        finally:
+            daemon.terminate()
 
 
 def wait_until(condition: Callable[[], bool], description: str) -> None:
@@ -95,6 +118,8 @@ def start_poolfs(binary: Path, directory: Path, mount_count: int, variant: str) 
     if "-tcp" in variant:
         options.append("--transport=tcp")
     with start_cluster(binary, directory, mount_count, options) as mounts:
+        if variant.endswith("-tree"):
+            run_command(binary, "cache", "create", mounts.directories[0] / "bench")
         hot_directories = make_hot_directories(mounts.directories[0])
         if variant.endswith("-pinned"):
             run_command(binary, "pin", *hot_directories)
@@ -111,11 +136,7 @@ def start_floor(binary: Path, directory: Path, mount_count: int, variant: str) -
     with contextlib.ExitStack() as stack:
         for mount_point in mount_points:
             mount_point.mkdir()
-            # Like a poolfs daemon it gets a session, which the kernel schedules as a group.
-            daemon = stack.enter_context(subprocess.Popen(
-                [str(binary), str(mount_point), *options], stdout=subprocess.DEVNULL,
-                start_new_session=True))
-            stack.callback(daemon.terminate)
+            stack.enter_context(start_daemon(binary, mount_point, *options))
         wait_until(lambda: all(map(os.path.ismount, mount_points)), f"{binary} {options}")
         yield Mounts(mount_points, bench_options=["--separate", "--ignore-content"])
 
@@ -147,7 +168,6 @@ def start_system(builds: Builds, system: str, mount_count: int) -> Iterator[Moun
             binary = builds.current / "poolfs-fuse-floor"
             manager = start_floor(binary, directory, mount_count, variant)
         else:
-            build = builds.baseline if kind == "baseline" else builds.current
-            manager = start_poolfs(build / "poolfs", directory, mount_count, variant)
+            manager = start_poolfs(builds.get_binary(kind), directory, mount_count, variant)
         with manager as mounts:
             yield mounts

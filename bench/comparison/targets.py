@@ -90,9 +90,9 @@ def format_target_row(results: Results, target: Target) -> str:
             f"| {'met' if is_met else '**missed**'} |\n")
 
 
-def format_target_table(results: Results) -> str:
+def format_target_table(results: Results, targets: Iterator[Target]) -> str:
     table = "| figure | target | median | range | result |\n|---|---|---|---|---|\n"
-    for target in list_targets():
+    for target in targets:
         try:
             table += format_target_row(results, target)
         except KeyError:
