@@ -44,7 +44,8 @@ bool FileCache::prepare_pages_for_open(const Handle& handle, const PrepareWait& 
   FileNode& file = *handle.node;
   if (handle.is_read_write && file.has_uncopied_pages) {
     prepare_wait();
-    const std::scoped_lock lock(file.mapping_mutex);
+    const auto lock = lock_unless_aborted(file.mapping_mutex);
+    if (!lock) return false;
     if (file.has_uncopied_pages) start_invalidation(file, kWholeFile);
   }
   return synchronize_pages(file, handle.file.get_initial_attributes(), prepare_wait).has_value();
@@ -60,7 +61,7 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     paged_files_.insert(file.shared_from_this());
   }
   const Caller caller{.stop_token = prepare_wait()};
-  std::unique_lock lock(file.mapping_mutex);
+  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   if (!file.mapping && !file.has_uncopied_pages) {
     file.content_version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
   }
@@ -105,14 +106,14 @@ Result<void> FileCache::invalidate_pages(FileNode& file, ByteRange range,
                                          const PrepareWait& prepare_wait) {
   if (!file.has_pages()) return {};
   prepare_wait();
-  std::unique_lock lock(file.mapping_mutex);
+  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   start_invalidation(file, range);
   lock.unlock();
   return wait_for_invalidations(file, prepare_wait, kRangeTimeout);
 }
 
 Result<void> FileCache::limit_memory(FileNode& file, const PrepareWait& prepare_wait) {
-  std::unique_lock lock(file.mapping_mutex);
+  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   if (!file.mapping || file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
   file.mapping->forget_evicted_pages();
   if (file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
@@ -128,7 +129,7 @@ Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attr
                                           const PrepareWait& prepare_wait) {
   if (file.has_pages() && file.content_version != attributes.content_version) {
     const Caller caller{.stop_token = prepare_wait()};
-    const std::scoped_lock lock(file.mapping_mutex);
+    const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
     uint64_t old_version = file.content_version;
     const uint64_t version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
     if (version != old_version && version != file.content_version) {

@@ -7,7 +7,7 @@ Result<void> FileCache::write_pages(FileNode& file, uint64_t offset,
                                     std::span<const std::byte> data,
                                     const PrepareWait& prepare_wait) {
   const Caller caller{.stop_token = prepare_wait()};
-  const std::scoped_lock lock(file.mapping_mutex);
+  const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   if (!file.mapping) return make_error(EIO, "the kernel wrote back a page that it never read");
   return file.mapping->write_pages(caller, offset, data);
 }
@@ -18,7 +18,7 @@ Result<void> FileCache::write_pages(FileNode& file, uint64_t offset,
 Result<void> FileCache::save_stores(FileNode& file, const PrepareWait& prepare_wait) {
   if (!file.has_mapping) return {};
   const Caller caller{.stop_token = prepare_wait()};
-  std::unique_lock lock(file.mapping_mutex);
+  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   if (!file.mapping) return {};
   const uint64_t update_count = file.mapping->get_update_count();
   const std::vector<ByteRange> ranges = file.mapping->find_ranges(update_count);
@@ -38,7 +38,7 @@ Result<void> FileCache::save_ranges(FileNode& file, const std::vector<ByteRange>
       const Result<std::vector<std::byte>> snapshot = client_.read_cached_pages(
           file.node_id, offset, range.get_end() - offset, caller.stop_token);
       if (!snapshot && snapshot.error().code == EINTR) return make_error(EINTR);
-      const std::scoped_lock lock(file.mapping_mutex);
+      const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
       if (!snapshot) {
         // A notification works even if the mount point no longer leads to the mount.
         start_invalidation(file, kWholeFile);
@@ -55,7 +55,7 @@ Result<void> FileCache::save_ranges(FileNode& file, const std::vector<ByteRange>
 Result<size_t> FileCache::refuse_own_read(FileNode& file, ByteRange range,
                                           const PrepareWait& prepare_wait) {
   prepare_wait();
-  const std::scoped_lock lock(file.mapping_mutex);
+  const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   if (file.mapping) file.mapping->forget_pages(range);
   return make_error(ENODATA);
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 
+#include "common/abortable_wait.h"
 #include "fuse/cached_size.h"
 #include "fuse/transport/page_invalidator.h"
 #include "fuse/writable_mapping.h"
@@ -79,13 +80,13 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<bool> had_truncating_open = false;
 
   // Held by a write that the kernel may have computed from its cached size.
-  std::mutex append_mutex;
+  std::timed_mutex append_mutex;
   // The thread of the latest write that has failed since the previous truncation.
   std::atomic<std::optional<uint32_t>> failed_writer_id{};
 
   // Guards `mapping` and the changes of `has_uncopied_pages`. It is held across pool accesses, but
   // never across a wait for the kernel. `has_mapping` is for the requests that must not wait.
-  std::mutex mapping_mutex;
+  std::timed_mutex mapping_mutex;
   std::unique_ptr<WritableMapping> mapping;
   std::atomic<bool> has_mapping = false;
 

@@ -27,8 +27,9 @@ void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
              [](const Handle& handle) { return handle.closing_tick_count > 0; })) {
       const std::scoped_lock lock(handle->closing_mutex);
       if (--handle->closing_tick_count > 0) continue;
-      // After a failure, conflicting requests wait for their timeout.
-      std::ignore = handle->file.set_closing({.stop_token = stop_token}, false);
+      // After another failure, conflicting requests wait for their timeout.
+      const Result<void> result = handle->file.set_closing({.stop_token = stop_token}, false);
+      if (!result && result.error().is_outage) handle->closing_tick_count = 1;
     }
   }
 }

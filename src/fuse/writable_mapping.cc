@@ -84,20 +84,39 @@ Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
     const auto output = select_page(std::span(original), start);
     if (const auto page = pages_.find(offset + start); page != pages_.end()) {
       copy_bytes(page->second.get_bytes().first(output.size()), output);
+      const std::vector<bool>& is_unknown = page->second.is_unknown;
+      for (size_t index = 0; index < std::min(is_unknown.size(), output.size()); ++index) {
+        if (is_unknown[index]) output[index] = ~data[start + index];
+      }
     } else {
       // Without a copy, every byte counts as changed.
       std::ranges::transform(select_page(data, start), output.begin(), std::bit_not());
     }
   }
-  TRY(file_.save_mapped_stores(caller, {offset, original, data}));
+  const MappedStores stores{offset, original, data};
+  const Result<void> result = file_.save_mapped_stores(caller, stores);
+  if (!result && result.error().is_outage) mark_unknown_bytes(stores);
+  TRY(result);
   ++update_count_;
   for (size_t start = 0; start < data.size(); start += kBlockSize) {
     const auto page = pages_.find(offset + start);
     if (page == pages_.end()) continue;
     page->second.store_bytes(select_page(data, start));
+    page->second.is_unknown.clear();
     page->second.update_index = update_count_;
   }
   return {};
+}
+
+// Otherwise a later store that restores a byte's original value would count as no change.
+void WritableMapping::mark_unknown_bytes(const MappedStores& stores) {
+  for (size_t index = 0; index < stores.modified.size(); ++index) {
+    if (stores.modified[index] == stores.original[index]) continue;
+    const auto page = pages_.find(stores.offset + index - index % kBlockSize);
+    if (page == pages_.end()) continue;
+    page->second.is_unknown.resize(kBlockSize);
+    page->second.is_unknown[index % kBlockSize] = true;
+  }
 }
 
 Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offset,
@@ -107,7 +126,7 @@ Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offs
   for (size_t start = 0; start < data.size(); start += kBlockSize) {
     const auto page = pages_.find(offset + start);
     if (page != pages_.end() && page->second.update_index <= update_count &&
-        !page->second.starts_with(select_page(data, start))) {
+        (!page->second.is_unknown.empty() || !page->second.starts_with(select_page(data, start)))) {
       append_page(changed_ranges, offset + start);
     }
   }
@@ -137,7 +156,9 @@ Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Calle
   for (const ByteRange range : cached_ranges) {
     std::vector<std::byte> content(range.size);
     const Result<size_t> size = reserve_and_read(caller, range.offset, content);
-    if (!size && size.error().code == EINTR) return tl::make_unexpected(size.error());
+    if (!size && (size.error().code == EINTR || size.error().is_outage)) {
+      return tl::make_unexpected(size.error());
+    }
     // A repeated attempt of the read may have left bytes there.
     zero_bytes(std::span(content).subspan(size.value_or(0)));
     for (size_t start = 0; start < range.size; start += kBlockSize) {

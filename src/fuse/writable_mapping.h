@@ -76,8 +76,11 @@ class WritableMapping {
     uint64_t update_index = 0;
     bool is_invalidated = false;
     std::unique_ptr<PageBytes> bytes{};  // Null if all are zero.
+    // Empty, or set for each byte that a WRITE with an unknown outcome may have changed.
+    std::vector<bool> is_unknown{};
   };
 
+  void mark_unknown_bytes(const MappedStores& stores);
   Result<void> claim_file(const Caller& caller);
   Result<size_t> reserve_and_read(const Caller& caller, uint64_t offset,
                                   std::span<std::byte> buffer);

@@ -85,7 +85,7 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
     // The holder may be waiting for a request of the MountClient, which needs a thread.
     if (!lock.try_lock()) {
       call.request.prepare_wait();
-      lock.lock();
+      lock = TRY(lock_unless_aborted(file.append_mutex));
     }
   }
   bool is_moved = false;

@@ -124,11 +124,23 @@ class OutageTest : public MountTest {
     }
   }
 
+  void wait_for_blocked_calls() {
+    for (const ForkedProcess& process : processes_) {
+      EXPECT_TRUE(wait_until([&] { return std::strchr("SD", read_process_state(process)); }));
+    }
+    // The kernel itself drops a request that the daemon has not read yet.
+    std::this_thread::sleep_for(std::chrono::milliseconds(700));
+  }
+
+  bool wait_for_exits() {
+    const auto has_exited = [](const auto& process) { return read_process_state(process) == 'Z'; };
+    return wait_until([&] { return std::ranges::all_of(processes_, has_exited); });
+  }
+
   // Ends the outage before it reaps, so that a process in state D fails the test instead of
   // hanging.
   void expect_exits(int expected_status) {
-    const auto has_exited = [](const auto& process) { return read_process_state(process) == 'Z'; };
-    std::ignore = wait_until([&] { return std::ranges::all_of(processes_, has_exited); });
+    std::ignore = wait_for_exits();
     for (size_t index = 0; const ForkedProcess& process : processes_) {
       SCOPED_TRACE(kCalls.at(index++).name);
       EXPECT_EQ(read_process_state(process), 'Z');
@@ -158,11 +170,7 @@ class OutageTest : public MountTest {
     start_with_timeout("never");
     prepare_calls();
     begin_outage(server_signal);
-    for (const ForkedProcess& process : processes_) {
-      EXPECT_TRUE(wait_until([&] { return std::strchr("SD", read_process_state(process)); }));
-    }
-    // The kernel itself drops a request that the daemon has not read yet.
-    std::this_thread::sleep_for(std::chrono::milliseconds(700));
+    wait_for_blocked_calls();
     for (const ForkedProcess& process : processes_) process.send_signal(SIGKILL);
     expect_exits(128 + SIGKILL);
   }
@@ -196,10 +204,41 @@ TEST_P(OutageTest, EveryCallTimesOutWithAKilledServer) { expect_failing_calls(SI
 
 TEST_P(OutageTest, EveryCallTimesOutWithAPausedServer) { expect_failing_calls(SIGSTOP); }
 
+// The first fault holds the file's mutex in the daemon while it waits for the server.
+TEST_P(OutageTest, FaultBehindAnotherFaultIsKillable) {
+  start_with_timeout("never");
+  write_file(mount_ / "file", std::string(2 * kPageSize, 'x'));
+  const Mapping mapping(open_file(mount_ / "file", O_RDWR), 2 * kPageSize, PROT_READ, MAP_PRIVATE);
+  // Without read-ahead, the faulting thread itself waits for the READ.
+  ASSERT_EQ(madvise(mapping.get_data(), 2 * kPageSize, MADV_RANDOM), 0);
+  begin_outage(SIGKILL);
+  for (const off_t offset : {off_t{0}, kPageSize}) {
+    processes_.emplace_back([&] { return mapping.get_data()[offset] == 'x' ? 0 : 1; });
+    wait_for_blocked_calls();
+  }
+  processes_.back().send_signal(SIGKILL);
+  EXPECT_TRUE(wait_until([&] { return read_process_state(processes_.back()) == 'Z'; }));
+  end_outage();
+  EXPECT_EQ(processes_.front().wait_for_exit(), 0);
+}
+
+// The daemon gets no request from a call that waits for the kernel's directory lock.
+TEST_P(OutageTest, CallsBehindTheDirectoryLockShareOneTimeout) {
+  start_with_timeout("3s");
+  begin_outage(SIGKILL);
+  for (int index = 0; index < 40; ++index) {
+    processes_.emplace_back([&] { return get_call_errno(mkdir((mount_ / "new").c_str(), 0755)); });
+  }
+  EXPECT_TRUE(wait_for_exits());
+  end_outage();
+  for (ForkedProcess& process : processes_) EXPECT_EQ(process.wait_for_exit(), EIO);
+}
+
 TEST_P(OutageTest, IsReportedAndKeepsOpenFilesAndLocks) {
   start_with_timeout("3s");
   const FileDescriptor file = open_file(mount_ / "file", O_RDWR | O_CREAT);
   ASSERT_EQ(try_flock(file, LOCK_EX), 0);
+  create_directory(mount_ / "known");
   begin_outage(SIGKILL);
   for (int count = 0; count < 200; ++count) ASSERT_EQ(try_stat(mount_ / "missing"), EIO);
   std::string metrics = read_metrics();
@@ -209,6 +248,8 @@ TEST_P(OutageTest, IsReportedAndKeepsOpenFilesAndLocks) {
   EXPECT_THAT(metrics, testing::ContainsRegex("\npoolfs_mount_timed_out_requests_total 20[0-9]\n"));
   EXPECT_GE(
       std::stod(wait_for_match([&] { return metrics; }, R"(\n\w+outage_seconds_total (\S+))")), 3);
+  EXPECT_EQ(get_call_errno(mkdir((mount_ / "known/").c_str(), 0755)), ENOMEM);
+  EXPECT_EQ(get_call_errno(mkdir((mount_ / "known/new").c_str(), 0755)), EIO);
 
   end_outage();
   write_all(file, "content");

@@ -3,6 +3,7 @@
 #include "host/worker_pool.h"
 #include "library/concurrency.h"
 #include "library/manual_clock_fixture.h"
+#include "support/commands.h"
 #include "txn/protocol.h"
 
 namespace poolfs::test {
@@ -73,7 +74,10 @@ TEST_P(HostFailureTest, KilledHostIsRecoveredWithinLease) {
 TEST_P(HostFailureTest, KilledPublisherLosesNoConfirmedVersionAndLeaksNothing) {
   for (int round = 1; round <= 25; ++round) {
     HostProcess process(*pool_, publish_versions);
-    process.wait_for_progress(round);
+    // A joining host waits 2 s for a clock tick of the live hosts.
+    ASSERT_TRUE(
+        wait_until([&] { return first_->run_maintenance() && process.get_progress() > 0; }));
+    process.wait_for_progress(process.get_progress() + round);
     process.kill_process();
     const uint64_t confirmed = process.get_progress();
     run_maintenance_for(kLease / 2, {first_, second_});

@@ -10,6 +10,7 @@
 #include "file_system_fixture.h"
 #include "format/words.h"
 #include "support/commands.h"
+#include "support/shared_mapping.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
@@ -19,12 +20,15 @@ namespace fs = std::filesystem;
 
 class RemoteMountTest : public FileSystemFixture, public testing::WithParamInterface<std::string> {
  protected:
+  virtual std::string get_reconnect_timeout() const { return "never"; }
+
   void SetUp() override {
     create_pool({.size = uint64_t{128} << 20, .max_hosts = 4});
     proxy_ = std::make_unique<FaultProxy>(server_->get_address());
     fs::create_directory(mount_point_);
-    daemon_ = spawn_poolfs(
-        {"mount", proxy_->get_url(), mount_point_, "--foreground", "--fuse-transport", GetParam()});
+    daemon_ =
+        spawn_poolfs({"mount", proxy_->get_url(), mount_point_, "--foreground", "--fuse-transport",
+                      GetParam(), "--reconnect-timeout", get_reconnect_timeout()});
     ASSERT_TRUE(wait_until([&] {
       return run_shell("mountpoint -q \"$1\"", {mount_point_}).exit_status == 0;
     })) << daemon_->read_standard_error();
@@ -195,6 +199,33 @@ TEST_P(RemoteMountTest, RoundTripsOfPublishAndFetch) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, RemoteMountTest, testing::Values("dev", "uring"),
+                         [](const auto& instance) { return instance.param; });
+
+class TimedOutMountTest : public RemoteMountTest {
+ protected:
+  std::string get_reconnect_timeout() const override { return "3s"; }
+};
+
+TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackIsSaved) {
+  if (!check_shared_mapping_support(mount_point_)) return;
+  write_file(mount_point_ / "file", std::string(kPageSize, 'a'));
+  const SharedMapping mapping(open_file(mount_point_ / "file", O_RDWR), kPageSize);
+  mapping.store_byte(0, 'b');
+  proxy_->arm_fault({.kind = FaultKind::kLoseReply, .min_size = kPageSize, .on_injection = [this] {
+                       proxy_->set_link_state(LinkState::kResetting);
+                     }});
+  EXPECT_EQ(mapping.try_sync(), EIO);
+  const TestHost other_host = join_mapped_host();
+  EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'b');
+
+  mapping.store_byte(0, 'a');
+  proxy_->set_link_state(LinkState::kConnected);
+  EXPECT_TRUE(wait_until([&] { return try_stat(mount_point_) == 0; }));
+  EXPECT_EQ(mapping.try_sync(), 0);
+  EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'a');
+}
+
+INSTANTIATE_TEST_SUITE_P(, TimedOutMountTest, testing::Values("auto"),
                          [](const auto& instance) { return instance.param; });
 
 }  // namespace

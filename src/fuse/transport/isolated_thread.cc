@@ -9,6 +9,8 @@
 #include <mutex>
 #include <thread>
 
+#include "common/abortable_wait.h"
+
 #ifdef __SANITIZE_THREAD__
 // ThreadSanitizer assumes one descriptor table, and so confuses the descriptors of the
 // MountClient, the PageInvalidator and MappedReads with those of other threads.
@@ -86,7 +88,12 @@ void IsolatedThread::start_task(Task task) {
 Result<void> IsolatedThread::run_task(Task task, const std::stop_token& stop_token,
                                       std::optional<std::chrono::milliseconds> timeout) {
   const auto queued = std::make_shared<QueuedTask>(QueuedTask{std::move(task)});
-  const auto is_finished = [&] { return queued->result.has_value(); };
+  const std::stop_token& abort_token = AbortScope::get_current_token();
+  const std::stop_callback on_abort(abort_token, [this] {
+    const std::scoped_lock lock(queue_->mutex);
+    queue_->task_finished.notify_all();
+  });
+  const auto is_finished = [&] { return queued->result || abort_token.stop_requested(); };
   std::unique_lock lock(queue_->mutex);
   queue_->tasks.push_back(queued);
   queue_->task_added.notify_one();
@@ -95,7 +102,7 @@ Result<void> IsolatedThread::run_task(Task task, const std::stop_token& stop_tok
   } else {
     queue_->task_finished.wait(lock, stop_token, is_finished);
   }
-  return queued->result.value_or(make_error(stop_token.stop_requested() ? EINTR : ETIMEDOUT));
+  return queued->result.value_or(make_error(is_stopped_or_aborted(stop_token) ? EINTR : ETIMEDOUT));
 }
 
 }  // namespace poolfs::fuse

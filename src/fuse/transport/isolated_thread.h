@@ -26,7 +26,8 @@ class IsolatedThread {
   ~IsolatedThread();
 
   uint32_t get_thread_id() const { return thread_id_; }
-  // The task still runs after `stop_token` (EINTR) or `timeout` (ETIMEDOUT) has ended the wait.
+  // The task still runs after `stop_token`, an abort (both EINTR) or `timeout` (ETIMEDOUT) has
+  // ended the wait.
   Result<void> run_task(Task task, const std::stop_token& stop_token,
                         std::optional<std::chrono::milliseconds> timeout = std::nullopt);
   // Does not wait.
