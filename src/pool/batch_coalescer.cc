@@ -12,8 +12,8 @@ namespace {
 constexpr size_t kMaxGroupSize = size_t{256} << 10;
 constexpr size_t kOperationSize = 48;
 static_assert(kMaxGroupSize / kOperationSize <= kMaxBatchOperations);
-constexpr int kGatherDelaysPerRoundTrip = 8;
-constexpr std::chrono::microseconds kMaxGatherDelay{400};
+constexpr int kGatherDelaysPerRoundTrip = 4;
+constexpr std::chrono::microseconds kMaxGatherDelay{800};
 constexpr int kRoundTripsPerStall = 4;
 constexpr std::chrono::milliseconds kMaxStallTime{100};
 
