@@ -105,7 +105,7 @@ Result<void> replace_in_leaf(Context& context, Inode& inode, Node leaf, BlockRan
 }
 
 // Writes `entries` as nodes of equal size, and appends an index entry for each.
-Result<void> write_nodes(Context& context, Node entries, ExtentVector& output) {
+Result<void> write_nodes(Context& context, const Inode& inode, Node entries, ExtentVector& output) {
   const size_t node_count = divide_up(entries.size(), context.layout.get_geometry().extent_fanout);
   for (size_t index = 0; index < node_count; ++index) {
     const size_t start = entries.size() * index / node_count;
@@ -113,6 +113,11 @@ Result<void> write_nodes(Context& context, Node entries, ExtentVector& output) {
     const auto bytes = context.txn.build_record({std::as_bytes(node)});
     const RecordReference reference =
         TRY(context.get_allocator().write_record(bytes, context.priority));
+    // The next write probably changes the last of these nodes.
+    if (index + 1 == node_count && inode.is_in_overlay()) {
+      context.txn.add_copy_hint(get_inode_slot(context.layout, inode),
+                                TRY(reference.locate(context.layout)), bytes);
+    }
     output.push_back({node.front().first_block, 0, reference.get_value()});
   }
   return {};
@@ -134,7 +139,7 @@ Result<void> replace_in_node(Context& context, Inode& inode, Node node, uint32_t
     TRY(context.get_allocator().free_record(RecordReference(entry.target)));
   }
   append_entries(output, {node.begin(), children.begin()});
-  TRY(write_nodes(context, child_entries, output));
+  TRY(write_nodes(context, inode, child_entries, output));
   append_entries(output, {children.end(), node.end()});
   return {};
 }
@@ -174,7 +179,7 @@ Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, N
   for (; entries.size() > context.layout.get_geometry().extent_fanout; ++height) {
     const ExtentVector children = std::move(entries);
     entries.clear();
-    TRY(write_nodes(context, children, entries));
+    TRY(write_nodes(context, inode, children, entries));
   }
   Node root = view_as_array<Extent>(context.txn.build_record({std::as_bytes(std::span(entries))}));
   for (; height > 0 && root.size() == 1; --height) {
