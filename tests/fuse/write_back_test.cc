@@ -83,6 +83,28 @@ TEST_P(WriteBackTest, ConcurrentWriteOfAnotherHostToThePageIsKept) {
   if (map_file()) expect_no_undone_write(second_);
 }
 
+TEST_P(WriteBackTest, StoresDuringACopyIntoThePageAreKept) {
+  if (!map_file()) return;
+  write_file(first_ / "source", "c");
+  const FileDescriptor source = open_file(first_ / "source", O_RDONLY);
+  std::atomic<bool> is_copying = true;
+  const std::jthread copier([&] {
+    for (int round = 0; round < 50; ++round) {
+      off_t source_offset = 0;
+      off_t target_offset = 2;
+      EXPECT_EQ(copy_file_range(source.get(), &source_offset, file_.get(), &target_offset, 1, 0),
+                1);
+    }
+    is_copying = false;
+  });
+  char value = '.';
+  while (is_copying) {
+    ASSERT_EQ(mapping_->load_byte(0), value);
+    mapping_->store_byte(0, ++value);
+  }
+  EXPECT_EQ(sync_and_read(), value + std::string(".c."));
+}
+
 TEST_P(WriteBackTest, WriteOfAnotherHostBetweenStoredBytesIsKept) {
   if (!map_file()) return;
   mapping_->store_byte(0, 'a');

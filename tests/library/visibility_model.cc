@@ -102,7 +102,11 @@ void VisibilityModel::run_operation(Operation operation) {
   if (is_copy(operation)) {
     Operation read = operation;
     // Some kernels read the source of sendfile() into the page cache, as for a page fault.
-    read.kind = operation.kind == kSendFile ? kLoad : kRead;
+    // copy_file_range() into a file with a writable mapping works like sendfile().
+    const FileState& target = files_[get_handle_status(operation.handle_index).st_ino];
+    const bool is_splice =
+        operation.kind == kSendFile || target.faulting_host_index == operation.host_index;
+    read.kind = is_splice ? kLoad : kRead;
     read.host_index = host_indices_[operation.source_handle_index];
     prepare_access(read, get_handle_status(operation.source_handle_index).st_ino,
                    {{read.source_offset, read.source_offset + read.length}, false, true});
