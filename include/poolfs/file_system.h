@@ -99,8 +99,9 @@ class File {
   // The next three serve a writable memory mapping.
   // Claims the file for this host until the handle closes, or fails with EBUSY after 2 s.
   Result<void> claim_mapping(const Caller& caller);
-  // Reserves the part of the range that is below the size, and changes no time.
-  Result<void> reserve_mapped_range(const Caller& caller, uint64_t offset, uint64_t length);
+  // Reads up to kMaxAtomicWriteSize bytes, and reserves their blocks without setting the mtime.
+  Result<size_t> read_mapped_range(const Caller& caller, uint64_t offset,
+                                   std::span<std::byte> buffer);
   // Writes the bytes that the stores have changed, and no others. Never changes the size.
   Result<void> save_mapped_stores(const Caller& caller, const MappedStores& stores);
 

@@ -34,11 +34,7 @@ Result<VersionChange> store_changed_inode(Context& context, Inode& inode) {
 Result<size_t> read_part(OpenFile& file, const Caller& caller, uint64_t offset,
                          std::span<std::byte> buffer) {
   return file.volume.run(caller, Access::kRead, [&](Context& context) -> Result<size_t> {
-    const Inode inode = TRY(load_open_file(context, file));
-    refresh_times(context, inode);
-    const size_t count = TRY(read_data(context, inode, offset, buffer));
-    if (!file.has_no_access_time) note_read(context, inode);
-    return count;
+    return read_open_file(context, file, TRY(load_open_file(context, file)), offset, buffer);
   });
 }
 
@@ -104,6 +100,14 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
 }
 
 }  // namespace
+
+Result<size_t> read_open_file(Context& context, const OpenFile& file, const Inode& inode,
+                              uint64_t offset, std::span<std::byte> buffer) {
+  refresh_times(context, inode);
+  const size_t count = TRY(read_data(context, inode, offset, buffer));
+  if (!file.has_no_access_time) note_read(context, inode);
+  return count;
+}
 
 File::File(std::unique_ptr<OpenFile> state) : state_(std::move(state)) {}
 File::File(File&& other) noexcept = default;

@@ -51,20 +51,28 @@ Result<void> save_stores(OpenFile& file, const Caller& caller,
 
 }  // namespace
 
-Result<void> File::reserve_mapped_range(const Caller& caller, uint64_t offset, uint64_t length) {
-  if (!state_->is_writable()) return make_error(EBADF);
-  const uint64_t size = TRY(state_->volume.run(caller, Access::kRead, [&](Context& context) {
-    return load_open_file(context, *state_).map([](const Inode& inode) {
-      return inode.record.size;
-    });
-  }));
-  if (offset >= size || length == 0) return {};
+Result<size_t> File::read_mapped_range(const Caller& caller, uint64_t offset,
+                                       std::span<std::byte> buffer) {
+  if (!state_->is_readable() || !state_->is_writable()) return make_error(EBADF);
+  if (buffer.size() > kMaxAtomicWriteSize) return make_error(EINVAL);
+  BlockRange unreserved_blocks;
+  const auto read_and_check = [&](Context& context) -> Result<size_t> {
+    const Inode inode = TRY(load_open_file(context, *state_));
+    const size_t size = TRY(read_open_file(context, *state_, inode, offset, buffer));
+    unreserved_blocks = get_block_range(offset, offset + size);
+    if (size == 0 || TRY(is_range_reserved(context, *state_, inode, unreserved_blocks))) {
+      unreserved_blocks = {};
+    }
+    return size;
+  };
+  const size_t size = TRY(state_->volume.run(caller, Access::kRead, read_and_check));
+  if (unreserved_blocks.first == unreserved_blocks.end) return size;
   BlockReserver reserver(*state_, caller);
-  auto result =
-      reserver.reserve_range(get_block_range(offset, offset + std::min(length, size - offset)));
+  const Result<void> result = reserver.reserve_range(unreserved_blocks);
   if (result) reserver.keep_blocks();
   // The mapping of an immutable file needs no blocks, and must still serve loads.
-  return !result && result.error().code == EPERM ? Result<void>() : result;
+  if (!result && result.error().code != EPERM) return tl::make_unexpected(result.error());
+  return size;
 }
 
 Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& stores) {

@@ -52,5 +52,8 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode);
 Result<Inode> load_open_file(Context& context, OpenFile& file);
 // Like load_open_file(), for an attempt that changes the file's size, bytes or blocks.
 Result<Inode> load_mutable_file(Context& context, OpenFile& file);
+// Like read_data(), and counts as an access unless `file` has O_NOATIME.
+Result<size_t> read_open_file(Context& context, const OpenFile& file, const Inode& inode,
+                              uint64_t offset, std::span<std::byte> buffer);
 
 }  // namespace poolfs

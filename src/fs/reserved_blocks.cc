@@ -169,10 +169,11 @@ BlockReserver::~BlockReserver() {
 Result<void> BlockReserver::reserve_range(BlockRange range) {
   if (range.end - range.first > kBlocksPerTransaction) TRY(check_free_space(range));
   const auto [total_count, spare_count] = TRY(fill_holes(range));
+  const BlockRange spare = get_spare_range(file_.volume.get_layout(), total_count - spare_count);
   // The spare blocks that have become extent nodes since the previous call are not needed again.
-  const bool is_covered = file_.has_reserved_blocks && reserved_ranges_.empty() && spare_count > 0;
-  if (is_covered) return {};
-  TRY(fill_holes(get_spare_range(file_.volume.get_layout(), total_count - spare_count)));
+  const uint64_t required_count = reserved_ranges_.empty() ? 1 : spare.end - spare.first;
+  if (file_.has_reserved_blocks && spare_count >= required_count) return {};
+  TRY(fill_holes(spare));
   file_.has_reserved_blocks = true;
   return {};
 }
@@ -222,6 +223,18 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
   const uint64_t total_count = inode.record.block_count;
   return BlockCounts{total_count,
                      std::min(total_count, end_block - std::min(end_block, kSpareBlocks.first))};
+}
+
+Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Inode& inode,
+                               BlockRange range) {
+  if (!file.has_reserved_blocks || inode.record.has_flag(kHasExcessBlocks)) return false;
+  for (const Extent& extent : TRY(find_extents(context, inode, range))) {
+    if (extent.first_block > range.first || !find_data_unit(context.layout, extent)) return false;
+    range.first = extent.get_end_block();
+  }
+  if (range.first < range.end) return false;
+  const auto leaf = TRY(load_last_leaf(context, inode));
+  return !leaf.empty() && leaf.back().get_end_block() > kSpareBlocks.first;
 }
 
 // The spare blocks are the file's last.

@@ -44,6 +44,10 @@ class BlockReserver {
   std::vector<BlockRange> reserved_ranges_;
 };
 
+// True if BlockReserver::reserve_range() would change nothing.
+Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Inode& inode,
+                               BlockRange range);
+
 // An attempt of a write. It sets its second parameter to the blocks that it writes.
 using WriteBody = std::function<Result<size_t>(Context&, BlockRange&)>;
 

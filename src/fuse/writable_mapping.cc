@@ -56,17 +56,11 @@ Result<void> WritableMapping::claim_file(const Caller& caller) {
   return tl::make_unexpected(*claim_error_);
 }
 
-Result<size_t> WritableMapping::reserve_and_read(const Caller& caller, uint64_t offset,
-                                                 std::span<std::byte> buffer) {
-  TRY(file_.reserve_mapped_range(caller, offset, buffer.size()));
-  return file_.read(caller, offset, buffer);
-}
-
 Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset,
                                            std::span<std::byte> buffer, uint64_t visible_size) {
   TRY(claim_file(caller));
   file_.set_no_access_time(false);
-  const auto content = buffer.first(TRY(reserve_and_read(caller, offset, buffer)));
+  const auto content = buffer.first(TRY(file_.read_mapped_range(caller, offset, buffer)));
   zero_bytes(
       content.subspan(std::min(content.size(), visible_size - std::min(visible_size, offset))));
   ++update_count_;
@@ -155,7 +149,7 @@ Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Calle
   std::vector<ByteRange> outdated_ranges;
   for (const ByteRange range : cached_ranges) {
     std::vector<std::byte> content(range.size);
-    const Result<size_t> size = reserve_and_read(caller, range.offset, content);
+    const Result<size_t> size = file_.read_mapped_range(caller, range.offset, content);
     if (!size && (size.error().code == EINTR || size.error().is_outage)) {
       return tl::make_unexpected(size.error());
     }

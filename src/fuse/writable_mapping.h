@@ -82,8 +82,6 @@ class WritableMapping {
 
   void mark_unknown_bytes(const MappedStores& stores);
   Result<void> claim_file(const Caller& caller);
-  Result<size_t> reserve_and_read(const Caller& caller, uint64_t offset,
-                                  std::span<std::byte> buffer);
 
   File file_;
   bool is_claimed_ = false;

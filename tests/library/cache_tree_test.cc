@@ -49,7 +49,8 @@ TEST_P(CacheTreeTest, RenamedFileRefusesEveryChangeOfItsContent) {
   for (const int mode : {0, FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE}) {
     EXPECT_ERRNO(file.allocate({}, mode, 0, 2 * kBlockSize), EPERM);
   }
-  EXPECT_OK(file.reserve_mapped_range({}, 0, kBlockSize)) << "loads need it too";
+  std::array<std::byte, kBlockSize> page{};
+  EXPECT_OK(file.read_mapped_range({}, 0, page)) << "loads need it too";
   EXPECT_ERRNO(file.save_mapped_stores({}, {0, get_bytes('C'), get_bytes('x')}), EPERM);
   for (const char* path : {"cache/object", "plain/link"}) {
     for (const int flags : {O_WRONLY, O_RDWR | O_CREAT, O_RDONLY | O_TRUNC}) {

@@ -53,8 +53,18 @@ class ReservedBlocksTest : public LibraryTest {
     }
   }
 
-  void save_stores(File& file, uint64_t offset, std::string_view original,
-                   std::string_view modified) {
+  static std::string read_mapped_content(File& file) {
+    std::string content;
+    std::string buffer(kMaxAtomicWriteSize, '\0');
+    while (const size_t size = REQUIRE(file.read_mapped_range(
+               {}, content.size(), std::as_writable_bytes(std::span(buffer))))) {
+      content.append(buffer, 0, size);
+    }
+    return content;
+  }
+
+  static void save_stores(File& file, uint64_t offset, std::string_view original,
+                          std::string_view modified) {
     REQUIRE(file.save_mapped_stores({}, {offset, view_bytes(original), view_bytes(modified)}));
   }
 
@@ -115,7 +125,7 @@ TEST_P(ReservedBlocksTest, TruncationAndPunchingFreeReservedBlocks) {
 
 TEST_P(ReservedBlocksTest, MappedStoresAreSavedRepeatedlyOnAFullPool) {
   File file = REQUIRE(first_.open("base_file", O_RDWR));
-  ASSERT_OK(file.reserve_mapped_range({}, 0, 2 * kSize));
+  EXPECT_TRUE(read_mapped_content(file) == generate_content(9, kSize));
   const std::string first = generate_content(9, kSize);
   const std::string second = generate_content(1, kSize);
   write_shuffled_blocks([&](uint64_t offset) {
@@ -137,7 +147,7 @@ TEST_P(ReservedBlocksTest, MappedStoresKeepOtherWritesAndTheSize) {
   EXPECT_EQ(REQUIRE(second_.read_file("file")), "AXCd");
   EXPECT_EQ(content_version_, 0) << "another host's change must stay visible in the version";
   content_version_ = REQUIRE(second_.get_attributes("file")).content_version;
-  ASSERT_OK(file_->reserve_mapped_range({}, 0, 4));
+  EXPECT_EQ(read_mapped_content(*file_), "AXCd");
   save_stores(*file_, 0, "AXCd", "AXCD");
   EXPECT_EQ(content_version_, REQUIRE(second_.get_attributes("file")).content_version);
 }
