@@ -16,8 +16,7 @@ every lookup of the file, invalidated it in order to save its stores.
 | 100 times: lock, 200 loads from a 32 MiB mapping, unlock (io_uring) | 0.05 s | 2.77 s | 0.11 s |
 | SQLite WAL, 200 inserts and queries (io_uring) | 0.05 s | 0.21 s | 0.10 s |
 
-An unlock or `stat` now calls `fdatasync` on a descriptor of the daemon's own, which drops nothing. A rename or
-link holds the inode lock that `fdatasync` needs, so those still invalidate, but only their own file.
+An unlock or `stat` now calls `fdatasync` on a descriptor of the daemon's own, which drops nothing.
 Local writes and truncations advance the known content version, so that they do not look like another
 host's. The memory limit drops only the older half of the pages.
 
@@ -29,8 +28,10 @@ possible and is closed, but changed nothing (23 of 720), nor did `FUSE_EXPLICIT_
 never failed (0 of 224). A `stat` that overlaps an `open` with `O_TRUNC` can be the first to give the kernel the size 0, and its
 thread then truncates the page cache while the opener already fills it. The daemon now makes the kernel discard such a reply: 0 of 336.
 
-What remains: a change of the same file during such a read can still drop a pinned page. The kernel does
-so itself at every `open` and `mmap` of the file.
+That guard first lasted 2 s, in which `fstat` did not pass on another host's size 0. It now applies only during the OPEN, and
+while the kernel's size is 0 anyway: 0 of 360.
+
+The other calls that dropped pages are in [a direct read into a mapping](pinned-pages.md).
 
 ## A daemon that does not end
 

@@ -68,3 +68,12 @@ A `fallocate` that cannot fit is refused before it fills the pool, and one that 
 
 Another host's truncation frees the reservation of a mapping's pages. If the file then grows again and the pool is
 full, the write-back fails, and `msync` and `close` report that.
+
+A fault first ran three or four transactions: for the size, the blocks, the spare blocks and the data. One now reads the data and checks
+the reservation. Batches at the server, for 1,000 faults of one page each:
+
+| | Before | After |
+|---|---|---|
+| A page with data | 5.1 each | 2.1 |
+| A hole | 6.7 | 3.7 |
+| 100 times: another host writes a byte, `fstat`, loads from 1 MiB | 47, and 15 once [only the changed page is dropped](pinned-pages.md) | 9 |
