@@ -210,6 +210,17 @@ TEST_P(CachedContentTest, NewDescriptorReadsTheCurrentContent) {
   }
 }
 
+// The rest of the last cached page holds zeros, which a larger size must not expose.
+TEST_P(CachedContentTest, LookupAfterAnAppendExposesNoZeros) {
+  for (const int access_mode : {O_RDONLY, O_RDWR}) {
+    const ChangedFile& entry = open_new_file(std::to_string(access_mode), access_mode);
+    read_with_sendfile(entry.file);
+    const std::string content = apply_change(entry.name, get_changes().at("append"));
+    open_file(first_ / entry.name, O_PATH);
+    EXPECT_TRUE(content.starts_with(read_with_sendfile(entry.file))) << entry.name;
+  }
+}
+
 // `stat --cached=always` shows what the last reply gave the kernel.
 TEST_P(CachedContentTest, CachedAttributesAreThoseOfTheFile) {
   write_file(second_ / "file", "content");
