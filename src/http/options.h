@@ -13,7 +13,7 @@ struct Options {
   // A client on this machine gets what this mount would give its user.
   std::filesystem::path mount_point{};
   bool should_allow_other = false;
-  // Each takes a thread, and during a transfer 1 MiB and one of at least 4,096 hazard slots.
+  // Each takes a thread, and during a transfer 2 MiB and one of at least 4,096 hazard slots.
   size_t max_connection_count = 2048;
 };
 

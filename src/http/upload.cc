@@ -48,7 +48,7 @@ Result<Attributes> make_directories(const Request& request, size_t depth) {
 
 Result<void> Upload::append_data(std::span<const std::byte> data) {
   while (!data.empty()) {
-    if (buffer_.size() == kMaxAtomicWriteSize) TRY(write_buffer());
+    if (buffer_.size() == kMaxAtomicWriteSize) TRY(start_write());
     const auto part = data.first(std::min(data.size(), kMaxAtomicWriteSize - buffer_.size()));
     buffer_.insert(buffer_.end(), part.begin(), part.end());
     data = data.subspan(part.size());
@@ -56,7 +56,7 @@ Result<void> Upload::append_data(std::span<const std::byte> data) {
   return {};
 }
 
-Result<void> Upload::write_buffer() {
+Result<void> Upload::start_write() {
   if (!file_) {
     // A missing directory will inherit the mode and group that the file takes from this one.
     file_ = TRY(retry_directory_races([&]() -> Result<File> {
@@ -66,14 +66,21 @@ Result<void> Upload::write_buffer() {
                                                       get_file_mode(directory));
     }));
   }
-  // An append of up to kMaxAtomicWriteSize bytes is short only at kMaxFileSize.
-  if (TRY(file_->append(request_.caller, buffer_)) < buffer_.size()) return make_error(EFBIG);
+  TRY(finish_write());
+  buffer_.swap(write_buffer_);
   buffer_.clear();
+  // The default policy defers the write to finish_write() if no thread can be started.
+  write_ = std::async([this]() -> Result<void> {
+    // An append of up to kMaxAtomicWriteSize bytes is short only at kMaxFileSize.
+    if (TRY(file_->append(request_.caller, write_buffer_)) == write_buffer_.size()) return {};
+    return make_error(EFBIG);
+  });
   return {};
 }
 
 Result<void> Upload::publish_object() {
-  if (file_) TRY(write_buffer());
+  if (file_) TRY(start_write());
+  TRY(finish_write());
   const std::string_view name = request_.path.get_name();
   TRY(retry_directory_races([&]() -> Result<InodeNumber> {
     const Attributes parent = TRY(try_make_directories(request_, request_.path.get_parent_depth()));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "http/request.h"
 
 namespace poolfs::http {
@@ -17,11 +19,15 @@ class Upload {
   Result<void> publish_object();
 
  private:
-  Result<void> write_buffer();
+  Result<void> start_write();
+  Result<void> finish_write() { return write_.valid() ? write_.get() : Result<void>(); }
 
   Request request_;
-  std::vector<std::byte> buffer_;  // At most kMaxAtomicWriteSize bytes, which follow `file_`.
-  std::optional<File> file_;       // Unnamed. A body that fits into `buffer_` needs none.
+  std::vector<std::byte> buffer_;        // At most kMaxAtomicWriteSize bytes, which follow `file_`.
+  std::vector<std::byte> write_buffer_;  // Of `write_`.
+  std::optional<File> file_;             // Unnamed. A body that fits into `buffer_` needs none.
+  // Runs while the next buffer is received. Its destructor waits, so it is the last member.
+  std::future<Result<void>> write_;
 };
 
 }  // namespace poolfs::http
