@@ -160,6 +160,19 @@ TEST_F(HttpTest, PutsRaceForDirectoriesAndNames) {
   EXPECT_EQ(REQUIRE(other_.list_names("cache")).size(), 30);
 }
 
+TEST_F(HttpTest, OutageOfTheMemoryServerIsNoMiss) {
+  http_server_.reset();
+  const PoolOptions options{.reconnect_timeout = std::chrono::milliseconds(500)};
+  host_ = TestHost(REQUIRE(FileSystem::join(REQUIRE(open_pool(server_->get_url(), options)))));
+  start_http_server({});
+  REQUIRE(other_.write_file("cache/object", "content"));
+  server_.reset();
+  EXPECT_EQ(send_request("GET /cache/object").status, 503);
+  EXPECT_EQ(send_request("PUT /cache/object", std::string(3 * kMebibyte, 'x')).status, 503);
+  restart_server();
+  EXPECT_TRUE(wait_until([&] { return send_request("GET /cache/object").body == "content"; }));
+}
+
 TEST_F(HttpTest, StalledClientsExcludeNobody) {
   start_http_server({.max_connection_count = 16});
   HttpClient uploader(url_);

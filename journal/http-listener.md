@@ -1,0 +1,78 @@
+# The HTTP listener
+
+## Problem
+
+At a round trip of 0.39 ms, a ccache hit added 16 ms through the mount of bc2c8dd, and 2.6 ms through nginx. A hit is two
+objects: 14 system calls on a mount, or two requests. nginx needs three round trips for them, since each ccache process connects anew. A listener on the
+client's machine needs two, so it wins if its own overhead stays well below one round trip.
+
+## The library
+
+Each candidate served 4 KiB from memory. A client connected, sent two GETs and closed, alternating between the servers with
+2 ms pauses. These are the medians of 300 samples in three runs, on loopback at a load average of 28:
+
+| server | µs | verdict |
+|---|---|---|
+| Boost.Beast 1.74, threads that wait in `accept` | 261, 264, 248 | Fastest. It is a parser: the accept loop, timeouts, keep-alive and `Expect` would be our code. |
+| libmicrohttpd 0.9.75, one epoll thread | 270, 269, 261 | A call that waits for the pool would block every connection, or need a hand-over to another thread. |
+| nginx 1.22, from a file | 313, 318, 305 | The reference. |
+| CivetWeb 1.15 | 329, 324, 306 | A fixed number of threads, which idle clients can occupy. |
+| libmicrohttpd, a thread per connection | 330, 337, 315 | Chosen. The 70 µs over Beast are 3% of a hit. |
+| cpp-httplib 0.11 | 365, 378, 356 | Slowest, and also a fixed number of threads. |
+
+## Latency
+
+The same client against the daemon on a mapped pool, at a load average of 80. nginx took 405, 316 and 326 µs in these runs.
+
+| step | µs |
+|---|---|
+| First version | 605, 492, 517 |
+| `/proc/sys/kernel/overflowuid` is not read for each connection | 547, 425, 445 |
+| Also one shared netlink socket (not kept: it needs a lock) | 530, 401, 435 |
+| No identification of the peer at all, as a bound | 504, 393, 411 |
+
+Milliseconds that a hit of ccache 4.14 adds over `file:` storage on tmpfs, on the 0.4 ms link of `bench/compare network`. Each of 120 objects
+of 30 kB was compiled against all three caches in random order, at a load average of 58. The host had seen the 256 subdirectories.
+
+| | poolfs | nginx | valkey |
+|---|---|---|---|
+| first hit | 2.54, 2.12, 2.17 | 2.68, 2.70, 2.39 | 2.76, 2.38, 2.31 |
+| repeated hit | 2.31, 1.90, 2.15 | 2.69, 2.40, 2.62 | 2.65, 2.30, 2.52 |
+
+Before the `overflowuid` change, with one system after the other and a load average of 220, the first hit lost to both: 2.44 and 2.19, against
+2.37 and 1.77 for nginx.
+
+## Uploads
+
+| option | verdict |
+|---|---|
+| A temporary name and a rename | Not built. A killed daemon leaves the name. |
+| An unnamed file, which is an orphan until it is published | Chosen above 1 MiB. Its hazard slot protects it, and reclamation needed no change. |
+| Create, write and publish in one transaction | Chosen up to 1 MiB: one round trip after the lookup. |
+
+MB/s for 35 MB objects on the same link, in three alternating runs:
+
+| | PUT | first GET |
+|---|---|---|
+| Each MiB is received, then written | 236, 284, 291 | 666, 1,049, 1,116 |
+| The next MiB is received during the write (chosen) | 295, 348, 325 | 798, 728, 940 |
+| nginx | 831, 1,148, 865 | 1,110, 1,088, 974 |
+
+The two rows have the same code for GET, so they show the noise. A large PUT misses nginx by a factor of three. Each MiB is a transaction that
+waits for its reply, and transactions on one inode cannot overlap. Closing the gap takes a write that sends several
+MiB into reserved blocks before one commit.
+
+A PUT and a GET of 1 GiB raised the daemon's peak memory from 74 to 83 MB.
+
+## Who a local client is
+
+The kernel reports a socket's user, but neither its process nor its groups.
+
+| option | verdict |
+|---|---|
+| Search `/proc/*/fd` for the socket | Not built. It takes time in proportion to all open descriptors, for each compilation. |
+| No supplementary groups | Not built. A cache that a group shares would not work. |
+| The user database | Chosen. The user can get those groups by logging in. |
+
+A process can have further groups, and a mode such as 0604 denies a group what it grants others. So for these callers the "other" bits grant only
+what the "group" bits grant too. The token does not change a local client's user: it would otherwise make every build user root in the cache trees.
