@@ -78,10 +78,11 @@ class File {
   // host's next heartbeat, and cannot free it before.
   void defer_release();
 
-  // Acquires, converts or releases a lock that excludes across hosts. On a conflict it waits if
-  // `should_wait`, and otherwise fails with EAGAIN. Closing releases the locks set through this
-  // handle. After another host has broken one of them, reads and writes fail with EIO. A release
-  // that fails with Error::is_outage takes effect when the server is back.
+  // Acquires, converts or releases a lock that excludes across hosts. With `should_wait` it waits
+  // behind the holders and earlier waiters; without, a conflicting lock gives EAGAIN. Closing
+  // releases the locks set through this handle. After another host has broken one of them, reads
+  // and writes fail with EIO. A release that fails with Error::is_outage takes effect when the
+  // server is back.
   Result<void> set_lock(const Caller& caller, const FileLock& lock, bool should_wait);
   Result<std::optional<FileLock>> find_conflicting_lock(const Caller& caller, const FileLock& lock);
   // For a caller that learns of the last close late: while this is set, a request that conflicts
@@ -107,6 +108,7 @@ class File {
 
  private:
   friend class FileSystem;
+  friend class LockQueue;
   explicit File(std::unique_ptr<OpenFile> state);
 
   std::unique_ptr<OpenFile> state_;

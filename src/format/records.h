@@ -184,6 +184,13 @@ static_assert(sizeof(LockRecord) == 48 && offsetof(LockRecord, name) == kKeyName
 // Locks of different kinds never conflict.
 enum class LockKind : uint8_t { kRecord, kFlock, kMapping, kExecution };
 
+enum class LockState : uint8_t {
+  kHeld,
+  kBroken,     // Excludes nobody, and makes its handle fail.
+  kWaiting,    // A queue entry: it delays later waiters. See fs/lock_order.h.
+  kOvertaken,  // A queue entry that delays nobody, until its host resets it to kWaiting.
+};
+
 struct LockEntry {
   uint64_t incarnation = 0;
   uint64_t owner = 0;
@@ -194,10 +201,12 @@ struct LockEntry {
   HostIndex host{};
   LockType type{};
   LockKind kind{};
-  uint8_t is_broken = 0;  // Excludes nobody, and makes its handle fail.
+  LockState state{};
   // Not 0 while its handle may have been closed. Each announcement of a close changes it.
+  // In a queue entry: how many times its timeout has been doubled.
   uint8_t close_sequence = 0;
 
+  bool is_queued() const { return state == LockState::kWaiting || state == LockState::kOvertaken; }
   bool operator==(const LockEntry&) const = default;
 };
 static_assert(sizeof(LockEntry) == 48 && offsetof(LockEntry, host) == 40);

@@ -4,172 +4,14 @@
 
 #include <algorithm>
 
+#include "fs/lock_queue.h"
+#include "fs/lock_set.h"
+
 namespace poolfs {
 namespace {
 
-constexpr size_t kLocksPerRecord = (kBlockSize - sizeof(LockRecord)) / sizeof(LockEntry);
-constexpr size_t kMaxLockRecords = 32;
-constexpr std::chrono::microseconds kMinLockWait{100};
-constexpr std::chrono::microseconds kMaxLockWait{25'600};
 // Bounds the wait for the host of a closed handle to release its locks.
 constexpr std::chrono::seconds kReleaseTimeout{2};
-
-using LockVector = std::pmr::vector<LockEntry>;
-
-// The locks of one inode, within one attempt.
-struct LockSet {
-  InodeNumber inode{};
-  std::pmr::vector<TableEntry> entries;  // The last one is not present.
-  LockVector locks;
-};
-
-Result<TableEntry> find_lock_record(Context& context, InodeNumber inode, size_t index) {
-  const auto name = static_cast<char>(index);
-  return find_entry(context.txn, {RecordKind::kLocks, inode, {&name, 1}});
-}
-
-Result<LockSet> load_locks(Context& context, InodeNumber inode) {
-  LockSet set{inode, std::pmr::vector<TableEntry>(context.txn.get_arena()),
-              LockVector(context.txn.get_arena())};
-  while (set.entries.emplace_back(TRY(find_lock_record(context, inode, set.entries.size())))
-             .is_present) {
-    if (set.entries.size() > kMaxLockRecords) {
-      return make_error(EIO, "inode {} has too many lock records", to_integer(inode));
-    }
-    std::ranges::copy(TRY(decode_locks(context.layout, set.entries.back().record)),
-                      std::back_inserter(set.locks));
-  }
-  return set;
-}
-
-Result<void> store_locks(Context& context, LockSet& set, std::span<const LockEntry> locks) {
-  if (std::ranges::equal(locks, set.locks)) return {};
-  const size_t record_count = divide_up(locks.size(), kLocksPerRecord);
-  if (record_count > kMaxLockRecords) return make_error(ENOLCK);
-  Transaction& txn = context.txn;
-  for (size_t index = 0; index < set.entries.size(); ++index) {
-    TableEntry& entry = set.entries[index];
-    const bool was_present = entry.is_present;
-    if (was_present) TRY(context.get_allocator().free_record(entry.reference));
-    if (index < record_count) {
-      const LockRecord header{.inode = set.inode, .name = static_cast<char>(index)};
-      const auto part = locks.subspan(index * kLocksPerRecord);
-      const auto bytes = txn.build_record(
-          {get_bytes(header), std::as_bytes(part.first(std::min(part.size(), kLocksPerRecord)))});
-      const Priority priority =
-          locks.size() <= set.locks.size() ? Priority::kEmergency : Priority::kNormal;
-      TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, priority)),
-                      bytes));
-    } else if (was_present) {
-      TRY(remove_entry(txn, entry));
-    }
-    // The reclaim bit leads sweeps to the locks of hosts that have died.
-    if (index == 0 && was_present != entry.is_present)
-      TRY(set_reclaim_bit(txn, entry.slot, entry.is_present));
-  }
-  return {};
-}
-
-uint64_t get_incarnation(const Context& context) {
-  return context.host.get_attachment().incarnation;
-}
-
-// Returns kDead for any incarnation that has ended.
-Result<HostState> load_owner_state(Context& context, const LockEntry& lock) {
-  if (lock.incarnation == get_incarnation(context)) return HostState::kLive;
-  const auto record =
-      HostRecord::decode(TRY(context.txn.load(context.layout.get_host_word(lock.host))));
-  return record.is_joined_as(lock.incarnation) ? record.state : HostState::kDead;
-}
-
-Result<LockVector> select_unabandoned_locks(Context& context, const LockSet& set) {
-  LockVector locks(context.txn.get_arena());
-  for (const LockEntry& lock : set.locks) {
-    if (TRY(load_owner_state(context, lock)) != HostState::kDead) locks.push_back(lock);
-  }
-  return locks;
-}
-
-LockKind get_lock_kind(const FileLock& lock) {
-  return lock.is_flock ? LockKind::kFlock : LockKind::kRecord;
-}
-
-LockEntry make_lock_entry(const Context& context, const OpenFile& file, const FileLock& lock,
-                          LockKind kind) {
-  return {.incarnation = get_incarnation(context),
-          .owner = lock.owner,
-          .first_byte = lock.is_flock ? FileLock().first_byte : lock.first_byte,
-          .last_byte =
-              lock.is_flock ? FileLock().last_byte : std::min(lock.last_byte, FileLock().last_byte),
-          .handle = file.handle_number,
-          .pid = lock.pid,
-          .host = context.host.get_index(),
-          .type = lock.type,
-          .kind = kind};
-}
-
-bool has_same_owner(const LockEntry& lock, const LockEntry& request) {
-  return lock.incarnation == request.incarnation && lock.owner == request.owner &&
-         lock.kind == request.kind && lock.is_broken == 0;
-}
-
-bool conflicts_with(const LockEntry& lock, const LockEntry& request) {
-  return request.type != LockType::kUnlock && lock.is_broken == 0 && lock.kind == request.kind &&
-         !has_same_owner(lock, request) && lock.first_byte <= request.last_byte &&
-         request.first_byte <= lock.last_byte &&
-         (lock.type == LockType::kExclusive || request.type == LockType::kExclusive);
-}
-
-// Replaces the owner's locks in the range of `request`, and merges neighbours of the same type.
-LockVector apply_request(const LockVector& locks, const LockEntry& request) {
-  LockVector result(locks.get_allocator());
-  LockEntry merged = request;
-  for (const LockEntry& lock : locks) {
-    if (!has_same_owner(lock, request) || lock.last_byte + 1 < request.first_byte ||
-        request.last_byte + 1 < lock.first_byte) {
-      result.push_back(lock);
-    } else if (lock.type == request.type) {
-      merged.first_byte = std::min(merged.first_byte, lock.first_byte);
-      merged.last_byte = std::max(merged.last_byte, lock.last_byte);
-    } else {
-      if (lock.first_byte < request.first_byte)
-        result.emplace_back(lock).last_byte = request.first_byte - 1;
-      if (lock.last_byte > request.last_byte)
-        result.emplace_back(lock).first_byte = request.last_byte + 1;
-    }
-  }
-  if (request.type != LockType::kUnlock) result.push_back(merged);
-  return result;
-}
-
-bool is_set_through(const LockEntry& lock, const OpenFile& file) {
-  return lock.incarnation == file.lock_incarnation && lock.handle == file.handle_number;
-}
-
-Result<void> check_not_broken(const Context& context, const OpenFile& file, const LockSet& set) {
-  const bool is_fenced =
-      file.lock_incarnation != 0 && file.lock_incarnation != get_incarnation(context);
-  if (is_fenced || std::ranges::any_of(set.locks, [&](const LockEntry& lock) {
-        return lock.is_broken != 0 && is_set_through(lock, file);
-      })) {
-    return make_error(EIO, "a lock on inode {} was broken while this host was expired",
-                      to_integer(set.inode));
-  }
-  return {};
-}
-
-// Returns the lock of a live host that conflicts with `request`. A closing one comes last.
-Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockSet& set,
-                                                    const LockEntry& request) {
-  std::optional<LockEntry> conflict;
-  for (const LockEntry& lock : set.locks) {
-    if (!conflicts_with(lock, request)) continue;
-    if (TRY(load_owner_state(context, lock)) != HostState::kLive) continue;
-    if (lock.close_sequence == 0) return lock;
-    if (!conflict) conflict = lock;
-  }
-  return conflict;
-}
 
 // Returns the conflict that kept the lock from being set, if there is one.
 Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
@@ -177,16 +19,10 @@ Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
   LockSet set = TRY(load_locks(context, file.get_inode_number()));
   if (lock.type != LockType::kUnlock) TRY(check_not_broken(context, file, set));
   const LockEntry request = make_lock_entry(context, file, lock, kind);
-  if (const auto conflict = TRY(find_live_conflict(context, set, request))) return conflict;
+  if (const auto conflict = TRY(find_live_conflict(context, set.locks, request))) return conflict;
   LockVector locks = TRY(select_unabandoned_locks(context, set));
-  for (LockEntry& other : locks) {
-    if (!conflicts_with(other, request)) continue;
-    TRY(context.txn.list(context.layout.get_host_word(other.host)));
-    other.is_broken = 1;
-  }
-  // This precedes the commit, so that no write through the handle can miss the lock.
-  if (request.type != LockType::kUnlock) file.lock_incarnation = request.incarnation;
-  TRY(store_locks(context, set, apply_request(locks, request)));
+  TRY(grant_request(context, file, locks, request));
+  TRY(store_locks(context, set, locks));
   return std::nullopt;
 }
 
@@ -207,8 +43,6 @@ void defer_unlock(const OpenFile& file, const FileLock& lock, LockKind kind) {
 
 Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& caller,
                                                   const FileLock& lock, LockKind kind) {
-  uint32_t no_number = 0;
-  file.handle_number.compare_exchange_strong(no_number, file.volume.generate_handle_number());
   auto conflict = file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
     return try_set_lock(context, file, lock, kind);
   });
@@ -225,7 +59,7 @@ Result<std::optional<LockEntry>> wait_for_no_conflict(OpenFile& file, const Call
                                                       const Predicate& should_retry) {
   Environment& environment = file.volume.get_environment();
   const auto start_time = environment.get_monotonic_time();
-  for (auto wait = kMinLockWait;; wait = std::min(2 * wait, kMaxLockWait)) {
+  for (auto wait = kMinLockPollInterval;; wait = std::min(2 * wait, kMaxLockPollInterval)) {
     const std::optional<LockEntry> conflict = TRY(find_conflict());
     if (!conflict || !should_retry(*conflict, environment.get_monotonic_time() - start_time)) {
       return conflict;
@@ -280,13 +114,14 @@ Result<void> release_handle_locks(OpenFile& file) {
 
 Result<void> remove_abandoned_locks(Context& context, InodeNumber inode) {
   LockSet set = TRY(load_locks(context, inode));
-  return store_locks(context, set, TRY(select_unabandoned_locks(context, set)));
+  LockVector locks = TRY(select_unabandoned_locks(context, set));
+  return store_locks(context, set, locks);
 }
 
 Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber inode) {
   for (const LockEntry& lock :
        TRY(select_unabandoned_locks(context, TRY(load_locks(context, inode))))) {
-    if (lock.kind == LockKind::kMapping && lock.is_broken == 0) return lock.host;
+    if (lock.kind == LockKind::kMapping && lock.state == LockState::kHeld) return lock.host;
   }
   return std::nullopt;
 }
@@ -306,20 +141,13 @@ Result<void> check_not_running(Context& context, const Inode& inode) {
 Result<void> File::set_lock(const Caller& caller, const FileLock& lock, bool should_wait) {
   if (!lock.is_flock && lock.first_byte > std::min(lock.last_byte, FileLock().last_byte))
     return make_error(EINVAL);
+  if (should_wait && lock.type != LockType::kUnlock) {
+    return LockQueue::wait_for_lock(*this, lock, caller.stop_token);
+  }
   const auto try_lock = [&] {
     return run_lock_request(*state_, caller, lock, get_lock_kind(lock));
   };
-  if (!should_wait) {
-    if (TRY(find_lasting_conflict(*state_, caller, try_lock))) return make_error(EAGAIN);
-    return {};
-  }
-  if (!TRY(try_lock())) return {};
-  // As in Linux, a waiting flock conversion gives up the old lock, or two would deadlock.
-  if (lock.is_flock) {
-    TRY(run_lock_request(*state_, caller, {.is_flock = true, .owner = lock.owner},
-                         LockKind::kFlock));
-  }
-  TRY(wait_for_no_conflict(*state_, caller, try_lock, [](const auto&...) { return true; }));
+  if (TRY(find_lasting_conflict(*state_, caller, try_lock))) return make_error(EAGAIN);
   return {};
 }
 
@@ -328,7 +156,7 @@ Result<std::optional<FileLock>> File::find_conflicting_lock(const Caller& caller
   uint64_t incarnation = 0;
   const auto find_conflict = [&](Context& context) -> Result<std::optional<LockEntry>> {
     incarnation = get_incarnation(context);
-    return find_live_conflict(context, TRY(load_locks(context, state_->get_inode_number())),
+    return find_live_conflict(context, TRY(load_locks(context, state_->get_inode_number())).locks,
                               make_lock_entry(context, *state_, lock, get_lock_kind(lock)));
   };
   const std::optional<LockEntry> conflict = TRY(find_lasting_conflict(

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include "fuse/pool_handler.h"
+#include "poolfs/abort_scope.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -55,14 +56,42 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
   // The next holder must find the stores through a mapping, and this one the previous holder's.
   if (lock.type != LockType::kExclusive)
     TRY(file_cache_.save_all_stores(call.request.prepare_wait));
-  TRY(handle.file.set_lock(call.caller, lock, should_wait));
+  if (!should_wait || lock.type == LockType::kUnlock) {
+    TRY(handle.file.set_lock(call.caller, lock, false));
+    lock_waiters_.wake_waiters(call.node.inode);
+  } else if (lock_waiters_.has_waiters(call.node.inode) ||
+             !TRY(LockQueue::try_lock_in_order(handle.file, lock, call.caller.stop_token))) {
+    defer_lock_request(call.request, arguments.fh, lock);
+    return 0;
+  }
   if (lock.type == LockType::kUnlock) return 0;
+  return finish_locking(arguments.fh, lock, make_uninterruptible_wait(call.request));
+}
+
+void PoolHandler::defer_lock_request(Request& request, uint64_t handle_id, const FileLock& lock) {
+  request.start_deferred_wait = [=, this, &request](const SendReply& send_reply) {
+    const PrepareWait prepare_wait = [token = request.session_stop_source->get_token()] {
+      return token;
+    };
+    lock_waiters_.add_waiter(
+        HandleTable::get_handle(handle_id).file, lock, request.stop_token,
+        [=, this, abort_token = request.abort_token](const Result<void>& result) {
+          const AbortScope abort_scope(abort_token);
+          send_reply(result ? finish_locking(handle_id, lock, prepare_wait)
+                            : make_empty_reply(result));
+        });
+  };
+}
+
+// The lock is set, so no interrupt may end the waits of `prepare_wait`.
+Reply PoolHandler::finish_locking(uint64_t handle_id, const FileLock& lock,
+                                  const PrepareWait& prepare_wait) {
+  Handle& handle = HandleTable::get_handle(handle_id);
+  const InodeNumber inode = handle.file.get_initial_attributes().inode;
   handle.has_set_lock = true;
-  if (!lock.is_flock) lock_owners_.add_owner(call.node.inode, lock.owner, arguments.fh);
-  // The lock is set, so an interrupt must not fail the request.
-  const PrepareWait prepare_wait = make_uninterruptible_wait(call.request);
+  if (!lock.is_flock) lock_owners_.add_owner(inode, lock.owner, handle_id);
   if (handle.node) {
-    const Attributes attributes = TRY(file_system_.get_attributes({}, call.node.inode));
+    const Attributes attributes = TRY(file_system_.get_attributes({}, inode));
     TRY(file_cache_.synchronize_file(*handle.node, attributes, prepare_wait));
   }
   return make_empty_reply(file_cache_.synchronize_all_pages(prepare_wait));
@@ -87,6 +116,7 @@ Reply PoolHandler::flush_file(const Call& call) {
   const std::scoped_lock lock(handle.closing_mutex);
   const Result<void> result = handle.file.set_closing(caller, true);
   handle.closing_tick_count = kClosingTickCount;
+  lock_waiters_.wake_waiters(call.node.inode);
   return make_empty_reply(result ? saving : result);
 }
 

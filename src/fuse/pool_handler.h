@@ -6,6 +6,7 @@
 #include "fuse/file_cache.h"
 #include "fuse/handle_table.h"
 #include "fuse/lock_owners.h"
+#include "fuse/lock_waiters.h"
 #include "fuse/mapped_reads.h"
 #include "fuse/node_table.h"
 #include "fuse/retry_guard.h"
@@ -115,6 +116,8 @@ class PoolHandler final : public RequestHandler {
   // lock_requests.cc
   static Reply find_conflicting_lock(const Call& call);
   Reply set_lock(const Call& call, bool should_wait);
+  void defer_lock_request(Request& request, uint64_t handle_id, const FileLock& lock);
+  Reply finish_locking(uint64_t handle_id, const FileLock& lock, const PrepareWait& prepare_wait);
   Reply flush_file(const Call& call);
 
   FileSystem& file_system_;
@@ -131,6 +134,7 @@ class PoolHandler final : public RequestHandler {
   DirectoryLocks directory_locks_{file_system_, client_, paths_};
   HandleTable handles_;
   LockOwners lock_owners_;
+  LockWaiters lock_waiters_;
   WriteTokens write_tokens_;
   RetryGuard retry_guard_;
   std::jthread housekeeping_thread_;

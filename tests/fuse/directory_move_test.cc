@@ -195,22 +195,11 @@ TEST_P(DirectoryLockTest, DeathOfTheHoldersHostWakesAWaiter) {
 }
 
 TEST_P(DirectoryLockTest, ProtectedCounterLosesNoIncrement) {
-  constexpr int kIncrementCount = 20;
-  write_file(first_ / "counter", "0");
-  std::list<ForkedProcess> processes;
-  for (const Path& mount : {first_, first_, second_, second_}) {
-    processes.emplace_back([&] {
-      for (int round = 0; round < kIncrementCount; ++round) {
-        const FileDescriptor directory = open_directory(mount);
-        set_lock(directory, LockKind::kFlock, F_WRLCK);
-        const FileDescriptor file = open_file(mount / "counter", O_RDWR);
-        write_all(file, std::to_string(std::stoi(read_range(file, 0, 10)) + 1));
-      }
-      return 0;
-    });
-  }
-  for (ForkedProcess& process : processes) EXPECT_EQ(process.wait_for_exit(), 0);
-  EXPECT_EQ(read_file(second_ / "counter"), std::to_string(processes.size() * kIncrementCount));
+  expect_no_lost_increment(20, [](const Path& mount) {
+    FileDescriptor directory = open_directory(mount);
+    set_lock(directory, LockKind::kFlock, F_WRLCK);
+    return directory;
+  });
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST(DirectoryLockTest);

@@ -2,6 +2,8 @@
 
 #include <grp.h>
 
+#include <list>
+
 #include "fuse/timed_handler.h"
 #include "support/result_assertions.h"
 
@@ -13,6 +15,24 @@ void TwoMountTest::SetUp() {
   cluster_ = &start_cluster(get_cluster_options());
   first_ = cluster_->get_mount(0);
   second_ = cluster_->get_mount(1);
+}
+
+void TwoMountTest::expect_no_lost_increment(
+    int increment_count, const std::function<FileDescriptor(const Path&)>& take_lock) const {
+  write_file(first_ / "counter", "0");
+  std::list<ForkedProcess> processes;
+  for (const Path& mount : {first_, first_, second_, second_}) {
+    processes.emplace_back([&] {
+      for (int round = 0; round < increment_count; ++round) {
+        const FileDescriptor file = open_file(mount / "counter", O_RDWR);
+        const FileDescriptor lock = take_lock(mount);
+        write_all(file, std::to_string(std::stoi(read_range(file, 0, 10)) + 1));
+      }
+      return 0;
+    });
+  }
+  for (ForkedProcess& process : processes) EXPECT_EQ(process.wait_for_exit(), 0);
+  EXPECT_EQ(read_file(second_ / "counter"), std::to_string(processes.size() * increment_count));
 }
 
 void MultiUserTest::SetUp() {

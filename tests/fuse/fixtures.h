@@ -19,6 +19,10 @@ class TwoMountTest : public MountTest {
  protected:
   void SetUp() override;
   virtual TestClusterOptions get_cluster_options() { return {}; }
+  // Two processes on each host increment the number in the file "counter". `take_lock` receives a
+  // mount, and returns the descriptor whose closing releases the lock.
+  void expect_no_lost_increment(int increment_count,
+                                const std::function<FileDescriptor(const Path&)>& take_lock) const;
 
   TestCluster* cluster_ = nullptr;
   Path first_;
@@ -47,6 +51,7 @@ class ObservedMount final : private fuse::RequestHandler {
                 bool should_allow_other);
 
   const Path& get_path() const { return path_; }
+  uint64_t get_counter(Counter counter) const { return file_system_->get_counter(counter); }
   size_t count_nodes() { return handler_->count_nodes(); }
   // `hook` runs before each request with `opcode`. For a LOOKUP, `name` selects the requests.
   void set_hook(uint32_t opcode, const std::string& name, const std::function<void()>& hook);

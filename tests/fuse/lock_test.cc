@@ -187,21 +187,11 @@ TEST_P(LockTest, RepeatedWaitsAddNoThreads) {
 }
 
 TEST_P(LockTest, ProtectedCounterLosesNoIncrement) {
-  constexpr int kIncrementCount = 50;
-  write_file(first_ / "lock", "0");
-  std::list<ForkedProcess> processes;
-  for (const Path& mount : {first_, first_, second_, second_}) {
-    processes.emplace_back([&] {
-      for (int round = 0; round < kIncrementCount; ++round) {
-        const FileDescriptor file = open_lock_file(mount);
-        if (set_record_lock(file, F_SETLKW, F_WRLCK) != 0) return errno;
-        write_all(file, std::to_string(std::stoi(read_range(file, 0, 10)) + 1));
-      }
-      return 0;
-    });
-  }
-  for (ForkedProcess& process : processes) EXPECT_EQ(process.wait_for_exit(), 0);
-  EXPECT_EQ(read_file(second_ / "lock"), std::to_string(processes.size() * kIncrementCount));
+  expect_no_lost_increment(50, [](const Path& mount) {
+    FileDescriptor file = open_file(mount / "counter", O_RDWR);
+    set_lock(file, LockKind::kRecord, F_WRLCK);
+    return file;
+  });
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST(LockTest);

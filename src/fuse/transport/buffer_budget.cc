@@ -11,9 +11,7 @@ namespace poolfs::fuse {
 
 BufferUsage& BufferBudget::add_buffer() {
   const std::scoped_lock lock(mutex_);
-  BufferUsage& usage = buffers_.emplace_back();
-  usage.thread_id = gettid();
-  return usage;
+  return buffers_.emplace_back();
 }
 
 void BufferBudget::advance_tick() {
@@ -25,7 +23,7 @@ void BufferBudget::advance_tick() {
     total_size += size;
     if (usage.idle_tick_count < kMinIdleTickCount) {
       ++usage.idle_tick_count;
-    } else if (usage.is_waiting && size > static_cast<size_t>(getpagesize())) {
+    } else if (usage.waiting_thread_id != 0 && size > static_cast<size_t>(getpagesize())) {
       idle_buffers.emplace_back(size, &usage);
     }
   }
@@ -38,7 +36,7 @@ void BufferBudget::advance_tick() {
     total_size -= excess_size;
     // Only the thread knows when the kernel is not filling its buffer. If it misses the signal, the
     // next tick repeats it.
-    ThreadGroup::interrupt_thread(usage->thread_id);
+    if (const pid_t thread_id = usage->waiting_thread_id) ThreadGroup::interrupt_thread(thread_id);
   }
 }
 

@@ -8,13 +8,12 @@
 
 namespace poolfs::fuse {
 
-// What a thread and the BufferBudget share about that thread's payload buffer.
+// What the BufferBudget shares with the thread that uses a payload buffer.
 struct alignas(64) BufferUsage {
-  pid_t thread_id = 0;
-  std::atomic<size_t> resident_size = 0;  // The touched prefix. Only the thread writes it.
-  std::atomic<size_t> excess_size = 0;    // What the thread is asked to release from its end.
-  std::atomic<bool> is_waiting = false;   // For a request.
-  std::atomic<int> idle_tick_count = 0;   // Reset by each request.
+  std::atomic<size_t> resident_size = 0;     // The touched prefix. Only the thread writes it.
+  std::atomic<size_t> excess_size = 0;       // What the thread is asked to release from its end.
+  std::atomic<pid_t> waiting_thread_id = 0;  // Not 0 while the buffer waits for a request.
+  std::atomic<int> idle_tick_count = 0;      // Reset by each request.
 };
 
 // Limits the memory that the payload buffers of one mount retain. A mount has at least one buffer
@@ -25,7 +24,7 @@ class BufferBudget {
   static constexpr size_t kRetainedSize = size_t{8} << 20;
   static constexpr int kMinIdleTickCount = 4;
 
-  // For the calling thread. The result lives as long as the budget.
+  // The result lives as long as the budget.
   BufferUsage& add_buffer();
   // Asks the threads of the largest idle buffers to release the excess over kRetainedSize.
   void advance_tick();

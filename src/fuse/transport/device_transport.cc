@@ -46,37 +46,49 @@ class DeviceTransport final : public Transport {
       dispatcher_.stop_all_requests();
       reader_needed_.notify_all();
     });
+    dispatcher_.wait_for_deferred_requests();
   }
 
-  Result<void> start_threads() override { return request_reader(); }
-
- private:
-  Result<void> request_reader() {
+  Result<void> start_threads() override {
     const std::scoped_lock lock(mutex_);
-    if (is_reader_requested_) return {};
-    if (standby_count_ > 0) {
-      reader_needed_.notify_one();
-    } else {
-      auto buffer = std::make_shared<PayloadBuffer>(TRY(PayloadBuffer::allocate(kBufferSize)));
-      TRY(threads_.spawn_thread("fuse-device", [this, buffer] {
-        if (stand_by()) serve_requests(buffer->get_bytes());
-      }));
-    }
     is_reader_requested_ = true;
+    const int thread_count = role_ == DeviceRole::kAllRequests ? kReservedThreadCount : 1;
+    while (thread_count_ < thread_count) TRY(add_thread());
     return {};
   }
 
+ private:
+  // Requires `mutex_`.
+  Result<void> add_thread() {
+    auto buffer = std::make_shared<PayloadBuffer>(TRY(PayloadBuffer::allocate(kBufferSize)));
+    TRY(threads_.spawn_thread("fuse-device", [this, buffer] {
+      if (stand_by()) serve_requests(buffer->get_bytes());
+    }));
+    ++thread_count_;
+    return {};
+  }
+
+  // If no thread can be created, the next one that finishes its request becomes the reader.
   void add_reader() {
-    if (auto result = request_reader(); !result) spdlog::warn(describe_error(result.error()));
+    const std::scoped_lock lock(mutex_);
+    if (is_reader_requested_) return;
+    if (standby_count_ > 0) reader_needed_.notify_one();
+    is_reader_requested_ = standby_count_ > 0 || add_thread();
+    threads_.set_exhausted(!is_reader_requested_);
   }
 
   // Returns false if no reader was requested in time, and the thread must end.
   bool stand_by() {
     std::unique_lock lock(mutex_);
+    // add_reader() has failed since this thread saw another reader.
+    if (threads_.is_exhausted()) return true;
     ++standby_count_;
-    reader_needed_.wait_for(lock, kStandbyTimeout,
-                            [this] { return is_reader_requested_ || threads_.is_stopping(); });
+    const auto is_woken = [this] { return is_reader_requested_ || threads_.is_stopping(); };
+    while (!reader_needed_.wait_for(lock, kStandbyTimeout, is_woken) &&
+           thread_count_ <= kReservedThreadCount) {
+    }
     --standby_count_;
+    if (!is_reader_requested_) --thread_count_;
     return std::exchange(is_reader_requested_, false);
   }
 
@@ -94,6 +106,7 @@ class DeviceTransport final : public Transport {
     int backlog_length = 0;
     bool should_poll = false;
     while (!threads_.is_stopping()) {
+      threads_.set_exhausted(false);
       backlog_length = !is_remote_ && poller.has_request() ? backlog_length + 1 : 0;
       if (!try_become_reader(backlog_length > 0)) {
         if (!stand_by()) return;
@@ -118,7 +131,13 @@ class DeviceTransport final : public Transport {
       const Reply reply = dispatcher_.dispatch_request(request, [this] {
         if (reader_count_ == 0) add_reader();
       });
-      if (has_reply(opcode)) send_reply(request, reply);
+      if (request.start_deferred_wait) {
+        request.start_deferred_wait([this, unique = request.header.unique](const Reply& result) {
+          send_reply(unique, result, nullptr);
+        });
+      } else if (has_reply(opcode)) {
+        send_reply(request.header.unique, reply, request.reply_buffer.data());
+      }
       if (role_ == DeviceRole::kBesideUring && !has_reply(opcode))
         std::this_thread::sleep_for(kForgetBatchTime);
       should_poll = !is_remote_ && has_reply(opcode);
@@ -126,10 +145,9 @@ class DeviceTransport final : public Transport {
   }
 
   // A failure means that the connection has ended, which the next read reports.
-  void send_reply(const Request& request, const Reply& reply) const {
-    fuse_out_header header = make_reply_header(request.header.unique, reply);
-    const std::array<iovec, 2> parts{
-        {{&header, sizeof(header)}, {request.reply_buffer.data(), reply.value_or(0)}}};
+  void send_reply(uint64_t unique, const Reply& reply, std::byte* data) const {
+    fuse_out_header header = make_reply_header(unique, reply);
+    const std::array<iovec, 2> parts{{{&header, sizeof(header)}, {data, reply.value_or(0)}}};
     writev(device_, parts.data(), parts.size());
   }
 
@@ -141,6 +159,7 @@ class DeviceTransport final : public Transport {
   std::atomic<int> reader_count_ = 0;
   std::mutex mutex_;
   std::condition_variable reader_needed_;
+  int thread_count_ = 0;
   int standby_count_ = 0;
   bool is_reader_requested_ = false;
   ThreadGroup threads_;

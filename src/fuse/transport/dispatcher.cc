@@ -46,7 +46,37 @@ Reply Dispatcher::dispatch_request(Request& request, const std::function<void()>
   lock.unlock();
   Reply reply = handler_.handle_request(request);
   lock.lock();
-  blocking_requests_.erase(position);
+  if (request.start_deferred_wait) {
+    track_deferred_request(request, position);
+  } else {
+    blocking_requests_.erase(position);
+  }
+  return translate_reply(std::move(reply));
+}
+
+void Dispatcher::track_deferred_request(Request& request,
+                                        std::list<BlockingRequest>::iterator position) {
+  ++deferred_count_;
+  request.abort_token = position->abort_source.get_token();
+  if (stop_source_.stop_requested()) position->stop_source.request_stop();
+  request.start_deferred_wait =
+      [this, position, start = std::move(request.start_deferred_wait)](SendReply send_reply) {
+        start([this, position, send_reply = std::move(send_reply)](const Reply& reply) {
+          { const ExternallyOrderedScope ordered_scope(this); }
+          send_reply(translate_reply(reply));
+          const std::scoped_lock lock(mutex_);
+          blocking_requests_.erase(position);
+          if (--deferred_count_ == 0) deferred_requests_finished_.notify_all();
+        });
+      };
+}
+
+void Dispatcher::wait_for_deferred_requests() {
+  std::unique_lock lock(mutex_);
+  deferred_requests_finished_.wait(lock, [this] { return deferred_count_ == 0; });
+}
+
+Reply Dispatcher::translate_reply(Reply reply) const {
   // Without a signal, the kernel would turn EINTR into its internal ERESTARTSYS and return that.
   if (stop_source_.stop_requested() && !reply && reply.error().code == EINTR)
     return make_error(ENOTCONN);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <condition_variable>
 #include <list>
 #include <mutex>
 #include <optional>
@@ -30,6 +31,8 @@ class Dispatcher {
   void stop_killed_requests();
   // For the end of the session.
   void stop_all_requests();
+  // After stop_all_requests(): returns once each deferred request has sent its reply.
+  void wait_for_deferred_requests();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -45,6 +48,8 @@ class Dispatcher {
     std::optional<Clock::time_point> interrupt_time{};
   };
 
+  void track_deferred_request(Request& request, std::list<BlockingRequest>::iterator position);
+  Reply translate_reply(Reply reply) const;
   void record_interrupt(uint64_t unique);
   static void interrupt_request(BlockingRequest& request);
   static bool is_killed(const BlockingRequest& request);
@@ -53,6 +58,8 @@ class Dispatcher {
   std::mutex mutex_;
   std::stop_source stop_source_;
   std::list<BlockingRequest> blocking_requests_;
+  size_t deferred_count_ = 0;
+  std::condition_variable deferred_requests_finished_;
   // An interrupt can overtake its request, which another thread has read. Indexed by a hash of the
   // request ID.
   std::array<uint64_t, 1021> unmatched_interrupts_{};

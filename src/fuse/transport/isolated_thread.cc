@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "common/abortable_wait.h"
+#include "fuse/transport/thread_group.h"
 
 #ifdef __SANITIZE_THREAD__
 // ThreadSanitizer assumes one descriptor table, and so confuses the descriptors of the
@@ -21,6 +22,9 @@ extern "C" const char* __tsan_default_suppressions() {
 
 namespace poolfs::fuse {
 namespace {
+
+constexpr std::chrono::milliseconds kExhaustionPollInterval{100};
+constexpr int kMaxExhaustedPollCount = 10;
 
 struct QueuedTask {
   IsolatedThread::Task task;
@@ -100,7 +104,15 @@ Result<void> IsolatedThread::run_task(Task task, const std::stop_token& stop_tok
   if (timeout) {
     queue_->task_finished.wait_for(lock, stop_token, *timeout, is_finished);
   } else {
-    queue_->task_finished.wait(lock, stop_token, is_finished);
+    int exhausted_count = 0;
+    while (
+        !queue_->task_finished.wait_for(lock, stop_token, kExhaustionPollInterval, is_finished) &&
+        !stop_token.stop_requested()) {
+      exhausted_count = ThreadGroup::is_any_group_exhausted() ? exhausted_count + 1 : 0;
+      if (exhausted_count == kMaxExhaustedPollCount) {
+        return make_error(ENOMEM, "every request thread waits, and no other can be created");
+      }
+    }
   }
   return queued->result.value_or(make_error(is_stopped_or_aborted(stop_token) ? EINTR : ETIMEDOUT));
 }

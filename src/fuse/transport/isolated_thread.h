@@ -28,6 +28,7 @@ class IsolatedThread {
   uint32_t get_thread_id() const { return thread_id_; }
   // The task still runs after `stop_token`, an abort (both EINTR) or `timeout` (ETIMEDOUT) has
   // ended the wait.
+  // Without a timeout, ENOMEM ends a wait for which the transport has had no thread for a second.
   Result<void> run_task(Task task, const std::stop_token& stop_token,
                         std::optional<std::chrono::milliseconds> timeout = std::nullopt);
   // Does not wait.

@@ -18,6 +18,9 @@ using Reply = Result<size_t>;
 // Called before a wait for another request. Returns the token that ends the wait.
 using PrepareWait = std::function<std::stop_token()>;
 
+// Answers a deferred request, from any thread. The reply has no data.
+using SendReply = std::function<void(const Reply&)>;
+
 // One request, independent of its transport. The take_ functions consume it in wire order.
 struct Request {
   fuse_in_header header{};
@@ -32,6 +35,11 @@ struct Request {
   const std::stop_source* session_stop_source = nullptr;
   // Makes the transport keep another thread available, also if can_block() denied the need.
   PrepareWait prepare_wait{};
+  // The handler of a request that can block sets this in order to wait without a thread. Its own
+  // reply is then dropped, and the transport calls this once. The tokens stay in effect until the
+  // reply.
+  std::function<void(SendReply)> start_deferred_wait{};
+  std::stop_token abort_token{};  // Of a deferred request, for an AbortScope on another thread.
 
   template <typename T>
   T take_arguments() {

@@ -1,5 +1,8 @@
 #include "fuse/transport/ring.h"
 
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
 #include <numeric>
 
 namespace poolfs::fuse {
@@ -39,7 +42,8 @@ Result<io_uring> set_up_ring(std::span<std::byte> memory) {
   };
   set_address(parameters.sq_off, submissions);
   set_address(parameters.cq_off, queues);
-  const int descriptor = io_uring_setup(2, &parameters);
+  constexpr unsigned kSubmissionCount = 32;  // Of 128 bytes each.
+  const int descriptor = io_uring_setup(kSubmissionCount, &parameters);
   if (descriptor < 0) return make_ring_error("setup", descriptor);
 
   io_uring ring{};
@@ -69,72 +73,59 @@ Result<io_uring> set_up_ring(std::span<std::byte> memory) {
 
 }  // namespace
 
-Result<std::unique_ptr<Ring>> Ring::create(int device, uint16_t queue_index) {
-  PayloadBuffer payload = TRY(PayloadBuffer::allocate(kMaxPayloadSize));
+Result<std::unique_ptr<Ring>> Ring::create(int device) {
   PayloadBuffer queue_memory = TRY(PayloadBuffer::allocate(size_t{2} * getpagesize()));
   const io_uring ring = TRY(set_up_ring(queue_memory.get_bytes()));
-  return std::unique_ptr<Ring>(
-      new Ring(ring, device, queue_index, std::move(queue_memory), std::move(payload)));
+  return std::unique_ptr<Ring>(new Ring(ring, device, std::move(queue_memory)));
 }
 
-Result<void> Ring::register_entry(BufferBudget& budget) {
-  usage_ = &budget.add_buffer();
-  int status = io_uring_register(ring_.ring_fd, IORING_REGISTER_ENABLE_RINGS, nullptr, 0);
+Result<void> Ring::enable_for_thread() {
+  thread_id_ = gettid();
+  const int status = io_uring_register(ring_.ring_fd, IORING_REGISTER_ENABLE_RINGS, nullptr, 0);
   if (status < 0) return make_ring_error("enable", status);
-  queue_command(RingOperation::kRegister);
-  status = io_uring_submit(&ring_);
+  return {};
+}
+
+void Ring::queue_entry(RingEntry& entry) {
+  io_uring_sqe* submission = io_uring_get_sqe(&ring_);
+  io_uring_prep_rw(IORING_OP_URING_CMD, submission, device_, entry.get_buffers().data(),
+                   entry.get_buffers().size(), 0);
+  io_uring_sqe_set_data(submission, &entry);
+  submission->cmd_op = static_cast<uint32_t>(entry.get_operation());
+  const RingCommand command = entry.get_command();
+  std::memcpy(reinterpret_cast<std::byte*>(submission) + offsetof(io_uring_sqe, cmd), &command,
+              sizeof(command));
+  entry.get_usage().waiting_thread_id.store(thread_id_, std::memory_order_relaxed);
+}
+
+void Ring::queue_poll(int descriptor) {
+  io_uring_sqe* submission = io_uring_get_sqe(&ring_);
+  io_uring_prep_poll_add(submission, descriptor, POLLIN);
+  io_uring_sqe_set_data(submission, nullptr);
+}
+
+Result<void> Ring::submit_commands() {
+  const int status = io_uring_submit(&ring_);
   if (status < 0) return make_ring_error("submit", status);
   return {};
 }
 
-Result<std::optional<Request>> Ring::wait_for_request() {
-  io_uring_cqe* completion = nullptr;
-  usage_->is_waiting.store(true, std::memory_order_relaxed);
+Result<std::optional<Ring::Completion>> Ring::wait_for_completion() {
   int status = submit_and_wait(ring_);
-  usage_->is_waiting.store(false, std::memory_order_relaxed);
   if (status < 0 && status != -EINTR && status != -EAGAIN) return make_ring_error("submit", status);
-  if (io_uring_peek_cqe(&ring_, &completion) != 0) {
-    // The reply has been collected and no request delivered, so the buffer holds nothing.
-    if (io_uring_sq_ready(&ring_) == 0) release_excess_pages();
-    return std::nullopt;
-  }
+  io_uring_cqe* completion = nullptr;
+  if (io_uring_peek_cqe(&ring_, &completion) != 0) return std::nullopt;
   status = completion->res;
+  auto* const entry = static_cast<RingEntry*>(io_uring_cqe_get_data(completion));
   io_uring_cqe_seen(&ring_, completion);
-  if (status < 0) return make_ring_error("FUSE command", status);
-
-  Request request{.separate_arguments = headers_.arguments.data(),
-                  .payload = payload_.get_bytes().first(headers_.payload_size),
-                  .reply_buffer = payload_.get_bytes()};
-  std::memcpy(&request.header, headers_.message_header.data(), sizeof(request.header));
-  return request;
+  if (entry != nullptr) entry->get_usage().waiting_thread_id.store(0, std::memory_order_relaxed);
+  if (status < 0) return Completion{entry, make_ring_error("FUSE command", status)};
+  return Completion{entry, {}};
 }
 
-void Ring::queue_reply(const Request& request, const Reply& reply) {
-  const size_t used_size = request.header.opcode == FUSE_COPY_FILE_RANGE
-                               ? kMaxPayloadSize
-                               : std::max<size_t>(headers_.payload_size, reply.value_or(0));
-  if (used_size > usage_->resident_size) usage_->resident_size = used_size;
-  usage_->idle_tick_count.store(0, std::memory_order_relaxed);
-  const fuse_out_header header = make_reply_header(request.header.unique, reply);
-  std::memcpy(headers_.message_header.data(), &header, sizeof(header));
-  headers_.payload_size = reply.value_or(0);
-  queue_command(RingOperation::kCommitAndFetch);
-}
-
-void Ring::release_excess_pages() {
-  const size_t excess_size = usage_->excess_size.exchange(0);
-  if (excess_size == 0) return;
-  usage_->resident_size -= std::min<size_t>(excess_size, usage_->resident_size);
-  payload_.release_pages(usage_->resident_size);
-}
-
-void Ring::queue_command(RingOperation operation) {
-  io_uring_sqe* submission = io_uring_get_sqe(&ring_);
-  io_uring_prep_rw(IORING_OP_URING_CMD, submission, device_, buffers_.data(), buffers_.size(), 0);
-  submission->cmd_op = static_cast<uint32_t>(operation);
-  const RingCommand command{.commit_id = headers_.commit_id, .queue_index = queue_index_};
-  std::memcpy(reinterpret_cast<std::byte*>(submission) + offsetof(io_uring_sqe, cmd), &command,
-              sizeof(command));
+void log_ring_failure(const Result<void>& result) {
+  if (result || result.error().code == ENOTCONN || result.error().code == ECONNABORTED) return;
+  spdlog::error("FUSE over io_uring: {}", describe_error(result.error()));
 }
 
 }  // namespace poolfs::fuse

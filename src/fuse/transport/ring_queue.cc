@@ -1,7 +1,7 @@
 #include "fuse/transport/ring_queue.h"
 
+#include <fcntl.h>
 #include <sched.h>
-#include <spdlog/spdlog.h>
 
 #include <future>
 
@@ -11,6 +11,10 @@ namespace poolfs::fuse {
 namespace {
 
 constexpr uint64_t kNotificationIdBit = uint64_t{1} << 62;
+// Relaying this many requests costs about as much as starting a thread and a Ring.
+constexpr int kRelayedRequestsBeforeThread = 16;
+// The entry of each granted waiter receives the next requests, and would otherwise get a thread.
+constexpr int kMaxThreadCountWithWaiters = 4;
 
 // A CPU that is offline or outside the cpuset is refused. Its queue is then served from any CPU.
 void bind_to_cpu(uint16_t cpu_index) {
@@ -22,89 +26,128 @@ void bind_to_cpu(uint16_t cpu_index) {
 
 }  // namespace
 
-RingQueue::RingQueue(std::unique_ptr<Ring> first_ring, int device, uint16_t cpu_index,
-                     Dispatcher& dispatcher, ThreadGroup& threads, BufferBudget& buffer_budget)
-    : first_ring_(std::move(first_ring)),
-      device_(device),
-      cpu_index_(cpu_index),
-      dispatcher_(dispatcher),
-      threads_(threads),
-      buffer_budget_(buffer_budget) {}
-
 Result<void> RingQueue::start_threads() {
-  TRY(add_thread(std::move(first_ring_)));
-  // On a remote host every request blocks, so even the first needs the spare threads.
-  if (dispatcher_.can_block(FUSE_LOOKUP)) TRY(add_threads(kSpareThreadCount + 1));
+  // On a remote host every request blocks, so even the first needs the spare entries.
+  const int entry_count = services_.dispatcher.can_block(FUSE_LOOKUP) ? kSpareEntryCount + 1 : 1;
+  const std::scoped_lock lock(growth_mutex_);
+  for (int index = 0; index < entry_count; ++index) {
+    RingEntry& entry = *TRY(create_entry());
+    if (!add_thread(entry)) services_.relay->post_entry(entry);
+  }
+  services_.relay->wait_for_submission();
   return {};
 }
 
-Result<void> RingQueue::add_thread(const std::shared_ptr<Ring>& ring) {
-  const auto registration = std::make_shared<std::promise<Result<void>>>();
-  std::future<Result<void>> outcome = registration->get_future();
-  TRY(threads_.spawn_thread("fuse-ring", [this, ring, registration] {
+Result<RingEntry*> RingQueue::create_entry() {
+  PayloadBuffer payload = TRY(PayloadBuffer::allocate(kMaxPayloadSize));
+  ++unblocked_entry_count_;
+  return &entries_.emplace_back(cpu_index_, std::move(payload), services_.buffer_budget);
+}
+
+Result<void> RingQueue::add_thread(RingEntry& entry) {
+  const auto submission = std::make_shared<std::promise<Result<void>>>();
+  std::future<Result<void>> outcome = submission->get_future();
+  TRY(services_.threads.spawn_thread("fuse-ring", [this, &entry, submission] {
     bind_to_cpu(cpu_index_);
-    const Result<void> registered = ring->register_entry(buffer_budget_);
-    if (registered) ++unblocked_thread_count_;
-    registration->set_value(registered);
-    if (registered) log_failure(serve_requests(*ring));
+    std::unique_ptr<Ring> ring;
+    const Result<void> result = [&]() -> Result<void> {
+      ring = TRY(Ring::create(services_.device));
+      TRY(ring->enable_for_thread());
+      ring->queue_entry(entry);
+      return ring->submit_commands();
+    }();
+    submission->set_value(result);
+    if (!result) return;
+    ++thread_count_;
+    log_ring_failure(serve_requests(*ring, entry));
+    --thread_count_;
   }));
   return outcome.get();
 }
 
-Result<bool> RingQueue::add_threads(int min_unblocked_count) {
+Result<bool> RingQueue::add_spare_entries() {
   const std::scoped_lock lock(growth_mutex_);
   bool has_added = false;
-  for (; unblocked_thread_count_ < min_unblocked_count; has_added = true) {
-    TRY(add_thread(TRY(Ring::create(device_, cpu_index_))));
+  for (; unblocked_entry_count_ < kSpareEntryCount; has_added = true) {
+    services_.relay->post_entry(*TRY(create_entry()));
   }
+  if (has_added) services_.relay->wait_for_submission();
   return has_added;
 }
 
-Result<void> RingQueue::serve_requests(Ring& ring) {
-  while (!threads_.is_stopping()) {
-    std::optional<Request> request = TRY(ring.wait_for_request());
-    if (!request) continue;
-    ring.queue_reply(*request, run_request(*request));
+Result<void> RingQueue::serve_requests(Ring& ring, RingEntry& entry) {
+  while (!services_.threads.is_stopping()) {
+    std::optional<Ring::Completion> completion = TRY(ring.wait_for_completion());
+    if (!completion) {
+      if (ring.is_idle()) entry.release_excess_pages();
+      continue;
+    }
+    TRY(std::move(completion->result));
+    if (!run_request(entry)) break;
+    ring.queue_entry(entry);
   }
   return {};
 }
 
-Reply RingQueue::run_request(Request& request) {
+void RingQueue::serve_relayed_request(RingEntry& entry) {
+  bind_to_cpu(cpu_index_);
+  if (!run_request(entry)) return;
+  const bool needs_thread = ++entry.relayed_request_count % kRelayedRequestsBeforeThread == 0 &&
+                            (deferred_count_ == 0 || thread_count_ < kMaxThreadCountWithWaiters);
+  if (!needs_thread || !add_thread(entry)) services_.relay->post_entry(entry);
+}
+
+bool RingQueue::run_request(RingEntry& entry) {
+  Request request = entry.get_request();
   const uint32_t opcode = request.header.opcode;
+  Dispatcher& dispatcher = services_.dispatcher;
   // The callback captures no more than std::function stores without an allocation.
   struct {
     const fuse_in_header& header;
     bool is_blocked;
-  } state{request.header, dispatcher_.can_block(opcode)};
-  const auto add_thread = [this, &state] {
+  } state{request.header, dispatcher.can_block(opcode)};
+  const auto prepare_wait = [this, &state] {
     state.is_blocked = true;
     begin_blocking(state.header);
   };
-  // Without spare threads, a wait for the network delays this queue, and one for a lock could
+  // Without spare entries, a wait for the network delays this queue, and one for a lock could
   // deadlock it.
-  const bool is_refused =
-      state.is_blocked && !begin_blocking(state.header) && opcode == FUSE_SETLKW;
-  Reply reply = is_refused ? make_error(ENOLCK) : dispatcher_.dispatch_request(request, add_thread);
-  if (state.is_blocked) ++unblocked_thread_count_;
-  return reply;
+  const bool is_refused = state.is_blocked && !begin_blocking(state.header) &&
+                          opcode == FUSE_SETLKW &&
+                          request.take_arguments<fuse_lk_in>().lk.type != F_UNLCK;
+  const Reply reply =
+      is_refused ? make_error(ENOLCK) : dispatcher.dispatch_request(request, prepare_wait);
+  if (request.start_deferred_wait) {
+    defer_request(entry, request);
+    return false;
+  }
+  if (state.is_blocked) ++unblocked_entry_count_;
+  entry.set_reply(request.header, reply);
+  return true;
+}
+
+void RingQueue::defer_request(RingEntry& entry, const Request& request) {
+  ++deferred_count_;
+  entry.relayed_request_count = 0;
+  request.start_deferred_wait([this, &entry, header = request.header](const Reply& reply) {
+    entry.set_reply(header, reply);
+    --deferred_count_;
+    ++unblocked_entry_count_;
+    services_.relay->post_entry(entry);
+  });
 }
 
 bool RingQueue::begin_blocking(const fuse_in_header& header) {
-  --unblocked_thread_count_;
-  const Result<bool> has_added_threads = add_threads(kSpareThreadCount);
-  if (!has_added_threads) log_failure(tl::make_unexpected(has_added_threads.error()));
+  --unblocked_entry_count_;
+  const Result<bool> has_added_entries = add_spare_entries();
+  if (!has_added_entries) log_ring_failure(tl::make_unexpected(has_added_entries.error()));
   // A request that found every entry occupied is fetched only by a commit, never by a registration,
   // and may be the unlock that this request is about to wait for. So cause a commit. The kernel
   // refuses unless the node is a regular file; the next request on this CPU then does it.
-  if (header.opcode == FUSE_SETLKW || has_added_threads.value_or(false)) {
-    request_empty_reply(device_, header.nodeid, header.unique | kNotificationIdBit);
+  if (header.opcode == FUSE_SETLKW || has_added_entries.value_or(false)) {
+    request_empty_reply(services_.device, header.nodeid, header.unique | kNotificationIdBit);
   }
-  return has_added_threads.has_value();
-}
-
-void RingQueue::log_failure(const Result<void>& result) const {
-  if (result || result.error().code == ENOTCONN || result.error().code == ECONNABORTED) return;
-  spdlog::error("FUSE queue of CPU {}: {}", cpu_index_, describe_error(result.error()));
+  return has_added_entries.has_value();
 }
 
 }  // namespace poolfs::fuse

@@ -1,45 +1,60 @@
 #pragma once
 
 #include "fuse/transport/dispatcher.h"
-#include "fuse/transport/ring.h"
-#include "fuse/transport/thread_group.h"
+#include "fuse/transport/ring_relay.h"
+#include "fuse/transport/task_runner.h"
 
 namespace poolfs::fuse {
 
 // Serves the kernel's io_uring request queue of one CPU, from threads on that CPU.
 //
-// 1. Each thread has one Ring, and answers the requests that the kernel puts into it.
-// 2. Before a thread runs a request that can block, it adds threads until kSpareThreadCount others
-//    are not blocked. The queue so has at most that many more than ever blocked at once.
-// 3. Threads do not end: the kernel fails a request that it has just assigned to an ending thread.
+// 1. An entry in frequent use has a thread and a Ring to itself. The others belong to the
+//    RingRelay, and their requests run as tasks.
+// 2. A request occupies its entry until its reply. Before one can block, entries are added until
+//    kSpareEntryCount others are not blocked.
+// 3. A thread ends only by deferring a request, when the kernel cannot fill its entry. The kernel
+//    fails a request that it has just assigned to an ending thread.
 class RingQueue {
  public:
-  RingQueue(std::unique_ptr<Ring> first_ring, int device, uint16_t cpu_index,
-            Dispatcher& dispatcher, ThreadGroup& threads, BufferBudget& buffer_budget);
+  // What all queues of a mount share.
+  struct Services {
+    const int device;
+    Dispatcher& dispatcher;
+    BufferBudget buffer_budget{};
+    std::unique_ptr<RingRelay> relay{};
+    TaskRunner relayed_requests{"fuse-relayed", SIZE_MAX};
+    ThreadGroup threads{};
+  };
 
-  // Returns once the threads have registered their entries.
+  RingQueue(uint16_t cpu_index, Services& services) : cpu_index_(cpu_index), services_(services) {}
+
+  // Returns once the first entries are registered.
   Result<void> start_threads();
+  // Runs the request that the relay has received in `entry`.
+  void serve_relayed_request(RingEntry& entry);
 
  private:
-  static constexpr int kSpareThreadCount = 2;
+  static constexpr int kSpareEntryCount = 2;
 
-  Result<void> add_thread(const std::shared_ptr<Ring>& ring);
+  Result<RingEntry*> create_entry();
+  // The new thread submits `entry`. After a failure, the caller still owns it.
+  Result<void> add_thread(RingEntry& entry);
   // Returns true if it added any.
-  Result<bool> add_threads(int min_unblocked_count);
-  Result<void> serve_requests(Ring& ring);
-  Reply run_request(Request& request);
-  // Counts this thread as blocked. Returns false if the queue lacks its spare threads.
+  Result<bool> add_spare_entries();
+  Result<void> serve_requests(Ring& ring, RingEntry& entry);
+  // Sets the reply of `entry`, or returns false if the request is deferred and keeps the entry.
+  bool run_request(RingEntry& entry);
+  void defer_request(RingEntry& entry, const Request& request);
+  // Counts an entry as blocked. Returns false if the queue lacks its spare entries.
   bool begin_blocking(const fuse_in_header& header);
-  void log_failure(const Result<void>& result) const;
 
-  std::unique_ptr<Ring> first_ring_;
-  const int device_;
   const uint16_t cpu_index_;
-  Dispatcher& dispatcher_;
-  ThreadGroup& threads_;
-  BufferBudget& buffer_budget_;
+  Services& services_;
   std::mutex growth_mutex_;
-  std::atomic<int> unblocked_thread_count_ = 0;
+  std::deque<RingEntry> entries_;  // Guarded by `growth_mutex_`.
+  std::atomic<int> unblocked_entry_count_ = 0;
+  std::atomic<int> deferred_count_ = 0;
+  std::atomic<int> thread_count_ = 0;
 };
 
 }  // namespace poolfs::fuse

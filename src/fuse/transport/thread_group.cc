@@ -1,5 +1,6 @@
 #include "fuse/transport/thread_group.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -10,6 +11,9 @@ namespace {
 
 // Ignored by default, and not used by anything else in the process.
 constexpr int kWakeSignal = SIGURG;
+constexpr std::chrono::minutes kWarningInterval{1};
+
+std::atomic<int> exhausted_group_count = 0;
 
 }  // namespace
 
@@ -35,6 +39,13 @@ Result<void> ThreadGroup::spawn_thread(const char* name, std::function<void()> b
     });
   } catch (const std::system_error& error) {
     running_.erase(position);
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_warning_time_) {
+      next_warning_time_ = now + kWarningInterval;
+      spdlog::warn(
+          "cannot start thread {}: {}; requests wait for the existing threads. Raise TasksMax or "
+          "`ulimit -u`",
+          name, error.what());
+    }
     return make_error(error.code().value(), "cannot start thread {}: {}", name, error.what());
   }
   return {};
@@ -53,7 +64,16 @@ void ThreadGroup::stop_threads(const std::function<void()>& wake_threads) {
                               [this] { return running_.empty(); });
   }
   join_finished_thread();
+  set_exhausted(false);
 }
+
+void ThreadGroup::set_exhausted(bool is_exhausted) {
+  if (is_exhausted_ != is_exhausted && is_exhausted_.exchange(is_exhausted) != is_exhausted) {
+    exhausted_group_count += is_exhausted ? 1 : -1;
+  }
+}
+
+bool ThreadGroup::is_any_group_exhausted() { return exhausted_group_count > 0; }
 
 void ThreadGroup::interrupt_thread(pid_t thread_id) { tgkill(getpid(), thread_id, kWakeSignal); }
 

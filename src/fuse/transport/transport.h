@@ -7,6 +7,9 @@
 
 namespace poolfs::fuse {
 
+// The threads that a transport keeps for requests that block, in case it cannot create any later.
+inline constexpr int kReservedThreadCount = 4;
+
 // Moves requests from the kernel to a Dispatcher, and replies back. While requests block, a
 // transport keeps receiving others. Destruction stops its threads, and leaves the connection open.
 class Transport {

@@ -9,48 +9,53 @@ namespace {
 
 class UringTransport final : public Transport {
  public:
-  explicit UringTransport(Dispatcher& dispatcher) : dispatcher_(dispatcher) {}
+  UringTransport(int device, Dispatcher& dispatcher) : services_{device, dispatcher} {}
 
   ~UringTransport() override {
-    threads_.stop_threads([this] { dispatcher_.stop_all_requests(); });
+    const auto stop_requests = [this] { services_.dispatcher.stop_all_requests(); };
+    services_.threads.stop_threads(stop_requests);
+    services_.relayed_requests.stop_threads(stop_requests);
+    services_.dispatcher.wait_for_deferred_requests();
   }
 
   // The kernel has one queue for each possible CPU.
-  Result<void> create_queues(int device) {
+  Result<void> create_queues() {
+    services_.relay = TRY(RingRelay::create(services_.device, [this](RingEntry& entry) {
+      services_.relayed_requests.post_task(
+          [this, &entry] { queues_[entry.get_queue_index()].serve_relayed_request(entry); });
+    }));
     const int cpu_count = get_nprocs_conf();
     for (int cpu_index = 0; cpu_index < cpu_count; ++cpu_index) {
-      queues_.push_back(std::make_unique<RingQueue>(TRY(Ring::create(device, cpu_index)), device,
-                                                    cpu_index, dispatcher_, threads_,
-                                                    buffer_budget_));
+      queues_.emplace_back(cpu_index, services_);
     }
     return {};
   }
 
   Result<void> start_threads() override {
-    for (const auto& queue : queues_) TRY(queue->start_threads());
+    TRY(services_.relayed_requests.reserve_threads(kReservedThreadCount));
+    TRY(services_.relay->start_thread(services_.threads));
+    for (RingQueue& queue : queues_) TRY(queue.start_threads());
     // A thread that waits for the network must preempt other programs when its reply arrives.
-    if (!dispatcher_.can_block(FUSE_LOOKUP)) scheduling_policy_.emplace().update_policy();
+    if (!services_.dispatcher.can_block(FUSE_LOOKUP)) scheduling_policy_.emplace().update_policy();
     return {};
   }
 
   void advance_tick() override {
-    buffer_budget_.advance_tick();
+    services_.buffer_budget.advance_tick();
     if (scheduling_policy_) scheduling_policy_->update_policy();
   }
 
  private:
-  Dispatcher& dispatcher_;
-  BufferBudget buffer_budget_;
+  std::deque<RingQueue> queues_;
+  RingQueue::Services services_;
   std::optional<SchedulingPolicy> scheduling_policy_;
-  std::vector<std::unique_ptr<RingQueue>> queues_;
-  ThreadGroup threads_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Transport>> create_uring_transport(int device, Dispatcher& dispatcher) {
-  auto transport = std::make_unique<UringTransport>(dispatcher);
-  TRY(transport->create_queues(device));
+  auto transport = std::make_unique<UringTransport>(device, dispatcher);
+  TRY(transport->create_queues());
   return transport;
 }
 
