@@ -28,6 +28,7 @@ struct HostStatus {
   Timestamp heartbeat_time = 0;  // By that host's clock.
   // How far that clock was ahead of the pool time then. Negative if it was behind.
   std::chrono::nanoseconds clock_skew{};
+  uint32_t writer_count = 0;  // The commits that it can run at once.
   uint64_t reserved_bytes = 0;
   uint64_t open_file_count = 0;
 };

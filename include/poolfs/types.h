@@ -173,6 +173,7 @@ enum class Counter {
   kReclaimedInodes,
   kExpiredHosts,
   kRecoveredHosts,
+  kAddedWriters,
   kNoDataSpace,
   kNoRecordSpace,
   kNoWordSpace,

@@ -79,6 +79,7 @@ void print_json_status(const std::string& location, const PoolStatus& status) {
                      {"heartbeat_age_seconds", get_heartbeat_age_seconds(status, host)},
                      {"clock_skew_seconds", get_clock_skew_seconds(host)},
                      {"is_clock_skewed", is_clock_skewed(host)},
+                     {"writer_count", host.writer_count},
                      {"reserved_bytes", host.reserved_bytes},
                      {"open_file_count", host.open_file_count}});
   }

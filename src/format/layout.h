@@ -150,6 +150,8 @@ class Layout {
   }
   PoolOffset get_status_word(WorkerIndex worker) const { return get_worker_word(worker, 0); }
   PoolOffset get_ring_word(WorkerIndex worker) const { return get_worker_word(worker, 1); }
+  // See host/worker_ownership.h.
+  PoolOffset get_owner_word(WorkerIndex worker) const { return get_worker_word(worker, 2); }
   // Holds a LaneRoot. See fs/retained_names.h.
   PoolOffset get_retention_root_word(WorkerIndex worker) const {
     return get_worker_word(worker, 3);

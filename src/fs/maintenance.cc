@@ -6,7 +6,6 @@
 #include "fs/reclaim.h"
 #include "fs/retained_names.h"
 #include "host/clock_synchronizer.h"
-#include "host/retire_ring.h"
 
 namespace poolfs {
 namespace {
@@ -126,24 +125,6 @@ Result<void> Volume::protect_open_inodes(const std::stop_token& stop_token) {
   return {};
 }
 
-Result<void> Volume::release_idle_workers(const std::stop_token& stop_token) {
-  for (size_t index = 0; index < workers_.get_writer_count(); ++index) {
-    const auto lease = workers_.try_borrow_worker(index, stop_token);
-    if (!lease) continue;
-    Worker& worker = lease->worker;
-    const uint64_t commit_count = worker.channel.get_count(Counter::kCommits);
-    WriterActivity& activity = writer_activities_[index];
-    if (activity.commit_count != commit_count) {
-      activity = {commit_count, false};
-    } else if (!activity.is_released || worker.txn.has_abandoned_commit()) {
-      TRY(release_ring(worker, get_stamp_worker(worker.txn.get_stamp())));
-      TRY(worker.allocator->return_reservation());
-      activity = {worker.channel.get_count(Counter::kCommits), true};
-    }
-  }
-  return {};
-}
-
 Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
   const ExclusiveSection section(is_reclaiming_);
   if (!section.is_entered()) return {};
@@ -162,7 +143,7 @@ Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
   snapshot_cache_.drop_idle_snapshots();
   TRY(advance_sweep(*this, stop_token, sweep_));
   TRY(release_expired_names(*this, stop_token));
-  auto result = release_idle_workers(stop_token);
+  auto result = workers_.release_idle_workers(stop_token);
   if (result || result.error().code == kFenced) return {};
   return translate_error(result.error(), stop_token);
 }

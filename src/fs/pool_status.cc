@@ -1,10 +1,12 @@
 #include <cstring>
+#include <deque>
 
 #include "format/clock_words.h"
 #include "format/records.h"
 #include "format/superblock.h"
 #include "fs/reclaim.h"
 #include "fs/space_usage.h"
+#include "host/worker_ownership.h"
 #include "txn/record_batch.h"
 
 namespace poolfs {
@@ -16,18 +18,19 @@ std::string read_text(const std::array<char, kSize>& text) {
 }
 
 Result<void> add_host_details(Channel& channel, std::span<const HostWords> hosts,
-                              HostStatus& status) {
+                              std::span<const OwnerWord> owner_words, HostStatus& status) {
   const Layout& layout = channel.get_layout();
   const HostIndex host{status.index};
   HostInfo info;
-  std::vector<std::array<Word, kReservationSlotCount>> reservations(
-      layout.get_geometry().workers_per_host);
+  std::deque<std::array<Word, kReservationSlotCount>> reservations;
   std::vector batch = {
       PoolOperation::make_read(layout.get_host_info(host), get_writable_bytes(info))};
-  for (uint32_t worker = 0; worker < reservations.size(); ++worker) {
-    batch.push_back(PoolOperation::make_load(
-        layout.get_reservation_word(layout.get_worker(host, worker), 0), reservations[worker]));
+  for (const OwnerWord& word : owner_words) {
+    if (word.get_owner(layout) != host) continue;
+    batch.push_back(PoolOperation::make_load(layout.get_reservation_word(word.worker, 0),
+                                             reservations.emplace_back()));
   }
+  status.writer_count = reservations.size();
   TRY(channel.execute_reads(batch));
   if (info.incarnation != hosts[status.index].get_record().incarnation) info = {};
   status.host_name = read_text(info.host_name);
@@ -86,6 +89,7 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
 
   const auto hosts = TRY(load_host_table(channel));
   const auto heartbeats = TRY(load_heartbeats(channel));
+  const auto owner_words = TRY(load_all_owner_words(channel));
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
     if (record.state == HostState::kFree) continue;
@@ -97,7 +101,7 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
     const auto heartbeat = Heartbeat::decode(heartbeats[index]);
     host.heartbeat_time = heartbeat.wall_time;
     host.clock_skew = std::chrono::nanoseconds(heartbeat.get_skew());
-    TRY(add_host_details(channel, hosts, host));
+    TRY(add_host_details(channel, hosts, owner_words, host));
   }
   return status;
 }

@@ -148,7 +148,8 @@ Result<uint64_t> convert_pool(Channel& channel, const Superblock& superblock,
   TRY(recover_stopped_hosts(channel, hosts));
   const auto host = TRY(Host::join(channel));
   TRY(host->write_info(channel, "upgrading the pool"));
-  const uint64_t name_count = TRY(rewrite_version1_names(host->get_worker(0)));
+  const uint64_t name_count =
+      TRY(rewrite_version1_names(*host->get_workers().get_writer_slot(0).worker));
   TRY(host->leave());
   // A format 1 mount on another machine may have read the superblock before it changed.
   TRY(check_hosts_stopped(channel, TRY(load_host_table(channel)), {}));

@@ -23,8 +23,7 @@ Volume::Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& 
     : attachment_(std::move(attachment)),
       options_(options),
       workers_(get_layout(), get_environment()),
-      hazards_(get_layout().get_geometry().hazard_slots_per_host),
-      writer_activities_(get_layout().get_geometry().workers_per_host) {}
+      hazards_(get_layout().get_geometry().hazard_slots_per_host) {}
 
 Result<std::unique_ptr<Volume>> Volume::join(std::unique_ptr<Attachment> attachment,
                                              const FileSystemOptions& options) {

@@ -187,11 +187,6 @@ class Volume {
     size_t next_worker_index = 0;  // Lower ones were seen free after a later incarnation began.
   };
 
-  struct WriterActivity {
-    uint64_t commit_count = 0;  // At the previous sweep step.
-    bool is_released = false;
-  };
-
   template <typename Body>
   auto run_on_worker(const WorkerLease& lease, const Caller& caller, Access access,
                      Preparation& preparation, Body& body)
@@ -233,7 +228,6 @@ class Volume {
   Result<void> rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token);
   void destroy_fenced_incarnation();
   Result<void> protect_open_inodes(const std::stop_token& stop_token);
-  Result<void> release_idle_workers(const std::stop_token& stop_token);
   Result<void> start_clock();
   void start_threads();
   Result<void> leave();
@@ -268,7 +262,6 @@ class Volume {
   std::atomic<bool> is_monitoring_ = false;
   std::atomic<bool> is_reclaiming_ = false;
   std::chrono::nanoseconds next_sweep_time_{};
-  std::vector<WriterActivity> writer_activities_;
   OrphanSweep sweep_;
   std::vector<std::jthread> threads_;
   std::jthread leave_timer_;

@@ -6,14 +6,11 @@
 #include <algorithm>
 
 #include "format/clock_words.h"
-#include "host/retire_ring.h"
-#include "host/worker_check.h"
 #include "txn/damaged_marks.h"
 
 namespace poolfs {
 namespace {
 
-constexpr uint32_t kReadersPerWriter = 4;
 constexpr uint32_t kMinHazardCount = 16;
 // A record that another host is recovering looks live, and is free soon afterwards.
 constexpr std::chrono::milliseconds kRecordWait{100};
@@ -49,39 +46,15 @@ void log_damaged_record(const Channel& channel, HostIndex index, std::string_vie
                channel.get_attachment().pool->get_location(), static_cast<uint32_t>(index), cause);
 }
 
-Result<void> take_over_worker(Worker& writer) {
-  const WorkerIndex worker = get_stamp_worker(writer.txn.get_stamp());
-  writer.txn.set_sequence(TRY(settle_worker(writer.channel, worker)));
-  TRY(check_usage_and_ring(writer.channel, worker));
-  return writer.allocator->load_reservation();
-}
-
-// True if `result` failed on the content of the pool, and not for lack of access to it.
-bool is_damage(const Result<void>& result, const Channel& channel) {
-  return !result && result.error().code == EIO && channel.is_ready();
-}
-
 }  // namespace
-
-size_t Host::get_worker_count(const Layout& layout) {
-  return size_t{layout.get_geometry().workers_per_host} * (1 + kReadersPerWriter);
-}
 
 Host::Host(const Channel& channel, HostIndex index, uint64_t incarnation,
            std::unique_ptr<LivenessLock> liveness_lock)
     : index_(index),
       liveness_lock_(std::move(liveness_lock)),
       attachment_(channel.get_attachment(), index, incarnation),
-      monitor_channel_(attachment_) {
-  const uint32_t writer_count = attachment_.layout.get_geometry().workers_per_host;
-  for (uint32_t worker = 0; worker < writer_count; ++worker) {
-    workers_.push_back(
-        std::make_unique<Worker>(attachment_, attachment_.layout.get_worker(index, worker)));
-  }
-  while (workers_.size() < get_worker_count(attachment_.layout)) {
-    workers_.push_back(std::make_unique<Worker>(attachment_, std::nullopt));
-  }
-}
+      monitor_channel_(attachment_),
+      workers_(attachment_, index) {}
 
 Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, const Word& word,
                                           std::string_view description) {
@@ -107,7 +80,7 @@ Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, con
       PoolOperation::make_store(channel.get_layout().get_heartbeat(index),
                                 Heartbeat{.wall_time = environment.get_wall_time()}.encode(0));
   TRY(host->monitor_channel_.execute_private_writes({&heartbeat, 1}));
-  if (const std::optional<Error> damage = TRY(host->take_over_workers())) {
+  if (const auto damage = TRY(host->workers_.take_over_writers(host->monitor_channel_))) {
     log_damaged_record(channel, index, describe_error(*damage));
     TRY(host->leave());
     return make_error(EUCLEAN);
@@ -162,20 +135,6 @@ Result<bool> Host::recover(Channel& channel, HostIndex index) {
   return true;
 }
 
-Result<std::optional<Error>> Host::take_over_workers() {
-  std::optional<Error> first_damage;
-  for (const auto& writer : get_writers()) {
-    auto result = take_over_worker(*writer);
-    if (!is_damage(result, writer->channel)) {
-      TRY(std::move(result));
-      usable_writers_.push_back(writer.get());
-    } else if (!first_damage) {
-      first_damage = result.error();
-    }
-  }
-  return first_damage;
-}
-
 // Hazard slots beyond the count are always 0.
 Result<void> Host::clear_hazards() {
   const Layout& layout = attachment_.layout;
@@ -216,19 +175,7 @@ Result<void> Host::write_info(Channel& channel, std::string_view description) {
 }
 
 Result<void> Host::leave() {
-  for (Worker* writer : usable_writers_) {
-    writer->channel.exchange_stop_token(nullptr);
-    const WorkerIndex worker = get_stamp_worker(writer->txn.get_stamp());
-    auto result = release_ring(*writer, worker).and_then([&](uint64_t) {
-      return writer->allocator->return_reservation();
-    });
-    if (is_damage(result, writer->channel)) {
-      spdlog::warn("{}: worker {} keeps its space: {}", attachment_.pool->get_location(),
-                   static_cast<uint32_t>(worker), describe_error(result.error()));
-    } else {
-      TRY(std::move(result));
-    }
-  }
+  TRY(workers_.release_writers());
   monitor_channel_.exchange_stop_token(nullptr);
   TRY(clear_hazards());
   const PoolOffset address = attachment_.layout.get_host_word(index_);
@@ -246,9 +193,7 @@ Result<void> Host::leave() {
 }
 
 uint64_t Host::get_counter(Counter counter) const {
-  uint64_t total = monitor_channel_.get_count(counter);
-  for (const auto& worker : workers_) total += worker->channel.get_count(counter);
-  return total;
+  return monitor_channel_.get_count(counter) + workers_.get_counter(counter);
 }
 
 }  // namespace poolfs

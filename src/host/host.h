@@ -5,7 +5,7 @@
 #pragma once
 
 #include "host/host_table.h"
-#include "host/worker.h"
+#include "host/worker_set.h"
 
 namespace poolfs {
 
@@ -28,9 +28,7 @@ class Host {
   Attachment& get_attachment() { return attachment_; }
   uint64_t get_counter(Counter counter) const;
 
-  // The writers come first, and then the readers. A WorkerPool lends them.
-  static size_t get_worker_count(const Layout& layout);
-  Worker& get_worker(size_t index) { return *workers_[index]; }
+  WorkerSet& get_workers() { return workers_; }
   // For the heartbeat, which must not wait for a worker.
   Channel& get_monitor_channel() { return monitor_channel_; }
 
@@ -43,11 +41,6 @@ class Host {
   // frees the record again, and fails with EUCLEAN.
   static Result<std::unique_ptr<Host>> claim(Channel& channel, HostIndex index, const Word& word,
                                              std::string_view description);
-  std::span<const std::unique_ptr<Worker>> get_writers() const {
-    return std::span(workers_).first(attachment_.layout.get_geometry().workers_per_host);
-  }
-  // Returns the first damage, if any, and adds the other workers to `usable_writers_`.
-  Result<std::optional<Error>> take_over_workers();
   Result<void> clear_hazards();
 
   const HostIndex index_;
@@ -55,8 +48,7 @@ class Host {
   const std::unique_ptr<LivenessLock> liveness_lock_;
   Attachment attachment_;
   Channel monitor_channel_;
-  std::vector<std::unique_ptr<Worker>> workers_;
-  std::vector<Worker*> usable_writers_;     // Taken over, and not damaged.
+  WorkerSet workers_;
   std::atomic<uint32_t> hazard_count_ = 0;  // At most the count in the pool.
 };
 

@@ -2,6 +2,7 @@
 
 #include "alloc/reservation_check.h"
 #include "host/retire_ring.h"
+#include "host/worker_ownership.h"
 
 namespace poolfs {
 
@@ -42,6 +43,7 @@ Result<void> check_host_record(Channel& channel, HostIndex host) {
     TRY(check_reservation(channel, words,
                           make_stamp(worker, get_stamp_sequence(get_stamp(status)))));
     TRY(check_usage_and_ring(channel, worker));
+    TRY(check_owner_word(channel, worker));
   }
   return {};
 }

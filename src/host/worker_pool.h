@@ -1,6 +1,7 @@
-// Lends the workers of a process's latest incarnation to its threads.
+// Lends the workers of a process's latest incarnation to its threads, and adds and removes workers
+// as the number of concurrent calls changes.
 //
-// All incarnations share one lock for each worker index, and a thread loads the latest
+// All incarnations share one lock for each slot index, and a thread loads the latest
 // incarnation only while it holds one. So an earlier incarnation is unused once each lock has been
 // seen free.
 #pragma once
@@ -15,15 +16,14 @@ enum class WorkerKind {
   kBackgroundWriter,  // Prefers the writers that requests use least.
 };
 
+struct SlotUnlocker {
+  void operator()(std::atomic<bool>* lock) const { lock->store(false, std::memory_order_release); }
+};
+using SlotLock = std::unique_ptr<std::atomic<bool>, SlotUnlocker>;
+
 // Exclusive use of a worker.
 struct WorkerLease {
-  struct Releaser {
-    void operator()(std::atomic<bool>* lock) const {
-      lock->store(false, std::memory_order_release);
-    }
-  };
-
-  std::unique_ptr<std::atomic<bool>, Releaser> lock;
+  SlotLock lock;
   Host& host;
   Worker& worker;
 };
@@ -31,29 +31,40 @@ struct WorkerLease {
 class WorkerPool {
  public:
   WorkerPool(const Layout& layout, Environment& environment)
-      : environment_(environment),
-        writer_count_(layout.get_geometry().workers_per_host),
-        locks_(Host::get_worker_count(layout)) {}
+      : environment_(environment), writers_per_host_(layout.get_geometry().workers_per_host) {}
 
-  void set_latest_host(Host& host) { host_ = &host; }
-  // The writers have the lowest indices.
-  size_t get_writer_count() const { return writer_count_; }
+  void set_latest_host(Host& host);
+  // The bound of the index for try_borrow_worker(). It never decreases.
+  size_t get_writer_count() const { return writer_locks_.size(); }
 
-  // Waits until a worker is free. `stop_token` must outlive the lease.
+  // Waits only for a writer, and for more than 2 ms only if no free host record can lend one.
+  // `stop_token` must outlive the lease.
   Result<WorkerLease> borrow_worker(WorkerKind kind, const std::stop_token& stop_token);
+  // Returns the writer in slot `index`, unless the slot is in use or empty.
   std::optional<WorkerLease> try_borrow_worker(size_t index, const std::stop_token& stop_token);
-  // Advances `index` past the workers that are free. Returns true if it reaches the end.
-  bool skip_free_workers(size_t& index) const;
+  // One sweep. Returns the space of writers that have not committed since the previous one, and
+  // removes readers and borrowed writers after ten idle sweeps.
+  Result<void> release_idle_workers(const std::stop_token& stop_token);
+  // Advances `position` past the slots that are free. Returns true if it reaches the end.
+  bool skip_free_workers(size_t& position) const;
 
  private:
   struct alignas(kCacheLineSize) Lock {
+    SlotLock try_lock();
+
     std::atomic<bool> is_held = false;
   };
 
+  WorkerLease borrow_reader(const std::stop_token& stop_token);
+  std::optional<WorkerLease> try_add_writer(const std::stop_token& stop_token);
+
   Environment& environment_;
-  const size_t writer_count_;
+  const size_t writers_per_host_;
+  std::atomic<std::chrono::nanoseconds> next_search_time_{};
+  std::atomic<int> searching_thread_count_ = 0;
   // Taking and testing a lock, and both accesses of `host_`, are sequentially consistent.
-  std::vector<Lock> locks_;
+  GrowingArray<Lock> writer_locks_;
+  GrowingArray<Lock> reader_locks_;
   std::atomic<Host*> host_ = nullptr;
 };
 

@@ -105,6 +105,14 @@ TEST_F(HostRecordTest, OtherDamagedWordsOfAFreeRecordAreSkipped) {
   }
 }
 
+TEST_F(HostRecordTest, DamagedOwnerWordIsReported) {
+  for (const unsigned bit : {0U, 1U, 40U, unsigned{kFirstStateBit}}) {
+    reset_pool();
+    flip_bit(layout_.get_owner_word(layout_.get_worker(HostIndex{kFreeHost}, 1)), bit);
+    EXPECT_THAT(list_errors(), Contains(HasSubstr("owner word of worker 5"))) << "bit " << bit;
+  }
+}
+
 // Its next owner would repeat stamps, and with them inode numbers.
 TEST_F(HostRecordTest, StatusWordWithALowerSequenceIsSkipped) {
   const PoolOffset status = layout_.get_status_word(free_worker_);

@@ -9,12 +9,13 @@ namespace poolfs::simulation {
 
 using enum OperationKind;
 
-Scenario::Scenario(bool is_remote, uint32_t member_count)
+Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
+                   uint32_t workers_per_host)
     : cluster({.simulator = {.is_remote = is_remote, .is_clock_frozen = true},
-               .format = {.max_hosts = 3,
+               .format = {.max_hosts = max_hosts,
                           .lease = kLeaseTicks * kTickInterval,
                           .member_count = member_count,
-                          .workers_per_host = 1,
+                          .workers_per_host = workers_per_host,
                           .hazard_slots_per_host = 16,
                           .ring_capacity = 2,
                           .fingerprint_bits = 2,

@@ -27,7 +27,8 @@ class Scenario : public ScenarioTree {
   static constexpr Payload kSmallPayload{.source_offset = 1, .length = 100};
 
   // The clock is frozen.
-  explicit Scenario(bool is_remote, uint32_t member_count = 1);
+  explicit Scenario(bool is_remote, uint32_t member_count = 1, uint32_t max_hosts = 3,
+                    uint32_t workers_per_host = 1);
 
   // Runs the action, and calls `stop` before its access with `access_index`. Returns false if the
   // action has no such access.

@@ -55,8 +55,8 @@ class ConcurrentSimulation {
   }
 
   void start_host_fibers(Host& host) {
-    const auto membership =
-        std::make_shared<Membership>(cluster_, host, 1 + random_.generate_below(2));
+    const auto membership = std::make_shared<Membership>(
+        cluster_, host, has_many_clients_ ? 4 : 1 + random_.generate_below(2));
     for (uint64_t index = 0; index < membership->client_count; ++index) {
       host.process.spawn_fiber([this, membership] {
         run_client(membership->host);
@@ -124,9 +124,7 @@ class ConcurrentSimulation {
           if (!random_.is_one_in(4)) start_host();
         });
       case 1:
-        // Only this thread stalls: the host's heartbeat goes on.
-        schedule_fault(host);
-        return host.process.sleep_for(choose_fault_duration());
+        return stall_threads(host, has_many_clients_ ? 3 : 1);
       case 4:
       case 5:
         host.process.begin_outage();
@@ -149,6 +147,18 @@ class ConcurrentSimulation {
           host.process.resume();
         });
     }
+  }
+
+  // This thread stalls, and so do the next ones that store. The other threads of the host go on,
+  // and borrow writers if the stalled ones occupy all.
+  void stall_threads(Host& host, int thread_count) {
+    if (thread_count == 1) {
+      schedule_fault(host);
+    } else {
+      host.process.call_before_access(
+          0, [=, this, &host] { stall_threads(host, thread_count - 1); }, AccessFilter::kMutation);
+    }
+    host.process.sleep_for(choose_fault_duration());
   }
 
   // The operator's process may itself stall or die during the recovery.
@@ -188,7 +198,8 @@ class ConcurrentSimulation {
   Cluster& cluster_;
   Random& random_;
   Workload& workload_;
-  uint64_t operations_per_client_ = random_.choose_value({6, 12, 12, 24});
+  bool has_many_clients_ = random_.is_one_in(6);
+  uint64_t operations_per_client_ = has_many_clients_ ? 4 : random_.choose_value({6, 12, 12, 24});
   uint64_t sleep_period_ = random_.choose_value({0, 4, 8});
   uint64_t reclaim_period_ = random_.choose_value({0, 3, 10});
   uint64_t remaining_fault_count_ = random_.choose_value({0, 1, 2, 3, 6});

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "format/superblock.h"
+#include "host/worker_ownership.h"
 #include "simulation/model/model_state.h"
 
 namespace poolfs::simulation {
@@ -135,11 +136,25 @@ uint64_t PoolMonitor::read_value(PoolOffset address) const {
   return word.value;
 }
 
-bool PoolMonitor::is_reserved(HostIndex host, Heap heap, uint64_t unit) const {
+std::vector<WorkerIndex> PoolMonitor::list_owned_workers(HostIndex host) const {
+  std::vector<WorkerIndex> workers;
+  for (uint32_t index = 0; index < layout_.get_worker_count(); ++index) {
+    const WorkerIndex worker{index};
+    if (is_lendable(layout_, worker)
+            ? read_value(layout_.get_owner_word(worker)) == OwnerWord::encode(host)
+            : get_home_record(layout_, worker) == host) {
+      workers.push_back(worker);
+    }
+  }
+  return workers;
+}
+
+bool PoolMonitor::is_reserved(std::span<const WorkerIndex> workers, Heap heap,
+                              uint64_t unit) const {
   for (uint32_t slot = 0; slot < kReservationSlotCount; ++slot) {
-    for (uint32_t index = 0; index < layout_.get_geometry().workers_per_host; ++index) {
-      const auto reservation = Reservation::decode(
-          read_value(layout_.get_reservation_word(layout_.get_worker(host, index), slot)));
+    for (const WorkerIndex worker : workers) {
+      const auto reservation =
+          Reservation::decode(read_value(layout_.get_reservation_word(worker, slot)));
       if (reservation.heap == heap && reservation.bitmap_index == unit / kUnitsPerBitmapWord &&
           (reservation.mask >> unit % kUnitsPerBitmapWord & 1) != 0) {
         return true;
@@ -154,23 +169,26 @@ bool PoolMonitor::may_store(HostIndex host, PoolOffset offset, uint64_t length) 
     return offset >= start && offset + length <= end;
   };
   const Geometry& geometry = layout_.get_geometry();
+  const std::vector<WorkerIndex> workers = list_owned_workers(host);
   for (const Heap heap : kPlainHeaps) {
     const auto first_unit = find_unit(layout_, heap, offset);
     const auto last_unit = find_unit(layout_, heap, offset + (length - 1));
     if (!first_unit || !last_unit) continue;
     for (uint64_t unit = *first_unit; unit <= *last_unit; ++unit) {
-      if (!is_reserved(host, heap, unit)) return false;
+      if (!is_reserved(workers, heap, unit)) return false;
     }
     return true;
   }
-  for (uint32_t index = 0; index < geometry.workers_per_host; ++index) {
-    if (offset == layout_.get_status_word(layout_.get_worker(host, index))) return true;
+  for (const WorkerIndex worker : workers) {
+    const PoolOffset descriptor = layout_.get_descriptor(worker);
+    if (offset == layout_.get_status_word(worker) ||
+        is_inside(descriptor, descriptor + uint64_t{kMaxTransactionWords} * kDescriptorEntrySize)) {
+      return true;
+    }
   }
   return offset == layout_.get_heartbeat(host) ||
          is_inside(layout_.get_host_info(host),
-                   layout_.get_hazard_slot(host, geometry.hazard_slots_per_host)) ||
-         is_inside(layout_.get_descriptor(layout_.get_worker(host, 0)),
-                   layout_.get_descriptor(layout_.get_worker(host, geometry.workers_per_host)));
+                   layout_.get_hazard_slot(host, geometry.hazard_slots_per_host));
 }
 
 void PoolMonitor::poison_units(Heap heap, uint64_t bitmap_index, uint64_t mask) {

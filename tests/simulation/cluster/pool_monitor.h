@@ -30,7 +30,8 @@ class PoolMonitor {
 
  private:
   uint64_t read_value(PoolOffset address) const;
-  bool is_reserved(HostIndex host, Heap heap, uint64_t unit) const;
+  std::vector<WorkerIndex> list_owned_workers(HostIndex host) const;
+  bool is_reserved(std::span<const WorkerIndex> workers, Heap heap, uint64_t unit) const;
   bool may_store(HostIndex host, PoolOffset offset, uint64_t length) const;
   void poison_units(Heap heap, uint64_t bitmap_index, uint64_t mask);
 
