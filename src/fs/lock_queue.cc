@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "fs/open_file.h"
+#include "fs/lock_set.h"
 
 namespace poolfs {
 namespace {
@@ -33,8 +33,7 @@ Result<void> LockQueue::wait_for_lock(File& file, const FileLock& lock,
       return std::move(finished.front().second);
     }
   } while (!stop_token.stop_requested());
-  queue.remove_waiter(0);
-  if (!queue.is_empty()) queue.advance_waiters(stop_token);
+  queue.leave_queue(stop_token);
   return make_error(EINTR);
 }
 
@@ -46,6 +45,18 @@ Result<bool> LockQueue::try_lock_in_order(File& file, const FileLock& lock,
   FinishedWaiters finished = queue.advance_waiters(stop_token);
   if (!finished.empty()) TRY(std::move(finished.front().second));
   return !finished.empty();
+}
+
+Result<bool> LockQueue::has_queued_waiter(const File& file, const std::stop_token& stop_token) {
+  const auto find_waiter = [&](Context& context) -> Result<bool> {
+    const LockSet set = TRY(load_locks(context, file.state_->get_inode_number()));
+    for (const LockEntry& entry : set.locks) {
+      if (entry.state != LockState::kWaiting) continue;
+      if (TRY(load_owner_state(context, entry)) == HostState::kLive) return true;
+    }
+    return false;
+  };
+  return file.state_->volume.run({.stop_token = stop_token}, Access::kRead, find_waiter);
 }
 
 LockQueue::LockQueue(const File& file)
@@ -61,6 +72,11 @@ void LockQueue::add_waiter(uint64_t id, File& file, const FileLock& lock) {
 void LockQueue::remove_waiter(uint64_t id) {
   std::erase_if(waiters_, [id](const WaiterState& waiter) { return waiter.id == id; });
   needs_advance_ = true;
+}
+
+void LockQueue::leave_queue(const std::stop_token& stop_token) {
+  waiters_.clear();
+  if (outcome_.has_queue_entries) advance_waiters(stop_token);
 }
 
 LockQueue::FinishedWaiters LockQueue::advance_waiters(const std::stop_token& stop_token) {

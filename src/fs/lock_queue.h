@@ -25,6 +25,8 @@ class LockQueue {
   // Sets `lock` unless a holder or a waiter precedes it. Does not join the queue.
   static Result<bool> try_lock_in_order(File& file, const FileLock& lock,
                                         const std::stop_token& stop_token);
+  // True if a live host waits for a lock on the inode of `file`, and has not been overtaken.
+  static Result<bool> has_queued_waiter(const File& file, const std::stop_token& stop_token);
 
   // For the inode of `file`, which the queue may outlive.
   explicit LockQueue(const File& file);
@@ -32,6 +34,8 @@ class LockQueue {
   // `file` must stay open until the waiter has finished or is removed.
   void add_waiter(uint64_t id, File& file, const FileLock& lock);
   void remove_waiter(uint64_t id);
+  // Removes all waiters, and their entries in the pool at once or after an outage.
+  void leave_queue(const std::stop_token& stop_token);
   // True once it has no waiter, and no entry in the pool.
   bool is_empty() const { return waiters_.empty() && !outcome_.has_queue_entries; }
 

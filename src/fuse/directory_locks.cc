@@ -11,10 +11,6 @@ constexpr std::chrono::milliseconds kWaitingPollInterval{10};
 // A host keeps a lock that it has taken, and stays away from one that it has yielded, this long.
 constexpr std::chrono::milliseconds kHoldTime{100};
 
-FileLock make_yield_request(LockType type, uint64_t owner) {
-  return {.type = type, .owner = owner};
-}
-
 }  // namespace
 
 DirectoryLocks::DirectoryLocks(FileSystem& file_system, MountClient& client, PathRepair& paths)
@@ -48,7 +44,11 @@ Result<void> DirectoryLocks::add_handle(uint64_t node_id, InodeNumber inode, con
 Result<void> DirectoryLocks::start_locking(Directory& directory, InodeNumber inode,
                                            const Caller& caller, const PrepareWait& prepare_wait) {
   directory.file = TRY(file_system_.open(caller, inode, O_PATH));
-  if (set_pool_lock(directory, LockType::kExclusive, caller)) return {};
+  const FileLock pool_lock = directory.make_lock(LockType::kExclusive);
+  if (LockQueue::try_lock_in_order(*directory.file, pool_lock, caller.stop_token).value_or(false)) {
+    directory.record_pool_lock(true);
+    return {};
+  }
   // Listing a directory must not depend on a lock that few programs use.
   if (const auto result = take_barrier(directory, {.stop_token = prepare_wait()});
       !result && result.error().code != ENOENT && result.error().code != ESTALE) {
@@ -82,6 +82,8 @@ void DirectoryLocks::remove_handle(uint64_t node_id, const PrepareWait& prepare_
   if (std::exchange(directory->has_descriptor, false)) {
     std::ignore = client_.close_directory(directory->get_key(), prepare_wait());
   }
+  if (directory->queue) directory->queue->leave_queue({});
+  directory->queue.reset();
   directory->file.reset();
   directory->has_pool_lock = false;
   table_lock.lock();
@@ -101,31 +103,33 @@ Result<void> DirectoryLocks::take_barrier(Directory& directory, const Caller& ca
   return client_.lock_directory(directory.get_key(), LOCK_EX, caller.stop_token);
 }
 
-Result<void> DirectoryLocks::set_pool_lock(Directory& directory, LockType type,
-                                           const Caller& caller) {
-  TRY(directory.file->set_lock(
-      caller, {.type = type, .is_flock = true, .owner = directory.get_key()}, false));
-  directory.has_pool_lock = type != LockType::kUnlock;
-  directory.next_change_time = Clock::now() + kHoldTime;
-  return {};
+void DirectoryLocks::Directory::record_pool_lock(bool is_held) {
+  has_pool_lock = is_held;
+  next_change_time = Clock::now() + kHoldTime;
 }
 
 Result<void> DirectoryLocks::yield_lock(Directory& directory, const Caller& caller) {
-  const FileLock probe = make_yield_request(LockType::kExclusive, directory.get_key());
-  if (!TRY(directory.file->find_conflicting_lock(caller, probe))) return {};
+  if (!TRY(LockQueue::has_queued_waiter(*directory.file, caller.stop_token))) return {};
   TRY(take_barrier(directory, caller));
-  return set_pool_lock(directory, LockType::kUnlock, caller);
+  // After an outage the release takes effect later, and the barrier makes either outcome safe.
+  directory.record_pool_lock(false);
+  return directory.file->set_lock(caller, directory.make_lock(LockType::kUnlock), false);
 }
 
 Result<void> DirectoryLocks::take_lock(Directory& directory, const Caller& caller) {
-  const auto request_yield = [&](LockType type) {
-    return directory.file->set_lock(caller, make_yield_request(type, directory.get_key()), false);
-  };
-  if (set_pool_lock(directory, LockType::kExclusive, caller)) {
-    std::ignore = client_.lock_directory(directory.get_key(), LOCK_UN, caller.stop_token);
-    return request_yield(LockType::kUnlock);
+  if (directory.queue) {
+    LockQueue::poll_queues(std::array{&*directory.queue}, caller.stop_token);
+  } else {
+    directory.queue.emplace(*directory.file)
+        .add_waiter(0, *directory.file, directory.make_lock(LockType::kExclusive));
   }
-  return request_yield(LockType::kShared);
+  if (!directory.queue->needs_advance()) return {};
+  LockQueue::FinishedWaiters finished = directory.queue->advance_waiters(caller.stop_token);
+  if (finished.empty()) return {};
+  directory.queue.reset();
+  TRY(std::move(finished.front().second));
+  directory.record_pool_lock(true);
+  return client_.lock_directory(directory.get_key(), LOCK_UN, caller.stop_token);
 }
 
 void DirectoryLocks::run_polling(const std::stop_token& stop_token) {

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "fs/lock_queue.h"
 #include "fuse/path_repair.h"
 
 namespace poolfs::fuse {
@@ -14,7 +15,8 @@ namespace poolfs::fuse {
 // its own in the kernel, the barrier, which keeps its programs from locking.
 //
 // 1. A host takes the one before it gives up the other.
-// 2. A host with a barrier holds a shared record lock in the pool, which asks the owner to yield.
+// 2. A host with a barrier waits in the queue of the lock in the pool, which asks the owner to
+// yield.
 // 3. The owner yields if it can take its barrier, which shows that none of its programs has a lock.
 class DirectoryLocks {
  public:
@@ -33,17 +35,21 @@ class DirectoryLocks {
     uint32_t handle_count = 0;  // Guarded by DirectoryLocks::mutex_.
     std::mutex mutex{};         // Guards the rest.
     std::optional<File> file{};
+    std::optional<LockQueue> queue{};  // While this host waits for the lock in the pool.
     bool has_pool_lock = false;
     bool has_descriptor = false;  // In the MountClient, under the address of this object.
     Clock::time_point next_change_time{};
 
     uint64_t get_key() const { return reinterpret_cast<uintptr_t>(this); }
+    FileLock make_lock(LockType type) const {
+      return {.type = type, .is_flock = true, .owner = get_key()};
+    }
+    void record_pool_lock(bool is_held);
   };
 
   Result<void> start_locking(Directory& directory, InodeNumber inode, const Caller& caller,
                              const PrepareWait& prepare_wait);
   Result<void> take_barrier(Directory& directory, const Caller& caller);
-  static Result<void> set_pool_lock(Directory& directory, LockType type, const Caller& caller);
   Result<void> yield_lock(Directory& directory, const Caller& caller);
   Result<void> take_lock(Directory& directory, const Caller& caller);
   void run_polling(const std::stop_token& stop_token);

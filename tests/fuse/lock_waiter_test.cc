@@ -173,6 +173,33 @@ TEST_P(LockOrderTest, TerminatedDaemonEndsItsWaits) {
 
 POOLFS_INSTANTIATE_MOUNT_TEST(LockOrderTest);
 
+class DirectoryLockOrderTest : public LockOrderTest {
+ protected:
+  TestClusterOptions get_cluster_options() override { return {.host_count = 4}; }
+};
+
+TEST_P(DirectoryLockOrderTest, HostsGetTheLockInTheOrderOfTheirArrival) {
+  inode_ = kRootInode;
+  FileDescriptor holder = open_file(first_, O_RDONLY);
+  ASSERT_EQ(flock(holder.get(), LOCK_EX), 0);
+  std::list<ForkedProcess> waiters;
+  for (const int host_index : {3, 1, 2}) {
+    waiters.emplace_back([&] {
+      const Path mount = cluster_->get_mount(host_index);
+      const FileDescriptor directory = open_file(mount, O_RDONLY);
+      set_lock(directory, LockKind::kFlock, F_WRLCK);
+      write_all(open_file(mount / "lock", O_WRONLY | O_APPEND), std::to_string(host_index));
+      return 0;
+    });
+    wait_for_queue_entries(waiters.size());
+  }
+  holder.reset();
+  for (ForkedProcess& waiter : waiters) EXPECT_EQ(waiter.wait_for_exit(), 0);
+  EXPECT_EQ(read_file(first_ / "lock"), "312");
+}
+
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(DirectoryLockOrderTest, get_pool_transports());
+
 using LockOutageTest = LockOrderTest;
 
 TEST_P(LockOutageTest, SignalEndsOneWaitAndTheOtherSurvivesTheOutage) {
