@@ -82,8 +82,10 @@ bool apply_call(ModelState& state, const HistoryEntry& entry) {
   if (entry.outcome.error == ESTALE) return apply_stale_outcome(*inode, *target_parent);
 
   Transition transition(state, entry);
-  // Locks do not depend on the inode's record.
-  if (operation.kind != kSetLock) {
+  // Locks do not depend on the inode's record. Nor does a read of an immutable file, which an
+  // expired host can serve from its copy after the inode was freed.
+  const bool may_read_copy = operation.kind == kRead && inode->attributes.is_immutable;
+  if (operation.kind != kSetLock && !may_read_copy) {
     transition.require(inode->allocation != Allocation::kFreed, ESTALE);
     // An inode that is still usable while an unexpired host has it open was not freed.
     if (entry.outcome.error == 0) inode->allocation = Allocation::kAllocated;
