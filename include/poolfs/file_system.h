@@ -126,6 +126,7 @@ enum class PathPurpose : uint8_t {
   kLookUp,
   kStat,    // It needs the result of get_attributes().
   kRead,    // The call opens the last path, if that is a regular file that the caller may read.
+  kAccess,  // It needs to know whether check_access() succeeds for the last path.
   kRemove,  // It will remove or replace the name. The call fetches hints for that.
 };
 
@@ -133,7 +134,7 @@ struct PathQuery {
   InodeNumber directory = kRootInode;
   std::span<const std::string> paths{};  // Relative to `directory`.
   PathPurpose purpose = PathPurpose::kLookUp;
-  int open_flags = 0;  // For kRead: O_NOATIME and kOpenForExecution.
+  int flags = 0;  // For kRead, 0 or O_NOATIME. For kAccess, the mask.
   bool should_stat_directories =
       false;  // Treats `directory` and each directory below as for kStat.
 };
@@ -149,6 +150,7 @@ struct ResolvedPaths {
   // One for each name. A path ends after an error, and after anything but a directory.
   std::vector<PathStep> steps;
   std::optional<File> file;
+  bool has_access = false;
 };
 
 struct FileContent {
@@ -238,9 +240,15 @@ class FileSystem {
   // Returns a value that changes whenever any directory is renamed.
   Result<uint64_t> get_directory_rename_version(const Caller& caller);
 
-  // Permanently fixes the name, mode and owner of `directory` and its ancestors. The caller must
+  // Fixes the name, mode and owner of `directory` and its ancestors. The caller must
   // own each directory that is not pinned yet.
   Result<void> pin_directory(const Caller& caller, InodeNumber directory);
+  // Undoes that for `directory` and the pinned directories below it, which the caller must own.
+  // Fails with EBUSY if a sealed subtree is below it.
+  Result<void> unpin_directory(const Caller& caller, InodeNumber directory);
+  // Makes lookups grant leases for `directory`, if it is in a cache tree, and for its ancestors.
+  // Renaming or removing one of those, or changing its mode or owner, then waits for the leases.
+  Result<void> enable_name_leases(const Caller& caller, InodeNumber directory);
   // Makes `directory` the root of a cache tree, unless it is in one, and then adds each unsealed
   // directory below it that is in none, atomically and top down. The caller must own those.
   // Repeating the call completes an interrupted one. A regular file that is renamed into a

@@ -29,6 +29,7 @@ Result<Inode> load_base_inode(Context& context, InodeNumber number) {
     inode.root = {extent, 1};
   }
   inode.is_sealed = attributes.is_sealed;
+  inode.is_pinned_by_image = attributes.is_pinned;
   inode.initial_times = {attributes.access_time, attributes.modify_time, attributes.change_time};
   return inode;
 }
@@ -64,8 +65,10 @@ Result<Inode> load_unsettled_inode(Context& context, InodeNumber number) {
     if (inode) inode->entry = entry;
     return inode;
   }
+  const bool is_pinned_by_image = inode && inode->is_pinned_by_image;
   inode = decode_inode_entry(context.layout, entry);
   if (!inode) return inode;
+  inode->is_pinned_by_image = is_pinned_by_image;
   if (inode->record.has_flag(kDeleting) || inode->record.has_flag(kDeleted)) {
     return make_error(ESTALE);
   }

@@ -17,6 +17,7 @@ struct Inode {
   TableEntry entry;
   uint64_t content_version = 0;  // The stamp of its table slot, or 0 in the base image.
   bool is_sealed = false;
+  bool is_pinned_by_image = false;  // It is a sealed subtree's top or ancestor.
   bool has_reclaim_bit = false;
   InodeTimes initial_times{};  // Until the inode is in the overlay and has a line.
 

@@ -2,6 +2,7 @@
 #include "fs/file_data.h"
 #include "fs/last_use.h"
 #include "fs/lookup.h"
+#include "fs/name_leases.h"
 #include "fs/names.h"
 #include "fs/permissions.h"
 
@@ -49,6 +50,10 @@ class PathResolver {
     std::optional<Inode> last_inode;
     for (const std::string& path : query_.paths) last_inode = TRY(walk_path(directory, path));
 
+    if (query_.purpose == PathPurpose::kAccess && last_inode) {
+      result_.has_access = check_permission(context_.caller, *last_inode, query_.flags) &&
+                           ((query_.flags & W_OK) == 0 || !context_.volume.is_read_only());
+    }
     is_open = file != nullptr && last_inode && S_ISREG(last_inode->record.mode);
     if (is_open) {
       const Result<void> result = open_existing(context_, *file, *last_inode);
@@ -64,11 +69,13 @@ class PathResolver {
     Inode inode;
     size_t step_count = 0;  // Of the steps up to its own. 0 for the query's directory.
     bool needs_stat = false;
+    LeaseGrant grant{};
     std::span<const Word> times{};
   };
 
   Result<void> add_inode(const Inode& inode, bool needs_stat) {
-    FoundInode& found = inodes_.emplace_back(inode, result_.steps.size(), needs_stat);
+    FoundInode& found = inodes_.emplace_back(inode, result_.steps.size(), needs_stat,
+                                             TRY(load_name_lease(context_, inode)));
     if (needs_stat) return refresh_attributes(context_, inode);
     found.times = TRY(sample_times(context_, inode));
     return {};
@@ -77,7 +84,8 @@ class PathResolver {
   Result<Inode> find_child(const Inode& directory, std::string_view text, bool is_last) {
     if (is_dot_or_dot_dot(text)) return look_up_inode(context_, directory.record.number, text);
     const bool is_removal = is_last && query_.purpose == PathPurpose::kRemove;
-    const Name name = TRY(find_name(context_, directory, text, is_removal ? Lookahead::kRemoval : Lookahead::kMetadata));
+    const Name name = TRY(find_name(context_, directory, text,
+                                    is_removal ? Lookahead::kRemoval : Lookahead::kMetadata));
     const Inode inode = TRY(load_named_inode(context_, name));
     if (is_removal) refresh_link_drop(context_, name, inode);
     return inode;
@@ -109,8 +117,10 @@ class PathResolver {
     }
     TRY(context_.txn.validate());
     for (const FoundInode& found : inodes_) {
-      if (found.needs_stat) continue;
-      get_output(found) = TRY(make_lookup_attributes(context_, found.inode, found.times));
+      Attributes& output = get_output(found);
+      if (!found.needs_stat)
+        output = TRY(make_lookup_attributes(context_, found.inode, found.times));
+      output = found.grant.add_to(output);
     }
     return {};
   }
@@ -146,7 +156,7 @@ Result<ResolvedPaths> FileSystem::resolve_paths(const Caller& caller, const Path
   for (const std::string& path : query.paths) TRY(check_name_count(path));
   std::unique_ptr<OpenFile> file;
   if (query.purpose == PathPurpose::kRead) {
-    file = std::make_unique<OpenFile>(*volume_, query.open_flags & (O_NOATIME | kOpenForExecution));
+    file = std::make_unique<OpenFile>(*volume_, query.flags & O_NOATIME);
     // A failed attempt may have set a hazard slot for a file that the last one does not open.
     file->is_release_deferred = volume_->is_remote();
   }

@@ -8,6 +8,7 @@
 #include "fs/file_data.h"
 #include "fs/lanes.h"
 #include "fs/last_use.h"
+#include "fs/name_leases.h"
 #include "fs/reclaim.h"
 
 namespace poolfs {
@@ -165,6 +166,7 @@ Result<void> Volume::prepare(const Caller& caller, const Preparation& preparatio
     access = Access::kCoordinate;
     return {};
   }
+  if (preparation.kind == Preparation::kDrainNameLeases) return drain_name_leases(*this, caller);
   auto result = run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
     context.priority = Priority::kEmergency;
     Inode inode = TRY(load_unsettled_inode(context, preparation.inode));

@@ -26,7 +26,7 @@ enum class Access {
 
 // What must happen before an operation can run again.
 struct Preparation {
-  enum Kind { kBorrowWriter, kFinishRestamping, kTrimExcessBlocks };
+  enum Kind { kBorrowWriter, kFinishRestamping, kTrimExcessBlocks, kDrainNameLeases };
 
   Kind kind{};
   InodeNumber inode{};
@@ -63,6 +63,9 @@ struct Context {
     return make_error(kNeedsPreparation);
   }
 };
+
+// Fails with ENOLINK unless the epoch of the name leases is that of the caller.
+Result<void> check_lease_epoch(Context& context);
 
 class Volume {
  public:
@@ -193,7 +196,7 @@ class Volume {
       -> decltype(body(std::declval<Context&>())) {
     Worker& worker = lease.worker;
     std::optional<SlotIndex> slot_to_reclaim;
-    const auto run_attempt = [&] {
+    const auto run_attempt = [&]() -> decltype(body(std::declval<Context&>())) {
       Context context{*this,
                       lease.host,
                       worker,
@@ -203,6 +206,7 @@ class Volume {
                       access == Access::kReclaim ? Priority::kEmergency : Priority::kNormal};
       // The second word is the RetentionRequest.
       if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 2);
+      if (caller.lease_epoch && access != Access::kReclaim) TRY(check_lease_epoch(context));
       auto result = body(context);
       preparation = context.preparation;
       slot_to_reclaim = context.slot_to_reclaim;

@@ -33,10 +33,11 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
     return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
   }
   if (request == kCreateCacheTreeIoctl) return file_system.create_cache_tree(caller, directory);
-  if (request == kPinIoctl) {
-    // A pin binds root too, and for good.
+  if (request == kPinIoctl || request == kUnpinIoctl) {
+    // A pin binds root too.
     if (caller.uid != 0 && caller.uid != geteuid()) return make_error(EPERM);
-    return file_system.pin_directory(caller, directory);
+    return request == kPinIoctl ? file_system.pin_directory(caller, directory)
+                                : file_system.unpin_directory(caller, directory);
   }
   TRY(file_system.check_access(caller, directory, W_OK | X_OK));
   return file_system.reclaim_space(request == kReclaimIoctl ? ReclaimScope::kEverything
@@ -61,6 +62,7 @@ Reply PoolHandler::run_ioctl(const Call& call) {
           fuse_ioctl_out{},
           TRY(load_entry_state(file_system_, call.caller, directory, get_name(arguments))));
     case kPinIoctl:
+    case kUnpinIoctl:
     case kCreateCacheTreeIoctl:
     case kConditionalUnlinkIoctl:
     case kReclaimIoctl:

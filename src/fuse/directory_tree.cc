@@ -32,7 +32,7 @@ DirectoryTree::Binding DirectoryTree::bind_directory(const BindingKey& key,
     node.link.inode = directory.inode;
     attach_node(node, key);
   }
-  node.link.is_pinned = directory.is_pinned;
+  node.link.is_permanent = directory.name_lease == NameLease::kPermanent;
   node.is_move_confirmed = !binding.is_move;
   const Node* parent = find_node(key.parent_id);
   if (parent == nullptr || !needs_check(*parent, version)) node.link.checked_version = version;
@@ -46,6 +46,21 @@ std::optional<DirectoryTree::Link> DirectoryTree::rebind_name(const BindingKey& 
   if (node == nullptr) return std::nullopt;
   nodes_.add_lookup(node->link.node_id, {.inode = node->link.inode, .mode = S_IFDIR});
   return node->link;
+}
+
+bool DirectoryTree::has_name(const BindingKey& key) {
+  const std::scoped_lock lock(mutex_);
+  return find_node(key) != nullptr;
+}
+
+bool DirectoryTree::count_lookup(uint64_t node_id, uint32_t period,
+                                 Clock::time_point max_creation_time) {
+  const std::scoped_lock lock(mutex_);
+  Node* node = find_node(node_id);
+  if (node == nullptr || ++node->lookup_count < period || node->creation_time > max_creation_time)
+    return false;
+  node->lookup_count = 0;
+  return true;
 }
 
 void DirectoryTree::confirm_move(uint64_t node_id) {
@@ -199,7 +214,7 @@ void DirectoryTree::detach_node(Node* node) {
 bool DirectoryTree::needs_check(const Node& node, Version version) {
   if (node.is_removed) return false;
   if (!node.is_move_confirmed) return true;
-  if (node.link.is_pinned && node.link.is_attached) return false;
+  if (node.link.is_permanent && node.link.is_attached) return false;
   return !version || node.link.checked_version != version;
 }
 

@@ -14,7 +14,7 @@ namespace poolfs::fuse {
 
 // Where the kernel believes that each mutable directory is. It resolves ".." and getcwd() from that
 // belief without a request, and moves a directory only when a LOOKUP finds it elsewhere. The tree
-// ends at the root, and at pinned directories. Thread-safe.
+// ends at the root, and at the ancestors of sealed subtrees. Thread-safe.
 //
 // A directory gets an alias where the kernel would refuse its node:
 // 1. The kernel has marked the node as removed, but a race made the daemon remove another one.
@@ -32,7 +32,7 @@ class DirectoryTree {
     uint64_t parent_id = 0;
     std::string name{};
     bool is_attached = true;  // The kernel has it under this name.
-    bool is_pinned = false;
+    bool is_permanent = false;
     Version checked_version{};  // At which this link and those above it were current.
   };
 
@@ -49,6 +49,9 @@ class DirectoryTree {
                          Clock::time_point start_time, uint64_t refused_id);
   // Counts one lookup of the directory that the kernel has under `key`, if there is one.
   std::optional<Link> rebind_name(const BindingKey& key);
+  bool has_name(const BindingKey& key);
+  // Returns true once in `period` calls, for a node that has existed since `max_creation_time`.
+  bool count_lookup(uint64_t node_id, uint32_t period, Clock::time_point max_creation_time);
   void confirm_move(uint64_t node_id);
   // For a LOOKUP that found no directory.
   void unbind_name(const BindingKey& key);
@@ -74,6 +77,8 @@ class DirectoryTree {
     bool is_move_confirmed = true;
     bool is_removed = false;
     Clock::time_point rename_time{};  // Of the latest rename by this host.
+    Clock::time_point creation_time = Clock::now();
+    uint32_t lookup_count = 0;
   };
 
   Node* find_node(uint64_t node_id);

@@ -22,7 +22,7 @@ void FileCache::report_attributes(FileNode& file, const Attributes& attributes, 
       file.has_permissions_of(attributes)) {
     discard_reply();
   }
-  file.set_permissions(attributes);
+  file.set_attributes(attributes);
   file.update_size([&](CachedSize& size) { size.add_report(attributes.size, start_time); });
 }
 

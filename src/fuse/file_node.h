@@ -19,17 +19,23 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
         inode(attributes.inode),
         content_version(attributes.content_version),
         size_(attributes.size),
-        permissions_(get_permissions(attributes)) {}
+        attributes_(attributes) {}
 
   // The kernel checks chmod, utimens and link against its cached owner, without a request.
   bool has_permissions_of(const Attributes& attributes) {
     const std::scoped_lock lock(cache_mutex_);
-    return permissions_ == get_permissions(attributes);
+    return get_permissions(attributes_) == get_permissions(attributes);
   }
 
-  void set_permissions(const Attributes& attributes) {
+  // Those of the latest reply.
+  void set_attributes(const Attributes& attributes) {
     const std::scoped_lock lock(cache_mutex_);
-    permissions_ = get_permissions(attributes);
+    attributes_ = attributes;
+  }
+
+  Attributes copy_attributes() {
+    const std::scoped_lock lock(cache_mutex_);
+    return attributes_;
   }
 
   CachedSize copy_size() {
@@ -62,6 +68,10 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   const InodeNumber inode;
   std::atomic<uint32_t> handle_count = 0;
   std::atomic<uint32_t> read_write_handle_count = 0;
+  // An OPEN has found the file immutable, so no further O_RDWR handle is added.
+  std::atomic<bool> is_immutable = false;
+  // The kernel may keep the pages for good: none is from before that, or can be stored into.
+  std::atomic<bool> has_immutable_pages = false;
 
   // Set by the first READ into the page cache, after it has allocated `invalidation_count`.
   std::atomic<bool> was_paged = false;
@@ -102,7 +112,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
 
   std::mutex cache_mutex_;
   CachedSize size_;
-  Permissions permissions_;
+  Attributes attributes_;
 };
 
 // Counts as an OPEN with O_TRUNC of `file`, which may be null, until it is destroyed.

@@ -12,6 +12,18 @@ namespace {
 // The kernel marks an open by execve() with the bit that kOpenForExecution has.
 constexpr uint32_t kOpenFlagMask = O_ACCMODE | O_TRUNC | O_NOATIME | FileSystem::kOpenForExecution;
 
+// A larger file's space may be needed elsewhere before the next heartbeat.
+constexpr uint64_t kMaxDeferredReleaseSize = uint64_t{1} << 20;
+
+// An O_RDWR open that has preceded the rename may still be in progress. It raises the count and then
+// loads `is_immutable`, so at least one of the two sees the other.
+bool enable_immutable_pages(FileNode& node, const File& file) {
+  if (!file.get_initial_attributes().is_immutable) return false;
+  node.is_immutable = true;
+  if (node.read_write_handle_count == 0 && !node.was_paged) node.has_immutable_pages = true;
+  return node.has_immutable_pages;
+}
+
 }  // namespace
 
 Reply PoolHandler::open_file(const Call& call) {
@@ -19,12 +31,16 @@ Reply PoolHandler::open_file(const Call& call) {
   if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_planted_file(call, "regular"));
   const std::shared_ptr<FileNode> node = nodes_.find_file(call.request.header.nodeid);
   const TruncatingOpen truncating_open((flags & O_TRUNC) != 0 ? node.get() : nullptr);
-  File file = TRY(retry_while_running(call.request.prepare_wait, [&] {
-    return file_system_.open(call.caller, call.node.inode, static_cast<int>(flags & kOpenFlagMask));
+  const auto open_flags = static_cast<int>(flags & kOpenFlagMask);
+  File file = TRY(retry_while_running(call.request.prepare_wait, [&]() -> Result<File> {
+    auto prefetched =
+        call.results ? call.results->take_file(call.node.inode, open_flags) : std::nullopt;
+    if (prefetched) return std::move(*prefetched);
+    return file_system_.open(call.caller, call.node.inode, open_flags);
   }));
   if (is_own_request(call)) {
     // This handle writes back and reads the cached pages, and must drop none.
-    fuse_open_out reply = add_file_handle(std::move(file), nullptr, flags);
+    fuse_open_out reply = TRY(add_file_handle(std::move(file), nullptr, flags));
     reply.open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
     return call.request.write_reply(reply);
   }
@@ -35,7 +51,12 @@ Reply PoolHandler::open_file(const Call& call) {
     const Result<void> result = file_cache_.refresh_size(*node, call.request.prepare_wait);
     if (!result && !call.follows_lookup) return tl::make_unexpected(result.error());
   }
-  fuse_open_out reply = add_file_handle(std::move(file), node, flags);
+  if (node && (flags & O_DIRECT) == 0 && enable_immutable_pages(*node, file)) {
+    fuse_open_out reply = TRY(add_file_handle(std::move(file), nullptr, flags));
+    reply.open_flags = FOPEN_KEEP_CACHE;
+    return call.request.write_reply(reply);
+  }
+  fuse_open_out reply = TRY(add_file_handle(std::move(file), node, flags));
   if (node && file_cache_.prepare_pages_for_open(HandleTable::get_handle(reply.fh),
                                                  call.request.prepare_wait)) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
@@ -62,13 +83,15 @@ Reply PoolHandler::create_file(const Call& call) {
   }
   const Attributes attributes = file->get_initial_attributes();
   if (!S_ISREG(attributes.mode)) return make_error(ESTALE);
+  recent_names_.add_change(key);
   const uint64_t node_id = get_primary_id(attributes);
-  const fuse_open_out handle =
+  const Result<fuse_open_out> handle =
       add_file_handle(std::move(*file), add_lookup(call, node_id, attributes), arguments.flags);
-  return call.request.write_reply(encode_entry(node_id, attributes, false), handle);
+  if (!handle) nodes_.forget_node(node_id, 1);
+  return call.request.write_reply(encode_entry(node_id, attributes), TRY(handle));
 }
 
-fuse_open_out PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> node,
+Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> node,
                                            uint32_t flags) {
   fuse_open_out reply{};
   reply.open_flags = choose_open_flags(file.get_initial_attributes().is_sealed);
@@ -76,6 +99,10 @@ fuse_open_out PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> 
   handle->is_read_write = (flags & O_ACCMODE) == O_RDWR;
   if (node) {
     file_cache_.add_handle(*node, handle->is_read_write);
+    if (handle->is_read_write && node->is_immutable) {
+      file_cache_.remove_handle(*node, true);
+      return make_error(EPERM);
+    }
     handle->file.track_content_version(node->content_version);
     if ((flags & O_TRUNC) != 0) {
       node->update_size([](CachedSize& size) { size.truncate_to(0, true); });
@@ -139,6 +166,8 @@ Reply PoolHandler::release_handle(const Call& call) {
     if (handle->node->has_mapping) call.request.prepare_wait();
     file_cache_.remove_handle(*handle->node, handle->is_read_write);
   }
+  const uint64_t size = handle->node ? handle->node->copy_size().get_upper_bound() : handle->file.get_initial_attributes().size;
+  if (size <= kMaxDeferredReleaseSize) handle->file.defer_release();
   if (handle->has_directory_lock) {
     directory_locks_.remove_handle(call.request.header.nodeid, call.request.prepare_wait);
   }

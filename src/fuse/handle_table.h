@@ -17,7 +17,7 @@ struct Handle {
   explicit Handle(File opened_file) : file(std::move(opened_file)) {}
 
   File file;
-  std::shared_ptr<FileNode> node{};  // For a regular file that is not sealed.
+  std::shared_ptr<FileNode> node{};  // For a regular file whose content may change.
   bool is_read_write = false;
   std::shared_ptr<File> execution_mark{};
   PositionGuard position_guard{};

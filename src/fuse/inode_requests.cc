@@ -15,11 +15,19 @@ constexpr std::chrono::seconds kStatTimeout{2};
 Reply PoolHandler::get_attributes(const Call& call) {
   const uint64_t node_id = call.request.header.nodeid;
   const auto file = nodes_.find_file(node_id);
+  // With a handle, the kernel wants only the size: for a read that reaches the end, or for lseek().
+  if (file && file->has_immutable_pages &&
+      (call.request.take_arguments<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0) {
+    if (const Attributes attributes = file->copy_attributes(); attributes.is_immutable) {
+      return call.request.write_reply(encode_attributes(attributes));
+    }
+  }
   // Saving a store sets the mtime, which stat() of a path should show.
   if (file && call.follows_lookup && !is_own_request(call)) {
     std::ignore = file_cache_.write_back_stores(*file, call.request.prepare_wait, kStatTimeout);
   }
-  const Attributes attributes = TRY(file_system_.get_attributes(call.caller, call.node.inode));
+  if (file && file_cache_.has_mappings() && file->read_write_handle_count > 0) call.results.reset();
+  const Attributes attributes = TRY(load_attributes(call, file != nullptr));
   if (S_ISDIR(attributes.mode)) {
     TRY(repair_path(call));
   } else if (file) {
@@ -27,7 +35,7 @@ Reply PoolHandler::get_attributes(const Call& call) {
     if (file->handle_count > 0 && file->has_pages() && !is_own_request(call)) {
       TRY(file_cache_.synchronize_file(*file, attributes, call.request.prepare_wait));
     }
-    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.start_time);
+    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.get_start_time());
   }
   return call.request.write_reply(encode_attributes(attributes));
 }
@@ -35,7 +43,9 @@ Reply PoolHandler::get_attributes(const Call& call) {
 // A directory that the thread has just looked up is in its place. Any other was reached from a
 // descriptor or the working directory, and the caller may go on to "..".
 Result<void> PoolHandler::repair_path(const Call& call) {
-  if (call.follows_lookup || is_own_request(call)) return {};
+  if (call.follows_lookup || is_own_request(call) || is_path_leased(call.request.header.nodeid)) {
+    return {};
+  }
   return paths_.repair_node(call.caller, call.request.header.nodeid, call.request.prepare_wait);
 }
 
@@ -61,7 +71,7 @@ Reply PoolHandler::set_attributes(const Call& call) {
     if (file->has_mapping && !update.size) {
       attributes.size = std::min(attributes.size, file->copy_size().get_upper_bound());
     }
-    file->set_permissions(attributes);
+    file->set_attributes(attributes);
     file->update_size([&](CachedSize& size) { size.truncate_to(attributes.size, false); });
   }
   return call.request.write_reply(encode_attributes(attributes));
@@ -91,6 +101,12 @@ Result<Attributes> PoolHandler::truncate_handle(const Call& call, Handle& handle
   update.required_size.reset();
   return *is_truncating ? handle.file.set_attributes(call.caller, update)
                         : file_system_.get_attributes(call.caller, call.node.inode);
+}
+
+Reply PoolHandler::check_access(const Call& call) {
+  const auto mask = static_cast<int>(call.request.take_arguments<fuse_access_in>().mask);
+  if (call.results && call.results->take_access(call.node.inode, mask)) return 0;
+  return make_empty_reply(file_system_.check_access(call.caller, call.node.inode, mask));
 }
 
 Reply PoolHandler::read_symlink(const Call& call) {

@@ -57,6 +57,7 @@ inline constexpr unsigned kConditionalUnlinkIoctl = _IOW(kIoctlType, 8, ControlA
 inline constexpr unsigned kReclaimIoctl = _IOW(kIoctlType, 9, ControlArguments);
 inline constexpr unsigned kReclaimOrphansIoctl = _IOW(kIoctlType, 10, ControlArguments);
 inline constexpr unsigned kCreateCacheTreeIoctl = _IOW(kIoctlType, 11, ControlArguments);
+inline constexpr unsigned kUnpinIoctl = _IOW(kIoctlType, 12, ControlArguments);
 
 // FileSystem::get_space_usage() for the pool that holds `directory_fd`.
 Result<SpaceUsage> get_space_usage(int directory_fd);
@@ -70,6 +71,7 @@ class DirectoryControl {
 
   // FileSystem::pin_directory(). Only for root and the daemon's user.
   Result<void> pin_directory();
+  Result<void> unpin_directory();
   Result<void> create_cache_tree();
   // FileSystem::unlink() with a condition.
   Result<void> unlink_if_unchanged(std::string_view name, const UnlinkCondition& condition);

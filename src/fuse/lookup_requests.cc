@@ -37,29 +37,45 @@ Reply PoolHandler::look_up_name(const Call& call) {
     return look_up_node(call, key);
   }
   if (call.deferred_error) return reply_to_failed_lookup(call, key, *call.deferred_error);
-  // The kernel has checked the search permission. A refusal from here would count as the removal of
-  // the name, for every user.
-  const Caller root{.stop_token = call.caller.stop_token};
-  const Caller& caller = has_kernel_permissions_ ? root : call.caller;
-  const uint32_t thread_id = call.request.header.pid;
-  const auto find_child = [&]() -> Result<Attributes> {
-    if (retry_guard_.is_retrying(thread_id)) {
-      File file = TRY(file_system_.open_at(caller, call.node.inode, key.name, O_PATH));
-      const InodeNumber inode = file.get_initial_attributes().inode;
-      retry_guard_.hold_file(thread_id, std::move(file));
-      return file_system_.get_attributes(caller, inode);
-    }
-    return file_system_.lookup(caller, call.node.inode, key.name);
-  };
-  const Result<Attributes> child = find_child();
+  std::optional<Attributes> parent;
+  const Result<Attributes> child = find_child(call, key, parent);
+  if (!child && child.error().code == ENOLINK) return tl::make_unexpected(child.error());
+  if (is_remote_) recent_names_.add_reply(key, child ? child->inode : InodeNumber{});
   if (!child) return reply_to_failed_lookup(call, key, child.error());
-  const bool is_cacheable = TRY(is_name_cacheable(call, *child));
+  std::optional<uint32_t> lease_epoch;
+  const auto timeout = TRY(choose_name_timeout(call, *child, parent, lease_epoch));
   if (is_lost_rename(call, key, *child)) {
     const uint64_t alias_id = nodes_.generate_alias_id();
     add_lookup(call, alias_id, *child);
-    return call.request.write_reply(encode_entry(alias_id, *child, false));
+    return call.request.write_reply(encode_entry(alias_id, *child));
   }
-  return call.request.write_reply(encode_entry(bind_node(call, key, *child), *child, is_cacheable));
+  const uint64_t node_id = bind_node(call, key, *child);
+  if (lease_epoch) leases_.add_lease(node_id, *lease_epoch);
+  enable_leases_if_used(call, node_id, *child);
+  return call.request.write_reply(encode_entry(node_id, *child, timeout));
+}
+
+// Sets `parent` if its attributes are known without a further access.
+Result<Attributes> PoolHandler::find_child(const Call& call, const BindingKey& key,
+                                           std::optional<Attributes>& parent) {
+  // The kernel has checked the search permission. A refusal from here would count as the removal of
+  // the name, for every user.
+  const Caller root{.stop_token = call.caller.stop_token, .lease_epoch = call.caller.lease_epoch};
+  const Caller& caller = has_kernel_permissions_ ? root : call.caller;
+  const uint32_t thread_id = call.request.header.pid;
+  if (retry_guard_.is_retrying(thread_id)) {
+    call.results.reset();
+    File file = TRY(file_system_.open_at(caller, call.node.inode, key.name, O_PATH));
+    const InodeNumber inode = file.get_initial_attributes().inode;
+    retry_guard_.hold_file(thread_id, std::move(file));
+    Result<Attributes> child = file_system_.lookup(caller, call.node.inode, key.name);
+    return child && child->inode == inode ? child : file_system_.get_attributes(caller, inode);
+  }
+  if (auto lookup = TRY(take_prefetched_lookup(call, key))) {
+    parent = lookup->parent;
+    return lookup->child;
+  }
+  return file_system_.lookup(caller, call.node.inode, key.name);
 }
 
 // The kernel looks up "." and ".." to open a file handle, and the MountClient a node's own name.
@@ -68,7 +84,7 @@ Reply PoolHandler::look_up_node(const Call& call, const BindingKey& key) {
   if (key.name == "..") {
     const Attributes parent = TRY(file_system_.lookup(root, call.node.inode, key.name));
     add_lookup(call, get_primary_id(parent), parent);
-    return call.request.write_reply(encode_entry(get_primary_id(parent), parent, false));
+    return call.request.write_reply(encode_entry(get_primary_id(parent), parent));
   }
   const bool is_handle = key.name == ".";
   const uint64_t node_id = is_handle ? key.parent_id : MountClient::parse_node_name(key.name);
@@ -77,7 +93,7 @@ Reply PoolHandler::look_up_node(const Call& call, const BindingKey& key) {
   const bool is_valid_id = (node_id & kAliasBit) != 0 || node_id == get_primary_id(attributes);
   if (is_handle && (attributes.link_count == 0 || !is_valid_id)) return make_error(ESTALE);
   add_lookup(call, node_id, attributes);
-  return call.request.write_reply(encode_entry(node_id, attributes, false));
+  return call.request.write_reply(encode_entry(node_id, attributes));
 }
 
 // The kernel takes any error for the removal of the name: it ends getcwd() below it, and detaches
@@ -89,7 +105,7 @@ Reply PoolHandler::reply_to_failed_lookup(const Call& call, const BindingKey& ke
     const bool is_miss_cacheable = error.code == ENOENT && call.node.is_sealed &&
                                    (has_kernel_permissions_ || call.node.is_sealed_and_public);
     if (!is_miss_cacheable) return tl::make_unexpected(error);
-    return call.request.write_reply(encode_entry(0, {}, true));
+    return call.request.write_reply(encode_entry(0, {}, kUnlimitedNameTimeout));
   }
   const std::optional<DirectoryTree::Link> link = directories_.rebind_name(key);
   if (!link) return tl::make_unexpected(error);
@@ -105,17 +121,7 @@ Reply PoolHandler::reply_to_failed_lookup(const Call& call, const BindingKey& ke
     record.deferred_error = error;
   });
   std::ignore = invalidate_attributes(device_, link->node_id);
-  return call.request.write_reply(encode_entry(link->node_id, {.mode = S_IFDIR}, false));
-}
-
-// Without the kernel's checks, a cached entry skips the parent's search permission, so everyone
-// must have that.
-Result<bool> PoolHandler::is_name_cacheable(const Call& call, const Attributes& child) {
-  const bool is_fixed_directory = S_ISDIR(child.mode) && (child.is_pinned || child.is_sealed);
-  if (!call.node.is_sealed && !is_fixed_directory) return false;
-  if (has_kernel_permissions_) return true;
-  if (call.node.is_sealed) return call.node.is_sealed_and_public;
-  return is_always_public(TRY(file_system_.get_attributes(call.caller, call.node.inode)));
+  return call.request.write_reply(encode_entry(link->node_id, {.mode = S_IFDIR}));
 }
 
 // If another host renames x to y between the two lookups of rename(x, y), the kernel sees one inode
@@ -143,8 +149,8 @@ uint64_t PoolHandler::bind_node(const Call& call, const BindingKey& key,
     const uint64_t refused_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
       return is_own_request(call) ? 0 : record.moved_node_id;
     });
-    binding = directories_.bind_directory(key, attributes, call.rename_version, call.start_time,
-                                          refused_id);
+    binding = directories_.bind_directory(key, attributes, call.get_origin().rename_version,
+                                          call.get_start_time(), refused_id);
   } else {
     directories_.unbind_name(key);
     add_lookup(call, binding.node_id, attributes);
@@ -161,7 +167,7 @@ std::shared_ptr<FileNode> PoolHandler::add_lookup(const Call& call, uint64_t nod
                                                   const Attributes& attributes) {
   std::shared_ptr<FileNode> file = nodes_.add_lookup(node_id, attributes);
   if (file)
-    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.start_time);
+    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.get_start_time());
   return file;
 }
 

@@ -21,17 +21,16 @@ inline constexpr uint64_t kPublicBit = uint64_t{1} << 60;
 
 constexpr bool is_sealed_id(uint64_t node_id) { return node_id >> 61 == 1; }
 
-// Whether the kernel may skip the search permission check of a directory, by caching its entries.
-constexpr bool is_always_public(const Attributes& directory) {
+// Whether everyone may search the directory. A cached entry skips that check.
+constexpr bool is_public(const Attributes& directory) {
   constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
-  return (directory.is_sealed || directory.is_pinned) &&
-         (directory.mode & kSearchBits) == kSearchBits;
+  return (directory.mode & kSearchBits) == kSearchBits;
 }
 
 constexpr uint64_t get_primary_id(const Attributes& attributes) {
   const auto node_id = static_cast<uint64_t>(attributes.inode);
   if (!attributes.is_sealed || attributes.inode == kRootInode) return node_id;
-  return node_id | kSealedBit | (is_always_public(attributes) ? kPublicBit : 0);
+  return node_id | kSealedBit | (is_public(attributes) ? kPublicBit : 0);
 }
 
 // A name in the directory that the kernel knows as node `parent_id`.

@@ -5,7 +5,7 @@
 namespace poolfs::fuse {
 
 NodeTable::NodeTable(const Attributes& root)
-    : root_{kRootInode, root.is_sealed, root.is_sealed && is_always_public(root)},
+    : root_{kRootInode, root.is_sealed, root.is_sealed && is_public(root)},
       next_alias_(get_system_environment().generate_random() / 4) {}
 
 NodeInfo NodeTable::get_info(uint64_t node_id) {

@@ -73,7 +73,10 @@ Reply PoolHandler::handle_request(Request& request) {
   continue_system_call(call);
   Reply reply = call.deferred_error && header.opcode != FUSE_LOOKUP
                     ? Reply(tl::make_unexpected(*call.deferred_error))
-                    : route_call(call);
+                    : route_with_lease_check(call);
+  if (call.results && !call.results->is_finished() && (reply || reply.error().code == ENOENT)) {
+    call_results_.add_results(header.pid, std::move(call.results));
+  }
   if (reply) return reply;
   if (reply.error().code == ESTALE) retry_guard_.begin_retry(header.pid);
   if ((reply.error().code == EIO && !reply.error().is_outage) || reply.error().code == ESPIPE) {
@@ -86,6 +89,7 @@ Reply PoolHandler::handle_request(Request& request) {
 void PoolHandler::continue_system_call(Call& call) {
   const fuse_in_header& header = call.request.header;
   if (is_handle_request(header.opcode)) return;
+  if (is_remote_) load_call_results(call);
   bool is_move_confirmed = false;
   threads_.access_record(header.pid, [&](ThreadRecord& record) {
     is_move_confirmed = record.moved_node_id == header.nodeid;
@@ -99,7 +103,6 @@ void PoolHandler::continue_system_call(Call& call) {
 
 Reply PoolHandler::route_call(const Call& call) {
   Request& request = call.request;
-  const InodeNumber inode = call.node.inode;
   switch (request.header.opcode) {
     case FUSE_LOOKUP:
       return look_up_name(call);
@@ -125,8 +128,7 @@ Reply PoolHandler::route_call(const Call& call) {
     case FUSE_SETATTR:
       return set_attributes(call);
     case FUSE_ACCESS:
-      return make_empty_reply(file_system_.check_access(
-          call.caller, inode, static_cast<int>(request.take_arguments<fuse_access_in>().mask)));
+      return check_access(call);
     case FUSE_READLINK:
       return read_symlink(call);
     case FUSE_STATFS:

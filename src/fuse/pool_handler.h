@@ -2,13 +2,16 @@
 
 #include <thread>
 
+#include "fuse/call_results.h"
 #include "fuse/directory_locks.h"
 #include "fuse/file_cache.h"
 #include "fuse/handle_table.h"
+#include "fuse/lease_table.h"
 #include "fuse/lock_owners.h"
 #include "fuse/lock_waiters.h"
 #include "fuse/mapped_reads.h"
 #include "fuse/node_table.h"
+#include "fuse/recent_names.h"
 #include "fuse/retry_guard.h"
 #include "fuse/thread_table.h"
 #include "fuse/transport/kernel_mount.h"
@@ -41,7 +44,13 @@ class PoolHandler final : public RequestHandler {
     DirectoryTree::Version rename_version;
     std::optional<Error> deferred_error{};  // Of the LOOKUP that returned the node.
     bool follows_lookup = false;  // The thread's previous request on the node was its LOOKUP.
+    // Prefetched for this system call. They are older than the request.
+    mutable std::unique_ptr<CallResults> results{};
 
+    CallResults::Origin get_origin() const {
+      return results ? results->get_origin() : CallResults::Origin{start_time, rename_version};
+    }
+    CachedSize::Clock::time_point get_start_time() const { return get_origin().start_time; }
     BindingKey take_name() const { return {request.header.nodeid, request.take_name()}; }
   };
 
@@ -61,13 +70,33 @@ class PoolHandler final : public RequestHandler {
   Reply look_up_name(const Call& call);
   Reply look_up_node(const Call& call, const BindingKey& key);
   Reply reply_to_failed_lookup(const Call& call, const BindingKey& key, const Error& error);
-  Result<bool> is_name_cacheable(const Call& call, const Attributes& child);
+  Result<Attributes> find_child(const Call& call, const BindingKey& key,
+                                std::optional<Attributes>& parent);
   bool is_lost_rename(const Call& call, const BindingKey& key, const Attributes& child);
   // These count one lookup.
   uint64_t bind_node(const Call& call, const BindingKey& key, const Attributes& attributes);
   std::shared_ptr<FileNode> add_lookup(const Call& call, uint64_t node_id,
                                        const Attributes& attributes);
   Result<void> check_planted_file(const Call& call, const char* protection_name);
+
+  // path_prefetch.cc
+  void load_call_results(const Call& call);
+  bool may_read_path(const Call& call);
+  Result<void> prefetch_call(const Call& call, std::optional<std::string_view> name);
+  bool is_overtaken(const Attributes& attributes);
+  Result<std::optional<CallResults::Lookup>> take_prefetched_lookup(const Call& call,
+                                                                    const BindingKey& key);
+  Result<Attributes> load_attributes(const Call& call, bool is_file);
+
+  // name_caching.cc
+  // Sets `epoch` if the timeout is that of a lease.
+  Result<std::chrono::nanoseconds> choose_name_timeout(const Call& call, const Attributes& child,
+                                                       std::optional<Attributes> parent,
+                                                       std::optional<uint32_t>& epoch);
+  void enable_leases_if_used(const Call& call, uint64_t node_id, const Attributes& child);
+  bool is_path_leased(uint64_t node_id);
+  bool may_rely_on_lease(const Call& call);
+  Reply route_with_lease_check(Call& call);
 
   // name_requests.cc
   Reply reply_with_entry(const Call& call, const BindingKey& key, const Attributes& attributes);
@@ -84,6 +113,7 @@ class PoolHandler final : public RequestHandler {
   Result<void> repair_path(const Call& call);
   Reply set_attributes(const Call& call);
   Result<Attributes> truncate_handle(const Call& call, Handle& handle, AttributeUpdate update);
+  Reply check_access(const Call& call);
   Reply read_symlink(const Call& call);
 
   // control_requests.cc
@@ -93,7 +123,7 @@ class PoolHandler final : public RequestHandler {
   // file_requests.cc
   Reply open_file(const Call& call);
   Reply create_file(const Call& call);
-  fuse_open_out add_file_handle(File file, std::shared_ptr<FileNode> node, uint32_t flags);
+  Result<fuse_open_out> add_file_handle(File file, std::shared_ptr<FileNode> node, uint32_t flags);
   Reply read_file(const Call& call);
   Reply seek_file(const Call& call);
   Reply release_handle(const Call& call);
@@ -127,6 +157,9 @@ class PoolHandler final : public RequestHandler {
   NodeTable nodes_;
   DirectoryTree directories_{nodes_};
   ThreadTable threads_;
+  CallResultTable call_results_;
+  RecentNames recent_names_;
+  LeaseTable leases_;
   MountClient client_;
   FileCache file_cache_;
   MappedReads mapped_reads_;

@@ -46,11 +46,11 @@ fuse_attr_out encode_attributes(const Attributes& attributes) {
 }
 
 fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes,
-                            bool is_name_cacheable) {
+                            std::chrono::nanoseconds name_timeout) {
   const fuse_attr_out encoded = encode_attributes(attributes);
   fuse_entry_out reply{};
   reply.nodeid = node_id;
-  reply.entry_valid = is_name_cacheable ? kUnlimitedTimeout : 0;
+  encode_time(name_timeout.count(), reply.entry_valid, reply.entry_valid_nsec);
   reply.attr_valid = encoded.attr_valid;
   reply.attr = encoded.attr;
   // The kernel takes 0 for a deleted inode, but the name has just led to this one.

@@ -87,6 +87,7 @@ class ObservedMountTest : public MountTest {
   std::optional<ObservedMount> observed_;
   Path local_;
   Path remote_;
+  std::string pool_location_;
 };
 
 }  // namespace poolfs::test

@@ -30,7 +30,8 @@ class KernelRaceTest : public ObservedMountTest {
   }
 
   // Before every request with `opcode`, the other host replaces "file" and frees the old inode.
-  void expect_success_despite_replacement(uint32_t opcode, const std::function<int()>& call) {
+  void expect_success_despite_replacement(uint32_t opcode, const std::function<int()>& call,
+                                          int expected_stale_count = 1) {
     const auto replace_file = [this] {
       mknod((remote_ / "new").c_str(), S_IFREG | 0644, 0);
       rename(remote_ / "new", remote_ / "file");
@@ -40,7 +41,7 @@ class KernelRaceTest : public ObservedMountTest {
     observed_->set_hook(opcode, "", replace_file);
     const int previous_count = observed_->get_stale_reply_count();
     EXPECT_EQ(run_in_process(call), 0);
-    EXPECT_EQ(observed_->get_stale_reply_count(), previous_count + 1);
+    EXPECT_EQ(observed_->get_stale_reply_count(), previous_count + expected_stale_count);
   }
 };
 
@@ -84,8 +85,13 @@ TEST_P(KernelRaceTest, CreateThatLosesToAnotherFileTypeBehavesAsIfItCameLater) {
 
 TEST_P(KernelRaceTest, InodeFreedAfterItsLookupIsHeldForTheRetry) {
   const Path file = local_ / "file";
-  expect_success_despite_replacement(FUSE_OPEN, [&] { return try_open(file, O_RDONLY); });
-  expect_success_despite_replacement(FUSE_GETATTR, [&] { return try_stat(file); });
+  // A remote host has the results of these two from the round trip of the lookup.
+  const int stale_count = GetParam().pool == "tcp" ? 0 : 1;
+  expect_success_despite_replacement(
+      FUSE_OPEN, [&] { return try_open(file, O_RDONLY); }, stale_count);
+  expect_success_despite_replacement(
+      FUSE_GETATTR, [&] { return try_stat(file); }, stale_count);
+  expect_success_despite_replacement(FUSE_OPEN, [&] { return try_open(file, O_RDWR); });
   expect_success_despite_replacement(
       FUSE_SETATTR, [&] { return get_call_errno(utimensat(AT_FDCWD, file.c_str(), nullptr, 0)); });
 }

@@ -155,17 +155,18 @@ TEST_P(RemoteMountTest, BlockedWriteHoldsUpNoOtherRequest) {
   EXPECT_TRUE(read_file(mount_point_ / "blocked") == content);
 }
 
-// The paths have the depth of a cache: MOUNT/cache/d0/NAME. Medians ignore the heartbeat's batches.
+// Medians ignore the heartbeat's batches.
 TEST_P(RemoteMountTest, RoundTripsOfPublishAndFetch) {
-  const fs::path cache = mount_point_ / "cache" / "d0";
-  fs::create_directories(cache);
   const std::string content = generate_content(1, 32 << 10);
   const TestHost other_host = join_mapped_host();
 
-  for (const std::string state : {"unpinned", "pinned"}) {
-    if (state == "pinned") run_poolfs_checked({"pin", cache});
-    const auto get_name = [&](const char* kind, int index) {
-      return fmt::format("{}-{}-{}", state, kind, index);
+  for (const std::string kind : {"plain", "tree"}) {
+    const fs::path relative_path = fs::path(kind) / "a/b/c/d";
+    const fs::path cache = mount_point_ / relative_path;
+    fs::create_directories(cache);
+    if (kind == "tree") run_poolfs_checked({"cache", "create", mount_point_ / kind});
+    const auto get_name = [&](const char* prefix, int index) {
+      return fmt::format("{}-{}", prefix, index);
     };
     const uint64_t publish_count = count_median_round_trips([&](int index) {
       const fs::path temporary_path = cache / get_name("temporary", index);
@@ -181,20 +182,24 @@ TEST_P(RemoteMountTest, RoundTripsOfPublishAndFetch) {
       EXPECT_EQ(futimens(file.get(), nullptr), 0);
     };
     const uint64_t first_fetch_count = count_median_round_trips([&](int index) {
-      REQUIRE(other_host.write_file("cache/d0/" + get_name("foreign", index), content));
+      REQUIRE(other_host.write_file(kind + "/new", content));
+      REQUIRE(
+          other_host.rename(kind + "/new", (relative_path / get_name("foreign", index)).native()));
       fetch_object(index);
     });
     const uint64_t repeated_fetch_count = count_median_round_trips(fetch_object);
-    const uint64_t miss_count = count_median_round_trips(
-        [&](int index) { EXPECT_FALSE(fs::exists(cache / get_name("missing", index))); });
-    fmt::print("round trips, {}: publish {}, first fetch {}, repeated fetch {}, miss {}\n", state,
-               publish_count, first_fetch_count, repeated_fetch_count, miss_count);
-    // Each path that the kernel resolves costs a lookup for each unpinned directory.
-    const uint64_t path_cost = state == "pinned" ? 0 : 2;
-    EXPECT_LE(publish_count, 7 + 3 * path_cost);
-    EXPECT_LE(first_fetch_count, 8 + path_cost);
-    EXPECT_LE(repeated_fetch_count, 5 + path_cost);
-    EXPECT_EQ(miss_count, 1 + path_cost);
+    const auto count_exists = [&](const char* prefix, bool is_expected) {
+      return count_median_round_trips(
+          [&](int index) { EXPECT_EQ(fs::exists(cache / get_name(prefix, index)), is_expected); });
+    };
+    fmt::print("round trips, {}: publish {}, first fetch {}, repeated fetch {}\n", kind,
+               publish_count, first_fetch_count, repeated_fetch_count);
+    const uint64_t read_count = kind == "tree" ? 0 : 1;
+    EXPECT_LE(publish_count, 5);
+    EXPECT_LE(first_fetch_count, 3 + read_count);
+    EXPECT_LE(repeated_fetch_count, 2 + read_count);
+    EXPECT_EQ(count_exists("missing", false), 1);
+    EXPECT_EQ(count_exists("foreign", true), 1);
   }
 }
 

@@ -17,13 +17,16 @@ class ManualEnvironment final : public Environment {
   void advance_time(std::chrono::nanoseconds duration) { elapsed_ += duration.count(); }
   // Makes every other host look like a process on another machine.
   void hide_liveness() { is_liveness_hidden_ = true; }
+  void skip_sleeps() { should_skip_sleeps_ = true; }
 
   Timestamp get_wall_time() override { return start_time_ + elapsed_; }
   std::chrono::nanoseconds get_monotonic_time() override {
     return std::chrono::hours(1) + std::chrono::nanoseconds(elapsed_);
   }
   uint64_t generate_random() override { return system_.generate_random(); }
-  void sleep_for(std::chrono::nanoseconds duration) override { system_.sleep_for(duration); }
+  void sleep_for(std::chrono::nanoseconds duration) override {
+    if (!should_skip_sleeps_) system_.sleep_for(duration);
+  }
   Result<std::unique_ptr<LivenessLock>> acquire_liveness_lock(uint64_t incarnation) override {
     return system_.acquire_liveness_lock(incarnation);
   }
@@ -40,6 +43,7 @@ class ManualEnvironment final : public Environment {
   const Timestamp start_time_ = system_.get_wall_time() + 3600 * kNanosecondsPerSecond;
   std::atomic<int64_t> elapsed_ = 0;
   std::atomic<bool> is_liveness_hidden_ = false;
+  std::atomic<bool> should_skip_sleeps_ = false;
 };
 
 }  // namespace poolfs::test

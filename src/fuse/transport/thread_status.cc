@@ -1,5 +1,6 @@
 #include "fuse/transport/thread_status.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/uio.h>
 
@@ -110,32 +111,39 @@ std::vector<MemoryMapping> find_memory_mappings(uint32_t thread_id, std::string_
   return mappings;
 }
 
+SystemCallFile::SystemCallFile(uint32_t thread_id)
+    : thread_id_(thread_id),
+      file_(open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC)) {}
+
+std::optional<SystemCall> SystemCallFile::read_call(const std::function<bool()>& should_retry) const {
+  std::array<char, 256> text{};
+  do {
+    text[std::max<ssize_t>(pread(file_.get(), text.data(), text.size() - 1, 0), 0)] = '\0';
+  } while (std::string_view(text.data()).starts_with("running") && should_retry());
+  char* position = text.data();
+  SystemCall call{.number = static_cast<int>(strtol(position, &position, 10))};
+  for (uint64_t& argument : call.arguments) argument = strtoull(position, &position, 16);
+  // An io_uring worker shows the registers of its creator, but no stack pointer.
+  const uint64_t stack_pointer = strtoull(position, &position, 16);
+  if (stack_pointer == 0) return std::nullopt;
+  call.may_be_32_bit = stack_pointer <= UINT32_MAX;
+  return call;
+}
+
 std::optional<SystemCall> read_system_call(uint32_t thread_id,
                                            std::optional<std::chrono::nanoseconds> max_run_time) {
   using namespace std::chrono_literals;
-  // A request can arrive before its thread has gone to sleep.
-  std::string text;
   std::optional<std::chrono::nanoseconds> first_run_time;
-  for (auto delay = 50us; delay < 5s; delay *= 2) {
-    text.clear();
-    std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread_id)), text);
-    if (text != "running") break;
+  auto delay = 50us;
+  return SystemCallFile(thread_id).read_call([&] {
     if (max_run_time) {
       const std::chrono::nanoseconds run_time = read_run_time(thread_id);
       if (!first_run_time) first_run_time = run_time;
-      if (run_time - *first_run_time >= *max_run_time) break;
+      if (run_time - *first_run_time >= *max_run_time) return false;
     }
-    std::this_thread::sleep_for(delay);
-  }
-  std::istringstream fields(text);
-  SystemCall call;
-  fields >> call.number >> std::hex;
-  for (uint64_t& argument : call.arguments) fields >> argument;
-  // An io_uring worker shows the registers of its creator, but no stack pointer.
-  uint64_t stack_pointer = 0;
-  if (!(fields >> stack_pointer) || stack_pointer == 0) return std::nullopt;
-  call.may_be_32_bit = stack_pointer <= UINT32_MAX;
-  return call;
+    std::this_thread::sleep_for(std::exchange(delay, 2 * delay));
+    return delay < 5s;
+  });
 }
 
 }  // namespace poolfs::fuse

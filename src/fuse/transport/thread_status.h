@@ -5,10 +5,13 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
+
+#include "common/file_descriptor.h"
 
 namespace poolfs::fuse {
 
@@ -40,6 +43,23 @@ struct SystemCall {
   int number = 0;
   std::array<uint64_t, 6> arguments{};
   bool may_be_32_bit = false;  // `number` then means another call.
+
+  bool operator==(const SystemCall&) const = default;
+};
+
+// Keeps /proc/TID/syscall open.
+class SystemCallFile {
+ public:
+  explicit SystemCallFile(uint32_t thread_id);
+
+  uint32_t get_thread_id() const { return thread_id_; }
+  // Like read_system_call(). A request can arrive before its thread has gone to sleep, and then
+  // `should_retry` may wait and decides.
+  std::optional<SystemCall> read_call(const std::function<bool()>& should_retry) const;
+
+ private:
+  uint32_t thread_id_;
+  FileDescriptor file_;
 };
 
 // Returns the system call in which the thread waits for its reply. Returns nothing if the daemon

@@ -1,0 +1,99 @@
+// A result that a remote host has prefetched for one system call answers no other, and never undoes
+// a later change in the kernel.
+#include <sys/mount.h>
+
+#include "fixtures.h"
+
+namespace poolfs::test {
+namespace {
+
+class PathPrefetchTest : public ObservedMountTest {
+ protected:
+  void create_tree(bool should_allow_other = false) {
+    start_hosts({}, should_allow_other);
+    create_directories(remote_ / "a/b");
+    write_file(remote_ / "a/b/file", "1");
+    // The kernel runs concurrent lookups of one name only if it has an entry for it.
+    ASSERT_EQ(run_in_process([&] { return try_stat(local_ / "a/b"); }), 0);
+  }
+
+  // Runs `action` in another process, after the prefetch of a call and before its LOOKUP of "b".
+  void run_during_next_call(const std::function<void()>& action) {
+    observed_->set_hook(FUSE_LOOKUP, "b", [this, action] {
+      observed_->set_hook(0, "", nullptr);
+      action();
+    });
+  }
+
+  // The same call with the same buffers, from one thread.
+  void expect_repeated_calls_see_changes() {
+    const Path path = local_ / "a/b/file";
+    const Path remote_path = remote_ / "a/b/file";
+    EXPECT_EQ(run_in_process([&] {
+                for (off_t size = 1; size < 20; ++size) {
+                  publish_file(remote_path, std::string(size, 'x'));
+                  if (get_status(path).st_size != size) return 1;
+                  if (size % 3 == 0 && (!remove(remote_path) || try_stat(path) != ENOENT)) return 2;
+                }
+                for (const int flags : {O_RDONLY, O_PATH, O_RDONLY | O_DIRECTORY, O_WRONLY}) {
+                  for (const bool is_present : {true, false, true, false}) {
+                    is_present ? publish_file(remote_path, "x") : void(remove(remote_path));
+                    if ((try_open(path, flags) != ENOENT) != is_present) return 3;
+                  }
+                }
+                return 0;
+              }),
+              0);
+  }
+};
+
+TEST_P(PathPrefetchTest, RepeatedCallsSeeEachChange) {
+  create_tree();
+  expect_repeated_calls_see_changes();
+}
+
+TEST_P(PathPrefetchTest, RepeatedCallsSeeEachChangeWithKernelPermissions) {
+  create_tree(true);
+  expect_repeated_calls_see_changes();
+}
+
+// The first call leaves the mount at "b", so nothing uses the prefetched "file".
+TEST_P(PathPrefetchTest, UnusedResultDoesNotAnswerTheNextCall) {
+  create_tree();
+  EXPECT_EQ(run_in_process([&] {
+              check_call(unshare(CLONE_NEWNS), "unshare");
+              check_call(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "mount");
+              const FileDescriptor directory = open_file(local_ / "a/b", O_PATH);
+              check_call(mount("tmpfs", (local_ / "a/b").c_str(), "tmpfs", 0, nullptr), "mount");
+              if (try_stat(local_ / "a/b/file") != ENOENT) return 0;
+              remove(remote_ / "a/b/file");
+              struct stat status {};
+              return get_call_errno(fstatat(directory.get(), "file", &status, 0));
+            }),
+            ENOENT);
+}
+
+TEST_P(PathPrefetchTest, OldSizeDoesNotUndoALocalWrite) {
+  create_tree();
+  const Path path = local_ / "a/b/file";
+  run_during_next_call([&] { EXPECT_EQ(run_shell("printf 234 >>\"$1\"", {path}).exit_status, 0); });
+  EXPECT_EQ(run_in_process([&] {
+              struct statx status {};
+              check_call(statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &status),
+                         "statx");
+              return static_cast<int>(status.stx_size);
+            }),
+            4);
+}
+
+TEST_P(PathPrefetchTest, OldMissDoesNotRemoveALocalDirectory) {
+  create_tree();
+  const Path path = local_ / "a/b/new";
+  run_during_next_call([&] { EXPECT_EQ(run_shell("mkdir \"$1\"", {path}).exit_status, 0); });
+  EXPECT_EQ(run_in_process([&] { return try_stat(path); }), 0);
+}
+
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(PathPrefetchTest, get_remote_transports());
+
+}  // namespace
+}  // namespace poolfs::test
