@@ -70,6 +70,7 @@ TEST(Usage, WrongValuesAreNamed) {
        "'--seal' is empty"},
       {{"mkfs", "/dev/poolfs-absent-device"}, "no such DAX device"},
       {{"serve", path, "--token-file", ""}, "'--token-file' is empty"},
+      {{"mount", path, path, "--reconnect-timeout", "0"}, "at least 1s nor \"never\""},
       {{"status", directory.get_path()}, "is a directory, not a pool"},
       {{"cluster", "up", path}, "--hosts is required"},
       {{"cluster", "up", path, "--hosts", "0"}, "--hosts"},

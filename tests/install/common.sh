@@ -36,7 +36,7 @@ check_mount_helper() (
   mkdir -p "$mount_point"
   flock "$work_directory/lock" \
     "$1/sbin/mount.poolfs" "$work_directory/cluster/pool" "$mount_point" -n \
-    -o ro,nofail,_netdev,fuse_transport=dev,x-systemd.automount,http_listen=127.0.0.1:0,http_read_only
+    -o ro,nofail,reconnect_timeout=never,_netdev,fuse_transport=dev,x-systemd.automount,http_listen=127.0.0.1:0,http_read_only
   # shellcheck disable=SC2064 # The variable is local.
   trap "fusermount3 -uz ${mount_point@Q}" EXIT
   [[ $(<"$mount_point/greeting") == hello ]] || exit_with_error "the mount lacks the example's file"
