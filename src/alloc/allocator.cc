@@ -194,8 +194,16 @@ Result<void> Allocator::free_range(Heap heap, uint64_t first_unit, uint64_t coun
   for (uint64_t unit = first_unit; unit < end_unit;) {
     const uint32_t first_bit = unit % kUnitsPerBitmapWord;
     const auto bit_count = std::min<uint64_t>(end_unit - unit, kUnitsPerBitmapWord - first_bit);
-    freed_.push_back({heap, static_cast<uint32_t>(unit / kUnitsPerBitmapWord),
-                      static_cast<uint32_t>(make_mask(bit_count) << first_bit)});
+    const Reservation units{heap, static_cast<uint32_t>(unit / kUnitsPerBitmapWord),
+                            static_cast<uint32_t>(make_mask(bit_count) << first_bit)};
+    // Overlapping masks stay apart, so that add_units() reports them.
+    if (!freed_.empty() && freed_.back().heap == heap &&
+        freed_.back().bitmap_index == units.bitmap_index &&
+        (freed_.back().mask & units.mask) == 0) {
+      freed_.back().mask |= units.mask;
+    } else {
+      freed_.push_back(units);
+    }
     unit += bit_count;
   }
   return {};

@@ -20,6 +20,25 @@ Result<Node> load_child(Context& context, const Inode& inode, const Extent& entr
   return child;
 }
 
+// Returns the root if the tree is no higher than `node_height`.
+Result<Node> load_last_node(Context& context, const Inode& inode, uint32_t node_height) {
+  Node node = inode.root;
+  for (uint32_t height = inode.record.tree_height; height > node_height; --height) {
+    node = TRY(load_child(context, inode, node.back(), height));
+  }
+  return node;
+}
+
+// Saves a remote host a round trip for each later load_child() but one.
+Result<void> fetch_children(Context& context, const Inode& inode, Node entries) {
+  if (entries.size() < 2 || !context.volume.is_remote()) return {};
+  std::pmr::vector<Transaction::GuardedRecord> records(context.txn.get_arena());
+  for (const Extent& entry : entries) {
+    records.push_back({get_inode_slot(context.layout, inode), RecordReference(entry.target)});
+  }
+  return context.txn.fetch_records(records);
+}
+
 // Returns the entries of an index node whose children may overlap `range`. There is at least one.
 Node select_children(Node node, BlockRange range) {
   const auto first =
@@ -42,7 +61,9 @@ Result<void> collect_extents(Context& context, const Inode& inode, Node node, ui
     }
     return {};
   }
-  for (const Extent& entry : select_children(node, range)) {
+  const Node children = select_children(node, range);
+  if (max_count == SIZE_MAX) TRY(fetch_children(context, inode, children));
+  for (const Extent& entry : children) {
     if (extents.size() == max_count) break;
     const Node child = TRY(load_child(context, inode, entry, height));
     TRY(collect_extents(context, inode, child, height - 1, range, max_count, extents));
@@ -163,11 +184,17 @@ Result<std::optional<Extent>> find_next_extent(Context& context, const Inode& in
 }
 
 Result<Node> load_last_leaf(Context& context, const Inode& inode) {
-  Node node = inode.root;
-  for (uint32_t height = inode.record.tree_height; height > 0; --height) {
-    node = TRY(load_child(context, inode, node.back(), height));
+  return load_last_node(context, inode, 0);
+}
+
+Result<ExtentVector> find_last_extents(Context& context, const Inode& inode, uint64_t first_block) {
+  constexpr size_t kMaxLeafCount = 32;
+  const Node node = TRY(load_last_node(context, inode, 1));
+  if (inode.record.tree_height > 0) {
+    first_block = std::max<uint64_t>(
+        first_block, node.last(std::min(node.size(), kMaxLeafCount)).front().first_block);
   }
-  return node;
+  return find_extents(context, inode, {first_block, kMaxExtentBlocks});
 }
 
 Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, Node new_extents,

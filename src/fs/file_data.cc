@@ -244,25 +244,29 @@ Result<uint64_t> punch_hole(Context& context, Inode& inode, uint64_t offset, uin
 
 Result<void> trim_excess_blocks(Context& context, Inode& inode) {
   const uint64_t kept_block_count = divide_up(inode.record.size, kBlockSize);
-  auto leaf = TRY(load_last_leaf(context, inode));
+  const ExtentVector extents = TRY(find_last_extents(context, inode, kept_block_count));
   std::optional<uint64_t> first_block;
   uint64_t budget = kMaxTrimmedBitmapWords;
-  for (auto extent = leaf.rbegin(); extent != leaf.rend() && budget > 2; ++extent) {
-    if (extent->get_end_block() <= kept_block_count) break;
-    uint64_t count =
+  std::optional<uint64_t> previous_bitmap_index;
+  for (auto extent = extents.rbegin(); extent != extents.rend() && budget > 2; ++extent) {
+    const uint64_t excess_count =
         extent->get_end_block() - std::max<uint64_t>(extent->first_block, kept_block_count);
-    if (find_data_unit(context.layout, *extent)) {
+    uint64_t count = excess_count;
+    if (const auto unit = find_data_unit(context.layout, *extent)) {
       count = std::min(count, (budget - 1) * kUnitsPerBitmapWord);
-      budget -= divide_up(count, kUnitsPerBitmapWord) + 1;
+      const uint64_t end_unit = *unit + extent->block_count;
+      const uint64_t first_index = (end_unit - count) / kUnitsPerBitmapWord;
+      const uint64_t last_index = (end_unit - 1) / kUnitsPerBitmapWord;
+      budget -= last_index - first_index + (last_index == previous_bitmap_index ? 0 : 1);
+      previous_bitmap_index = first_index;
     }
     first_block = extent->get_end_block() - count;
+    if (count < excess_count) break;
   }
-  if (first_block) {
-    TRY(replace_extents(context, inode, {*first_block, kMaxExtentBlocks}, {}));
-    leaf = TRY(load_last_leaf(context, inode));
-  }
-  inode.record.set_flag(kHasExcessBlocks,
-                        !leaf.empty() && leaf.back().get_end_block() > kept_block_count);
+  if (first_block) TRY(replace_extents(context, inode, {*first_block, kMaxExtentBlocks}, {}));
+  inode.record.set_flag(
+      kHasExcessBlocks,
+      first_block > kept_block_count && TRY(find_next_extent(context, inode, kept_block_count)));
   return {};
 }
 

@@ -21,7 +21,6 @@ constexpr uint64_t kMaxFreedDivisor = 256;
 enum class Outcome {
   kSkipped,  // The slot holds nothing to reclaim.
   kDeferred,
-  kContended,
   kUnfinished,
   kFinished,
 };
@@ -50,13 +49,11 @@ Result<std::vector<SlotWord>> select_unchanged_slots(Volume& volume,
 Result<Outcome> reclaim_inode(Context& context, Inode& inode, const Word& scanned_word,
                               std::span<const InodeNumber> protected_inodes) {
   if (!inode.record.needs_reclamation()) return Outcome::kSkipped;
-  if (TRY(context.txn.load_original(get_inode_slot(context.layout, inode))) != scanned_word) {
-    const bool is_partly_freed =
-        inode.record.has_flag(kDeleting) || inode.record.has_flag(kHasExcessBlocks);
-    return is_partly_freed ? Outcome::kContended : Outcome::kDeferred;
-  }
+  // R9: the hazard scan covers only the scanned word. Blocks that nobody can read need no scan.
+  const bool is_scanned =
+      TRY(context.txn.load_original(get_inode_slot(context.layout, inode))) == scanned_word;
   if (inode.record.has_flag(kDeleting) ||
-      (inode.record.is_orphan() &&
+      (is_scanned && inode.record.is_orphan() &&
        !std::ranges::binary_search(protected_inodes, inode.record.number))) {
     return TRY(free_orphan(context, inode)) ? Outcome::kFinished : Outcome::kUnfinished;
   }
@@ -72,12 +69,13 @@ Result<void> prefetch_group(Transaction& txn, std::span<const SlotWord> group) {
     prefetch_reclaim_bit(txn, slot.slot);
     txn.prefetch_record(RecordReference(slot.word.value));
   }
-  std::pmr::vector<PoolOffset> used_slots(txn.get_arena());
+  std::pmr::vector<Transaction::GuardedRecord> records(txn.get_arena());
   for (const SlotWord& slot : group) {
     const PoolOffset address = txn.get_layout().get_slot(slot.slot);
-    if (TRY(txn.load(address)) != 0) used_slots.push_back(address);
+    if (const uint64_t value = TRY(txn.load(address)))
+      records.push_back({address, RecordReference(value)});
   }
-  return txn.fetch_records(used_slots);
+  return txn.fetch_records(records);
 }
 
 // Deals with a prefix of `group` in one transaction, and returns an outcome for each of its slots.
@@ -157,7 +155,6 @@ Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_t
     }
     for (const Outcome outcome : *outcomes) {
       if (outcome == Outcome::kDeferred) progress.deferred_slots.push_back(slots.front().slot);
-      if (outcome == Outcome::kContended) progress.contended_slots.push_back(slots.front().slot);
       if (outcome == Outcome::kUnfinished) progress.unfinished_slots.push_back(slots.front().slot);
       if (outcome == Outcome::kFinished) ++progress.finished_count;
       slots = slots.subspan(1);
@@ -206,7 +203,6 @@ Result<void> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_tok
                     queue.take_due(volume.get_environment().get_monotonic_time(), grace_period),
                     progress));
   for (const SlotIndex slot : progress.deferred_slots) queue.push(slot);
-  for (const SlotIndex slot : progress.contended_slots) queue.push(slot);
   return report_progress(volume, progress);
 }
 

@@ -12,8 +12,7 @@ inline constexpr size_t kSlotsPerHazardScan = 2048;
 
 struct ReclaimProgress {
   uint64_t finished_count = 0;
-  std::vector<SlotIndex> deferred_slots;   // Open, or changed since the hazard scan.
-  std::vector<SlotIndex> contended_slots;  // Another reclaimer has freed a part.
+  std::vector<SlotIndex> deferred_slots;  // Open, or changed since the hazard scan.
   std::vector<SlotIndex> unfinished_slots;
   // Damage to one inode must not keep the others allocated.
   std::optional<Error> first_error;

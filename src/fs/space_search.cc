@@ -74,7 +74,6 @@ class SpaceSearch {
       if (!first_error_) first_error_ = progress.first_error;
       const size_t remaining_count = slots.size() - count;
       slots.resize(remaining_count);
-      std::ranges::copy(progress.contended_slots, std::back_inserter(slots));
       std::ranges::copy(progress.unfinished_slots, std::back_inserter(slots));
       const bool has_progress = progress.finished_count > 0 || slots.size() > remaining_count;
       if (has_progress && retry_operation()) return true;

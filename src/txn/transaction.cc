@@ -261,19 +261,21 @@ Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, P
   return copy;
 }
 
-Result<void> Transaction::fetch_records(std::span<const PoolOffset> guards) {
-  if (hints_ == nullptr) return {};
-  RecordBatch records;
-  size_t missing_count = 0;
-  for (const PoolOffset guard : guards) {
-    const Word word = TRY(load_original(guard));
-    TRY(records.add_record(get_layout(), word.value));
-    if (!find_copy_hint(guard, word, TRY(RecordReference(word.value).locate(get_layout())))) {
-      ++missing_count;
+Result<void> Transaction::fetch_records(std::span<const GuardedRecord> records) {
+  if (hints_ == nullptr || records.size() < 2) return {};
+  RecordBatch batch;
+  std::pmr::vector<PoolOffset> guards(get_arena());
+  for (const auto& [guard, reference] : records) {
+    const PoolOffset offset = TRY(reference.locate(get_layout()));
+    if (std::ranges::count(staged_writes_, offset, &StagedWrite::offset) > 0 ||
+        find_copy_hint(guard, TRY(load_original(guard)), offset)) {
+      continue;
     }
+    TRY(batch.add_record(get_layout(), reference.get_value()));
+    guards.push_back(guard);
   }
-  if (missing_count < 2) return {};
-  const std::vector<PoolOperation> reads = records.make_reads();
+  if (guards.size() < 2) return {};
+  const std::vector<PoolOperation> reads = batch.make_reads();
   TRY(execute_loads(reads));
   for (size_t index = 0; index < guards.size(); ++index) {
     const auto copy = RecordBatch::get_record(reads[index]);

@@ -124,9 +124,12 @@ class Transaction {
   Result<std::span<const std::byte>> copy_record(PoolOffset guard, RecordReference reference) {
     return copy_guarded(guard, TRY(reference.locate(get_layout())), reference.get_size());
   }
-  // Lets a remote host copy the records of all `guards` in one round trip, for later calls of
-  // copy_record().
-  Result<void> fetch_records(std::span<const PoolOffset> guards);
+  struct GuardedRecord {
+    PoolOffset guard{};
+    RecordReference reference;
+  };
+  // Lets a remote host copy `records` in one round trip, for later calls of copy_record().
+  Result<void> fetch_records(std::span<const GuardedRecord> records);
 
   // False if copying the record of `slot` would take a remote host a round trip.
   bool has_record_hint(PoolOffset slot) { return hints_ == nullptr || find_record_hint(slot); }
