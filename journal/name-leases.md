@@ -1,0 +1,30 @@
+# Directories that the kernel caches, and that can still be removed
+
+## Problem
+
+Even without a round trip, each directory of a path is a request. Only a pin removed it, and a pin was for ever, because no host
+can tell another's kernel to forget a name. A cache has 256 or more subdirectories, which tools create and `prune` removes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Cache for ever, and give ESTALE for a removed directory | A call without a request (`O_PATH`, `realpath`) would find the directory for ever |
+| Each host polls a word and invalidates | Before Linux 6.2 an invalidation also detaches mounts and breaks `getcwd` |
+| The remover waits for each host's acknowledgement | A paused host blocks it (P3). With a timeout, that is no better than a fixed wait |
+| Leases of 1 s; the remover stops new ones and waits 1.5 s (chosen) | Needs no poll and no notification. The wait depends on no other host |
+
+[Leases were rejected before](fuse-interface.md#no-leases), because a pause extends one. The counterexample stands, so the clock only
+serves the calls that send no request. Every other call validates the lease's epoch in its own transaction, at the cost of one
+comparison. The daemon counts a lease's lifetime in ticks, which stop during a pause.
+
+## Which directories
+
+| Rule | Verdict |
+|---|---|
+| Every directory of a tree | A tool with a temporary directory for each entry would wait, and suspend the leases of the whole pool |
+| Short names | Fits ccache, Bazel and Go, but only by coincidence |
+| After 16 lookups and half a second on one mount (chosen) | The flag is in the inode, so one host's use serves all |
+
+The suspension is global and lasts 10 s, so that `rm -rf` of 256 directories waits once and not for six minutes. Pins have the same leases,
+which makes `unpin` one transaction: it turns the pin into that flag.

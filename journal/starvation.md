@@ -1,0 +1,45 @@
+# Operations that never ended
+
+## Problem
+
+A remote host needs a file to stay unchanged for at least a round trip. Beside an appender it retried for ever, and held a directory's
+kernel lock meanwhile. A mapped host's 1 MiB copy lost in the same way to appends of a few microseconds.
+
+## Reads
+
+| Option | Verdict |
+|---|---|
+| Compare the extents afterwards | Unsound: a freed block returns to the same offset at once, since it goes to the writer's reservation |
+| A count of overwrites in the inode | The record has no free bytes |
+| An overwrite lists the access time word | A pending access time is void once that word changes, so it would be lost |
+| An overwrite lists the inode's home guard (chosen) | Only insertions into that bucket change it otherwise |
+
+A read uses the guard only after a conflict, so the usual read compares what it did before. The first version covered only data blocks,
+and the test still announced: the extent nodes of a fragmented log were validated by the slot. Nodes off the rightmost path are now
+covered too. Even that was not the cause. The announcement came from `close`, which stored the access time and now gives up first.
+
+## Everything else
+
+| Option | Verdict |
+|---|---|
+| The fast host runs the slow host's operation | Not built. Each operation would need a form in the pool, with its caller's identity and up to 1 MiB of data, and a read would need space for its result |
+| A reserving mark in the contended word | The slow host cannot win that CAS either |
+| An announcement in a separate word, for which competitors wait (chosen) | One mechanism in `run_transaction` for every operation. A commit loads one more cache line |
+
+This is helping by standing aside, so the bound holds only while an attempt is shorter than the timeout. That is four times what the operation has
+taken so far, and at most 0.27 s, which is also the most that a paused announcer can cost. `StarvationTest` allows 24 retries, beside a change every 100 µs.
+
+## Writes after a large truncation
+
+Six remote hosts write 256 KiB at a time to a full pool, while a seventh frees a truncated file of about 55 MiB. Round trips of the slowest write
+(`TruncationTest`; one run before, and five and four after):
+
+| Extents of the file | Before | Every reclaimer takes its turn | And trims up to 32 leaves at once |
+|---|---|---|---|
+| 4 KiB | 688 | 188 to 302 | 68 to 75 |
+| 64 KiB | 76 | 60 to 97 | 55 to 64 |
+| 1 MiB | 37 | 48 to 59 | 41 to 54 |
+
+I had suspected the race for bitmap words. The cause was that a reclaimer gave up when the slot had changed since its hazard scan, although
+trimming needs no scan. Giving up was no conflict, so it never announced, and the previous winner won again. Each step also freed only one leaf.
+Taking turns makes the unfragmented case a little slower.
