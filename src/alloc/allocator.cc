@@ -12,6 +12,8 @@ namespace {
 constexpr PerHeap<uint32_t> kMaxBatchSizes = {{256, 1024, 128, 8}};
 // All reservations together normally hold at most this fraction of a heap.
 constexpr uint64_t kReservedFraction = 32;
+// In addition, a worker that is extending a large file holds at most this fraction.
+constexpr uint64_t kExpectedFraction = 256;
 constexpr PerHeap<Counter> kNoSpaceCounters = {
     {Counter::kNoRecordSpace, Counter::kNoDataSpace, Counter::kNoWordSpace, Counter::kNoWordSpace}};
 
@@ -148,6 +150,11 @@ Result<void> Allocator::require(Heap heap, uint32_t count, Priority priority) {
   shortage_heap_ = heap;
   shortage_count_ = required_count - held_counts_[heap];
   return make_error(kShortage);
+}
+
+void Allocator::expect_units(Heap heap, uint64_t count) {
+  if (is_nearly_full_[heap]) return;
+  expected_counts_[heap] = std::min(count, layout_.get_unit_count(heap) / kExpectedFraction);
 }
 
 Result<bool> Allocator::try_require(Heap heap, uint32_t count) {

@@ -45,6 +45,7 @@ class Allocator {
     is_exhausted_ = {};
     if (txn_.has_abandoned_commit()) TRY(reload_reservation());
     if (!keeps_surplus_) TRY(return_surplus());
+    expected_counts_ = {};
     while (true) {
       auto result = run_with_reservation(body);
       if (result || result.error().code != kShortage) return result;
@@ -61,6 +62,9 @@ class Allocator {
 
   // Makes sure that take_range() can supply `count` units. Fails with ENOSPC if the heap cannot.
   Result<void> require(Heap heap, uint32_t count, Priority priority);
+  // Lets a refill of this run() take up to `count` further units, for the following ones. The first
+  // run() that does not call this makes them surplus.
+  void expect_units(Heap heap, uint64_t count);
   // Like require() with Priority::kNormal, but returns false in place of ENOSPC.
   Result<bool> try_require(Heap heap, uint32_t count);
   // Allocates between 1 and `max_count` consecutive units, after require().
@@ -131,6 +135,7 @@ class Allocator {
   const Layout& layout_;
   const WorkerIndex worker_;
   PerHeap<uint32_t> batch_sizes_;
+  PerHeap<uint32_t> expected_counts_;
 
   // The reservation words as they are in the pool, and their values within the current attempt.
   std::array<Word, kReservationSlotCount> words_{};

@@ -66,8 +66,9 @@ Result<void> Allocator::take_from_bitmap(Heap heap, uint32_t required_count, uin
     TRY(txn_.execute_loads({&load, 1}));
     for (size_t index = 0; index < words.size(); ++index) {
       const uint32_t target_count =
-          required_count +
-          (used_slot_count_ < kMaxUsedSlotsAfterBatch ? batch_sizes_[heap] - 1 : 0);
+          required_count + (used_slot_count_ < kMaxUsedSlotsAfterBatch
+                                ? batch_sizes_[heap] - 1 + expected_counts_[heap]
+                                : 0);
       if (held_counts_[heap] >= target_count) return index - std::min<size_t>(index, 1);
       const PoolOffset address = layout_.get_bitmap_word(heap, first_index + index);
       const Word word = TRY(txn_.resolve(address, words[index]));
@@ -133,7 +134,8 @@ Result<void> Allocator::fill_emergency_reserve() {
 
 bool Allocator::has_surplus() const {
   return used_slot_count_ > kMaxUsedSlots || std::ranges::any_of(kHeaps, [this](Heap heap) {
-           return held_counts_[heap] > kEmergencyUnitCounts[heap] + 3 * batch_sizes_[heap];
+           return held_counts_[heap] >
+                  kEmergencyUnitCounts[heap] + 3 * batch_sizes_[heap] + expected_counts_[heap];
          });
 }
 

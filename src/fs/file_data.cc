@@ -6,6 +6,8 @@ namespace poolfs {
 namespace {
 
 constexpr uint64_t kMaxTrimmedBitmapWords = 128;
+// A file of this size that is being extended will probably grow by as much again.
+constexpr uint64_t kMinPreallocationSize = uint64_t{256} << 10;
 
 // Fills `output`, which is zeroed, with the file's bytes from the start of `block`.
 Result<void> read_block_prefix(Context& context, const Inode& inode, uint64_t block,
@@ -201,6 +203,11 @@ Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
   if (offset > kMaxFileSize - data.size()) return make_error(EFBIG);
   const uint64_t new_size = std::max<uint64_t>(inode.record.size, offset + data.size());
   if (new_size > inode.record.size) TRY(prepare_growth(context, inode, new_size, offset));
+  // A refill of the reservation takes two round trips.
+  if (offset == inode.record.size && offset >= kMinPreallocationSize &&
+      context.worker.channel.is_remote()) {
+    context.get_allocator().expect_units(Heap::kData, offset / kBlockSize);
+  }
   TRY(write_blocks(context, inode, new_size, offset, data));
   inode.record.size = new_size;
   return {};

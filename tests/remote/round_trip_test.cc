@@ -141,6 +141,21 @@ TEST_F(RoundTripTest, Write) {
   }
 }
 
+// With this many hosts, an ordinary refill takes only two blocks more than the write needs.
+TEST_F(RoundTripTest, WritesThatExtendALargeFile) {
+  host_ = {};
+  other_host_ = {};
+  server_.reset();
+  std::filesystem::remove(directory_.get_path() / "pool");
+  create_pool({.size = uint64_t{512} << 20, .max_hosts = 256});
+  host_ = join_host(server_->get_url());
+  File file = REQUIRE(host_.open("large", O_WRONLY | O_CREAT));
+  const std::string content = generate_content(1, 100'000);
+  expect_round_trips(
+      "append of 100,000 bytes", 1, [](auto&) {},
+      [&](auto&) { REQUIRE(append_string(file, content)); }, 0.25);
+}
+
 TEST_F(RoundTripTest, ImmutabilityAddsNoneToRename) {
   const auto count_renames = [&](const std::string& directory) {
     uint64_t count = 0;
