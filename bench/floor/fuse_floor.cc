@@ -104,7 +104,9 @@ class FloorHandler final : public RequestHandler {
 
   fuse_entry_out make_entry(uint64_t node_id) {
     const Attributes attributes = get_attributes(node_id);
-    return encode_entry(node_id, attributes, is_pinned_ && S_ISDIR(attributes.mode) ? kUnlimitedNameTimeout : std::chrono::nanoseconds(0));
+    return encode_entry(node_id, attributes,
+                        is_pinned_ && S_ISDIR(attributes.mode) ? kUnlimitedNameTimeout
+                                                               : std::chrono::nanoseconds(0));
   }
 
   const bool is_pinned_;

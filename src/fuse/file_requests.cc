@@ -15,8 +15,8 @@ constexpr uint32_t kOpenFlagMask = O_ACCMODE | O_TRUNC | O_NOATIME | FileSystem:
 // A larger file's space may be needed elsewhere before the next heartbeat.
 constexpr uint64_t kMaxDeferredReleaseSize = uint64_t{1} << 20;
 
-// An O_RDWR open that has preceded the rename may still be in progress. It raises the count and then
-// loads `is_immutable`, so at least one of the two sees the other.
+// An O_RDWR open that has preceded the rename may still be in progress. It raises the count and
+// then loads `is_immutable`, so at least one of the two sees the other.
 bool enable_immutable_pages(FileNode& node, const File& file) {
   if (!file.get_initial_attributes().is_immutable) return false;
   node.is_immutable = true;
@@ -92,7 +92,7 @@ Reply PoolHandler::create_file(const Call& call) {
 }
 
 Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> node,
-                                           uint32_t flags) {
+                                                   uint32_t flags) {
   fuse_open_out reply{};
   reply.open_flags = choose_open_flags(file.get_initial_attributes().is_sealed);
   auto handle = std::make_shared<Handle>(std::move(file));
@@ -166,7 +166,8 @@ Reply PoolHandler::release_handle(const Call& call) {
     if (handle->node->has_mapping) call.request.prepare_wait();
     file_cache_.remove_handle(*handle->node, handle->is_read_write);
   }
-  const uint64_t size = handle->node ? handle->node->copy_size().get_upper_bound() : handle->file.get_initial_attributes().size;
+  const uint64_t size = handle->node ? handle->node->copy_size().get_upper_bound()
+                                     : handle->file.get_initial_attributes().size;
   if (size <= kMaxDeferredReleaseSize) handle->file.defer_release();
   if (handle->has_directory_lock) {
     directory_locks_.remove_handle(call.request.header.nodeid, call.request.prepare_wait);

@@ -35,7 +35,8 @@ Reply PoolHandler::get_attributes(const Call& call) {
     if (file->handle_count > 0 && file->has_pages() && !is_own_request(call)) {
       TRY(file_cache_.synchronize_file(*file, attributes, call.request.prepare_wait));
     }
-    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.get_start_time());
+    file_cache_.report_attributes(*file, attributes, call.request.header.pid,
+                                  call.get_start_time());
   }
   return call.request.write_reply(encode_attributes(attributes));
 }

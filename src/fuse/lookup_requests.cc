@@ -167,7 +167,8 @@ std::shared_ptr<FileNode> PoolHandler::add_lookup(const Call& call, uint64_t nod
                                                   const Attributes& attributes) {
   std::shared_ptr<FileNode> file = nodes_.add_lookup(node_id, attributes);
   if (file)
-    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.get_start_time());
+    file_cache_.report_attributes(*file, attributes, call.request.header.pid,
+                                  call.get_start_time());
   return file;
 }
 

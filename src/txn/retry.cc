@@ -42,8 +42,8 @@ Result<void> Transaction::back_off() {
   Environment& environment = channel_.get_attachment().environment;
   if (++conflict_count_ == 1) first_conflict_time_ = environment.get_monotonic_time();
   if (conflict_count_ >= policy.conflicts_before_announcement) {
-    const auto result = announce_conflicts(
-        kTimeoutPerElapsedTime * (environment.get_monotonic_time() - first_conflict_time_));
+    auto result = announce_conflicts(kTimeoutPerElapsedTime *
+                                     (environment.get_monotonic_time() - first_conflict_time_));
     if (announcement_.is_published() || (!result && !is_retryable(result.error()))) return result;
   }
   if (conflict_count_ % policy.attempts_per_sleep != 0) return {};

@@ -131,7 +131,8 @@ TEST_F(StarvationTest, AnnouncementOfADeadHostDelaysOneCommit) {
     return words.size() - std::ranges::count(words, 0, &Word::value);
   };
   const uint32_t line = file_->get_initial_attributes().serial_number - kFirstOverlaySerialNumber;
-  const PoolOffset change_time = get_word_address(layout.get_unit(Heap::kLine, line), kChangeTimeWord);
+  const PoolOffset change_time =
+      get_word_address(layout.get_unit(Heap::kLine, line), kChangeTimeWord);
   REQUIRE(Announcement(channel).publish_words({&change_time, 1}, std::chrono::hours(1)));
 
   REQUIRE(fast_host_.write_file("other", "content"));

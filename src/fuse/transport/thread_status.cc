@@ -115,7 +115,8 @@ SystemCallFile::SystemCallFile(uint32_t thread_id)
     : thread_id_(thread_id),
       file_(open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC)) {}
 
-std::optional<SystemCall> SystemCallFile::read_call(const std::function<bool()>& should_retry) const {
+std::optional<SystemCall> SystemCallFile::read_call(
+    const std::function<bool()>& should_retry) const {
   std::array<char, 256> text{};
   do {
     text[std::max<ssize_t>(pread(file_.get(), text.data(), text.size() - 1, 0), 0)] = '\0';
