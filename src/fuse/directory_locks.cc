@@ -28,15 +28,10 @@ Result<void> DirectoryLocks::add_handle(uint64_t node_id, InodeNumber inode, con
   ++directory->handle_count;
   table_lock.unlock();
 
-  std::unique_lock lock(directory->mutex, std::try_to_lock);
-  if (!lock) {
-    prepare_wait();
-    lock.lock();
-  }
-  if (directory->file) return {};
-  Result<void> result =
-      start_locking(*directory, inode, {.stop_token = caller.stop_token}, prepare_wait);
-  lock.unlock();
+  Result<void> result = lock_mutex(directory->mutex, prepare_wait).and_then([&](auto) {
+    if (directory->file) return Result<void>();
+    return start_locking(*directory, inode, {.stop_token = caller.stop_token}, prepare_wait);
+  });
   if (!result) remove_handle(node_id, prepare_wait);
   return result;
 }
@@ -45,7 +40,12 @@ Result<void> DirectoryLocks::start_locking(Directory& directory, InodeNumber ino
                                            const Caller& caller, const PrepareWait& prepare_wait) {
   directory.file = TRY(file_system_.open(caller, inode, O_PATH));
   const FileLock pool_lock = directory.make_lock(LockType::kExclusive);
-  if (LockQueue::try_lock_in_order(*directory.file, pool_lock, caller.stop_token).value_or(false)) {
+  const auto is_held = LockQueue::try_lock_in_order(*directory.file, pool_lock, caller.stop_token);
+  if (!is_held && is_held.error().is_outage) {
+    directory.file.reset();
+    return tl::make_unexpected(is_held.error());
+  }
+  if (is_held.value_or(false)) {
     directory.record_pool_lock(true);
     return {};
   }
@@ -68,28 +68,30 @@ void DirectoryLocks::remove_handle(uint64_t node_id, const PrepareWait& prepare_
   const std::shared_ptr<Directory> directory = position->second;
   table_lock.unlock();
 
-  std::unique_lock lock(directory->mutex, std::try_to_lock);
-  if (!lock) {
-    prepare_wait();
-    lock.lock();
+  // After an abort, the polling thread releases the directory.
+  if (const auto lock = lock_mutex(directory->mutex, prepare_wait)) {
+    release_if_unused(*directory, prepare_wait);
   }
+}
+
+void DirectoryLocks::release_if_unused(Directory& directory, const PrepareWait& prepare_wait) {
   // The entry stays until its locks are gone, so that a new handle does not conflict with them.
   const auto is_unused = [&] {
     const std::scoped_lock count_lock(mutex_);
-    return directory->handle_count == 0;
+    return directory.handle_count == 0;
   };
   if (!is_unused()) return;
-  if (std::exchange(directory->has_descriptor, false)) {
-    std::ignore = client_.close_directory(directory->get_key(), prepare_wait());
+  if (std::exchange(directory.has_descriptor, false)) {
+    std::ignore = client_.close_directory(directory.get_key(), prepare_wait());
   }
-  if (directory->queue) directory->queue->leave_queue({});
-  directory->queue.reset();
-  directory->file.reset();
-  directory->has_pool_lock = false;
-  table_lock.lock();
-  if (const auto current = directories_.find(node_id); directory->handle_count == 0 &&
-                                                       current != directories_.end() &&
-                                                       current->second == directory) {
+  if (directory.queue) directory.queue->leave_queue({});
+  directory.queue.reset();
+  directory.file.reset();
+  directory.has_pool_lock = false;
+  const std::scoped_lock table_lock(mutex_);
+  if (const auto current = directories_.find(directory.node_id);
+      directory.handle_count == 0 && current != directories_.end() &&
+      current->second.get() == &directory) {
     directories_.erase(current);
   }
 }
@@ -145,6 +147,7 @@ void DirectoryLocks::run_polling(const std::stop_token& stop_token) {
     is_waiting = false;
     for (const auto& [node_id, directory] : directories) {
       const std::scoped_lock lock(directory->mutex);
+      release_if_unused(*directory, [&] { return stop_token; });
       if (!directory->file || Clock::now() < directory->next_change_time) continue;
       // A failure changes nothing, and the next poll tries again.
       std::ignore =

@@ -33,7 +33,7 @@ class DirectoryLocks {
   struct Directory {
     const uint64_t node_id;
     uint32_t handle_count = 0;  // Guarded by DirectoryLocks::mutex_.
-    std::mutex mutex{};         // Guards the rest.
+    std::timed_mutex mutex{};   // Guards the rest.
     std::optional<File> file{};
     std::optional<LockQueue> queue{};  // While this host waits for the lock in the pool.
     bool has_pool_lock = false;
@@ -49,6 +49,8 @@ class DirectoryLocks {
 
   Result<void> start_locking(Directory& directory, InodeNumber inode, const Caller& caller,
                              const PrepareWait& prepare_wait);
+  // Requires `directory.mutex`.
+  void release_if_unused(Directory& directory, const PrepareWait& prepare_wait);
   Result<void> take_barrier(Directory& directory, const Caller& caller);
   Result<void> yield_lock(Directory& directory, const Caller& caller);
   Result<void> take_lock(Directory& directory, const Caller& caller);

@@ -27,7 +27,7 @@ struct Handle {
   uint64_t age_in_ticks = 0;  // Only the update thread uses it.
 
   std::atomic<bool> has_set_lock = false;
-  std::mutex closing_mutex{};
+  std::timed_mutex closing_mutex{};
   // Counts down from a FLUSH. If no RELEASE has come at 0, that was not the last close().
   std::atomic<int> closing_tick_count = 0;
 };

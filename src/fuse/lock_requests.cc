@@ -56,6 +56,10 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
   // The next holder must find the stores through a mapping, and this one the previous holder's.
   if (lock.type != LockType::kExclusive)
     TRY(file_cache_.save_all_stores(call.request.prepare_wait));
+  // A request that an outage ends may have set the lock, which close() must then release.
+  if (is_remote_ && !lock.is_flock && lock.type != LockType::kUnlock) {
+    lock_owners_.add_owner(call.node.inode, lock.owner, arguments.fh);
+  }
   if (!should_wait || lock.type == LockType::kUnlock) {
     TRY(handle.file.set_lock(call.caller, lock, false));
     lock_waiters_.wake_waiters(call.node.inode);
@@ -113,7 +117,7 @@ Reply PoolHandler::flush_file(const Call& call) {
     TRY(handle.file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
                              false));
   }
-  const std::scoped_lock lock(handle.closing_mutex);
+  const auto lock = TRY(lock_unless_aborted(handle.closing_mutex));
   const Result<void> result = handle.file.set_closing(caller, true);
   handle.closing_tick_count = kClosingTickCount;
   lock_waiters_.wake_waiters(call.node.inode);

@@ -83,10 +83,7 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
   std::unique_lock lock(file.append_mutex, std::defer_lock);
   if (has_append_flag || offset >= file.copy_size().get_lower_bound()) {
     // The holder may be waiting for a request of the MountClient, which needs a thread.
-    if (!lock.try_lock()) {
-      call.request.prepare_wait();
-      lock = TRY(lock_unless_aborted(file.append_mutex));
-    }
+    lock = TRY(lock_mutex(file.append_mutex, call.request.prepare_wait));
   }
   bool is_moved = false;
   Result<size_t> size = write_or_append(call, handle, arguments, is_moved);

@@ -230,6 +230,29 @@ TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackIsSaved) {
   EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'a');
 }
 
+TEST_P(TimedOutMountTest, CloseOfADuplicateReleasesALockThatTimedOut) {
+  const FileDescriptor file = open_file(mount_point_ / "file", O_RDWR | O_CREAT);
+  const TestHost other_host = join_mapped_host();
+  File other_file = REQUIRE(other_host.open("file", O_RDWR));
+  // These make the batch that stores the lock record larger than any other.
+  for (uint64_t byte = 2; byte < 100; byte += 2) {
+    REQUIRE(other_file.set_lock(
+        {}, {.type = LockType::kShared, .first_byte = byte, .last_byte = byte}, false));
+  }
+  const auto is_locked = [&] {
+    return REQUIRE(other_file.find_conflicting_lock({}, {.type = LockType::kExclusive}))
+        .has_value();
+  };
+  proxy_->arm_fault({.kind = FaultKind::kLoseReply, .min_size = 2000, .on_injection = [this] {
+                       proxy_->set_link_state(LinkState::kResetting);
+                     }});
+  EXPECT_EQ(set_record_lock(file, F_SETLK, F_WRLCK, 0, 1), EIO);
+  EXPECT_TRUE(is_locked());
+  close(dup(file.get()));
+  proxy_->set_link_state(LinkState::kConnected);
+  EXPECT_TRUE(wait_until([&] { return !is_locked(); }));
+}
+
 INSTANTIATE_TEST_SUITE_P(, TimedOutMountTest, testing::Values("auto"),
                          [](const auto& instance) { return instance.param; });
 

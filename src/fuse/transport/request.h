@@ -7,7 +7,7 @@
 #include <stop_token>
 #include <string_view>
 
-#include "common/result.h"
+#include "common/abortable_wait.h"
 #include "fuse/transport/protocol.h"
 
 namespace poolfs::fuse {
@@ -17,6 +17,14 @@ using Reply = Result<size_t>;
 
 // Called before a wait for another request. Returns the token that ends the wait.
 using PrepareWait = std::function<std::stop_token()>;
+
+// Like lock_unless_aborted(), and calls `prepare_wait` unless `mutex` is free.
+inline Result<std::unique_lock<std::timed_mutex>> lock_mutex(std::timed_mutex& mutex,
+                                                             const PrepareWait& prepare_wait) {
+  if (std::unique_lock lock(mutex, std::try_to_lock); lock) return lock;
+  prepare_wait();
+  return lock_unless_aborted(mutex);
+}
 
 // Answers a deferred request, from any thread. The reply has no data.
 using SendReply = std::function<void(const Reply&)>;
