@@ -40,6 +40,7 @@ They give the cost of their functions in the profile of e0917c4, which includes 
 | A program is overwritten while it runs on another host | ac93fbe* | 0 | 20 | 0 | A test of the result of `open` and of a touch |
 | Another host's size 0 after a truncating open | af5b74b | 330 | 80 | 0 | Within the variation |
 | A direct read into a mapping loses its data | 774be69 | 710 | -200 | 20 | Within the variation |
+| `copy_file_range` undoes a mapped store | 2ba38a2, with 879dc65 | 80 | -10 | 30 | Within the variation |
 
 From bc2c8dd to e0917c4 the sums are 19,600, 11,700 and 4,700. The most expensive correction is the least important one: the times in
 a lookup.
@@ -64,8 +65,18 @@ Each row includes those above it.
 | Pinned pages, running programs | ac93fbe | 41.1 (38.5–43.7) | 124 | 19.7 (18.4–20.9) | 5.62 (5.28–5.73) |
 | Later races of the cached size | e0917c4 | 41.2 (38.6–43.9) | 124 | 18.2 (17.7–19.5) | 5.33 (5.20–5.73) |
 
-The one step that shows in both mapped columns is cad2f56, which also has half of the added instructions. Through a server it is 3862891,
-which adds a CAS on one word to every batch. An earlier run of three rounds up to 1284a6a had found 2%, and called it noise.
+The one step that shows in both mapped columns is cad2f56, which also has half of the added instructions. Through a server, no step
+exceeds the spread. An earlier run of three rounds up to 1284a6a had found 2%, and called it noise.
+
+The later corrections landed between other changes, so each is compared with its predecessor, in three rounds on another such machine.
+Only the last pair's TCP ranges are disjoint, and the later commit is the faster one.
+
+| Change | Commits | Mapped, io_uring: before | After | TCP, io_uring: before | After |
+|---|---|---|---|---|---|
+| Size 0 after a truncating open | e8e2510, af5b74b | 37.7–41.3 | 37.3–42.5 | 5.42–5.63 | 5.62–5.90 |
+| Restored live copies | af5b74b, 326d657 | 37.3–42.5 | 39.4–42.0 | 5.62–5.90 | 5.45–6.09 |
+| A direct read into a mapping | eff9e87, 774be69 | 36.5–41.5 | 36.6–43.2 | 5.90–6.18 | 5.74–6.30 |
+| `copy_file_range` and page faults | ab05078, 879dc65 | 39.7–43.9 | 39.6–42.8 | 5.560–5.826 | 5.828–5.948 |
 
 ## `--allow-other`
 
