@@ -12,6 +12,7 @@
 #include "fs/space_search.h"
 #include "host/hazards.h"
 #include "host/monitor.h"
+#include "host/retry_limiter.h"
 #include "image/image_reader.h"
 #include "poolfs/file_system.h"
 
@@ -196,7 +197,12 @@ class Volume {
       -> decltype(body(std::declval<Context&>())) {
     Worker& worker = lease.worker;
     std::optional<SlotIndex> slot_to_reclaim;
+    RetryLimiter::Permit retry_permit;
     const auto run_attempt = [&]() -> decltype(body(std::declval<Context&>())) {
+      if (worker.txn.get_conflict_count() >= RetryLimiter::kMinConflictCount && worker.allocator &&
+          !retry_permit) [[unlikely]] {
+        retry_permit = retry_limiter_.acquire_permit(get_environment(), caller.stop_token);
+      }
       Context context{*this,
                       lease.host,
                       worker,
@@ -242,6 +248,7 @@ class Volume {
   ImageInode base_root_;  // Every path starts here.
   PoolClock clock_{get_environment()};
   WorkerPool workers_;
+  RetryLimiter retry_limiter_;
   HazardTable hazards_;
   ContentCache content_cache_;
   ReadAhead::Budget read_ahead_budget_{options_.read_ahead_size / ReadAhead::kChunkSize};
