@@ -53,6 +53,15 @@ uint64_t SimulatedServer::find_last_position(uint64_t run_id) const {
   return run.tag == run_id ? run.value : 0;
 }
 
+void SimulatedServer::mark_overwritten(PoolOffset logical_offset) {
+  if (logical_offset < geometry_.region.offset) return;
+  const StripePiece piece = geometry_.locate_offset(logical_offset);
+  const PoolOffset address =
+      simulator_.get_servers()[piece.member_index].translate_offset(piece.version_word);
+  const Word version{.value = find_last_position(run_id_) + 1};
+  copy_bytes(get_bytes(version), simulator_.get_memory().subspan(to_integer(address)));
+}
+
 void SimulatedServer::pause_for(std::chrono::nanoseconds duration) {
   simulator_.trace_event("server {} pauses", member_index_);
   resume_time_ = simulator_.get_scheduler().get_time() + duration;

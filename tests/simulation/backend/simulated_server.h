@@ -30,6 +30,9 @@ class SimulatedServer {
   uint64_t find_last_position(uint64_t run_id) const;
   uint64_t advance_position() { return ++get_run_word(run_id_).value; }
 
+  // Raises a stripe's version like a writer that has seen the current state of this member 0.
+  void mark_overwritten(PoolOffset logical_offset);
+
   // New batches and connections wait for `duration`.
   void pause_for(std::chrono::nanoseconds duration);
   void wait_until_available(Process& process) const;

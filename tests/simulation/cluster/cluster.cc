@@ -54,8 +54,12 @@ Cluster::Cluster(ClusterOptions options)
       controller);
   if (!result) throw std::runtime_error("format_pool: " + describe_error(result.error()));
 
-  monitor_.emplace(simulator_.get_memory(), options.should_poison,
-                   [this](const HostRecord& record) { handle_host_record(record); });
+  monitor_.emplace(
+      simulator_.get_memory(), options.should_poison,
+      [this](const HostRecord& record) { handle_host_record(record); },
+      [servers = simulator_.get_servers()](PoolOffset unit) {
+        if (!servers.empty()) servers.front().mark_overwritten(unit);
+      });
   simulator_.set_cas_observer([this](PoolOffset offset, Word old_word, Word new_word) {
     report_error(monitor_->observe_cas(offset, old_word, new_word));
   });

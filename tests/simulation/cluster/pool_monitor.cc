@@ -38,11 +38,12 @@ std::optional<uint64_t> find_unit(const Layout& layout, Heap heap, PoolOffset of
 }  // namespace
 
 PoolMonitor::PoolMonitor(std::span<std::byte> memory, bool should_poison,
-                         HostObserver host_observer)
+                         HostObserver host_observer, PoisonObserver poison_observer)
     : memory_(memory),
       layout_(read_layout(memory)),
       should_poison_(should_poison),
-      host_observer_(std::move(host_observer)) {}
+      host_observer_(std::move(host_observer)),
+      poison_observer_(std::move(poison_observer)) {}
 
 Result<void> PoolMonitor::observe_cas(PoolOffset offset, Word old_word, Word new_word) {
   if (!word_hashes_.insert(combine_hashes({to_integer(offset), new_word.value, new_word.tag}))
@@ -196,6 +197,7 @@ void PoolMonitor::poison_units(Heap heap, uint64_t bitmap_index, uint64_t mask) 
     const uint64_t unit = bitmap_index * kUnitsPerBitmapWord + std::countr_zero(mask);
     std::ranges::fill(memory_.subspan(to_integer(layout_.get_unit(heap, unit)), kUnitSizes[heap]),
                       kPoison);
+    poison_observer_(layout_.get_unit(heap, unit));
   }
 }
 
