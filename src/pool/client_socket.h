@@ -36,11 +36,14 @@ class ClientSocket {
   void release_frame() { assembler_.discard_frame(); }
 
   int get_descriptor() const { return socket_.get(); }
+  bool is_loopback() const { return is_loopback_; }
 
  private:
-  explicit ClientSocket(FileDescriptor socket) : socket_(std::move(socket)) {}
+  ClientSocket(FileDescriptor socket, bool is_loopback)
+      : socket_(std::move(socket)), is_loopback_(is_loopback) {}
 
   FileDescriptor socket_;
+  bool is_loopback_;
   FrameAssembler assembler_;
 };
 

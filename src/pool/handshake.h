@@ -19,12 +19,16 @@ using TokenKey = std::array<uint8_t, 32>;
 using Nonce = std::array<uint8_t, 32>;
 using Proof = std::array<uint8_t, 32>;
 
+inline constexpr uint64_t kAnyCpu = UINT64_MAX;
+
 // Names one TCP connection.
 struct ConnectionIdentity {
   uint64_t incarnation = 0;
   uint64_t connection_id = 0;  // Random, and new in every attempt to connect.
   // A connection of the same incarnation, which the server closes before it answers, or 0.
   uint64_t replaced_id = 0;
+  // On loopback, the CPU to which all threads that use this connection are bound.
+  uint64_t client_cpu = kAnyCpu;
 };
 
 // `magic` and `version` stay first in every protocol version.
@@ -53,7 +57,7 @@ struct Welcome {
 // The body of a refusal.
 enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritten };
 
-static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 112 && sizeof(Welcome) == 64);
+static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 120 && sizeof(Welcome) == 64);
 
 TokenKey derive_token_key(std::string_view token);
 // Hashes the token, without surrounding white space. An empty path gives the well-known key.

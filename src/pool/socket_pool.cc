@@ -15,6 +15,16 @@ tl::unexpected<Error> make_epoch_error() {
   return make_error(ECONNRESET, "the server has restarted, or has revoked this host");
 }
 
+// Returns the only CPU on which the calling thread could run at its first request, or kAnyCpu.
+uint64_t get_bound_cpu() {
+  thread_local const uint64_t bound_cpu = []() -> uint64_t {
+    cpu_set_t cpus{};
+    sched_getaffinity(0, sizeof(cpus), &cpus);
+    return CPU_COUNT(&cpus) == 1 ? sched_getcpu() : kAnyCpu;
+  }();
+  return bound_cpu;
+}
+
 }  // namespace
 
 Result<uint64_t> SocketPool::reconnect(uint64_t failed_epoch, uint64_t broken_socket_id,
@@ -26,7 +36,7 @@ Result<uint64_t> SocketPool::reconnect(uint64_t failed_epoch, uint64_t broken_so
   ConnectionIdentity identity{.incarnation = incarnation_, .replaced_id = broken_socket_id};
   RunSocket connection = TRY(connector_.wait_for_socket(identity, stop_token));
   const uint64_t epoch = connection.epoch;
-  release_socket(adopt_socket(std::move(connection), identity.connection_id));
+  release_socket(adopt_socket(std::move(connection), identity));
   return epoch;
 }
 
@@ -57,7 +67,8 @@ RequestOutcome SocketPool::finish_request(StartedRequest request,
     if (!is_stopped) release_socket(std::move(request.lease));
     return {std::move(result)};
   }
-  const uint64_t socket_id = request.lease.empty() ? 0 : request.lease.front().id;
+  const uint64_t socket_id =
+      request.lease.empty() ? 0 : request.lease.front().identity.connection_id;
   if (is_stopped) return {make_error(EINTR), socket_id};
   if (socket_id == 0) return {make_error(ECONNRESET, "{}", describe_error(result.error()))};
   connector_.record_failed_request(result.error());
@@ -83,31 +94,47 @@ Result<size_t> SocketPool::receive_result(Socket& socket, std::span<PoolOperatio
 
 Result<SocketPool::SocketLease> SocketPool::acquire_socket(uint64_t epoch,
                                                            const std::stop_token& stop_token) {
-  SocketLease lease;
-  {
-    const std::scoped_lock lock(mutex_);
-    if (epoch != epoch_) return make_epoch_error();
-    if (!idle_sockets_.empty()) {
-      // The scheduler moves a thread towards the CPU that wakes it. Sockets that alternate between
-      // CPUs therefore gather all their threads on a few (journal/transport-speed.md).
-      const auto local = std::ranges::find(idle_sockets_, sched_getcpu(), &Socket::last_cpu);
-      lease.splice(lease.end(), idle_sockets_,
-                   local != idle_sockets_.end() ? local : idle_sockets_.begin());
-      return lease;
-    }
-  }
-  const uint64_t id = generate_random_id();
-  lease = adopt_socket(TRY(connector_.open_socket({incarnation_, id}, stop_token)), id);
+  const uint64_t client_cpu = is_loopback_ ? get_bound_cpu() : kAnyCpu;
+  SocketLease lease = TRY(take_idle_socket(epoch, client_cpu));
+  if (!lease.empty()) return lease;
+  const ConnectionIdentity identity{
+      .incarnation = incarnation_, .connection_id = generate_random_id(), .client_cpu = client_cpu};
+  Result<RunSocket> connection = connector_.open_socket(identity, stop_token);
+  // A server that is out of descriptors still serves the established connections.
+  if (!connection) lease = TRY(take_idle_socket(epoch, std::nullopt));
+  if (!lease.empty()) return lease;
+  lease = adopt_socket(TRY(std::move(connection)), identity);
   if (lease.front().connection.epoch == epoch) return lease;
   release_socket(std::move(lease));
   return make_epoch_error();
 }
 
+Result<SocketPool::SocketLease> SocketPool::take_idle_socket(uint64_t epoch,
+                                                             std::optional<uint64_t> client_cpu) {
+  const auto is_suitable = [client_cpu](const Socket& socket) {
+    return !client_cpu || socket.identity.client_cpu == *client_cpu;
+  };
+  SocketLease lease;
+  const std::scoped_lock lock(mutex_);
+  if (epoch != epoch_) return make_epoch_error();
+  // The scheduler moves a thread towards the CPU that wakes it, so sockets that alternate between
+  // CPUs gather all their threads on a few (journal/transport-speed.md).
+  auto socket = std::ranges::find_if(idle_sockets_, [&, cpu = sched_getcpu()](const Socket& idle) {
+    return idle.last_cpu == cpu && is_suitable(idle);
+  });
+  if (socket == idle_sockets_.end()) socket = std::ranges::find_if(idle_sockets_, is_suitable);
+  if (socket == idle_sockets_.end()) return lease;
+  lease.splice(lease.end(), idle_sockets_, socket);
+  return lease;
+}
+
 // Two handshakes can return in the wrong order. `epoch_` is then obsolete until the next request
 // fails, since the server has closed every socket of that epoch.
-SocketPool::SocketLease SocketPool::adopt_socket(RunSocket connection, uint64_t id) {
+SocketPool::SocketLease SocketPool::adopt_socket(RunSocket connection,
+                                                 const ConnectionIdentity& identity) {
+  is_loopback_ = connection.socket.is_loopback();
   SocketLease lease;
-  lease.push_back({.connection = std::move(connection), .id = id});
+  lease.push_back({.connection = std::move(connection), .identity = identity});
   const uint64_t epoch = lease.front().connection.epoch;
   const std::scoped_lock lock(mutex_);
   if (std::exchange(epoch_, epoch) != epoch) idle_sockets_.clear();

@@ -29,7 +29,7 @@ class SocketPool {
  public:
   struct Socket {
     RunSocket connection;
-    uint64_t id = 0;
+    ConnectionIdentity identity;
     ByteBuffer request{};
     std::vector<iovec> buffers{};
     int last_cpu = 0;
@@ -59,7 +59,9 @@ class SocketPool {
 
  private:
   Result<SocketLease> acquire_socket(uint64_t epoch, const std::stop_token& stop_token);
-  SocketLease adopt_socket(RunSocket connection, uint64_t id);
+  // The lease is empty if no socket is idle that was opened for `client_cpu`, if that is given.
+  Result<SocketLease> take_idle_socket(uint64_t epoch, std::optional<uint64_t> client_cpu);
+  SocketLease adopt_socket(RunSocket connection, const ConnectionIdentity& identity);
   void release_socket(SocketLease lease);
   void close_idle_sockets();
   Result<size_t> receive_result(Socket& socket, std::span<PoolOperation> operations,
@@ -67,6 +69,7 @@ class SocketPool {
 
   ServerConnector& connector_;
   const uint64_t incarnation_;
+  std::atomic<bool> is_loopback_ = false;
 
   std::mutex mutex_;
   uint64_t epoch_ = 0;              // Of the latest handshake.
