@@ -200,6 +200,11 @@ Result<ExtentVector> find_last_extents(Context& context, const Inode& inode, uin
 Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, Node new_extents,
                              OldBlocks old_blocks) {
   uint8_t& height = inode.record.tree_height;
+  // Filling a hole frees no block, but the nodes above it. A removal at the end can make an earlier
+  // node the root, or the one that the next append replaces.
+  const bool is_append = range.first >= inode.record.size / kBlockSize && !new_extents.empty() &&
+                         new_extents.front().first_block == range.first;
+  if (height > 0 && !is_append) TRY(list_overwrite_guard(context, inode));
   ExtentVector entries(context.txn.get_arena());
   entries.reserve(inode.root.size() + new_extents.size() + 1);
   TRY(replace_in_node(context, inode, inode.root, height, range, new_extents, old_blocks, entries));

@@ -52,7 +52,8 @@ inline PoolOffset get_inode_slot(const Layout& layout, const Inode& inode) {
 }
 
 // An append changes only the inode's slot. Whatever else unmaps a block that lies wholly below the
-// size, or lowers the size, also lists this word. So a read of such blocks can ignore the slot.
+// size, frees an extent node or lowers the size, also lists this word. So a read of such blocks can
+// ignore the slot.
 inline PoolOffset get_overwrite_guard(const Layout& layout, const Inode& inode) {
   return layout.get_bucket(inode.entry.hash.home_bucket);
 }

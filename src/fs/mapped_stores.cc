@@ -58,12 +58,14 @@ Result<size_t> File::read_mapped_range(const Caller& caller, uint64_t offset,
   BlockRange unreserved_blocks;
   const auto read_and_check = [&](Context& context) -> Result<size_t> {
     const Inode inode = TRY(load_open_file(context, *state_));
-    const size_t size = TRY(read_open_file(context, *state_, inode, offset, buffer));
+    // The check comes first: after the read, an append could free an extent node unnoticed.
+    const uint64_t size =
+        std::min<uint64_t>(buffer.size(), inode.record.size - std::min(inode.record.size, offset));
     unreserved_blocks = get_block_range(offset, offset + size);
     if (size == 0 || TRY(is_range_reserved(context, *state_, inode, unreserved_blocks))) {
       unreserved_blocks = {};
     }
-    return size;
+    return read_open_file(context, *state_, inode, offset, buffer);
   };
   const size_t size = TRY(state_->volume.run(caller, Access::kRead, read_and_check));
   if (unreserved_blocks.first == unreserved_blocks.end) return size;

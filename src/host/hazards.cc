@@ -12,6 +12,7 @@ Result<HazardSlot*> HazardTable::acquire_slot() {
     return slot;
   }
   if (slots_.size() == capacity_) {
+    if (clearing_count_ > 0) return make_error(kConflict);
     return make_error(ENFILE, "this host has {} files open, which is the pool's limit", capacity_);
   }
   slots_.emplace_back();
@@ -39,6 +40,7 @@ Result<void> HazardTable::clear_slots(Channel& channel, std::vector<PoolOperatio
       free_slots_, [](const HazardSlot* slot) { return !slot->is_uncleared; });
   const std::vector slots(uncleared_range.begin(), uncleared_range.end());
   free_slots_.resize(free_slots_.size() - slots.size());
+  clearing_count_ += slots.size();
   lock.unlock();
   const HostIndex host = channel.get_attachment().host.value_or(HostIndex{});
   for (const HazardSlot* slot : slots) {
@@ -48,6 +50,8 @@ Result<void> HazardTable::clear_slots(Channel& channel, std::vector<PoolOperatio
   if (batch.empty()) return {};
   Result<void> result = channel.execute_private_writes(batch);
   for (HazardSlot* slot : slots) result ? release_slot(*slot) : release_uncleared_slot(*slot);
+  lock.lock();
+  clearing_count_ -= slots.size();
   return result;
 }
 

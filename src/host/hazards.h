@@ -20,7 +20,8 @@ class HazardTable {
  public:
   explicit HazardTable(uint32_t capacity) : capacity_(capacity) {}
 
-  // Fails with ENFILE when all slots are in use.
+  // Fails with ENFILE when all slots are in use, and with kConflict if clear_slots() has the
+  // others.
   Result<HazardSlot*> acquire_slot();
   // `slot` and its copy in the pool must have been cleared.
   void release_slot(HazardSlot& slot);
@@ -37,6 +38,7 @@ class HazardTable {
   std::mutex mutex_;
   std::deque<HazardSlot> slots_;
   std::vector<HazardSlot*> free_slots_;
+  size_t clearing_count_ = 0;
 };
 
 // Returns the occupied hazard slots of the hosts whose index `is_selected` accepts.
