@@ -98,6 +98,8 @@ std::map<std::string, Operation> list_single_operations(const ScenarioTree& tree
       {"CreateCacheTree", make_cache_tree_creation(tree)},
       {"CreateUnnamedFile", make_operation(kCreateUnnamedFile, first)},
       {"Lookup", make_operation(kLookup, first, "n1")},
+      {"OpenPath", make_path_operation(kOpenPath, {"n6", "n1"})},
+      {"ReadPath", make_path_operation(kReadPath, {"n6", "n1"})},
       {"List", make_operation(kList, first)},
       {"Write", make_transfer(kWrite, handle, 50, kLargePayload)},
       {"Append", make_transfer(kAppend, handle, 0, small)},
@@ -130,6 +132,18 @@ std::vector<CrashCase> list_cache_tree_cases() {
        })},
       {"RemoveCacheTree", prepare_cache_tree([](Scenario& scenario) {
          return make_operation(kRemoveDirectory, scenario.first_directory, "n2");
+       })},
+      {"EnableLeases", prepare_cache_tree([](Scenario& scenario) {
+         return make_operation(kEnableLeases, scenario.empty_directory);
+       })},
+      {"RemoveLeasedDirectory", prepare_cache_tree([](Scenario& scenario) {
+         scenario.execute_checked(scenario.victim,
+                                  make_operation(kEnableLeases, scenario.empty_directory));
+         return make_operation(kRemoveDirectory, scenario.first_directory, "n2");
+       })},
+      {"Unpin", prepare_cache_tree([](Scenario& scenario) {
+         scenario.execute_checked(scenario.victim, make_operation(kPin, scenario.second_directory));
+         return make_operation(kUnpin, scenario.second_directory);
        })},
       {"PublishFile", prepare_cache_tree([](Scenario& scenario) {
          return Operation{.kind = kPublishFile,

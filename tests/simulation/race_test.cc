@@ -5,9 +5,8 @@
 
 #include <set>
 
-#include "simulation/cluster/final_check.h"
 #include "simulation/model/base_image.h"
-#include "simulation/scenario.h"
+#include "simulation/race_fixture.h"
 #include "simulation/test_scale.h"
 #include "support/result_assertions.h"
 #include "txn/protocol.h"
@@ -17,28 +16,8 @@ namespace {
 
 using enum OperationKind;
 
-class RaceTest : public testing::TestWithParam<bool> {
+class RaceTest : public RaceFixture {
  protected:
-  // `interfere` runs as the survivor, which then reads the tree.
-  static void explore_race(const Scenario::Preparation& prepare,
-                           const std::function<void(Scenario&)>& interfere) {
-    uint64_t access_index = 0;
-    for (bool is_stopped = true; is_stopped; ++access_index) {
-      Scenario scenario(GetParam());
-      scenario.cluster.get_simulator().set_clock_frozen(false);
-      is_stopped =
-          scenario.run_victim(prepare, access_index, [&] { scenario.victim_host.process.pause(); });
-      scenario.run_as_survivor([&] {
-        interfere(scenario);
-        read_tree(scenario.survivor, kRootInode);
-      });
-      const Result<Statistics> result = scenario.finish_scenario();
-      ASSERT_TRUE(result) << "pause before access " << access_index << ": "
-                          << describe_error(result.error());
-    }
-    EXPECT_GT(access_index, 1U);
-  }
-
   // Runs the race on a directory without a lane, and on one with a lane.
   static void explore_directory_race(
       const std::function<Operation(Scenario&)>& make_victim_operation,
@@ -477,8 +456,7 @@ TEST_P(RaceTest, ReclamationAndPublication) {
   EXPECT_EQ(errors, (std::set{0, ESTALE})) << "each host must win at some access";
 }
 
-INSTANTIATE_TEST_SUITE_P(Simulation, RaceTest, testing::Bool(),
-                         [](const auto& info) { return info.param ? "Remote" : "Mapped"; });
+POOLFS_INSTANTIATE_RACE_TEST(RaceTest);
 
 }  // namespace
 }  // namespace poolfs::simulation

@@ -42,6 +42,14 @@ TEST_P(RandomSimulationTest, FixedSeedsPassAndReachEveryRarePath) {
   EXPECT_GT(total_.unknown_outcome_count, 0U);
 }
 
+TEST_P(RandomSimulationTest, PathSeedsPassAndCoverEveryEvent) {
+  constexpr uint64_t kSeedCount = kSeedsPerShard / 2;
+  for (uint64_t index = 0; index < kSeedCount; index += kSamplingPeriod) {
+    ASSERT_NO_FATAL_FAILURE(check_seed(kFirstPathSeed + GetParam() * kSeedCount + index));
+  }
+  for (const auto& [name, count] : total_.coverage) EXPECT_GT(count, 0U) << name;
+}
+
 INSTANTIATE_TEST_SUITE_P(Simulation, RandomSimulationTest,
                          testing::Range(uint64_t{0}, kShardCount));
 

@@ -108,6 +108,13 @@ Operation make_operation(OperationKind kind, InodeNumber inode, std::string name
       .kind = kind, .inode = inode, .name = std::move(name), .flags = O_RDWR, .mode = ACCESSPERMS};
 }
 
+Operation make_path_operation(OperationKind kind, std::vector<std::string> path) {
+  return {.kind = kind,
+          .inode = kRootInode,
+          .path = std::move(path),
+          .payload = {.length = Scenario::kFileSize}};
+}
+
 Operation make_create(InodeNumber parent, std::string name) {
   Operation operation = make_operation(kOpenAt, parent, std::move(name));
   operation.flags |= O_CREAT | O_EXCL;

@@ -55,6 +55,8 @@ class Scenario : public ScenarioTree {
 };
 
 Operation make_operation(OperationKind kind, InodeNumber inode, std::string name = "");
+// `path` starts at the root.
+Operation make_path_operation(OperationKind kind, std::vector<std::string> path);
 Operation make_create(InodeNumber parent, std::string name);
 Operation make_rename(InodeNumber source_parent, std::string source_name, InodeNumber target_parent,
                       std::string target_name, RenameMode mode = RenameMode::kReplace);

@@ -42,6 +42,7 @@ bool BatchRunner::run_batch(std::span<PoolOperation> batch, Cursor& cursor,
     if (batch[cursor.operation_index].is_dependent()) {
       resolved_access =
           resolve_dependency(batch, cursor.operation_index, simulator_.get_memory().size());
+      if (resolved_access->length != 0) ++simulator_.dependent_read_count_;
     }
     PoolOperation& operation = resolved_access ? *resolved_access : batch[cursor.operation_index];
     if (is_skipped(operation, cursor.failed_index.has_value())) continue;

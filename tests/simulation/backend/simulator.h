@@ -86,6 +86,8 @@ class Simulator {
   std::span<std::byte> get_memory() const { return memory_; }
   // Empty unless the pool is striped.
   std::span<SimulatedServer> get_servers() { return servers_; }
+  // Counts the dependent operations that were not skipped.
+  uint64_t get_dependent_read_count() const { return dependent_read_count_; }
   Scheduler& get_scheduler() { return scheduler_; }
   Random& get_random() { return random_; }
 
@@ -106,6 +108,7 @@ class Simulator {
   std::span<std::byte> memory_;
   SimulatorOptions options_;
   Random random_;
+  uint64_t dependent_read_count_ = 0;
   CasObserver cas_observer_;
   StoreObserver store_observer_;
   std::map<uint64_t, LivenessEvidence> liveness_evidence_;

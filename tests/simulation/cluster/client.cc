@@ -1,11 +1,16 @@
 #include "simulation/cluster/client.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
 
 namespace poolfs::simulation {
 namespace {
 
 using enum OperationKind;
+
+// Shows a byte that a read did not set.
+constexpr std::byte kFiller{0xee};
 
 std::string_view get_payload_text(Payload payload) {
   return {reinterpret_cast<const char*>(get_payload_bytes(payload).data()), payload.length};
@@ -42,11 +47,24 @@ const HistoryEntry& Client::execute(Operation operation) {
                           : !result && result.error().is_outage;
   for (HistoryEntry* step : steps) cluster_.record_return(host_, *step, outcome);
   cluster_.record_return(host_, entry, std::move(outcome));
+  check_lease(entry);
   return entry;
+}
+
+// Within the epoch of a lease, its name leads to the same directory, with the same mode and owner.
+void Client::check_lease(const HistoryEntry& entry) {
+  const std::optional<Attributes>& lease = entry.operation.lease;
+  const Outcome& outcome = entry.outcome;
+  if (!lease || !entry.has_returned() || outcome.error == ENOLINK || outcome.error == EINTR) return;
+  const Attributes& found = outcome.attributes;
+  if (found.inode == lease->inode && found.mode == lease->mode && found.uid == lease->uid) return;
+  cluster_.report_failure(fmt::format("R12: {} -> {}, but its lease is for {}", format_call(entry),
+                                      format_outcome(entry), format_attributes(*lease)));
 }
 
 Caller Client::make_caller(const Operation& operation) {
   Caller caller{.uid = operation.uid, .gid = operation.uid};
+  if (operation.lease) caller.lease_epoch = operation.lease->lease_epoch;
   if (!operation.interrupt_delay) return caller;
   std::stop_source source;
   caller.stop_token = source.get_token();
@@ -118,6 +136,14 @@ Result<void> Client::call_file_system(const Caller& caller, const HistoryEntry& 
       return {};
     case kCreateCacheTree:
       return file_system.create_cache_tree(caller, inode);
+    case kStatPath:
+    case kOpenPath:
+    case kReadPath:
+      return call_with_path(caller, entry, outcome);
+    case kEnableLeases:
+      return file_system.enable_name_leases(caller, inode);
+    case kUnpin:
+      return file_system.unpin_directory(caller, inode);
     case kPin:
       return file_system.pin_directory(caller, inode);
     case kRemoveDirectory:
@@ -128,13 +154,38 @@ Result<void> Client::call_file_system(const Caller& caller, const HistoryEntry& 
   }
 }
 
+// Where resolve_paths() only ends early or opens no file, this fails as read_file() does.
+Result<void> Client::call_with_path(const Caller& caller, const HistoryEntry& entry,
+                                    Outcome& outcome) {
+  const Operation& operation = entry.operation;
+  const std::string path = fmt::to_string(fmt::join(operation.path, "/"));
+  if (operation.kind == kReadPath) {
+    outcome.bytes.assign(operation.payload.length, kFiller);
+    const auto content = TRY(host_.file_system->read_file(caller, path, outcome.bytes, false));
+    outcome.bytes.resize(content.read_size);
+    outcome.attributes = content.attributes;
+    return {};
+  }
+  const PathPurpose purpose = operation.kind == kStatPath ? PathPurpose::kStat : PathPurpose::kRead;
+  ResolvedPaths resolved =
+      TRY(host_.file_system->resolve_paths(caller, {operation.inode, {&path, 1}, purpose}));
+  outcome.attributes = TRY(resolved.steps.back().attributes);
+  if (resolved.steps.size() < operation.path.size()) return make_error(ENOTDIR);
+  if (operation.kind == kStatPath) return {};
+  if (S_ISDIR(outcome.attributes.mode)) return make_error(EISDIR);
+  if (!resolved.file) return make_error(S_ISLNK(outcome.attributes.mode) ? ELOOP : EACCES);
+  keep_handle(entry.id, std::move(*resolved.file), outcome);
+  return {};
+}
+
 Result<void> Client::call_file(const Caller& caller, const Operation& operation, Outcome& outcome) {
   File& file = handles_.at(operation.handle);
   switch (operation.kind) {
     case kRead:
-      // The filler shows a byte that the library did not set.
-      outcome.bytes.assign(operation.payload.length, std::byte{0xee});
-      outcome.bytes.resize(TRY(file.read(caller, operation.offset, outcome.bytes)));
+      outcome.bytes.assign(operation.payload.length, kFiller);
+      outcome.bytes.resize(TRY(operation.is_page_fault
+                                   ? file.read_mapped_range(caller, operation.offset, outcome.bytes)
+                                   : file.read(caller, operation.offset, outcome.bytes)));
       return {};
     case kWrite:
       outcome.written_size =
@@ -159,6 +210,7 @@ Result<void> Client::call_file(const Caller& caller, const Operation& operation,
           caller, {.type = operation.lock_type, .is_flock = true, .owner = operation.handle},
           false);
     default:
+      if (operation.is_release_deferred) file.defer_release();
       handles_.erase(operation.handle);
       return {};
   }

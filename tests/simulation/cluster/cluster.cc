@@ -31,6 +31,7 @@ uint64_t compute_memory_size(const Superblock& superblock) {
 
 Statistics& Statistics::operator+=(const Statistics& other) {
   for (size_t index = 0; index < kCounterCount; ++index) counters[index] += other.counters[index];
+  for (const auto& [name, count] : other.coverage) coverage[name] += count;
   step_count += other.step_count;
   operation_count += other.operation_count;
   unknown_outcome_count += other.unknown_outcome_count;
@@ -198,6 +199,8 @@ void Cluster::report_error(const Result<void>& result) {
 Statistics Cluster::get_statistics() {
   statistics_.step_count = simulator_.get_scheduler().get_step_count();
   statistics_.operation_count = history_.size();
+  statistics_.coverage = count_covered_calls(history_);
+  statistics_.coverage["dependent_reads"] = simulator_.get_dependent_read_count();
   return statistics_;
 }
 

@@ -7,6 +7,7 @@
 #include "format/format_options.h"
 #include "poolfs/file_system.h"
 #include "simulation/backend/simulator.h"
+#include "simulation/cluster/coverage.h"
 #include "simulation/cluster/pool_monitor.h"
 #include "simulation/model/model_state.h"
 
@@ -25,6 +26,7 @@ struct ClusterOptions {
 
 struct Statistics {
   std::array<uint64_t, kCounterCount> counters{};
+  Coverage coverage;
   uint64_t step_count = 0;
   uint64_t operation_count = 0;
   uint64_t unknown_outcome_count = 0;

@@ -67,6 +67,18 @@ std::optional<KnownTree::Binding> KnownTree::choose_binding(InodeNumber inode) {
   return *random_.choose_element(matches);
 }
 
+std::vector<std::string> KnownTree::find_path(InodeNumber directory) const {
+  std::vector<std::string> path;
+  // Outdated bindings can form a cycle.
+  while (path.size() < bindings_.size()) {
+    const auto binding = std::ranges::find(bindings_, directory, &Binding::inode);
+    if (binding == bindings_.end()) break;
+    path.insert(path.begin(), binding->name);
+    directory = binding->parent;
+  }
+  return path;
+}
+
 void KnownTree::remember_inode(InodeNumber inode, uint32_t mode) {
   std::vector<InodeNumber>& inodes = S_ISDIR(mode) ? directories_ : files_;
   if (std::ranges::find(inodes, inode) == inodes.end()) inodes.push_back(inode);

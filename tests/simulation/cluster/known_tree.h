@@ -26,6 +26,8 @@ class KnownTree {
   InodeNumber choose_related_inode(const Operation& operation);
   // Returns a name of `inode` or a name in it, if one is known.
   std::optional<Binding> choose_binding(InodeNumber inode);
+  // Returns the names that lead from the root to `directory`, as far as they are known.
+  std::vector<std::string> find_path(InodeNumber directory) const;
 
  private:
   void remember_inode(InodeNumber inode, uint32_t mode);

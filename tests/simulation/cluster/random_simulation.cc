@@ -40,7 +40,8 @@ Result<Statistics> run_random_simulation(uint64_t seed,
     options.format.stripe_size = kBlockSize * random.choose_value({1, 1, 3});
   }
   Cluster cluster(std::move(options));
-  Workload workload(cluster, seed % 5 == 4);
+  const bool uses_paths = seed / kFirstPathSeed % 2 == 1;
+  Workload workload(cluster, seed % 5 >= (uses_paths ? 1 : 4), uses_paths);
 
   Host& first_host = cluster.add_host();
   first_host.process.spawn_fiber([&] {

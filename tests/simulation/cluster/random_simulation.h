@@ -4,6 +4,9 @@
 
 namespace poolfs::simulation {
 
+// Every second block of this many seeds adds whole paths and name leases.
+inline constexpr uint64_t kFirstPathSeed = 10'000;
+
 // Runs random operations and faults on a small cluster. `seed` determines the pool's geometry, the
 // backend, the operations, the faults and the schedule. The error describes the first violation.
 Result<Statistics> run_random_simulation(uint64_t seed,

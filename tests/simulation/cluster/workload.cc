@@ -40,8 +40,14 @@ const std::vector<std::vector<OperationKind>> kCacheTreeMixes = {
     {kPublishFile, kPublishFile, kCreateUnnamedFile, kPublishHandle},
 };
 
+// With paths, one of these is added too. All but the first need cache trees.
+const std::vector<std::vector<OperationKind>> kPathMixes = {
+    {kStatPath, kOpenPath, kReadPath, kReadPath, kClose},
+    {kEnableLeases, kLookup, kLookup, kLookup, kLookup, kUnpin, kRemoveDirectory, kStatPath},
+};
+
 bool opens_handle(OperationKind kind) {
-  return kind == kOpen || kind == kOpenAt || kind == kCreateUnnamedFile;
+  return kind == kOpen || kind == kOpenAt || kind == kCreateUnnamedFile || kind == kOpenPath;
 }
 
 bool needs_handle(OperationKind kind) {
@@ -51,7 +57,7 @@ bool needs_handle(OperationKind kind) {
 
 }  // namespace
 
-Workload::Workload(Cluster& cluster, bool uses_cache_trees)
+Workload::Workload(Cluster& cluster, bool uses_cache_trees, bool uses_paths)
     : cluster_(cluster),
       random_(cluster.get_random().generate()),
       name_count_(random_.choose_value<size_t>({2, 2, 3, 3, 4, 6, 16, kTestNameCount})),
@@ -60,8 +66,13 @@ Workload::Workload(Cluster& cluster, bool uses_cache_trees)
       uses_permissions_(random_.is_one_in(2)),
       uses_whole_blocks_(random_.is_one_in(4)),
       interrupt_period_(random_.choose_value({0, 0, 0, 4})),
-      uses_cache_trees_(uses_cache_trees) {
+      uses_cache_trees_(uses_cache_trees),
+      uses_paths_(uses_paths) {
   if (uses_cache_trees_) weighted_kinds_ = random_.choose_element(kCacheTreeMixes);
+  if (uses_paths_) {
+    std::ranges::copy(uses_cache_trees_ ? random_.choose_element(kPathMixes) : kPathMixes.front(),
+                      std::back_inserter(weighted_kinds_));
+  }
   if (random_.is_one_in(2)) {
     std::ranges::copy(random_.choose_element(kFocusedMixes), std::back_inserter(weighted_kinds_));
     name_count_ = random_.choose_value({2, 3, 4});
@@ -93,6 +104,12 @@ void Workload::populate_pool(Client& client, size_t file_count) {
       execute_operation(client,
                         {.kind = kCreateCacheTree, .inode = entry.outcome.attributes.inode});
     }
+    if (uses_cache_trees_ && uses_paths_ && entry.outcome.error == 0 &&
+        entry.operation.inode == kRootInode && random_.is_one_in(2) &&
+        execute_operation(client, {.kind = kPin, .inode = kRootInode}).outcome.error == 0) {
+      pinned_directories_.push_back(entry.outcome.attributes.inode);
+      execute_operation(client, {.kind = kPin, .inode = pinned_directories_.back()});
+    }
   }
   for (size_t index = 0; index < file_count; ++index) {
     const HistoryEntry& entry = execute_operation(client, {.kind = kOpenAt,
@@ -114,6 +131,7 @@ const HistoryEntry& Workload::run_random_operation(Client& client) {
   const size_t handle_count = client.get_handles().size();
   if (needs_handle(kind) && handle_count == 0) kind = kOpenAt;
   if (opens_handle(kind) && handle_count == kMaxHandlesPerClient) kind = kClose;
+  if (kind == kUnpin && pinned_directories_.empty()) kind = kEnableLeases;
   const bool uses_handle =
       needs_handle(kind) || (kind == kSetAttributes && handle_count != 0 && random_.is_one_in(2));
   Operation operation =
@@ -141,9 +159,16 @@ KnownTree::Binding Workload::choose_location(bool prefers_existing_name) {
 }
 
 Operation Workload::generate_operation(OperationKind kind) {
+  if (kind == kLookup && !leased_lookups_.empty() && random_.is_one_in(2)) {
+    return random_.choose_element(leased_lookups_);
+  }
   Operation operation{.kind = kind};
   if (uses_permissions_) operation.uid = random_.generate_below(kUserCount);
-  if (kind == kList || kind == kCreateUnnamedFile) {
+  if (kind == kStatPath || kind == kOpenPath || kind == kReadPath) {
+    generate_path(operation);
+  } else if (kind == kUnpin) {
+    operation.inode = random_.choose_element(pinned_directories_);
+  } else if (kind == kList || kind == kCreateUnnamedFile || kind == kEnableLeases) {
     operation.inode = choose_location(false).parent;
   } else if (kind == kGetAttributes || kind == kSetAttributes) {
     operation.inode = choose_subject(random_.is_one_in(2));
@@ -194,6 +219,19 @@ Operation Workload::generate_operation(OperationKind kind) {
   return operation;
 }
 
+void Workload::generate_path(Operation& operation) {
+  const KnownTree::Binding location = choose_location(true);
+  operation.inode = location.parent;
+  if (operation.kind == kReadPath || random_.is_one_in(2)) {
+    operation.path = tree_.find_path(std::exchange(operation.inode, kRootInode));
+  }
+  operation.path.push_back(location.name);
+  if (random_.is_one_in(8)) operation.path.push_back(choose_name());
+  if (operation.kind != kReadPath) return;
+  operation.payload.length =
+      random_.is_one_in(2) ? generate_offset() : max_file_offset_ + max_write_size_;
+}
+
 // An operation that the handle's type or access mode would refuse becomes another one.
 Operation Workload::generate_handle_operation(Client& client, OperationKind kind) {
   const OperationId handle = random_.choose_element(client.get_handles()).first;
@@ -214,7 +252,9 @@ Operation Workload::generate_handle_operation(Client& client, OperationKind kind
     operation.update.size = generate_offset();
   } else if (kind == kRead && random_.is_one_in(2)) {
     operation.payload.length = max_file_offset_ + max_write_size_;
-  } else if (kind != kClose) {
+  } else if (kind == kClose) {
+    operation.is_release_deferred = uses_paths_ && random_.is_one_in(2);
+  } else {
     operation.payload = generate_payload();
     if (kind != kAppend) operation.offset = generate_offset();
   }
@@ -277,6 +317,11 @@ const HistoryEntry& Workload::execute_operation(Client& client, const Operation&
   std::erase(operations_in_flight_, &operation);
   tree_.learn_outcome(entry);
   const Attributes& attributes = entry.outcome.attributes;
+  if (operation.kind == kLookup && !operation.lease &&
+      attributes.name_lease == NameLease::kGranted) {
+    leased_lookups_.push_back(
+        {.inode = operation.inode, .name = operation.name, .lease = attributes});
+  }
   if (operation.kind == kGetAttributes || operation.kind == kSetAttributes ||
       entry.outcome.was_created) {
     conditions_[attributes.inode] = {attributes.inode, attributes.access_time,

@@ -9,7 +9,8 @@ namespace poolfs::simulation {
 // operations and sizes (swarm testing: Groce et al., 2012), so that the few enabled ones collide.
 class Workload {
  public:
-  Workload(Cluster& cluster, bool uses_cache_trees);
+  // `uses_paths` adds whole paths and deferred releases, and with cache trees also leases and pins.
+  Workload(Cluster& cluster, bool uses_cache_trees, bool uses_paths);
 
   // Creates some directories and `file_count` files, ignoring errors.
   void populate_pool(Client& client, size_t file_count);
@@ -18,6 +19,7 @@ class Workload {
  private:
   Operation generate_operation(OperationKind kind);
   Operation generate_handle_operation(Client& client, OperationKind kind);
+  void generate_path(Operation& operation);
   AttributeUpdate generate_update(bool is_directory);
   Payload generate_payload();
   uint64_t generate_offset();
@@ -37,6 +39,9 @@ class Workload {
   bool uses_whole_blocks_;
   uint64_t interrupt_period_;
   bool uses_cache_trees_;
+  bool uses_paths_;
+  std::vector<InodeNumber> pinned_directories_;
+  std::vector<Operation> leased_lookups_;
   KnownTree tree_{random_};
   std::vector<const Operation*> operations_in_flight_;
   std::map<InodeNumber, UnlinkCondition> conditions_;

@@ -42,6 +42,11 @@ constexpr std::array kOperationNames = {"lookup",
                                         "publish_file",
                                         "create_cache_tree",
                                         "inherit_cache_tree",
+                                        "unpin",
+                                        "enable_leases",
+                                        "stat_path",
+                                        "open_path",
+                                        "read_path",
                                         "expired",
                                         "revived"};
 static_assert(kOperationNames.size() == static_cast<size_t>(kReviveHost) + 1);
@@ -98,6 +103,8 @@ std::string format_call(const HistoryEntry& entry) {
   if (operation.handle != kNoHandle) text += fmt::format(" handle=#{}", operation.handle);
   if (operation.inode != InodeNumber{}) text += " " + format_inode(operation.inode);
   if (!operation.name.empty()) text += "/" + format_name(operation.name);
+  for (const std::string& name : operation.path) text += "/" + format_name(name);
+  if (operation.lease) text += fmt::format(" epoch={}", operation.lease->lease_epoch);
   if (!operation.target_name.empty()) {
     text +=
         " to " + format_inode(operation.target_parent) + "/" + format_name(operation.target_name);
@@ -130,7 +137,8 @@ std::string format_outcome(const HistoryEntry& entry) {
   for (const DirectoryEntry& name : outcome.entries) {
     text += fmt::format(" {}={}", format_name(name.name), format_inode(name.inode));
   }
-  if (entry.operation.kind == kRead) text += fmt::format(" {} bytes", outcome.bytes.size());
+  if (entry.operation.kind == kRead || entry.operation.kind == kReadPath)
+    text += fmt::format(" {} bytes", outcome.bytes.size());
   return text;
 }
 

@@ -39,6 +39,12 @@ enum class OperationKind : uint8_t {
   kPublishFile,
   kCreateCacheTree,   // Its step for the root.
   kInheritCacheTree,  // Its step for one of Operation::subdirectories.
+  kUnpin,             // Atomic only if no child is pinned.
+  kEnableLeases,
+  // These follow Operation::path from Operation::inode.
+  kStatPath,
+  kOpenPath,
+  kReadPath,
   // Not calls of the library: the simulator records when a host's hazard slots and locks stop
   // counting, and when they count again.
   kExpireHost,
@@ -63,6 +69,7 @@ struct Operation {
   std::string name{};
   InodeNumber target_parent{};
   std::string target_name{};
+  std::vector<std::string> path{};
   OperationId handle = kNoHandle;
   uint32_t uid = 0;  // Also the caller's group.
   int flags = 0;
@@ -75,6 +82,10 @@ struct Operation {
   LockType lock_type = LockType::kUnlock;
   // For kCreateCacheTree: each parent and name below `inode` that may refer to a directory.
   std::vector<std::pair<InodeNumber, std::string>> subdirectories{};
+  // For a kLookup that repeats one which has granted a lease: the result of that one.
+  std::optional<Attributes> lease{};
+  bool is_release_deferred = false;  // For kClose.
+  bool is_page_fault = false;        // Makes a kRead use read_mapped_range().
   // After this delay, a stop is requested through the caller's token.
   std::optional<std::chrono::nanoseconds> interrupt_delay{};
 };
@@ -117,7 +128,10 @@ struct HistoryEntry {
 using History = std::deque<HistoryEntry>;
 
 // True for the kinds that never change the file system.
-constexpr bool is_query(OperationKind kind) { return kind <= OperationKind::kRead; }
+constexpr bool is_query(OperationKind kind) {
+  using enum OperationKind;
+  return kind <= kRead || kind == kStatPath || kind == kReadPath;
+}
 
 // Explicit times are small. Every time that was read from a clock becomes kTimeNow.
 Timestamp normalize_time(Timestamp time);

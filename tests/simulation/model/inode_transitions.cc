@@ -118,6 +118,11 @@ void apply_pin(Transition& transition, ModelInode& directory) {
   if (transition.begin_effect()) directory.attributes.is_pinned = true;
 }
 
+void apply_unpin(Transition& transition, ModelInode& directory) {
+  transition.require(!directory.attributes.is_pinned || transition.is_owner(directory), EPERM);
+  if (transition.begin_effect()) directory.attributes.is_pinned = false;
+}
+
 void apply_create_cache_tree(Transition& transition, ModelInode& directory) {
   transition.require(directory.attributes.link_count != 0, ENOENT);
   uint16_t& tree = directory.attributes.cache_tree;

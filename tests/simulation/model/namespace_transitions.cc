@@ -139,6 +139,26 @@ void apply_lookup(Transition& transition, ModelInode& parent) {
   }
 }
 
+// The whole path is resolved at one instant.
+void apply_path_operation(Transition& transition, ModelInode& directory) {
+  const OperationKind kind = transition.operation.kind;
+  ModelInode* inode = &directory;
+  for (const std::string& name : transition.operation.path) {
+    if (S_ISLNK(inode->attributes.mode)) transition.allow_error(ELOOP);
+    inode = find_child(transition, *inode, name);
+    if (!transition.require(inode != nullptr, ENOENT)) return;
+  }
+  if (kind != OperationKind::kStatPath) {
+    transition.require(S_ISREG(inode->attributes.mode), is_directory(*inode) ? EISDIR : ELOOP);
+    transition.require_access(*inode, R_OK);
+  }
+  if (kind == OperationKind::kOpenPath) return apply_open(transition, *inode);
+  if (kind == OperationKind::kReadPath) apply_read(transition, *inode);
+  if (!transition.begin_effect()) return;
+  transition.expect_attributes(
+      *inode, kind == OperationKind::kStatPath ? Detail::kComplete : Detail::kPartial);
+}
+
 void apply_list(Transition& transition, ModelInode& directory) {
   ModelState& state = transition.state;
   const Outcome& outcome = transition.outcome;

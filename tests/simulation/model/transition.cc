@@ -53,6 +53,12 @@ void dispatch_operation(Transition& transition, ModelInode& inode, ModelInode& t
       return apply_create_cache_tree(transition, inode);
     case kInheritCacheTree:
       return apply_inherit_cache_tree(transition, inode);
+    case kStatPath:
+    case kOpenPath:
+    case kReadPath:
+      return apply_path_operation(transition, inode);
+    case kUnpin:
+      return apply_unpin(transition, inode);
     case kPin:
       return apply_pin(transition, inode);
     default:
@@ -121,7 +127,12 @@ bool apply_entry(ModelState& state, const HistoryEntry& entry) {
       std::erase_if(state.handles,
                     [&](auto& handle) { return handle.id == entry.operation.handle; });
       break;
+    case kEnableLeases:
+      // The model has no leases: Client::check_lease() checks them.
+      return std::ranges::count(std::array{0, ENOENT, ESTALE, ENOSPC, EINTR}, entry.outcome.error) >
+             0;
     default:
+      if (entry.outcome.error == ENOLINK) return entry.operation.lease.has_value();
       // The model has no notion of space: any change may be refused, and then has no effect.
       if (entry.outcome.error == ENOSPC) return !is_query(entry.operation.kind);
       if (entry.outcome.error == ENOLCK) return entry.operation.handle != kNoHandle;

@@ -56,6 +56,7 @@ class Transition {
 
 // In each, `inode` or `parent` is the inode that `operation.inode` names.
 void apply_lookup(Transition& transition, ModelInode& parent);
+void apply_path_operation(Transition& transition, ModelInode& directory);
 void apply_list(Transition& transition, ModelInode& directory);
 void apply_open_at(Transition& transition, ModelInode& parent);
 void apply_make_inode(Transition& transition, ModelInode& parent, uint32_t mode);
@@ -71,6 +72,7 @@ void apply_read(Transition& transition, ModelInode& inode);
 void apply_write(Transition& transition, ModelInode& inode);
 void apply_set_attributes(Transition& transition, ModelInode& inode);
 void apply_pin(Transition& transition, ModelInode& directory);
+void apply_unpin(Transition& transition, ModelInode& directory);
 void apply_create_cache_tree(Transition& transition, ModelInode& directory);
 void apply_inherit_cache_tree(Transition& transition, ModelInode& parent);
 void apply_set_lock(Transition& transition, ModelInode& inode);

@@ -47,6 +47,7 @@ class SeedRunner {
     for (size_t index = 0; index < kCounterCount; ++index) {
       fmt::print("{} {}\n", get_counter_name(static_cast<Counter>(index)), total_.counters[index]);
     }
+    for (const auto& [name, count] : total_.coverage) fmt::print("{} {}\n", name, count);
     return failure_count_ == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
   }
 

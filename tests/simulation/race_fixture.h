@@ -1,0 +1,39 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/final_check.h"
+#include "simulation/scenario.h"
+
+namespace poolfs::simulation {
+
+// The parameter selects a remote pool.
+class RaceFixture : public testing::TestWithParam<bool> {
+ protected:
+  // Pauses the victim at each access of its action in turn.
+  // `interfere` runs as the survivor, which then reads the tree.
+  static void explore_race(const Scenario::Preparation& prepare,
+                           const std::function<void(Scenario&)>& interfere) {
+    uint64_t access_index = 0;
+    for (bool is_stopped = true; is_stopped; ++access_index) {
+      Scenario scenario(GetParam());
+      scenario.cluster.get_simulator().set_clock_frozen(false);
+      is_stopped =
+          scenario.run_victim(prepare, access_index, [&] { scenario.victim_host.process.pause(); });
+      scenario.run_as_survivor([&] {
+        interfere(scenario);
+        read_tree(scenario.survivor, kRootInode);
+      });
+      const Result<Statistics> result = scenario.finish_scenario();
+      ASSERT_TRUE(result) << "pause before access " << access_index << ": "
+                          << describe_error(result.error());
+    }
+    EXPECT_GT(access_index, 1U);
+  }
+};
+
+}  // namespace poolfs::simulation
+
+#define POOLFS_INSTANTIATE_RACE_TEST(suite)                    \
+  INSTANTIATE_TEST_SUITE_P(Simulation, suite, testing::Bool(), \
+                           [](const auto& info) { return info.param ? "Remote" : "Mapped"; })
