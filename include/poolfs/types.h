@@ -62,6 +62,8 @@ struct Caller {
   // The caller may be in further groups, so a mode's "other" bits grant only what its "group" bits
   // grant too.
   bool has_unknown_groups = false;
+  // Called before the operation waits for name leases to end. May be empty.
+  std::function<void()> prepare_wait{};
 };
 
 inline constexpr std::chrono::milliseconds kNameLeaseDuration{1000};

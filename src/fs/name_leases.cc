@@ -82,6 +82,7 @@ Result<void> drain_name_leases(Volume& volume, const Caller& caller) {
   };
   const auto drain_stamp = TRY(volume.run(drainer, Access::kCoordinate, start_draining));
   if (!drain_stamp) return {};
+  if (caller.prepare_wait) caller.prepare_wait();
   for (int step = 0; step < kDrainStepCount; ++step) {
     if (caller.stop_token.stop_requested()) return make_error(EINTR);
     volume.get_environment().sleep_for(kDrainDuration / kDrainStepCount);

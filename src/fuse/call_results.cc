@@ -43,71 +43,97 @@ Result<void> CallResults::resolve_paths(FileSystem& file_system, const Caller& c
       .purpose = call_.purpose,
       .flags = call_.flags,
       .should_stat_directories = has_kernel_permissions && call_.purpose == PathPurpose::kStat};
-  add_results(TRY(file_system.resolve_paths(caller, query)), has_kernel_permissions);
+  has_kernel_permissions_ = has_kernel_permissions;
+  add_results(TRY(file_system.resolve_paths(caller, query)));
   return {};
 }
 
-// With its own permission checks, the kernel sends a GETATTR for a directory before each lookup in
-// it, and afterwards for each directory that the call changes, and for the last inode.
-void CallResults::add_results(ResolvedPaths resolved, bool has_kernel_permissions) {
+void CallResults::add_results(ResolvedPaths resolved) {
   const Attributes* parent = &resolved.directory;
   for (const PathStep& step : resolved.steps) {
     if (parent->inode != step.parent) parent = &resolved.directory;
-    if (has_kernel_permissions) attributes_.push_back(*parent);
     // A refusal from here would count as the removal of the name, for every user.
-    if (has_kernel_permissions && !step.attributes && step.attributes.error().code == EACCES)
+    if (has_kernel_permissions_ && !step.attributes && step.attributes.error().code == EACCES)
       return;
     const bool is_last = std::ranges::any_of(relative_paths_, [&](const std::string& path) {
       return step.name.data() + step.name.size() + 1 == path.data() + path.size();
     });
     steps_.push_back({step.name, {*parent, step.attributes}, is_last});
-    const bool is_rename_target = call_.paths.size() > 1 && &step == &resolved.steps.back();
-    const bool changes_parent = call_.purpose == PathPurpose::kRemove
-                                    ? step.attributes || is_rename_target
-                                    : call_.may_create && !step.attributes;
-    if (has_kernel_permissions && is_last && changes_parent) final_attributes_.push_back(*parent);
     if (step.attributes) parent = &*step.attributes;
   }
   if (steps_.empty() || !steps_.back().is_last || !steps_.back().lookup.child) return;
-
-  const Attributes& last = *steps_.back().lookup.child;
-  last_inode_ = last.inode;
+  last_inode_ = steps_.back().lookup.child->inode;
   opened_file_ = std::move(resolved.file);
-  has_access_ = resolved.has_access && !has_kernel_permissions;
-  // The kernel repeats a lookup whose result differs from its cached entry.
-  if (opened_file_) steps_.back().use_limit = 2;
-  if (call_.purpose == PathPurpose::kStat) {
-    // The kernel may have a lease for the last name.
-    attributes_.push_back(last);
-  } else if (has_kernel_permissions) {
-    final_attributes_.push_back(last);
-  }
+  has_access_ = resolved.has_access && !has_kernel_permissions_;
+}
+
+// True if no earlier step can have ended the call. The kernel sends no LOOKUP for ".." or a leased
+// name, and rename() looks up its last names after the directories of both paths.
+bool CallResults::has_walk_reached(StepIterator step) {
+  return std::all_of(steps_.begin(), step, [&](const Step& earlier) {
+    if (earlier.is_last) return call_.purpose == PathPurpose::kRemove;
+    const Result<Attributes>& child = earlier.lookup.child;
+    return child && S_ISDIR(child->mode) &&
+           (earlier.use_count > 0 || earlier.name == ".." ||
+            child->name_lease >= NameLease::kGranted);
+  });
+}
+
+bool CallResults::was_looked_up(InodeNumber inode) const {
+  return std::ranges::any_of(steps_, [&](const Step& step) {
+    return step.use_count > 0 && step.lookup.child && step.lookup.child->inode == inode;
+  });
 }
 
 std::optional<CallResults::Lookup> CallResults::take_lookup(InodeNumber parent,
                                                             std::string_view name) {
-  const auto step = std::ranges::find_if(steps_, [&](const Step& step) {
-    return step.use_limit > 0 && step.lookup.parent.inode == parent && step.name == name;
-  });
+  const auto is_match = [&](const Step& step) {
+    return step.lookup.parent.inode == parent && step.name == name;
+  };
+  auto step = std::ranges::find_if(steps_, is_match);
   if (step == steps_.end()) return std::nullopt;
-  --step->use_limit;
-  if (std::next(step) == steps_.end()) {
-    if (call_.purpose != PathPurpose::kStat) attributes_ = final_attributes_;
-    is_finished_ = step->lookup.child ? attributes_.empty() && !opened_file_ && !has_access_
-                                      : final_attributes_.empty();
+  if (const int use_limit = opened_file_ && step->is_last ? 2 : 1; step->use_count == use_limit) {
+    step = std::find_if(std::next(step), steps_.end(), is_match);
+    if (step == steps_.end() || step->use_count > 0 || !has_walk_reached(step)) return std::nullopt;
+  }
+  step->lookup.is_repeated = ++step->use_count > 1;
+  const bool is_found = step->lookup.child.has_value();
+  if (std::next(step) != steps_.end()) {
+    is_finished_ = !is_found;
+  } else if (is_found) {
+    is_finished_ = !has_kernel_permissions_ && call_.purpose != PathPurpose::kStat &&
+                   !opened_file_ && !has_access_;
   } else {
-    is_finished_ = !step->lookup.child;
+    is_finished_ = !has_kernel_permissions_ || (!call_.may_create && call_.paths.size() == 1);
   }
   return step->lookup;
 }
 
+// With its own permission checks, the kernel starts each path with a GETATTR of this directory.
+std::optional<Attributes> CallResults::take_start_attributes() {
+  const auto step = std::ranges::find_if(steps_, [&](const Step& step) {
+    return step.lookup.parent.inode == steps_.front().lookup.parent.inode && step.use_count == 0 &&
+           !step.was_parent_used;
+  });
+  if (step == steps_.end() || !has_walk_reached(step)) return std::nullopt;
+  step->was_parent_used = true;
+  return step->lookup.parent;
+}
+
+// The number of permission checks on a later inode depends on the kernel's version. None of them
+// can start a repetition of the call, unless ".." has led to that inode.
 std::optional<Attributes> CallResults::take_attributes(InodeNumber inode) {
-  const auto position = std::ranges::find(attributes_, inode, &Attributes::inode);
-  if (position == attributes_.end()) return std::nullopt;
-  const Attributes attributes = *position;
-  attributes_.erase(position);
   is_finished_ = call_.purpose == PathPurpose::kStat && inode == last_inode_;
-  return attributes;
+  if (steps_.empty() || (!has_kernel_permissions_ && !is_finished_)) return std::nullopt;
+  if (created_file_ && created_file_->inode == inode) {
+    is_finished_ = true;
+    return created_file_;
+  }
+  if (inode == steps_.front().lookup.parent.inode) return take_start_attributes();
+  const auto step = std::ranges::find_if(steps_, [&](const Step& step) {
+    return step.name != ".." && step.lookup.child && step.lookup.child->inode == inode;
+  });
+  return step != steps_.end() ? std::optional(*step->lookup.child) : std::nullopt;
 }
 
 std::optional<File> CallResults::take_file(InodeNumber inode, int flags) {

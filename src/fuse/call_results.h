@@ -3,8 +3,11 @@
 // At the call's first request, the daemon reads the path from the thread, and resolves the rest of
 // it. Every result is therefore from an instant during the call. It must not answer a later call:
 // 1. Each use first checks that the thread is in a call with the same arguments and paths.
-// 2. Each result is used once. A repetition of the call asks for a used one first, which discards
-//    the others. So does the call's last request, an error, and any other kind of request.
+// 2. The kernel can end a call after any request. A repetition of it then starts with a request
+//    whose result has been used, which discards the others. So does the call's last request, an
+//    error, and any other kind of request.
+// 3. A second path can repeat requests of the first. Those are answered only after the kernel has
+//    walked the first path, and so cannot start a repetition.
 //
 // A result is keyed by its inode or its parent and name, so a wrong guess only costs time.
 #pragma once
@@ -30,6 +33,9 @@ class CallResults {
   struct Lookup {
     Attributes parent;
     Result<Attributes> child;
+    // The kernel repeats a LOOKUP whose reply differs from its cached entry. The caller must check
+    // that this is the cause.
+    bool is_repeated = false;
   };
 
   CallResults(uint32_t thread_id, Origin origin) : file_(thread_id), origin_(origin) {}
@@ -43,31 +49,37 @@ class CallResults {
 
   const Origin& get_origin() const { return origin_; }
   bool is_finished() const { return is_finished_; }
+  bool was_looked_up(InodeNumber inode) const;
+  // For the permission check that follows a CREATE.
+  void add_created_file(const Attributes& attributes) { created_file_ = attributes; }
   std::optional<Lookup> take_lookup(InodeNumber parent, std::string_view name);
   std::optional<Attributes> take_attributes(InodeNumber inode);
   std::optional<File> take_file(InodeNumber inode, int flags);
   bool take_access(InodeNumber inode, int mask);
 
  private:
-  void add_results(ResolvedPaths resolved, bool has_kernel_permissions);
-
   struct Step {
     std::string_view name;
     Lookup lookup;
     bool is_last = false;  // Of its path.
-    int use_limit = 1;
+    int use_count = 0;
+    bool was_parent_used = false;
   };
+  using StepIterator = std::vector<Step>::iterator;
+
+  void add_results(ResolvedPaths resolved);
+  bool has_walk_reached(StepIterator step);
+  std::optional<Attributes> take_start_attributes();
 
   SystemCallFile file_;
   Origin origin_;
   PathCall call_;
   std::vector<std::string> relative_paths_;
   std::vector<Step> steps_;
-  std::vector<Attributes> attributes_;
-  // They join `attributes_` after the last lookup.
-  std::vector<Attributes> final_attributes_;
   InodeNumber last_inode_{};
   std::optional<File> opened_file_;
+  std::optional<Attributes> created_file_;
+  bool has_kernel_permissions_ = false;
   bool has_access_ = false;
   bool is_finished_ = false;
 };

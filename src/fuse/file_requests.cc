@@ -84,7 +84,8 @@ Reply PoolHandler::create_file(const Call& call) {
   const Attributes attributes = file->get_initial_attributes();
   if (!S_ISREG(attributes.mode)) return make_error(ESTALE);
   recent_names_.add_change(key);
-  const uint64_t node_id = get_primary_id(attributes);
+  if (call.results) call.results->add_created_file(attributes);
+  const uint64_t node_id = nodes_.choose_file_id(attributes);
   const Result<fuse_open_out> handle =
       add_file_handle(std::move(*file), add_lookup(call, node_id, attributes), arguments.flags);
   if (!handle) nodes_.forget_node(node_id, 1);

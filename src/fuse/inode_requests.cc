@@ -44,7 +44,8 @@ Reply PoolHandler::get_attributes(const Call& call) {
 // A directory that the thread has just looked up is in its place. Any other was reached from a
 // descriptor or the working directory, and the caller may go on to "..".
 Result<void> PoolHandler::repair_path(const Call& call) {
-  if (call.follows_lookup || is_own_request(call) || is_path_leased(call.request.header.nodeid)) {
+  if (call.follows_lookup || (call.results && call.results->was_looked_up(call.node.inode)) ||
+      is_own_request(call) || is_path_leased(call.request.header.nodeid)) {
     return {};
   }
   return paths_.repair_node(call.caller, call.request.header.nodeid, call.request.prepare_wait);

@@ -50,7 +50,7 @@ Reply PoolHandler::look_up_name(const Call& call) {
     return call.request.write_reply(encode_entry(alias_id, *child));
   }
   const uint64_t node_id = bind_node(call, key, *child);
-  if (lease_epoch) leases_.add_lease(node_id, *lease_epoch);
+  if (lease_epoch) leases_.add_lease(call.request.header.pid, node_id, *lease_epoch);
   enable_leases_if_used(call, node_id, *child);
   return call.request.write_reply(encode_entry(node_id, *child, timeout));
 }
@@ -143,7 +143,7 @@ bool PoolHandler::is_lost_rename(const Call& call, const BindingKey& key, const 
 uint64_t PoolHandler::bind_node(const Call& call, const BindingKey& key,
                                 const Attributes& attributes) {
   const uint32_t thread_id = call.request.header.pid;
-  DirectoryTree::Binding binding{get_primary_id(attributes)};
+  DirectoryTree::Binding binding{nodes_.choose_file_id(attributes)};
   if (S_ISDIR(attributes.mode) && !attributes.is_sealed) {
     // The kernel repeats a system call whose lookup could not move the directory, but only once.
     const uint64_t refused_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {

@@ -83,7 +83,7 @@ Result<void> PoolHandler::save_named_file(const Call& call, const BindingKey& ke
   const Result<Attributes> attributes = file_system_.lookup(
       {.stop_token = call.caller.stop_token}, nodes_.get_info(key.parent_id).inode, key.name);
   // The rename reports an error of the lookup.
-  const auto file = attributes ? nodes_.find_file(get_primary_id(*attributes)) : nullptr;
+  const auto file = attributes ? nodes_.find_file(nodes_.choose_file_id(*attributes)) : nullptr;
   return file ? file_cache_.save_stores(*file, call.request.prepare_wait) : Result<void>();
 }
 

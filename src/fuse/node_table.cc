@@ -20,6 +20,16 @@ NodeInfo NodeTable::get_info(uint64_t node_id) {
   return position != shard.nodes.end() ? NodeInfo{position->second.inode} : NodeInfo{};
 }
 
+uint64_t NodeTable::choose_file_id(const Attributes& attributes) {
+  const uint64_t primary_id = get_primary_id(attributes);
+  if (!attributes.is_immutable || attributes.is_sealed) return primary_id;
+  const uint64_t alias_id = kAliasBit | primary_id;
+  const auto primary = find_file(primary_id);
+  // Another change of the ID would make the kernel take the name of an open file for deleted.
+  return (primary && primary->read_write_handle_count > 0) || find_file(alias_id) ? alias_id
+                                                                                  : primary_id;
+}
+
 std::shared_ptr<FileNode> NodeTable::add_lookup(uint64_t node_id, const Attributes& attributes) {
   if (node_id == FUSE_ROOT_ID || is_sealed_id(node_id)) return nullptr;
   Shard& shard = get_shard(node_id);

@@ -27,6 +27,9 @@ class NodeTable {
   // An alias that has been forgotten gives inode 0, which no file has.
   NodeInfo get_info(uint64_t node_id);
   uint64_t generate_alias_id() { return kAliasBit | next_alias_++; }
+  // For anything but a mutable directory. The kernel cannot refuse a store through an O_RDWR handle
+  // from before a file became immutable, so later lookups get an alias, with its own pages.
+  uint64_t choose_file_id(const Attributes& attributes);
 
   // Counts one lookup. Returns the state of a regular file, or null.
   std::shared_ptr<FileNode> add_lookup(uint64_t node_id, const Attributes& attributes);

@@ -1,5 +1,6 @@
 // Relates requests to the CallResults of their system call.
 #include "fuse/pool_handler.h"
+#include "fuse/transport/notification.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -27,7 +28,8 @@ void PoolHandler::load_call_results(const Call& call) {
   const fuse_in_header& header = call.request.header;
   call.results = call_results_.take_results(header.pid);
   const bool may_use_results = header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
-                               header.opcode == FUSE_OPEN || header.opcode == FUSE_ACCESS;
+                               header.opcode == FUSE_OPEN || header.opcode == FUSE_ACCESS ||
+                               header.opcode == FUSE_CREATE;
   if (call.results && !(may_use_results && may_read_path(call) && call.results->is_same_call())) {
     call.results.reset();
   }
@@ -75,7 +77,7 @@ Result<void> PoolHandler::prefetch_call(const Call& call, std::optional<std::str
 // undo a write that has extended the file since the prefetch, and drop the pages beyond that size.
 bool PoolHandler::is_overtaken(const Attributes& attributes) {
   const auto file =
-      S_ISREG(attributes.mode) ? nodes_.find_file(get_primary_id(attributes)) : nullptr;
+      S_ISREG(attributes.mode) ? nodes_.find_file(nodes_.choose_file_id(attributes)) : nullptr;
   return file && (file->copy_size().get_latest() != attributes.size ||
                   !file->has_permissions_of(attributes));
 }
@@ -88,7 +90,12 @@ Result<std::optional<CallResults::Lookup>> PoolHandler::take_prefetched_lookup(
   };
   if (auto lookup = take_lookup()) {
     const Attributes child = lookup->child.value_or(Attributes{});
-    if (!recent_names_.has_contradicting_reply(key, child.inode, call.get_start_time()) &&
+    // If the kernel has the node, it has accepted the first reply, so this is another call.
+    const bool is_next_call =
+        lookup->is_repeated &&
+        invalidate_attributes(device_, nodes_.choose_file_id(child)).has_value();
+    if (!is_next_call &&
+        !recent_names_.has_contradicting_reply(key, child.inode, call.get_start_time()) &&
         !is_overtaken(child)) {
       return lookup;
     }

@@ -17,7 +17,8 @@ Caller make_caller(const Request& request) {
           .gid = request.header.gid,
           .has_supplementary_group = has_group,
           .stop_token = request.stop_token,
-          .get_protection_level = get_protection_level};
+          .get_protection_level = get_protection_level,
+          .prepare_wait = [&request] { request.prepare_wait(); }};
 }
 
 // These use a file that is open already, so no LOOKUP has led to them.
@@ -89,6 +90,7 @@ Reply PoolHandler::handle_request(Request& request) {
 void PoolHandler::continue_system_call(Call& call) {
   const fuse_in_header& header = call.request.header;
   if (is_handle_request(header.opcode)) return;
+  leases_.confirm_delivery(header.pid);
   if (is_remote_) load_call_results(call);
   bool is_move_confirmed = false;
   threads_.access_record(header.pid, [&](ThreadRecord& record) {

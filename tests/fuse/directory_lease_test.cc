@@ -57,6 +57,36 @@ TEST_P(DirectoryLeaseTest, LeaseThatOutlastsTheWaitGivesNoOldContent) {
             0);
 }
 
+// The kernel counts the lease from the time at which its thread gets the reply.
+TEST_P(DirectoryLeaseTest, LeaseInADelayedReplyGivesNoOldContent) {
+  wait_for_leases();
+  const auto replace_directory = [this] {
+    observed_->set_hook(0, "", nullptr);
+    remove_all(remote_ / "tree/sub");
+    create_directory(remote_ / "tree/sub");
+    write_file(remote_ / "tree/sub/new", "");
+  };
+  observed_->set_hook(FUSE_LOOKUP, "sub", replace_directory, ObservedMount::HookTime::kBeforeReply);
+  EXPECT_EQ(run_in_process([&] {
+              while (try_stat(remote_ / "tree/sub/new") != 0) try_open(local_ / "tree/sub", O_PATH);
+              return try_stat(local_ / "tree/sub/new");
+            }),
+            0);
+}
+
+TEST_P(DirectoryLeaseTest, WaitForTheLeasesBlocksNoOtherRequest) {
+  wait_for_leases();
+  remove(remote_ / "tree/sub/file");
+  std::atomic<bool> has_started = false;
+  observed_->set_hook(FUSE_RMDIR, "", [&] { has_started = true; });
+  bind_to_current_cpu();
+  ForkedProcess remover([&] { return get_call_errno(rmdir((local_ / "tree/sub").c_str())); });
+  ASSERT_TRUE(wait_until([&] { return has_started.load(); }));
+  EXPECT_EQ(run_in_process([&] { return try_stat(local_ / "missing"); }), ENOENT);
+  EXPECT_EQ(try_stat(remote_ / "tree/sub"), 0);
+  EXPECT_EQ(remover.wait_for_exit(), 0);
+}
+
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(DirectoryLeaseTest, get_pool_transports());
 
 }  // namespace

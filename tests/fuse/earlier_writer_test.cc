@@ -55,5 +55,26 @@ TEST_P(EarlierWriterTest, OnlyStoresBeforeTheRenameAreSaved) {
   }
 }
 
+TEST_P(EarlierWriterTest, LaterReadersNeverSeeARefusedStore) {
+  if (!check_shared_mapping_support(first_)) return;
+  for (const Path& mount : {first_, second_}) {
+    const FileDescriptor file = open_file(first_ / "temporary", O_RDWR | O_CREAT);
+    write_all(file, "content");
+    const SharedMapping mapping(file, kPageSize);
+    EXPECT_EQ(mapping.load_byte(0), 'c');
+    rename(mount / "temporary", mount / "cache/published");
+    const FileDescriptor reader = open_file(first_ / "cache/published", O_RDONLY);
+    const Mapping reader_mapping(reader, 7, PROT_READ, MAP_SHARED);
+    mapping.store_byte(1, 'x');
+    EXPECT_EQ(reader_mapping.get_content(), "content");
+    EXPECT_EQ(read_range(reader, 0, 8), "content");
+    EXPECT_EQ(get_status(reader).st_ino, get_status(file).st_ino);
+    rename(first_ / "cache/published", first_ / "cache/object");
+    EXPECT_EQ(get_call_errno(futimens(reader.get(), nullptr)), 0);
+    expect_content("content");
+    EXPECT_NE(mapping.try_sync(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace poolfs::test

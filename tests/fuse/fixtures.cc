@@ -63,11 +63,12 @@ ObservedMount::ObservedMount(const TestCluster& cluster, const MountTransports& 
                                             fuse::get_transport_choices().at(transports.fuse)))) {}
 
 void ObservedMount::set_hook(uint32_t opcode, const std::string& name,
-                             const std::function<void()>& hook) {
+                             const std::function<void()>& hook, HookTime time) {
   const std::scoped_lock lock(mutex_);
   hook_opcode_ = opcode;
   hook_name_ = name;
   hook_ = hook;
+  hook_time_ = time;
 }
 
 ObservedMount::RequestCounts ObservedMount::take_request_counts() {
@@ -87,11 +88,14 @@ fuse::Reply ObservedMount::handle_request(fuse::Request& request) {
       opcode == hook_opcode_ &&
       (opcode != FUSE_LOOKUP || fuse::Request(request).take_name() == hook_name_);
   const std::function<void()> hook = is_selected ? hook_ : nullptr;
-  lock.unlock();
-  if (hook) {
+  const auto run_hook = [&hook, hook_time = hook_time_](HookTime time) {
+    if (!hook || time != hook_time) return;
     EXPECT_NO_THROW(hook());
-  }
+  };
+  lock.unlock();
+  run_hook(HookTime::kBeforeRequest);
   fuse::Reply reply = handler_->handle_request(request);
+  run_hook(HookTime::kBeforeReply);
   if (get_errno(reply) == ESTALE) ++stale_reply_count_;
   return reply;
 }

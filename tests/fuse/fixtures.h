@@ -46,6 +46,7 @@ class MultiUserTest : public TwoMountTest {
 class ObservedMount final : private fuse::RequestHandler {
  public:
   using RequestCounts = std::map<std::string, int>;
+  enum class HookTime { kBeforeRequest, kBeforeReply };
 
   ObservedMount(const TestCluster& cluster, const MountTransports& transports,
                 bool should_allow_other);
@@ -53,8 +54,9 @@ class ObservedMount final : private fuse::RequestHandler {
   const Path& get_path() const { return path_; }
   uint64_t get_counter(Counter counter) const { return file_system_->get_counter(counter); }
   size_t count_nodes() { return handler_->count_nodes(); }
-  // `hook` runs before each request with `opcode`. For a LOOKUP, `name` selects the requests.
-  void set_hook(uint32_t opcode, const std::string& name, const std::function<void()>& hook);
+  // `hook` runs for each request with `opcode`. For a LOOKUP, `name` selects the requests.
+  void set_hook(uint32_t opcode, const std::string& name, const std::function<void()>& hook,
+                HookTime time = HookTime::kBeforeRequest);
   // Returns the requests since the last call by opcode name, without the asynchronous ones.
   RequestCounts take_request_counts();
   int get_stale_reply_count() const { return stale_reply_count_; }
@@ -67,6 +69,7 @@ class ObservedMount final : private fuse::RequestHandler {
   uint32_t hook_opcode_ = 0;
   std::string hook_name_;
   std::function<void()> hook_;
+  HookTime hook_time_{};
   RequestCounts request_counts_;
   std::atomic<int> stale_reply_count_ = 0;
 

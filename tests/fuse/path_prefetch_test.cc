@@ -1,6 +1,8 @@
 // A result that a remote host has prefetched for one system call answers no other, and never undoes
 // a later change in the kernel.
+#include <sys/fsuid.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 
 #include "fixtures.h"
 
@@ -22,6 +24,19 @@ class PathPrefetchTest : public ObservedMountTest {
     observed_->set_hook(FUSE_LOOKUP, "b", [this, action] {
       observed_->set_hook(0, "", nullptr);
       action();
+    });
+  }
+
+  // The kernel ends `call` with ENOTDIR, without the requests that the daemon expects. Returns the
+  // errno of its repetition after `change`. `call` receives a descriptor of "a/b", and must set all
+  // six argument registers.
+  int repeat_refused_call(const std::function<int64_t(int)>& call,
+                          const std::function<void()>& change) {
+    return run_in_process([&] {
+      const FileDescriptor directory = open_file(local_ / "a/b", O_PATH);
+      if (get_call_errno(call(directory.get())) != ENOTDIR) return ForkedProcess::kExceptionStatus;
+      change();
+      return get_call_errno(call(directory.get()));
     });
   }
 
@@ -55,6 +70,35 @@ TEST_P(PathPrefetchTest, RepeatedCallsSeeEachChange) {
 TEST_P(PathPrefetchTest, RepeatedCallsSeeEachChangeWithKernelPermissions) {
   create_tree(true);
   expect_repeated_calls_see_changes();
+}
+
+TEST_P(PathPrefetchTest, RefusedOpenDoesNotAnswerItsRepetition) {
+  create_tree();
+  const auto open_with_slash = [](int directory) {
+    return syscall(SYS_openat, directory, "file/", O_RDONLY, 0L, 0L, 0L);
+  };
+  EXPECT_EQ(repeat_refused_call(open_with_slash, [&] { remove(remote_ / "a/b/file"); }), ENOENT);
+}
+
+TEST_P(PathPrefetchTest, SecondPathDoesNotAnswerTheFirstPathOfARepetition) {
+  create_tree();
+  const auto rename_below_file = [](int directory) {
+    return syscall(SYS_renameat, directory, "file/x", directory, "file/y", 0L, 0L);
+  };
+  EXPECT_EQ(repeat_refused_call(rename_below_file, [&] { remove(remote_ / "a/b/file"); }), ENOENT);
+}
+
+TEST_P(PathPrefetchTest, RefusedCallLeavesNoSearchPermissionToItsRepetition) {
+  create_tree(true);
+  const auto unlink_as_user = [](int directory) {
+    setfsuid(1000);
+    return syscall(SYS_unlinkat, directory, "file/", 0L, 0L, 0L, 0L);
+  };
+  const auto revoke_permission = [&] {
+    setfsuid(0);
+    permissions(remote_ / "a/b", std::filesystem::perms::owner_all);
+  };
+  EXPECT_EQ(repeat_refused_call(unlink_as_user, revoke_permission), EACCES);
 }
 
 // The first call leaves the mount at "b", so nothing uses the prefetched "file".

@@ -20,15 +20,14 @@ namespace fs = std::filesystem;
 
 class RemoteMountTest : public FileSystemFixture, public testing::WithParamInterface<std::string> {
  protected:
-  virtual std::string get_reconnect_timeout() const { return "never"; }
+  virtual std::string get_mount_option() const { return "--reconnect-timeout=never"; }
 
   void SetUp() override {
     create_pool({.size = uint64_t{128} << 20, .max_hosts = 4});
     proxy_ = std::make_unique<FaultProxy>(server_->get_address());
     fs::create_directory(mount_point_);
-    daemon_ =
-        spawn_poolfs({"mount", proxy_->get_url(), mount_point_, "--foreground", "--fuse-transport",
-                      GetParam(), "--reconnect-timeout", get_reconnect_timeout()});
+    daemon_ = spawn_poolfs({"mount", proxy_->get_url(), mount_point_, "--foreground",
+                            "--fuse-transport", GetParam(), get_mount_option()});
     ASSERT_TRUE(wait_until([&] {
       return run_shell("mountpoint -q \"$1\"", {mount_point_}).exit_status == 0;
     })) << daemon_->read_standard_error();
@@ -49,6 +48,8 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
     std::ranges::sort(counts);
     return counts[counts.size() / 2];
   }
+
+  void expect_round_trips_of_publish_and_fetch();
 
   fs::path mount_point_ = directory_.get_path() / "mount";
   std::unique_ptr<FaultProxy> proxy_;
@@ -156,7 +157,7 @@ TEST_P(RemoteMountTest, BlockedWriteHoldsUpNoOtherRequest) {
 }
 
 // Medians ignore the heartbeat's batches.
-TEST_P(RemoteMountTest, RoundTripsOfPublishAndFetch) {
+void RemoteMountTest::expect_round_trips_of_publish_and_fetch() {
   const std::string content = generate_content(1, 32 << 10);
   const TestHost other_host = join_mapped_host();
 
@@ -203,12 +204,48 @@ TEST_P(RemoteMountTest, RoundTripsOfPublishAndFetch) {
   }
 }
 
+TEST_P(RemoteMountTest, RoundTripsOfPublishAndFetch) { expect_round_trips_of_publish_and_fetch(); }
+
+// The sizes are below and above the limit of the daemon's content cache.
+TEST_P(RemoteMountTest, ImmutableContentCrossesTheNetworkOnce) {
+  const TestHost other_host = join_mapped_host();
+  REQUIRE(other_host.create_cache_tree("tree"));
+  for (const size_t size : {500'000, 5'000'000}) {
+    const std::string content = generate_content(size, size);
+    REQUIRE(other_host.write_file("tree/temporary", content));
+    REQUIRE(other_host.rename("tree/temporary", "tree/object"));
+    const uint64_t initial_byte_count = server_->get_statistics().sent_bytes;
+    for (int count = 0; count < 3; ++count) {
+      EXPECT_TRUE(read_file(mount_point_ / "tree/object") == content);
+      const Mapping mapping(open_file(mount_point_ / "tree/object", O_RDONLY), size, PROT_READ,
+                            MAP_PRIVATE);
+      EXPECT_TRUE(mapping.get_content() == content);
+    }
+    const uint64_t byte_count = server_->get_statistics().sent_bytes - initial_byte_count;
+    fmt::print("6 reads of {} bytes: the server sent {} bytes\n", size, byte_count);
+    EXPECT_GE(byte_count, size);
+    EXPECT_LE(byte_count, size + size / 10);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, RemoteMountTest, testing::Values("dev", "uring"),
+                         [](const auto& instance) { return instance.param; });
+
+class AllowOtherMountTest : public RemoteMountTest {
+ protected:
+  std::string get_mount_option() const override { return "--allow-other"; }
+};
+
+TEST_P(AllowOtherMountTest, RoundTripsOfPublishAndFetch) {
+  expect_round_trips_of_publish_and_fetch();
+}
+
+INSTANTIATE_TEST_SUITE_P(, AllowOtherMountTest, testing::Values("dev", "uring"),
                          [](const auto& instance) { return instance.param; });
 
 class TimedOutMountTest : public RemoteMountTest {
  protected:
-  std::string get_reconnect_timeout() const override { return "3s"; }
+  std::string get_mount_option() const override { return "--reconnect-timeout=3s"; }
 };
 
 TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackIsSaved) {

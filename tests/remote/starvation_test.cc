@@ -4,6 +4,7 @@
 
 #include "fault_proxy.h"
 #include "file_system_fixture.h"
+#include "support/test_pool.h"
 #include "txn/announcement.h"
 
 namespace poolfs::test {
@@ -91,6 +92,25 @@ TEST_F(StarvationTest, ReadOfTheLastRecordBesideAnAppender) {
     const std::string tail = REQUIRE(read_string(*file_, size - kRecordSize, size_t{1} << 20));
     EXPECT_TRUE(tail.starts_with(make_record(0)) && tail.ends_with(make_record(0)));
   });
+}
+
+TEST_F(StarvationTest, MappedReadOfALargeFileBesideAnAppender) {
+  constexpr uint64_t kPartCount = 64;
+  const std::string part = generate_content(1, kMaxAtomicWriteSize);
+  file_.reset();
+  slow_host_ = join_mapped_host();
+  File file = REQUIRE(slow_host_.open("log", O_RDWR | O_TRUNC));
+  for (uint64_t index = 0; index < kPartCount; ++index) REQUIRE(append_string(file, part));
+  start_writer([](File& log) {
+    for (int count = 0; count < 1000; ++count) REQUIRE(append_string(log, "x"));
+  });
+  const uint64_t retry_count = count_events(Counter::kRetries, [&] {
+    for (uint64_t index = 0; index < kPartCount; ++index) {
+      EXPECT_TRUE(REQUIRE(read_string(file, index * part.size(), part.size())) == part) << index;
+    }
+  });
+  fmt::print("{} retries for {} parts\n", retry_count, kPartCount);
+  EXPECT_LE(retry_count, kPartCount * kMaxRetryCount);
 }
 
 TEST_F(StarvationTest, ChangesBesideAnAppender) {

@@ -37,13 +37,23 @@ class ThreadStatus {
   std::string text_;
 };
 
+}  // namespace
+
 std::chrono::nanoseconds read_run_time(uint32_t thread_id) {
   int64_t nanoseconds = 0;
   std::ifstream(fmt::format("/proc/{}/schedstat", thread_id)) >> nanoseconds;
   return std::chrono::nanoseconds(nanoseconds);
 }
 
-}  // namespace
+bool may_await_reply(uint32_t thread_id) {
+  // A waiting thread becomes runnable, so the wait is checked first.
+  std::string text;
+  std::ifstream(fmt::format("/proc/{}/wchan", thread_id)) >> text;
+  if (text.starts_with("request_wait_answer") || text.find("fuse_") != std::string::npos)
+    return true;
+  ThreadStatus(thread_id).read_field("State") >> text;
+  return text == "R" || text == "D";
+}
 
 bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
   std::istringstream groups = ThreadStatus(thread_id).read_field("Groups");

@@ -24,6 +24,11 @@ bool has_pending_signal(uint32_t thread_id);
 // True if a signal is pending that will end the thread's process.
 bool has_fatal_signal(uint32_t thread_id);
 
+// True if the thread is runnable, or sleeps in a FUSE request.
+bool may_await_reply(uint32_t thread_id);
+// Returns the CPU time that the thread has used.
+std::chrono::nanoseconds read_run_time(uint32_t thread_id);
+
 enum class ExitCause { kNotExiting, kExit, kSignal };
 ExitCause read_exit_cause(uint32_t thread_id);
 
