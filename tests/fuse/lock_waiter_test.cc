@@ -244,11 +244,12 @@ TEST_P(LockCostTest, WaitersNeedNeitherAThreadNorAPollEach) {
   });
   EXPECT_TRUE(wait_until([&] { return count_threads() <= initial_thread_count + 20; }))
       << count_threads() - initial_thread_count << " new threads";
-  // One poll for each file would take 500 batches.
+  // In this time the mount refreshes each of the 50 open files twice, and polls 40 times for locks.
+  // One such poll for each file would take 2,000 batches.
   EXPECT_TRUE(wait_until([&] {
     const uint64_t initial_count = observed_->get_counter(Counter::kBatches);
-    std::this_thread::sleep_for(256ms);
-    return observed_->get_counter(Counter::kBatches) - initial_count <= 30;
+    std::this_thread::sleep_for(40 * kMaxLockPollInterval);
+    return observed_->get_counter(Counter::kBatches) - initial_count <= 220;
   }));
   holder.reset();
   EXPECT_EQ(waiters->wait_for_exit(), 0);
