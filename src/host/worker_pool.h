@@ -37,7 +37,7 @@ class WorkerPool {
   // The bound of the index for try_borrow_worker(). It never decreases.
   size_t get_writer_count() const { return writer_locks_.size(); }
 
-  // Waits only for a writer, and for more than 2 ms only if no free host record can lend one.
+  // Never waits for a reader. If all writers stay busy, tries to borrow one from a free record.
   // `stop_token` must outlive the lease.
   Result<WorkerLease> borrow_worker(WorkerKind kind, const std::stop_token& stop_token);
   // Returns the writer in slot `index`, unless the slot is in use or empty.

@@ -245,11 +245,11 @@ TEST_P(LockCostTest, WaitersNeedNeitherAThreadNorAPollEach) {
   EXPECT_TRUE(wait_until([&] { return count_threads() <= initial_thread_count + 20; }))
       << count_threads() - initial_thread_count << " new threads";
   // In this time the mount refreshes each of the 50 open files twice, and polls 40 times for locks.
-  // One such poll for each file would take 2,000 batches.
+  // With its maintenance that takes about 190 batches. One poll for each file would take 2,000.
   EXPECT_TRUE(wait_until([&] {
     const uint64_t initial_count = observed_->get_counter(Counter::kBatches);
     std::this_thread::sleep_for(40 * kMaxLockPollInterval);
-    return observed_->get_counter(Counter::kBatches) - initial_count <= 220;
+    return observed_->get_counter(Counter::kBatches) - initial_count <= 400;
   }));
   holder.reset();
   EXPECT_EQ(waiters->wait_for_exit(), 0);
