@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include "cli/command.h"
+#include "direct/control_handler.h"
 #include "fuse/pool_handler.h"
 #include "fuse/timed_handler.h"
 #include "fuse/transport/session.h"
@@ -59,9 +60,12 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
 
   const auto mount = TRY(fuse::KernelMount::create(mount_point, options));
   fuse::PoolHandler pool_handler(*file_system, root, *mount);
-  fuse::TimedHandler timed_handler(pool_handler, latencies, monitor->get_timed_out_count());
+  direct::ControlHandler control_handler(*file_system, pool_handler, options);
+  const direct::CountExport count_export(
+      *monitor, [&control_handler] { return control_handler.get_call_counts(); });
+  fuse::TimedHandler timed_handler(control_handler, latencies, monitor->get_timed_out_count());
   fuse::RequestHandler& handler = arguments.metrics_address.empty()
-                                      ? static_cast<fuse::RequestHandler&>(pool_handler)
+                                      ? static_cast<fuse::RequestHandler&>(control_handler)
                                       : timed_handler;
   const auto session = TRY(
       fuse::Session::start(*mount, handler, fuse::get_transport_choices().at(arguments.transport)));

@@ -33,6 +33,11 @@ constexpr uint64_t get_primary_id(const Attributes& attributes) {
   return node_id | kSealedBit | (is_public(attributes) ? kPublicBit : 0);
 }
 
+// The inverse of get_primary_id().
+constexpr InodeNumber get_primary_inode(uint64_t node_id) {
+  return InodeNumber{is_sealed_id(node_id) ? node_id % kPublicBit : node_id};
+}
+
 // A name in the directory that the kernel knows as node `parent_id`.
 struct BindingKey {
   uint64_t parent_id = 0;

@@ -11,7 +11,7 @@ NodeTable::NodeTable(const Attributes& root)
 NodeInfo NodeTable::get_info(uint64_t node_id) {
   if (node_id == FUSE_ROOT_ID) return root_;
   if (is_sealed_id(node_id)) {
-    return {InodeNumber{node_id % kPublicBit}, true, (node_id & kPublicBit) != 0};
+    return {get_primary_inode(node_id), true, (node_id & kPublicBit) != 0};
   }
   if ((node_id & kAliasBit) == 0) return {InodeNumber{node_id}};
   Shard& shard = get_shard(node_id);

@@ -6,6 +6,7 @@
 #include "fuse/directory_locks.h"
 #include "fuse/file_cache.h"
 #include "fuse/handle_table.h"
+#include "fuse/kernel_files.h"
 #include "fuse/lease_table.h"
 #include "fuse/lock_owners.h"
 #include "fuse/lock_waiters.h"
@@ -22,7 +23,7 @@
 namespace poolfs::fuse {
 
 // Answers FUSE requests from a FileSystem.
-class PoolHandler final : public RequestHandler {
+class PoolHandler final : public RequestHandler, public KernelFiles {
  public:
   // `file_system` and `mount` must outlive the handler.
   // `root` holds the attributes of kRootInode.
@@ -32,6 +33,18 @@ class PoolHandler final : public RequestHandler {
   bool can_block(uint32_t opcode) const override;
 
   size_t count_nodes() { return nodes_.count_nodes(); }
+  InodeNumber get_inode(uint64_t node_id) { return nodes_.get_info(node_id).inode; }
+
+  // bypassing_calls.cc
+  bool has_mappings() override { return file_cache_.has_mappings(); }
+  bool has_mapping(InodeNumber inode) override;
+  bool has_handle(InodeNumber inode) override;
+  bool has_record_lock(InodeNumber inode) override { return lock_owners_.has_owner(inode); }
+  void report_change(const Caller& caller, InodeNumber inode) override;
+  // These answer the LOOKUP and the OPEN that give the kernel a file that is open already.
+  Result<fuse_entry_out> add_node_for_handle(const Caller& caller, InodeNumber inode,
+                                             int access_mask);
+  Result<fuse_open_out> adopt_file(const Request& request, File file, uint32_t flags);
 
  private:
   // A request, with its caller and the inode of its node.

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <bitset>
+
+#include "common/file_descriptor.h"
+#include "direct/client/control_name.h"
+#include "direct/session.h"
+#include "fuse/transport/task_runner.h"
+
+namespace poolfs::direct {
+
+// What the sessions of one user share. A user's requests wait only for that user's threads.
+struct UserResources {
+  static constexpr size_t kMaxThreadCount = 256;
+
+  UserQuotas quotas;
+  std::atomic<size_t> task_count = 0;  // Queued or running.
+  fuse::TaskRunner threads{"direct", kMaxThreadCount};
+};
+
+// The daemon's end of a session: its socket and its shared memory. Thread-safe.
+class Endpoint {
+ public:
+  // `caller` is the identity that the kernel reports for `socket`.
+  Endpoint(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller, UserResources& user,
+           FileDescriptor socket, uint64_t session_id);
+  ~Endpoint();
+
+  // Returns the file that the process must map. Fails with EUSERS beyond the user's quota.
+  Result<FileDescriptor> create_memory();
+
+  int get_socket() const { return socket_.get(); }
+  const Token& get_token() const { return token_; }
+  UserResources& get_user() const { return user_; }
+  Session& get_session() { return session_; }
+
+  // Returns when the slot is idle, and at once if it has a thread already.
+  void serve_slot(size_t index);
+  // Ends every call of serve_slot(), and the waits of their requests.
+  void stop_threads() { stop_source_.request_stop(); }
+
+  // The directories in which the process has looked up its grant name. Returns the index.
+  std::optional<size_t> add_candidate(InodeNumber directory);
+  std::optional<InodeNumber> find_candidate(size_t index);
+  static constexpr size_t kMaxCandidateCount = 256;
+
+ private:
+  // Returns false after it has given up the slot.
+  bool wait_for_request(size_t index, Spinner& spinner);
+
+  UserResources& user_;
+  QuotaCharge session_charge_;
+  const FileDescriptor socket_;
+  const Token token_;
+  SharedMemory* memory_ = nullptr;
+  std::stop_source stop_source_;
+  Session session_;
+  std::mutex mutex_;  // Guards the members below.
+  std::bitset<kSlotCount> has_thread_;
+  std::vector<InodeNumber> candidates_;
+};
+
+}  // namespace poolfs::direct

@@ -1,0 +1,66 @@
+// What the calls that bypass the kernel need from the mount.
+#include <fcntl.h>
+
+#include "fuse/pool_handler.h"
+#include "fuse/reply_encoding.h"
+#include "fuse/transport/notification.h"
+
+namespace poolfs::fuse {
+
+bool PoolHandler::has_mapping(InodeNumber inode) {
+  const auto file = has_mappings() ? nodes_.find_file(static_cast<uint64_t>(inode)) : nullptr;
+  return file && file->has_mapping;
+}
+
+bool PoolHandler::has_handle(InodeNumber inode) {
+  const auto file = nodes_.find_file(static_cast<uint64_t>(inode));
+  return file && file->handle_count > 0;
+}
+
+// After a failure, the update thread does this within a second.
+void PoolHandler::report_change(const Caller& caller, InodeNumber inode) {
+  const auto file = nodes_.find_file(static_cast<uint64_t>(inode));
+  if (!file || file->handle_count == 0) return;
+  std::ignore = file_system_.get_attributes(caller, inode).and_then([&](const auto& attributes) {
+    return file_cache_.synchronize_file(*file, attributes, [&] { return caller.stop_token; });
+  });
+}
+
+// An alias is reachable only by the name of this LOOKUP. It keeps a mode that passes the kernel's
+// check from other users, and the stores of a writable handle from the pages of an immutable file.
+Result<fuse_entry_out> PoolHandler::add_node_for_handle(const Caller& caller, InodeNumber inode,
+                                                        int access_mask) {
+  const auto start_time = CachedSize::Clock::now();
+  const Attributes attributes = TRY(file_system_.get_attributes(caller, inode));
+  const bool lacks_permission =
+      has_kernel_permissions_ && !file_system_.check_access(caller, inode, access_mask);
+  const bool needs_alias =
+      lacks_permission || (attributes.is_immutable && (access_mask & W_OK) != 0);
+  const uint64_t node_id = needs_alias ? nodes_.generate_alias_id() : get_primary_id(attributes);
+  if (const auto file = nodes_.add_lookup(node_id, attributes)) {
+    file_cache_.report_attributes(*file, attributes, 0, start_time);
+  }
+  fuse_entry_out entry = encode_entry(node_id, attributes);
+  if (lacks_permission) {
+    entry.attr.mode |= DEFFILEMODE;
+    entry.attr_valid = kUnlimitedTimeout;
+  }
+  return entry;
+}
+
+Result<fuse_open_out> PoolHandler::adopt_file(const Request& request, File file, uint32_t flags) {
+  const uint64_t node_id = request.header.nodeid;
+  if ((node_id & kAliasBit) != 0) TRY(invalidate_attributes(device_, node_id));
+  const auto node = nodes_.find_file(node_id);
+  if (!node) return add_file_handle(std::move(file), nullptr, flags);
+  const Attributes attributes =
+      TRY(file_system_.get_attributes({.stop_token = request.stop_token}, node->inode));
+  TRY(file_cache_.synchronize_pages(*node, attributes, request.prepare_wait));
+  fuse_open_out reply = TRY(add_file_handle(std::move(file), node, flags));
+  if (file_cache_.prepare_pages_for_open(HandleTable::get_handle(reply.fh), request.prepare_wait)) {
+    reply.open_flags |= FOPEN_KEEP_CACHE;
+  }
+  return reply;
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,2 @@
+poolfs_add_test(direct_test)
+add_dependencies(direct_test poolfs_cli)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <linux/fuse.h>
+
+#include "direct/call_counts.h"
+#include "direct/client/client.h"
+#include "support/result_assertions.h"
+#include "support/system_calls.h"
+#include "support/test_cluster.h"
+
+namespace poolfs::test {
+
+using direct::CallRoute;
+using direct::Handle;
+using direct::kDeclined;
+using direct::Operation;
+
+inline direct::Path from_root(std::string_view text) { return {FUSE_ROOT_ID, text}; }
+
+uint64_t get_node_id(const Path& path);
+direct::CallCounts get_call_counts(const Path& mount);
+
+// A Client that is connected to `directory` if the daemon accepts it.
+class TestClient : public direct::Client {
+ public:
+  explicit TestClient(const Path& directory);
+  TestClient(const TestClient&) = delete;
+  TestClient& operator=(const TestClient&) = delete;
+  ~TestClient() { disconnect(); }
+
+  bool is_connected() const { return get_descriptor() >= 0; }
+  int try_stat(direct::Path path);
+  // Opens and closes `path`.
+  int try_open(direct::Path path, int flags);
+
+  // These throw if a call fails or is declined.
+  Handle open_handle(std::string_view path, int flags, mode_t mode = 0644);
+  void write_text(Handle& handle, std::string_view text, uint64_t offset = 0);
+  std::string read_text(Handle& handle, size_t max_size = 1 << 16);
+  FileDescriptor reopen_handle(Handle& handle, int flags);
+  void publish_object(const std::string& path, std::string_view content);
+  // Opens, reads, touches and closes `path`. Returns nothing for ENOENT.
+  std::optional<std::string> fetch_object(std::string_view path);
+
+ private:
+  const FileDescriptor directory_;
+};
+
+}  // namespace poolfs::test
