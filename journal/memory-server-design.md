@@ -7,6 +7,9 @@ be able to promise that a given connection will never store again (R10, R11). A 
 
 ## Decisions
 
+[adaptive-coalescing.md](adaptive-coalescing.md) later replaced the generations, and
+[transport-speed.md](transport-speed.md) the buffering of large writes.
+
 **Event loops, not a thread for each connection.** With blocking threads, ending a handler means joining a
 thread that may wait in `recv` or `send`, and every unauthenticated connection holds a stack. Here each
 connection belongs to one `epoll` loop, and has a gate: a mutex and a flag. A batch runs with the mutex held,
