@@ -13,7 +13,8 @@ file(GLOB command_sources CONFIGURE_DEPENDS cli/*.cc)
 
 # Every other directory: the mount, the server and the logic of the commands.
 file(GLOB_RECURSE service_sources CONFIGURE_DEPENDS */*.cc)
-list(REMOVE_ITEM service_sources ${library_sources} ${command_sources})
+file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cc)
+list(REMOVE_ITEM service_sources ${library_sources} ${command_sources} ${preload_sources})
 add_library(poolfs_services STATIC ${service_sources})
 target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json PkgConfig::uring
                                              prometheus-cpp::core prometheus-cpp::pull
@@ -27,3 +28,5 @@ target_link_libraries(poolfs_cli PRIVATE poolfs_services CLI11::CLI11)
 target_link_options(poolfs_cli PRIVATE LINKER:--disable-new-dtags)
 set_target_properties(poolfs_cli PROPERTIES OUTPUT_NAME poolfs BUILD_RPATH "$ORIGIN/lib"
                                             RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_subdirectory(preload)

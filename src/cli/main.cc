@@ -27,9 +27,11 @@ void print_usage_error(const CLI::App& program, const CLI::ParseError& error) {
 }
 
 // An unset shell variable must not turn --token-file off, or make --seal cover the root.
+// The arguments of `run` belong to another program.
 void reject_empty_arguments(std::span<char*> arguments) {
   for (size_t index = 1; index < arguments.size(); ++index) {
-    if (*arguments[index] != '\0') continue;
+    if (*arguments[index] != '\0' || (index > 2 && arguments[1] == std::string_view("run")))
+      continue;
     throw CLI::ValidationError(
         fmt::format("the argument after '{}' is empty", arguments[index - 1]));
   }

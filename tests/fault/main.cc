@@ -100,6 +100,8 @@ void define_run(CLI::App& program, Arguments& arguments) {
   run.add_option("--seconds", arguments.seconds)->check(CLI::PositiveNumber);
   run.add_option("--size", options.pool_size, "Pool size")->transform(CLI::AsSizeValue(false));
   run.add_flag("--pin", options.should_pin, "Pin every second directory of the workload");
+  run.add_flag("--preload", options.should_preload,
+               "Start three of four clients with `poolfs run`");
   run.add_option("--history", options.history_directory, "Keep the history in this new directory")
       ->check(CLI::NonexistentPath);
   run.callback([&] {

@@ -15,6 +15,8 @@ check_main_job() (
   # shellcheck disable=SC2064 # The variables are local.
   trap "${poolfs@Q} cluster down ${cluster@Q}" EXIT
   "$poolfs" bench "$cluster"/host[01] --duration 1s --sizes small --working-set 16M
+  [[ $("$poolfs" run -- cat /proc/self/maps) == *"$1"/*/libpoolfs-preload.so* ]] ||
+    exit_with_error "poolfs run does not load the installed library"
   "$poolfs" cluster down "$cluster"
   "$poolfs" fsck "$cluster/pool"
 )

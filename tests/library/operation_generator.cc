@@ -13,6 +13,9 @@
 namespace poolfs::test {
 namespace {
 
+// The last interface is liburing, after whose first call `poolfs run` serves nothing.
+size_t get_interface_count() { return kIoInterfaces.size() - (is_preloaded() ? 1 : 0); }
+
 using enum OperationKind;
 
 struct KindDescription {
@@ -95,7 +98,7 @@ class OperationGenerator {
                         .length = 1 + choose_size(),
                         .source_handle_index = random_() % kHandleCount,
                         .source_offset = choose_size(),
-                        .interface = kIoInterfaces[random_() % kIoInterfaces.size()],
+                        .interface = kIoInterfaces[random_() % get_interface_count()],
                         .has_append_flag = random_() % 3 == 0,
                         .seed = random_()};
     const bool follows_symlink = operation.kind == kTruncate || operation.kind == kChangeMode;

@@ -19,16 +19,25 @@ timespec to_timespec(std::optional<Timestamp> time) {
   return {*time / kNanosecondsPerSecond, *time % kNanosecondsPerSecond};
 }
 
+// `poolfs run` serves no process that has called setfsuid().
+void set_identity(uid_t uid, gid_t gid) {
+  if (!is_preloaded()) {
+    setfsgid(gid);
+    setfsuid(uid);
+  } else if (uid != getuid() || gid != getgid()) {
+    check_call(setresgid(gid, gid, 0), "setresgid");
+    check_call(setresuid(uid, uid, 0), "setresuid");
+  }
+}
+
 }  // namespace
 
 Result<size_t> call_as(const Caller& caller, const std::function<ssize_t()>& system_call) {
   const mode_t old_umask = umask(0);
-  setfsgid(caller.gid);
-  setfsuid(caller.uid);
+  set_identity(caller.uid, caller.gid);
   const ssize_t result = system_call();
   const int code = errno;
-  setfsuid(0);
-  setfsgid(0);
+  set_identity(0, 0);
   umask(old_umask);
   if (result < 0) return make_error(code);
   return result;
@@ -89,14 +98,17 @@ SystemCallHost SystemCallHost::switch_user(uint32_t uid, uint32_t gid) const {
 }
 
 // The path starts at the descriptor, so the permissions above the root do not matter.
-std::string SystemCallHost::get_absolute_path(std::string_view path) const {
-  return fmt::format("/proc/self/fd/{}/{}", root_->get(), path);
+std::string SystemCallHost::make_call_path(std::string_view path) const {
+  if (!is_preloaded()) return fmt::format("/proc/self/fd/{}/{}", root_->get(), path);
+  // `poolfs run` serves no path through /proc.
+  check_call(fchdir(root_->get()), "fchdir");
+  return fmt::format("./{}", path);
 }
 
 Result<size_t> SystemCallHost::call_on_path(
     std::string_view path, const std::function<ssize_t(const char*)>& system_call) const {
-  const std::string absolute_path = get_absolute_path(path);
-  return call_as(caller_, [&] { return system_call(absolute_path.c_str()); });
+  const std::string call_path = make_call_path(path);
+  return call_as(caller_, [&] { return system_call(call_path.c_str()); });
 }
 
 Result<Attributes> SystemCallHost::get_attributes(std::string_view path) const {
@@ -157,7 +169,7 @@ Result<std::string> SystemCallHost::read_symlink(std::string_view path) const {
 
 Result<void> SystemCallHost::link(std::string_view source_path,
                                   std::string_view target_path) const {
-  const std::string target = get_absolute_path(target_path);
+  const std::string target = make_call_path(target_path);
   return call_on_path(source_path, [&](const char* file) { return ::link(file, target.c_str()); })
       .map(kDiscardValue);
 }
@@ -172,7 +184,7 @@ Result<void> SystemCallHost::remove_directory(std::string_view path) const {
 
 Result<void> SystemCallHost::rename(std::string_view source_path, std::string_view target_path,
                                     RenameMode mode) const {
-  const std::string target = get_absolute_path(target_path);
+  const std::string target = make_call_path(target_path);
   const unsigned flags = mode == RenameMode::kNoReplace  ? RENAME_NOREPLACE
                          : mode == RenameMode::kExchange ? RENAME_EXCHANGE
                                                          : 0;
@@ -184,7 +196,7 @@ Result<void> SystemCallHost::rename(std::string_view source_path, std::string_vi
 
 Result<std::vector<std::string>> SystemCallHost::list_names(std::string_view path) const {
   std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator(get_absolute_path(path))) {
+  for (const auto& entry : std::filesystem::directory_iterator(make_call_path(path))) {
     names.push_back(entry.path().filename());
   }
   std::sort(names.begin(), names.end());

@@ -66,7 +66,7 @@ class SystemCallHost {
   // Calls `system_call` with the absolute form of `path`, as `caller_`.
   Result<size_t> call_on_path(std::string_view path,
                               const std::function<ssize_t(const char*)>& system_call) const;
-  std::string get_absolute_path(std::string_view path) const;
+  std::string make_call_path(std::string_view path) const;
 
   std::shared_ptr<FileDescriptor> root_;
   Caller caller_;

@@ -177,13 +177,17 @@ class MountEquivalenceTest : public MountTest {
   static void check_equivalence(Workload workload, Populate populate) {
     const TemporaryDirectory base;
     populate(base.get_path());
+    uint64_t direct_call_count = 0;
     check_sequences(workload == Workload::kSharedFiles ? 30 : 12, [&](const Seeds& seeds) {
       const TestCluster cluster(GetParam(), {.extra_arguments = {"--base", base.get_path(),
                                                                  "--mount-option=--allow-other"}});
       const std::vector hosts = {SystemCallHost(cluster.get_mount(0)),
                                  SystemCallHost(cluster.get_mount(1))};
       compare_with_tmpfs(seeds, workload, populate, hosts, [] {});
+      if (is_preloaded()) fs::current_path("/");
+      direct_call_count += cluster.count_direct_calls(0);
     });
+    EXPECT_GE(direct_call_count, is_preloaded() ? 1000 : 0);
   }
 };
 POOLFS_INSTANTIATE_MOUNT_TEST(MountEquivalenceTest);
@@ -199,6 +203,16 @@ TEST_P(MountEquivalenceTest, MatchesTmpfsWithBaseImage) {
 TEST_P(MountEquivalenceTest, MatchesTmpfsOnSharedFiles) {
   check_equivalence(Workload::kSharedFiles, populate_base);
 }
+
+// `poolfs run` serves no sanitized program.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+TEST(PreloadedEquivalenceTest, MatchesTmpfs) {
+  const ProcessResult result = run_poolfs({"run", fs::read_symlink("/proc/self/exe"),
+                                           "--gtest_filter=MountEquivalenceTest.*/mmap_dev"});
+  EXPECT_NE(result.standard_output.find("[  PASSED  ] 3 tests"), std::string::npos)
+      << result.standard_output;
+}
+#endif
 
 }  // namespace
 }  // namespace poolfs::test

@@ -24,6 +24,8 @@ inline int get_call_errno(int64_t result) { return result < 0 ? errno : 0; }
 // Returns the result of a system call, or throws its errno with `context`.
 int64_t check_call(int64_t result, const std::string& context);
 
+// True under `poolfs run`.
+inline bool is_preloaded() { return getenv("POOLFS_RUN_MOUNTS") != nullptr; }
 bool is_kernel_at_least(int major, int minor);
 
 FileDescriptor open_file(const Path& path, int flags, mode_t mode = 0644);

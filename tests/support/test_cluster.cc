@@ -8,6 +8,8 @@
 #include <stdexcept>
 
 #include "cluster/cluster.h"
+#include "direct/call_counts.h"
+#include "support/system_calls.h"
 #include "support/test_pool.h"
 
 namespace poolfs {
@@ -118,6 +120,13 @@ std::string TestCluster::get_pool_location() const {
 
 pid_t TestCluster::get_host_pid(int host_index) const {
   return read_pid(get_mount(host_index) += ".pid");
+}
+
+uint64_t TestCluster::count_direct_calls(int host_index) const {
+  const direct::CallCounts counts =
+      direct::get_call_counts(test::open_file(get_mount(host_index), O_RDONLY).get()).value();
+  return counts.get_total(direct::CallRoute::kChannel) +
+         counts.get_total(direct::CallRoute::kProcess);
 }
 
 pid_t TestCluster::get_server_pid() const { return read_pid(get_directory() / "server.pid"); }

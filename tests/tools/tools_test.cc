@@ -12,19 +12,20 @@ class ToolTest : public MountTest {
   // Returns the script's variable HTTP_URLS.
   virtual std::string prepare_cluster(const TestCluster&) { return ""; }
 
-  void run_script(const std::string& name) {
+  void run_script(const std::string& name, bool is_preloaded = false) {
     const TemporaryDirectory local_directory;
     const TestCluster& cluster =
         start_cluster({.host_count = 3,
                        .size = "384M",
                        .extra_arguments = {"--mount-option=--http-listen=127.0.0.1:0"}});
     const ProcessResult result =
-        run_shell(R"(HTTP_URLS=$1 exec "${@:2}")",
-                  {prepare_cluster(cluster), get_source_directory() / "tests/tools" / name,
-                   local_directory.get_path(), cluster.get_mount(0), cluster.get_mount(1),
-                   cluster.get_mount(2)});
+        run_shell(R"(HTTP_URLS=$1 exec ${2:+"$2" run} "${@:3}")",
+                  {prepare_cluster(cluster), is_preloaded ? get_poolfs_binary() : "",
+                   get_source_directory() / "tests/tools" / name, local_directory.get_path(),
+                   cluster.get_mount(0), cluster.get_mount(1), cluster.get_mount(2)});
     EXPECT_EQ(result.exit_status, 0) << result.standard_error;
     fmt::print("{}", result.standard_output);
+    EXPECT_GE(cluster.count_direct_calls(0), is_preloaded ? 1 : 0);
   }
 };
 
@@ -38,8 +39,11 @@ class CacheTreeToolTest : public ToolTest {
   }
 };
 
-#define POOLFS_TOOL_TEST(name, script)           \
-  TEST_P(ToolTest, name) { run_script(script); } \
+using PreloadedToolTest = ToolTest;
+
+#define POOLFS_TOOL_TEST(name, script)                          \
+  TEST_P(ToolTest, name) { run_script(script); }                \
+  TEST_P(PreloadedToolTest, name) { run_script(script, true); } \
   TEST_P(CacheTreeToolTest, name) { run_script(script); }
 
 POOLFS_TOOL_TEST(Ccache, "ccache.sh")
@@ -50,6 +54,7 @@ POOLFS_TOOL_TEST(Git, "git.sh")
 POOLFS_TOOL_TEST(TarCpAndRsync, "copy.sh")
 
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(ToolTest, get_pool_transports());
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(PreloadedToolTest, std::vector{MountTransports{"mmap"}});
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(CacheTreeToolTest, std::vector{MountTransports{"tcp"}});
 
 using ToolOutageTest = MountTest;

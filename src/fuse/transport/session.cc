@@ -1,5 +1,6 @@
 #include "fuse/transport/session.h"
 
+#include <dlfcn.h>
 #include <malloc.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -62,6 +63,9 @@ std::map<std::string, TransportChoice> get_transport_choices() {
 }
 
 void prepare_daemon_process() {
+  // The daemon's calls on its own mount must reach the kernel. This disables `poolfs run`'s
+  // library.
+  std::ignore = dlsym(RTLD_NEXT, "open");
   const sigset_t signals = get_termination_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   mallopt(M_ARENA_MAX, kMaxMallocArenaCount);

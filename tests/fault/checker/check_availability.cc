@@ -31,10 +31,15 @@ bool may_allocate(const Event& event) {
 }
 
 bool is_justified_by_fault(const CheckContext& context, const Event& event, Time connect_time) {
+  if (event.result == kNoReply) {
+    return context.faults.has_fault(event.host, event.invoke_time, kNever, [&](const Event& fault) {
+      return fault.kind == EventKind::kKill && fault.object == event.client + 1U;
+    });
+  }
   if (is_disconnection(event.result)) {
     return context.faults.has_fault(
         event.host, connect_time, event.return_time, [&](const Event& fault) {
-          return fault.kind == EventKind::kKill && fault.host == event.host;
+          return fault.kind == EventKind::kKill && fault.host == event.host && fault.object == 0;
         });
   }
   if (event.result != ESTALE && event.result != EIO) return false;

@@ -1,8 +1,11 @@
 #include "experiment/experiment.h"
 
 #include <fmt/format.h>
+#include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "client/names.h"
@@ -34,6 +37,22 @@ uintmax_t get_size_or_zero(const std::filesystem::path& path) {
   return std::filesystem::exists(path) ? std::filesystem::file_size(path) : 0;
 }
 
+// Leaves `client` stopped while the last event of `event_file` has no reply.
+void stop_inside_call(ChildProcess& client, const std::filesystem::path& event_file) {
+  for (std::minstd_rand random;; std::this_thread::sleep_for(random() % 100 * 1us)) {
+    client.send_signal(SIGSTOP);
+    siginfo_t status{};
+    waitid(P_PID, client.get_pid(), &status, WSTOPPED | WEXITED | WNOWAIT);
+    if (status.si_code != CLD_STOPPED) throw std::runtime_error("a client has exited");
+    Event event{.result = 0};
+    std::ifstream(event_file)
+        .seekg(-std::streamoff{sizeof event}, std::ios::end)
+        .read(reinterpret_cast<char*>(&event), sizeof event);
+    if (event.result == kNoReply) return;
+    client.send_signal(SIGCONT);
+  }
+}
+
 }  // namespace
 
 Experiment::Experiment(const ExperimentOptions& options, const Setup& setup)
@@ -49,7 +68,9 @@ Experiment::Experiment(const ExperimentOptions& options, const Setup& setup)
   }
   const int client_count = (options.host_count - setup.idle_host_count) * kClientsPerHost;
   for (int index = 0; index < client_count; ++index) {
-    start_client(setup.idle_host_count + index / kClientsPerHost, options.load / client_count);
+    clients_.push_back(start_client(setup.idle_host_count + index / kClientsPerHost,
+                                    options.load / client_count,
+                                    options.should_preload && index % 4 != 3));
   }
   wait_for_clients();
   restart_timer();
@@ -59,15 +80,17 @@ ClientIdentity Experiment::create_identity(int host) {
   return {options_.history_directory, static_cast<uint16_t>(host), next_scripted_client_++, {}};
 }
 
-void Experiment::start_client(int host, double load) {
-  const auto client = static_cast<uint16_t>(clients_.size());
-  auto process =
-      ChildProcess::spawn({"/proc/self/exe", "client", options_.history_directory,
-                           cluster_.get_mount(host), fmt::format("--host={}", host),
-                           fmt::format("--client={}", client), fmt::format("--load={}", load)});
+Experiment::Client Experiment::start_client(int host, double load, bool is_preloaded) {
+  const uint16_t client = next_client_++;
+  std::vector<std::string> command(
+      {std::filesystem::read_symlink("/proc/self/exe"), "client", options_.history_directory,
+       cluster_.get_mount(host), fmt::format("--host={}", host), fmt::format("--client={}", client),
+       fmt::format("--load={}", load)});
+  if (is_preloaded) command.insert(command.begin(), {get_poolfs_binary(), "run"});
+  auto process = ChildProcess::spawn(command);
   if (!process) throw std::runtime_error("cannot start a client process");
-  clients_.push_back(
-      {host, get_event_file(options_.history_directory, client), std::move(*process)});
+  return {host, client, load, get_event_file(options_.history_directory, client),
+          std::move(*process)};
 }
 
 Session Experiment::open_session(int host) {
@@ -102,8 +125,9 @@ void Experiment::wait_for_clients() const {
 }
 
 void Experiment::record_fault(Recorder& recorder, EventKind kind, int host,
-                              const std::function<void(const WaitForSurvivors&)>& inject) {
-  Event fault{.kind = kind, .host = static_cast<uint16_t>(host)};
+                              const std::function<void(const WaitForSurvivors&)>& inject,
+                              uint32_t object) {
+  Event fault{.object = object, .kind = kind, .host = static_cast<uint16_t>(host)};
   recorder.record_invocation(fault);
   if (host != kAllHosts) ++fault_boundary_counts_[host];
   inject([&] {
@@ -117,7 +141,29 @@ void Experiment::record_fault(Recorder& recorder, EventKind kind, int host,
   recorder.record_reply(fault);
 }
 
+void Experiment::interrupt_client(Recorder& recorder, EventKind kind, int host) {
+  const auto client = std::ranges::find(clients_, host, &Client::host);
+  record_fault(
+      recorder, kind, host,
+      [&](const WaitForSurvivors& wait_for_survivors) {
+        stop_inside_call(*client->process, client->event_file);
+        if (kind == EventKind::kKill) client->process->send_signal(SIGKILL);
+        const std::filesystem::path& other_file = std::next(client)->event_file;
+        const uintmax_t expected_size = get_size_or_zero(other_file) + 20 * sizeof(Event);
+        wait_for_survivors();
+        if (!wait_until([&] { return get_size_or_zero(other_file) >= expected_size; },
+                        kProgressTimeout)) {
+          throw std::runtime_error(fmt::format("a stopped client blocks another on host {}", host));
+        }
+        client->process->send_signal(SIGCONT);
+        if (kind == EventKind::kKill) *client = start_client(host, client->load, true);
+      },
+      client->id + 1);
+}
+
 void Experiment::finish() {
+  // A new client has not blocked SIGTERM yet.
+  if (next_client_ > clients_.size()) wait_for_clients();
   for (const Client& client : clients_) client.process->send_signal(SIGTERM);
   for (const Client& client : clients_) {
     const Result<ProcessResult> result = client.process->wait_for_exit(kProgressTimeout);
@@ -125,6 +171,13 @@ void Experiment::finish() {
       throw std::runtime_error(fmt::format("a client of host {} did not stop: {}", client.host,
                                            client.process->read_standard_error()));
     }
+  }
+  if (options_.should_preload) {
+    uint64_t served_count = 0;
+    for (int host = 0; host < options_.host_count; ++host)
+      served_count += cluster_.count_direct_calls(host);
+    fmt::print("  the current daemons count {} direct calls\n", served_count);
+    require_coverage(served_count > 0, "no call was served directly");
   }
   for (const int host : {0, options_.host_count - 1}) {
     Session session = open_session(host);

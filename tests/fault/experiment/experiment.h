@@ -16,6 +16,7 @@ struct ExperimentOptions {
   std::chrono::seconds duration{30};
   uint64_t pool_size = uint64_t{1} << 30;
   bool should_pin = false;  // Pins every second directory, so renames also cross between the kinds.
+  bool should_preload = false;  // Only the second client of every second host then uses FUSE.
   std::filesystem::path history_directory;
 };
 
@@ -47,7 +48,12 @@ class Experiment {
   // `inject` must call its argument, which waits until every other host has finished a call.
   using WaitForSurvivors = std::function<void()>;
   void record_fault(Recorder& recorder, EventKind kind, int host,
-                    const std::function<void(const WaitForSurvivors&)>& inject);
+                    const std::function<void(const WaitForSurvivors&)>& inject,
+                    uint32_t object = 0);
+
+  // Pauses the first client of `host` inside a call, or kills and replaces it, and requires
+  // progress of the host's other client meanwhile. Not thread-safe.
+  void interrupt_client(Recorder& recorder, EventKind kind, int host);
 
   // Stops the workload, audits the objects from two hosts, and requires that fsck passes.
   void finish();
@@ -55,15 +61,18 @@ class Experiment {
  private:
   struct Client {
     int host;
+    uint16_t id;
+    double load;
     std::filesystem::path event_file;
     std::unique_ptr<ChildProcess> process;
   };
 
   ClientIdentity create_identity(int host);
-  void start_client(int host, double load);
+  Client start_client(int host, double load, bool is_preloaded);
   void wait_for_clients() const;
 
   ExperimentOptions options_;
+  uint16_t next_client_ = 0;
   std::atomic<uint16_t> next_scripted_client_{kFirstScriptedClient};
   std::vector<std::atomic<uint32_t>> fault_boundary_counts_;  // Odd while the host has a fault.
   // Before the cluster, so that its shutdown has failed their blocked calls when they are killed.

@@ -39,6 +39,7 @@ const std::map<std::string, ScenarioFactory>& get_scenario_factories() {
       {"exhaust-listings", make_exhaustion_factory("listing_pages")},
       {"exhaust-data", make_exhaustion_factory("data_blocks")},
       {"random-faults", make_random_faults_scenario},
+      {"client-faults", make_client_faults_scenario},
       {"server-faults", make_server_faults_scenario},
       {"full-pool-faults", make_full_pool_faults_scenario}};
   return factories;

@@ -29,6 +29,8 @@ Scenario make_random_faults_scenario(const ExperimentOptions& options);
 Scenario make_server_faults_scenario(const ExperimentOptions& options);
 // Injects the same faults while the data heap is held full.
 Scenario make_full_pool_faults_scenario(const ExperimentOptions& options);
+// Pauses and kills clients inside calls of the preloaded library.
+Scenario make_client_faults_scenario(const ExperimentOptions& options);
 
 // Starts random faults while `should_continue`, which several threads call, returns true. The
 // pool's lease must be kRandomFaultLeaseSeconds.

@@ -49,7 +49,7 @@ enum class EventKind : uint16_t {
   kListedTemporary,  // The temporary file of `value`.
   kListedStray,      // A duplicate, or a name that no client creates.
   // Faults of `host`. They lie between invoke_time and return_time.
-  kKill,
+  kKill,   // Of the daemon if `object` is 0, and otherwise of client `object` - 1.
   kPause,  // Also a network partition.
 };
 

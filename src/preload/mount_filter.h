@@ -1,0 +1,13 @@
+// A Bloom filter of the poolfs mount points, so that a call on another file system needs no scope.
+// It is a hint: an error in either direction only costs time.
+#pragma once
+
+#include <string_view>
+
+namespace poolfs::preload {
+
+void add_mount_point(std::string_view escaped_mount_point);
+// `path` is absolute. Call it outside any scope: after many misses it looks for new mounts.
+bool may_be_below_mount(std::string_view path);
+
+}  // namespace poolfs::preload

@@ -1,0 +1,81 @@
+// Decides when calls may be served.
+//
+// A process *attaches* at its first call on a poolfs mount: it checks its credentials and sandbox,
+// loads the mount table and starts to trap system calls. *Detaching* materializes all direct
+// descriptors and closes the library's own. The next call attaches again.
+//
+// 1. A served call holds a SharedScope. Attaching and detaching hold an ExclusiveScope.
+// 2. No signal handler of the program runs inside a scope, so scopes never nest and always end.
+// 3. No direct descriptor exists while serving is suspended or disabled.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <cstdint>
+
+namespace poolfs::preload {
+
+// While set, the thread's calls go to libc unchanged.
+inline thread_local constinit bool is_inside_library = false;
+
+// Direct descriptors are below this number, and the library's own are not.
+inline constexpr int kFirstPrivateFd = 896;
+
+// The kernel's form of sigset_t.
+using SignalMask = uint64_t;
+constexpr SignalMask get_signal_bit(int signal_number) {
+  return SignalMask{1} << (signal_number - 1);
+}
+
+// Sets is_inside_library, and preserves errno.
+class Scope {
+ public:
+  Scope(const Scope&) = delete;
+  Scope& operator=(const Scope&) = delete;
+
+ protected:
+  explicit Scope(bool is_exclusive);
+  ~Scope();
+
+ private:
+  int saved_errno_;
+  SignalMask blocked_signals_ = 0;
+};
+
+struct SharedScope : Scope {
+  SharedScope() : Scope(false) {}
+};
+struct ExclusiveScope : Scope {
+  ExclusiveScope() : Scope(true) {}
+};
+
+// Call this before the program installs a handler with the sigaction `flags`.
+void add_handled_signal(int signal_number, int flags);
+
+bool is_serving_allowed();
+bool is_serving_disabled();
+bool is_attached();
+// Attaches, or reloads the mount table if that is outdated.
+bool attach_process(const ExclusiveScope& scope);
+// Detaches.
+void release_resources(const ExclusiveScope& scope);
+
+// Suspensions nest.
+void suspend_serving(bool should_detach);
+void resume_serving();
+void detach_process();
+// Lasts until the process executes another program.
+void disable_serving();
+
+void prepare_fork();
+void finish_fork_in_parent();
+void finish_fork_in_child();
+
+// Negative until the process has attached or has called umask().
+inline constinit std::atomic<int> process_umask = -1;
+// Closing any descriptor of a file releases the process's fcntl locks, which only the kernel can
+// do.
+inline constinit std::atomic<bool> has_used_record_locks = false;
+
+}  // namespace poolfs::preload

@@ -1,0 +1,14 @@
+# A sanitizer's runtime would disable serving.
+file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cc)
+add_executable(preload_scenario ${scenario_sources})
+target_include_directories(preload_scenario PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_compile_options(preload_scenario PRIVATE -fno-sanitize=all)
+target_link_options(preload_scenario PRIVATE -fno-sanitize=all)
+
+poolfs_add_test(preload_test)
+target_compile_definitions(preload_test PRIVATE SCENARIO_PROGRAM="$<TARGET_FILE:preload_scenario>")
+add_dependencies(preload_test poolfs_cli preload_scenario)
+
+add_test(NAME PreloadExportsEveryDescriptorFunction
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-functions $<TARGET_FILE:poolfs_preload>)
+set_tests_properties(PreloadExportsEveryDescriptorFunction PROPERTIES LABELS preload)

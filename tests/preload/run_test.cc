@@ -1,0 +1,141 @@
+#include <gmock/gmock.h>
+
+#include "direct/call_counts.h"
+#include "support/system_calls.h"
+#include "support/test_cluster.h"
+
+namespace poolfs::test {
+namespace {
+
+using direct::CallRoute;
+using direct::Operation;
+using testing::HasSubstr;
+
+uint64_t count_served_calls(const Path& mount, Operation operation) {
+  direct::CallCounts counts = direct::get_call_counts(open_file(mount, O_RDONLY).get()).value();
+  return counts.get_count(CallRoute::kChannel, operation) +
+         counts.get_count(CallRoute::kProcess, operation);
+}
+
+class RunTest : public MountTest {
+ protected:
+  using MinimumCounts = std::map<Operation, uint64_t>;
+
+  void SetUp() override {
+    MountTest::SetUp();
+    if (geteuid() != 0)
+      GTEST_SKIP() << "the scenarios change users and mounts, which requires root";
+    cluster_ =
+        &start_cluster({.host_count = 1, .extra_arguments = {"--mount-option=--allow-other"}});
+    mount_ = cluster_->get_mount(0);
+  }
+
+  // The scenario must print the same as without the library, which must serve `minimum_counts`.
+  void check_scenario(const std::string& name, MinimumCounts minimum_counts) {
+    SCOPED_TRACE(name);
+    const Path directory = mount_ / "scenario";
+    const auto reset_directory = [&] {
+      std::filesystem::remove_all(directory);
+      std::filesystem::create_directory(directory);
+    };
+    reset_directory();
+    const std::string expected =
+        run_shell_checked(R"(exec "$@")", {SCENARIO_PROGRAM, name, directory});
+    reset_directory();
+    for (auto& entry : minimum_counts) entry.second += count_served_calls(mount_, entry.first);
+    EXPECT_EQ(run_poolfs_checked({"run", SCENARIO_PROGRAM, name, directory}), expected);
+    for (const auto& [operation, count] : minimum_counts) {
+      EXPECT_GE(count_served_calls(mount_, operation), count) << static_cast<int>(operation);
+    }
+  }
+
+  // Each sample file gets one write, which shows that its descriptor was direct.
+  void check_samples(const std::string& name, uint64_t sample_count) {
+    check_scenario(name, {{Operation::kWrite, sample_count}});
+  }
+
+  TestCluster* cluster_ = nullptr;
+  Path mount_;
+};
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(RunTest, get_pool_transports());
+
+TEST_P(RunTest, ServesPaths) {
+  check_scenario("paths", {{Operation::kGetStatus, 15},
+                           {Operation::kCheckAccess, 3},
+                           {Operation::kReadLink, 5},
+                           {Operation::kMakeDirectory, 1},
+                           {Operation::kRename, 1},
+                           {Operation::kUnlink, 2}});
+  check_scenario("times", {{Operation::kSetTimes, 4}, {Operation::kSetFileTimes, 2}});
+  check_scenario("relative_paths", {{Operation::kOpen, 3}, {Operation::kCheckAccess, 2}});
+  check_scenario("invalid_paths", {{Operation::kCheckAccess, 1}});
+}
+
+TEST_P(RunTest, ServesDescriptorsAndStreams) {
+  check_scenario("transfers",
+                 {{Operation::kRead, 5}, {Operation::kWrite, 5}, {Operation::kSetFileMode, 1}});
+  check_scenario("streams", {{Operation::kRead, 5}, {Operation::kWrite, 4}});
+}
+
+TEST_P(RunTest, DescriptorsReachTheKernel) {
+  check_samples("duplication", 3);
+  check_samples("unserved_calls", 7);
+  check_samples("changed_names", 3);
+  check_samples("children", 6);
+  check_samples("socket_transfer", 1);
+  check_samples("record_locks", 1);
+  check_samples("private_descriptors", 3);
+  check_samples("descriptor_limit", 1);
+}
+
+TEST_P(RunTest, CallsMayBypassTheLibrary) {
+  check_samples("inline_system_calls", 5);
+  check_samples("trap_signal", 2);
+  check_samples("dynamic_loading", 2);
+}
+
+TEST_P(RunTest, ThreadsAndSignalHandlersShareDescriptors) { check_samples("concurrency", 200); }
+
+TEST_P(RunTest, FollowsTheStateOfTheProcess) {
+  check_samples("mounts", 2);
+  check_samples("changed_root", 1);
+  check_samples("changed_user", 2);
+  check_samples("limits", 2);
+}
+
+TEST_P(RunTest, GrantsNothingThatASandboxDenies) {
+  check_samples("dropped_capabilities", 1);
+  check_samples("seccomp", 1);
+  check_samples("landlock", 1);
+}
+
+TEST_P(RunTest, ServesAMountThatItHasNotBeenToldOf) {
+  run_poolfs_checked({"run", "env", "-u", "POOLFS_RUN_MOUNTS", "bash", "-c",
+                      "for _ in {1..300}; do [[ ! -e $0/missing ]]; done", mount_});
+  EXPECT_GE(count_served_calls(mount_, Operation::kGetStatus), 44);
+}
+
+TEST_P(RunTest, DeadDaemonFailsCallsOnAnOpenFile) {
+  write_file(mount_ / "daemon_pid", std::to_string(cluster_->get_host_pid(0)));
+  const std::string output = run_poolfs_checked({"run", SCENARIO_PROGRAM, "dead_daemon", mount_});
+  EXPECT_THAT(output, HasSubstr("read(fd, bytes, 3) = ENOTCONN"));
+  EXPECT_THAT(output, HasSubstr("fstat(fd, &status) = ENOTCONN"));
+  EXPECT_THAT(output, HasSubstr("write(fd, \"reused\", 6) = 6"));
+  cluster_->restart_host(0);
+}
+
+TEST(RunCommandTest, PassesArgumentsAndExitStatus) {
+  const ProcessResult result = run_poolfs({"run", "--", "sh", "-c", R"(printf '<%s>' "$@"; exit 7)",
+                                           "sh", "", "--", "-h", "[a,b]", "mount"});
+  EXPECT_EQ(result.standard_output, "<><--><-h><[a,b]><mount>");
+  EXPECT_EQ(result.exit_status, 7);
+}
+
+TEST(RunCommandTest, ReportsAMissingProgram) {
+  const ProcessResult result = run_poolfs({"run", "no-such-program"});
+  EXPECT_EQ(result.exit_status, 127);
+  EXPECT_THAT(result.standard_error, HasSubstr("no-such-program"));
+}
+
+}  // namespace
+}  // namespace poolfs::test

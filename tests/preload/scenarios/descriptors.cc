@@ -1,0 +1,227 @@
+// Each way in which a direct descriptor can reach the kernel.
+#include <dlfcn.h>
+#include <poll.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/vfs.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <thread>
+#include <vector>
+
+#include "preload/scenarios/scenario.h"
+
+namespace poolfs::scenario {
+namespace {
+
+SCENARIO(duplication) {
+  const int fd = create_sample("sample", O_CLOEXEC | O_NONBLOCK);
+  print_descriptor(dup(fd));
+  print_descriptor(fd);
+  print_descriptor(fcntl(create_sample("a"), F_DUPFD, 50));
+  print_descriptor(dup2(open("/dev/null", O_RDONLY), create_sample("b")));
+}
+
+SCENARIO(unserved_calls) {
+  puts(static_cast<char*>(mmap(nullptr, 10, PROT_READ, MAP_PRIVATE, create_sample("a"), 0)));
+  PRINT(dprintf(create_sample("b"), "%.2f %d %d %d %d %d", 1000.5, 1, 2, 3, 4, 55555));
+  PRINT(flock(create_sample("c"), LOCK_EX));
+  PRINT(flock(open(get_path("c"), O_RDONLY), LOCK_EX | LOCK_NB));
+  pollfd request{create_sample("d"), POLLIN, 0};
+  PRINT(poll(&request, 1, 0) == 1 ? request.revents : -1);
+  print_descriptor(open(("/dev/fd/" + std::to_string(create_sample("e"))).c_str(), O_RDONLY));
+  PRINT(syscall(SYS_lseek, create_sample("f"), 0, SEEK_CUR));
+  PRINT(fchdir(create_sample("g")));
+}
+
+SCENARIO(changed_names) {
+  const int unlinked_fd = create_sample("unlinked");
+  PRINT(unlink(get_path("unlinked")));
+  const int replaced_fd = create_sample("replaced");
+  PRINT(mkfifo(get_path("fifo"), 0666));
+  PRINT(rename(get_path("fifo"), get_path("replaced")));
+  const int renamed_fd = create_sample("old");
+  PRINT(rename(get_path("old"), get_path("new")));
+  for (const int fd : {unlinked_fd, replaced_fd, renamed_fd}) print_descriptor(dup(fd));
+}
+
+SCENARIO(children) {
+  const int fd = create_sample();
+  run_in_child([&] {
+    print_descriptor(fd);
+    print_descriptor(create_sample("child"));
+  });
+  print_descriptor(fd);
+  const auto make_command = [](const char* name) {
+    return "cat <&" + std::to_string(create_sample(name));
+  };
+  PRINT(system(make_command("system").c_str()));
+  run_in_child([&] { execl("/bin/bash", "bash", "-c", make_command("exec").c_str(), nullptr); });
+  const int input_fd = create_sample("vfork");
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
+  if (pid == 0) {
+    dup2(input_fd, STDIN_FILENO);
+    closefrom(3);
+    _exit(execl("/bin/cat", "cat", nullptr));
+  }
+  wait_for_child(pid);
+  print_descriptor(input_fd);
+  print_descriptor(create_sample("last"));
+}
+
+SCENARIO(socket_transfer) {
+  int sockets[2];
+  socketpair(AF_UNIX, SOCK_DGRAM, 0, sockets);
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {};
+  msghdr message{};
+  message.msg_control = control;
+  message.msg_controllen = sizeof control;
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  header->cmsg_len = CMSG_LEN(sizeof(int));
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  int fd = create_sample();
+  memcpy(CMSG_DATA(header), &fd, sizeof fd);
+  PRINT(sendmsg(sockets[0], &message, 0));
+  PRINT(recvmsg(sockets[1], &message, 0));
+  print_descriptor(fd);
+  memcpy(&fd, CMSG_DATA(header), sizeof fd);
+  print_descriptor(fd);
+}
+
+SCENARIO(record_locks) {
+  const int fd = create_sample();
+  PRINT(lockf(fd, F_LOCK, 0));
+  run_in_child([&] { PRINT(lockf(fd, F_TLOCK, 0)); });
+  close(open(get_path("sample"), O_RDONLY));
+  run_in_child([&] { PRINT(lockf(fd, F_TLOCK, 0)); });
+}
+
+SCENARIO(inline_system_calls) {
+  run_in_child([] { PRINT(call_inline(SYS_lseek, create_sample("a"), 0, SEEK_CUR)); });
+  run_in_child([] {
+    PRINT(call_inline(SYS_close, create_sample("b")));
+    print_descriptor(open("/dev/null", O_RDONLY));
+  });
+  // The thread exists before the process attaches, and gets the descriptor without a system call.
+  run_in_child([] {
+    std::atomic<int> fd = -1;
+    const std::jthread thread([&] {
+      while (fd < 0) continue;
+      PRINT(call_inline(SYS_lseek, fd, 0, SEEK_CUR));
+    });
+    fd = create_sample("c");
+  });
+  run_in_child([] {
+    const int fd = create_sample("d");
+    sigset_t signals;
+    sigfillset(&signals);
+    sigprocmask(SIG_BLOCK, &signals, nullptr);
+    PRINT(call_inline(SYS_lseek, fd, 0, SEEK_CUR));
+  });
+  run_in_child([] {
+    static const int kFd = create_sample("e");
+    struct sigaction action {};
+    action.sa_handler = [](int) { PRINT(call_inline(SYS_lseek, kFd, 0, SEEK_CUR)); };
+    sigfillset(&action.sa_mask);
+    sigaction(SIGUSR1, &action, nullptr);
+    sigaction(SIGUSR1, nullptr, &action);
+    PRINT(sigismember(&action.sa_mask, SIGSYS));
+    raise(SIGUSR1);
+  });
+}
+
+SCENARIO(trap_signal) {
+  const rlimit no_core_dump{};
+  setrlimit(RLIMIT_CORE, &no_core_dump);
+  run_in_child([] {
+    create_sample("a");
+    raise(SIGSYS);
+  });
+  const int fd = create_sample("b");
+  PRINT(signal(SIGSYS, [](int) { PRINT(1); }) == SIG_DFL);
+  PRINT(call_inline(SYS_lseek, fd, 0, SEEK_CUR));
+  raise(SIGSYS);
+}
+
+SCENARIO(dynamic_loading) {
+  create_sample("a");
+  void* library = dlopen("libresolv.so.2", RTLD_NOW);
+  const int fd = create_sample("b");
+  PRINT(reinterpret_cast<decltype(&lseek)>(dlsym(library, "lseek"))(fd, 0, SEEK_CUR));
+}
+
+SCENARIO(private_descriptors) {
+  const int fd = create_sample();
+  int open_count = 0;
+  for (int other_fd = fd + 1; other_fd < 1024; ++other_fd)
+    open_count += close(other_fd) == 0 ? 1 : 0;
+  PRINT(open_count);
+  closefrom(create_sample("a"));
+  print_descriptor(open("/dev/null", O_RDONLY));
+  print_descriptor(create_sample("b"));
+  print_descriptor(fd);
+}
+
+SCENARIO(descriptor_limit) {
+  const rlimit limit{1024, 1024};
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const int fd = create_sample();
+  while (dup(STDOUT_FILENO) >= 0) continue;
+  PRINT(creat(get_path("refused"), 0666));
+  PRINT(access(get_path("refused"), F_OK));
+  PRINT(ftruncate(fd, 4));
+  print_descriptor(fd);
+}
+
+SCENARIO(dead_daemon) {
+  pid_t daemon_pid = 0;
+  if (!(std::ifstream(get_path("daemon_pid")) >> daemon_pid)) abort();
+  const int root_fd = open(get_path("."), O_PATH);
+  const int fd = create_sample();
+  kill(daemon_pid, SIGKILL);
+  for (struct statfs status{}; fstatfs(root_fd, &status) == 0 || errno != ENOTCONN;) usleep(1000);
+  fchown(fd, 0, 0) == 0 ? abort() : print_descriptor(fd);
+  dup2(open("/dev/null", O_WRONLY), fd);
+  PRINT(write(fd, "reused", 6));
+}
+
+// Signals interrupt served calls, while other threads use, materialize and inherit descriptors.
+SCENARIO(concurrency) {
+  static const int kSharedFd = create_sample();
+  static std::atomic<int> error_count = 0;
+  static const char* const kPath = get_path("sample");
+  signal(SIGALRM, [](int) {
+    const int fd = open(kPath, O_RDONLY);
+    char byte = 0;
+    if (read(fd, &byte, 1) != 1 || byte != '0' || close(fd) != 0) ++error_count;
+  });
+  const auto run_thread = [](int thread_index, pthread_t main_thread) {
+    const char* path = get_path(std::to_string(thread_index));
+    for (int round = 0; round < 200; ++round) {
+      const int fd = open(path, O_RDWR | O_CREAT | O_TRUNC, 0666);
+      int value = -1;
+      if (write(kSharedFd, "x", 1) != 1 || write(fd, &round, sizeof round) < 0) ++error_count;
+      if (round % 16 == 15 && fchown(fd, -1, -1) != 0) ++error_count;
+      if (pread(fd, &value, sizeof value, 0) < 0 || value != round || close(fd) != 0) ++error_count;
+      if (round % 4 == 0) pthread_kill(main_thread, SIGALRM);
+      if (thread_index == 1 && round % 50 == 49) run_in_child([] { PRINT(access(kPath, R_OK)); });
+    }
+  };
+  {
+    std::vector<std::jthread> threads;
+    for (int index = 1; index < 4; ++index) threads.emplace_back(run_thread, index, pthread_self());
+    run_thread(0, pthread_self());
+  }
+  PRINT(error_count.load());
+  print_descriptor(kSharedFd);
+}
+
+}  // namespace
+}  // namespace poolfs::scenario
