@@ -28,3 +28,11 @@ comparison. The daemon counts a lease's lifetime in ticks, which stop during a p
 
 The suspension is global and lasts 10 s, so that `rm -rf` of 256 directories waits once and not for six minutes. Pins have the same leases,
 which makes `unpin` one transaction: it turns the pin into that flag.
+
+## Late replies
+
+Ticks cover a pause of the whole host, but not of one thread. The kernel starts a lease when the requesting thread processes the reply,
+so a reply that was 1.5 s late gave ENOENT for an existing file. Keeping leases in the table for longer would give ESTALE to calls that are
+relative to a moved directory. So the ticks now start at the thread's next request, or when `/proc` shows that it has gone on.
+
+The remover's wait also stalled every request of its CPU on a mapped mount. `Caller::prepare_wait` now gets the transport another thread.

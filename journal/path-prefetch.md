@@ -35,3 +35,21 @@ The last two columns include [dependent reads](dependent-reads.md). In a profile
 | Another thread creates the directory after the prefetch. ENOENT would make the kernel drop its entry, and break `getcwd` there | `RecentNames` remembers the latest reply for each name |
 
 `PathPrefetchTest` forces each of these.
+
+## What a review found
+
+"A result is used once" did not hold for a repetition's first request. In each case the kernel had ended the first call with ENOTDIR.
+
+| Unused result that answered the repetition | Fix |
+|---|---|
+| The second use of an open's last name, kept for a replaced entry | It needs the kernel not to have the node, which a notification shows. Dropping that use would repeat the whole prefetch |
+| The same name in the second path of a rename | It needs the walk of the first path to be complete |
+| With `--allow-other`, the start directory's attributes, which hid a revoked search permission | They answer only the start of a path |
+
+The test of the fourth rule passed without `RecentNames`, because the kernel looks the name up again. It now counts the LOOKUPs.
+
+| Round trips of a publish with `--allow-other` | |
+|---|---|
+| One prefetched result for each expected GETATTR | 10 |
+| Any number of checks on a directory after the first | 9 |
+| No check for a move of a directory that this call has looked up (3), and the CREATE answers the new file's check (1) | 5 |

@@ -18,6 +18,10 @@ A read uses the guard only after a conflict, so the usual read compares what it 
 and the test still announced: the extent nodes of a fragmented log were validated by the slot. Nodes off the rightmost path are now
 covered too. Even that was not the cause. The announcement came from `close`, which stored the access time and now gives up first.
 
+Covering those nodes was unsound at first. A write into a hole and the removal of the last leaf free such a node without unmapping a whole block,
+and `ContentionTest` got EIO from its reused bytes. With extent nodes, every change but an append now lists the guard. A page fault also walked
+the last leaf after its read, and now does so before. Random seeds had found none of these: the reader must lose once, and then pause before one access.
+
 ## Everything else
 
 | Option | Verdict |

@@ -133,8 +133,13 @@ TEST_P(PathPrefetchTest, OldSizeDoesNotUndoALocalWrite) {
 TEST_P(PathPrefetchTest, OldMissDoesNotRemoveALocalDirectory) {
   create_tree();
   const Path path = local_ / "a/b/new";
-  run_during_next_call([&] { EXPECT_EQ(run_shell("mkdir \"$1\"", {path}).exit_status, 0); });
+  run_during_next_call([&] {
+    EXPECT_EQ(run_shell("mkdir \"$1\"", {path}).exit_status, 0);
+    observed_->take_request_counts();
+  });
   EXPECT_EQ(run_in_process([&] { return try_stat(path); }), 0);
+  // After ENOENT the kernel would drop its entry, and find the name by a second LOOKUP.
+  EXPECT_EQ(observed_->take_request_counts()["lookup"], 1);
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(PathPrefetchTest, get_remote_transports());

@@ -182,12 +182,15 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch() {
       EXPECT_EQ(read(file.get(), buffer.data(), buffer.size()), content.size());
       EXPECT_EQ(futimens(file.get(), nullptr), 0);
     };
-    const uint64_t first_fetch_count = count_median_round_trips([&](int index) {
+    const auto fetch_new_object = [&](int index) {
       REQUIRE(other_host.write_file(kind + "/new", content));
       REQUIRE(
           other_host.rename(kind + "/new", (relative_path / get_name("foreign", index)).native()));
       fetch_object(index);
-    });
+    };
+    const uint64_t first_fetch_count = count_median_round_trips(fetch_new_object);
+    // A replaced name has an outdated hint. Its second LOOKUP must cost nothing more.
+    EXPECT_LE(count_median_round_trips(fetch_new_object), first_fetch_count + 1);
     const uint64_t repeated_fetch_count = count_median_round_trips(fetch_object);
     const auto count_exists = [&](const char* prefix, bool is_expected) {
       return count_median_round_trips(

@@ -1,7 +1,6 @@
 // What an operation does only after conflicts: a read validates the overwrite guard instead of the
 // inode's slot, and any operation announces the words that it keeps losing.
 #include "simulation/race_fixture.h"
-#include "simulation/test_scale.h"
 #include "txn/announcement.h"
 
 namespace poolfs::simulation {
@@ -31,7 +30,14 @@ class ContendedScenario : public Scenario {
     };
     const uint64_t initial_count = victim_host.file_system->get_counter(counter);
     run_victim([&](Scenario&) { return make_victim_action(operation); }, 0, pause_victim);
-    while (process.is_paused() && victim_host.file_system->get_counter(counter) == initial_count) {
+    constexpr int kMaxAppendCount = 2000;
+    for (int append_count = 0;
+         process.is_paused() && victim_host.file_system->get_counter(counter) == initial_count;
+         ++append_count) {
+      if (append_count == kMaxAppendCount) {
+        cluster.report_failure(fmt::format("the victim starves beside {} appends", append_count));
+        break;
+      }
       run_as_survivor([&] { append_byte(); });
       run_accesses(1);
     }
@@ -67,7 +73,7 @@ class ContentionTest : public RaceFixture {
       uint32_t block_count, Operation read,
       const std::function<void(ContendedScenario&)>& interfere) {
     std::pair<int, int> counts;
-    for (uint64_t access_index = 0;; access_index += kSamplingPeriod) {
+    for (uint64_t access_index = 0;; ++access_index) {
       ContendedScenario scenario(GetParam(), block_count);
       read.handle = scenario.file_handle;
       // Only a later page fault finds a reservation.
@@ -121,7 +127,7 @@ class ContentionTest : public RaceFixture {
 TEST_P(ContentionTest, ReadIgnoresAppends) {
   const auto [success_count, retry_count] =
       explore_read(4, make_read(4), &ContendedScenario::append_byte);
-  EXPECT_GT(success_count, kSamplingPeriod == 1 ? 3 : 0);
+  EXPECT_GT(success_count, 3);
 }
 
 TEST_P(ContentionTest, ReadAndOverwrite) { explore_transfer(kWrite, 0); }
@@ -166,7 +172,7 @@ TEST(AnnouncementTest, StoppedAnnouncerDelaysOneCommit) {
   for (const bool should_crash : {false, true}) {
     size_t abandoned_count = 0;
     bool is_paused = true;
-    for (uint64_t access_index = 0; is_paused; access_index += kSamplingPeriod) {
+    for (uint64_t access_index = 0; is_paused; ++access_index) {
       ContendedScenario scenario(true, 2);
       is_paused = scenario.run_contended_victim(make_update(scenario.file, {.modify_time = 2}),
                                                 Counter::kAnnouncements, access_index);

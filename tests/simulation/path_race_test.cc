@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulation/race_fixture.h"
+#include "simulation/test_scale.h"
 
 namespace poolfs::simulation {
 namespace {
@@ -13,7 +14,7 @@ using enum OperationKind;
 
 class PathRaceTest : public RaceFixture {
  protected:
-  // The survivor publishes n7/n3 before the race, so the victim has no hint for it. The victim's
+  // The survivor publishes a file before the race, so the victim has no hint for it. The victim's
   // second call shows whether its first one has left a wrong hint or wrong content in a cache.
   void explore_path_race(OperationKind kind, const std::function<void(Scenario&)>& interfere) {
     explore_race(
@@ -21,40 +22,48 @@ class PathRaceTest : public RaceFixture {
           scenario.execute_checked(scenario.victim,
                                    make_operation(kCreateCacheTree, scenario.second_directory));
           file_ = publish_file(scenario, 1);
-          return [&scenario, kind] {
+          change_mode(scenario, 5);
+          return [this, &scenario, kind] {
             const OperationId id =
-                scenario.victim.execute(make_path_operation(kind, {"n7", "n3"})).id;
+                scenario.victim.execute(make_path_operation(kind, {"n7", name_})).id;
             if (scenario.victim.get_handles().contains(id)) {
               scenario.victim.execute(make_transfer(kRead, id, 0, Scenario::kSmallPayload));
             }
             scenario.victim_host.process.call_before_access(0, nullptr);
-            scenario.victim.execute(make_path_operation(kReadPath, {"n7", "n3"}));
+            scenario.victim.execute(make_path_operation(kReadPath, {"n7", name_}));
           };
         },
-        interfere);
+        interfere, kSamplingPeriod);
   }
 
-  static InodeNumber publish_file(Scenario& scenario, uint32_t source_offset) {
-    Operation publication = make_operation(kPublishFile, scenario.second_directory, "n3");
+  InodeNumber publish_file(Scenario& scenario, uint32_t source_offset) const {
+    Operation publication = make_operation(kPublishFile, scenario.second_directory, name_);
     publication.payload = {source_offset, Scenario::kSmallPayload.length};
     return scenario.execute_checked(scenario.survivor, publication).outcome.attributes.inode;
   }
 
+  void change_mode(Scenario& scenario, uint32_t change_count) const {
+    for (uint32_t mode = 1; mode <= change_count; ++mode) {
+      scenario.execute_checked(scenario.survivor, make_update(file_, {.mode = mode}));
+    }
+  }
+
+  std::string name_ = "n4";
   InodeNumber file_{};
 };
 
-// The second chmod reuses the unit of the first record, so the slot has its old value again.
+// The second chmod reuses the record's unit, so the slot has its old value again. With some of the
+// names, a fingerprint collision ends the dependent reads before that record.
 TEST_P(PathRaceTest, LookupAndReuseOfTheInodeRecord) {
-  explore_path_race(kStatPath, [&](Scenario& scenario) {
-    for (const uint32_t mode : {0600, 0640}) {
-      scenario.execute_checked(scenario.survivor, make_update(file_, {.mode = mode}));
-    }
-  });
+  for (const char* name : {"n4", "n5"}) {
+    name_ = name;
+    explore_path_race(kStatPath, [&](Scenario& scenario) { change_mode(scenario, 2); });
+  }
 }
 
 TEST_P(PathRaceTest, FetchAndReuseOfTheContent) {
   for (const OperationKind kind : {kOpenPath, kReadPath}) {
-    explore_path_race(kind, [](Scenario& scenario) {
+    explore_path_race(kind, [this](Scenario& scenario) {
       for (const uint32_t source_offset : {2, 3}) {
         publish_file(scenario, source_offset);
         scenario.cluster.reclaim_space(scenario.survivor_host);
@@ -159,7 +168,7 @@ class LeaseRaceTest : public RaceFixture {
               }
             };
           },
-          interfere);
+          interfere, kSamplingPeriod);
       EXPECT_GT(ended_lease_count, 0U);
     }
   }

@@ -13,9 +13,10 @@ class RaceFixture : public testing::TestWithParam<bool> {
   // Pauses the victim at each access of its action in turn.
   // `interfere` runs as the survivor, which then reads the tree.
   static void explore_race(const Scenario::Preparation& prepare,
-                           const std::function<void(Scenario&)>& interfere) {
+                           const std::function<void(Scenario&)>& interfere,
+                           uint64_t sampling_period = 1) {
     uint64_t access_index = 0;
-    for (bool is_stopped = true; is_stopped; ++access_index) {
+    for (bool is_stopped = true; is_stopped; access_index += sampling_period) {
       Scenario scenario(GetParam());
       scenario.cluster.get_simulator().set_clock_frozen(false);
       is_stopped =
@@ -28,7 +29,7 @@ class RaceFixture : public testing::TestWithParam<bool> {
       ASSERT_TRUE(result) << "pause before access " << access_index << ": "
                           << describe_error(result.error());
     }
-    EXPECT_GT(access_index, 1U);
+    EXPECT_GT(access_index, sampling_period);
   }
 };
 

@@ -23,19 +23,25 @@ class RandomSimulationTest : public testing::TestWithParam<uint64_t> {
     total_ += *result;
   }
 
+  void check_seeds(uint64_t first_seed, uint64_t seed_count,
+                   const std::function<bool()>& is_covered) {
+    for (uint64_t index = 0; index < seed_count; index += kSamplingPeriod) {
+      ASSERT_NO_FATAL_FAILURE(check_seed(first_seed + index));
+    }
+    // A sample that misses a rare path continues with the seeds that it has skipped.
+    for (uint64_t index = 0; index < seed_count && !is_covered(); ++index) {
+      if (index % kSamplingPeriod == 0) continue;
+      ASSERT_NO_FATAL_FAILURE(check_seed(first_seed + index));
+    }
+  }
+
   Statistics total_;
 };
 
 TEST_P(RandomSimulationTest, FixedSeedsPassAndReachEveryRarePath) {
-  for (uint64_t index = 0; index < kSeedsPerShard; index += kSamplingPeriod) {
-    ASSERT_NO_FATAL_FAILURE(check_seed(GetParam() * kSeedsPerShard + index));
-  }
-  // A sample that misses a rare path continues with the seeds that it has skipped.
-  for (uint64_t index = 0; index < kSeedsPerShard && std::ranges::count(total_.counters, 0U) > 0;
-       ++index) {
-    if (index % kSamplingPeriod == 0) continue;
-    ASSERT_NO_FATAL_FAILURE(check_seed(GetParam() * kSeedsPerShard + index));
-  }
+  ASSERT_NO_FATAL_FAILURE(check_seeds(GetParam() * kSeedsPerShard, kSeedsPerShard, [&] {
+    return std::ranges::count(total_.counters, 0U) == 0;
+  }));
   for (size_t index = 0; index < kCounterCount; ++index) {
     EXPECT_GT(total_.counters[index], 0U) << get_counter_name(static_cast<Counter>(index));
   }
@@ -44,9 +50,9 @@ TEST_P(RandomSimulationTest, FixedSeedsPassAndReachEveryRarePath) {
 
 TEST_P(RandomSimulationTest, PathSeedsPassAndCoverEveryEvent) {
   constexpr uint64_t kSeedCount = kSeedsPerShard / 2;
-  for (uint64_t index = 0; index < kSeedCount; index += kSamplingPeriod) {
-    ASSERT_NO_FATAL_FAILURE(check_seed(kFirstPathSeed + GetParam() * kSeedCount + index));
-  }
+  ASSERT_NO_FATAL_FAILURE(check_seeds(kFirstPathSeed + GetParam() * kSeedCount, kSeedCount, [&] {
+    return std::ranges::count(total_.coverage, 0U, &Coverage::value_type::second) == 0;
+  }));
   for (const auto& [name, count] : total_.coverage) EXPECT_GT(count, 0U) << name;
 }
 
