@@ -27,6 +27,24 @@ uint64_t compute_memory_size(const Superblock& superblock) {
                                  : Layout::compute_size(superblock.geometry);
 }
 
+// Records whether an outage overlaps its lifetime.
+class MembershipChange {
+ public:
+  explicit MembershipChange(Host& host)
+      : host_(host),
+        ended_outage_count_(host.process.get_outage_count() - (host.process.has_outage() ? 1 : 0)) {
+  }
+  MembershipChange(const MembershipChange&) = delete;
+  MembershipChange& operator=(const MembershipChange&) = delete;
+  ~MembershipChange() {
+    host_.may_have_abandoned_record |= host_.process.get_outage_count() != ended_outage_count_;
+  }
+
+ private:
+  Host& host_;
+  uint64_t ended_outage_count_;
+};
+
 }  // namespace
 
 Statistics& Statistics::operator+=(const Statistics& other) {
@@ -89,6 +107,7 @@ Host& Cluster::add_host(uint32_t machine_index) {
 
 Result<void> Cluster::join_host(Host& host) {
   simulator_.trace_event("JOIN");
+  const MembershipChange change(host);
   host.file_system = TRY(FileSystem::join(host.process.get_pool(), {.updates_access_time = false,
                                                                     .image_cache_size = 0,
                                                                     .read_ahead_size = 0,
@@ -100,6 +119,7 @@ Result<void> Cluster::join_host(Host& host) {
 void Cluster::leave_host(Host& host) {
   if (!host.file_system) return;
   simulator_.trace_event("LEAVE");
+  const MembershipChange change(host);
   for (size_t index = 0; index < kCounterCount; ++index) {
     statistics_.counters[index] += host.file_system->get_counter(static_cast<Counter>(index));
   }
@@ -112,12 +132,19 @@ void Cluster::crash_host(Host& host, CrashKind kind) {
 }
 
 void Cluster::fence_records(const Process* owner, Process& operator_process) {
+  // Recovery is joining and leaving.
+  std::optional<MembershipChange> change;
+  for (Host& host : hosts_) {
+    if (&host.process == &operator_process) change.emplace(host);
+  }
   const Result<PoolStatus> status = read_pool_status(operator_process.get_pool());
   if (!status) return;
   for (const HostStatus& record : status->hosts) {
     const Process* actual_owner = simulator_.find_incarnation_owner(record.incarnation);
-    // An outage can keep a host from leaving.
-    const bool has_ended = actual_owner->has_crashed() || actual_owner->get_outage_count() > 0 ||
+    const bool is_abandoned = std::ranges::any_of(hosts_, [&](const Host& host) {
+      return &host.process == actual_owner && host.may_have_abandoned_record;
+    });
+    const bool has_ended = actual_owner->has_crashed() || is_abandoned ||
                            record.state == HostState::kFenced || record.state == HostState::kDead;
     if (owner == nullptr ? !has_ended : actual_owner != owner) continue;
     simulator_.trace_event("FENCE {}", actual_owner->get_name());
