@@ -3,6 +3,17 @@
 #include "common/environment.h"
 
 namespace poolfs::fuse {
+namespace {
+
+// An alias has 62 bits, since the IDs above belong to control nodes. An overlay inode gives its
+// stamp, and a base inode its complement, whose sequence no stamp reaches.
+uint64_t get_reader_alias_id(InodeNumber inode) {
+  constexpr uint64_t kStampMask = (uint64_t{1} << 62) - 1;
+  const auto number = static_cast<uint64_t>(inode);
+  return kAliasBit | ((number > kStampMask ? number : ~number) & kStampMask);
+}
+
+}  // namespace
 
 NodeTable::NodeTable(const Attributes& root)
     : root_{kRootInode, root.is_sealed, root.is_sealed && is_public(root)},
@@ -23,7 +34,7 @@ NodeInfo NodeTable::get_info(uint64_t node_id) {
 uint64_t NodeTable::choose_file_id(const Attributes& attributes) {
   const uint64_t primary_id = get_primary_id(attributes);
   if (!attributes.is_immutable || attributes.is_sealed) return primary_id;
-  const uint64_t alias_id = kAliasBit | primary_id;
+  const uint64_t alias_id = get_reader_alias_id(attributes.inode);
   const auto primary = find_file(primary_id);
   // Another change of the ID would make the kernel take the name of an open file for deleted.
   return (primary && primary->read_write_handle_count > 0) || find_file(alias_id) ? alias_id
