@@ -1,10 +1,10 @@
 # The library that `poolfs run` preloads. Every process loads it, so it depends on libc alone, and
-# cannot use a sanitizer's runtime.
+# cannot use a sanitizer's runtime. Unoptimized, std::string_view would need libstdc++.
 file(GLOB client_sources CONFIGURE_DEPENDS ../direct/client/*.cc)
 add_library(poolfs_preload MODULE ${preload_sources} ${client_sources})
 target_include_directories(poolfs_preload PRIVATE .. ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(poolfs_preload PRIVATE
-  -fno-exceptions -fno-rtti -fno-sanitize=all -U_GLIBCXX_ASSERTIONS -fcf-protection=none
+  -O2 -fno-exceptions -fno-rtti -fno-sanitize=all -U_GLIBCXX_ASSERTIONS -fcf-protection=none
   -fvisibility=hidden -fvisibility-inlines-hidden -ftls-model=initial-exec)
 # Lazy binding needs more stack than a signal handler may have.
 target_link_options(poolfs_preload PRIVATE

@@ -41,7 +41,7 @@ class Location {
   // Calls `operation(scope)` in a SharedScope, if the path is served. It returns as direct::Client.
   template <typename Operation>
   Outcome serve_call(Operation operation) {
-    if (!is_candidate()) return std::nullopt;
+    if (!is_candidate() || should_defer_attaching()) return std::nullopt;
     long result = kDeclined;
     bool should_load_reader = false;
     for (int attempt_count = 0;; ++attempt_count) {

@@ -3,12 +3,14 @@
 #include <pthread.h>
 
 #include <csignal>
+#include <cstdlib>
 
 #include "preload/confinement.h"
 #include "preload/descriptors.h"
 #include "preload/handlers.h"
 #include "preload/mount_table.h"
 #include "preload/system_call_trap.h"
+#include "preload/text.h"
 
 namespace poolfs::preload {
 namespace {
@@ -30,17 +32,30 @@ constinit std::atomic<bool> is_refused = false;
 // so it needs no scope in a process that has never attached.
 constinit std::atomic<bool> has_tried_attaching = false;
 constinit std::atomic<bool> is_process_attached = false;
+// Attaching costs about as much as this many calls through FUSE: see journal/preloaded-library.md.
+constinit long attach_threshold = 12;
+constinit std::atomic<long> deferred_call_count = 0;
 // The part of suspension_count that survives a fork().
 thread_local constinit int own_suspension_count = 0;
 thread_local constinit bool is_forking = false;
+
+[[gnu::constructor]] void load_attach_threshold() {
+  const char* value = getenv("POOLFS_RUN_THRESHOLD");
+  if (value != nullptr && parse_number(value) >= 0) attach_threshold = parse_number(value);
+}
+
+void close_resources() {
+  close_mount_table();
+  stop_trapping();
+  is_process_attached = is_refused = false;
+  deferred_call_count = 0;
+}
 
 }  // namespace
 
 void release_resources(const ExclusiveScope& scope) {
   materialize_descriptors(scope);
-  close_mount_table();
-  stop_trapping();
-  is_process_attached = is_refused = false;
+  close_resources();
 }
 
 Scope::Scope(bool is_exclusive) : saved_errno_(errno) {
@@ -82,6 +97,10 @@ bool is_serving_allowed() { return !is_disabled && !is_refused && suspension_cou
 bool is_serving_disabled() { return is_disabled; }
 
 bool is_attached() { return is_process_attached; }
+
+bool should_defer_attaching() {
+  return !is_process_attached && deferred_call_count++ < attach_threshold;
+}
 
 bool attach_process(const ExclusiveScope& scope) {
   has_tried_attaching = true;
@@ -145,9 +164,7 @@ void finish_fork_in_child() {
   scopes.lock = kUnlocked;
   if (has_tried_attaching) {
     reset_descriptor_locks();
-    close_mount_table();
-    stop_trapping();
-    is_process_attached = false;
+    close_resources();
   }
   reset_thread_monitoring();
   suspension_count = own_suspension_count;

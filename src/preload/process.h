@@ -1,6 +1,6 @@
 // Decides when calls may be served.
 //
-// A process *attaches* at its first call on a poolfs mount: it checks its credentials and sandbox,
+// A process *attaches* after a few calls on poolfs mounts: it checks its credentials and sandbox,
 // loads the mount table and starts to trap system calls. *Detaching* materializes all direct
 // descriptors and closes the library's own. The next call attaches again.
 //
@@ -56,6 +56,8 @@ void add_handled_signal(int signal_number, int flags);
 bool is_serving_allowed();
 bool is_serving_disabled();
 bool is_attached();
+// Counts a call of a detached process, and returns true if it should use the mount.
+bool should_defer_attaching();
 // Attaches, or reloads the mount table if that is outdated.
 bool attach_process(const ExclusiveScope& scope);
 // Detaches.

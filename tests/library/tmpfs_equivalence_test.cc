@@ -207,8 +207,9 @@ TEST_P(MountEquivalenceTest, MatchesTmpfsOnSharedFiles) {
 // `poolfs run` serves no sanitized program.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 TEST(PreloadedEquivalenceTest, MatchesTmpfs) {
-  const ProcessResult result = run_poolfs({"run", fs::read_symlink("/proc/self/exe"),
-                                           "--gtest_filter=MountEquivalenceTest.*/mmap_dev"});
+  const ProcessResult result =
+      run_poolfs({"run", "env", "POOLFS_RUN_THRESHOLD=0", fs::read_symlink("/proc/self/exe"),
+                  "--gtest_filter=MountEquivalenceTest.*/mmap_dev"});
   EXPECT_NE(result.standard_output.find("[  PASSED  ] 3 tests"), std::string::npos)
       << result.standard_output;
 }

@@ -23,6 +23,7 @@ class RunTest : public MountTest {
 
   void SetUp() override {
     MountTest::SetUp();
+    setenv("POOLFS_RUN_THRESHOLD", "0", 1);
     if (geteuid() != 0)
       GTEST_SKIP() << "the scenarios change users and mounts, which requires root";
     cluster_ =
@@ -113,6 +114,13 @@ TEST_P(RunTest, ServesAMountThatItHasNotBeenToldOf) {
   run_poolfs_checked({"run", "env", "-u", "POOLFS_RUN_MOUNTS", "bash", "-c",
                       "for _ in {1..300}; do [[ ! -e $0/missing ]]; done", mount_});
   EXPECT_GE(count_served_calls(mount_, Operation::kGetStatus), 44);
+}
+
+TEST_P(RunTest, FirstCallsUseTheMount) {
+  unsetenv("POOLFS_RUN_THRESHOLD");
+  run_poolfs_checked(
+      {"run", "bash", "-c", "for _ in {1..20}; do [[ ! -e $0/missing ]]; done", mount_});
+  EXPECT_EQ(count_served_calls(mount_, Operation::kGetStatus), 8);
 }
 
 TEST_P(RunTest, DeadDaemonFailsCallsOnAnOpenFile) {

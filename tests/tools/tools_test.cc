@@ -19,7 +19,7 @@ class ToolTest : public MountTest {
                        .size = "384M",
                        .extra_arguments = {"--mount-option=--http-listen=127.0.0.1:0"}});
     const ProcessResult result =
-        run_shell(R"(HTTP_URLS=$1 exec ${2:+"$2" run} "${@:3}")",
+        run_shell(R"(HTTP_URLS=$1 POOLFS_RUN_THRESHOLD=0 exec ${2:+"$2" run} "${@:3}")",
                   {prepare_cluster(cluster), is_preloaded ? get_poolfs_binary() : "",
                    get_source_directory() / "tests/tools" / name, local_directory.get_path(),
                    cluster.get_mount(0), cluster.get_mount(1), cluster.get_mount(2)});

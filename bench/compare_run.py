@@ -1,0 +1,125 @@
+#!/usr/bin/env python3
+"""Usage: compare_run.py POOLFS [ROW...]
+
+Measures one round of `poolfs run` against tmpfs and the plain mount, in random order. Needs root.
+"""
+import json
+import os
+import random
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+POOLFS = os.path.abspath(sys.argv[1]) if len(sys.argv) > 1 else sys.exit(__doc__)
+SYSTEMS = ["tmpfs", "mount", "run"]
+SOURCE = "".join(f"#include <{name}.h>\n" for name in "stdio stdlib string pthread signal".split())
+Command = tuple[list[str], dict[str, str]]  # Arguments and environment.
+
+
+def run_command(*arguments: str | Path) -> str:
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=300)
+    return result.stdout if result.returncode == 0 else sys.exit(result.stderr + result.stdout)
+
+
+@contextmanager
+def start_cluster(host_count: int) -> Iterator[dict[str, list[Path]]]:
+    """Yields the directories of each system. The working directory is on tmpfs."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        os.chdir(directory)
+        os.mkdir("tmpfs")
+        run_command(POOLFS, "cluster", "up", "cluster", f"--hosts={host_count}", "--size=4G")
+        try:
+            mounts = [Path(f"{directory}/cluster/host{index}") for index in range(host_count)]
+            run_command(POOLFS, "cache", "create", mounts[0] / "bench")
+            yield {"tmpfs": [Path(directory, "tmpfs")] * host_count, "mount": mounts, "run": mounts}
+        finally:
+            run_command(POOLFS, "cluster", "down", "cluster")
+
+
+def measure_load(host_count: int, *options: str) -> dict[str, str]:
+    """Operations per second, and p50/p99 of publish, hit and miss in microseconds."""
+    results = {}
+    with start_cluster(host_count) as directories:
+        for system in random.sample(SYSTEMS, len(SYSTEMS)):
+            prefix = [POOLFS, "run"] if system == "run" else []
+            output = run_command(*prefix, POOLFS, "bench", *directories[system], "--json",
+                                 "--duration=3s", "--prefill", *options)
+            total = json.loads(output)["total"]
+            results[system] = f"{total['operations_per_second']:.0f}" + "".join(
+                " {p50_us:.1f}/{p99_us:.0f}".format(**total["operations"][name])
+                for name in ("publish", "hit", "miss"))
+    return results
+
+
+def get_environment(system: str) -> dict[str, str]:
+    lines = run_command("env", "-i", POOLFS, "run", "env").splitlines() if system == "run" else []
+    return {"PATH": "/usr/bin"} | dict(line.split("=", 1) for line in lines)
+
+
+def time_commands(commands: dict[str, Command], run_count: int) -> dict[str, str]:
+    """Median microseconds, alternating between the commands."""
+    durations: dict[str, list[float]] = {system: [] for system in commands}
+    for _ in range(run_count):
+        for system, (arguments, environment) in commands.items():
+            start_time = time.perf_counter()
+            status = os.waitpid(os.posix_spawn(arguments[0], arguments, environment), 0)[1]
+            durations[system].append((time.perf_counter() - start_time) * 1e6)
+            assert status == 0, arguments
+    return {system: f"{statistics.median(values):.0f}" for system, values in durations.items()}
+
+
+def measure_without_pool(run_count: int, *arguments: str) -> dict[str, str]:
+    with start_cluster(1):
+        Path("main.c").write_text(SOURCE)
+        commands = {name: (list(arguments), get_environment(name)) for name in ("tmpfs", "run")}
+        return time_commands(commands, run_count)
+
+
+def measure_ccache_hit() -> dict[str, str]:
+    with start_cluster(1) as directories:
+        Path("main.c").write_text(SOURCE)
+        os.utime("main.c", (0, 0))
+        time.sleep(2)  # ccache does not use its direct mode for a file that has just changed.
+        return time_commands({
+            system: (["/usr/bin/ccache", "gcc", "-c", "main.c"], get_environment(system) | {
+                "CCACHE_DIR": os.path.abspath("ccache"), "CCACHE_REMOTE_ONLY": "1",
+                "CCACHE_REMOTE_STORAGE": f"file:{paths[0]}/bench|update-mtime=true"})
+            for system, paths in directories.items()}, 500)
+
+
+def measure_toolchain() -> dict[str, str]:
+    """A compile with a copy of GCC and of the system headers."""
+    with start_cluster(1) as directories:
+        Path("main.c").write_text(SOURCE)
+        compiler = os.path.realpath("/usr/bin/gcc")
+        library_directory = Path(run_command("gcc", "-print-prog-name=cc1").strip()).parent
+        headers = run_command("gcc", "-O2", "-M", "main.c").replace("\\", "").split()[2:]
+        for system in ("tmpfs", "mount"):
+            run_command("cp", "-r", "--parents", compiler, library_directory, *directories[system])
+            run_command("cp", "--parents", *headers, *directories[system])
+        return time_commands({
+            system: ([f"{paths[0]}{compiler}", f"--sysroot={paths[0]}", "-O2", "-c", "main.c"],
+                     get_environment(system))
+            for system, paths in directories.items()}, 40)
+
+
+ROWS: dict[str, Callable[[], dict[str, str]]] = {
+    "main-job": partial(measure_load, 8),
+    "peak": partial(measure_load, 48, "--peak", "--working-set=3300M"),
+    "small-files": partial(measure_load, 48, "--sizes=small"),
+    "latency": partial(measure_load, 1, "--sizes=4K"),
+    "ccache-hit": measure_ccache_hit,
+    "start": partial(measure_without_pool, 1000, "/bin/true"),
+    "compile": partial(measure_without_pool, 100, "/usr/bin/gcc", "-O2", "-c", "main.c"),
+    "toolchain": measure_toolchain,
+}
+
+for row in sys.argv[2:] or list(ROWS):
+    values = ROWS[row]()
+    print(row, *(f"| {system} {values[system]}" for system in SYSTEMS if system in values))
