@@ -39,6 +39,8 @@ Result<void> measure_memory(const Settings& settings);
 Result<void> measure_costs(const Settings& settings);
 // The round trips of remote hosts' writes to a full data heap.
 Result<void> measure_full_pool(const Settings& settings);
+// Listings of 100,000 entries, mapped and remote, also while mapped hosts rename them.
+Result<void> measure_listings(const Settings& settings);
 // Adds `file_count` files to the existing pool at `pool_path`, a tenth of them in /files/0, and
 // measures the latency of each operation there.
 Result<void> measure_capacity(const std::string& pool_path, uint64_t file_count);

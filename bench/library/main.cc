@@ -30,6 +30,7 @@ int run_program(int argument_count, char** arguments) {
       {"random", measure_random_io},
       {"costs", measure_costs},
       {"full", measure_full_pool},
+      {"listing", measure_listings},
       {"memory", measure_memory},
       {"capacity", [&](const Settings&) { return measure_capacity(pool_path, file_count); }}};
 
@@ -47,7 +48,7 @@ int run_program(int argument_count, char** arguments) {
   program.add_flag("--quick", settings.is_quick, "Use smaller pools and files");
   program.add_flag("--write-back", settings.has_write_back,
                    "Write back cache lines, as on a DAX device");
-  program.add_option("--hosts", settings.host_counts, "For publish, scaling and race: host counts")
+  program.add_option("--hosts", settings.host_counts, "For publish, scaling, race and listing: host counts")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::Range(1, 1024));
