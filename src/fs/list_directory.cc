@@ -2,6 +2,7 @@
 //
 // A snapshot is complete in host memory before its first entry is returned. So a program may read
 // it as slowly as it likes, and needs nothing to stay in the pool.
+#include "common/abortable_wait.h"
 #include "fs/snapshot_builder.h"
 #include "host/retire_ring.h"
 
@@ -43,7 +44,7 @@ class DirectoryLister {
     for (auto interval = kMinWaitInterval; should_wait && !update;
          interval = std::min(2 * interval, kMaxWaitInterval)) {
       update = cache.try_begin_update(directory_);
-      if (!update && caller_.stop_token.stop_requested()) return make_error(EINTR);
+      if (!update && is_stopped_or_aborted(caller_.stop_token)) return make_error(EINTR);
       if (!update) volume_.get_environment().sleep_for(interval);
       if (find_current_snapshot()) return snapshot;
     }
@@ -90,7 +91,7 @@ class DirectoryLister {
                                 retention_time.has_value());
       })));
       if (snapshot->is_complete()) return snapshot;
-      if (caller_.stop_token.stop_requested()) return make_error(EINTR);
+      if (is_stopped_or_aborted(caller_.stop_token)) return make_error(EINTR);
       if (attempt_count >= kAttemptCountWithoutRetention) {
         retention_time =
             kRetentionTimeFactor * (volume_.get_environment().get_monotonic_time() - start_time);

@@ -34,7 +34,8 @@ bool is_lane_stable(const LaneWords& first, const LaneWords& second) {
 }
 
 // Returns the last collect that equals its predecessor. By R1 its words all held their values at
-// the instant between the two. `batch` runs directly before the collects.
+// the instant between the two. `batch` runs directly before the collects. The words stay out of
+// the read set, because a conflict there leads to an Announcement, for which writers would wait.
 Result<std::vector<LaneWords>> collect_lanes(Context& context,
                                              std::span<const LaneTableEntry> lanes,
                                              std::vector<PoolOperation> batch) {

@@ -93,6 +93,8 @@ class ListingCostTest : public ManualClockTest {
       generations.at(std::stoi(name)) = std::stoi(name.substr(name.find('.') + 1));
     EXPECT_TRUE(states.contains(generations));
     EXPECT_LT(batch_count_, kMaxBatchCount);
+    // Writers wait for an announcement.
+    EXPECT_EQ(lister_->get_counter(Counter::kAnnouncements), 0);
   }
 
   uint64_t count_restarts() const { return lister_->get_counter(Counter::kListingRestarts); }
