@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kMinEntryCountToWait = 1024;
 constexpr std::chrono::microseconds kMinWaitInterval{100};
 constexpr std::chrono::microseconds kMaxWaitInterval{5000};
-// Loading the state of every ring costs about as much as scanning this many records.
+// A smaller directory rarely changes during its scan, so its first attempt loads no ring state.
 constexpr uint64_t kMinRecordCountForRings = 4096;
 // Retention makes writers do more work, so the rings alone get a second attempt.
 constexpr int kAttemptCountWithoutRetention = 2;
@@ -81,6 +81,7 @@ class DirectoryLister {
         cut = TRY(load_cut(volume_, caller_, directory_, retention_time));
         if (cut.is_removed) return std::make_shared<const SnapshotState>(SnapshotState{cut});
       }
+      // Without damage, an attempt fails only if the directory changes during it.
       if (attempt_count > 1 && cut.count_events() == snapshot->cut.count_events()) {
         return make_error(EIO, "directory {} lists {} name records, but its lanes count {}",
                           to_integer(directory_), snapshot->records.get_size(), cut.record_count);

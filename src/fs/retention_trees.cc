@@ -2,6 +2,7 @@
 #include "format/retention_words.h"
 #include "fs/listing_scan.h"
 #include "fs/retained_names.h"
+#include "txn/damaged_marks.h"
 
 namespace poolfs {
 namespace {
@@ -60,10 +61,11 @@ Result<std::vector<LaneRoot>> load_retention_roots(Channel& channel,
     loads.push_back(
         PoolOperation::make_load(layout.get_retention_root_word(worker), {&words[index], 1}));
   }
-  TRY(load_batch(channel, loads));
+  // A word with a damaged mark counts as empty: no transaction can change it.
+  TRY(load_batch_or_damage(channel, loads));
   std::vector<LaneRoot> roots;
   roots.reserve(words.size());
-  for (const Word& word : words) roots.push_back(LaneRoot::decode(word.value));
+  for (const Word& word : words) roots.push_back(LaneRoot::decode(is_clean(word) ? word.value : 0));
   return roots;
 }
 
