@@ -30,7 +30,8 @@ struct RenamedFiles {
 };
 
 Result<RenamedFiles> create_files(FileSystem& host, std::string_view name, uint64_t file_count) {
-  const InodeNumber directory = TRY(host.make_directory(get_caller(), kRootInode, name, 0755)).inode;
+  const InodeNumber directory =
+      TRY(host.make_directory(get_caller(), kRootInode, name, 0755)).inode;
   for (uint64_t id = 0; id < file_count; ++id) {
     TRY(host.make_node(get_caller(), directory, get_name(id, 0), S_IFREG | 0644));
   }

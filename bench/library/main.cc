@@ -48,7 +48,9 @@ int run_program(int argument_count, char** arguments) {
   program.add_flag("--quick", settings.is_quick, "Use smaller pools and files");
   program.add_flag("--write-back", settings.has_write_back,
                    "Write back cache lines, as on a DAX device");
-  program.add_option("--hosts", settings.host_counts, "For publish, scaling, race and listing: host counts")
+  program
+      .add_option("--hosts", settings.host_counts,
+                  "For publish, scaling, race and listing: host counts")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::Range(1, 1024));

@@ -28,6 +28,9 @@ struct RetentionRequest {
   static uint64_t compute_mask(InodeNumber directory) {
     return uint64_t{1} << ((to_integer(directory) * 0x9e3779b97f4a7c15) >> 32) % kMaskBits;
   }
+  bool has_directory(InodeNumber directory) const {
+    return (directory_mask & compute_mask(directory)) != 0;
+  }
   static RetentionRequest decode(uint64_t value) {
     return {static_cast<Timestamp>(value >> kMaskBits << kTimeShift),
             extract_bits(value, 0, kMaskBits)};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/retention_words.h"
+#include "host/retire_ring.h"
 
 namespace poolfs {
 namespace {
@@ -12,15 +13,51 @@ using std::chrono::nanoseconds;
 constexpr nanoseconds kMinRetentionTime = std::chrono::seconds(1);
 // More than a lane's version advances between the request and the cut, which are in one batch.
 constexpr uint64_t kVersionMargin = 512;
+constexpr uint64_t kMaxRemovalsPerTransaction = 2;
 // A copy is made only if this many units remain for it and for the rest of the transaction.
 constexpr uint32_t kRequiredRecordCount = 8;
 constexpr uint32_t kRequiredPageCount = 2 * kMaxListingHeight;
 
+Result<void> add_copy(Context& context, std::span<const std::byte> record,
+                      const RetainedHeader& header) {
+  const auto bytes = context.txn.build_record({get_bytes(header), record});
+  Allocator& allocator = context.get_allocator();
+  if (!TRY(allocator.try_require(Allocator::get_record_heap(bytes.size()), kRequiredRecordCount)) ||
+      !TRY(allocator.try_require(Heap::kPage, kRequiredPageCount))) {
+    return {};
+  }
+  const RecordReference copy = TRY(allocator.write_record(bytes, Priority::kNormal));
+  const ListingPosition position = TRY(allocate_retention_slot(context));
+  return context.txn.store(
+      get_page_slot(context.layout.get_unit(Heap::kPage, position.page), position.slot),
+      kHasRetainedName | copy.get_value());
+}
+
+// The worker's previous removal may have loaded the request word before this request, and committed
+// after its cut. So the first removal that sees a request also copies the end of the worker's ring.
+Result<void> catch_up_with_request(Context& context, const Word& request_word) {
+  Transaction& txn = context.txn;
+  const WorkerIndex worker = get_stamp_worker(txn.get_stamp());
+  const PoolOffset ring_word = context.layout.get_ring_word(worker);
+  const RingState ring = TRY(decode_ring_state(context.layout, TRY(txn.load(ring_word))));
+  RetentionBounds& bounds = context.worker.retention_bounds;
+  if (bounds.request_word != request_word) bounds = {request_word, ring.head};
+  if (bounds.ring_head != ring.head) return {};
+
+  const auto request = RetentionRequest::decode(request_word.value);
+  for (uint64_t age = std::min(ring.count, kMaxRemovalsPerTransaction); age > 0; --age) {
+    const PoolOffset entry = context.layout.get_ring_entry(worker, ring.head - age);
+    const auto record = TRY(txn.copy_record(ring_word, RecordReference(TRY(txn.load(entry)))));
+    if (!request.has_directory(TRY(decode_name(record)).record.parent)) continue;
+    TRY(add_copy(context, record, {{TRY(txn.load(entry + kWordSize))}, request.deadline}));
+  }
+  return {};
+}
+
 // True if the record of `name` was born after the cut of each listing that has made a request. This
 // limits the copies per request to about the size of the directory, however fast it changes.
-Result<bool> is_born_after_cuts(Context& context, const Word& request_word, const Name& name) {
+Result<bool> is_born_after_cuts(Context& context, const Name& name) {
   RetentionBounds& bounds = context.worker.retention_bounds;
-  if (bounds.request_word != request_word) bounds = {request_word};
   if (!bounds.lane_versions.contains(name.directory)) {
     std::vector<uint64_t> versions;
     const Inode directory = TRY(load_unsettled_inode(context, name.directory));
@@ -66,26 +103,15 @@ Result<PoolOperation> make_retention_request(Context& context, InodeNumber direc
 Result<void> retain_name(Context& context, const Name& name, LaneVersion death) {
   const Word request_word = TRY(peek_retention_request(context.worker.channel));
   const auto request = RetentionRequest::decode(request_word.value);
-  if ((request.directory_mask & RetentionRequest::compute_mask(name.directory)) == 0 ||
-      has_retention_expired(request.deadline, context.get_time())) {
+  if (request_word.value == 0 || has_retention_expired(request.deadline, context.get_time())) {
     return {};
   }
+  const bool is_remote = context.volume.is_remote();
+  if (!is_remote) TRY(catch_up_with_request(context, request_word));
+  if (!request.has_directory(name.directory)) return {};
   // A remote host may not have seen the latest request yet, so it copies every record.
-  if (!context.volume.is_remote() && TRY(is_born_after_cuts(context, request_word, name)))
-    return {};
-
-  const RetainedHeader header{death, request.deadline};
-  const auto bytes = context.txn.build_record({get_bytes(header), name.entry.record});
-  Allocator& allocator = context.get_allocator();
-  if (!TRY(allocator.try_require(Allocator::get_record_heap(bytes.size()), kRequiredRecordCount)) ||
-      !TRY(allocator.try_require(Heap::kPage, kRequiredPageCount))) {
-    return {};
-  }
-  const RecordReference copy = TRY(allocator.write_record(bytes, Priority::kNormal));
-  const ListingPosition position = TRY(allocate_retention_slot(context));
-  return context.txn.store(
-      get_page_slot(context.layout.get_unit(Heap::kPage, position.page), position.slot),
-      kHasRetainedName | copy.get_value());
+  if (!is_remote && TRY(is_born_after_cuts(context, name))) return {};
+  return add_copy(context, name.entry.record, {death, request.deadline});
 }
 
 }  // namespace poolfs

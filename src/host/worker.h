@@ -15,10 +15,11 @@ struct LaneHint {
   uint32_t line = 0;
 };
 
-// The lane versions of each directory when a worker first removed a name from it while the
-// retention request word held `request_word`.
+// What a worker saw at its first removals while the retention request word held `request_word`: the
+// head of its ring, and the lane versions of each directory.
 struct RetentionBounds {
   Word request_word;
+  uint64_t ring_head = 0;
   std::unordered_map<InodeNumber, std::vector<uint64_t>> lane_versions{};
 };
 

@@ -1,7 +1,9 @@
 // The batches, bytes and restarts of listings. A hook changes the directory before every batch of
 // the listing, so a writer is faster than the listing by a fixed ratio on any machine.
+#include <barrier>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "bench/library/observed_pool.h"
 #include "library/concurrency.h"
@@ -70,9 +72,10 @@ class ListingCostTest : public ManualClockTest {
       // Descending, so that it removes the records that a scan has not reached yet.
       const int id = static_cast<int>(generations.size() - 1 -
                                       rename_counts_[directory]++ % generations.size());
-      const int generation = generations[id]++;
+      const int generation = generations[id];
       REQUIRE(writer_.rename(get_path(directory, id, generation),
                              get_path(directory, id, generation + 1)));
+      ++generations[id];
     }
   }
 
@@ -148,6 +151,38 @@ TEST_P(ListingCostTest, EndsWhileMappedHostRenamesAllFiles) {
 TEST_P(ListingCostTest, EndsWhileHostOfSameBackendRenamesAllFiles) {
   create_files("listed", 100);
   list_during_changes("listed", [&] { rename_files("listed", kRingCapacity); });
+  EXPECT_EQ(count_restarts(), 2);
+}
+
+// At each request and each cut, the writer has prepared a rename that it has not committed yet.
+TEST_P(ListingCostTest, EndsAlthoughWriterIsPreemptedBeforeCommits) {
+  create_files("listed", 1);
+  // Both threads meet when the writer pauses, and again when it may continue.
+  std::barrier handover(2);
+  std::optional<size_t> next_pause_count;
+  const auto pause_before_commit = [&](std::span<const PoolOperation> batch) {
+    if (!next_pause_count || rename_counts_["listed"] < *next_pause_count ||
+        std::ranges::count(batch, PoolOperation::Kind::kWrite, &PoolOperation::kind) == 0) {
+      return;
+    }
+    *next_pause_count += kChangesPerBatch;
+    handover.arrive_and_wait();
+    handover.arrive_and_wait();
+  };
+  writer_ = TestHost(REQUIRE(FileSystem::join(
+      std::make_shared<bench::ObservedPool>(pool_->open_mapped(), pause_before_commit),
+      environment_.make_host_options())));
+  next_pause_count = 0;
+  const std::jthread writer_thread([&] {
+    while (next_pause_count) rename_files("listed", 1);
+  });
+  handover.arrive_and_wait();
+  list_during_changes("listed", [&] {
+    handover.arrive_and_wait();
+    handover.arrive_and_wait();
+  });
+  next_pause_count.reset();
+  handover.arrive_and_wait();
   EXPECT_EQ(count_restarts(), 2);
 }
 

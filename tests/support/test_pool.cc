@@ -64,9 +64,12 @@ TestHost TestPool::join_host(const FileSystemOptions& options) const {
   return TestHost(REQUIRE(FileSystem::join(open(), options)));
 }
 
+std::shared_ptr<Pool> TestPool::open_mapped() const {
+  return REQUIRE(open_pool(directory_.get_path() / "pool"));
+}
+
 TestHost TestPool::join_mapped_host(const FileSystemOptions& options) const {
-  return TestHost(
-      REQUIRE(FileSystem::join(REQUIRE(open_pool(directory_.get_path() / "pool")), options)));
+  return TestHost(REQUIRE(FileSystem::join(open_mapped(), options)));
 }
 
 PoolStatus TestPool::read_status() const { return REQUIRE(read_pool_status(open())); }

@@ -34,7 +34,9 @@ class TestPool {
   // Every call creates a mapping or a client of its own.
   std::shared_ptr<Pool> open() const;
   TestHost join_host(const FileSystemOptions& options = {.has_maintenance_thread = false}) const;
-  // Maps the pool file whatever the backend is, for setup and checks that need many operations.
+  // These map the pool file whatever the backend is, for setup and checks that need many
+  // operations.
+  std::shared_ptr<Pool> open_mapped() const;
   TestHost join_mapped_host(const FileSystemOptions& options = {
                                 .has_maintenance_thread = false}) const;
 
