@@ -45,7 +45,7 @@ run_program() {
     find) find "$tree" ;;
     rm-rf) rm -rf "$tree" ;;
     remove-all) "$program_directory/remove_all" "$tree" ;;
-    prune) "$poolfs" prune "$tree" --max-size 0 && rm -rf "$tree" ;;
+    prune) "$poolfs" prune "$tree" --max-age 0 ;;
     *) echo "unknown program '$1'" >&2 && return 2 ;;
   esac
 }
@@ -55,4 +55,5 @@ for program in ${PROGRAMS:-ls-f ls-l find rm-rf remove-all prune}; do
   start_time=${EPOCHREALTIME/./}
   run_program "$program" >/dev/null
   printf '%-12s %8d ms\n' "$program" $(((${EPOCHREALTIME/./} - start_time) / 1000))
+  [[ $program != prune ]] || rm -rf "$tree"
 done

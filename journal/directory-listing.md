@@ -12,7 +12,7 @@
 | births in the records, deaths in retire rings (chosen) | 2 more words per removal |
 | no death versions: load the ring heads between the two collects of the lanes | saves one word, but widens the collect from 48 words to 2,048 and more, so it starves sooner |
 
-Only the first two were built.
+Only the first two were built. `listing-progress.md` and `listing-snapshots.md` have what was added later.
 
 ## Lanes on conflict
 

@@ -34,7 +34,7 @@ A new kind of table record has its owner at offset 0, its kind at 8, its checksu
 |---|---|---|
 | Cache trees | A 16-bit tree index in the upper half of the inode's mode, and flag 64 on the tree's root | New inodes inherit the index, so no operation walks the ancestors. Creating a tree over existing files is ordinary transactions on those files. |
 | Budgets | A table record of kind 5 per tree: its root, budget and permission policy. Global word 6 changes with the set of trees | It is a new record. Eviction samples table slots: a name gives the parent and the inode, and the inode gives the tree and the last use. |
-| Per-tree counters | Lines of the line heap, one per host, in a lane table that the tree's record refers to. Worker word 2 can hold a tree index (16 bits) and a pending difference; word 3 went to the retention tree of `directory-listing.md` | As for a directory, only the sum has a meaning, so there is no hot word. Hits and misses are counted in each process. |
+| Per-tree counters | Lines of the line heap, one per host, in a lane table that the tree's record refers to. Worker word 2 can hold a tree index (16 bits) and a pending difference; word 3 went to the retention tree of `listing-progress.md` | As for a directory, only the sum has a meaning, so there is no hot word. Hits and misses are counted in each process. |
 | Immutable files | Flag 64 of a regular file | A rename into a tree sets it. |
 | Striping over N servers | Server count, stripe size and member index in the superblock's reserved bytes, with a feature bit | Extents keep logical offsets, which the pool layer maps to servers. Only `mkfs` makes a striped pool, so an existing one has N = 1. |
 | Images added live | A record of kind 6 per image: an image index that is never reused, its first serial number, and an unnamed inode that holds its bytes. Global word 7 changes with the set of images | The bytes are data blocks, and a killed `add` leaves an orphan. Its inodes are numbered `{image index: 32, inode: 30}`, below 2⁶²; the first image has index 0. Serial numbers from 2³⁰ + 2²⁹ to 2³² are free for them. |

@@ -85,3 +85,28 @@ emptied directory goes only if it has not changed since its files' last use.
 A pass that took over a finished background scan counted it as new, and did not scan again when that
 list ran out. The scan could be from when the cache was nearly empty. A pass within the pause between
 scans reported the same without looking. Now only a scan that starts within the pass supports the message.
+
+## Depth
+
+Each directory was opened by its whole path: to list it, to read its files' states, to evict, and once more
+as the parent of a removed directory. The kernel looks up every component, so 200 nested directories took
+81,207 lookups (`PruneRequestsTest.OneDeepChain`, which now allows 1,200), and a path above 4,095 bytes was never pruned.
+
+| option | verdict |
+|---|---|
+| a descriptor for every ancestor | depth × threads descriptors; and an open directory holds a pool lock that other hosts compete for |
+| one descriptor, and `..` to go up | after a rename, `..` leads out of the tree, so each step needs a request to check the inode |
+| a shared LRU cache of descriptors, breadth first as before | a level wider than the cache misses on every directory |
+| **a cursor per thread, depth first**: `O_PATH` descriptors of the nearest ancestors, and of exponentially fewer above | chosen, and the only one built |
+
+The cursor helps only if each phase keeps to one subtree, so all three changed order. The scan gives each thread a
+stack, eviction sorts by preorder index, and whoever empties a directory removes its parent next. Removal in rounds,
+one level of all chains at a time, would have stayed quadratic.
+
+| | before | after |
+|---|---|---|
+| `PROGRAMS=prune bench/listings.sh mmap 1x1000x1`, three runs | 22 s | 0.49 to 0.64 s |
+| round trips to scan a directory of 5 files over TCP | 56 | 28 |
+
+The second row comes mostly from reading the states of up to 512 files while the directory is open for its listing,
+which halves the OPENDIR requests. Dependent reads landed between the two measurements, and have a share in it.
