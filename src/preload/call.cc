@@ -76,6 +76,10 @@ static_assert(offsetof(Frame, return_address) == 200);
 // Returns the function to jump to, or 0 to return `frame.rax`.
 extern "C" [[gnu::used]] uintptr_t dispatch_call(Frame& frame, size_t index) {
   Call call{frame.arguments, frame.return_address, get_next_function(index)};
+  if (call.next_function == 0) {
+    frame.rax = *make_outcome(-ENOSYS);
+    return 0;
+  }
   if (is_inside_library) return call.next_function;
   if (const Outcome outcome = serve_call(index, call)) {
     frame.rax = *outcome;

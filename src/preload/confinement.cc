@@ -5,6 +5,8 @@
 #include <linux/capability.h>
 #include <sys/prctl.h>
 
+#include <csignal>
+
 #include "preload/process.h"
 #include "preload/text.h"
 
@@ -14,6 +16,9 @@ namespace {
 // The daemon grants user 0 what these allow, and no other user.
 constexpr long kFileCapabilities = 1 << CAP_CHOWN | 1 << CAP_DAC_OVERRIDE |
                                    1 << CAP_DAC_READ_SEARCH | 1 << CAP_FOWNER | 1 << CAP_FSETID;
+// The handlers of this library and of glibc.
+constexpr SignalMask kReservedSignals =
+    get_signal_bit(SIGSYS) | get_signal_bit(32) | get_signal_bit(33);
 constexpr std::string_view kInitialUserNamespace = "user:[4026531837]";
 
 // `ids` has the real, effective, saved and file system ID. Returns -1 if those in use differ.
@@ -30,17 +35,24 @@ bool has_plain_status() {
   long gid = -1;
   long capabilities = -1;
   bool is_traced = false;
+  SignalMask blocked_signals = 0;
+  SignalMask caught_signals = 0;
   visit_lines(fd, [&](std::string_view line) {
     const std::string_view key = take_field(line, '\t');
     if (key == "TracerPid:") is_traced = line != "0";
     if (key == "Uid:") uid = parse_common_id(line);
     if (key == "Gid:") gid = parse_common_id(line);
     if (key == "CapEff:") capabilities = parse_number(line, 16);
-    if (int unknown = -1; key == "Umask:") {
-      process_umask.compare_exchange_strong(unknown, parse_number(line, 8));
-    }
+    if (key == "Umask:") process_umask = parse_number(line, 8);
+    if (key == "SigBlk:") blocked_signals = parse_number<SignalMask>(line, 16);
+    if (key == "SigCgt:") caught_signals = parse_number<SignalMask>(line, 16);
   });
   call_kernel(SYS_close, fd);
+  // A detached process can have changed either without libc.
+  if ((blocked_signals & get_signal_bit(SIGSYS)) != 0 ||
+      (caught_signals & ~(get_handled_signals() | kReservedSignals)) != 0) {
+    return false;
+  }
   return !is_traced && uid >= 0 && gid >= 0 && capabilities >= 0 && process_umask >= 0 &&
          (capabilities & kFileCapabilities) == (uid == 0 ? kFileCapabilities : 0);
 }

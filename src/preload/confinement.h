@@ -9,8 +9,8 @@ namespace poolfs::preload {
 // False with a seccomp filter, and with no_new_privs, which an unprivileged Landlock domain needs.
 bool is_thread_unrestricted();
 
-// Checks the IDs, the capabilities, the tracer, the user namespace, the security label and the
-// version of libc. Also loads process_umask.
+// Checks the IDs, the capabilities, the tracer, the signals, the user namespace, the security label
+// and the version of libc. Also loads process_umask.
 bool has_plain_credentials();
 
 // Root can enter a Landlock domain without no_new_privs, and then cannot inspect a process outside.

@@ -1,5 +1,6 @@
 // Prepares the process for the calls that the library does not serve.
 #include <dlfcn.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 
 #include <csetjmp>
@@ -101,6 +102,25 @@ Outcome inspect_system_call(const Arguments& arguments) {
   materialize_all();
   hide_private_descriptor(arguments[1]);
   if (number == SYS_dup2 || number == SYS_dup3) hide_private_descriptor(arguments[2]);
+  return std::nullopt;
+}
+
+// An event loop must not materialize the files of other threads, and wait for their calls.
+Outcome inspect_poll(const pollfd* requests, nfds_t count) {
+  if (requests == nullptr || !is_attached()) return std::nullopt;
+  for (const pollfd& request : std::span(requests, count)) guard_descriptor(request.fd);
+  return std::nullopt;
+}
+
+Outcome inspect_sendmsg(const msghdr* message) {
+  if (message != nullptr && has_direct_descriptors() && message->msg_controllen > 0)
+    materialize_all();
+  return std::nullopt;
+}
+
+// No request for terminals and queues, such as FIONREAD, has a descriptor in its argument.
+Outcome inspect_ioctl(unsigned request) {
+  if (_IOC_TYPE(request) != _IOC_TYPE(FIONREAD)) materialize_all();
   return std::nullopt;
 }
 

@@ -1,6 +1,8 @@
 // The handlers of functions.inc. Their parameters are those of the libc function.
 #pragma once
 
+#include <poll.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/time.h>
 #include <utime.h>
@@ -12,6 +14,9 @@ namespace poolfs::preload {
 // guards.cc
 void guard_arguments(const char* kinds, const Arguments& arguments);
 Outcome inspect_system_call(const Arguments& arguments);
+Outcome inspect_poll(const pollfd* requests, nfds_t count);
+Outcome inspect_sendmsg(const msghdr* message);
+Outcome inspect_ioctl(unsigned request);
 Outcome inspect_prctl(int option);
 Outcome inspect_dlopen(int flags);
 Outcome inspect_dlsym(const void* handle, const char* name);

@@ -6,7 +6,6 @@
 #include <ctime>
 
 #include "preload/mount_info.h"
-#include "preload/process.h"
 
 namespace poolfs::preload {
 namespace {
@@ -35,15 +34,16 @@ class PrefixHash {
 // A mount that is newer than `poolfs run` is missing from kMountsVariable.
 void scan_for_mounts() {
   static constinit std::atomic<time_t> last_scan_second = 0;
+  static constinit std::atomic<bool> is_scanning = false;
   const time_t second = time(nullptr);
-  if (last_scan_second.exchange(second) == second) return;
-  const ExclusiveScope scope;
+  if (last_scan_second.exchange(second) == second || is_scanning.exchange(true)) return;
   const int fd = call_kernel(SYS_openat, AT_FDCWD, kMountInfoPath, O_RDONLY | O_CLOEXEC);
   visit_lines(fd, [](std::string_view line) {
     const MountInfo information(line);
     if (information.is_poolfs) add_mount_point(information.escaped_mount_point);
   });
   call_kernel(SYS_close, fd);
+  is_scanning = false;
 }
 
 [[gnu::constructor]] void add_inherited_mount_points() {

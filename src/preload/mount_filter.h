@@ -7,7 +7,7 @@
 namespace poolfs::preload {
 
 void add_mount_point(std::string_view escaped_mount_point);
-// `path` is absolute. Call it outside any scope: after many misses it looks for new mounts.
+// `path` is absolute. After many misses, this looks for new mounts.
 bool may_be_below_mount(std::string_view path);
 
 }  // namespace poolfs::preload

@@ -72,12 +72,14 @@ Scope::Scope(bool is_exclusive) : saved_errno_(errno) {
     if (signals == handled_signals) break;
     pthread_rwlock_unlock(&scopes.lock);
   }
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_);
   is_inside_library = true;
 }
 
 Scope::~Scope() {
   is_inside_library = false;
   pthread_rwlock_unlock(&scopes.lock);
+  pthread_setcancelstate(cancel_state_, nullptr);
   if (blocked_signals_ != 0) {
     call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &blocked_signals_, 0, sizeof blocked_signals_);
   }
@@ -91,6 +93,8 @@ void add_handled_signal(int signal_number, int flags) {
     const ExclusiveScope barrier;
   }
 }
+
+SignalMask get_handled_signals() { return handled_signals; }
 
 bool is_serving_allowed() { return !is_disabled && !is_refused && suspension_count == 0; }
 

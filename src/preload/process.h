@@ -28,7 +28,7 @@ constexpr SignalMask get_signal_bit(int signal_number) {
   return SignalMask{1} << (signal_number - 1);
 }
 
-// Sets is_inside_library, and preserves errno.
+// Sets is_inside_library, defers cancellation and preserves errno.
 class Scope {
  public:
   Scope(const Scope&) = delete;
@@ -40,6 +40,7 @@ class Scope {
 
  private:
   int saved_errno_;
+  int cancel_state_ = 0;
   SignalMask blocked_signals_ = 0;
 };
 
@@ -52,6 +53,7 @@ struct ExclusiveScope : Scope {
 
 // Call this before the program installs a handler with the sigaction `flags`.
 void add_handled_signal(int signal_number, int flags);
+SignalMask get_handled_signals();
 
 bool is_serving_allowed();
 bool is_serving_disabled();

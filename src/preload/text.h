@@ -18,8 +18,9 @@ inline std::string_view take_field(std::string_view& text, char separator) {
 }
 
 // Returns -1 unless all of `text` is a number.
-inline long parse_number(std::string_view text, int base = 10) {
-  long value = -1;
+template <typename Number = long>
+Number parse_number(std::string_view text, int base = 10) {
+  Number value = -1;
   return std::from_chars(text.begin(), text.end(), value, base).ptr == text.end() ? value : -1;
 }
 
@@ -32,12 +33,11 @@ inline std::array<char, 64> format_path(std::string_view prefix, int number,
   return path;
 }
 
-inline constinit std::array<char, 2048> read_buffer{}, line_buffer{};
-
 // Calls `visit_line` for each line of `fd`, truncated to 2 KiB. Returns false if a read fails.
-// Needs an ExclusiveScope: the buffers are static, since a signal stack can be small.
+// Calls from one site must not overlap: the buffers are static, since a signal stack can be small.
 template <typename Visitor>
 bool visit_lines(int fd, Visitor visit_line) {
+  static constinit std::array<char, 2048> read_buffer{}, line_buffer{};
   size_t length = 0;
   long size = 0;
   while ((size = call_kernel(SYS_read, fd, read_buffer.data(), read_buffer.size())) > 0) {
