@@ -40,7 +40,8 @@ The price is a read of every copied page, up to 256 MiB, after another host's ch
 | `truncate` to another size | `fuse_do_setattr` drops all pages | SETATTR, whose reply must have the new size |
 | `copy_file_range` | `__fuse_copy_file_range` discards the pages of the range, even dirty ones | COPY_FILE_RANGE |
 
-The last one also lost plain stores to the rest of its first and last page. A mapped target now gets EOPNOTSUPP, and the kernel splices.
+The last one also lost plain stores to the rest of its first and last page. A target that is open `O_RDWR` now gets EOPNOTSUPP, and the kernel splices.
+Doing that only for a claimed target lost stores once under load: the first fault came between the reply and the discard.
 
 For the others, `invalidate_complete_folio2` keeps only a page that is dirty after its write-back, and it holds the lock that
 dirtying needs. Nothing tells the daemon of a pin: the page's WRITE looks like that after a store of an equal value.

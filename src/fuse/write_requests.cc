@@ -178,8 +178,9 @@ Reply PoolHandler::allocate_range(const Call& call) {
 }
 
 // After this request the kernel discards the target's pages without a write-back, and so the
-// concurrent stores to the rest of the first and last page. For a mapped target, EOPNOTSUPP makes
-// it splice instead, which is slower, and reads the source through the page cache on some kernels.
+// concurrent stores to the rest of the first and last page. A first fault can come at any time, so
+// for a target that is open O_RDWR, EOPNOTSUPP makes it splice instead, which is slower, and reads
+// the source through the page cache on some kernels.
 Reply PoolHandler::copy_range(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_copy_file_range_in>();
   Handle& target = HandleTable::get_handle(arguments.fh_out);
@@ -192,8 +193,9 @@ Reply PoolHandler::copy_range(const Call& call) {
     if (size == 0) return 0;
     return target.file.write(call.caller, arguments.off_out + offset, buffer.first(size));
   };
+  const auto may_be_mapped = [&] { return target.node->read_write_handle_count > 0; };
   uint64_t copied_size = 0;
-  while (copied_size < total_size && !target.node->has_mapping) {
+  while (copied_size < total_size && !may_be_mapped()) {
     Result<size_t> size = copy_part(copied_size);
     if (!size && copied_size == 0) return size;
     copied_size += size.value_or(0);
@@ -201,7 +203,7 @@ Reply PoolHandler::copy_range(const Call& call) {
   }
   extend_cached_size(*target.node, arguments.off_out, copied_size);
   invalidate_changed_pages(call, *target.node, arguments.off_out, copied_size);
-  if (!target.node->has_mapping) return reply_with_size(call.request, copied_size);
+  if (!may_be_mapped()) return reply_with_size(call.request, copied_size);
   if (const auto& source = HandleTable::get_handle(arguments.fh_in).node) {
     const Attributes attributes = TRY(file_system_.get_attributes(call.caller, source->inode));
     TRY(file_cache_.synchronize_file(*source, attributes, call.request.prepare_wait));

@@ -51,14 +51,15 @@ Result<Word> Announcement::swap_value(PoolOffset address, const Word& expected, 
 Result<Word> Announcement::wait_for_end(PoolOffset address, const Word& word) {
   Environment& environment = channel_.get_attachment().environment;
   const nanoseconds timeout = decode_timeout(word.value);
-  for (const nanoseconds deadline = environment.get_monotonic_time() + timeout;
-       environment.get_monotonic_time() < deadline;
-       environment.sleep_for(timeout / kPollsPerTimeout + nanoseconds(1))) {
+  const nanoseconds deadline = environment.get_monotonic_time() + timeout;
+  for (int count = 0; count < kPollsPerTimeout && environment.get_monotonic_time() < deadline;
+       ++count) {
     if (channel_.is_stop_requested()) return make_error(EINTR);
     Word current;
     auto load = PoolOperation::make_load(address, {&current, 1});
     TRY(channel_.execute({&load, 1}));
     if (current != word) return current;
+    environment.sleep_for(timeout / kPollsPerTimeout);
   }
   return swap_value(address, word, 0);
 }

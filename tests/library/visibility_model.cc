@@ -102,10 +102,15 @@ void VisibilityModel::run_operation(Operation operation) {
   if (is_copy(operation)) {
     Operation read = operation;
     // Some kernels read the source of sendfile() into the page cache, as for a page fault.
-    // copy_file_range() into a file with a writable mapping works like sendfile().
-    const FileState& target = files_[get_handle_status(operation.handle_index).st_ino];
+    // copy_file_range() into a file that is open O_RDWR works like sendfile().
+    const auto is_read_write = [this](size_t index) {
+      return (fcntl(handles_.at(index).get_descriptor().get(), F_GETFL) & O_ACCMODE) == O_RDWR;
+    };
     const bool is_splice =
-        operation.kind == kSendFile || target.faulting_host_index == operation.host_index;
+        operation.kind == kSendFile ||
+        std::ranges::any_of(
+            list_handles(get_handle_status(operation.handle_index).st_ino, operation.host_index),
+            is_read_write);
     read.kind = is_splice ? kLoad : kRead;
     read.host_index = host_indices_[operation.source_handle_index];
     prepare_access(read, get_handle_status(operation.source_handle_index).st_ino,
