@@ -65,7 +65,7 @@ Figures are MB/s written and verified. No run had a wrong answer, and `fsck` pas
 | B | 30 s | `/dev/fuse` | 409, 404, 438 | 1,408, 1,444, 1,361 | 3.4, 3.6, 3.1 |
 | B | 30 s | io_uring | 428, 417, 415 | 1,405, 1,279, 1,316 | 3.3, 3.1, 3.2 |
 
-A ran c6d39ed and B 62494b5. In B's first run with one server, one host gave no result. The target of 3.2 is met at
+A ran c6d39ed and B 62494b5. In B's first run with one server, one host's set-up timed out, so that figure is for 47. The target of 3.2 is met at
 the median on B, and missed on A. Equal shares run at the speed of the slowest member. Plain TCP to each of A's four
 servers gave 1,073, 1,251, 981 and 598 MB/s, and to B's 439, 869, 367 to 466, and 727. The single server was the first.
 
