@@ -5,9 +5,10 @@
 namespace poolfs::direct {
 namespace {
 
-constexpr std::array kOperationNames = {"stat",   "access",   "readlink", "utimens", "mkdir",
-                                        "unlink", "rename",   "open",     "read",    "write",
-                                        "fstat",  "futimens", "fchmod",   "close",   "reopen"};
+constexpr std::array kOperationNames = {
+    "stat",   "access",        "readlink",      "utimens",       "mkdir",     "unlink", "rename",
+    "open",   "read",          "write",         "fstat",         "futimens",  "fchmod", "close",
+    "reopen", "describe_host", "borrow_worker", "queue_orphans", "open_inode"};
 static_assert(kOperationNames.size() == kOperationCount);
 constexpr std::array<const char*, kCallRouteCount> kRouteNames = {"channel", "process", "declined"};
 

@@ -12,7 +12,12 @@ class ControlHandler final : public fuse::RequestHandler {
                  const fuse::KernelMountOptions& options)
       : handler_(handler),
         has_kernel_permissions_(options.has_kernel_permissions()),
-        server_(file_system, handler, options.should_allow_other) {}
+        server_({file_system, handler, options.source, options.should_allow_other}) {
+    handler.set_mapping_listener([this] { server_.publish_mapping_state(); });
+  }
+  ~ControlHandler() override {
+    handler_.set_mapping_listener([] {});
+  }
 
   fuse::Reply handle_request(fuse::Request& request) override;
   bool can_block(uint32_t opcode) const override { return handler_.can_block(opcode); }

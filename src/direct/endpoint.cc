@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "direct/client/descriptor_message.h"
 #include "poolfs/abort_scope.h"
 
 namespace poolfs::direct {
@@ -18,13 +19,14 @@ Caller add_stop_token(Caller caller, const std::stop_source& stop_source) {
 
 }  // namespace
 
-Endpoint::Endpoint(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller,
-                   UserResources& user, FileDescriptor socket, uint64_t session_id)
+Endpoint::Endpoint(const ServedMount& mount, Caller caller, UserResources& user,
+                   FileDescriptor socket, uint64_t session_id)
     : user_(user),
       session_charge_(user.quotas.sessions),
       socket_(std::move(socket)),
       token_{session_id, generate_secret()},
-      session_(file_system, kernel, add_stop_token(std::move(caller), stop_source_), user.quotas) {}
+      session_(mount, add_stop_token(std::move(caller), stop_source_), user.quotas,
+               std::bind_front(&Endpoint::send_descriptor, this)) {}
 
 Endpoint::~Endpoint() {
   if (memory_ != nullptr) munmap(memory_, sizeof(SharedMemory));
@@ -44,6 +46,17 @@ Result<FileDescriptor> Endpoint::create_memory() {
   memory_ = static_cast<SharedMemory*>(address);
   memory_->slots[0].thread_state = ThreadState::kAwake;
   return file;
+}
+
+bool Endpoint::send_descriptor(int descriptor) const {
+  return DescriptorMessage::send(socket_.get(), token_, descriptor);
+}
+
+void Endpoint::add_call_counts(CallCounts& total) const {
+  session_.add_call_counts(total);
+  for (uint32_t index = 0; index < kOperationCount; ++index) {
+    total.get_count(CallRoute::kProcess, Operation{index}) += memory_->process_counts[index];
+  }
 }
 
 void Endpoint::serve_slot(size_t index) {

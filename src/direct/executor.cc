@@ -22,12 +22,6 @@ PathWalk make_walk(const Call& call, size_t index, InodeNumber directory) {
   return {directory, std::string(call.paths[index]), call.request.follows_last_link != 0};
 }
 
-int64_t write_output(const Call& call, std::span<const std::byte> bytes) {
-  bytes = bytes.first(std::min(bytes.size(), call.output.size()));
-  std::ranges::copy(bytes, call.output.begin());
-  return std::ssize(bytes);
-}
-
 int64_t write_status(const Call& call, const Attributes& attributes) {
   const fuse_attr encoded = fuse::encode_attributes(attributes).attr;
   struct stat status {};
@@ -62,6 +56,12 @@ Result<AttributeUpdate> decode_times(const Request& request) {
 }
 
 }  // namespace
+
+int64_t write_output(const Call& call, std::span<const std::byte> bytes) {
+  bytes = bytes.first(std::min(bytes.size(), call.output.size()));
+  std::ranges::copy(bytes, call.output.begin());
+  return std::ssize(bytes);
+}
 
 Caller make_caller(uint32_t uid, uint32_t gid, std::vector<gid_t> groups) {
   return {uid, gid, [groups = std::move(groups)](uint32_t group) {
@@ -187,6 +187,7 @@ Result<File> Executor::open_file(Call& call, InodeNumber directory) const {
   PathWalk walk = make_walk(call, 0, directory);
   File file = TRY(open_target(call.request, walk));
   call.reply.node_id = fuse::get_primary_id(file.get_initial_attributes());
+  call.reply.is_immutable = file.get_initial_attributes().is_immutable;
   return file;
 }
 

@@ -6,6 +6,8 @@
 
 #include <bit>
 
+#include "direct/guest_engine.h"
+
 namespace poolfs::direct {
 namespace {
 
@@ -23,7 +25,8 @@ PrivateBuffers& get_private_buffers() {
 
 bool has_output(Operation operation) {
   return operation == Operation::kGetStatus || operation == Operation::kReadLink ||
-         operation == Operation::kRead || operation == Operation::kGetFileStatus;
+         operation == Operation::kRead || operation == Operation::kGetFileStatus ||
+         operation == Operation::kDescribeHost || operation == Operation::kBorrowWorker;
 }
 
 }  // namespace
@@ -41,7 +44,8 @@ void Session::serve_request(SharedMemory& memory, size_t index) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
   const Operation operation = call.request.operation;
   const Result<int64_t> outcome = decode_call(slot, index, call).and_then([&] {
-    return has_path(operation) ? run_path_call(call) : run_handle_call(call);
+    if (has_path(operation)) return run_path_call(call);
+    return has_handle(operation) ? run_handle_call(call) : run_engine_call(call);
   });
   const int64_t result = encode_result(outcome);
   if (result == -EIO && !outcome.error().is_outage) {
@@ -87,11 +91,13 @@ Result<int64_t> Session::run_path_call(Call& call) {
     is_writable &= TRY(grants_.find_grant(get_caller(), directories[1]));
   }
   if (is_modifying(request) && !is_writable) return decline_call();
-  if (request.operation != Operation::kOpen) return executor_.run_path_call(call, directories);
+  if (request.operation < Operation::kOpen) return executor_.run_path_call(call, directories);
 
   auto file = std::make_shared<SessionFile>(quotas_.handles);
   if (!file->charge.raise_to(1)) return decline_call();
-  file->file = TRY(executor_.open_file(call, directories[0]));
+  file->file = TRY(request.operation == Operation::kOpen
+                       ? executor_.open_file(call, directories[0])
+                       : guest_service_.open_inode(directories[1], request.flags & O_ACCMODE));
   file->inode = file->file->get_initial_attributes().inode;
   file->start_directory = directories[0];
   file->access_mode = request.flags & O_ACCMODE;
@@ -128,6 +134,27 @@ Result<int64_t> Session::run_handle_call(const Call& call) {
   Result<int64_t> result = executor_.run_file_call(call, *file->file);
   file->is_busy.store(false, std::memory_order_release);
   return result;
+}
+
+Result<int64_t> Session::run_engine_call(Call& call) {
+  const Operation operation = call.request.operation;
+  if (operation == Operation::kDescribeHost) {
+    const HostDescription host{TRY(guest_service_.take_host_snapshot()), loan_lock_byte_};
+    const std::string output = std::string(reinterpret_cast<const char*>(&host), sizeof(host)) +
+                               mount_.pool_path.substr(0, kMaxPathSize);
+    return write_output(call, std::as_bytes(std::span(output)));
+  }
+  // A borrower opens and closes files itself, and would not release an fcntl lock from before its
+  // exec().
+  if (operation == Operation::kBorrowWorker && !has_loan_ && !mount_.kernel.has_record_locks()) {
+    const LoanTerms terms = TRY(guest_service_.lend_worker(loan_lock_byte_, send_descriptor_));
+    has_loan_ = true;
+    return write_output(call, get_bytes(terms));
+  }
+  if (has_loan_ && operation == Operation::kOpenInode) return run_path_call(call);
+  if (!has_loan_ || operation != Operation::kQueueOrphans) return decline_call();
+  guest_service_.queue_orphans(call.input);
+  return 0;
 }
 
 std::shared_ptr<SessionFile> Session::find_reopened_file(uint64_t secret) {

@@ -8,7 +8,8 @@
 
 namespace poolfs {
 
-Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment) {
+Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment,
+                                              bool is_read_only) {
   size_t reserved_size = size + alignment;
   void* address =
       mmap(nullptr, reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -16,8 +17,8 @@ Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uin
   MemoryMapping mapping({static_cast<std::byte*>(address), reserved_size});
 
   std::align(alignment, size, address, reserved_size);
-  if (mmap(address, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0) ==
-      MAP_FAILED) {
+  const int protection = is_read_only ? PROT_READ : PROT_READ | PROT_WRITE;
+  if (mmap(address, size, protection, MAP_SHARED | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
     return make_system_error(fmt::format("cannot map {} bytes", size));
   }
   mapping.bytes_ = {static_cast<std::byte*>(address), size};
@@ -29,8 +30,9 @@ Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uin
   return mapping;
 }
 
-MemoryMapping::~MemoryMapping() {
+void MemoryMapping::unmap_bytes() {
   if (!reservation_.empty()) munmap(reservation_.data(), reservation_.size());
+  reservation_ = {};
 }
 
 }  // namespace poolfs

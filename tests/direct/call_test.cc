@@ -3,27 +3,23 @@
 
 #include <thread>
 
-#include "test_client.h"
+#include "direct_fixture.h"
 
 namespace poolfs::test {
 namespace {
 
-class DirectCallTest : public MountTest {
+class DirectCallTest : public DirectTest {
  protected:
   void SetUp() override {
-    MountTest::SetUp();
-    if (IsSkipped()) return;
-    const TestCluster& cluster = start_cluster();
-    mount_ = cluster.get_mount(0);
-    other_mount_ = cluster.get_mount(1);
-    client_.emplace(mount_);
-    ASSERT_TRUE(client_->is_connected());
+    start_cluster();
+    ASSERT_TRUE(client_.emplace(mount_, GetParam().access).is_connected());
   }
 
-  Path mount_;
-  Path other_mount_;
   std::optional<TestClient> client_;
 };
+
+// A process with a writable mapping is to its kernel like another host.
+using DirectKernelStateTest = DirectCallTest;
 
 TEST_P(DirectCallTest, ChangesAreVisibleOnEveryMount) {
   EXPECT_EQ(client_->make_directory(from_root("cache"), 0750), 0);
@@ -43,7 +39,28 @@ TEST_P(DirectCallTest, ChangesAreVisibleOnEveryMount) {
   EXPECT_EQ(client_->unlink_file(from_root("cache/object")), 0);
   EXPECT_EQ(client_->unlink_file(from_root("cache/object")), -ENOENT);
   EXPECT_EQ(try_stat(mount_ / "cache/object"), ENOENT);
-  EXPECT_EQ(get_call_counts(mount_).get_total(CallRoute::kDeclined), 0);
+
+  direct::CallCounts counts = get_call_counts(mount_);
+  const auto get_route = [](PoolAccess min_access) {
+    return GetParam().access >= min_access ? CallRoute::kProcess : CallRoute::kChannel;
+  };
+  EXPECT_EQ(counts.get_total(CallRoute::kDeclined), 0);
+  EXPECT_EQ(counts.get_count(get_route(PoolAccess::kReadOnly), Operation::kRead), 1);
+  EXPECT_EQ(counts.get_count(get_route(PoolAccess::kWritable), Operation::kRename), 4);
+}
+
+TEST_P(DirectCallTest, ReadCountsAsAnAccess) {
+  client_->publish_object("file", "text");
+  const std::array<timespec, 2> times{{{1000, 0}, {2000, 0}}};
+  EXPECT_EQ(client_->set_times(from_root("file"), true, times.data()), 0);
+  Handle handle = client_->open_handle("file", O_RDONLY);
+  EXPECT_EQ(client_->read_text(handle), "text");
+  struct stat status {};
+  EXPECT_EQ(client_->get_status(handle, status), 0);
+  EXPECT_GT(status.st_atime, 2000);
+  client_->close_file(handle);
+  EXPECT_TRUE(
+      wait_until([&] { return get_status(other_mount_ / "file").st_atime == status.st_atime; }));
 }
 
 TEST_P(DirectCallTest, StatusEqualsThatOfTheMount) {
@@ -102,7 +119,7 @@ TEST_P(DirectCallTest, ResolvesOnlyPathsThatStayBelowTheirStart) {
   EXPECT_EQ(client_->read_link(from_root("lib"), target), -EINVAL);
 }
 
-TEST_P(DirectCallTest, DeclinesChangesOfAFileThatTheKernelHasOpen) {
+TEST_P(DirectKernelStateTest, DeclinesChangesOfAFileThatTheKernelHasOpen) {
   Handle handle = client_->open_handle("file", O_RDWR | O_CREAT);
   client_->write_text(handle, "old");
   FileDescriptor file = open_file(mount_ / "file", O_RDONLY);
@@ -180,7 +197,8 @@ TEST_P(DirectCallTest, ServesMoreThreadsThanSlotsAlsoAfterAnIdlePeriod) {
   }
 }
 
-POOLFS_INSTANTIATE_MOUNT_TEST(DirectCallTest);
+INSTANTIATE_DIRECT_TEST(DirectCallTest, kChannel, kRemote, kReadOnly, kWritable);
+INSTANTIATE_DIRECT_TEST(DirectKernelStateTest, kChannel, kRemote, kReadOnly);
 
 }  // namespace
 }  // namespace poolfs::test

@@ -115,6 +115,7 @@ TEST_P(MountMetricsTest, ExportsRequestsAndSpaceAndWarnsBeforeThePoolFills) {
   EXPECT_THAT(text, ContainsRegex("poolfs_mount_commits_total [1-9]"));
   EXPECT_THAT(text, ContainsRegex("poolfs_mount_no_data_space_total [1-9]"));
   EXPECT_THAT(text, ContainsRegex("poolfs_mount_space_capacity.resource=.records.. [1-9]"));
+  EXPECT_THAT(text, HasSubstr("poolfs_run_sessions 0"));
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(MountMetricsTest, get_pool_transports());

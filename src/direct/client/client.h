@@ -1,6 +1,6 @@
 #pragma once
 
-#include "direct/client/connection.h"
+#include "direct/client/local_engine.h"
 
 namespace poolfs::direct {
 
@@ -10,16 +10,13 @@ struct Path {
   std::string_view text;  // Relative. A path that leaves its start directory is declined.
 };
 
-// An open regular file. Calls on one handle must not overlap.
-struct Handle {
-  uint64_t id = 0;
-  uint64_t node_id = 0;
-};
-
 // False while the calling thread may be inside malloc(), as in a signal handler.
 [[gnu::tls_model("initial-exec")]] extern thread_local constinit bool may_allocate;
 
-inline void load_reader() {}
+// Loads libpoolfs-direct.so from the directory of the calling object, so that each busy Client
+// attaches an engine. POOLFS_RUN_ACCESS names its access: channel, read-only (the default) or
+// writable.
+void load_reader();
 
 // Serves the calls of one process on one mount without the kernel. Each result is that of the
 // system call, a negated errno, or kDeclined. A call that the daemon has taken before it died gives
@@ -60,13 +57,20 @@ class Client {
   // `directory_fd` is where the path of open_file() started. Only close_file() may follow.
   int reopen_file(Handle& handle, int directory_fd, int flags);
 
-  bool should_load_reader() const { return false; }
+  // True once the calls so far suggest that load_reader() will repay its cost.
+  bool should_load_reader() const;
+  // Acts once for each connection. Calls go to the daemon if it fails.
+  void attach_engine(EngineFactory factory, PoolAccess access);
 
  private:
-  int64_t run_call(Call& call, Path path, bool follows_link);
+  int64_t run_call(Call& call, Path path, bool follows_link, Handle* handle = nullptr);
   int64_t run_call(Call call, Handle& handle);
+  int64_t route_call(Call& call, Handle* handle);
 
   Connection connection_;
+  std::atomic<LocalEngine*> engine_ = nullptr;
+  std::atomic<bool> has_tried_engine_ = false;
+  std::atomic<uint32_t> call_count_ = 0;
 };
 
 }  // namespace poolfs::direct

@@ -110,7 +110,7 @@ int64_t Connection::run_in_slot(size_t index, Call& call) {
   slot.client_cpu_id.store(get_cpu_id(), std::memory_order_relaxed);
   slot.state = SlotState::kSubmitted;
   const bool has_daemon = wake_daemon(index);
-  if (call.request.operation == Operation::kClose) return 0;
+  if (!call.should_wait) return 0;
   if (!has_daemon || !wait_until_idle(index)) {
     SlotState state = SlotState::kSubmitted;
     if (slot.state.compare_exchange_strong(state, SlotState::kIdle)) return kDeclined;

@@ -19,7 +19,6 @@ class Connection {
   // Null unless connected.
   SharedMemory* get_memory() const { return memory_; }
 
-  // Does not wait for the result of kClose.
   int64_t run_call(Call& call);
 
  private:

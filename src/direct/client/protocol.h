@@ -37,10 +37,19 @@ enum class Operation : uint32_t {
   kSetFileMode,
   kClose,
   kPrepareReopen,  // Returns the secret of a control name.
+  // These serve a LocalEngine.
+  kDescribeHost,
+  kBorrowWorker,  // Also sends a DescriptorMessage. The next two require it.
+  kQueueOrphans,
+  kOpenInode,  // Opens the node `directory_ids[1]`.
 };
-inline constexpr size_t kOperationCount = static_cast<size_t>(Operation::kPrepareReopen) + 1;
+inline constexpr size_t kOperationCount = static_cast<size_t>(Operation::kOpenInode) + 1;
 
 constexpr bool has_path(Operation operation) { return operation <= Operation::kOpen; }
+
+constexpr bool has_handle(Operation operation) {
+  return !has_path(operation) && operation <= Operation::kPrepareReopen;
+}
 
 // Every bit pattern is a valid value of each field.
 struct Request {
@@ -59,6 +68,7 @@ struct Request {
 struct Reply {
   uint64_t handle_id = 0;
   uint64_t node_id = 0;
+  uint64_t is_immutable = 0;
 };
 // Padding would show the daemon's memory to the process.
 static_assert(std::has_unique_object_representations_v<Reply>);
@@ -70,6 +80,7 @@ struct Call {
   std::span<const std::byte> input{};
   std::span<std::byte> output{};
   Reply reply{};
+  bool should_wait = true;  // Otherwise the result is 0.
 };
 
 }  // namespace poolfs::direct

@@ -43,6 +43,10 @@ struct alignas(64) Slot {
 };
 
 struct SharedMemory {
+  uint32_t is_pool_remote;
+  std::atomic<uint32_t> has_mappings;  // As KernelFiles::has_mappings().
+  // The calls that the process has served itself. The daemon only reports them.
+  alignas(64) std::array<std::atomic<uint64_t>, kOperationCount> process_counts;
   std::array<Slot, kSlotCount> slots;
 };
 

@@ -1,0 +1,99 @@
+// The calls of direct::Client, without the preloaded library. `access` is a PoolAccess.
+#include <benchmark/benchmark.h>
+
+#include <random>
+
+#include "direct/test_client.h"
+
+namespace poolfs::test {
+namespace {
+
+constexpr int kObjectCount = 10'000;
+constexpr std::array<int64_t, 2> kObjectSizes = {4 << 10, 100 << 10};
+
+std::string get_object_path(int64_t size, uint64_t number) {
+  return fmt::format("cache/{}/{}", size, number % kObjectCount);
+}
+
+const Path& get_mount() {
+  static const TestCluster cluster({}, {.host_count = 1, .size = "4G", .should_check_pool = false});
+  static const Path mount = [] {
+    run_poolfs_checked({"cache", "create", cluster.get_mount(0) / "cache"});
+    TestClient client(cluster.get_mount(0));
+    for (const int64_t size : kObjectSizes) {
+      client.make_directory(from_root(fmt::format("cache/{}", size)), 0755);
+      for (int number = 0; number < kObjectCount; ++number) {
+        client.publish_object(get_object_path(size, number), std::string(size, 'x'));
+      }
+    }
+    return cluster.get_mount(0);
+  }();
+  return mount;
+}
+
+PoolAccess get_access(const benchmark::State& state) {
+  return static_cast<PoolAccess>(state.range(0));
+}
+
+void fetch_random_object(TestClient& client, int64_t size) {
+  static std::minstd_rand random(std::random_device{}());
+  static std::vector<std::byte> buffer(kObjectSizes.back());
+  Handle handle = client.open_handle(get_object_path(size, random()), O_RDONLY);
+  if (client.read_file(handle, 0, buffer) != size || client.set_times(handle, nullptr) != 0) {
+    throw std::runtime_error("a fetch has failed");
+  }
+  client.close_file(handle);
+}
+
+void measure_miss(benchmark::State& state) {
+  TestClient client(get_mount(), get_access(state));
+  for (uint64_t number = 0; state.KeepRunning(); ++number) {
+    client.fetch_object(fmt::format("cache/4096/missing{}", number));
+  }
+}
+
+void measure_hit(benchmark::State& state) {
+  TestClient client(get_mount(), get_access(state));
+  // Maps most pages into this process.
+  for (int count = 0; count < 3 * kObjectCount; ++count)
+    fetch_random_object(client, state.range(1));
+  while (state.KeepRunning()) fetch_random_object(client, state.range(1));
+}
+
+void measure_publish(benchmark::State& state) {
+  TestClient client(get_mount(), get_access(state));
+  const std::string content(state.range(1), 'x');
+  for (uint64_t number = 0; state.KeepRunning(); ++number) {
+    client.publish_object(get_object_path(state.range(1), number), content);
+  }
+}
+
+// From connect() to disconnect(), with the page faults of a new mapping.
+void measure_session(benchmark::State& state) {
+  const Path& mount = get_mount();
+  while (state.KeepRunning()) {
+    TestClient client(mount, get_access(state));
+    for (int64_t count = 0; count < state.range(2); ++count)
+      fetch_random_object(client, state.range(1));
+  }
+}
+
+const std::vector<int64_t> kAccesses = {0, 1, 2};
+const std::vector<int64_t> kSizes(kObjectSizes.begin(), kObjectSizes.end());
+
+BENCHMARK(measure_miss)->ArgName("access")->ArgsProduct({kAccesses})->Iterations(100'000);
+BENCHMARK(measure_hit)
+    ->ArgNames({"access", "size"})
+    ->ArgsProduct({kAccesses, kSizes})
+    ->Iterations(10'000);
+BENCHMARK(measure_publish)
+    ->ArgNames({"access", "size"})
+    ->ArgsProduct({kAccesses, kSizes})
+    ->Iterations(5000);
+BENCHMARK(measure_session)
+    ->ArgNames({"access", "size", "hits"})
+    ->ArgsProduct({kAccesses, kSizes, {2, 1000}})
+    ->Iterations(10);
+
+}  // namespace
+}  // namespace poolfs::test

@@ -1,0 +1,140 @@
+// A session gives a process no access that the mount would refuse.
+#include <grp.h>
+#include <linux/capability.h>
+#include <sys/mount.h>
+
+#include "direct/quota.h"
+#include "direct_fixture.h"
+
+namespace poolfs::test {
+namespace {
+
+constexpr uid_t kUser = 1000;
+constexpr gid_t kGroup = 2000;
+
+// The assertions of `body` count for the test.
+void check_in_process(const std::function<void()>& body) {
+  EXPECT_EQ(run_in_process([&] {
+              body();
+              std::fflush(stdout);
+              return testing::Test::HasFailure();
+            }),
+            0);
+}
+
+void switch_user(const std::vector<gid_t>& groups = {}) {
+  check_call(setgroups(groups.size(), groups.data()), "setgroups");
+  check_call(setgid(kUser), "setgid");
+  check_call(setuid(kUser), "setuid");
+}
+
+class DirectAccessTest : public DirectTest {
+ protected:
+  void SetUp() override {
+    start_cluster({"--mount-option=--allow-other"});
+    run_shell_checked(R"(chmod a+x "$1/.." "$1/../.."; cd "$1"; mkdir -pm 777 shared private/inner
+                         chmod 700 private; echo text | tee private/inner/file shared/file >group
+                         chgrp 2000 group; chmod 640 group)",
+                      {mount_});
+  }
+};
+
+TEST_P(DirectAccessTest, CallsHaveTheUserAndGroupsOfTheProcess) {
+  check_in_process([&] {
+    switch_user({kGroup});
+    TestClient client(mount_, GetParam().access);
+    EXPECT_EQ(client.try_open(from_root("group"), O_RDONLY), 0);
+    EXPECT_EQ(client.try_open(from_root("group"), O_WRONLY), kDeclined);
+    EXPECT_EQ(client.unlink_file(from_root("group")), kDeclined);
+    client.publish_object("shared/object", "text");
+  });
+  check_in_process([&] {
+    switch_user();
+    EXPECT_EQ(TestClient(mount_, GetParam().access).try_open(from_root("group"), O_RDONLY),
+              kDeclined);
+  });
+  EXPECT_EQ(get_status(mount_ / "shared/object").st_uid, kUser);
+  // Only root may open the pool's file.
+  EXPECT_EQ(get_call_counts(mount_).get_total(CallRoute::kProcess), 0);
+}
+
+TEST_P(DirectAccessTest, NodeIdDoesNotBypassSearchPermission) {
+  const uint64_t shared_id = get_node_id(mount_ / "shared");
+  const uint64_t inner_id = get_node_id(mount_ / "private/inner");
+  check_in_process([&] {
+    const FileDescriptor inner_directory = open_file(mount_ / "private/inner", O_PATH);
+    switch_user();
+    TestClient client(mount_, GetParam().access);
+    EXPECT_EQ(client.try_stat({shared_id, "file"}), 0);
+    EXPECT_EQ(client.try_stat({inner_id, "file"}), kDeclined);
+    EXPECT_EQ(client.grant_directory(inner_directory.get()), 0);
+    EXPECT_EQ(client.try_stat({inner_id, "file"}), 0);
+  });
+}
+
+TEST_P(DirectAccessTest, ReadOnlyBindMountConfinesItsSession) {
+  const TemporaryDirectory bind_mount;
+  check_in_process([&] {
+    const Path& path = bind_mount.get_path();
+    check_call(unshare(CLONE_NEWNS), "unshare");
+    check_call(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr), "MS_SLAVE");
+    check_call(mount((mount_ / "shared").c_str(), path.c_str(), nullptr, MS_BIND, nullptr), path);
+    check_call(mount(nullptr, path.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr),
+               path);
+    TestClient client(path);
+    const direct::Path file{get_node_id(path), "file"};
+    Handle handle;
+    ASSERT_EQ(client.open_file(file, O_RDONLY, 0, handle), 0);
+    EXPECT_EQ(client.set_mode(handle, 0600), kDeclined);
+    EXPECT_EQ(client.try_open(file, O_RDONLY | O_TRUNC), kDeclined);
+    EXPECT_EQ(client.unlink_file(file), kDeclined);
+    EXPECT_EQ(client.try_stat(from_root("group")), kDeclined);
+  });
+}
+
+TEST_P(DirectAccessTest, RootWithoutCapabilitiesGetsNoSession) {
+  EXPECT_TRUE(TestClient(mount_).is_connected());
+  for (const int capability : {CAP_DAC_OVERRIDE, CAP_FOWNER}) {
+    check_in_process([&] {
+      __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+      std::array<__user_cap_data_struct, 2> sets{};
+      check_call(syscall(SYS_capget, &header, sets.data()), "capget");
+      sets[0].effective &= ~(1U << capability);
+      check_call(syscall(SYS_capset, &header, sets.data()), "capset");
+      EXPECT_FALSE(TestClient(mount_).is_connected());
+    });
+  }
+}
+
+TEST_P(DirectAccessTest, DescriptorGetsExactlyTheAccessOfItsHandle) {
+  check_in_process([&] {
+    switch_user();
+    TestClient client(mount_, GetParam().access);
+    Handle handle = client.open_handle("shared/object", O_WRONLY | O_CREAT, 0);
+    const FileDescriptor file = client.reopen_handle(handle, O_WRONLY);
+    write_all(file, "text");
+    EXPECT_EQ(get_status(file).st_mode, S_IFREG);
+    EXPECT_EQ(try_open(mount_ / "shared/object", O_WRONLY), EACCES);
+    handle = client.open_handle("shared/file", O_RDONLY);
+    EXPECT_EQ(client.reopen_file(handle, open_file(mount_, O_PATH).get(), O_RDWR), -EACCES);
+  });
+  EXPECT_EQ(read_file(other_mount_ / "shared/object"), "text");
+}
+
+TEST_P(DirectAccessTest, UserAtTheHandleLimitDoesNotAffectAnother) {
+  TestClient client(mount_);
+  for (size_t count = direct::UserQuotas().handles.limit; count > 0; --count) {
+    client.open_handle("shared/file", O_RDONLY);
+  }
+  EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file"), O_RDONLY), kDeclined);
+  check_in_process([&] {
+    switch_user();
+    EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file"), O_RDONLY), 0);
+  });
+}
+
+// A user who may not open the pool gets the channel whatever access it asks for.
+INSTANTIATE_DIRECT_TEST(DirectAccessTest, kRemote, kWritable);
+
+}  // namespace
+}  // namespace poolfs::test

@@ -1,0 +1,143 @@
+// Feeds arbitrary slot contents to a session of an ordinary user. Every file has mode 0666, so only
+// the grants and the mode of /w/p protect them:
+//
+//   /f        secret, and outside every grant
+//   /r        granted through a read-only mount, with the file f
+//   /w        granted, with links to the secrets
+//   /w/p/d/f  secret, and below a directory that only root may search
+#include "channel_fuzzer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "direct/session.h"
+#include "fs/make_pool_in_place.h"
+
+namespace poolfs::test {
+namespace {
+
+using namespace direct;
+
+constexpr std::string_view kSecret = "secret content";
+constexpr uint32_t kUser = 1000;
+
+void require_that(bool condition, std::string_view finding) {
+  if (condition) return;
+  spdlog::critical("{}", finding);
+  std::abort();
+}
+
+class FuzzedMount {
+ public:
+  FuzzedMount() {
+    require_that(make_pool_in_place(pool_, {}).has_value(), "cannot prepare the pool");
+    file_system_ =
+        FileSystem::join(pool_, {.updates_access_time = false, .has_maintenance_thread = false})
+            .value();
+    file_system_->set_attributes({}, kRootInode, {.mode = 0777}).value();
+    read_only_ = add_directory(kRootInode, "r", 0777);
+    writable_ = file_system_->make_directory({}, kRootInode, "w", 0777).value().inode;
+    private_ = file_system_->make_directory({}, writable_, "p", 0700).value().inode;
+    add_file(read_only_, "public");
+    secret_inodes_ = {add_file(kRootInode, kSecret),
+                      add_file(add_directory(private_, "d", 0777), kSecret)};
+    initial_change_times_ = load_change_times();
+  }
+
+  void run_session(std::span<const uint8_t> input) {
+    file_system_->make_symlink({}, writable_, "l", "../f").value();
+    file_system_->make_symlink({}, writable_, "m", "p/d").value();
+    const ServedMount mount{*file_system_, kernel_};
+    UserQuotas quotas;
+    {
+      Session session(mount, make_caller(kUser, kUser, {}), quotas,
+                      [](int) -> bool { std::abort(); });
+      session.get_grants().add_grant(read_only_, false);
+      session.get_grants().add_grant(writable_, true);
+      constexpr size_t kRequestSize = sizeof(Request) + kFuzzedDataSize;
+      for (; input.size() >= kRequestSize; input = input.subspan(kRequestSize)) {
+        run_request(session, input.data());
+      }
+      session.add_call_counts(counts);
+    }
+    require_that(quotas.handles.used + quotas.buffer_bytes.used == 0, "a quota has leaked");
+    require_that(load_change_times() == initial_change_times_, "a protected inode has changed");
+    clear_directory(writable_);
+  }
+
+  CallCounts counts;
+
+ private:
+  InodeNumber add_directory(InodeNumber parent, const char* name, uint32_t mode) {
+    return protected_inodes_.emplace_back(
+        file_system_->make_directory({}, parent, name, mode).value().inode);
+  }
+
+  InodeNumber add_file(InodeNumber parent, std::string_view content) {
+    return protected_inodes_.emplace_back(
+        file_system_->publish_file({}, parent, "f", 0666, std::as_bytes(std::span(content)))
+            .value());
+  }
+
+  std::vector<Timestamp> load_change_times() {
+    std::vector<Timestamp> times;
+    for (const InodeNumber inode : protected_inodes_) {
+      times.push_back(file_system_->get_attributes({}, inode).value().change_time);
+    }
+    return times;
+  }
+
+  void run_request(Session& session, const uint8_t* bytes) {
+    Slot& slot = memory_->slots[0];
+    std::memcpy(&slot.request, bytes, sizeof(Request));
+    std::memcpy(slot.data.data(), bytes + sizeof(Request), kFuzzedDataSize);
+    for (uint64_t& id : slot.request.directory_ids) {
+      if (id >= kFuzzedInodeCount) continue;
+      id = static_cast<uint64_t>(id == 0 ? writable_ : protected_inodes_.at(id - 1));
+    }
+    session.serve_request(*memory_, 0);
+    require_that(slot.result != -EIO, "a request has failed with EIO");
+    require_that(std::ranges::count(secret_inodes_, InodeNumber{slot.reply.node_id}) == 0,
+                 "a secret file was opened");
+  }
+
+  void clear_directory(InodeNumber directory) {
+    const Listing listing = file_system_->list_directory({}, directory).value();
+    for (const DirectoryEntry& entry : listing.entries) {
+      if (entry.type != S_IFDIR) {
+        require_that(file_system_->unlink({}, directory, entry.name).has_value(),
+                     "cannot prepare the pool");
+      } else if (entry.inode != private_) {
+        clear_directory(entry.inode);
+        require_that(file_system_->remove_directory({}, directory, entry.name).has_value(),
+                     "cannot prepare the pool");
+      }
+    }
+  }
+
+  const std::shared_ptr<MappedPool> pool_ = MappedPool::create_anonymous(64 << 20).value();
+  const std::unique_ptr<SharedMemory> memory_ = std::make_unique<SharedMemory>();
+  std::unique_ptr<FileSystem> file_system_;
+  fuse::KernelFiles kernel_;
+  InodeNumber read_only_{};
+  InodeNumber writable_{};
+  InodeNumber private_{};
+  std::array<InodeNumber, 2> secret_inodes_{};
+  std::vector<InodeNumber> protected_inodes_{kRootInode};
+  std::vector<Timestamp> initial_change_times_;
+};
+
+FuzzedMount& get_fuzzed_mount() {
+  static FuzzedMount mount;
+  return mount;
+}
+
+}  // namespace
+
+CallCounts get_fuzzed_call_counts() { return get_fuzzed_mount().counts; }
+
+}  // namespace poolfs::test
+
+int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  poolfs::test::get_fuzzed_mount().run_session({data, size});
+  return 0;
+}
