@@ -3,17 +3,6 @@
 #include "common/environment.h"
 
 namespace poolfs::fuse {
-namespace {
-
-// An alias has 62 bits, since the IDs above belong to control nodes. An overlay inode gives its
-// stamp, and a base inode its complement, whose sequence no stamp reaches.
-uint64_t get_reader_alias_id(InodeNumber inode) {
-  constexpr uint64_t kStampMask = (uint64_t{1} << 62) - 1;
-  const auto number = static_cast<uint64_t>(inode);
-  return kAliasBit | ((number > kStampMask ? number : ~number) & kStampMask);
-}
-
-}  // namespace
 
 NodeTable::NodeTable(const Attributes& root)
     : root_{kRootInode, root.is_sealed, root.is_sealed && is_public(root)},
