@@ -1,5 +1,5 @@
 file(GLOB fault_sources CONFIGURE_DEPENDS history/*.cc checker/*.cc client/*.cc experiment/*.cc)
-add_library(poolfs_fault_library STATIC ${fault_sources})
+add_library(poolfs_fault_library STATIC ${fault_sources} ../http/http_client.cc)
 target_include_directories(poolfs_fault_library PUBLIC .)
 target_link_libraries(poolfs_fault_library PUBLIC poolfs_test_support PkgConfig::xxhash)
 
@@ -40,3 +40,10 @@ foreach(variant mmap_preload tcp_preload)
 endforeach()
 
 add_fault_scenario(server-faults tcp --servers 3 --hosts 6 --load 0.05 --seconds 8 --size 256M)
+
+set(small_cluster --hosts 6 --load 0.05 --size 256M)
+foreach(transport mmap tcp)
+  add_fault_scenario(leased-directories ${transport}_cache-tree ${small_cluster} --seconds 1)
+  add_fault_scenario(lock-faults ${transport}_cache-tree ${small_cluster} --seconds 2)
+endforeach()
+add_fault_scenario(outage tcp_cache-tree --servers 2 ${small_cluster} --seconds 1)

@@ -76,9 +76,9 @@ class CheckerTest : public testing::Test {
   }
 
   Parameters parameters_{.directory_count = 1, .token_count = 2, .allows_exhaustion = true};
+  Time time_ = 0;
 
  private:
-  Time time_ = 0;
   std::deque<Event> events_;
 };
 
@@ -234,6 +234,69 @@ TEST_F(CheckerTest, FindsRefusalsWithoutCause) {
   add_call(kCreate, 0, 7, ENOSPC);
   expect_violation(parameters_.allows_exhaustion, false, "P5: ENOSPC although");
   expect_violation(add_call(kEvict, 0, 0, ENOENT).result, ENOSPC, "P5: ENOSPC although");
+}
+
+TEST_F(CheckerTest, FindsWrongAnswersOverHttp) {
+  add_publish(0, 7);
+  add_call(kPut, 0, 8);
+  add_call(kAbortedPut, 0, 9);
+  Event& get = add_call(kGet, 0, 8);
+  expect_violation(get.value, 7, "P1: key 0: a call missed a write");
+  expect_violation(get.value, 9, "P4: a read returned bytes that nobody published");
+  expect_violation(get.size, 8, "P4: the size or checksum");
+  expect_violation(get.result, ECONNRESET, "P3: no fault");
+  add_call(kDelete, 0, 0);
+  expect_violation(add_call(kFetch, 0, 8, ENOENT).result, 0, "P1: key 0: a call missed a write");
+}
+
+TEST_F(CheckerTest, FindsUseOfAReplacedDirectory) {
+  add_call(kExchange, kExchangedKey, 7);
+  add_call(kExchange, kExchangedKey, 8);
+  expect_violation(add_call(kFetch, kExchangedKey, 8).value, 7, "a call missed a write");
+  Event& recreation = add_call(kRecreate, kRecreatedKey, 0);
+  const Time return_time = std::exchange(recreation.return_time, 1000);
+  add_publish(kRecreatedKey, 9, ENOENT);
+  expect_violation(recreation.return_time, return_time, "P1: a name that nobody removed is gone");
+}
+
+TEST_F(CheckerTest, AllowsOneLeaseWaitOnTheChangingHost) {
+  add_fault(kPause, 2).set_progress_interval(100, kSecond);
+  add_call(kExchange, kExchangedKey, 7).return_time = 2 * kSecond;
+  Event& fetch = add_call(kFetch, 0, 0, ENOENT);
+  fetch.return_time = 2 * kSecond;
+  expect_violation(fetch.host, 1, "P3: a call waited");
+  expect_violation(fetch.return_time, 3 * kSecond, "P3: a call waited");
+}
+
+TEST_F(CheckerTest, FindsTwoHoldersOfALock) {
+  add_fault(kPause, 0);
+  add_call(kLock, 0, 0);
+  add_call(kLock, 0, 0).host = 1;
+  add_call(kIncrement, 0, 0).host = 1;
+  expect_violation(add_call(kIncrement, 0, 0, EIO).result, 0, "P2: counter 0: no linearization");
+}
+
+TEST_F(CheckerTest, FindsTimeoutOutsideAnOutage) {
+  Event& outage = add_fault(kPause, kAllHosts);
+  time_ = 20 * kSecond;
+  add_call(kFetch, 0, 0, EIO);
+  expect_violation(outage.invoke_time, 10 * kSecond, "P3: no fault");
+  expect_violation(outage.return_time, 19 * kSecond, "P3: no fault");
+}
+
+TEST_F(CheckerTest, FindsTimedOutChangeAfterALaterCallOfItsHost) {
+  add_call(kPut, 0, 7);
+  add_fault(kPause, kAllHosts);
+  time_ = 20 * kSecond;
+  add_call(kEvict, 0, 0, EIO);
+  Event& later_call = add_call(kFetch, 1, 0, ENOENT);
+  later_call.host = 1;
+  add_call(kFetch, 0, 7).host = 1;
+  Event& last_call = add_call(kFetch, 0, 7, ENOENT);
+  expect_violation(later_call.host, 0, "P2: key 0: no linearization");
+  later_call.host = 0;
+  last_call.result = 0;
+  EXPECT_THAT(find_violations(), IsEmpty());
 }
 
 using SummaryTest = CheckerTest;

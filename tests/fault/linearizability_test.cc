@@ -9,7 +9,8 @@ namespace poolfs::fault {
 namespace {
 
 // Runs random operations on a real register, each at one instant inside its interval.
-std::vector<Operation> generate_operations(std::mt19937_64& random, int count, int concurrency) {
+std::vector<Operation> generate_operations(std::mt19937_64& random, int count, int concurrency,
+                                           bool has_optional_writes = false) {
   constexpr Time kSpacing = 10;
   std::vector<Operation> operations;
   Value state = 0;
@@ -32,7 +33,9 @@ std::vector<Operation> generate_operations(std::mt19937_64& random, int count, i
     }
     const bool has_reply = random() % std::min(count, 1000) != 0;
     if (!has_reply) operation.return_time = kNever;
-    if (operation.is_write && (has_reply || random() % 2 == 0)) state = operation.new_value;
+    operation.is_optional = has_optional_writes && operation.is_write && random() % 2 == 0;
+    if (operation.is_write && (operation.is_required() || random() % 2 == 0))
+      state = operation.new_value;
     operations.push_back(operation);
   }
   return operations;
@@ -44,21 +47,24 @@ bool search_all_orders(const std::vector<Operation>& remaining, Value state) {
   const Time horizon = std::ranges::min(remaining, {}, &Operation::return_time).return_time;
   for (size_t index = 0; index < remaining.size(); ++index) {
     const Operation& next = remaining[index];
-    if (next.invoke_time > horizon || !next.accepts(state)) continue;
+    if (next.invoke_time > horizon) continue;
     std::vector<Operation> rest = remaining;
     rest.erase(rest.begin() + static_cast<ptrdiff_t>(index));
+    if (next.is_optional && search_all_orders(rest, state)) return true;
+    if (!next.accepts(state)) continue;
     if (search_all_orders(rest, next.is_write ? next.new_value : state)) return true;
   }
   return false;
 }
 
-TEST(LinearizabilityTest, AgreesWithExhaustiveSearch) {
+void compare_with_exhaustive_search(bool has_optional_writes) {
   constexpr int kTrialCount = 20000;
   constexpr int kOperationCount = 9;
   std::mt19937_64 random(1);
   int rejected_count = 0;
   for (int trial = 0; trial < kTrialCount; ++trial) {
-    std::vector<Operation> operations = generate_operations(random, kOperationCount, 1 + trial % 4);
+    std::vector<Operation> operations =
+        generate_operations(random, kOperationCount, 1 + trial % 4, has_optional_writes);
     Operation& victim = operations[random() % operations.size()];
     if (victim.is_write || victim.condition != Condition::kEqual) {
       victim.invoke_time = victim.return_time = static_cast<Time>(random() % 100);
@@ -74,6 +80,10 @@ TEST(LinearizabilityTest, AgreesWithExhaustiveSearch) {
   EXPECT_GT(rejected_count, kTrialCount / 10);
   EXPECT_LT(rejected_count, kTrialCount * 9 / 10);
 }
+
+TEST(LinearizabilityTest, AgreesWithExhaustiveSearch) { compare_with_exhaustive_search(false); }
+
+TEST(LinearizabilityTest, AgreesOnOptionalWrites) { compare_with_exhaustive_search(true); }
 
 TEST(LinearizabilityTest, AcceptsLongHistoriesWithHighConcurrency) {
   std::mt19937_64 random(2);

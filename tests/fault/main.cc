@@ -102,6 +102,9 @@ void define_run(CLI::App& program, Arguments& arguments) {
   run.add_flag("--pin", options.should_pin, "Pin every second directory of the workload");
   run.add_flag("--preload", options.should_preload,
                "Start three of four clients with `poolfs run`");
+  run.add_flag("--cache-tree", options.should_use_cache_tree,
+               "Work in a cache tree, through the mounts and over HTTP");
+  run.add_option("--mount-option", options.mount_options, "Option for each `poolfs mount`");
   run.add_option("--history", options.history_directory, "Keep the history in this new directory")
       ->check(CLI::NonexistentPath);
   run.callback([&] {
@@ -131,17 +134,24 @@ void define_parts(CLI::App& program, Arguments& arguments) {
       action(session);
     });
     command->add_option("mount", arguments.mount, "Mount point")->required();
+    command->add_option("--http-url-file", identity.http_url_file,
+                        "Also use the HTTP listener whose URL is in this file");
     return command;
   };
 
-  add_command("init", "Create a history directory", [&] {
+  CLI::App* init = add_command("init", "Create a history directory", [&] {
     save_parameters(identity.history_directory, arguments.parameters);
-  })->add_option("--lease-seconds", arguments.parameters.lease_seconds, "The pool's lease");
+  });
+  init->add_option("--lease-seconds", arguments.parameters.lease_seconds, "The pool's lease");
+  init->add_flag("--cache-tree", arguments.parameters.is_cache_tree,
+                 "Each `mount` is a cache tree directly below a mount point");
   add_client("prepare", "Create the shared objects", std::mem_fn(&Session::create_objects));
   add_client("client", "Run the workload until SIGTERM",
              [&](Session& session) { run_workload(session, arguments.experiment.load); })
       ->add_option("--load", arguments.experiment.load, "Multiple of the peak load")
       ->check(CLI::PositiveNumber);
+  add_client("lock-client", "Increment counters under locks until SIGTERM", run_lock_workload);
+  add_client("change-directories", "Replace directories of a cache tree", change_directories);
   add_client("audit", "Observe every object once", audit_objects);
   CLI::App* fault =
       add_recorder("record-fault", "Record a fault of a host (65535: all) from now on",

@@ -44,8 +44,15 @@ HttpResponse HttpClient::receive_headers() {
 
 std::string HttpClient::receive_bytes(size_t size) {
   std::string bytes(size, '\0');
-  if (size > 0)
-    bytes.resize(check_call(recv(socket_.get(), bytes.data(), size, MSG_WAITALL), "recv"));
+  size_t offset = 0;
+  while (offset < size) {
+    // With SO_RCVTIMEO, a pause of this process interrupts the call.
+    const ssize_t count = recv(socket_.get(), &bytes[offset], size - offset, MSG_WAITALL);
+    if (count < 0 && errno == EINTR) continue;
+    if (count == 0 || (count < 0 && offset > 0)) break;
+    offset += check_call(count, "recv");
+  }
+  bytes.resize(offset);
   return bytes;
 }
 

@@ -7,11 +7,22 @@
 namespace poolfs::fault {
 namespace {
 
+// The documented wait of the first change of a directory that kernels cache.
+constexpr Time kLeaseWaitDuration = 3 * kSecond / 2;
+
+bool are_concurrent(const Event& first, const Event& second) {
+  return first.invoke_time <= second.return_time && second.invoke_time <= first.return_time;
+}
+
 bool is_ordinary_result(const Event& event) {
   switch (event.kind) {
     case EventKind::kRenameNoReplace:
     case EventKind::kLink:
       return event.result == 0 || event.result == EEXIST;
+    case EventKind::kRecreate:
+      return event.result == 0 || event.result == ENOTEMPTY;
+    case EventKind::kGet:
+    case EventKind::kDelete:
     case EventKind::kDiscard:
     case EventKind::kFetch:
     case EventKind::kEvict:
@@ -30,13 +41,44 @@ bool may_allocate(const Event& event) {
          event.kind == EventKind::kAdvance || event.kind == EventKind::kWriteBlock;
 }
 
+// The intervals in which the directories of kRecreatedKey may be missing. After a call that failed,
+// that lasts until the next one has created them.
+std::vector<Event> find_directory_removals(const History& history) {
+  std::vector<Event> removals;
+  std::ranges::copy_if(history.events, std::back_inserter(removals),
+                       [](const Event& event) { return event.kind == EventKind::kRecreate; });
+  std::ranges::sort(removals, std::greater{}, &Event::invoke_time);
+  Time creation_time = kNever;
+  for (Event& removal : removals) {
+    if (is_ordinary_result(removal)) creation_time = removal.return_time;
+    removal.return_time = creation_time;
+  }
+  return removals;
+}
+
+bool may_lack_directory(const std::vector<Event>& removals, const Event& event) {
+  const bool needs_directory =
+      event.kind == EventKind::kRecreate || (is_publish(event) && event.kind != EventKind::kPut);
+  return needs_directory && event.object == kRecreatedKey &&
+         std::ranges::any_of(removals, [&](const Event& removal) {
+           return removal.invoke_time != event.invoke_time && are_concurrent(removal, event);
+         });
+}
+
+// mkdir reports a timeout as ENOMEM, and a GET that has sent its status closes the connection.
+bool is_timeout_result(const Event& event) {
+  return event.result == EIO || (event.result == ENOMEM && event.kind == EventKind::kRecreate) ||
+         (event.result == ECONNRESET && event.kind == EventKind::kGet);
+}
+
 bool is_justified_by_fault(const CheckContext& context, const Event& event, Time connect_time) {
   if (event.result == kNoReply) {
     return context.faults.has_fault(event.host, event.invoke_time, kNever, [&](const Event& fault) {
       return fault.kind == EventKind::kKill && fault.object == event.client + 1U;
     });
   }
-  if (is_disconnection(event.result)) {
+  if (is_timeout_result(event) && context.faults.may_time_out(event)) return true;
+  if (is_disconnection(event.result) || event.result == ECONNRESET) {
     return context.faults.has_fault(
         event.host, connect_time, event.return_time, [&](const Event& fault) {
           return fault.kind == EventKind::kKill && fault.host == event.host && fault.object == 0;
@@ -45,9 +87,11 @@ bool is_justified_by_fault(const CheckContext& context, const Event& event, Time
   if (event.result != ESTALE && event.result != EIO) return false;
   // The last heartbeat precedes the pause, so a pause somewhat below the lease can expire a host.
   const Time min_duration = context.history.parameters.lease_seconds * kSecond / 2;
+  // A lock outlasts the outage of a server only within the lease.
+  const bool uses_lock = event.kind == EventKind::kLock || event.kind == EventKind::kIncrement;
   return context.faults.has_fault(
       event.host, event.start_time, event.return_time, [&](const Event& fault) {
-        return fault.kind == EventKind::kPause && fault.host == event.host &&
+        return fault.kind == EventKind::kPause && (fault.host == event.host || uses_lock) &&
                fault.return_time - fault.invoke_time >= min_duration;
       });
 }
@@ -55,6 +99,7 @@ bool is_justified_by_fault(const CheckContext& context, const Event& event, Time
 }  // namespace
 
 void check_errors(CheckContext& context) {
+  const std::vector<Event> removals = find_directory_removals(context.history);
   Time connect_time = 0;
   for (const Event& event : context.history.events) {
     if (event.kind == EventKind::kConnect) connect_time = event.invoke_time;
@@ -64,6 +109,7 @@ void check_errors(CheckContext& context) {
       context.report(Promise::kCleanRefusal, "ENOSPC although the call needs no missing space",
                      {&event});
     } else if (event.result == ENOENT) {
+      if (may_lack_directory(removals, event)) continue;
       context.report(Promise::kDurability, "a name that nobody removed is gone", {&event});
     } else if (!is_justified_by_fault(context, event, connect_time)) {
       context.report(Promise::kNonBlocking, "no fault of the caller's host justifies the result",
@@ -77,15 +123,29 @@ void check_progress(CheckContext& context) {
   for (const Event* fault : context.faults.get_faults()) {
     if (fault->has_progress_interval()) faults_by_begin.emplace(fault->get_progress_begin(), fault);
   }
+  std::vector<Event> lease_waits;
+  std::ranges::copy_if(
+      context.history.events, std::back_inserter(lease_waits), [](const Event& event) {
+        return (event.kind == EventKind::kExchange || event.kind == EventKind::kRecreate) &&
+               event.return_time - event.invoke_time >= kLeaseWaitDuration;
+      });
+  // The waiting call holds the kernel's lock of a directory, so other calls of its host wait too.
+  const auto get_allowed_delay = [&](const Event& event) {
+    const auto is_cause = [&](const Event& wait) {
+      return wait.host == event.host && are_concurrent(wait, event);
+    };
+    return std::ranges::any_of(lease_waits, is_cause) ? kLeaseWaitDuration : 0;
+  };
   for (const Event& event : context.history.events) {
     if (is_fault(event) || is_listed_entry(event) || event.kind == EventKind::kConnect ||
-        event.client >= kFirstScriptedClient) {
+        event.kind == EventKind::kLock || event.client >= kFirstScriptedClient) {
       continue;
     }
     for (auto entry = faults_by_begin.lower_bound(event.invoke_time);
          entry != faults_by_begin.end() && entry->first < event.return_time; ++entry) {
       const Event& fault = *entry->second;
-      if (event.return_time > fault.get_progress_end() && context.faults.is_survivor(event)) {
+      if (event.return_time - get_allowed_delay(event) > fault.get_progress_end() &&
+          context.faults.is_survivor(event)) {
         context.report(Promise::kNonBlocking, "a call waited while another host had a fault",
                        {&fault, &event});
       }

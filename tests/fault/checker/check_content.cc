@@ -60,8 +60,8 @@ const char* find_temporary_file_error(const WriteRecord& record) {
 void check_reads(CheckContext& context) {
   for (const Event& event : context.history.events) {
     if (event.result != 0) continue;
-    if (event.kind == EventKind::kFetch || event.kind == EventKind::kReread ||
-        event.kind == EventKind::kReadBlock) {
+    if (event.kind == EventKind::kFetch || event.kind == EventKind::kGet ||
+        event.kind == EventKind::kReread || event.kind == EventKind::kReadBlock) {
       check_read(context, event);
     } else if (event.kind == EventKind::kWriteBlock && event.size != kBlockSize) {
       context.report(Promise::kCleanRefusal, "a write was applied in part", {&event});

@@ -36,7 +36,7 @@ void check_register_durability(CheckContext& context, const Register& subject) {
   std::unordered_map<Value, std::vector<const Operation*>> writes_by_value;
   for (const Operation& operation : subject.operations) {
     if (!operation.is_write) continue;
-    all_writes.push_back(&operation);
+    if (!operation.is_optional) all_writes.push_back(&operation);
     writes_by_value[operation.new_value].push_back(&operation);
   }
   const PrefixMaximum returned_writes(all_writes, &Operation::return_time, &Operation::invoke_time);

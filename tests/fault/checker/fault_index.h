@@ -12,7 +12,8 @@ namespace poolfs::fault {
 // The injected faults of a history, by host.
 class FaultIndex {
  public:
-  explicit FaultIndex(const History& history) {
+  explicit FaultIndex(const History& history)
+      : reconnect_timeout_(history.parameters.reconnect_timeout_seconds * kSecond) {
     for (const Event& event : history.events) {
       if (!is_fault(event)) continue;
       faults_.push_back(&event);
@@ -37,6 +38,16 @@ class FaultIndex {
     return has_fault_of(host) || has_fault_of(kAllHosts);
   }
 
+  // True if `event` ran while a server may have been unreachable for the reconnect timeout.
+  bool may_time_out(const Event& event) const {
+    return has_fault(event.host, event.invoke_time, event.return_time, [&](const Event& fault) {
+      // A host counts from the start of a wait, which can precede the fault.
+      return fault.kind == EventKind::kPause &&
+             std::min(fault.return_time, event.return_time) - fault.invoke_time >=
+                 reconnect_timeout_ - kSecond;
+    });
+  }
+
   // True if no fault affected the host of `event` since its job started.
   bool is_survivor(const Event& event) const {
     return !has_fault(event.host, event.start_time, event.return_time,
@@ -49,6 +60,7 @@ class FaultIndex {
   }
 
  private:
+  Time reconnect_timeout_;
   std::vector<const Event*> faults_;
   std::map<uint16_t, std::vector<const Event*>> faults_by_host_;
 };

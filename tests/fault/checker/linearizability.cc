@@ -3,7 +3,8 @@
 // 2. A nonzero value is not overwritten while reads of it remain, because it never returns.
 // 3. A configuration (linearized set and state) is visited once.
 // 4. Of interchangeable writes, only the one with the earliest deadline is tried.
-// Writes are tried by deadline, so a valid history needs little backtracking.
+// Writes are tried by deadline, so a valid history needs little backtracking. An optional write is
+// skipped only when it is the operation that returns first.
 
 #include "checker/linearizability.h"
 
@@ -86,7 +87,8 @@ class Search {
         blocking_operation = &urgent;
         step_count = 0;
       }
-      if (!has_remaining_reads() && visited_.insert(hash_ + state_ * kStateMultiplier).second) {
+      if ((urgent.is_optional || !has_remaining_reads()) &&
+          visited_.insert(hash_ + state_ * kStateMultiplier).second) {
         stack.push_back({trail_.size(), state_, 0});
       }
       while (!stack.empty() && !linearize_next_write(stack.back())) stack.pop_back();
@@ -149,11 +151,16 @@ class Search {
            reads_of_writes_[index]->last_invoke_time <= get_horizon();
   }
 
+  bool may_be_skipped(size_t index) const {
+    return operations_[index].is_optional && reads_of_writes_[index]->remaining_count == 0;
+  }
+
   bool are_interchangeable(const Candidate& first, const Candidate& second) const {
     const Operation& left = operations_[first.index];
     const Operation& right = operations_[second.index];
     return ((first.is_anonymous && second.is_anonymous) || left.new_value == right.new_value) &&
-           left.condition == right.condition && left.operand == right.operand;
+           left.condition == right.condition && left.operand == right.operand &&
+           may_be_skipped(first.index) == may_be_skipped(second.index);
   }
 
   void linearize(size_t index) {
@@ -190,6 +197,14 @@ class Search {
     backtrack(frame);
     const size_t urgent_index = by_return_.get_first();
     const Operation& urgent = operations_[urgent_index];
+    const size_t skip_count = urgent.is_optional ? 1 : 0;
+    if (frame.tried_count < skip_count) {
+      ++frame.tried_count;
+      linearize(urgent_index);
+      state_ = frame.state;
+      return true;
+    }
+    if (has_remaining_reads()) return false;
     candidates_.clear();
     for (size_t index = by_invoke_.get_first(); is_minimal(index);
          index = by_invoke_.get_next(index)) {
@@ -209,9 +224,9 @@ class Search {
         *rival = candidate;
       }
     }
-    if (frame.tried_count == candidates_.size()) return false;
+    if (frame.tried_count == skip_count + candidates_.size()) return false;
     std::ranges::sort(candidates_);
-    linearize(candidates_[frame.tried_count++].index);
+    linearize(candidates_[frame.tried_count++ - skip_count].index);
     return true;
   }
 

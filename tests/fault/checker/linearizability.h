@@ -18,8 +18,9 @@ struct Operation {
   Value operand = 0;
   Value new_value = 0;
   const Event* event = nullptr;
+  bool is_optional = false;  // The write takes effect before `return_time`, or never.
 
-  bool is_required() const { return return_time != kNever; }
+  bool is_required() const { return return_time != kNever && !is_optional; }
   bool accepts(Value state) const {
     return condition == Condition::kAlways ||
            (state == operand) == (condition == Condition::kEqual);

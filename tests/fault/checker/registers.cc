@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "checker/fault_index.h"
+
 namespace poolfs::fault {
 namespace {
 
@@ -49,20 +51,26 @@ std::optional<Operation> translate_event(const Event& event, const WriteIndex& w
     case EventKind::kRename:
     case EventKind::kRenameNoReplace:
     case EventKind::kLink:
+    case EventKind::kPut:
+    case EventKind::kExchange:
     case EventKind::kWriteBlock:
       return translate_commit(event, writes.at(event.value));
     case EventKind::kFetch:
+    case EventKind::kGet:
     case EventKind::kReadBlock:
       if (event.result == 0) return make_read(event, Condition::kEqual, event.value);
       [[fallthrough]];
     case EventKind::kListedKey:
       return translate_conditional(event, Condition::kNotEqual, 0, std::nullopt);
     case EventKind::kEvict:
+    case EventKind::kDelete:
       return translate_conditional(event, Condition::kNotEqual, 0, 0);
     case EventKind::kAdvance:
+    case EventKind::kIncrement:
       return translate_conditional(event, Condition::kEqual, event.value, event.value + 1);
     case EventKind::kProbe:
     case EventKind::kListedToken:
+    case EventKind::kLock:
       return translate_conditional(event, Condition::kEqual, event.value, std::nullopt);
     default:
       return std::nullopt;
@@ -78,15 +86,45 @@ ObjectKind get_object_kind(EventKind kind) {
     case EventKind::kWriteBlock:
     case EventKind::kReadBlock:
       return ObjectKind::kBlock;
+    case EventKind::kLock:
+    case EventKind::kIncrement:
+      return ObjectKind::kCounter;
     default:
       return ObjectKind::kKey;
+  }
+}
+
+// A change that timed out takes effect before any later call of its host succeeds, or never.
+void limit_timed_out_writes(const FaultIndex& faults, Registers& registers) {
+  std::map<uint16_t, std::multimap<Time, Operation*>>
+      writes_by_host;  // By the time of the failure.
+  std::vector<const Event*> successes;
+  for (auto& [id, subject] : registers) {
+    for (Operation& operation : subject.operations) {
+      const Event& event = *operation.event;
+      if (!has_unknown_outcome(event)) successes.push_back(&event);
+      if (event.result == EIO && faults.may_time_out(event)) {
+        writes_by_host[event.host].emplace(event.return_time, &operation);
+      }
+    }
+  }
+  if (writes_by_host.empty()) return;
+  std::ranges::sort(successes, {}, &Event::return_time);
+  for (const Event* success : successes) {
+    auto& writes = writes_by_host[success->host];
+    for (; !writes.empty() && writes.begin()->first < success->invoke_time;
+         writes.erase(writes.begin())) {
+      Operation& write = *writes.begin()->second;
+      write.is_optional = !write.is_required();
+      write.return_time = std::min(write.return_time, success->return_time);
+    }
   }
 }
 
 }  // namespace
 
 Registers build_registers(const History& history, const WriteIndex& writes) {
-  static constexpr std::array kKindNames = {"key", "token", "block"};
+  static constexpr std::array kKindNames = {"key", "token", "block", "counter"};
   Registers registers;
   for (const Event& event : history.events) {
     const std::optional<Operation> operation = translate_event(event, writes);
@@ -99,6 +137,7 @@ Registers build_registers(const History& history, const WriteIndex& writes) {
     }
     target.operations.push_back(*operation);
   }
+  limit_timed_out_writes(FaultIndex(history), registers);
   return registers;
 }
 

@@ -10,7 +10,7 @@
 
 namespace poolfs::fault {
 
-enum class ObjectKind : uint8_t { kKey, kToken, kBlock };
+enum class ObjectKind : uint8_t { kKey, kToken, kBlock, kCounter };
 
 // A key's state is its value, or 0 while it is absent. A token's state is its generation.
 struct Register {

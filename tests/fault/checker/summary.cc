@@ -12,6 +12,11 @@ namespace {
 // The job that `event` completes, or null.
 const char* get_job_name(const Event& event) {
   if (event.client >= kFirstScriptedClient) return nullptr;
+  if (event.kind == EventKind::kExchange) return nullptr;
+  if (event.result == 0 && (event.kind == EventKind::kPut || event.kind == EventKind::kGet ||
+                            event.kind == EventKind::kLock)) {
+    return get_kind_name(event.kind);
+  }
   if (is_publish(event) && (event.result == 0 || event.result == EEXIST)) return "publish";
   if (event.kind == EventKind::kTouch && event.result == 0) return "hit";
   if (event.kind == EventKind::kFetch && event.result == ENOENT) return "miss";

@@ -34,6 +34,8 @@ Event parse_name(const Parameters& parameters, uint32_t directory, const std::st
 std::string get_directory_path(uint32_t directory) { return fmt::format("hot{}", directory); }
 
 std::string get_key_path(const Parameters& parameters, uint32_t key) {
+  if (key == kExchangedKey || key == kRecreatedKey)
+    return fmt::format("outer{0}/inner/key{0}", key);
   return fmt::format("{}/key{}",
                      key < parameters.key_count
                          ? get_directory_path(key % parameters.directory_count)
@@ -54,6 +56,10 @@ std::string get_token_path(const Parameters& parameters, uint32_t token, Value g
 
 std::string get_block_path(uint32_t block) {
   return fmt::format("{}/block{}", kReservedDirectory, block);
+}
+
+std::string get_counter_path(uint32_t counter) {
+  return fmt::format("{}/counter{}", kReservedDirectory, counter);
 }
 
 std::vector<Event> parse_listing(const Parameters& parameters, uint32_t directory,

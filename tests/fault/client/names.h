@@ -15,6 +15,7 @@ std::string get_key_path(const Parameters& parameters, uint32_t key);
 std::string get_temporary_path(const Parameters& parameters, uint32_t key, Value value);
 std::string get_token_path(const Parameters& parameters, uint32_t token, Value generation);
 std::string get_block_path(uint32_t block);
+std::string get_counter_path(uint32_t counter);
 
 // Translates the names in `directory` to the entries of a kList event. Of the keys, only
 // `sampled_keys` get an entry.

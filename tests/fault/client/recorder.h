@@ -12,6 +12,9 @@ struct ClientIdentity {
   uint16_t host = 0;
   uint16_t client = 0;        // Unique in the history.
   std::string clock_address;  // See Clock.
+  // Holds the URL of the mount's HTTP listener. While it is missing, the client opens no
+  // connection.
+  std::filesystem::path http_url_file{};
 };
 
 // Writes one client's events to its file. A call is on file before it starts, so that one without

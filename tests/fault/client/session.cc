@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include "client/names.h"
@@ -32,6 +33,7 @@ int read_names(FileDescriptor directory, std::vector<std::string>& names) {
 
 Session::Session(std::filesystem::path mount, const ClientIdentity& identity)
     : mount_(std::move(mount)),
+      http_url_file_(identity.http_url_file),
       parameters_(load_parameters(identity.history_directory)),
       recorder_(identity),
       random_(std::random_device{}()),
@@ -46,11 +48,17 @@ void Session::create_objects() {
   for (uint32_t token = 0; token < parameters_.token_count; ++token) {
     const std::filesystem::path path =
         mount_ / get_token_path(parameters_, token, kFirstGeneration);
-    check_system_call(
-        token % 2 == 0 ? mknod(path.c_str(), S_IFREG | 0644, 0) : mkdir(path.c_str(), 0755),
-        path.c_str());
+    // In a cache tree, each rename of a much used directory would suspend all leases for 10 s.
+    const bool is_file = token % 2 == 0 || parameters_.is_cache_tree;
+    check_system_call(is_file ? mknod(path.c_str(), S_IFREG | 0644, 0) : mkdir(path.c_str(), 0755),
+                      path.c_str());
   }
   std::filesystem::create_directory(mount_ / kReservedDirectory);
+  if (parameters_.is_cache_tree) {
+    for (const uint32_t key : {kExchangedKey, kRecreatedKey}) {
+      create_directories((mount_ / get_key_path(parameters_, key)).parent_path());
+    }
+  }
   reconnect();
   for (uint32_t block = 0; block < parameters_.block_count; ++block) write_block(block);
 }
@@ -76,6 +84,7 @@ bool Session::connect() {
 void Session::disconnect() {
   root_.reset();
   held_file_.reset();
+  http_client_.reset();
 }
 
 void Session::reconnect() {
@@ -147,6 +156,9 @@ int Session::stage_file(Event& event, uint32_t size) {
 }
 
 int Session::publish_key(uint32_t key, uint32_t size, EventKind commit_kind) {
+  // During an outage, the previous temporary file remains. Its discard decides that publish.
+  discard_temporary_file();
+  if (temporary_file_) return EIO;
   Event event{.value = next_value_++, .object = key, .kind = EventKind::kCreate};
   if (stage_file(event, size) == 0) {
     const std::string source = get_temporary_path(parameters_, key, event.value);
@@ -283,6 +295,25 @@ int Session::read_block(uint32_t block) {
   Event event{.object = block, .kind = EventKind::kReadBlock};
   return record_call(
       event, [&] { return read_content(open_file(get_block_path(block), O_RDONLY), event); });
+}
+
+int Session::increment_counter(uint32_t counter) {
+  Event event{.object = counter, .kind = EventKind::kLock};
+  FileDescriptor file;
+  record_call(event, [&] {
+    file = open_file(get_counter_path(counter), O_RDWR | O_CREAT);
+    if (!file.is_valid()) return errno;
+    struct flock range {};
+    range.l_type = F_WRLCK;
+    const int result = get_errno(counter % 2 == 0 ? flock(file.get(), LOCK_EX)
+                                                  : fcntl(file.get(), F_OFD_SETLKW, &range));
+    return result != 0 ? result : get_errno(pread(file.get(), &event.value, sizeof(Value), 0));
+  });
+  if (event.result != 0) return event.result;
+  event.kind = EventKind::kIncrement;
+  const Value new_value = event.value + 1;
+  return record_call(event,
+                     [&] { return get_errno(pwrite(file.get(), &new_value, sizeof(Value), 0)); });
 }
 
 }  // namespace poolfs::fault

@@ -4,6 +4,7 @@
 #include <optional>
 #include <random>
 
+#include "../../http/http_client.h"
 #include "client/content.h"
 #include "client/recorder.h"
 #include "history/history.h"
@@ -50,6 +51,19 @@ class Session {
   int list_directory(uint32_t directory);
   int write_block(uint32_t block);
   int read_block(uint32_t block);
+  // An even `counter` is locked with flock(), and an odd one with F_OFD_SETLKW.
+  int increment_counter(uint32_t counter);
+
+  // Each of the four calls below requires that this has just returned true.
+  bool find_http_listener();
+  int put_key(uint32_t key, uint32_t size);
+  void abort_put(uint32_t key, uint32_t sent_size);
+  int get_key(uint32_t key);
+  int delete_key(uint32_t key);
+
+  // These change the directories of kExchangedKey and of kRecreatedKey. One session at a time.
+  int exchange_directory();
+  int recreate_directories();
 
  private:
   // Forgets the mount, so that `connect` opens its successor.
@@ -57,6 +71,8 @@ class Session {
   // Records `call`, which returns an errno and may add to `event` and to `entries`.
   int record_call(Event& event, const std::function<int()>& call,
                   const std::vector<Event>* entries = nullptr);
+  // Records `exchange`, which returns an errno and throws if its connection fails.
+  int record_http_call(Event& event, const std::function<int(test::HttpClient&)>& exchange);
   int stage_file(Event& event, uint32_t size);
   void discard_temporary_file();
   int probe_generation(uint32_t token, Value generation);
@@ -65,6 +81,9 @@ class Session {
   FileDescriptor open_file(const std::string& path, int flags) const;
 
   std::filesystem::path mount_;
+  std::filesystem::path http_url_file_;
+  std::string http_url_;
+  std::optional<test::HttpClient> http_client_;
   Parameters parameters_;
   Recorder recorder_;
   std::mt19937_64 random_;

@@ -22,10 +22,23 @@ class Workload {
     static constexpr std::array kCommitKinds = {EventKind::kRename, EventKind::kRenameNoReplace,
                                                 EventKind::kLink};
     const auto size = static_cast<uint32_t>(std::clamp<double>(sizes_(random_), 8, kMaxObjectSize));
-    session_.publish_key(keys_(random_), size / 8 * 8, kCommitKinds.at(commit_kinds_(random_)));
+    if (should_use_http()) return put_key(size);
+    session_.publish_key(draw_key(), size / 8 * 8, kCommitKinds.at(commit_kinds_(random_)));
   }
-  void fetch_key() { session_.fetch_key(keys_(random_), draw_below(100) == 0); }
-  void evict_key() { session_.evict_key(keys_(random_)); }
+
+  void fetch_key() {
+    const uint32_t key =
+        parameters_.is_cache_tree && draw_below(10) == 0 ? kExchangedKey : draw_key();
+    if (should_use_http()) {
+      session_.get_key(key);
+    } else {
+      session_.fetch_key(key, draw_below(100) == 0);
+    }
+  }
+
+  void evict_key() {
+    should_use_http() ? session_.delete_key(draw_key()) : session_.evict_key(draw_key());
+  }
   void reread_file() { session_.reread_held_file(); }
   void write_block() { session_.write_block(draw_below(parameters_.block_count)); }
   void read_block() { session_.read_block(draw_below(parameters_.block_count)); }
@@ -46,6 +59,17 @@ class Workload {
 
  private:
   uint32_t draw_below(uint32_t bound) { return static_cast<uint32_t>(random_() % bound); }
+  uint32_t draw_key() {
+    return parameters_.is_cache_tree && draw_below(10) == 0 ? kRecreatedKey : keys_(random_);
+  }
+  bool should_use_http() { return draw_below(3) == 0 && session_.find_http_listener(); }
+
+  void put_key(uint32_t size) {
+    // The listener streams a body of more than 1 MiB.
+    if (draw_below(32) == 0) size = kMaxObjectSize - draw_below(kMaxObjectSize / 2);
+    if (draw_below(8) == 0) return session_.abort_put(draw_key(), size / 8 * 8);
+    session_.put_key(draw_key(), size / 8 * 8);
+  }
 
   Session& session_;
   const Parameters& parameters_;
@@ -77,16 +101,20 @@ bool sleep_unless_signalled(const sigset_t& signals, Time duration) {
   return sigtimedwait(&signals, nullptr, &timeout) < 0;
 }
 
-}  // namespace
-
-void run_workload(Session& session, double load) {
-  // Blocked, so that the request to stop interrupts no call.
+// SIGTERM is blocked, so that the request to stop interrupts no call.
+sigset_t block_stop_signal() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGTERM);
+  return signals;
+}
 
+}  // namespace
+
+void run_workload(Session& session, double load) {
+  const sigset_t signals = block_stop_signal();
   std::array<double, kJobs.size()> rates{};
   std::ranges::transform(kJobs, rates.begin(), &Job::peak_rate);
   std::discrete_distribution<size_t> jobs(rates.begin(), rates.end());
@@ -107,10 +135,37 @@ void run_workload(Session& session, double load) {
   session.connect();
 }
 
+void run_lock_workload(Session& session) {
+  const sigset_t signals = block_stop_signal();
+  while (sleep_unless_signalled(signals, kSecond / 200)) {
+    if (session.connect()) session.increment_counter(session.get_random()() % kCounterCount);
+  }
+}
+
+int change_directories(Session& session) {
+  constexpr uint64_t kAttemptCount = 8;
+  int change_count = 0;
+  const uint64_t first_index = session.get_random()() % 2;
+  for (uint64_t index = first_index; index < first_index + kAttemptCount && session.connect();
+       ++index) {
+    if (index % 2 == 0) {
+      change_count += session.exchange_directory() == 0 ? 1 : 0;
+    } else {
+      session.evict_key(kRecreatedKey);
+      change_count += session.recreate_directories() == 0 ? 1 : 0;
+      session.publish_key(kRecreatedKey, sizeof(Value), EventKind::kRename);
+    }
+  }
+  return change_count;
+}
+
 void audit_objects(Session& session) {
   if (!session.connect()) throw std::runtime_error("the audit cannot open its mount");
   const Parameters& parameters = session.get_parameters();
   for (uint32_t key = 0; key < parameters.key_count; ++key) session.fetch_key(key);
+  if (parameters.is_cache_tree) {
+    for (const uint32_t key : {kExchangedKey, kRecreatedKey}) session.fetch_key(key);
+  }
   for (uint32_t block = 0; block < parameters.block_count; ++block) session.read_block(block);
   for (uint32_t directory = 0; directory < parameters.directory_count; ++directory) {
     session.list_directory(directory);

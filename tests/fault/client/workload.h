@@ -9,6 +9,13 @@ namespace poolfs::fault {
 // evictions that balance them and the renames, listings and in-place writes that the checks need.
 void run_workload(Session& session, double load);
 
+// Increments random counters until the same event.
+void run_lock_workload(Session& session);
+
+// Replaces the directories of kExchangedKey and kRecreatedKey several times, in a random order.
+// Only the first change waits for leases. Returns the number of changes that succeeded.
+int change_directories(Session& session);
+
 // Observes every key, block and directory once, so that a lost last write is noticed.
 void audit_objects(Session& session);
 

@@ -25,6 +25,12 @@ TestClusterOptions make_cluster_options(const ExperimentOptions& options, const 
   arguments.push_back(fmt::format("--lease={}s", setup.parameters.lease_seconds));
   // No spare record, so a restart must reuse that of its dead predecessor.
   arguments.push_back(fmt::format("--max-hosts={}", options.host_count));
+  arguments.push_back(fmt::format("--mount-option=--reconnect-timeout={}s",
+                                  setup.parameters.reconnect_timeout_seconds));
+  if (options.should_use_cache_tree)
+    arguments.emplace_back("--mount-option=--http-listen=127.0.0.1:0");
+  for (const std::string& option : options.mount_options)
+    arguments.push_back("--mount-option=" + option);
   return {.host_count = options.host_count,
           .server_count = options.server_count,
           .size = std::to_string(options.pool_size),
@@ -59,11 +65,17 @@ Experiment::Experiment(const ExperimentOptions& options, const Setup& setup)
     : options_(options),
       fault_boundary_counts_(static_cast<size_t>(options.host_count)),
       cluster_(options.transports, make_cluster_options(options, setup)) {
-  save_parameters(options.history_directory, setup.parameters);
-  Session(cluster_.get_mount(0), create_identity(0)).create_objects();
+  Parameters parameters = setup.parameters;
+  parameters.is_cache_tree = options.should_use_cache_tree;
+  save_parameters(options.history_directory, parameters);
+  if (parameters.is_cache_tree) {
+    run_poolfs_checked({"cache", "create", get_root(0)});
+    for (int host = 0; host < options.host_count; ++host) save_http_url(host, 0);
+  }
+  Session(get_root(0), create_identity(0)).create_objects();
   if (options.should_pin) {
     for (uint32_t directory = 0; directory < setup.parameters.directory_count; directory += 2) {
-      run_poolfs_checked({"pin", cluster_.get_mount(0) / get_directory_path(directory)});
+      run_poolfs_checked({"pin", get_root(0) / get_directory_path(directory)});
     }
   }
   const int client_count = (options.host_count - setup.idle_host_count) * kClientsPerHost;
@@ -76,6 +88,21 @@ Experiment::Experiment(const ExperimentOptions& options, const Setup& setup)
   restart_timer();
 }
 
+std::filesystem::path Experiment::get_root(int host) const {
+  return options_.should_use_cache_tree ? cluster_.get_mount(host) / "cache"
+                                        : cluster_.get_mount(host);
+}
+
+std::filesystem::path Experiment::get_host_file(int host, const char* extension) const {
+  return cluster_.get_mount(host) += extension;
+}
+
+void Experiment::save_http_url(int host, size_t log_offset) const {
+  const auto read_log = [&] { return read_file(get_host_file(host, ".log")).substr(log_offset); };
+  std::ofstream(get_host_file(host, ".url"))
+      << wait_for_match(read_log, "serving cache trees on (\\S+)\n");
+}
+
 ClientIdentity Experiment::create_identity(int host) {
   return {options_.history_directory, static_cast<uint16_t>(host), next_scripted_client_++, {}};
 }
@@ -84,8 +111,11 @@ Experiment::Client Experiment::start_client(int host, double load, bool is_prelo
   const uint16_t client = next_client_++;
   std::vector<std::string> command(
       {std::filesystem::read_symlink("/proc/self/exe"), "client", options_.history_directory,
-       cluster_.get_mount(host), fmt::format("--host={}", host), fmt::format("--client={}", client),
+       get_root(host), fmt::format("--host={}", host), fmt::format("--client={}", client),
        fmt::format("--load={}", load)});
+  if (options_.should_use_cache_tree) {
+    command.push_back("--http-url-file=" + get_host_file(host, ".url").string());
+  }
   if (is_preloaded) command.insert(command.begin(), {get_poolfs_binary(), "run"});
   auto process = ChildProcess::spawn(command);
   if (!process) throw std::runtime_error("cannot start a client process");
@@ -94,7 +124,7 @@ Experiment::Client Experiment::start_client(int host, double load, bool is_prelo
 }
 
 Session Experiment::open_session(int host) {
-  Session session(cluster_.get_mount(host), create_identity(host));
+  Session session(get_root(host), create_identity(host));
   if (!session.connect()) throw std::runtime_error(fmt::format("cannot open host {}", host));
   return session;
 }
@@ -130,11 +160,17 @@ void Experiment::record_fault(Recorder& recorder, EventKind kind, int host,
   Event fault{.object = object, .kind = kind, .host = static_cast<uint16_t>(host)};
   recorder.record_invocation(fault);
   if (host != kAllHosts) ++fault_boundary_counts_[host];
+  // The next daemon listens on another port, and any process may take the previous one.
+  const bool changes_url =
+      options_.should_use_cache_tree && kind == EventKind::kKill && object == 0;
+  const size_t log_size = changes_url ? file_size(get_host_file(host, ".log")) : 0;
+  if (changes_url) remove(get_host_file(host, ".url"));
   inject([&] {
     const Time begin = recorder.get_time();
     wait_for_clients();
     fault.set_progress_interval(begin, recorder.get_time());
   });
+  if (changes_url) save_http_url(host, log_size);
   if (host != kAllHosts) ++fault_boundary_counts_[host];
   fault.return_time = recorder.get_time();
   fault.result = 0;

@@ -17,6 +17,8 @@ struct ExperimentOptions {
   uint64_t pool_size = uint64_t{1} << 30;
   bool should_pin = false;  // Pins every second directory, so renames also cross between the kinds.
   bool should_preload = false;  // Only the second client of every second host then uses FUSE.
+  bool should_use_cache_tree = false;  // A third of the jobs on keys then use HTTP.
+  std::vector<std::string> mount_options;
   std::filesystem::path history_directory;
 };
 
@@ -67,6 +69,11 @@ class Experiment {
     std::unique_ptr<ChildProcess> process;
   };
 
+  // The directory that holds the objects.
+  std::filesystem::path get_root(int host) const;
+  std::filesystem::path get_host_file(int host, const char* extension) const;
+  // Saves the first URL after `log_offset` in the daemon's log, for the clients of `host`.
+  void save_http_url(int host, size_t log_offset) const;
   ClientIdentity create_identity(int host);
   Client start_client(int host, double load, bool is_preloaded);
   void wait_for_clients() const;

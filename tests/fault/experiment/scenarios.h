@@ -31,6 +31,12 @@ Scenario make_server_faults_scenario(const ExperimentOptions& options);
 Scenario make_full_pool_faults_scenario(const ExperimentOptions& options);
 // Pauses and kills clients inside calls of the preloaded library.
 Scenario make_client_faults_scenario(const ExperimentOptions& options);
+// Injects random faults while two threads on each host increment counters under locks.
+Scenario make_lock_faults_scenario(const ExperimentOptions& options);
+// Replaces, removes and recreates directories that the kernels cache, while a host is paused.
+Scenario make_leased_directories_scenario(const ExperimentOptions& options);
+// Kills and pauses memory servers for longer than the reconnect timeout.
+Scenario make_outage_scenario(const ExperimentOptions& options);
 
 // Starts random faults while `should_continue`, which several threads call, returns true. The
 // pool's lease must be kRandomFaultLeaseSeconds.

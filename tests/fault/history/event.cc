@@ -20,7 +20,7 @@ bool is_fault(const Event& event) {
 }
 
 bool is_publish(const Event& event) {
-  return event.kind >= EventKind::kRename && event.kind <= EventKind::kLink;
+  return event.kind >= EventKind::kRename && event.kind <= EventKind::kExchange;
 }
 
 bool is_listed_entry(const Event& event) {
@@ -34,8 +34,10 @@ bool is_disconnection(int result) {
 }
 
 bool has_unknown_outcome(const Event& event) {
-  // A remote host that was fenced fails its unresolved requests with EIO.
-  return event.result == kNoReply || event.result == EIO || is_disconnection(event.result);
+  // A remote host that was fenced fails its unresolved requests with EIO, as does a timeout.
+  // ECONNRESET stands for any failure of an HTTP connection.
+  return event.result == kNoReply || event.result == EIO || event.result == ECONNRESET ||
+         is_disconnection(event.result);
 }
 
 const char* get_kind_name(EventKind kind) {
@@ -45,6 +47,12 @@ const char* get_kind_name(EventKind kind) {
                                         "rename",
                                         "rename-noreplace",
                                         "link",
+                                        "put",
+                                        "exchange",
+                                        "recreate",
+                                        "aborted-put",
+                                        "get",
+                                        "delete",
                                         "discard",
                                         "fetch",
                                         "touch",
@@ -54,6 +62,8 @@ const char* get_kind_name(EventKind kind) {
                                         "probe",
                                         "write-block",
                                         "read-block",
+                                        "lock",
+                                        "increment",
                                         "list",
                                         "listed-token",
                                         "listed-key",

@@ -21,12 +21,17 @@ inline constexpr uint16_t kAllHosts = 0xffff;
 inline constexpr uint16_t kFirstScriptedClient = 10000;
 inline constexpr uint32_t kBlockSize = 128 * 1024;
 inline constexpr uint64_t kFirstGeneration = 1;
+inline constexpr uint32_t kCounterCount = 2;
+// In a cache tree, each of these keys has two directories of its own, which kernels cache.
+inline constexpr uint32_t kExchangedKey = 1'000'000'000;      // Changed only by kExchange.
+inline constexpr uint32_t kRecreatedKey = kExchangedKey + 1;  // See kRecreate.
 
-// The clients share three kinds of objects:
+// The clients share four kinds of objects:
 // - A key is a cache entry, published from a temporary file by rename or link.
 // - A token is a file or directory that is renamed from "token<N>.<G>" to "token<N>.<G+1>", so that
 //   exactly one generation G exists at any instant.
 // - A block is a file that is overwritten in place by single writes of kBlockSize bytes.
+// - A counter is a file that is read and incremented under an exclusive lock.
 enum class EventKind : uint16_t {
   kConnect,          // The client opened the root of its mount.
   kCreate,           // open(O_EXCL) of the temporary file of `value`.
@@ -34,15 +39,23 @@ enum class EventKind : uint16_t {
   kRename,           // rename of the temporary file of `value` to key `object`.
   kRenameNoReplace,  // The same with RENAME_NOREPLACE.
   kLink,             // The same with link.
-  kDiscard,          // unlink of the temporary file. `size` and `checksum` were read just before.
-  kFetch,            // open and read of key `object`. `value` is the first 8 bytes.
-  kTouch,            // futimens on the fetched file.
-  kReread,           // read through an older descriptor, whose first read returned `value`.
-  kEvict,            // unlink of key `object`.
-  kAdvance,          // rename of token `object` from generation `value`.
-  kProbe,            // stat of generation `value` of token `object`.
+  kPut,              // HTTP PUT of `value` to key `object`.
+  kExchange,    // RENAME_EXCHANGE of the outer directory of key `object` with one that has `value`.
+  kRecreate,    // rmdir, and then mkdir, of both directories of key `object`.
+  kAbortedPut,  // HTTP PUT whose connection the client closes before the end of the body.
+  kGet,         // kFetch over HTTP.
+  kDelete,      // kEvict over HTTP.
+  kDiscard,     // unlink of the temporary file. `size` and `checksum` were read just before.
+  kFetch,       // open and read of key `object`. `value` is the first 8 bytes.
+  kTouch,       // futimens on the fetched file.
+  kReread,      // read through an older descriptor, whose first read returned `value`.
+  kEvict,       // unlink of key `object`.
+  kAdvance,     // rename of token `object` from generation `value`.
+  kProbe,       // stat of generation `value` of token `object`.
   kWriteBlock,
   kReadBlock,
+  kLock,             // open, lock and read of counter `object`, which returned `value`.
+  kIncrement,        // write of `value` + 1 through that descriptor.
   kList,             // Listing of directory `object`. The next `size` events are its entries.
   kListedToken,      // Generation `value` of token `object`.
   kListedKey,        // A sampled key. `result` is ENOENT if the listing lacked it.

@@ -16,6 +16,8 @@ struct Parameters {
   uint32_t block_count = 8;           // Higher blocks are reserved for scripted calls.
   uint32_t lease_seconds = 120;
   bool allows_exhaustion = false;  // Whether the pool is small enough to justify ENOSPC.
+  bool is_cache_tree = false;      // Whether the objects are in a cache tree.
+  uint32_t reconnect_timeout_seconds = 15;
 };
 
 // The events of each client are contiguous and in program order.
