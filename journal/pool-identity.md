@@ -78,6 +78,9 @@ argument, since it can pause right after the comparison. It limits the damage of
 
 - "A restored live copy equals the pool of a killed process byte for byte, so the evidence must be outside the content." This
   led to the extended attribute. The kernel can change the content at the kill.
+- A holder whose CAS on the mark failed tried again. Other holders raise the mark in every clock tick, so a thread that needed
+  longer than a tick for one attempt never ran its batch: the single-stepped daemons of the `pause` scenario were still in that
+  loop after 700,000 instructions. The loser now adopts the winner's generation.
 - The first design had the server write its words into any pool. The test that a refused pool stays unchanged showed that it must
   not, so `serve` now validates the superblock first.
 - It also had `fsck --accept` declare the hosts of a copy dead in the usual way. Recovery would then have deleted the liveness

@@ -130,9 +130,14 @@ Result<void> UseMark::raise_generation() {
     }
     // The holder that stored `mark` may have been paused or killed before it raised the trailer.
     TRY(raise_trailer(memory, trailer_reference_, mark));
-    const Word new_mark{.value = (get_generation(mark) + 1) << 1 | (is_device() ? 0 : kInUse),
-                        .tag = identity_};
-    if (!TRY(memory.swap_word(kUseMarkOffset, mark, new_mark))) continue;
+    Word new_mark{.value = (get_generation(mark) + 1) << 1 | (is_device() ? 0 : kInUse),
+                  .tag = identity_};
+    if (!TRY(memory.swap_word(kUseMarkOffset, mark, new_mark))) {
+      // Another holder's raise after the load of `mark` serves this holder too. A retry would never
+      // succeed for a thread that takes longer than a renewal period from that load to the CAS.
+      new_mark = TRY(load_valid_mark(pool_, identity_, trailer_reference_));
+      if (new_mark.tag != identity_ || get_generation(new_mark) <= get_generation(mark)) continue;
+    }
     latest_value_ = new_mark.value;
     // If the kernel lacks the memory for the lock, the next period extends it.
     if (slot_) std::ignore = slot_->publish_generation(get_generation(new_mark));

@@ -9,11 +9,11 @@
 //    by the last holder, after everything else is on storage.
 // 2. A holder locks LockByte::kUseMark before it raises the generation. The last holder loads the
 //    word before it tests that lock, so its CAS fails if another has begun meanwhile.
-// 3. A holder raises the generation, first in the mark and then in the trailer, before its first
-//    batch of each renewal period. The mark is never behind the trailer, and at most 1 ahead. A
-//    copy that overlapped such a batch, or a restore that was interrupted, violates this.
+// 3. The generation rises, first in the mark and then in the trailer, immediately before a holder's
+//    first batch of each renewal period. The mark is never behind the trailer, and at most 1 ahead.
+//    A copy that overlapped such a batch, or a restore that was interrupted, violates this.
 // 4. The holder of a file also has a HolderSlot, which exposes a copy that began during its
-// lifetime.
+//    lifetime.
 #pragma once
 
 #include <atomic>
