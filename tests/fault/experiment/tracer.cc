@@ -27,14 +27,29 @@ user_regs_struct read_registers(pid_t thread_id) {
   return registers;
 }
 
+// True if the stop interrupted a wait that is not part of an exchange with a memory server. A
+// thread in any other system call may hold a mutex that the traced request needs.
 bool is_idle(const user_regs_struct& registers) {
-  return static_cast<int64_t>(registers.orig_rax) >= 0 && registers.orig_rax != SYS_sendto &&
-         registers.orig_rax != SYS_recvfrom;
+  // The kernel's ERESTARTSYS and ERESTART_RESTARTBLOCK, which only a tracer sees.
+  constexpr int64_t kFirstRestartCode = 512;
+  constexpr int64_t kLastRestartCode = 516;
+  const auto call_number = static_cast<int64_t>(registers.orig_rax);
+  if (call_number < 0 || call_number == SYS_sendmsg || call_number == SYS_recvmsg) return false;
+  // An interrupted io_uring_enter() returns the number of submissions.
+  const int64_t error_code = -static_cast<int64_t>(registers.rax);
+  return call_number == SYS_io_uring_enter || error_code == EINTR ||
+         (error_code >= kFirstRestartCode && error_code <= kLastRestartCode);
 }
 
 bool is_sleeping(const user_regs_struct& registers) {
   return registers.orig_rax == SYS_futex || registers.orig_rax == SYS_clock_nanosleep ||
-         registers.orig_rax == SYS_restart_syscall;
+         registers.orig_rax == SYS_poll || registers.orig_rax == SYS_restart_syscall;
+}
+
+std::string read_thread_attribute(pid_t pid, pid_t thread_id, std::string_view file_name) {
+  std::string value;
+  std::ifstream(fmt::format("/proc/{}/task/{}/{}", pid, thread_id, file_name)) >> value;
+  return value;
 }
 
 bool has_pending_trap(pid_t thread_id) {
@@ -130,8 +145,7 @@ bool Tracer::is_blocked(pid_t thread_id) const {
         status.si_pid != 0) {
       return false;
     }
-    std::string function_name;
-    std::ifstream(fmt::format("/proc/{}/task/{}/wchan", pid_, thread_id)) >> function_name;
+    const std::string function_name = read_thread_attribute(pid_, thread_id, "wchan");
     if (function_name == "request_wait_answer" || function_name.starts_with("folio_wait"))
       return true;
     std::this_thread::sleep_for(std::chrono::microseconds(20));
@@ -171,7 +185,9 @@ void Tracer::handle_trap(pid_t thread_id) {
 bool Tracer::run_until(const std::function<bool(const Step&)>& should_stop,
                        const std::future<void>& call) {
   for (const auto& [thread_id, state] : threads_) {
-    if (!is_sleeping(read_registers(thread_id))) {
+    // A request that arrives in a spare io_uring entry runs on a thread that waits on a futex.
+    if (!is_sleeping(read_registers(thread_id)) ||
+        read_thread_attribute(pid_, thread_id, "comm") == "fuse-relayed") {
       step_thread(thread_id, 0);
     }
   }

@@ -11,7 +11,7 @@
 
 namespace poolfs::fault {
 
-// Stops a daemon at a chosen point inside one request, with ptrace and no knowledge of its source.
+// Stops a daemon at a chosen point inside one request, with ptrace and no hook in its source.
 // One thread must make all calls on a tracer. Destruction resumes the daemon.
 class Tracer {
  public:
