@@ -19,7 +19,8 @@ constexpr uint32_t kOpenFlagMask = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC;
 constexpr uint32_t kPrivilegeBits = S_ISUID | S_ISGID;
 
 PathWalk make_walk(const Call& call, size_t index, InodeNumber directory) {
-  return {directory, std::string(call.paths[index]), call.request.follows_last_link != 0};
+  return {directory, std::string(call.paths[index]), call.request.follows_last_link != 0,
+          call.request.declines_links != 0};
 }
 
 int64_t write_status(const Call& call, const Attributes& attributes) {

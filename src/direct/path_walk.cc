@@ -46,7 +46,7 @@ Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, Path
       if (!is_last || (needs_directory && !S_ISDIR(attributes.mode))) break;
       return target;
     }
-    if (target.is_protected) break;
+    if (target.is_protected || walk.declines_links) break;
     const std::string link_target = TRY(file_system.read_symlink(caller, attributes.inode));
     if (link_target.empty() || link_target.front() == '/') break;
     path.replace(name_offset, step.name.size(), link_target);

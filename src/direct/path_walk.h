@@ -12,6 +12,7 @@ struct PathWalk {
   InodeNumber directory{};
   std::string path;
   bool follows_last_link = false;
+  bool declines_links = false;
   PathPurpose purpose = PathPurpose::kLookUp;
   int access_mask = 0;
 };

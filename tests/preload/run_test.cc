@@ -62,8 +62,8 @@ POOLFS_INSTANTIATE_MOUNT_TEST_ON(RunTest, get_pool_transports());
 
 TEST_P(RunTest, ServesPaths) {
   check_scenario("paths", {{Operation::kGetStatus, 15},
-                           {Operation::kCheckAccess, 3},
-                           {Operation::kReadLink, 5},
+                           {Operation::kCheckAccess, 12},
+                           {Operation::kReadLink, 4},
                            {Operation::kMakeDirectory, 1},
                            {Operation::kRename, 1},
                            {Operation::kUnlink, 2}});

@@ -105,6 +105,11 @@ int Client::check_access(Path path, int mask) {
   return run_call(call, path, true);
 }
 
+int Client::check_link_free_path(Path path) {
+  Call call{{.operation = Operation::kCheckAccess, .declines_links = 1}};
+  return run_call(call, path, true);
+}
+
 long Client::read_link(Path path, std::span<char> target) {
   target = target.first(std::min(target.size(), kMaxPathSize));
   Call call{.request = {Operation::kReadLink}, .output = std::as_writable_bytes(target)};

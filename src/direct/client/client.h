@@ -37,6 +37,8 @@ class Client {
   // Leaves st_dev 0.
   int get_status(Path path, bool follows_link, struct stat& status);
   int check_access(Path path, int mask);
+  // Like check_access() with F_OK, but declines at any symbolic link.
+  int check_link_free_path(Path path);
   long read_link(Path path, std::span<char> target);
   // `times` is as for utimensat().
   int set_times(Path path, bool follows_link, const timespec* times);

@@ -62,6 +62,7 @@ struct Request {
   std::array<uint64_t, 2> directory_ids{};  // The FUSE node at which each path starts.
   std::array<uint16_t, 2> path_sizes{};
   uint8_t follows_last_link = 0;
+  uint8_t declines_links = 0;
   std::array<timespec, 2> times{};  // As for utimensat().
 };
 

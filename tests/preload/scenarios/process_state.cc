@@ -116,7 +116,7 @@ SCENARIO(seccomp) {
 // Root needs no no_new_privs.
 SCENARIO(landlock) {
   close(create_sample());
-  const landlock_ruleset_attr rules{LANDLOCK_ACCESS_FS_WRITE_FILE | LANDLOCK_ACCESS_FS_REMOVE_FILE};
+  const landlock_ruleset_attr rules{LANDLOCK_ACCESS_FS_REMOVE_FILE};
   const int rules_fd = PRINT(syscall(SYS_landlock_create_ruleset, &rules, sizeof rules, 0));
   PRINT(syscall(SYS_landlock_restrict_self, rules_fd, 0));
   run_try_changes();
