@@ -63,6 +63,21 @@ bool DirectoryTree::count_lookup(uint64_t node_id, uint32_t period,
   return true;
 }
 
+void DirectoryTree::add_lock_time(uint64_t node_id, Clock::time_point start_time) {
+  const Clock::time_point now = Clock::now();
+  const std::scoped_lock lock(mutex_);
+  if (Node* node = find_node(node_id)) {
+    node->lock_time_level = std::min(std::max(node->lock_time_level, now) + 10 * (now - start_time),
+                                     now + std::chrono::seconds(2));
+  }
+}
+
+bool DirectoryTree::is_lock_busy(InodeNumber directory) {
+  const std::scoped_lock lock(mutex_);
+  const Node* node = find_node(get_preferred_id(directory));
+  return node != nullptr && node->lock_time_level > Clock::now() + std::chrono::milliseconds(200);
+}
+
 void DirectoryTree::confirm_move(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
   if (Node* node = find_node(node_id)) node->is_move_confirmed = true;

@@ -52,6 +52,10 @@ class DirectoryTree {
   bool has_name(const BindingKey& key);
   // Returns true once in `period` calls, for a node that has existed since `max_creation_time`.
   bool count_lookup(uint64_t node_id, uint32_t period, Clock::time_point max_creation_time);
+  // For a request that has held the directory's kernel lock exclusively since `start_time`.
+  void add_lock_time(uint64_t node_id, Clock::time_point start_time);
+  // True if such requests have recently taken more than a tenth of the time.
+  bool is_lock_busy(InodeNumber directory);
   void confirm_move(uint64_t node_id);
   // For a LOOKUP that found no directory.
   void unbind_name(const BindingKey& key);
@@ -79,6 +83,8 @@ class DirectoryTree {
     Clock::time_point rename_time{};  // Of the latest rename by this host.
     Clock::time_point creation_time = Clock::now();
     uint32_t lookup_count = 0;
+    // A leaky bucket: it advances by ten times each lock time, and is never far from the present.
+    Clock::time_point lock_time_level{};
   };
 
   Node* find_node(uint64_t node_id);

@@ -25,7 +25,11 @@ Result<std::chrono::nanoseconds> PoolHandler::choose_name_timeout(const Call& ca
                                                                      : nanoseconds(0);
   }
   if (!has_lease(child)) return nanoseconds(0);
-  if (child.name_lease == NameLease::kGranted) epoch = child.lease_epoch;
+  if (child.name_lease == NameLease::kGranted) {
+    // Without a lease, this LOOKUP prefetches the next name before the kernel locks the directory.
+    if (call.results && directories_.is_lock_busy(child.inode)) return nanoseconds(0);
+    epoch = child.lease_epoch;
+  }
   if (!has_kernel_permissions_) {
     if (!parent) parent = TRY(file_system_.resolve_paths(call.caller, {call.node.inode})).directory;
     if (!has_lease(*parent) || !is_public(*parent)) {

@@ -27,6 +27,12 @@ bool is_handle_request(uint32_t opcode) {
          opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
 }
 
+bool is_name_change(uint32_t opcode) {
+  return opcode == FUSE_CREATE || opcode == FUSE_UNLINK || opcode == FUSE_RENAME ||
+         opcode == FUSE_RENAME2 || opcode == FUSE_LINK || opcode == FUSE_MKDIR ||
+         opcode == FUSE_RMDIR;
+}
+
 }  // namespace
 
 PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const KernelMount& mount)
@@ -75,6 +81,8 @@ Reply PoolHandler::handle_request(Request& request) {
   Reply reply = call.deferred_error && header.opcode != FUSE_LOOKUP
                     ? Reply(tl::make_unexpected(*call.deferred_error))
                     : route_with_lease_check(call);
+  if (is_remote_ && is_name_change(header.opcode))
+    directories_.add_lock_time(header.nodeid, call.start_time);
   if (call.results && !call.results->is_finished() && (reply || reply.error().code == ENOENT)) {
     call_results_.add_results(header.pid, std::move(call.results));
   }
