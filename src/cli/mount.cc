@@ -60,7 +60,7 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
 
   const auto mount = TRY(fuse::KernelMount::create(mount_point, options));
   fuse::PoolHandler pool_handler(*file_system, root, *mount);
-  direct::ControlHandler control_handler(*file_system, pool_handler, options);
+  direct::ControlHandler control_handler(*file_system, pool_handler, *mount);
   const direct::CountExport count_export(
       *monitor, [&control_handler] { return control_handler.get_call_counts(); });
   fuse::TimedHandler timed_handler(control_handler, latencies, monitor->get_timed_out_count());

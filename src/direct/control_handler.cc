@@ -104,6 +104,7 @@ fuse::Reply ControlHandler::handle_control_node(fuse::Request& request) {
       endpoint ? endpoint->find_candidate(number % Endpoint::kMaxCandidateCount) : std::nullopt;
   const uint32_t flags = request.take_arguments<fuse_open_in>().flags;
   if (!directory || (flags & O_NOATIME) == 0) return make_error(EACCES);
+  TRY(sandbox_check_.check_grant(request.header.pid, *directory, request.stop_token));
   endpoint->get_session().get_grants().add_grant(*directory, (flags & O_ACCMODE) == O_RDWR);
   return make_error(kGrantedErrno);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "direct/sandbox_check.h"
 #include "direct/server.h"
 #include "fuse/pool_handler.h"
 
@@ -9,10 +10,12 @@ namespace poolfs::direct {
 class ControlHandler final : public fuse::RequestHandler {
  public:
   ControlHandler(FileSystem& file_system, fuse::PoolHandler& handler,
-                 const fuse::KernelMountOptions& options)
+                 const fuse::KernelMount& mount)
       : handler_(handler),
-        has_kernel_permissions_(options.has_kernel_permissions()),
-        server_({file_system, handler, options.source, options.should_allow_other}) {
+        has_kernel_permissions_(mount.get_options().has_kernel_permissions()),
+        sandbox_check_(file_system, mount.get_device_number()),
+        server_({file_system, handler, mount.get_options().source,
+                 mount.get_options().should_allow_other}) {
     handler.set_mapping_listener([this] { server_.publish_mapping_state(); });
   }
   ~ControlHandler() override {
@@ -45,6 +48,7 @@ class ControlHandler final : public fuse::RequestHandler {
 
   fuse::PoolHandler& handler_;
   const bool has_kernel_permissions_;
+  SandboxCheck sandbox_check_;
   Server server_;
   std::atomic<bool> has_pending_reopens_ = false;
   std::mutex mutex_;

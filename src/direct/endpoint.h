@@ -14,6 +14,7 @@ struct UserResources {
   static constexpr size_t kMaxThreadCount = 256;
 
   UserQuotas quotas;
+  size_t connected_count = 0;          // Of sessions. The Server's mutex guards it.
   std::atomic<size_t> task_count = 0;  // Queued or running.
   fuse::TaskRunner threads{"direct", kMaxThreadCount};
 };

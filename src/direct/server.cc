@@ -107,8 +107,11 @@ Result<void> Server::add_session(FileDescriptor socket) {
   endpoint->get_memory().has_mappings = mount_.kernel.has_mappings();
   TRY(arm_socket(*endpoint, EPOLL_CTL_ADD));
   endpoints_.emplace(session_id, endpoint);
+  ++user.connected_count;
+  // Requests must not depend on the creation of a thread, which can fail.
+  const bool has_thread = user.threads.reserve_threads(1).has_value();
   lock.unlock();
-  if (!endpoint->send_descriptor(memory.get())) {
+  if (!has_thread || !endpoint->send_descriptor(memory.get())) {
     shutdown(endpoint->get_socket(), SHUT_RDWR);
   }
   post_task(std::move(endpoint), [](Endpoint& self) { self.serve_slot(0); });
@@ -149,6 +152,8 @@ void Server::remove_session(Endpoint& endpoint) {
   endpoint.stop_threads();
   const std::scoped_lock lock(mutex_);
   endpoint.add_call_counts(removed_counts_);
+  UserResources& user = endpoint.get_user();
+  if (--user.connected_count == 0) std::ignore = user.threads.reserve_threads(0);
   endpoints_.erase(endpoint.get_token().session_id);
 }
 

@@ -2,6 +2,7 @@
 #include <grp.h>
 #include <linux/capability.h>
 #include <sys/mount.h>
+#include <sys/prctl.h>
 
 #include "direct/quota.h"
 #include "direct_fixture.h"
@@ -28,9 +29,15 @@ void switch_user(const std::vector<gid_t>& groups = {}) {
   check_call(setuid(kUser), "setuid");
 }
 
+void enter_mount_namespace() {
+  check_call(unshare(CLONE_NEWNS), "unshare");
+  check_call(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr), "MS_SLAVE");
+}
+
 class DirectAccessTest : public DirectTest {
  protected:
   void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "switching users needs root";
     start_cluster({"--mount-option=--allow-other"});
     run_shell_checked(R"(chmod a+x "$1/.." "$1/../.."; cd "$1"; mkdir -pm 777 shared private/inner
                          chmod 700 private; echo text | tee private/inner/file shared/file >group
@@ -76,8 +83,7 @@ TEST_P(DirectAccessTest, ReadOnlyBindMountConfinesItsSession) {
   const TemporaryDirectory bind_mount;
   check_in_process([&] {
     const Path& path = bind_mount.get_path();
-    check_call(unshare(CLONE_NEWNS), "unshare");
-    check_call(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr), "MS_SLAVE");
+    enter_mount_namespace();
     check_call(mount((mount_ / "shared").c_str(), path.c_str(), nullptr, MS_BIND, nullptr), path);
     check_call(mount(nullptr, path.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr),
                path);
@@ -89,6 +95,23 @@ TEST_P(DirectAccessTest, ReadOnlyBindMountConfinesItsSession) {
     EXPECT_EQ(client.try_open(file, O_RDONLY | O_TRUNC), kDeclined);
     EXPECT_EQ(client.unlink_file(file), kDeclined);
     EXPECT_EQ(client.try_stat(from_root("group")), kDeclined);
+  });
+}
+
+TEST_P(DirectAccessTest, RestrictedProcessGetsNoSession) {
+  const auto check_hidden_directory = [&, path = mount_ / "shared"] {
+    EXPECT_TRUE(TestClient(mount_).is_connected());
+    check_call(mount("none", path.c_str(), "tmpfs", 0, nullptr), path);
+    EXPECT_FALSE(TestClient(mount_).is_connected());
+    check_call(umount2(path.c_str(), MNT_DETACH), path);
+    EXPECT_TRUE(TestClient(mount_).is_connected());
+  };
+  check_hidden_directory();
+  check_in_process([&] {
+    enter_mount_namespace();
+    check_hidden_directory();
+    check_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "prctl");
+    EXPECT_FALSE(TestClient(mount_).is_connected());
   });
 }
 

@@ -91,7 +91,7 @@ TEST_P(DirectFailureTest, CallsEndWhenTheDaemonIsKilled) {
   EXPECT_TRUE(wait_until([&] { return client.try_stat(from_root(".")) == kDeclined; }));
 }
 
-TEST_P(DirectFailureTest, IdleSessionHasNoThreadAndSurvivesItsChild) {
+TEST_P(DirectFailureTest, ChildDoesNotEndTheSessionOfItsParent) {
   TestClient client(mount_, GetParam().access);
   client.publish_object("file", "text");
   EXPECT_EQ(run_in_process([&] {
@@ -99,12 +99,40 @@ TEST_P(DirectFailureTest, IdleSessionHasNoThreadAndSurvivesItsChild) {
               return 0;
             }),
             0);
-  EXPECT_TRUE(wait_until([&] {
-    return run_shell("grep -sx direct /proc/$1/task/*/comm",
-                     {std::to_string(cluster_->get_host_pid(0))})
-        .standard_output.empty();
-  }));
   EXPECT_EQ(client.fetch_object("file"), "text");
+}
+
+TEST_P(DirectFailureTest, IdleSlotGivesUpItsThreadAndGetsAnother) {
+  direct::Connection connection;
+  ASSERT_EQ(connection.connect(open_file(mount_, O_PATH).get(), 0), 0);
+  EXPECT_TRUE(wait_until([&] {
+    return connection.get_memory()->slots[0].thread_state == direct::ThreadState::kAbsent;
+  }));
+  direct::Call call{{.operation = Operation::kUnlink, .directory_ids = {FUSE_ROOT_ID}},
+                    {"missing"}};
+  EXPECT_EQ(connection.run_call(call), -ENOENT);
+  connection.disconnect();
+}
+
+TEST_P(DirectFailureTest, RandomStoresIntoAChannelAffectNoOtherSession) {
+  TestClient client(mount_, GetParam().access);
+  direct::Connection connection;
+  ASSERT_EQ(connection.connect(open_file(mount_, O_PATH).get(), 0), 0);
+  {
+    const std::jthread thread([&](const std::stop_token& stop_token) {
+      for (std::mt19937 random(1); !stop_token.stop_requested();) {
+        const auto index = static_cast<uint8_t>(random());
+        direct::Slot& slot = connection.get_memory()->slots[index % 2];
+        reinterpret_cast<volatile uint32_t*>(
+            &slot)[random() % (offsetof(direct::Slot, data) / sizeof(uint32_t))] =
+            random() >> random() % 32;
+        if (random() % 1024 == 0) send(connection.get_descriptor(), &index, 1, MSG_DONTWAIT);
+      }
+    });
+    run_cache_load(client, 0, 200);
+  }
+  connection.disconnect();
+  EXPECT_TRUE(wait_until([&] { return get_call_counts(mount_).session_count == 1; }));
 }
 
 TEST_P(DirectFailureTest, SignalHandlerUsesOnlyTheChannel) {

@@ -63,6 +63,10 @@ bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
   return false;
 }
 
+bool has_no_new_privileges(uint32_t thread_id) {
+  return ThreadStatus(thread_id).read_number("NoNewPrivs", std::dec) != 0;
+}
+
 bool has_pending_signal(uint32_t thread_id) {
   const ThreadStatus status(thread_id);
   // A fatal signal is added to the private set of every thread.

@@ -18,6 +18,9 @@ namespace poolfs::fuse {
 // The thread waits for its reply, so its groups cannot change while they are read.
 bool has_supplementary_group(uint32_t thread_id, uint32_t gid);
 
+// PR_SET_NO_NEW_PRIVS, which an unprivileged process needs for Landlock and seccomp.
+bool has_no_new_privileges(uint32_t thread_id);
+
 // True if a signal is pending that this thread, and no other, will take.
 bool has_pending_signal(uint32_t thread_id);
 
