@@ -26,6 +26,7 @@ struct Arguments {
   ClientIdentity identity;
   std::filesystem::path mount;
   std::string fault_kind;
+  std::optional<uint16_t> killed_client;
   std::string listen_address;
 };
 
@@ -76,6 +77,7 @@ void record_external_fault(const Arguments& arguments) {
   Recorder recorder(arguments.identity);
   Event fault{.kind = arguments.fault_kind == "kill" ? EventKind::kKill : EventKind::kPause,
               .host = arguments.identity.host};
+  if (arguments.killed_client) fault.object = *arguments.killed_client + 1;
   recorder.record_invocation(fault);
   std::this_thread::sleep_for(std::chrono::seconds(arguments.seconds));
   fault.return_time = recorder.get_time();
@@ -160,6 +162,7 @@ void define_parts(CLI::App& program, Arguments& arguments) {
       ->required()
       ->check(CLI::IsMember({"kill", "pause"}));
   fault->add_option("--seconds", arguments.seconds)->check(CLI::PositiveNumber);
+  fault->add_option("--killed-client", arguments.killed_client, "The kill hits this client");
   add_command("check", "Check a history",
               [&] { check_history_directory(identity.history_directory); });
   add_command("export", "Print a history's register operations as JSON lines", [&] {

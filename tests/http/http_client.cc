@@ -12,9 +12,10 @@ namespace poolfs::test {
 
 HttpClient::HttpClient(const std::string& url, uid_t uid) {
   const SocketAddress address = REQUIRE(resolve_address(url.substr(url.find("//") + 2))).front();
-  const auto previous_uid = static_cast<uid_t>(setfsuid(uid));
+  // `poolfs run` serves no more calls of a process that has called setfsuid().
+  if (uid != geteuid()) setfsuid(uid);
   socket_.reset(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  setfsuid(previous_uid);
+  if (uid != geteuid()) setfsuid(geteuid());
   REQUIRE(set_socket_option(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, timeval{60, 0}));
   REQUIRE(set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1));
   check_call(connect(socket_.get(), address.get_pointer(), address.size), url);
