@@ -38,6 +38,15 @@ bool is_next_part(const CachedSize& cached_size, uint64_t offset) {
   return offset <= cached_size.get_latest() && cached_size.is_probable(offset);
 }
 
+// True if a store can hit a page of `range`, outside of it. With an O_RDWR handle, the first page
+// fault can come between the reply and the kernel's processing of it.
+bool may_share_page_with_store(FileNode& file, ByteRange range) {
+  if (file.has_mapping) return true;
+  return file.read_write_handle_count > 0 &&
+         (range.offset % kBlockSize != 0 || (range.get_end() % kBlockSize != 0 &&
+                                             range.get_end() < file.copy_size().get_upper_bound()));
+}
+
 size_t reply_with_size(Request& request, size_t size) {
   return request.write_reply(fuse_write_out{.size = static_cast<uint32_t>(size), .padding = 0});
 }
@@ -178,9 +187,8 @@ Reply PoolHandler::allocate_range(const Call& call) {
 }
 
 // After this request the kernel discards the target's pages without a write-back, and so the
-// concurrent stores to the rest of the first and last page. A first fault can come at any time, so
-// for a target that is open O_RDWR, EOPNOTSUPP makes it splice instead, which is slower, and reads
-// the source through the page cache on some kernels.
+// concurrent stores to the rest of the first and last page. If there can be any, EOPNOTSUPP makes
+// it splice instead, which is slower, and reads the source through the page cache on some kernels.
 Reply PoolHandler::copy_range(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_copy_file_range_in>();
   Handle& target = HandleTable::get_handle(arguments.fh_out);
@@ -193,9 +201,9 @@ Reply PoolHandler::copy_range(const Call& call) {
     if (size == 0) return 0;
     return target.file.write(call.caller, arguments.off_out + offset, buffer.first(size));
   };
-  const auto may_be_mapped = [&] { return target.node->read_write_handle_count > 0; };
+  const bool must_splice = may_share_page_with_store(*target.node, {arguments.off_out, total_size});
   uint64_t copied_size = 0;
-  while (copied_size < total_size && !may_be_mapped()) {
+  while (copied_size < total_size && !must_splice) {
     Result<size_t> size = copy_part(copied_size);
     if (!size && copied_size == 0) return size;
     copied_size += size.value_or(0);
@@ -203,7 +211,9 @@ Reply PoolHandler::copy_range(const Call& call) {
   }
   extend_cached_size(*target.node, arguments.off_out, copied_size);
   invalidate_changed_pages(call, *target.node, arguments.off_out, copied_size);
-  if (!may_be_mapped()) return reply_with_size(call.request, copied_size);
+  if (!must_splice && !may_share_page_with_store(*target.node, {arguments.off_out, copied_size})) {
+    return reply_with_size(call.request, copied_size);
+  }
   if (const auto& source = HandleTable::get_handle(arguments.fh_in).node) {
     const Attributes attributes = TRY(file_system_.get_attributes(call.caller, source->inode));
     TRY(file_cache_.synchronize_file(*source, attributes, call.request.prepare_wait));
