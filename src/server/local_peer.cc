@@ -125,7 +125,18 @@ Result<uid_t> search_socket_owner(const SocketAddress& peer, const SocketAddress
 
 Result<uid_t> find_socket_owner(const SocketAddress& peer, const SocketAddress& local) {
   Result<uid_t> owner = query_socket_owner(peer, local);
-  if (!owner && owner.error().code != ECONNRESET) owner = search_socket_owner(peer, local);
+  // A client that timed out has reset its socket, which gives the same error as a missing tcp_diag.
+  // A search for each such connection can take longer than the interval between them, and then the
+  // accept queue never drains. With tcp_diag, the reverse query finds this end or its listener.
+  const auto has_failed = [](const Result<uid_t>& result) {
+    return !result && result.error().code != ECONNRESET;
+  };
+  // NOLINTNEXTLINE(readability-suspicious-call-argument)
+  if (has_failed(owner) && has_failed(query_socket_owner(local, peer))) {
+    owner = search_socket_owner(peer, local);
+  } else if (has_failed(owner)) {
+    return make_unknown_peer_error();
+  }
   if (!owner || !is_ambiguous_user(*owner)) return owner;
   return make_error(EACCES, "user {} stands for every user outside this user namespace", *owner);
 }
