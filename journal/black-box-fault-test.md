@@ -178,8 +178,41 @@ fences a second, incarnations queue up for destruction: 300 more took it to 188 
 The 30-minute runs at 5395ce3 had a longest job of 166 ms if mapped, against 2,947 ms before the
 [scheduling policy](fuse-scheduling.md) got its steps. The other load on their CPUs was not the same.
 
+## Cache trees, HTTP, locks and timeouts
+
+| Source | Promise | Check |
+|---|---|---|
+| Cache trees | Cached content and prefetched lookups are never stale | The key registers, with `--cache-tree` |
+| Cache trees | A leased directory can be replaced | One key's directory is exchanged, and the old one keeps its file. Another's is removed and recreated |
+| HTTP | `GET`, `PUT` and `DELETE` are atomic, and agree with the mounts | They are operations on the same registers |
+| HTTP | An interrupted `PUT` leaves nothing | `check_reads`, `check_listings` and `fsck` |
+| Outages | Calls fail only after the timeout, and the mount resumes | `check_errors`, and the `outage` scenario |
+| Outages | A change that timed out precedes its host's next successful call, or never happens | An optional write with that deadline. The search is compared with an exhaustive one |
+| Locks | One holder at a time; a broken lock gives EIO; no waiter is lost | A counter is a register whose increment is a compare-and-swap |
+| Striping, coalescing, listings, announcements | P1 to P5 are unchanged | The existing checks |
+
+In a cache tree all tokens are files. Each rename of a leased directory renews the suspension of all leases in the pool,
+so a token that is a directory could turn off what the run is meant to test. `check_progress` allows the documented
+1.5 s on the host that changes a leased directory, since its kernel holds the parent's lock meanwhile.
+
+| Defect, inserted on purpose | Scenario | Violations |
+|---|---|---|
+| No wait for leases, as if every kernel's clock had stopped | `leased-directories` | None, as designed: the epoch check suffices |
+| No wait and no epoch check | `leased-directories` | 35 of P1, 2 of P2 |
+| An interrupted `PUT` is published | `leased-directories` | 8 of P2, 22 of P4 |
+| A write through a broken lock succeeds | `lock-faults` | 1 of P1, 1 of P2 |
+| A `PUT` that timed out is retried in the background | `outage` | 125 of P1, 22 of P2 |
+| The connection of a call that timed out is not closed | `outage` | **Missed.** Loopback delays no bytes. `TimedOutCommitTest` covers it |
+
+`outage` found one bug. A server without a token searched `/proc/net/tcp` for each queued connection that its client
+had reset. With 100,000 sockets in TIME_WAIT, a search took about as long as the interval between six hosts' probes, so the
+accept queue did not drain. In six runs, no host resumed within 60 s of a pause of 2 s. The test's own HTTP clients, which
+reconnect after each 503, kept the table full. In two network namespaces with 102,000 sockets each, the scenario took
+54 s without the fix and 5 s with it.
+
 ## Mistakes in the test itself
 
+- The HTTP client called `setfsuid`, after which `poolfs run` serves no call. The coverage condition reported that.
 - The fillers of `full-pool-faults` replace large files with small ones. In a longer run, 47,000 files filled the
   table while the data heap emptied; under 100 were orphans. The table now holds a file for each block.
 - It took only ENOTCONN and ECONNABORTED as signs of a dead daemon. Over io_uring the kernel also returns
