@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "fault_proxy.h"
@@ -31,6 +32,13 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
     ASSERT_TRUE(wait_until([&] {
       return run_shell("mountpoint -q \"$1\"", {mount_point_}).exit_status == 0;
     })) << daemon_->read_standard_error();
+    for (const auto& task :
+         fs::directory_iterator(fmt::format("/proc/{}/task", daemon_->get_pid()))) {
+      std::string name;
+      std::ifstream(task.path() / "comm") >> name;
+      if (name == "monitor" || name == "reclaimer" || name == "clock")
+        periodic_tasks_.push_back(task);
+    }
   }
 
   void TearDown() override {
@@ -41,12 +49,28 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
     expect_consistent_pool();
   }
 
+  // Returns the number of times that the daemon's periodic threads have blocked.
+  uint64_t count_periodic_waits() const {
+    constexpr std::string_view kField = "\nvoluntary_ctxt_switches:";
+    uint64_t wait_count = 0;
+    for (const fs::path& task : periodic_tasks_) {
+      const std::string status = read_file(task / "status");
+      wait_count += std::stoull(status.substr(status.find(kField) + kField.size()));
+    }
+    return wait_count;
+  }
+
+  // The server also counts the batches of the periodic threads, and on a slow machine those overlap
+  // most calls of `operation`. Such calls are left out.
   uint64_t count_median_round_trips(const std::function<void(int index)>& operation) {
     std::vector<uint64_t> counts;
-    for (int index = 0; index < 101; ++index)
-      counts.push_back(count_round_trips([&] { operation(index); }));
+    for (int index = 0; index < 101; ++index) {
+      const uint64_t wait_count = count_periodic_waits();
+      const uint64_t count = count_round_trips([&] { operation(index); });
+      if (count_periodic_waits() == wait_count) counts.push_back(count);
+    }
     std::ranges::sort(counts);
-    return counts[counts.size() / 2];
+    return counts.at(counts.size() / 2);
   }
 
   void expect_round_trips_of_publish_and_fetch();
@@ -54,6 +78,7 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
   fs::path mount_point_ = directory_.get_path() / "mount";
   std::unique_ptr<FaultProxy> proxy_;
   std::unique_ptr<ChildProcess> daemon_;
+  std::vector<fs::path> periodic_tasks_;
 };
 
 bool is_blocked_in_fuse(pid_t pid) {
@@ -156,7 +181,6 @@ TEST_P(RemoteMountTest, BlockedWriteHoldsUpNoOtherRequest) {
   EXPECT_TRUE(read_file(mount_point_ / "blocked") == content);
 }
 
-// Medians ignore the heartbeat's batches.
 void RemoteMountTest::expect_round_trips_of_publish_and_fetch() {
   const std::string content = generate_content(1, 32 << 10);
   const TestHost other_host = join_mapped_host();
