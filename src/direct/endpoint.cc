@@ -9,6 +9,7 @@
 namespace poolfs::direct {
 namespace {
 
+constexpr uint64_t kSpinCycleCount = 150'000;  // About 50 us.
 // After this time without a request, a slot holds no thread.
 constexpr long kIdleTimeoutMs = 100;
 
@@ -91,7 +92,8 @@ void Endpoint::serve_slot(size_t index) {
 bool Endpoint::wait_for_request(size_t index, Spinner& spinner) {
   Slot& slot = memory_->slots[index];
   const auto has_request = [&slot] { return slot.state == SlotState::kSubmitted; };
-  if (spinner.spin_until(has_request, slot.client_cpu_id)) return !stop_source_.stop_requested();
+  if (spinner.spin_until(has_request, slot.client_cpu_id, kSpinCycleCount))
+    return !stop_source_.stop_requested();
   while (!stop_source_.stop_requested()) {
     slot.thread_state = ThreadState::kSleeping;
     const bool has_timed_out =

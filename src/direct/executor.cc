@@ -188,6 +188,7 @@ Result<File> Executor::open_file(Call& call, InodeNumber directory) const {
   PathWalk walk = make_walk(call, 0, directory);
   File file = TRY(open_target(call.request, walk));
   call.reply.node_id = fuse::get_primary_id(file.get_initial_attributes());
+  call.reply.file_size = file.get_initial_attributes().size;
   call.reply.is_immutable = file.get_initial_attributes().is_immutable;
   return file;
 }

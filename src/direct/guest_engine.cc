@@ -146,8 +146,7 @@ int64_t GuestEngine::run_call(Call& call, Handle* handle, bool may_allocate) noe
   if (result == kDeclined || (result == -EIO && !(has_worker_ && is_modifying(call.request)))) {
     return run_in_daemon(call, handle);
   }
-  connection_.get_memory()->process_counts[static_cast<size_t>(call.request.operation)].fetch_add(
-      1, std::memory_order_relaxed);
+  connection_.get_memory()->count_process_call(call.request.operation);
   return result;
 }
 
@@ -178,7 +177,8 @@ Result<int64_t> GuestEngine::open_file(Call& call, Handle& handle) {
   if (!has_worker_) {
     local_call.request.operation = Operation::kCheckAccess;
     local_call.request.flags = F_OK;
-    if (!may_create) TRY(executor_.run_path_call(local_call, directories));
+    if (!may_create && !connection_.is_daemon_polling())
+      TRY(executor_.run_path_call(local_call, directories));
     return decline_call();
   }
   if (!may_create && is_modifying(call.request)) return decline_call();
@@ -199,6 +199,9 @@ Result<int64_t> GuestEngine::read_daemon_file(const Call& call, Handle& handle) 
       (operation != Operation::kGetFileStatus || handle.was_read)) {
     return decline_call();
   }
+  // A polling daemon answers sooner than a page fault.
+  if (handle.initial_size <= kSmallFileSize && connection_.is_daemon_polling())
+    return decline_call();
   const InodeNumber inode = fuse::get_primary_inode(handle.node_id);
   File file = guest_->view_file(inode, handle.access_mode | (handle.is_immutable ? O_NOATIME : 0));
   const int64_t result = TRY(executor_.run_file_call(call, file));

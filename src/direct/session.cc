@@ -57,8 +57,26 @@ void Session::serve_request(SharedMemory& memory, size_t index) {
   if (static_cast<size_t>(operation) < kOperationCount) {
     ++(result == kDeclined ? declined_counts_ : served_counts_)[static_cast<size_t>(operation)];
   }
+  if (outcome) add_content(slot, index, call.reply);
   slot.reply = call.reply;
   slot.result = result;
+}
+
+bool Session::charge_buffer(size_t index, size_t data_size) {
+  std::optional<QuotaCharge>& charge = buffer_charges_[index];
+  if (!charge) charge.emplace(quotas_.buffer_bytes);
+  return data_size == 0 || charge->raise_to(std::bit_ceil(data_size) + 2 * kBlockSize);
+}
+
+// Saves the round trip of the read that follows most opens.
+void Session::add_content(Slot& slot, size_t index, Reply& reply) {
+  if (reply.is_immutable == 0 || reply.file_size > kSmallFileSize ||
+      !charge_buffer(index, reply.file_size))
+    return;
+  const Call read{.request = {.operation = Operation::kRead, .handle_id = reply.handle_id},
+                  .output = std::span(get_private_buffers().output).first(reply.file_size)};
+  reply.has_content = run_handle_call(read) == std::ssize(read.output);
+  if (reply.has_content != 0) std::ranges::copy(read.output, slot.data.begin());
 }
 
 // The data of a write stays in the slot. A process that changes it only changes what it writes.
@@ -68,12 +86,8 @@ Result<void> Session::decode_call(Slot& slot, size_t index, Call& call) {
   if (request.size > kMaxDataSize || std::max(first_size, second_size) > kMaxPathSize) {
     return decline_call();
   }
-  std::optional<QuotaCharge>& charge = buffer_charges_[index];
-  if (!charge) charge.emplace(quotas_.buffer_bytes);
-  const size_t data_size = std::max<size_t>(request.size, first_size + second_size);
-  if (data_size > 0 && !charge->raise_to(std::bit_ceil(data_size) + 2 * kBlockSize)) {
+  if (!charge_buffer(index, std::max<size_t>(request.size, first_size + second_size)))
     return decline_call();
-  }
   PrivateBuffers& buffers = get_private_buffers();
   std::memcpy(buffers.paths.data(), slot.data.data(), first_size + second_size);
   call.paths = {std::string_view(buffers.paths.data(), first_size),

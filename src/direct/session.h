@@ -58,6 +58,8 @@ class Session {
   void add_call_counts(CallCounts& total) const;
 
  private:
+  bool charge_buffer(size_t index, size_t data_size);
+  void add_content(Slot& slot, size_t index, Reply& reply);
   Result<void> decode_call(Slot& slot, size_t index, Call& call);
   Result<int64_t> run_path_call(Call& call);
   Result<int64_t> run_handle_call(const Call& call);

@@ -39,22 +39,41 @@ TEST_P(DirectCallTest, ChangesAreVisibleOnEveryMount) {
   EXPECT_EQ(client_->unlink_file(from_root("cache/object")), 0);
   EXPECT_EQ(client_->unlink_file(from_root("cache/object")), -ENOENT);
   EXPECT_EQ(try_stat(mount_ / "cache/object"), ENOENT);
+  const std::string large_content(direct::kSmallFileSize + 1, 'x');
+  write_file(other_mount_ / "large", large_content);
+  EXPECT_EQ(client_->fetch_object("large"), large_content);
 
   direct::CallCounts counts = get_call_counts(mount_);
   const auto get_route = [](PoolAccess min_access) {
     return GetParam().access >= min_access ? CallRoute::kProcess : CallRoute::kChannel;
   };
   EXPECT_EQ(counts.get_total(CallRoute::kDeclined), 0);
-  EXPECT_EQ(counts.get_count(get_route(PoolAccess::kReadOnly), Operation::kRead), 1);
+  EXPECT_GE(counts.get_count(get_route(PoolAccess::kReadOnly), Operation::kRead), 1);
   EXPECT_EQ(counts.get_count(get_route(PoolAccess::kWritable), Operation::kRename), 4);
 }
 
+TEST_P(DirectCallTest, OpenOfASmallImmutableFileSavesItsRead) {
+  run_poolfs_checked({"cache", "create", mount_ / "cache"});
+  client_->publish_object("cache/first", "first content");
+  client_->publish_object("cache/second", "second");
+  Handle handle = client_->open_handle("cache/first", O_RDONLY);
+  std::string buffer(4, '-');
+  EXPECT_EQ(client_->read_file(handle, 10, std::as_writable_bytes(std::span(buffer))), 3);
+  EXPECT_EQ(client_->read_file(handle, 13, std::as_writable_bytes(std::span(buffer))), 0);
+  EXPECT_EQ(buffer, "ent-");
+  EXPECT_EQ(client_->fetch_object("cache/second"), "second");
+  EXPECT_EQ(get_call_counts(mount_).get_count(CallRoute::kChannel, Operation::kRead), 0);
+  EXPECT_EQ(client_->read_text(handle), "first content");
+  client_->close_file(handle);
+}
+
 TEST_P(DirectCallTest, ReadCountsAsAnAccess) {
-  client_->publish_object("file", "text");
+  const std::string content(direct::kSmallFileSize + 1, 'x');
+  client_->publish_object("file", content);
   const std::array<timespec, 2> times{{{1000, 0}, {2000, 0}}};
   EXPECT_EQ(client_->set_times(from_root("file"), true, times.data()), 0);
   Handle handle = client_->open_handle("file", O_RDONLY);
-  EXPECT_EQ(client_->read_text(handle), "text");
+  EXPECT_EQ(client_->read_text(handle), content);
   struct stat status {};
   EXPECT_EQ(client_->get_status(handle, status), 0);
   EXPECT_GT(status.st_atime, 2000);

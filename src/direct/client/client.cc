@@ -92,6 +92,10 @@ int64_t Client::run_call(Call& call, Path path, bool follows_link, Handle* handl
 
 int64_t Client::run_call(Call call, Handle& handle) {
   call.request.handle_id = handle.id;
+  if (call.request.operation == Operation::kRead && handle.is_immutable) {
+    const int64_t result = connection_.read_slot_content(call, handle.initial_size);
+    if (result != kDeclined) return result;
+  }
   return route_call(call, &handle);
 }
 
@@ -143,6 +147,7 @@ int Client::open_file(Path path, int flags, mode_t mode, Handle& handle) {
   const int64_t result = run_call(call, path, (flags & (O_NOFOLLOW | O_EXCL)) == 0, &handle);
   handle.id = call.reply.handle_id;
   handle.node_id = call.reply.node_id;
+  handle.initial_size = call.reply.file_size;
   handle.is_immutable = call.reply.is_immutable != 0;
   handle.has_unsaved_access = handle.access_mode != O_WRONLY;
   return result;

@@ -11,6 +11,8 @@
 namespace poolfs::direct {
 namespace {
 
+// About 200 us, which covers the wake-up of an idle virtual CPU.
+constexpr uint64_t kSpinCycleCount = 600'000;
 // Between the checks for the daemon's exit.
 constexpr long kLivenessIntervalMs = 100;
 constexpr timespec kFreeSlotWait{0, 100'000};
@@ -40,6 +42,9 @@ bool Connection::open_socket(int directory_fd, int min_fd) {
     return false;
   }
   daemon_pid_ = daemon.pid;
+  pollfd event{socket_, POLLIN, 0};
+  Spinner().spin_until([&event] { return syscall(SYS_poll, &event, 1, 0) > 0; }, 0,
+                       kSpinCycleCount);
   return daemon.uid == status.st_uid;
 }
 
@@ -78,6 +83,15 @@ void Connection::disconnect() {
   socket_ = -1;
   is_daemon_gone_ = false;
   used_slot_mask_ = 0;
+  std::fill(content_handle_ids_.begin(), content_handle_ids_.end(), 0);
+}
+
+bool Connection::try_use_slot(size_t index, const auto& function) {
+  const uint64_t bit = uint64_t{1} << index;
+  if ((used_slot_mask_.fetch_or(bit) & bit) != 0) return false;
+  function();
+  used_slot_mask_ &= ~bit;
+  return true;
 }
 
 int64_t Connection::run_call(Call& call) {
@@ -89,17 +103,37 @@ int64_t Connection::run_call(Call& call) {
       syscall(SYS_nanosleep, &kFreeSlotWait, nullptr);
       continue;
     }
-    const uint64_t bit = uint64_t{1} << index;
-    if ((used_slot_mask_.fetch_or(bit) & bit) != 0) continue;
-    const int64_t result = run_in_slot(index, call);
-    used_slot_mask_ &= ~bit;
-    return result;
+    int64_t result = 0;
+    if (try_use_slot(index, [&] { result = run_in_slot(index, call); })) return result;
   }
+}
+
+int64_t Connection::read_slot_content(const Call& call, uint64_t file_size) {
+  const uint64_t offset = call.request.offset;
+  const uint64_t handle_id = call.request.handle_id;
+  if (memory_ == nullptr || handle_id == 0 || offset > file_size) return kDeclined;
+  int64_t result = offset == file_size ? 0 : kDeclined;
+  for (size_t index = 0; index < kSlotCount && result == kDeclined; ++index) {
+    if (content_handle_ids_[index] != handle_id) continue;
+    try_use_slot(index, [&] {
+      if (content_handle_ids_[index] != handle_id) return;
+      result = std::min(call.output.size(), file_size - offset);
+      std::copy_n(&memory_->slots[index].data[offset], result, call.output.data());
+    });
+  }
+  if (result != kDeclined) memory_->count_process_call(Operation::kRead);
+  return result;
+}
+
+bool Connection::is_daemon_polling() const {
+  const Slot& slot = memory_->slots[std::countr_one(used_slot_mask_.load()) % kSlotCount];
+  return slot.thread_state == ThreadState::kAwake;
 }
 
 int64_t Connection::run_in_slot(size_t index, Call& call) {
   Slot& slot = memory_->slots[index];
   if (!wait_until_idle(index)) return kDeclined;
+  content_handle_ids_[index].store(0, std::memory_order_relaxed);
   call.request.size = call.input.size() + call.output.size();
   std::byte* position = append_bytes(call.input, slot.data.data());
   for (size_t path_index = 0; path_index < call.paths.size(); ++path_index) {
@@ -118,6 +152,7 @@ int64_t Connection::run_in_slot(size_t index, Call& call) {
   }
   const int64_t result = slot.result;
   call.reply = slot.reply;
+  if (call.reply.has_content != 0) content_handle_ids_[index] = call.reply.handle_id;
   std::copy_n(slot.data.data(), std::clamp<int64_t>(result, 0, std::ssize(call.output)),
               call.output.data());
   return result;
@@ -141,7 +176,7 @@ bool Connection::wake_daemon(size_t index) {
 bool Connection::wait_until_idle(size_t index) {
   Slot& slot = memory_->slots[index];
   const auto is_idle = [&slot] { return slot.state == SlotState::kIdle; };
-  if (spinners_[index].spin_until(is_idle, slot.daemon_cpu_id)) return true;
+  if (spinners_[index].spin_until(is_idle, slot.daemon_cpu_id, kSpinCycleCount)) return true;
   slot.is_client_sleeping = 1;
   for (SlotState state{}; (state = slot.state) != SlotState::kIdle && !is_daemon_gone_;) {
     if (wait_on_futex(slot.state, state, kLivenessIntervalMs) && is_idle()) break;

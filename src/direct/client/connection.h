@@ -20,9 +20,15 @@ class Connection {
   SharedMemory* get_memory() const { return memory_; }
 
   int64_t run_call(Call& call);
+  // Answers a kRead of an immutable file from the content that its kOpen has left in a slot.
+  int64_t read_slot_content(const Call& call, uint64_t file_size);
+  // True if the next call will probably not have to wake a thread.
+  bool is_daemon_polling() const;
 
  private:
   bool open_socket(int directory_fd, int min_fd);
+  // Returns false if the slot is in use.
+  bool try_use_slot(size_t index, const auto& function);
   int64_t run_in_slot(size_t index, Call& call);
   // These return false if the daemon is gone.
   bool wake_daemon(size_t index);
@@ -35,6 +41,7 @@ class Connection {
   std::atomic<bool> is_daemon_gone_ = false;
   std::atomic<uint64_t> used_slot_mask_ = 0;
   std::array<Spinner, kSlotCount> spinners_{};
+  std::array<std::atomic<uint64_t>, kSlotCount> content_handle_ids_{};
 };
 
 }  // namespace poolfs::direct

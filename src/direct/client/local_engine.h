@@ -12,6 +12,7 @@ struct Handle {
   uint64_t node_id = 0;
   LocalFile* local_file = nullptr;  // Null unless the process has it open itself.
   uint64_t directory_id = 0;        // Where its path started.
+  uint64_t initial_size = 0;
   int64_t reported_access_time = 0;
   uint32_t access_mode = 0;
   bool is_immutable = false;

@@ -17,6 +17,8 @@ namespace poolfs::direct {
 inline constexpr int kDeclined = -4096;
 
 inline constexpr size_t kMaxDataSize = size_t{1} << 20;
+// Copying more than this twice costs more than a round trip or the page faults of a mapping.
+inline constexpr size_t kSmallFileSize = size_t{32} << 10;
 inline constexpr size_t kMaxPathSize = 4095;
 
 enum class Operation : uint32_t {
@@ -69,7 +71,9 @@ struct Request {
 struct Reply {
   uint64_t handle_id = 0;
   uint64_t node_id = 0;
-  uint64_t is_immutable = 0;
+  uint64_t file_size = 0;
+  uint32_t is_immutable = 0;
+  uint32_t has_content = 0;  // The slot holds the whole file, until its next call.
 };
 // Padding would show the daemon's memory to the process.
 static_assert(std::has_unique_object_representations_v<Reply>);

@@ -43,6 +43,10 @@ struct alignas(64) Slot {
 };
 
 struct SharedMemory {
+  void count_process_call(Operation operation) {
+    process_counts[static_cast<size_t>(operation)].fetch_add(1, std::memory_order_relaxed);
+  }
+
   uint32_t is_pool_remote;
   std::atomic<uint32_t> has_mappings;  // As KernelFiles::has_mappings().
   // The calls that the process has served itself. The daemon only reports them.
@@ -66,14 +70,15 @@ inline void wake_futex(void* word) { syscall(SYS_futex, word, FUTEX_WAKE, 1); }
 // and answers soon, so each timeout in a row doubles the number of waits that follow without it.
 class Spinner {
  public:
-  bool spin_until(const auto& is_done, const std::atomic<uint32_t>& peer_cpu_id) {
+  bool spin_until(const auto& is_done, const std::atomic<uint32_t>& peer_cpu_id,
+                  uint64_t cycle_count) {
     if (is_done()) return true;
     if (peer_cpu_id.load(std::memory_order_relaxed) == get_cpu_id()) return false;
     if (skip_count_ > 0) {
       --skip_count_;
       return false;
     }
-    for (const uint64_t start = __rdtsc(); __rdtsc() - start < kSpinCycleCount; _mm_pause()) {
+    for (const uint64_t start = __rdtsc(); __rdtsc() - start < cycle_count; _mm_pause()) {
       if (!is_done()) continue;
       timeout_count_ = 0;
       return true;
@@ -84,8 +89,7 @@ class Spinner {
   }
 
  private:
-  static constexpr uint64_t kSpinCycleCount = 150'000;  // About 50 us.
-  static constexpr uint32_t kMaxTimeoutCount = 7;
+  static constexpr uint32_t kMaxTimeoutCount = 9;
 
   uint32_t timeout_count_ = 0;
   uint32_t skip_count_ = 0;
