@@ -161,16 +161,21 @@ void Experiment::record_fault(Recorder& recorder, EventKind kind, int host,
   recorder.record_invocation(fault);
   if (host != kAllHosts) ++fault_boundary_counts_[host];
   // The next daemon listens on another port, and any process may take the previous one.
-  const bool changes_url =
+  const bool may_change_url =
       options_.should_use_cache_tree && kind == EventKind::kKill && object == 0;
-  const size_t log_size = changes_url ? file_size(get_host_file(host, ".log")) : 0;
-  if (changes_url) remove(get_host_file(host, ".url"));
+  const size_t log_size = may_change_url ? file_size(get_host_file(host, ".log")) : 0;
+  const pid_t daemon_pid = may_change_url ? cluster_.get_host_pid(host) : 0;
+  if (may_change_url) rename(get_host_file(host, ".url"), get_host_file(host, ".old-url"));
   inject([&] {
     const Time begin = recorder.get_time();
     wait_for_clients();
     fault.set_progress_interval(begin, recorder.get_time());
   });
-  if (changes_url) save_http_url(host, log_size);
+  if (may_change_url && cluster_.get_host_pid(host) == daemon_pid) {
+    rename(get_host_file(host, ".old-url"), get_host_file(host, ".url"));
+  } else if (may_change_url) {
+    save_http_url(host, log_size);
+  }
   if (host != kAllHosts) ++fault_boundary_counts_[host];
   fault.return_time = recorder.get_time();
   fault.result = 0;

@@ -130,6 +130,8 @@ std::string pause_victims(Experiment& experiment, std::chrono::seconds pause_dur
 }  // namespace
 
 Scenario make_pause_scenario(const ExperimentOptions& options, bool exceeds_lease) {
+  require_coverage(!options.should_use_cache_tree,
+                   "with --cache-tree, the kernel serves the reread");
   // The long lease is beyond the experiment's timeout, so no slow machine can reach it.
   const auto lease_seconds = static_cast<uint32_t>(
       exceeds_lease ? std::max<int64_t>(options.duration.count() / 3, 3) : 3600);
