@@ -4,6 +4,7 @@
 #include <future>
 
 #include "fixtures.h"
+#include "fuse/lease_table.h"
 
 namespace poolfs::test {
 namespace {
@@ -30,8 +31,8 @@ class KernelRaceTest : public ObservedMountTest {
   }
 
   // Before every request with `opcode`, the other host replaces "file" and frees the old inode.
-  void expect_success_despite_replacement(uint32_t opcode, const std::function<int()>& call,
-                                          int expected_stale_count = 1) {
+  // `call` must succeed nevertheless.
+  int count_stale_replies(uint32_t opcode, const std::function<int()>& call) {
     const auto replace_file = [this] {
       mknod((remote_ / "new").c_str(), S_IFREG | 0644, 0);
       rename(remote_ / "new", remote_ / "file");
@@ -41,7 +42,20 @@ class KernelRaceTest : public ObservedMountTest {
     observed_->set_hook(opcode, "", replace_file);
     const int previous_count = observed_->get_stale_reply_count();
     EXPECT_EQ(run_in_process(call), 0);
-    EXPECT_EQ(observed_->get_stale_reply_count(), previous_count + expected_stale_count);
+    return observed_->get_stale_reply_count() - previous_count;
+  }
+
+  // A remote host has the reply to `opcode` from the round trip of the lookup, unless the caller
+  // was still running then, or the reply has expired during the replacement.
+  void expect_prefetched_reply(uint32_t opcode, const std::function<int()>& call) {
+    constexpr int kMaxAttemptCount = 3;
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+      const auto expiry_time = std::chrono::steady_clock::now() + fuse::LeaseTable::kTickInterval;
+      const int stale_count = count_stale_replies(opcode, call);
+      EXPECT_LE(stale_count, 1);
+      if (stale_count == 0 || std::chrono::steady_clock::now() >= expiry_time) return;
+    }
+    ADD_FAILURE() << "no reply to opcode " << opcode << " was prefetched";
   }
 };
 
@@ -85,15 +99,20 @@ TEST_P(KernelRaceTest, CreateThatLosesToAnotherFileTypeBehavesAsIfItCameLater) {
 
 TEST_P(KernelRaceTest, InodeFreedAfterItsLookupIsHeldForTheRetry) {
   const Path file = local_ / "file";
-  // A remote host has the results of these two from the round trip of the lookup.
-  const int stale_count = GetParam().pool == "tcp" ? 0 : 1;
-  expect_success_despite_replacement(
-      FUSE_OPEN, [&] { return try_open(file, O_RDONLY); }, stale_count);
-  expect_success_despite_replacement(
-      FUSE_GETATTR, [&] { return try_stat(file); }, stale_count);
-  expect_success_despite_replacement(FUSE_OPEN, [&] { return try_open(file, O_RDWR); });
-  expect_success_despite_replacement(
-      FUSE_SETATTR, [&] { return get_call_errno(utimensat(AT_FDCWD, file.c_str(), nullptr, 0)); });
+  const auto open_for_reading = [&] { return try_open(file, O_RDONLY); };
+  const auto stat_file = [&] { return try_stat(file); };
+  const auto set_times = [&] {
+    return get_call_errno(utimensat(AT_FDCWD, file.c_str(), nullptr, 0));
+  };
+  if (GetParam().pool == "tcp") {
+    expect_prefetched_reply(FUSE_OPEN, open_for_reading);
+    expect_prefetched_reply(FUSE_GETATTR, stat_file);
+  } else {
+    EXPECT_EQ(count_stale_replies(FUSE_OPEN, open_for_reading), 1);
+    EXPECT_EQ(count_stale_replies(FUSE_GETATTR, stat_file), 1);
+  }
+  EXPECT_EQ(count_stale_replies(FUSE_OPEN, [&] { return try_open(file, O_RDWR); }), 1);
+  EXPECT_EQ(count_stale_replies(FUSE_SETATTR, set_times), 1);
 }
 
 TEST_P(KernelRaceTest, AppendIgnoresTheKernelsStaleOffset) {
