@@ -151,7 +151,8 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
       SCOPED_TRACE(fmt::format("batch {}, cut point {}", fault.batch_index, fault.cut_index));
       // An occasional refill of a reservation shifts the batches, which must not end the sweep.
       FaultStatus status = FaultStatus::kBatchNotReached;
-      for (int attempt = 0; attempt < 3 && status != FaultStatus::kInjected; ++attempt) {
+      for (int attempt = 0; attempt < max_attempt_count_ && status != FaultStatus::kInjected;
+           ++attempt) {
         reset_directory();
         status = run_case(fault);
         expect_consistent_pool(observed_pool_);
@@ -226,6 +227,8 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     const TestHost host =
         join_host(make_url(proxy_->get_url()), {.stall_timeout = std::chrono::hours(1),
                                                 .reconnect_timeout = std::chrono::milliseconds(0)});
+    // The cleanup after a timeout also shifts the batches, in several consecutive attempts.
+    max_attempt_count_ = 8;
     sweep_cut_points(kind, [&](Fault fault) {
       fault.on_injection = [this] { proxy_->set_link_state(LinkState::kResetting); };
       proxy_->arm_fault(fault);
@@ -280,6 +283,7 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
   std::set<DirectoryState> states_after_kills_;
   std::set<DirectoryState> states_after_timeouts_;
   uint32_t timed_out_host_index_ = 0;
+  int max_attempt_count_ = 3;  // To inject one fault.
 };
 
 TEST_P(BrokenCommitTest, CutRequest) { sweep_surviving_host(FaultKind::kCutRequest); }
