@@ -63,12 +63,23 @@ Result<void> change_size(Context& context, Inode& inode, uint64_t size, bool is_
 // set all three times during this call, to a time no earlier than the start of this call.
 class TouchMerger {
  public:
+  // For every attempt. A failed commit has loaded the times during this call.
+  void begin_attempt(Context& context, const Inode& inode) {
+    if (start_time_ == 0) start_time_ = context.get_time();
+    if (first_times_ || !inode.is_in_overlay()) return;
+    InodeTimes times{};
+    for (const InodeWord index : {kAccessTimeWord, kModifyTimeWord, kChangeTimeWord}) {
+      const auto word =
+          context.txn.find_compared_word(get_inode_word(context.layout, inode, index));
+      if (!word || !is_clean(*word)) return;
+      times[index] = static_cast<Timestamp>(word->value);
+    }
+    first_times_ = times;
+  }
+
   Result<bool> is_superseded(Context& context, const Inode& inode) {
     const InodeTimes times = TRY(load_times(context, inode));
-    if (!first_times_) {
-      first_times_ = times;
-      start_time_ = context.get_time();
-    }
+    if (!first_times_) first_times_ = times;
     for (size_t index = 0; index < times.size(); ++index) {
       if (times[index] == (*first_times_)[index] || times[index] != times.front()) return false;
     }
@@ -105,6 +116,7 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
         if (update.required_size.value_or(inode.record.size) != inode.record.size) {
           return make_error(ECANCELED);
         }
+        merger.begin_attempt(context, inode);
         // A remote host first tries the times that it last saw. The merger needs current ones.
         const bool uses_hints =
             volume.is_remote() && context.txn.get_conflict_count() < kHintedAttemptCount;

@@ -31,6 +31,14 @@ void Transaction::stage_hazard(PoolOffset hazard_slot, InodeNumber inode) {
   staged_hazard_ = {hazard_slot, inode};
 }
 
+std::optional<Word> Transaction::find_compared_word(PoolOffset address) const {
+  if (!has_failed_comparisons_) return std::nullopt;
+  const auto comparison = std::ranges::find_if(batch_, [address](const PoolOperation& operation) {
+    return operation.kind == PoolOperation::Kind::kCompare && operation.offset == address;
+  });
+  return comparison != batch_.end() ? std::optional(comparison->observed) : std::nullopt;
+}
+
 Result<void> Transaction::validate() {
   if (is_validated_) return {};
   batch_.clear();
@@ -100,6 +108,7 @@ Result<void> Transaction::commit() {
       refresh(Announcement::get_address(get_layout()), Announcement::kWordCount);
   }
   auto progress = execute_commit();
+  has_failed_comparisons_ = hints_ != nullptr && progress == CommitProgress::kComparisonFailed;
   stored_hazard_ = progress ? staged_hazard_ : Hazard{};
   if (progress) {
     if (*progress == CommitProgress::kComparisonFailed) return make_error(kConflict);

@@ -162,6 +162,7 @@ void Transaction::update_hints() {
 
 // Sends `batch_`, which includes the prefetches, followed by a comparison of the whole read set.
 Result<void> Transaction::finish_read_batch(bool has_snapshot) {
+  has_failed_comparisons_ = false;
   const bool stores_hazard = needs_hazard_store();
   append_hazard(batch_);
   append_comparisons(batch_, true);

@@ -101,6 +101,10 @@ class Transaction {
   // adding it to the read set.
   Result<uint64_t> peek(PoolOffset address);
 
+  // Returns the word that the latest batch found in a comparison, if the previous attempt of this
+  // operation has sent that batch and failed in it. Only a remote host has any.
+  std::optional<Word> find_compared_word(PoolOffset address) const;
+
   // Loads words that do not join the read set. They are in the result once validate() has returned,
   // and each value is one that its word held while the read set so far was current.
   Result<std::span<const Word>> sample(PoolOffset address, uint32_t word_count);
@@ -152,6 +156,7 @@ class Transaction {
   Result<void> back_off();
   void begin_operation() {
     conflict_count_ = 0;
+    has_failed_comparisons_ = false;
     stored_hazard_ = {};
   }
   void end_operation() {
@@ -261,6 +266,7 @@ class Transaction {
   std::chrono::nanoseconds first_conflict_time_{};
   Announcement announcement_{channel_};
   bool was_rolled_back_ = false;
+  bool has_failed_comparisons_ = false;  // `batch_` is a commit that ended at them.
   bool has_abandoned_commit_ = false;
   bool is_validated_ = true;
   std::array<uint8_t, 1 << kAccessHashBits> access_hashes_{};
