@@ -74,6 +74,18 @@ Outcome serve_write(int fd, const void* data, size_t size, std::optional<off_t> 
                         &direct::Client::write_file));
 }
 
+Outcome serve_readv(int fd, const iovec* buffers, int count, std::optional<off_t> offset,
+                    int flags) {
+  if (!is_direct_descriptor(fd) || count != 1 || flags != 0) return std::nullopt;
+  return serve_read(fd, buffers->iov_base, buffers->iov_len, offset);
+}
+
+Outcome serve_writev(int fd, const iovec* buffers, int count, std::optional<off_t> offset,
+                     int flags) {
+  if (!is_direct_descriptor(fd) || count != 1 || flags != 0) return std::nullopt;
+  return serve_write(fd, buffers->iov_base, buffers->iov_len, offset);
+}
+
 Outcome serve_lseek(int fd, off_t offset, int whence) {
   if (whence != SEEK_SET && whence != SEEK_CUR && whence != SEEK_END) return std::nullopt;
   return serve_file_call(fd, [&](DirectFile& file) -> long {

@@ -50,6 +50,11 @@ Outcome serve_mkostemps(char* pattern, int suffix_length, int flags);
 Outcome serve_read(int fd, void* buffer, size_t size, std::optional<off_t> offset,
                    size_t buffer_size = SIZE_MAX);
 Outcome serve_write(int fd, const void* data, size_t size, std::optional<off_t> offset);
+// These serve one buffer without flags, since a transfer must stay atomic.
+Outcome serve_readv(int fd, const iovec* buffers, int count, std::optional<off_t> offset,
+                    int flags = 0);
+Outcome serve_writev(int fd, const iovec* buffers, int count, std::optional<off_t> offset,
+                     int flags = 0);
 Outcome serve_lseek(int fd, off_t offset, int whence);
 Outcome serve_fstat(int fd, struct stat* status);
 Outcome serve_futimens(int fd, const timespec* times);

@@ -34,10 +34,13 @@ foreach(variant mmap tcp mmap_pin tcp_pin)
   add_fault_scenario(full-pool-faults ${variant} --hosts 6 --load 0.05 --seconds 15 --size 256M)
 endforeach()
 
-foreach(variant mmap_preload tcp_preload)
-  add_fault_scenario(client-faults ${variant} --hosts 6 --load 0.1 --seconds 2 --size 256M)
-  add_fault_scenario(random-faults ${variant} --hosts 6 --load 0.1 --seconds 8 --size 256M)
-endforeach()
+# `poolfs run` serves no sanitized program.
+if(NOT "${CMAKE_CXX_FLAGS} ${CMAKE_CXX_FLAGS_DEBUG}" MATCHES "-fsanitize")
+  foreach(variant mmap_preload tcp_preload)
+    add_fault_scenario(client-faults ${variant} --hosts 6 --load 0.1 --seconds 2 --size 256M)
+    add_fault_scenario(random-faults ${variant} --hosts 6 --load 0.1 --seconds 8 --size 256M)
+  endforeach()
+endif()
 
 add_fault_scenario(server-faults tcp --servers 3 --hosts 6 --load 0.05 --seconds 8 --size 256M)
 

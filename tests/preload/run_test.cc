@@ -74,7 +74,7 @@ TEST_P(RunTest, ServesPaths) {
 
 TEST_P(RunTest, ServesDescriptorsAndStreams) {
   check_scenario("transfers",
-                 {{Operation::kRead, 5}, {Operation::kWrite, 5}, {Operation::kSetFileMode, 1}});
+                 {{Operation::kRead, 5}, {Operation::kWrite, 8}, {Operation::kSetFileMode, 1}});
   check_scenario("streams", {{Operation::kRead, 5}, {Operation::kWrite, 4}});
 }
 

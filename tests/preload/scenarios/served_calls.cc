@@ -1,6 +1,7 @@
 // The calls that the library serves, with valid and invalid arguments.
 #include <sys/mman.h>
 #include <sys/time.h>
+#include <sys/uio.h>
 #include <utime.h>
 
 #include <climits>
@@ -120,6 +121,13 @@ SCENARIO(transfers) {
   std::string copy(data.size(), 'y');
   PRINT(pread(fd, copy.data(), copy.size(), 20));
   PRINT(copy == data);
+  const iovec buffers[] = {{&copy[65], 2}, {&copy[70], 3}};
+  const int vector_fd = create_sample("vector");
+  PRINT(pwritev2(vector_fd, buffers, 1, 5, 0));
+  PRINT(readv(vector_fd, buffers, 1));
+  print_descriptor(vector_fd);
+  PRINT(pwritev2(vector_fd, buffers, 1, -1, 0));
+  PRINT(writev(create_sample("two_buffers"), buffers, 2));
   PRINT(lseek(fd, -1, SEEK_END));
   PRINT(read(fd, copy.data(), 5));
   PRINT(fchmod(fd, 0640));
