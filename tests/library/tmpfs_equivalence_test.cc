@@ -185,7 +185,7 @@ class MountEquivalenceTest : public MountTest {
                                  SystemCallHost(cluster.get_mount(1))};
       compare_with_tmpfs(seeds, workload, populate, hosts, [] {});
       if (is_preloaded()) fs::current_path("/");
-      direct_call_count += cluster.count_direct_calls(0);
+      if (is_preloaded()) direct_call_count += cluster.count_direct_calls(0);
     });
     EXPECT_GE(direct_call_count, is_preloaded() ? 1000 : 0);
   }
