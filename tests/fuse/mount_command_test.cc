@@ -1,4 +1,7 @@
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
 
@@ -7,6 +10,7 @@
 
 #include "fixtures.h"
 #include "fuse/transport/buffer_budget.h"
+#include "fuse/transport/session.h"
 
 namespace poolfs::test {
 namespace {
@@ -76,6 +80,36 @@ TEST_P(MountCommandTest, NamesItsTransportInTheLogAndInStatus) {
   EXPECT_THAT(daemon->read_standard_error(), HasSubstr("over " + transport));
   EXPECT_THAT(run_poolfs_checked({"status", location_}),
               HasSubstr(transport + " on " + directory_.get_path().native()));
+}
+
+TEST_P(MountCommandTest, NamesTheRemedyIfIoUringIsRefused) {
+  if (GetParam().fuse != "uring") GTEST_SKIP() << "needs a kernel that offers io_uring";
+  std::optional<ProcessResult> result;
+  // A seccomp filter applies to the calling thread and its children.
+  std::jthread([&] {
+    auto filter =
+        std::to_array<sock_filter>({BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)});
+    const sock_fprog program{filter.size(), filter.data()};
+    if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) != 0) return;
+    result = run_poolfs({"mount", location_, mount_point_});
+  }).join();
+  if (!result) GTEST_SKIP() << "a seccomp filter that permits fusermount3 needs CAP_SYS_ADMIN";
+  ASSERT_EQ(result->exit_status, 0) << result->standard_error;
+  const auto has_remedy = AllOf(HasSubstr("/dev/fuse (the faster io_uring transport is off"),
+                                HasSubstr("seccomp profile"));
+  EXPECT_THAT(result->standard_error, has_remedy);
+  EXPECT_THAT(run_poolfs_checked({"status", location_}), has_remedy);
+}
+
+TEST(UringRequirementTest, NamesTheCommandOnlyIfTheKernelHasTheParameter) {
+  const TemporaryDirectory directory;
+  const Path path = directory.get_path() / "enable_uring";
+  EXPECT_THAT(fuse::describe_uring_requirement(path), HasSubstr("needs Linux 6.14"));
+  write_file(path, "N\n");
+  EXPECT_THAT(fuse::describe_uring_requirement(path), HasSubstr("sudo tee " + path.native()));
 }
 
 TEST_P(MountCommandTest, SigtermUnmountsDespiteOpenFilesAndWaiters) {

@@ -44,6 +44,11 @@ Result<io_uring> set_up_ring(std::span<std::byte> memory) {
   set_address(parameters.cq_off, queues);
   constexpr unsigned kSubmissionCount = 32;  // Of 128 bytes each.
   const int descriptor = io_uring_setup(kSubmissionCount, &parameters);
+  if (descriptor == -EPERM || descriptor == -ENOSYS) {
+    return make_error(-descriptor,
+                      "io_uring_setup is refused; set the sysctl kernel.io_uring_disabled to 0, or "
+                      "allow the call in the seccomp profile");
+  }
   if (descriptor < 0) return make_ring_error("setup", descriptor);
 
   io_uring ring{};

@@ -17,6 +17,7 @@ namespace {
 
 // Linux 5.11, the first that lets the daemon clear setuid bits for write, truncate and chown.
 constexpr uint32_t kOldestMinorVersion = 33;
+constexpr const char* kUringParameterPath = "/sys/module/fuse/parameters/enable_uring";
 constexpr std::chrono::milliseconds kTickInterval{250};
 // Read-ahead, write-back, asynchronous I/O and RELEASE. On a remote host, each takes a thread.
 constexpr uint16_t kMaxBackgroundRequestCount = 16;
@@ -60,6 +61,13 @@ std::map<std::string, TransportChoice> get_transport_choices() {
   return {{"auto", TransportChoice::kAutomatic},
           {"dev", TransportChoice::kDevice},
           {"uring", TransportChoice::kUring}};
+}
+
+std::string describe_uring_requirement(const std::filesystem::path& parameter_path) {
+  if (std::error_code error; !exists(parameter_path, error)) {
+    return "it needs Linux 6.14 with CONFIG_FUSE_IO_URING, and fuse.enable_uring=1";
+  }
+  return fmt::format("run `echo Y | sudo tee {}` and mount again", parameter_path.native());
 }
 
 void prepare_daemon_process() {
@@ -115,6 +123,7 @@ Result<void> Session::wait_for_end() {
       {{signal_event.get(), POLLIN, 0}, {disconnect_event_.get(), POLLIN, 0}}};
   while (poll(events.data(), events.size(), kTickInterval.count()) <= 0) {
     if (uring_transport_) uring_transport_->advance_tick();
+    device_transport_->advance_tick();
   }
   return {};
 }
@@ -151,7 +160,7 @@ Result<void> Session::select_transport(TransportChoice choice, uint64_t kernel_f
   Result<std::unique_ptr<Transport>> transport =
       (kernel_flags & kInitOverIoUring) != 0
           ? create_uring_transport(mount_.get_device(), dispatcher_)
-          : make_error(EOPNOTSUPP, "needs Linux 6.14 and fuse.enable_uring=1");
+          : make_error(EOPNOTSUPP, "{}", describe_uring_requirement(kUringParameterPath));
   if (transport) {
     uring_transport_ = std::move(*transport);
     transport_description_ = "io_uring";
@@ -159,7 +168,8 @@ Result<void> Session::select_transport(TransportChoice choice, uint64_t kernel_f
     return make_error(transport.error().code, "FUSE over io_uring is unavailable: {}",
                       transport.error().message);
   } else {
-    transport_description_ += fmt::format(" (io_uring is faster: {})", transport.error().message);
+    transport_description_ +=
+        fmt::format(" (the faster io_uring transport is off: {})", transport.error().message);
   }
   return {};
 }

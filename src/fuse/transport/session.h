@@ -13,6 +13,9 @@ enum class TransportChoice { kAutomatic, kDevice, kUring };
 
 // The values of --fuse-transport.
 std::map<std::string, TransportChoice> get_transport_choices();
+// The remedy for a kernel that does not offer io_uring. `parameter_path` is the sysfs file of
+// fuse.enable_uring.
+std::string describe_uring_requirement(const std::filesystem::path& parameter_path);
 
 // Lets Session::wait_for_end() receive SIGTERM, SIGINT and SIGHUP, and adapts the process to many
 // threads, each with an io_uring descriptor. Call before starting any thread.
