@@ -37,6 +37,16 @@ class ThreadStatus {
   std::string text_;
 };
 
+// `field_number` is that of /proc/PID/stat in proc(5), and above 2, which is the thread's name.
+std::optional<uint64_t> read_stat_field(uint32_t thread_id, int field_number) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int number = 3; number < field_number; ++number) fields >> text;
+  uint64_t value = 0;
+  return fields >> value ? std::optional(value) : std::nullopt;
+}
+
 }  // namespace
 
 std::chrono::nanoseconds read_run_time(uint32_t thread_id) {
@@ -92,15 +102,15 @@ bool has_fatal_signal(uint32_t thread_id) {
 ExitCause read_exit_cause(uint32_t thread_id) {
   constexpr uint64_t kExitingFlag = 0x4;     // PF_EXITING
   constexpr uint64_t kSignaledFlag = 0x400;  // PF_SIGNALED
-  constexpr int kFieldsBetweenNameAndFlags = 6;
-  std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id)), text, '\0');
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  for (int count = 0; count < kFieldsBetweenNameAndFlags; ++count) fields >> text;
-  uint64_t flags = 0;
-  fields >> flags;
+  constexpr int kFlagsField = 9;
+  const uint64_t flags = read_stat_field(thread_id, kFlagsField).value_or(0);
   if ((flags & kSignaledFlag) != 0) return ExitCause::kSignal;
   return (flags & kExitingFlag) != 0 ? ExitCause::kExit : ExitCause::kNotExiting;
+}
+
+std::optional<int> read_cpu_index(uint32_t thread_id) {
+  constexpr int kProcessorField = 39;
+  return read_stat_field(thread_id, kProcessorField);
 }
 
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output) {

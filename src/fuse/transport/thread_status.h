@@ -35,6 +35,9 @@ std::chrono::nanoseconds read_run_time(uint32_t thread_id);
 enum class ExitCause { kNotExiting, kExit, kSignal };
 ExitCause read_exit_cause(uint32_t thread_id);
 
+// The CPU on which the thread ran last. Empty if there is no such thread.
+std::optional<int> read_cpu_index(uint32_t thread_id);
+
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output);
 
 struct MemoryMapping {
