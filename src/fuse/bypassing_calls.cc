@@ -36,7 +36,8 @@ Result<fuse_entry_out> PoolHandler::add_node_for_handle(const Caller& caller, In
       has_kernel_permissions_ && !file_system_.check_access(caller, inode, access_mask);
   const bool needs_alias =
       lacks_permission || (attributes.is_immutable && (access_mask & W_OK) != 0);
-  const uint64_t node_id = needs_alias ? nodes_.generate_alias_id() : get_primary_id(attributes);
+  const uint64_t node_id =
+      needs_alias ? nodes_.generate_alias_id() : nodes_.choose_file_id(attributes);
   if (const auto file = nodes_.add_lookup(node_id, attributes)) {
     file_cache_.report_attributes(*file, attributes, 0, start_time);
   }
