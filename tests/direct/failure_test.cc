@@ -31,7 +31,7 @@ void run_cache_load(TestClient& client, uint64_t seed, uint64_t round_count) {
 
 class DirectFailureTest : public DirectTest {
  protected:
-  void SetUp() override { start_cluster({"--lease=1s"}); }
+  void SetUp() override { start_cluster(); }
 
   PoolStatus read_status() const {
     return REQUIRE(read_pool_status(REQUIRE(open_pool(cluster_->get_pool_location()))));
@@ -148,7 +148,10 @@ TEST_P(DirectFailureTest, SignalHandlerUsesOnlyTheChannel) {
   EXPECT_EQ(get_call_counts(mount_).get_total(CallRoute::kProcess), process_count);
 }
 
-using WorkerLoanTest = DirectFailureTest;
+class WorkerLoanTest : public DirectFailureTest {
+ protected:
+  void SetUp() override { start_cluster({"--lease=1s"}); }
+};
 
 // R10: the borrower may be in the middle of a commit.
 TEST_P(WorkerLoanTest, PausedBorrowerKeepsTheRecordOfItsHost) {
