@@ -13,10 +13,14 @@ struct BackoffPolicy {
   uint32_t attempts_per_sleep;
   nanoseconds initial_window;
   nanoseconds max_window;
-  uint32_t conflicts_before_announcement;
+  // An announcement costs two batches while all competitors wait, so among hosts that race as
+  // equals it should be rare. From the first count on, one conflict in `max_conflict_count` leads
+  // to one.
+  uint32_t min_conflict_count;
+  uint32_t max_conflict_count;
 };
-constexpr BackoffPolicy kMappedBackoff{1, nanoseconds(500), nanoseconds(2'048'000), 8};
-constexpr BackoffPolicy kRemoteBackoff{4, nanoseconds(400'000), nanoseconds(12'800'000), 4};
+constexpr BackoffPolicy kMappedBackoff{1, nanoseconds(500), nanoseconds(2'048'000), 8, 8};
+constexpr BackoffPolicy kRemoteBackoff{4, nanoseconds(400'000), nanoseconds(12'800'000), 4, 16};
 // An attempt that fails early is shorter than the one that will succeed.
 constexpr int kTimeoutPerElapsedTime = 4;
 
@@ -41,7 +45,9 @@ Result<void> Transaction::back_off() {
   const BackoffPolicy& policy = hints_ != nullptr ? kRemoteBackoff : kMappedBackoff;
   Environment& environment = channel_.get_attachment().environment;
   if (++conflict_count_ == 1) first_conflict_time_ = environment.get_monotonic_time();
-  if (conflict_count_ >= policy.conflicts_before_announcement) {
+  if (conflict_count_ >= policy.max_conflict_count || announcement_.is_published() ||
+      (conflict_count_ >= policy.min_conflict_count &&
+       channel_.generate_random() % policy.max_conflict_count == 0)) {
     auto result = announce_conflicts(kTimeoutPerElapsedTime *
                                      (environment.get_monotonic_time() - first_conflict_time_));
     if (announcement_.is_published() || (!result && !is_retryable(result.error()))) return result;

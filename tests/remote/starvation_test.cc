@@ -11,8 +11,8 @@ namespace poolfs::test {
 namespace {
 
 constexpr size_t kRecordSize = 100;
-// A few conflicts precede an announcement. Its timeout grows with each further one.
-constexpr uint64_t kMaxRetryCount = 24;
+// Up to 16 conflicts precede an announcement. Its timeout grows with each further one.
+constexpr uint64_t kMaxRetryCount = 16 + 20;
 
 std::string make_record(uint64_t offset) { return fmt::format("{:099}\n", offset / kRecordSize); }
 
