@@ -28,6 +28,9 @@ foreach(transport mmap tcp)
     add_fault_scenario(${scenario} ${transport} --hosts 6 --load 0.05 --seconds 2 --size 256M)
   endforeach()
   add_fault_scenario(random-faults ${transport} --hosts 48 --load 0.05 --seconds 60 --size 512M)
+  # CTest starts the most costly tests first, so that they do not run alone at the end.
+  set_tests_properties(FaultScenario.random-faults/${transport}
+                       FaultScenario.rename-steps/${transport} PROPERTIES COST 60)
 endforeach()
 
 foreach(variant mmap tcp mmap_pin tcp_pin)
