@@ -6,6 +6,7 @@
 
 #include "poolfs/make_pool.h"
 #include "support/commands.h"
+#include "support/reserved_port.h"
 #include "support/result_assertions.h"
 #include "support/test_pool.h"
 
@@ -41,7 +42,8 @@ class ServedPoolFixture : public testing::Test {
   TemporaryDirectory directory_;
   const std::string path_ = directory_.get_path() / "pool";
   const std::string copy_path_ = directory_.get_path() / "copy";
-  std::string url_ = "127.0.0.1:0";
+  ReservedPort port_;
+  std::string url_ = port_.get_address();
   std::unique_ptr<ChildProcess> server_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "pool/remote_pool.h"
 #include "server/memory_server.h"
+#include "support/reserved_port.h"
 #include "support/result_assertions.h"
 
 namespace poolfs::test {
@@ -21,7 +22,6 @@ class ServerFixture : public testing::Test {
   void restart_server() {
     server_.reset();
     server_ = REQUIRE(MemoryServer::start(memory_, options_));
-    options_.listen_address = server_->get_address();
   }
 
   std::string copy_pool() const {
@@ -36,8 +36,9 @@ class ServerFixture : public testing::Test {
   bool is_pool_zero() const { return copy_pool().find_first_not_of('\0') == std::string::npos; }
 
   std::shared_ptr<MappedPool> memory_ = REQUIRE(MappedPool::create_anonymous(kPoolSize));
+  ReservedPort port_;
   // With one thread, a connection that could delay another one does.
-  ServerOptions options_{.listen_address = "127.0.0.1:0", .thread_count = 1};
+  ServerOptions options_{.listen_address = port_.get_address(), .thread_count = 1};
   std::unique_ptr<MemoryServer> server_;
 };
 

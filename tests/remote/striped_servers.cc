@@ -25,7 +25,6 @@ StripedServers::StripedServers(uint64_t pool_size) {
       REQUIRE(MappedPool::create_file(get_path(0), superblock.get_file_size()));
   REQUIRE(format_pool(first_member, superblock, true,
                       [&](Region region) { return write_image(plan, *first_member, region); }));
-  addresses_.fill("127.0.0.1:0");
   for (uint32_t index = 0; index < kMemberCount; ++index) {
     if (index != 0) REQUIRE(make_pool_member(get_path(index), *first_member, index));
     start_server(index);
@@ -40,7 +39,8 @@ std::filesystem::path StripedServers::get_path(uint32_t member_index) const {
 
 std::string StripedServers::make_url(uint32_t member_index, std::string_view address) const {
   if (address.starts_with(kTcpScheme)) address.remove_prefix(kTcpScheme.size());
-  auto addresses = addresses_;
+  std::array<std::string, kMemberCount> addresses;
+  std::ranges::transform(ports_, addresses.begin(), &ReservedPort::get_address);
   addresses.at(member_index) = address;
   return fmt::format("{}{}", kTcpScheme, fmt::join(addresses, ","));
 }
@@ -49,7 +49,6 @@ void StripedServers::start_server(uint32_t member_index) {
   servers_.at(member_index) = REQUIRE(MemoryServer::start(
       REQUIRE(MappedPool::open_path(get_path(member_index))),
       {.listen_address = get_address(member_index), .thread_count = 1, .is_formatted = true}));
-  addresses_.at(member_index) = get_server(member_index).get_address();
 }
 
 std::string StripedServers::copy_member(uint32_t member_index) {

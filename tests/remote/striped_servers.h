@@ -3,6 +3,7 @@
 
 #include "server/memory_server.h"
 #include "support/paths.h"
+#include "support/reserved_port.h"
 #include "support/test_host.h"
 
 namespace poolfs::test {
@@ -17,8 +18,8 @@ class StripedServers {
 
   std::filesystem::path get_path(uint32_t member_index) const;
   const MemoryServer& get_server(uint32_t member_index) const { return *servers_.at(member_index); }
-  const std::string& get_address(uint32_t member_index) const {
-    return addresses_.at(member_index);
+  std::string get_address(uint32_t member_index) const {
+    return ports_.at(member_index).get_address();
   }
   std::string get_url() const { return make_url(0, get_address(0)); }
   // The URL that reaches the member with `member_index` at `address`, which may be a proxy's URL.
@@ -33,7 +34,7 @@ class StripedServers {
 
  private:
   TemporaryDirectory directory_;
-  std::array<std::string, kMemberCount> addresses_;
+  std::array<ReservedPort, kMemberCount> ports_;
   std::array<std::unique_ptr<MemoryServer>, kMemberCount> servers_;
 };
 
