@@ -82,8 +82,11 @@ TEST_P(MountCommandTest, NamesItsTransportInTheLogAndInStatus) {
               HasSubstr(transport + " on " + directory_.get_path().native()));
 }
 
-TEST_P(MountCommandTest, NamesTheRemedyIfIoUringIsRefused) {
-  if (GetParam().fuse != "uring") GTEST_SKIP() << "needs a kernel that offers io_uring";
+using UringMountCommandTest = MountCommandTest;
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(UringMountCommandTest, (std::vector<MountTransports>{
+                                                            {"mmap", "uring"}, {"tcp", "uring"}}));
+
+TEST_P(UringMountCommandTest, NamesTheRemedyIfIoUringIsRefused) {
   std::optional<ProcessResult> result;
   // A seccomp filter applies to the calling thread and its children.
   std::jthread([&] {
