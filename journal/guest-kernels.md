@@ -35,10 +35,11 @@ The first runs, before any fix to the mount:
   request from that kernel. At a lower load both kernels gave 7: in a slow guest the median includes the
   daemon's periodic batches. It does not depend on the kernel, so the guests do not run it.
 - The guests lacked `tcp_diag`, which Debian loads on demand. Each connection to a memory server then made the kernel
-  request the module, and handshakes timed out: 3 cases of `tests/direct` failed with EIO. A wrong guess
+  request the module, and handshakes timed out: 3 cases of `tests/direct` failed. A wrong guess
   for the slow TCP cases was an unstable TSC; the guests keep that clock source.
 - The two `MappedSpaceTest.Faulted*` cases take 4 s on a mapped pool on 6.12, and 273 s or more over TCP, of a
-  timeout of 300 s. CI selects only their mapped cases there.
+  timeout of 300 s. CI selects only their mapped cases there. The same holds for `ServesMoreThreadsThanSlots*`, whose 72
+  threads take 21 s on a mapped pool, and had not finished over TCP after 200 s.
 - Filling the pool with `head -c` took 176 s on two busy cores. The main job uses writes of 1 MiB instead.
 - One run of 160 tests never reported one of them. The host polled each guest with `read -t 1`, which can
   lose bytes as it times out: 12 of 4,000 lines in a test with a timeout of 1 ms. The read now blocks, and
