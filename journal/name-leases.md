@@ -36,3 +36,14 @@ so a reply that was 1.5 s late gave ENOENT for an existing file. Keeping leases 
 relative to a moved directory. So the ticks now start at the thread's next request, or when `/proc` shows that it has gone on.
 
 The remover's wait also stalled every request of its CPU on a mapped mount. `Caller::prepare_wait` now gets the transport another thread.
+
+## Where a lease does harm
+
+I had assumed that a lease always helps. On 48 machines with small files in 4 directories, a cache tree ran 14,300 operations/s, and a
+plain directory 25,200. Without a lease, the directory's own LOOKUP prefetches the last name, before the kernel locks the directory. With
+one, that round trip happens under the lock, so a change holds it twice as long, and even a miss takes it for a round trip.
+
+| Rule for withholding a lease | Verdict |
+|---|---|
+| The round trip is long | Not built. It would also cost a host that only reads |
+| Changes have recently held the directory's lock for a tenth of the time (chosen) | 25,100 operations/s in the cache tree (one run each) |

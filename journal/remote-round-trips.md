@@ -107,3 +107,8 @@ unlink for 3. With 16 directories instead of 4, every run completed the peak, at
 
 I had expected the first change to leave a quarter, and had overlooked the mount's space warnings. The slower
 sweep delays only the orphans of a host that has died.
+
+## Later
+
+[Dependent reads](dependent-reads.md), [path prefetch](path-prefetch.md) and [adaptive coalescing](adaptive-coalescing.md) replaced these
+counts and the option.

@@ -31,7 +31,23 @@ the last leaf after its read, and now does so before. Random seeds had found non
 | An announcement in a separate word, for which competitors wait (chosen) | One mechanism in `run_transaction` for every operation. A commit loads one more cache line |
 
 This is helping by standing aside, so the bound holds only while an attempt is shorter than the timeout. That is four times what the operation has
-taken so far, and at most 0.27 s, which is also the most that a paused announcer can cost. `StarvationTest` allows 24 retries, beside a change every 100 µs.
+taken so far, and at most 0.27 s, which is also the most that a paused announcer can cost. `StarvationTest` allows 36 retries, beside a change every 100 µs.
+
+## Announcing too early
+
+The first version announced after 4 conflicts. On 48 machines (small files, 16 directories, closed loop), the p99 of a *miss* was then
+hundreds of milliseconds. My first guess was the touches of hot files, which needed five round trips to merge into another touch.
+
+| Alternating runs | Operations/s | Hit p50, ms | Miss p99 | Publish p99 |
+|---|---|---|---|---|
+| At first | 33,900, 35,800, 27,200 | 28, 27, 33 | 206, 170, 342 | 587, 625, 872 |
+| A touch uses the times that its failed commit has seen | 31,400, 35,100, 36,000 | 25, 23, 24 | 407, 361, 340 | 1,091, 994, 889 |
+| The same, in a second series | 30,000, 29,100 | 30, 28 | 336, 422 | 994, 1,158 |
+| Announcing after 16 conflicts | 29,200, 35,300 | 37, 31 | 165, 134 | 552, 487 |
+
+The faster touch only moved the queue. The tail came from renames that race for one name: among equals somebody wins each round
+anyway, and an announcement adds two round trips during which all wait. With 16 the random simulations no longer reached an
+announcement. So from the fourth conflict on, one in 16 now leads to one, and the sixteenth always does. That variant was not measured on the machines.
 
 ## Writes after a large truncation
 
@@ -46,4 +62,4 @@ Six remote hosts write 256 KiB at a time to a full pool, while a seventh frees a
 
 I had suspected the race for bitmap words. The cause was that a reclaimer gave up when the slot had changed since its hazard scan, although
 trimming needs no scan. Giving up was no conflict, so it never announced, and the previous winner won again. Each step also freed only one leaf.
-Taking turns makes the unfragmented case a little slower.
+These runs announced after 4 conflicts. With the later rule, three runs gave 74 to 116, 62 to 66 and 34 to 36.
