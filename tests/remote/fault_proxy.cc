@@ -187,7 +187,10 @@ Result<void> FaultProxy::wait_for_link(const std::stop_token& stop_token) const 
 
 std::optional<Fault> FaultProxy::take_fault(std::span<const PoolOperation> batch) {
   const std::scoped_lock lock(mutex_);
-  if (!fault_ || std::ranges::none_of(batch, is_modifying) ||
+  const auto is_counted = [this](const PoolOperation& operation) {
+    return fault_->needs_dependent_read ? operation.is_dependent() : is_modifying(operation);
+  };
+  if (!fault_ || std::ranges::none_of(batch, is_counted) ||
       (fault_->needs_separator && std::ranges::none_of(batch, is_separator)) ||
       encode_request(batch).size() < fault_->min_size || fault_->batch_index-- > 0) {
     return std::nullopt;

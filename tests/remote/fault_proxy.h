@@ -26,8 +26,9 @@ struct Fault {
   FaultKind kind = FaultKind::kCutRequest;
   size_t batch_index = 0;  // Counts the batches that modify the pool, on all connections.
   size_t cut_index = 0;
-  size_t min_size = 0;           // Batches with fewer encoded bytes are not counted.
-  bool needs_separator = false;  // Counts only the requests that carry several batches.
+  size_t min_size = 0;                // Batches with fewer encoded bytes are not counted.
+  bool needs_separator = false;       // Counts only the requests that carry several batches.
+  bool needs_dependent_read = false;  // Counts such batches instead of those that modify the pool.
   // Leaves the host's side open, so that only a timeout reveals the fault.
   bool is_silent = false;
   // Runs on a thread of the proxy, before the host can notice the fault.
