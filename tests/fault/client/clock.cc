@@ -26,6 +26,10 @@ FileDescriptor open_socket(const std::string& address, decltype(&connect) attach
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
   FileDescriptor descriptor(
       check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  const int is_enabled = 1;
+  check_system_call(
+      setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)),
+      "SO_REUSEADDR");
   check_system_call(attach(descriptor.get(), found->ai_addr, found->ai_addrlen), address.c_str());
   return descriptor;
 }
