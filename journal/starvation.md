@@ -63,3 +63,17 @@ Six remote hosts write 256 KiB at a time to a full pool, while a seventh frees a
 I had suspected the race for bitmap words. The cause was that a reclaimer gave up when the slot had changed since its hazard scan, although
 trimming needs no scan. Giving up was no conflict, so it never announced, and the previous winner won again. Each step also freed only one leaf.
 These runs announced after 4 conflicts. With the later rule, three runs gave 74 to 116, 62 to 66 and 34 to 36.
+
+## Cost on a mapped pool
+
+`poolfs_library_bench scaling race --quick`, three alternating runs of e0917c4 and 3efdcce. The later commit has every other change
+for the memory server too.
+
+| | Before | After |
+|---|---|---|
+| 48 hosts publish one name, per second | 112,000 to 118,000 | 65,000 to 66,000 |
+| The slowest host's part of an equal share | 0.44 to 0.51 | 0.92 to 0.93 |
+| 32 hosts in one directory, per second | 421,000 to 440,000 | 423,000 to 439,000 |
+| Their p50 of a publish, µs | 8.3 to 8.4 | 9.5 to 9.7 |
+
+Fairness on one name costs 43% of its throughput, which is still 40 times the farm's peak of renames.

@@ -15,6 +15,8 @@ cp -a /usr/src/googletest/googlemock "$tree"
   truncate -s 8M sparse
   echo end >>sparse
   touch empty $'line\nbreak' $'not-utf8-\xff'
+  # rsync does not set a time that is in the same second as the one that the copy already has.
+  find . -exec touch -h -d '1 hour ago' {} +
   touch -d '2001-02-03 04:05:06.789012345' empty
   chmod 2750 cmake
   chmod 400 large
