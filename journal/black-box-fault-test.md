@@ -210,8 +210,59 @@ accept queue did not drain. In six runs, no host resumed within 60 s of a pause 
 reconnect after each 503, kept the table full. In two network namespaces with 102,000 sockets each, the scenario took
 54 s without the fix and 5 s with it.
 
+## Runs on separate machines
+
+### Three servers
+
+Both runs had the set-up and the schedule in [the guarantees](../docs/guarantees.md#separate-machines), with random faults of hosts.
+
+| Commit | Calls | Violations | Publish and hit, p99 in ms |
+|---|---|---|---|
+| 2adc66d | 1,045,669 | None | 145, 55 |
+| 38ae4fb | 1,080,047 | One of P1, two of P3 | 193, 62 |
+
+The one of P1 is a `PUT` of 1.3 MB that got 404 after its host had expired. By the code, other hosts free the upload's unnamed file,
+its next use gives ESTALE, and the listener maps that to 404 for every method. The two of P3 are a mistake of the run's script. It took the index
+for `poolfs fence` from the mount's first log line, but a fenced host can rejoin in another record, so it fenced a healthy host. The run was not repeated.
+
+In 3 s, the hosts counted 34,844 batches and member 0 12,629 requests, so they did coalesce. The last daemons of the first run had
+made 1,765 announcements. Not covered: a kernel whose clock stops, a member that loses memory, the bound of 0.27 s, and the order of lock waiters.
+
+### One server, before automatic coalescing
+
+One server and eight hosts on virtual machines with a round trip of at least 4 ms, a 1 GiB pool, a 6 s lease and six
+clients on each host. Four hosts used io_uring and four `/dev/fuse`; two of each mounted with `--coalesce`.
+
+| Target | Faults in 465 s |
+|---|---|
+| Hosts | 24 kills, 16 pauses of 1.5 s, 8 of 9 s, and 160 runs of `poolfs fence` |
+| Server | Two kills, with restarts after 3 and 9 s, and a pause of 7 s |
+| Network | Five partitions of 3 to 78 s. Two were one-way, and the longest got four hosts fenced, one of each kind |
+
+The record has 768,972 calls and no violation. The survivors' p99 was 158 ms for a publish and 101 ms for a
+hit, and their maximum 416 ms. The network is a tunnel in user space, and the machines' speeds differ by up
+to a factor of 2.
+
+### Appends, mappings and locks on separate machines
+
+Eight hosts on four virtual machines, with Linux 7.3 and 6.18, a round trip of at least 2 ms, a 2 GiB pool and a
+6 s lease. Beside its six clients, each host appended to one shared file, published files through a mapping, and
+incremented a counter under `flock`. Those three loops are not part of `poolfs_fault`: their results were compared
+with the final state, as read on four hosts.
+
+| Target | Faults in 335 s |
+|---|---|
+| Hosts | 36 kills, 35 pauses of 1.5 s, and 25 of 9 s, of which 12 included a `poolfs fence` |
+| Server | Two kills, with restarts after 3 and 9 s, and a pause of 7 s |
+| Network | Two partitions of 9 s, one of them one-way, and 15 s with 2% loss of the server's packets |
+
+The clients' record has 768,813 calls and no violation. None of the 36,258 appends, 5,275 mapped files and 8,441
+increments that returned success was lost, duplicated or damaged. The survivors' p99 was 166 ms for a publish and
+77 ms for a hit, and their maximum 981 ms. The network and the machines' speeds vary as above.
+
 ## Mistakes in the test itself
 
+- The clock server could not restart on its port, and one run recorded nothing.
 - The HTTP client called `setfsuid`, after which `poolfs run` serves no call. The coverage condition reported that.
 - The fillers of `full-pool-faults` replace large files with small ones. In a longer run, 47,000 files filled the
   table while the data heap emptied; under 100 were orphans. The table now holds a file for each block.
