@@ -18,8 +18,11 @@ unsigned get_status_code(Method method, int error_code) {
     case EROFS:
       return MHD_HTTP_FORBIDDEN;
     case ENOENT:
-    case ESTALE:
       return MHD_HTTP_NOT_FOUND;
+    case ESTALE:
+      // Other hosts free the unnamed file of a PUT if this host expires.
+      return method == Method::kPut || method == Method::kMkcol ? MHD_HTTP_SERVICE_UNAVAILABLE
+                                                                : MHD_HTTP_NOT_FOUND;
     case ENOTDIR:
       return method == Method::kPut || method == Method::kMkcol ? MHD_HTTP_CONFLICT
                                                                 : MHD_HTTP_NOT_FOUND;

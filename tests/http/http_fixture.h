@@ -12,7 +12,7 @@ namespace poolfs::test {
 class HttpTest : public FileSystemFixture {
  protected:
   void SetUp() override {
-    create_pool({.size = uint64_t{64} << 20, .max_hosts = 4});
+    create_pool(pool_options_);
     host_ = join_host(server_->get_url());
     other_ = join_mapped_host();
     REQUIRE(other_.make_directory("cache", 0777));
@@ -38,6 +38,7 @@ class HttpTest : public FileSystemFixture {
     return HttpClient(url_, uid_).execute_request(request, body, headers);
   }
 
+  MakePoolOptions pool_options_{.size = uint64_t{64} << 20, .max_hosts = 4};
   TestHost host_;
   TestHost other_;
   http::Statistics statistics_;

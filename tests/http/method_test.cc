@@ -121,6 +121,29 @@ TEST_F(HttpTest, InterruptedPutLeavesNothing) {
   EXPECT_EQ(REQUIRE(check_pool(memory_)).inode_count, inode_count);
 }
 
+class HttpExpiryTest : public HttpTest {
+ protected:
+  HttpExpiryTest() { pool_options_.lease = std::chrono::seconds(1); }
+};
+
+// Another host frees the unnamed file of the upload.
+TEST_F(HttpExpiryTest, PutOfAnExpiredHostIsUnavailable) {
+  const uint64_t inode_count = REQUIRE(check_pool(memory_)).inode_count;
+  HttpClient client(url_);
+  client.send_headers("PUT /cache/object", fmt::format("Content-Length: {}\r\n", kMebibyte + 2));
+  client.send_bytes(std::string(kMebibyte + 1, 'x'));
+  ASSERT_TRUE(wait_until([&] { return REQUIRE(check_pool(memory_)).inode_count > inode_count; }));
+  ASSERT_TRUE(wait_until([&] {
+    REQUIRE(other_->run_maintenance());
+    REQUIRE(other_->reclaim_space());
+    const CheckReport report = REQUIRE(check_pool(memory_));
+    return report.is_exact && report.inode_count == inode_count;
+  }));
+  client.send_bytes("x");
+  EXPECT_EQ(client.receive_headers().status, 503);
+  EXPECT_THAT(REQUIRE(other_.list_names("cache")), IsEmpty());
+}
+
 TEST_F(HttpTest, ObjectThatExceedsThePoolLeavesNothing) {
   EXPECT_EQ(send_request("PUT /cache/new/object", std::string(64 * kMebibyte, 'x')).status, 507);
   EXPECT_THAT(REQUIRE(other_.list_names("cache")), IsEmpty());
