@@ -268,7 +268,9 @@ TEST_P(OutagePointTest, TimedOutChangePrecedesTheNextCall) {
     scenario.run_as_survivor([&] { read_tree(scenario.survivor, kRootInode); });
     if (host.file_system) {
       fill_data_heap(scenario.victim);
-      scenario.cluster.run_maintenance(host);
+      // Maintenance must recover a record that the action has abandoned, without an operator.
+      for (int count = 0; count < 3; ++count) scenario.cluster.run_maintenance(host);
+      host.may_have_abandoned_record = false;
     }
     const Result<Statistics> result = scenario.finish_scenario();
     ASSERT_TRUE(result) << "before access " << access_index << ": "

@@ -27,6 +27,29 @@ Scenario::Action prepare_read(Scenario& scenario) {
       make_transfer(kRead, scenario.file_handle, 0, {.length = Scenario::kFileSize}));
 }
 
+void create_cache_tree(Scenario& scenario) {
+  scenario.execute_checked(scenario.victim,
+                           make_operation(kCreateCacheTree, scenario.empty_directory));
+}
+
+// The blocks are on all members.
+Operation make_object_publication(const Scenario& scenario) {
+  return {.kind = kPublishFile,
+          .inode = scenario.empty_directory,
+          .name = "n0",
+          .payload = {.source_offset = 2, .length = 5 * kBlockSize}};
+}
+
+Scenario::Action prepare_publication(Scenario& scenario) {
+  return scenario.make_victim_action(make_object_publication(scenario));
+}
+
+// The victim has never seen the object, so it uses dependent reads.
+Scenario::Action prepare_first_read(Scenario& scenario) {
+  scenario.execute_checked(scenario.survivor, make_object_publication(scenario));
+  return scenario.make_victim_action(make_path_operation(kReadPath, {"n6", "n2", "n0"}));
+}
+
 // Gives every block of the victim's file, and every other free block, new content.
 void reuse_blocks(Scenario& scenario) {
   read_tree(scenario.survivor, kRootInode);
@@ -40,6 +63,7 @@ void explore_pause_points(const Scenario::Preparation& prepare,
   uint64_t access_index = 0;
   for (bool is_stopped = true; is_stopped; access_index += kSamplingPeriod) {
     Scenario scenario(true, kMemberCount);
+    create_cache_tree(scenario);
     scenario.cluster.get_simulator().set_clock_frozen(false);
     is_stopped =
         scenario.run_victim(prepare, access_index, [&] { scenario.victim_host.process.pause(); });
@@ -50,6 +74,16 @@ void explore_pause_points(const Scenario::Preparation& prepare,
     ASSERT_OK(scenario.finish_scenario()) << "pause before access " << access_index;
   }
   EXPECT_GT(access_index, 10U);
+}
+
+TEST(StripedRaceTest, FirstReadUsesDependentReads) {
+  Scenario scenario(true, kMemberCount);
+  create_cache_tree(scenario);
+  const Scenario::Action read_object = prepare_first_read(scenario);
+  const uint64_t initial_count = scenario.cluster.get_simulator().get_dependent_read_count();
+  read_object();
+  EXPECT_GT(scenario.cluster.get_simulator().get_dependent_read_count(), initial_count);
+  EXPECT_OK(scenario.finish_scenario());
 }
 
 TEST(StripedRaceTest, ReadAndReuseOfItsBlocks) {
@@ -76,10 +110,45 @@ class MemberFaultTest : public testing::TestWithParam<uint32_t> {
   }
 
   static void explore_transfers(const std::function<void(SimulatedServer&)>& inject_fault) {
-    for (const auto prepare : {prepare_write, prepare_read}) {
+    for (const auto prepare :
+         {prepare_write, prepare_read, prepare_publication, prepare_first_read}) {
       explore_pause_points(prepare,
                            [&](Scenario& scenario) { inject_fault(get_server(scenario)); });
     }
+  }
+
+  // The member returns to its state before `prepare`. A new host has seen none of the lost batches.
+  // It must be refused, or else read correct bytes, also after the victim has resumed its call.
+  // Returns the outcomes of its joins.
+  static std::set<bool> explore_rollback_points(const Scenario::Preparation& prepare) {
+    std::set<bool> join_outcomes;
+    bool is_stopped = true;
+    for (uint64_t access_index = 0; is_stopped && !HasFailure(); access_index += kSamplingPeriod) {
+      SCOPED_TRACE(fmt::format("pause before access {}", access_index));
+      Scenario scenario(true, kMemberCount);
+      create_cache_tree(scenario);
+      Cluster& cluster = scenario.cluster;
+      Process& victim = scenario.victim_host.process;
+      const std::vector<std::byte> copy = get_server(scenario).copy_member();
+      is_stopped = scenario.run_victim(prepare, access_index, [&] { victim.pause(); });
+      get_server(scenario).roll_back(copy);
+      // Makes the history record an EIO of the call as an unknown outcome.
+      scenario.victim_host.was_fenced = true;
+
+      Host& new_host = cluster.add_host();
+      const bool has_joined = cluster.join_host(new_host).has_value();
+      join_outcomes.insert(has_joined);
+      EXPECT_TRUE(is_stopped || !has_joined) << "the loss of a completed write went unnoticed";
+      victim.resume();
+      cluster.run_fibers();
+      if (has_joined) {
+        Client client(cluster, new_host);
+        read_tree(client, kRootInode);
+      }
+      EXPECT_EQ(cluster.get_failure(), std::nullopt);
+      EXPECT_OK(check_linearizability(cluster.get_initial_state(), cluster.get_history()));
+    }
+    return join_outcomes;
   }
 };
 
@@ -92,36 +161,10 @@ TEST_P(MemberFaultTest, Paused) {
       [](SimulatedServer& server) { server.pause_for(2 * kLeaseTicks * kTickInterval); });
 }
 
-// The member returns to its state before the write. A new host has seen none of the lost batches.
-// It must be refused, or else read correct bytes, also after the victim has resumed its commit.
 TEST_P(MemberFaultTest, RolledBack) {
-  std::set<bool> join_outcomes;
-  bool is_stopped = true;
-  for (uint64_t access_index = 0; is_stopped; access_index += kSamplingPeriod) {
-    SCOPED_TRACE(fmt::format("pause before access {}", access_index));
-    Scenario scenario(true, kMemberCount);
-    Cluster& cluster = scenario.cluster;
-    Process& victim = scenario.victim_host.process;
-    const std::vector<std::byte> copy = get_server(scenario).copy_member();
-    is_stopped = scenario.run_victim(prepare_write, access_index, [&] { victim.pause(); });
-    get_server(scenario).roll_back(copy);
-    // Makes the history record an EIO of the write as an unknown outcome.
-    scenario.victim_host.was_fenced = true;
-
-    Host& new_host = cluster.add_host();
-    const bool has_joined = cluster.join_host(new_host).has_value();
-    join_outcomes.insert(has_joined);
-    ASSERT_TRUE(is_stopped || !has_joined) << "the loss of a completed write went unnoticed";
-    victim.resume();
-    cluster.run_fibers();
-    if (has_joined) {
-      Client client(cluster, new_host);
-      read_tree(client, kRootInode);
-    }
-    ASSERT_EQ(cluster.get_failure(), std::nullopt);
-    ASSERT_OK(check_linearizability(cluster.get_initial_state(), cluster.get_history()));
-  }
-  EXPECT_EQ(join_outcomes.size(), 2U);
+  EXPECT_EQ(explore_rollback_points(prepare_write).size(), 2U);
+  EXPECT_EQ(explore_rollback_points(prepare_publication).size(), 2U);
+  EXPECT_EQ(explore_rollback_points(prepare_first_read), std::set{false});
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, MemberFaultTest, testing::Range(0U, kMemberCount));
