@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "host/host_table.h"
+
 namespace poolfs {
 namespace {
 
@@ -62,6 +64,20 @@ Result<void> remove_excess_queue_entries(Context& context, const LockSet& set, L
     if ((--entry)->is_queued()) entry = locks.erase(entry);
   }
   return {};
+}
+
+// Between the end of a pause and the next heartbeat, any other host could break a new lock.
+Result<void> revive_expired_host(Context& context) {
+  const HostIndex index = context.host.get_index();
+  const Word word = TRY(context.txn.load_original(context.layout.get_host_word(index)));
+  const auto record = HostRecord::decode(word.value);
+  if (record.state != HostState::kExpired || record.incarnation != get_incarnation(context))
+    return {};
+  context.host.get_attachment().has_seen_expiry = true;
+  TRY(change_host_state(context.txn.get_channel(), index, word, HostState::kLive));
+  // Validation replaces a remote host's hint of `word`, which the next attempt would load again.
+  TRY(context.txn.validate());
+  return make_error(kConflict);
 }
 
 }  // namespace
@@ -167,6 +183,7 @@ Result<std::optional<LockEntry>> find_live_conflict(Context& context, const Lock
 
 Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,
                            const LockEntry& request) {
+  if (request.type != LockType::kUnlock) TRY(revive_expired_host(context));
   for (LockEntry& other : locks) {
     if (!conflicts_with(other, request)) continue;
     TRY(context.txn.list(context.layout.get_host_word(other.host)));

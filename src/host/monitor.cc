@@ -46,6 +46,8 @@ uint64_t Monitor::get_heartbeats_per_watch(const Layout& layout, bool is_remote)
 
 Result<void> Monitor::send_heartbeat(HazardTable& hazards) {
   const Layout& layout = channel_.get_layout();
+  // This precedes the loop, so that take_expiry() reports only an expiry that has ended.
+  if (host_.get_attachment().has_seen_expiry.exchange(false)) was_expired_ = true;
   while (true) {
     const Word word = TRY(load_word(channel_, layout.get_host_word(host_.get_index())));
     const auto record = HostRecord::decode(word.value);

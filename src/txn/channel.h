@@ -51,6 +51,8 @@ struct Attachment {
   // The tasks that settle abandoned writes. All incarnations share them.
   const std::shared_ptr<DeferredTasks<Channel&>> abandoned_writes;
   std::atomic<bool> is_fenced = false;
+  // An operation has found the host record expired, and may revive it before the next heartbeat.
+  std::atomic<bool> has_seen_expiry = false;
   // Acts as an AbortScope around every call. All incarnations share it.
   std::stop_source abort_source;
 };

@@ -190,6 +190,18 @@ TEST_P(LockTest, BrokenLockFailsItsHandleWithIoError) {
   EXPECT_EQ(REQUIRE(second_.read_file("file")), "content");
 }
 
+TEST_P(LockTest, LockThatPrecedesTheFirstHeartbeatAfterAnExpiryIsNotBroken) {
+  File resumed = open_file(second_);
+  File contender = open_file(first_);
+  for (const bool should_wait : {false, true}) {
+    expire_second_host();
+    ASSERT_OK(resumed.set_lock({}, make_lock(kExclusive), should_wait));
+    EXPECT_ERRNO(try_lock(contender, make_lock(kExclusive)), EAGAIN);
+    EXPECT_OK(write_string(resumed, 0, "data"));
+    ASSERT_OK(try_lock(resumed, make_lock(LockType::kUnlock)));
+  }
+}
+
 TEST_P(LockTest, UncontestedLockSurvivesExpiry) {
   File expired = open_file(second_);
   ASSERT_OK(try_lock(expired, make_lock(kExclusive)));
