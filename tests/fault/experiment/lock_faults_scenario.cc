@@ -39,7 +39,10 @@ std::string increment_during_faults(Experiment& experiment) {
   const std::shared_future<void> faults = std::async(std::launch::async, [&] {
     break_lock(experiment, broken_counter);
     experiment.restart_timer();
-    inject_random_faults(experiment, [&] { return experiment.has_time_left(); });
+    // The execve of a new server would close the sessions' inherited descriptors, and each FLUSH
+    // would wait for that server.
+    inject_random_faults(
+        experiment, [&] { return experiment.has_time_left(); }, /*restarts_servers=*/false);
   });
   std::vector<int> increment_counts(sessions.size());
   run_in_parallel(thread_count, [&](int index) {
