@@ -103,6 +103,7 @@ Result<Cluster> Cluster::load(const std::filesystem::path& directory) {
     const auto state = nlohmann::json::parse(file);
     Cluster cluster(directory, {state.at("host_count"), state.at("has_server"),
                                 state.at("mount_options").get<std::vector<std::string>>()});
+    cluster.options_.first_http_port = state.value("first_http_port", uint16_t{0});
     if (cluster.options_.has_server) {
       cluster.server_ports_ = state.value("further_server_ports", std::vector<uint16_t>());
       cluster.server_ports_.insert(cluster.server_ports_.begin(),
@@ -117,6 +118,7 @@ Result<Cluster> Cluster::load(const std::filesystem::path& directory) {
 Result<void> Cluster::save_state() const {
   nlohmann::json state = {{"host_count", options_.host_count},
                           {"has_server", options_.has_server},
+                          {"first_http_port", options_.first_http_port},
                           {"mount_options", options_.mount_options}};
   if (options_.has_server) {
     state["server_port"] = server_ports_.front();
@@ -212,6 +214,10 @@ Result<void> Cluster::start_hosts(uint32_t first_index, uint32_t count) {
     std::filesystem::create_directory(mount_point);
     std::vector<std::string> arguments = {"mount", get_pool_location(), mount_point,
                                           "--foreground"};
+    if (options_.first_http_port != 0) {
+      arguments.push_back(
+          fmt::format("--http-listen=127.0.0.1:{}", options_.first_http_port + index));
+    }
     std::ranges::copy(options_.mount_options, std::back_inserter(arguments));
     TRY(daemon.start(arguments));
   }
