@@ -1,5 +1,7 @@
 # Calls inside the process: a read-only or a writable mapping
 
+**Deleted.** 72d6f97 is the last commit with this code. See [the last section](#deletion).
+
 ## Problem
 
 A call through the [channel](direct-channel.md) needs a second CPU, or a wake-up. A process that may open the pool can do without, at some risk.
@@ -53,10 +55,29 @@ One client, without the preloaded library, with 20,000 files (`poolfs_direct_ben
 I expected A to beat the channel everywhere. With 8 clients it lost, probably to the page faults of mappings that are a second old: the daemon has
 had those long ago. So A now leaves opens and small reads to a daemon thread that is polling anyway. That has not been measured on an idle machine.
 
-## Decision
+## First decision
 
 B is the fastest, by three times once the CPUs are all busy. A is the default nevertheless, because one stray store under B can damage every host's files. Protection keys
 were not tried: a wild jump or a corrupted heap still reaches the code that holds the key. B stays as `POOLFS_RUN_ACCESS=writable`.
 
 The engine is a second shared object, loaded after 500 calls. That number is an estimate. It has its own copies of libstdc++, fmt and spdlog, because
 loading the system's would fix their versions for the rest of the program.
+
+## Deletion
+
+An independent load compared the engine with the channel alone, in three alternating runs on Linux 6.18:
+
+| | With the engine | Without it |
+|---|---|---|
+| 8 clients, operations/s | 132,000 to 147,000 | 170,000 to 198,000, or 1.65 times tmpfs |
+| 48 clients with small files, operations/s | 316,000 to 370,000 | 308,000 to 332,000 |
+| p99 of a hit at the peak, ms | 1.3 to 1.4 | 1.5 to 1.9 |
+
+So my guess was wrong: leaving small calls to a polling thread did not remove A's loss. Its gains need a process that makes thousands of calls,
+which only the benchmark does. ccache exits sooner, and neither Bazel nor Go is served at all. B's factor of three needs a mode that can damage the pool.
+
+The engine also had costs outside its own 781 lines:
+
+- It put special cases into R9 and R10: a host without a record, hazard slots of another process, and a record that outlasted its daemon.
+- It needed `dlopen` and `malloc` inside an intercepted call. That deadlocked a program whose library constructor waited for a thread that used a file.
+- The whole library had to be position-independent code.

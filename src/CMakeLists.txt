@@ -4,9 +4,6 @@ list(TRANSFORM library_layers APPEND "/*.cc" OUTPUT_VARIABLE library_patterns)
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS ${library_patterns})
 add_library(poolfs STATIC ${library_sources})
 target_compile_features(poolfs PUBLIC cxx_std_20)
-# direct/module links it into a shared object.
-set_target_properties(poolfs PROPERTIES POSITION_INDEPENDENT_CODE ON)
-target_compile_options(poolfs PRIVATE -fno-semantic-interposition)
 target_include_directories(poolfs PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                          $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
 target_link_libraries(poolfs PUBLIC fmt::fmt spdlog::spdlog tl::expected Threads::Threads
@@ -18,7 +15,6 @@ file(GLOB command_sources CONFIGURE_DEPENDS cli/*.cc)
 file(GLOB_RECURSE service_sources CONFIGURE_DEPENDS */*.cc)
 file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cc)
 list(REMOVE_ITEM service_sources ${library_sources} ${command_sources} ${preload_sources})
-list(FILTER service_sources EXCLUDE REGEX /direct/module/)
 add_library(poolfs_services STATIC ${service_sources})
 target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json PkgConfig::uring
                                              prometheus-cpp::core prometheus-cpp::pull
@@ -34,4 +30,3 @@ set_target_properties(poolfs_cli PROPERTIES OUTPUT_NAME poolfs BUILD_RPATH "$ORI
                                             RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_subdirectory(preload)
-add_subdirectory(direct/module)

@@ -1,4 +1,4 @@
-// The calls of direct::Client, without the preloaded library. `access` is a PoolAccess.
+// The calls of direct::Client, without the preloaded library.
 #include <benchmark/benchmark.h>
 
 #include <random>
@@ -31,10 +31,6 @@ const Path& get_mount() {
   return mount;
 }
 
-PoolAccess get_access(const benchmark::State& state) {
-  return static_cast<PoolAccess>(state.range(0));
-}
-
 void fetch_random_object(TestClient& client, int64_t size) {
   static std::minstd_rand random(std::random_device{}());
   static std::vector<std::byte> buffer(kObjectSizes.back());
@@ -46,53 +42,43 @@ void fetch_random_object(TestClient& client, int64_t size) {
 }
 
 void measure_miss(benchmark::State& state) {
-  TestClient client(get_mount(), get_access(state));
+  TestClient client(get_mount());
   for (uint64_t number = 0; state.KeepRunning(); ++number) {
     client.fetch_object(fmt::format("cache/4096/missing{}", number));
   }
 }
 
 void measure_hit(benchmark::State& state) {
-  TestClient client(get_mount(), get_access(state));
-  // Maps most pages into this process.
-  for (int count = 0; count < 3 * kObjectCount; ++count)
-    fetch_random_object(client, state.range(1));
-  while (state.KeepRunning()) fetch_random_object(client, state.range(1));
+  TestClient client(get_mount());
+  while (state.KeepRunning()) fetch_random_object(client, state.range(0));
 }
 
 void measure_publish(benchmark::State& state) {
-  TestClient client(get_mount(), get_access(state));
-  const std::string content(state.range(1), 'x');
+  TestClient client(get_mount());
+  const std::string content(state.range(0), 'x');
   for (uint64_t number = 0; state.KeepRunning(); ++number) {
-    client.publish_object(get_object_path(state.range(1), number), content);
+    client.publish_object(get_object_path(state.range(0), number), content);
   }
 }
 
-// From connect() to disconnect(), with the page faults of a new mapping.
+// From connect() to disconnect().
 void measure_session(benchmark::State& state) {
   const Path& mount = get_mount();
   while (state.KeepRunning()) {
-    TestClient client(mount, get_access(state));
-    for (int64_t count = 0; count < state.range(2); ++count)
-      fetch_random_object(client, state.range(1));
+    TestClient client(mount);
+    for (int64_t count = 0; count < state.range(1); ++count)
+      fetch_random_object(client, state.range(0));
   }
 }
 
-const std::vector<int64_t> kAccesses = {0, 1, 2};
 const std::vector<int64_t> kSizes(kObjectSizes.begin(), kObjectSizes.end());
 
-BENCHMARK(measure_miss)->ArgName("access")->ArgsProduct({kAccesses})->Iterations(100'000);
-BENCHMARK(measure_hit)
-    ->ArgNames({"access", "size"})
-    ->ArgsProduct({kAccesses, kSizes})
-    ->Iterations(10'000);
-BENCHMARK(measure_publish)
-    ->ArgNames({"access", "size"})
-    ->ArgsProduct({kAccesses, kSizes})
-    ->Iterations(5000);
+BENCHMARK(measure_miss)->Iterations(100'000);
+BENCHMARK(measure_hit)->ArgNames({"size"})->ArgsProduct({kSizes})->Iterations(10'000);
+BENCHMARK(measure_publish)->ArgNames({"size"})->ArgsProduct({kSizes})->Iterations(5000);
 BENCHMARK(measure_session)
-    ->ArgNames({"access", "size", "hits"})
-    ->ArgsProduct({kAccesses, kSizes, {2, 1000}})
+    ->ArgNames({"size", "hits"})
+    ->ArgsProduct({kSizes, {2, 1000}})
     ->Iterations(10);
 
 }  // namespace

@@ -108,8 +108,6 @@ class File {
 
  private:
   friend class FileSystem;
-  friend class Guest;
-  friend class GuestService;
   friend class LockQueue;
   explicit File(std::unique_ptr<OpenFile> state);
 
@@ -277,8 +275,6 @@ class FileSystem {
   Result<void> set_description(std::string_view description);
 
  private:
-  friend class Guest;
-  friend class GuestService;
   explicit FileSystem(std::unique_ptr<Volume> volume);
 
   std::unique_ptr<Volume> volume_;

@@ -13,8 +13,6 @@ namespace poolfs {
 class LivenessLock {
  public:
   virtual ~LivenessLock() = default;
-  // A process that has a duplicate of this descriptor, or a mapping of it, holds the lock too.
-  virtual int get_descriptor() const { return -1; }
 };
 
 enum class Liveness {

@@ -33,7 +33,6 @@ Result<std::string> describe_state_file(int descriptor) {
 class StateFileLock final : public LivenessLock {
  public:
   explicit StateFileLock(int descriptor) : descriptor_(descriptor) {}
-  int get_descriptor() const override { return descriptor_.get(); }
 
  private:
   FileDescriptor descriptor_;
@@ -62,7 +61,7 @@ class SystemEnvironment final : public Environment {
 
   Result<std::unique_ptr<LivenessLock>> acquire_liveness_lock(uint64_t incarnation) override {
     const std::string path = get_state_file_path(incarnation);
-    const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
+    const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
     if (descriptor < 0) return make_system_error(path);
     auto lock = std::make_unique<StateFileLock>(descriptor);
     const std::string text = TRY(describe_state_file(descriptor));

@@ -5,12 +5,11 @@
 namespace poolfs::direct {
 namespace {
 
-constexpr std::array kOperationNames = {
-    "stat",   "access",        "readlink",      "utimens",       "mkdir",     "unlink", "rename",
-    "open",   "read",          "write",         "fstat",         "futimens",  "fchmod", "close",
-    "reopen", "describe_host", "borrow_worker", "queue_orphans", "open_inode"};
+constexpr std::array kOperationNames = {"stat",   "access",   "readlink", "utimens", "mkdir",
+                                        "unlink", "rename",   "open",     "read",    "write",
+                                        "fstat",  "futimens", "fchmod",   "close",   "reopen"};
 static_assert(kOperationNames.size() == kOperationCount);
-constexpr std::array<const char*, kCallRouteCount> kRouteNames = {"channel", "process", "declined"};
+constexpr std::array<const char*, kCallRouteCount> kRouteNames = {"channel", "declined"};
 
 }  // namespace
 

@@ -11,10 +11,9 @@ namespace poolfs::direct {
 
 enum class CallRoute : uint8_t {
   kChannel,   // The daemon has served the call.
-  kProcess,   // The process has served it from its own mapping of the pool.
   kDeclined,  // The daemon has left it to the mount.
 };
-inline constexpr size_t kCallRouteCount = 3;
+inline constexpr size_t kCallRouteCount = 2;
 
 // The calls of all sessions since the daemon started.
 struct CallCounts {

@@ -14,13 +14,7 @@ class ControlHandler final : public fuse::RequestHandler {
       : handler_(handler),
         has_kernel_permissions_(mount.get_options().has_kernel_permissions()),
         sandbox_check_(file_system, mount.get_device_number()),
-        server_({file_system, handler, mount.get_options().source,
-                 mount.get_options().should_allow_other}) {
-    handler.set_mapping_listener([this] { server_.publish_mapping_state(); });
-  }
-  ~ControlHandler() override {
-    handler_.set_mapping_listener([] {});
-  }
+        server_(file_system, handler, mount.get_options().should_allow_other) {}
 
   fuse::Reply handle_request(fuse::Request& request) override;
   bool can_block(uint32_t opcode) const override { return handler_.can_block(opcode); }

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include "direct/client/descriptor_message.h"
 #include "poolfs/abort_scope.h"
 
 namespace poolfs::direct {
@@ -20,21 +19,20 @@ Caller add_stop_token(Caller caller, const std::stop_source& stop_source) {
 
 }  // namespace
 
-Endpoint::Endpoint(const ServedMount& mount, Caller caller, UserResources& user,
-                   FileDescriptor socket, uint64_t session_id)
+Endpoint::Endpoint(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller,
+                   UserResources& user, FileDescriptor socket, uint64_t session_id)
     : user_(user),
       session_charge_(user.quotas.sessions),
       socket_(std::move(socket)),
       token_{session_id, generate_secret()},
-      session_(mount, add_stop_token(std::move(caller), stop_source_), user.quotas,
-               std::bind_front(&Endpoint::send_descriptor, this)) {}
+      session_(file_system, kernel, add_stop_token(std::move(caller), stop_source_), user.quotas) {}
 
 Endpoint::~Endpoint() {
   if (memory_ != nullptr) munmap(memory_, sizeof(SharedMemory));
 }
 
 // Without the seals, the process could truncate the file and so raise SIGBUS in the daemon.
-Result<FileDescriptor> Endpoint::create_memory() {
+Result<FileDescriptor> Endpoint::create_memory(bool is_pool_remote) {
   if (!session_charge_.raise_to(1)) return make_error(EUSERS);
   FileDescriptor file(memfd_create("poolfs-direct", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file.is_valid() || ftruncate(file.get(), sizeof(SharedMemory)) != 0 ||
@@ -45,19 +43,9 @@ Result<FileDescriptor> Endpoint::create_memory() {
       mmap(nullptr, sizeof(SharedMemory), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error("cannot map the memory of a session");
   memory_ = static_cast<SharedMemory*>(address);
+  memory_->is_pool_remote = is_pool_remote;
   memory_->slots[0].thread_state = ThreadState::kAwake;
   return file;
-}
-
-bool Endpoint::send_descriptor(int descriptor) const {
-  return DescriptorMessage::send(socket_.get(), token_, descriptor);
-}
-
-void Endpoint::add_call_counts(CallCounts& total) const {
-  session_.add_call_counts(total);
-  for (uint32_t index = 0; index < kOperationCount; ++index) {
-    total.get_count(CallRoute::kProcess, Operation{index}) += memory_->process_counts[index];
-  }
 }
 
 void Endpoint::serve_slot(size_t index) {

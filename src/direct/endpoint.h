@@ -23,20 +23,17 @@ struct UserResources {
 class Endpoint {
  public:
   // `caller` is the identity that the kernel reports for `socket`.
-  Endpoint(const ServedMount& mount, Caller caller, UserResources& user, FileDescriptor socket,
-           uint64_t session_id);
+  Endpoint(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller, UserResources& user,
+           FileDescriptor socket, uint64_t session_id);
   ~Endpoint();
 
   // Returns the file that the process must map. Fails with EUSERS beyond the user's quota.
-  Result<FileDescriptor> create_memory();
+  Result<FileDescriptor> create_memory(bool is_pool_remote);
 
   int get_socket() const { return socket_.get(); }
   const Token& get_token() const { return token_; }
   UserResources& get_user() const { return user_; }
   Session& get_session() { return session_; }
-  SharedMemory& get_memory() const { return *memory_; }
-  bool send_descriptor(int descriptor) const;
-  void add_call_counts(CallCounts& total) const;
 
   // Returns when the slot is idle, and at once if it has a thread already.
   void serve_slot(size_t index);

@@ -23,6 +23,12 @@ PathWalk make_walk(const Call& call, size_t index, InodeNumber directory) {
           call.request.declines_links != 0};
 }
 
+int64_t write_output(const Call& call, std::span<const std::byte> bytes) {
+  bytes = bytes.first(std::min(bytes.size(), call.output.size()));
+  std::ranges::copy(bytes, call.output.begin());
+  return std::ssize(bytes);
+}
+
 int64_t write_status(const Call& call, const Attributes& attributes) {
   const fuse_attr encoded = fuse::encode_attributes(attributes).attr;
   struct stat status {};
@@ -57,12 +63,6 @@ Result<AttributeUpdate> decode_times(const Request& request) {
 }
 
 }  // namespace
-
-int64_t write_output(const Call& call, std::span<const std::byte> bytes) {
-  bytes = bytes.first(std::min(bytes.size(), call.output.size()));
-  std::ranges::copy(bytes, call.output.begin());
-  return std::ssize(bytes);
-}
 
 Caller make_caller(uint32_t uid, uint32_t gid, std::vector<gid_t> groups) {
   return {uid, gid, [groups = std::move(groups)](uint32_t group) {

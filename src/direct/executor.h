@@ -35,9 +35,6 @@ class Executor {
   const Caller caller_;
 };
 
-// Copies what fits into `call.output`, and returns its size.
-int64_t write_output(const Call& call, std::span<const std::byte> bytes);
-
 Caller make_caller(uint32_t uid, uint32_t gid, std::vector<gid_t> groups);
 
 // Declines an alias node.

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "direct/client/descriptor_message.h"
+
 namespace poolfs::direct {
 namespace {
 
@@ -37,7 +39,8 @@ void post_task(std::shared_ptr<Endpoint> endpoint, std::function<void(Endpoint&)
 
 }  // namespace
 
-Server::Server(ServedMount mount) : mount_(std::move(mount)) {
+Server::Server(FileSystem& file_system, fuse::KernelFiles& kernel, bool should_allow_other)
+    : file_system_(file_system), kernel_(kernel), should_allow_other_(should_allow_other) {
   sched_getaffinity(0, sizeof(cpus_), &cpus_);
 }
 
@@ -92,26 +95,25 @@ void Server::accept_sessions() {
 
 Result<void> Server::add_session(FileDescriptor socket) {
   Caller caller = TRY(read_peer_identity(socket.get()));
-  if (!mount_.should_allow_other && caller.uid != geteuid()) return make_error(EACCES);
+  if (!should_allow_other_ && caller.uid != geteuid()) return make_error(EACCES);
   std::unique_lock lock(mutex_);
   // The mount needs descriptors too.
   if (std::ssize(endpoints_) >= sysconf(_SC_OPEN_MAX) / 2) return make_error(EMFILE);
   UserResources& user = users_[caller.uid];
   const uint64_t session_id = ++last_session_id_;
   lock.unlock();
-  auto endpoint =
-      std::make_shared<Endpoint>(mount_, std::move(caller), user, std::move(socket), session_id);
-  const FileDescriptor memory = TRY(endpoint->create_memory());
-  endpoint->get_memory().is_pool_remote = mount_.file_system.is_remote();
+  auto endpoint = std::make_shared<Endpoint>(file_system_, kernel_, std::move(caller), user,
+                                             std::move(socket), session_id);
+  const FileDescriptor memory = TRY(endpoint->create_memory(file_system_.is_remote()));
   lock.lock();
-  endpoint->get_memory().has_mappings = mount_.kernel.has_mappings();
   TRY(arm_socket(*endpoint, EPOLL_CTL_ADD));
   endpoints_.emplace(session_id, endpoint);
   ++user.connected_count;
   // Requests must not depend on the creation of a thread, which can fail.
   const bool has_thread = user.threads.reserve_threads(1).has_value();
   lock.unlock();
-  if (!has_thread || !endpoint->send_descriptor(memory.get())) {
+  if (!has_thread ||
+      !DescriptorMessage::send(endpoint->get_socket(), endpoint->get_token(), memory.get())) {
     shutdown(endpoint->get_socket(), SHUT_RDWR);
   }
   post_task(std::move(endpoint), [](Endpoint& self) { self.serve_slot(0); });
@@ -151,7 +153,7 @@ void Server::serve_next_slot(Endpoint& endpoint) {
 void Server::remove_session(Endpoint& endpoint) {
   endpoint.stop_threads();
   const std::scoped_lock lock(mutex_);
-  endpoint.add_call_counts(removed_counts_);
+  endpoint.get_session().add_call_counts(removed_counts_);
   UserResources& user = endpoint.get_user();
   if (--user.connected_count == 0) std::ignore = user.threads.reserve_threads(0);
   endpoints_.erase(endpoint.get_token().session_id);
@@ -163,18 +165,11 @@ std::shared_ptr<Endpoint> Server::find_endpoint(uint64_t session_id) {
   return position != endpoints_.end() ? position->second : nullptr;
 }
 
-void Server::publish_mapping_state() {
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [session_id, endpoint] : endpoints_) {
-    endpoint->get_memory().has_mappings = mount_.kernel.has_mappings();
-  }
-}
-
 CallCounts Server::get_call_counts() {
   const std::scoped_lock lock(mutex_);
   CallCounts counts = removed_counts_;
   for (const auto& [session_id, endpoint] : endpoints_) {
-    endpoint->add_call_counts(counts);
+    endpoint->get_session().add_call_counts(counts);
   }
   for (const auto& [uid, user] : users_) {
     counts.session_count += user.quotas.sessions.used;

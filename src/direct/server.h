@@ -10,15 +10,13 @@ namespace poolfs::direct {
 // before the first process asks for its address. Thread-safe.
 class Server {
  public:
-  explicit Server(ServedMount mount);
+  Server(FileSystem& file_system, fuse::KernelFiles& kernel, bool should_allow_other);
   ~Server();
 
   // Starts listening, unless it does already. Returns the argument of make_socket_address().
   Result<uint64_t> start_listening();
   std::shared_ptr<Endpoint> find_endpoint(uint64_t session_id);
   CallCounts get_call_counts();
-  // Updates SharedMemory::has_mappings of every session.
-  void publish_mapping_state();
 
  private:
   void accept_sessions();
@@ -29,7 +27,9 @@ class Server {
   void serve_next_slot(Endpoint& endpoint);
   void remove_session(Endpoint& endpoint);
 
-  const ServedMount mount_;
+  FileSystem& file_system_;
+  fuse::KernelFiles& kernel_;
+  const bool should_allow_other_;
   cpu_set_t cpus_{};  // Of the daemon. The caller of start_listening() may be bound to one.
 
   std::mutex mutex_;  // Guards the members below.

@@ -5,8 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <bit>
-
-#include "direct/guest_engine.h"
+#include <cstring>
 
 namespace poolfs::direct {
 namespace {
@@ -25,8 +24,7 @@ PrivateBuffers& get_private_buffers() {
 
 bool has_output(Operation operation) {
   return operation == Operation::kGetStatus || operation == Operation::kReadLink ||
-         operation == Operation::kRead || operation == Operation::kGetFileStatus ||
-         operation == Operation::kDescribeHost || operation == Operation::kBorrowWorker;
+         operation == Operation::kRead || operation == Operation::kGetFileStatus;
 }
 
 }  // namespace
@@ -44,8 +42,7 @@ void Session::serve_request(SharedMemory& memory, size_t index) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
   const Operation operation = call.request.operation;
   const Result<int64_t> outcome = decode_call(slot, index, call).and_then([&] {
-    if (has_path(operation)) return run_path_call(call);
-    return has_handle(operation) ? run_handle_call(call) : run_engine_call(call);
+    return has_path(operation) ? run_path_call(call) : run_handle_call(call);
   });
   const int64_t result = encode_result(outcome);
   if (result == -EIO && !outcome.error().is_outage) {
@@ -83,7 +80,8 @@ void Session::add_content(Slot& slot, size_t index, Reply& reply) {
 Result<void> Session::decode_call(Slot& slot, size_t index, Call& call) {
   const Request& request = call.request;
   const auto [first_size, second_size] = request.path_sizes;
-  if (request.size > kMaxDataSize || std::max(first_size, second_size) > kMaxPathSize) {
+  if (static_cast<size_t>(request.operation) >= kOperationCount || request.size > kMaxDataSize ||
+      std::max(first_size, second_size) > kMaxPathSize) {
     return decline_call();
   }
   if (!charge_buffer(index, std::max<size_t>(request.size, first_size + second_size)))
@@ -109,9 +107,7 @@ Result<int64_t> Session::run_path_call(Call& call) {
 
   auto file = std::make_shared<SessionFile>(quotas_.handles);
   if (!file->charge.raise_to(1)) return decline_call();
-  file->file = TRY(request.operation == Operation::kOpen
-                       ? executor_.open_file(call, directories[0])
-                       : guest_service_.open_inode(directories[1], request.flags & O_ACCMODE));
+  file->file = TRY(executor_.open_file(call, directories[0]));
   file->inode = file->file->get_initial_attributes().inode;
   file->start_directory = directories[0];
   file->access_mode = request.flags & O_ACCMODE;
@@ -148,27 +144,6 @@ Result<int64_t> Session::run_handle_call(const Call& call) {
   Result<int64_t> result = executor_.run_file_call(call, *file->file);
   file->is_busy.store(false, std::memory_order_release);
   return result;
-}
-
-Result<int64_t> Session::run_engine_call(Call& call) {
-  const Operation operation = call.request.operation;
-  if (operation == Operation::kDescribeHost) {
-    const HostDescription host{TRY(guest_service_.take_host_snapshot()), loan_lock_byte_};
-    const std::string output = std::string(reinterpret_cast<const char*>(&host), sizeof(host)) +
-                               mount_.pool_path.substr(0, kMaxPathSize);
-    return write_output(call, std::as_bytes(std::span(output)));
-  }
-  // A borrower opens and closes files itself, and would not release an fcntl lock from before its
-  // exec().
-  if (operation == Operation::kBorrowWorker && !has_loan_ && !mount_.kernel.has_record_locks()) {
-    const LoanTerms terms = TRY(guest_service_.lend_worker(loan_lock_byte_, send_descriptor_));
-    has_loan_ = true;
-    return write_output(call, get_bytes(terms));
-  }
-  if (has_loan_ && operation == Operation::kOpenInode) return run_path_call(call);
-  if (!has_loan_ || operation != Operation::kQueueOrphans) return decline_call();
-  guest_service_.queue_orphans(call.input);
-  return 0;
 }
 
 std::shared_ptr<SessionFile> Session::find_reopened_file(uint64_t secret) {

@@ -5,20 +5,11 @@
 #include "direct/executor.h"
 #include "direct/grant_table.h"
 #include "direct/quota.h"
-#include "fs/guest.h"
 
 namespace poolfs::direct {
 
 // Returns 63 bits from the kernel's generator.
 uint64_t generate_secret();
-
-// The mount that sessions use.
-struct ServedMount {
-  FileSystem& file_system;
-  fuse::KernelFiles& kernel;
-  std::string pool_path{};
-  bool should_allow_other = false;
-};
 
 // A file that the daemon holds open for a process.
 struct SessionFile {
@@ -40,13 +31,8 @@ struct SessionFile {
 // for each slot.
 class Session {
  public:
-  // `send_descriptor` passes a descriptor to the process.
-  Session(const ServedMount& mount, Caller caller, UserQuotas& quotas,
-          std::function<bool(int)> send_descriptor)
-      : mount_(mount),
-        executor_(mount.file_system, mount.kernel, std::move(caller)),
-        quotas_(quotas),
-        send_descriptor_(std::move(send_descriptor)) {}
+  Session(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller, UserQuotas& quotas)
+      : executor_(file_system, kernel, std::move(caller)), quotas_(quotas), grants_(file_system) {}
 
   const Caller& get_caller() const { return executor_.get_caller(); }
   GrantTable& get_grants() { return grants_; }
@@ -63,17 +49,10 @@ class Session {
   Result<void> decode_call(Slot& slot, size_t index, Call& call);
   Result<int64_t> run_path_call(Call& call);
   Result<int64_t> run_handle_call(const Call& call);
-  Result<int64_t> run_engine_call(Call& call);
 
-  const ServedMount& mount_;
   const Executor executor_;
   UserQuotas& quotas_;
-  const std::function<bool(int)> send_descriptor_;
-  GrantTable grants_{mount_.file_system};
-  const GuestService guest_service_{mount_.file_system};
-  // Unique on the machine, and beyond the values of LockByte.
-  const off_t loan_lock_byte_ = static_cast<off_t>(generate_secret() / 2 + kBlockSize);
-  std::atomic<bool> has_loan_ = false;
+  GrantTable grants_;
   std::array<std::optional<QuotaCharge>, kSlotCount> buffer_charges_;
   std::array<std::atomic<uint64_t>, kOperationCount> served_counts_{};
   std::array<std::atomic<uint64_t>, kOperationCount> declined_counts_{};

@@ -115,9 +115,7 @@ Result<void> Volume::run_monitor(const std::stop_token& stop_token, bool should_
 // R9: a reclaimer may have scanned while it could not see this host's hazard slots.
 Result<void> Volume::protect_open_inodes(const std::stop_token& stop_token) {
   const Caller caller{.stop_token = stop_token};
-  std::vector<InodeNumber> inodes = TRY(loans_.load_open_inodes());
-  std::ranges::copy(hazards_.copy_slots(), std::back_inserter(inodes));
-  for (const InodeNumber number : inodes) {
+  for (const InodeNumber number : hazards_.copy_slots()) {
     if (number == kNoInode) continue;
     auto result = run(caller, Access::kRead, [&](Context& context) -> Result<void> {
       return restamp_orphan(context, TRY(load_inode(context, number)));
@@ -137,7 +135,6 @@ Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
     }
   }
   TRY(finish_deferred_work(stop_token));
-  TRY(loans_.recover_loans());
   save_overdue_accesses(*this, stop_token);
   TRY(reclaim_own_orphans(*this, stop_token, kGracePeriod));
   const auto now = get_environment().get_monotonic_time();

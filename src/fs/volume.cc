@@ -30,34 +30,14 @@ Result<std::unique_ptr<Volume>> Volume::join(std::unique_ptr<Attachment> attachm
                                              const FileSystemOptions& options) {
   auto volume = std::make_unique<Volume>(std::move(attachment), options);
   Channel channel(*volume->attachment_);
-  TRY(volume->open_image(channel));
+  volume->image_ = TRY(ImageReader::open(channel, volume->get_layout().get_image(),
+                                         volume->is_remote() ? options.image_cache_size : 0));
+  volume->base_root_ = TRY(volume->image_->read_inode(channel, kRootInode));
   TRY(volume->attachment_->identity->acquire_use_mark());
   TRY(volume->add_incarnation({}));
   TRY(volume->start_clock());
   if (options.has_maintenance_thread) volume->start_threads();
   return volume;
-}
-
-Result<std::unique_ptr<Volume>> Volume::attach_guest(std::unique_ptr<Attachment> attachment,
-                                                     const FileSystemOptions& options,
-                                                     HostIndex host_index, uint64_t incarnation) {
-  auto volume = std::make_unique<Volume>(std::move(attachment), options);
-  volume->is_guest_ = true;
-  Channel channel(*volume->attachment_);
-  TRY(volume->open_image(channel));
-  auto host = std::make_unique<Host>(channel, host_index, incarnation, nullptr);
-  volume->workers_.set_latest_host(*host);
-  volume->workers_.forbid_added_writers();
-  volume->hazards_.restrict_to_slots({});
-  volume->incarnations_.emplace_back(std::move(host), volume->clock_);
-  return volume;
-}
-
-Result<void> Volume::open_image(Channel& channel) {
-  image_ = TRY(ImageReader::open(channel, get_layout().get_image(),
-                                 is_remote() ? options_.image_cache_size : 0));
-  base_root_ = TRY(image_->read_inode(channel, kRootInode));
-  return {};
 }
 
 Result<void> Volume::add_incarnation(const std::stop_token& stop_token) {
@@ -85,8 +65,7 @@ Result<void> Volume::add_incarnation(const std::stop_token& stop_token) {
 }
 
 Result<void> Volume::rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token) {
-  if (is_leaving_ || is_guest_)
-    return make_error(EIO, "this host was fenced or cannot reach its server");
+  if (is_leaving_) return make_error(EIO, "this host was fenced or cannot reach its server");
   while (is_joining_.exchange(true)) {
     if (is_stopped_or_aborted(stop_token)) return translate_error({EINTR, {}}, stop_token);
     get_environment().sleep_for(kJoinWait);
@@ -130,7 +109,7 @@ void Volume::begin_leave() {
 }
 
 Volume::~Volume() {
-  if (const std::scoped_lock lock(mutex_); incarnations_.empty() || is_guest_) return;
+  if (const std::scoped_lock lock(mutex_); incarnations_.empty()) return;
   begin_leave();
   threads_.clear();
   Channel& channel = incarnations_.back().host->get_monitor_channel();
@@ -146,14 +125,9 @@ Volume::~Volume() {
 
 Result<void> Volume::leave() {
   TRY(finish_deferred_work({}));
-  TRY(loans_.recover_loans());
   save_overdue_accesses(*this, {}, {});
   if (const auto result = reclaim_own_orphans(*this, {}, {}); !result) {
     spdlog::warn("cannot reclaim orphans: {}", describe_error(result.error()));
-  }
-  if (loans_.has_loans()) {
-    return make_error(EBUSY,
-                      "a program under `poolfs run` keeps one of its workers until it exits");
   }
   return incarnations_.back().host->leave();
 }

@@ -10,7 +10,6 @@
 #include "fs/read_ahead.h"
 #include "fs/snapshot_cache.h"
 #include "fs/space_search.h"
-#include "fs/worker_loans.h"
 #include "host/hazards.h"
 #include "host/monitor.h"
 #include "host/retry_limiter.h"
@@ -73,10 +72,6 @@ class Volume {
  public:
   static Result<std::unique_ptr<Volume>> join(std::unique_ptr<Attachment> attachment,
                                               const FileSystemOptions& options);
-  // Acts as an incarnation that another process has joined as. See guest.h.
-  static Result<std::unique_ptr<Volume>> attach_guest(std::unique_ptr<Attachment> attachment,
-                                                      const FileSystemOptions& options,
-                                                      HostIndex host_index, uint64_t incarnation);
   Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& options);
   Volume(const Volume&) = delete;
   Volume& operator=(const Volume&) = delete;
@@ -99,8 +94,6 @@ class Volume {
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
   SnapshotCache& get_snapshot_cache() { return snapshot_cache_; }
   WorkerPool& get_workers() { return workers_; }
-  WorkerLoans& get_loans() { return loans_; }
-  Pool& get_pool() const { return *attachment_->pool; }
   HostIndex get_host_index();
   uint32_t generate_handle_number() { return ++handle_count_; }
   uint64_t get_counter(Counter counter);
@@ -241,7 +234,6 @@ class Volume {
   static Result<void> run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token);
   Result<void> finish_deferred_work(const std::stop_token& stop_token);
   Result<void> prepare(const Caller& caller, const Preparation& preparation, Access& access);
-  Result<void> open_image(Channel& channel);
   Result<void> add_incarnation(const std::stop_token& stop_token);
   Result<void> rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token);
   void destroy_fenced_incarnation();
@@ -277,8 +269,6 @@ class Volume {
   std::atomic<bool> is_joining_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> are_open_inodes_unprotected_ = false;
-  bool is_guest_ = false;
-  WorkerLoans loans_{*this};
 
   std::atomic<bool> is_monitoring_ = false;
   std::atomic<bool> is_reclaiming_ = false;

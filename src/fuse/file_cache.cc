@@ -33,7 +33,6 @@ void FileCache::remove_handle(FileNode& file, bool is_read_write) {
   file.has_uncopied_pages = true;
   file.has_mapping = false;
   --mapping_count_;
-  mapping_listener_();
   client_.close_file(file.node_id);
   file.mapping.reset();
 }
@@ -81,7 +80,6 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     file.mapping = std::make_unique<WritableMapping>(TRY(std::move(writer)));
     file.has_mapping = true;
     ++mapping_count_;
-    mapping_listener_();
   }
   ++fault_count_;
   const uint64_t visible_size = file.copy_size().get_upper_bound();

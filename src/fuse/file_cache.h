@@ -51,11 +51,6 @@ class FileCache {
 
   // file_cache_stores.cc
   bool has_mappings() const { return mapping_count_ > 0; }
-  // `listener` is called after has_mappings() may have changed, and before a new mapping has a
-  // page. Must precede the first request.
-  void set_mapping_listener(std::function<void()> listener) {
-    mapping_listener_ = std::move(listener);
-  }
   // A WRITE of the page cache.
   static Result<void> write_pages(FileNode& file, uint64_t offset, std::span<const std::byte> data,
                                   const PrepareWait& prepare_wait);
@@ -95,7 +90,6 @@ class FileCache {
   MountClient& client_;
   PageInvalidator invalidator_;
   std::atomic<uint32_t> mapping_count_ = 0;
-  std::function<void()> mapping_listener_ = [] {};
   std::atomic<uint64_t> fault_count_ = 0;
   std::mutex mutex_;
   std::unordered_set<std::shared_ptr<FileNode>> paged_files_;  // Open, and read into pages.

@@ -15,7 +15,6 @@ class KernelFiles {
   virtual bool has_mapping(InodeNumber /*inode*/) { return false; }
   // Ignores the handles that were opened after the file became immutable.
   virtual bool has_handle(InodeNumber /*inode*/) { return false; }
-  virtual bool has_record_locks() { return false; }
   virtual bool has_record_lock(InodeNumber /*inode*/) { return false; }
   // Updates the size and the pages of a file that has a handle.
   virtual void report_change(const Caller& /*caller*/, InodeNumber /*inode*/) {}

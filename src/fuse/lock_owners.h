@@ -24,9 +24,8 @@ class LockOwners {
     return remove_holders(inode, [&](const Holder& holder) { return holder.first == owner; });
   }
 
-  bool has_owners() const { return inode_count_ > 0; }
   bool has_owner(InodeNumber inode) {
-    if (!has_owners()) return false;
+    if (inode_count_ == 0) return false;
     const std::scoped_lock lock(mutex_);
     return holders_.contains(inode);
   }

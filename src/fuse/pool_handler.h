@@ -37,12 +37,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // bypassing_calls.cc
   bool has_mappings() override { return file_cache_.has_mappings(); }
-  void set_mapping_listener(std::function<void()> listener) {
-    file_cache_.set_mapping_listener(std::move(listener));
-  }
   bool has_mapping(InodeNumber inode) override;
   bool has_handle(InodeNumber inode) override;
-  bool has_record_locks() override { return lock_owners_.has_owners(); }
   bool has_record_lock(InodeNumber inode) override { return lock_owners_.has_owner(inode); }
   void report_change(const Caller& caller, InodeNumber inode) override;
   // These answer the LOOKUP and the OPEN that give the kernel a file that is open already.

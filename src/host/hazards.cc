@@ -4,14 +4,6 @@
 
 namespace poolfs {
 
-void HazardTable::restrict_to_slots(std::span<const uint32_t> indexes) {
-  const std::scoped_lock lock(mutex_);
-  for (const uint32_t index : indexes) {
-    free_slots_.emplace_back(&slots_.emplace_back())->index = index;
-  }
-  capacity_ = slots_.size();
-}
-
 Result<HazardSlot*> HazardTable::acquire_slot() {
   const std::scoped_lock lock(mutex_);
   if (!free_slots_.empty()) {

@@ -20,8 +20,6 @@ class HazardTable {
  public:
   explicit HazardTable(uint32_t capacity) : capacity_(capacity) {}
 
-  // For a guest, which has only the slots that its host has lent to it.
-  void restrict_to_slots(std::span<const uint32_t> indexes);
   // Fails with ENFILE when all slots are in use, and with kConflict if clear_slots() has the
   // others.
   Result<HazardSlot*> acquire_slot();
@@ -36,8 +34,8 @@ class HazardTable {
   std::vector<InodeNumber> copy_slots();
 
  private:
+  const uint32_t capacity_;
   std::mutex mutex_;
-  uint32_t capacity_;
   std::deque<HazardSlot> slots_;
   std::vector<HazardSlot*> free_slots_;
   size_t clearing_count_ = 0;

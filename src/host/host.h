@@ -26,7 +26,6 @@ class Host {
 
   HostIndex get_index() const { return index_; }
   Attachment& get_attachment() { return attachment_; }
-  int get_liveness_descriptor() const { return liveness_lock_->get_descriptor(); }
   uint64_t get_counter(Counter counter) const;
 
   WorkerSet& get_workers() { return workers_; }

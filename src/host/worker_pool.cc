@@ -59,7 +59,6 @@ Result<WorkerLease> WorkerPool::borrow_worker(WorkerKind kind, const std::stop_t
         return std::move(*lease);
       }
     }
-    if (wait == kMaxWorkerWait && !may_add_writers_) return make_error(EREMOTE);
     if (wait == kMaxWorkerWait && environment_.get_monotonic_time() >= next_search_time_.load()) {
       auto lease = searching_thread_count_++ < kMaxSearchingThreadCount ? try_add_writer(stop_token)
                                                                         : std::nullopt;

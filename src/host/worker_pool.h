@@ -42,15 +42,6 @@ class WorkerPool {
   Result<WorkerLease> borrow_worker(WorkerKind kind, const std::stop_token& stop_token);
   // Returns the writer in slot `index`, unless the slot is in use or empty.
   std::optional<WorkerLease> try_borrow_worker(size_t index, const std::stop_token& stop_token);
-  // Takes a further writer from a host record, if one has any to lend.
-  std::optional<WorkerLease> try_add_writer(const std::stop_token& stop_token);
-  // For a guest. Instead of adding a writer, borrow_worker() then fails with EREMOTE.
-  void forbid_added_writers() { may_add_writers_ = false; }
-  // Makes `index` a guest's only writer. No call may be in progress.
-  Result<void> adopt_writer(WorkerIndex index) {
-    WorkerSet& workers = host_.load()->get_workers();
-    return workers.adopt_writer(workers.get_writer_slot(0), index);
-  }
   // One sweep. Returns the space of writers that have not committed since the previous one, and
   // removes readers and borrowed writers after ten idle sweeps.
   Result<void> release_idle_workers(const std::stop_token& stop_token);
@@ -65,10 +56,10 @@ class WorkerPool {
   };
 
   WorkerLease borrow_reader(const std::stop_token& stop_token);
+  std::optional<WorkerLease> try_add_writer(const std::stop_token& stop_token);
 
   Environment& environment_;
   const size_t writers_per_host_;
-  bool may_add_writers_ = true;
   std::atomic<std::chrono::nanoseconds> next_search_time_{};
   std::atomic<int> searching_thread_count_ = 0;
   // Taking and testing a lock, and both accesses of `host_`, are sequentially consistent.

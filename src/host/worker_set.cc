@@ -20,16 +20,6 @@ bool is_damage(const auto& result, const Channel& channel) {
   return !result && result.error().code == EIO && channel.is_ready();
 }
 
-// Continues from whatever state the worker's previous user has left in the pool.
-Result<void> settle_writer(WorkerSlot& slot) {
-  Worker& writer = *slot.worker;
-  writer.txn.set_sequence(TRY(settle_worker(writer.channel, get_index(writer))));
-  TRY(check_usage_and_ring(writer.channel, get_index(writer)));
-  TRY(writer.allocator->load_reservation());
-  slot.is_usable = true;
-  return {};
-}
-
 }  // namespace
 
 uint64_t WorkerSet::get_counter(Counter counter) const {
@@ -71,22 +61,11 @@ Result<bool> WorkerSet::acquire_writer(WorkerSlot& empty_slot, const OwnerWord& 
     is_claimed = false;
     return false;
   }
-  TRY(settle_writer(empty_slot));
+  writer.txn.set_sequence(TRY(settle_worker(writer.channel, word.worker)));
+  TRY(check_usage_and_ring(writer.channel, word.worker));
+  TRY(writer.allocator->load_reservation());
+  empty_slot.is_usable = true;
   return true;
-}
-
-Result<void> WorkerSet::adopt_writer(WorkerSlot& slot, WorkerIndex index) {
-  replace_worker(slot, std::make_unique<Worker>(attachment_, index));
-  return settle_writer(slot);
-}
-
-Result<void> WorkerSet::recover_writer(const Worker& writer) {
-  size_t slot_index = 0;
-  for (const std::scoped_lock lock(mutex_); writers_[slot_index].worker.get() != &writer;) {
-    ++slot_index;
-  }
-  TRY(adopt_writer(writers_[slot_index], get_index(writer)));
-  return remove_worker(writers_[slot_index]);
 }
 
 Result<std::optional<Error>> WorkerSet::take_over_writers(Channel& channel) {

@@ -46,11 +46,6 @@ class WorkerSet {
   // Empties the slot. After a failure it must be called again.
   Result<void> remove_worker(WorkerSlot& slot);
 
-  // Fills the slot with a worker that the record owns and that no other process can use any more.
-  Result<void> adopt_writer(WorkerSlot& slot, WorkerIndex index);
-  // Settles and removes a writer that another process has used. Invalidates `writer`.
-  Result<void> recover_writer(const Worker& writer);
-
   bool is_borrowed(const Worker& writer) const;
   // Sets `is_recalled` for each borrowed writer whose record is no longer free.
   Result<void> recall_writers(Channel& channel);

@@ -30,10 +30,8 @@ inline Result<bool> try_set_file_lock(const FileDescriptor& file, int16_t type, 
   return make_system_error("cannot lock the pool");
 }
 
-// True if a lock of `type` would conflict.
-inline Result<bool> is_locked_elsewhere(const FileDescriptor& file, LockByte byte,
-                                        int16_t type = F_WRLCK) {
-  struct flock lock = make_file_lock(type, byte);
+inline Result<bool> is_locked_elsewhere(const FileDescriptor& file, LockByte byte) {
+  struct flock lock = make_file_lock(F_WRLCK, byte);
   if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return make_system_error("cannot test a lock");
   return lock.l_type != F_UNLCK;
 }

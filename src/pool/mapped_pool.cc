@@ -16,7 +16,7 @@
 namespace poolfs {
 namespace {
 
-class MappedConnection : public PoolConnection {
+class MappedConnection final : public PoolConnection {
  public:
   explicit MappedConnection(const PoolMemory& memory) : memory_(memory) {}
 
@@ -29,23 +29,6 @@ class MappedConnection : public PoolConnection {
 
  private:
   PoolMemory memory_;
-};
-
-bool modifies_pool(const PoolOperation& operation) {
-  using enum PoolOperation::Kind;
-  return operation.kind == kWrite || operation.kind == kStore || operation.kind == kCas ||
-         operation.kind == kRaise;
-}
-
-class ReadOnlyConnection final : public MappedConnection {
- public:
-  using MappedConnection::MappedConnection;
-
-  Result<size_t> execute(std::span<PoolOperation> batch,
-                         const std::stop_token& stop_token) override {
-    if (std::ranges::any_of(batch, modifies_pool)) return make_error(EREMOTE);
-    return MappedConnection::execute(batch, stop_token);
-  }
 };
 
 Result<std::shared_ptr<MappedPool>> map_pool(const std::string& location, FileDescriptor file,
@@ -69,10 +52,9 @@ Result<std::shared_ptr<MappedPool>> map_pool(const std::string& location, FileDe
     return make_error(EBUSY, "`poolfs upgrade` is running; wait until it ends");
   }
   MemoryMapping mapping = TRY(MemoryMapping::map_file(file.get(), geometry.size,
-                                                      std::max(geometry.alignment, kHugePageSize),
-                                                      options.is_read_only));
-  return std::make_shared<MappedPool>(location, std::move(file), std::move(mapping), has_write_back,
-                                      options.is_read_only);
+                                                      std::max(geometry.alignment, kHugePageSize)));
+  return std::make_shared<MappedPool>(location, std::move(file), std::move(mapping),
+                                      has_write_back);
 }
 
 Result<std::shared_ptr<MappedPool>> add_location(Result<std::shared_ptr<MappedPool>> pool,
@@ -85,8 +67,7 @@ Result<std::shared_ptr<MappedPool>> add_location(Result<std::shared_ptr<MappedPo
 
 Result<std::shared_ptr<MappedPool>> MappedPool::open_path(const std::filesystem::path& path,
                                                           const MappedPoolOptions& options) {
-  FileDescriptor file(
-      open(path.c_str(), (options.is_read_only ? O_RDONLY : O_RDWR) | O_CLOEXEC | O_NOCTTY));
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOCTTY));
   if (!file.is_valid() && errno == EISDIR) {
     return make_error(EISDIR, "{}: is a directory, not a pool; `findmnt` shows the pool of a mount",
                       path.string());
@@ -117,15 +98,13 @@ Result<std::shared_ptr<MappedPool>> MappedPool::create_anonymous(uint64_t size,
 }
 
 MappedPool::MappedPool(std::string location, FileDescriptor file, MemoryMapping mapping,
-                       bool has_write_back, bool is_read_only)
+                       bool has_write_back)
     : location_(std::move(location)),
       file_(std::move(file)),
       mapping_(std::move(mapping)),
-      memory_(mapping_.get_bytes(), has_write_back),
-      is_read_only_(is_read_only) {}
+      memory_(mapping_.get_bytes(), has_write_back) {}
 
 std::unique_ptr<PoolConnection> MappedPool::create_connection(uint64_t /*incarnation*/) {
-  if (is_read_only_) return std::make_unique<ReadOnlyConnection>(memory_);
   return std::make_unique<MappedConnection>(memory_);
 }
 

@@ -16,7 +16,6 @@ struct MappedPoolOptions {
   // gains nothing, since its page cache dies with the machine: turn this on only to test or measure
   // the DAX path. See journal/cache-line-write-back.md.
   bool is_write_back_forced = false;
-  bool is_read_only = false;  // A batch that would change the pool fails with EREMOTE.
 };
 
 // A pool file or DAX device in this process's address space. Connections must not outlive it.
@@ -34,8 +33,7 @@ class MappedPool final : public Pool {
   static Result<std::shared_ptr<MappedPool>> create_anonymous(
       uint64_t size, const MappedPoolOptions& options = {});
 
-  MappedPool(std::string location, FileDescriptor file, MemoryMapping mapping, bool has_write_back,
-             bool is_read_only = false);
+  MappedPool(std::string location, FileDescriptor file, MemoryMapping mapping, bool has_write_back);
 
   const std::string& get_location() const override { return location_; }
   uint64_t get_size() const override { return memory_.get_size(); }
@@ -47,10 +45,6 @@ class MappedPool final : public Pool {
   const PoolMemory& get_memory() const { return memory_; }
   std::span<std::byte> get_mapped_bytes() const { return mapping_.get_bytes(); }
   const FileDescriptor& get_file() const { return file_; }
-  // The mapping keeps the locks of the file. Only connections work afterwards.
-  void close_file() { file_.reset(); }
-  // Only destruction may follow.
-  void unmap_memory() { mapping_.unmap_bytes(); }
   Result<bool> is_device() const;
   // Returns a new open file description, whose locks end when it is closed.
   Result<FileDescriptor> reopen_file() const;
@@ -72,7 +66,6 @@ class MappedPool final : public Pool {
   FileDescriptor file_;
   MemoryMapping mapping_;
   PoolMemory memory_;
-  bool is_read_only_;
 };
 
 }  // namespace poolfs

@@ -8,8 +8,7 @@
 
 namespace poolfs {
 
-Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment,
-                                              bool is_read_only) {
+Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment) {
   size_t reserved_size = size + alignment;
   void* address =
       mmap(nullptr, reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -17,8 +16,8 @@ Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uin
   MemoryMapping mapping({static_cast<std::byte*>(address), reserved_size});
 
   std::align(alignment, size, address, reserved_size);
-  const int protection = is_read_only ? PROT_READ : PROT_READ | PROT_WRITE;
-  if (mmap(address, size, protection, MAP_SHARED | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
+  if (mmap(address, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0) ==
+      MAP_FAILED) {
     return make_system_error(fmt::format("cannot map {} bytes", size));
   }
   mapping.bytes_ = {static_cast<std::byte*>(address), size};
@@ -30,9 +29,8 @@ Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uin
   return mapping;
 }
 
-void MemoryMapping::unmap_bytes() {
+MemoryMapping::~MemoryMapping() {
   if (!reservation_.empty()) munmap(reservation_.data(), reservation_.size());
-  reservation_ = {};
 }
 
 }  // namespace poolfs

@@ -11,18 +11,16 @@ namespace poolfs {
 
 inline constexpr uint64_t kHugePageSize = uint64_t{2} << 20;
 
-// Owns a shared mapping that asks for huge pages.
+// Owns a shared, writable mapping that asks for huge pages.
 class MemoryMapping {
  public:
   // Maps the first `size` bytes of `descriptor` at a multiple of `alignment`.
-  static Result<MemoryMapping> map_file(int descriptor, uint64_t size, uint64_t alignment,
-                                        bool is_read_only = false);
+  static Result<MemoryMapping> map_file(int descriptor, uint64_t size, uint64_t alignment);
 
   MemoryMapping(MemoryMapping&& other) noexcept
       : reservation_(std::exchange(other.reservation_, {})), bytes_(other.bytes_) {}
   MemoryMapping& operator=(MemoryMapping&&) = delete;
-  ~MemoryMapping() { unmap_bytes(); }
-  void unmap_bytes();
+  ~MemoryMapping();
 
   std::span<std::byte> get_bytes() const { return bytes_; }
 

@@ -82,7 +82,7 @@ Outcome call_detached(const Call& call);
 
 // signal_calls.cc
 Outcome serve_sigaction(Call& call);
-Outcome serve_signal(const Call& call, int flags);
+Outcome serve_signal(const Call& call);
 Outcome serve_sigprocmask(Call& call);
 
 }  // namespace poolfs::preload

@@ -105,13 +105,6 @@ bool Location::is_table_usable() {
   return is_serving_allowed() && is_attached() && is_mount_table_current();
 }
 
-// dlopen() takes a lock whose holder can be waiting for a scope.
-void Location::load_reader() {
-  const int saved_errno = errno;
-  direct::load_reader();
-  errno = saved_errno;
-}
-
 bool Location::prepare_connection() {
   const ExclusiveScope scope;
   if (!attach_process(scope) || !find_start(scope)) return false;

@@ -43,25 +43,21 @@ class Location {
   Outcome serve_call(Operation operation) {
     if (!is_candidate() || should_defer_attaching()) return std::nullopt;
     long result = kDeclined;
-    bool should_load_reader = false;
     for (int attempt_count = 0;; ++attempt_count) {
       if (const SharedScope scope; is_table_usable()) {
         if (!find_start(scope)) return std::nullopt;
         if (mount_->is_connected) {
           result = operation(scope);
-          should_load_reader = direct::may_allocate && get_client().should_load_reader();
           break;
         }
       }
       if (attempt_count == kMaxReloadCount || !prepare_connection()) return std::nullopt;
     }
-    if (should_load_reader) load_reader();
     return make_outcome(result);
   }
 
  private:
   static bool is_table_usable();
-  static void load_reader();
   bool prepare_connection();
 
   int directory_fd_;

@@ -23,7 +23,6 @@ struct alignas(64) {
 } constinit scopes;
 
 constinit std::atomic<SignalMask> handled_signals = 0;
-constinit std::atomic<bool> has_unmasked_handler = false;
 constinit std::atomic<int> suspension_count = 0;
 constinit std::atomic<bool> is_disabled = false;
 // Attaching has failed, and is tried again after the next detaching.
@@ -67,8 +66,6 @@ Scope::Scope(bool is_exclusive) : saved_errno_(errno) {
       call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &signals, &old_mask, sizeof signals);
     blocked_signals_ |= signals & ~old_mask;
     (is_exclusive ? pthread_rwlock_wrlock : pthread_rwlock_rdlock)(&scopes.lock);
-    // A running handler has blocked its own signal, unless it has SA_NODEFER.
-    direct::may_allocate = blocked_signals_ == signals && !has_unmasked_handler;
     if (signals == handled_signals) break;
     pthread_rwlock_unlock(&scopes.lock);
   }
@@ -86,8 +83,7 @@ Scope::~Scope() {
   errno = saved_errno_;
 }
 
-void add_handled_signal(int signal_number, int flags) {
-  if ((flags & SA_NODEFER) != 0) has_unmasked_handler = true;
+void add_handled_signal(int signal_number) {
   const SignalMask bit = get_signal_bit(signal_number);
   if ((handled_signals.fetch_or(bit) & bit) == 0 && has_tried_attaching) {
     const ExclusiveScope barrier;

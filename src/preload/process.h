@@ -51,8 +51,8 @@ struct ExclusiveScope : Scope {
   ExclusiveScope() : Scope(true) {}
 };
 
-// Call this before the program installs a handler with the sigaction `flags`.
-void add_handled_signal(int signal_number, int flags);
+// Call this before the program installs a handler.
+void add_handled_signal(int signal_number);
 SignalMask get_handled_signals();
 
 bool is_serving_allowed();

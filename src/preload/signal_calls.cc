@@ -14,14 +14,14 @@ constinit std::atomic<SignalMask> modified_actions = 0;
 bool is_signal_number(int signal_number) { return signal_number > 0 && signal_number < NSIG; }
 
 // `handler` is SIG_DFL for a query.
-long call_with_handler(const Call& call, int signal_number, sighandler_t handler, int flags) {
+long call_with_handler(const Call& call, int signal_number, sighandler_t handler) {
   const bool is_trap_signal = signal_number == SIGSYS;
   if (is_trap_signal) {
     if (handler != SIG_DFL) disable_serving();
     suspend_serving(true);
     remove_trap_handler();
   } else if (handler != SIG_DFL && handler != SIG_IGN) {
-    add_handled_signal(signal_number, flags);
+    add_handled_signal(signal_number);
   }
   const long result = call.call_next();
   if (is_trap_signal) resume_serving();
@@ -44,8 +44,7 @@ Outcome serve_sigaction(Call& call) {
     sigdelset(&action.sa_mask, SIGSYS);
     call.arguments[1] = &action;
   }
-  const auto result =
-      static_cast<int>(call_with_handler(call, signal_number, action.sa_handler, action.sa_flags));
+  const auto result = static_cast<int>(call_with_handler(call, signal_number, action.sa_handler));
   if (result != 0) return result;
   const SignalMask bit = get_signal_bit(signal_number);
   if (old_action != nullptr && (modified_actions & bit) != 0)
@@ -54,11 +53,11 @@ Outcome serve_sigaction(Call& call) {
   return 0;
 }
 
-Outcome serve_signal(const Call& call, int flags) {
+Outcome serve_signal(const Call& call) {
   const int signal_number = call.arguments[0];
   if (!is_signal_number(signal_number)) return std::nullopt;
   modified_actions &= ~get_signal_bit(signal_number);
-  return call_with_handler(call, signal_number, call.arguments[1], flags);
+  return call_with_handler(call, signal_number, call.arguments[1]);
 }
 
 Outcome serve_sigprocmask(Call& call) {

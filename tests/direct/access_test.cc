@@ -49,7 +49,7 @@ class DirectAccessTest : public DirectTest {
 TEST_P(DirectAccessTest, CallsHaveTheUserAndGroupsOfTheProcess) {
   check_in_process([&] {
     switch_user({kGroup});
-    TestClient client(mount_, GetParam().access);
+    TestClient client(mount_);
     EXPECT_EQ(client.try_open(from_root("group"), O_RDONLY), 0);
     EXPECT_EQ(client.try_open(from_root("group"), O_WRONLY), kDeclined);
     EXPECT_EQ(client.unlink_file(from_root("group")), kDeclined);
@@ -57,12 +57,9 @@ TEST_P(DirectAccessTest, CallsHaveTheUserAndGroupsOfTheProcess) {
   });
   check_in_process([&] {
     switch_user();
-    EXPECT_EQ(TestClient(mount_, GetParam().access).try_open(from_root("group"), O_RDONLY),
-              kDeclined);
+    EXPECT_EQ(TestClient(mount_).try_open(from_root("group"), O_RDONLY), kDeclined);
   });
   EXPECT_EQ(get_status(mount_ / "shared/object").st_uid, kUser);
-  // Only root may open the pool's file.
-  EXPECT_EQ(get_call_counts(mount_).get_total(CallRoute::kProcess), 0);
 }
 
 TEST_P(DirectAccessTest, NodeIdDoesNotBypassSearchPermission) {
@@ -71,7 +68,7 @@ TEST_P(DirectAccessTest, NodeIdDoesNotBypassSearchPermission) {
   check_in_process([&] {
     const FileDescriptor inner_directory = open_file(mount_ / "private/inner", O_PATH);
     switch_user();
-    TestClient client(mount_, GetParam().access);
+    TestClient client(mount_);
     EXPECT_EQ(client.try_stat({shared_id, "file"}), 0);
     EXPECT_EQ(client.try_stat({inner_id, "file"}), kDeclined);
     EXPECT_EQ(client.grant_directory(inner_directory.get()), 0);
@@ -132,7 +129,7 @@ TEST_P(DirectAccessTest, RootWithoutCapabilitiesGetsNoSession) {
 TEST_P(DirectAccessTest, DescriptorGetsExactlyTheAccessOfItsHandle) {
   check_in_process([&] {
     switch_user();
-    TestClient client(mount_, GetParam().access);
+    TestClient client(mount_);
     Handle handle = client.open_handle("shared/object", O_WRONLY | O_CREAT, 0);
     const FileDescriptor file = client.reopen_handle(handle, O_WRONLY);
     write_all(file, "text");
@@ -156,8 +153,7 @@ TEST_P(DirectAccessTest, UserAtTheHandleLimitDoesNotAffectAnother) {
   });
 }
 
-// A user who may not open the pool gets the channel whatever access it asks for.
-INSTANTIATE_DIRECT_TEST(DirectAccessTest, kRemote, kWritable);
+INSTANTIATE_DIRECT_TEST(DirectAccessTest);
 
 }  // namespace
 }  // namespace poolfs::test

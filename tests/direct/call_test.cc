@@ -12,14 +12,11 @@ class DirectCallTest : public DirectTest {
  protected:
   void SetUp() override {
     start_cluster();
-    ASSERT_TRUE(client_.emplace(mount_, GetParam().access).is_connected());
+    ASSERT_TRUE(client_.emplace(mount_).is_connected());
   }
 
   std::optional<TestClient> client_;
 };
-
-// A process with a writable mapping is to its kernel like another host.
-using DirectKernelStateTest = DirectCallTest;
 
 TEST_P(DirectCallTest, ChangesAreVisibleOnEveryMount) {
   EXPECT_EQ(client_->make_directory(from_root("cache"), 0750), 0);
@@ -44,12 +41,9 @@ TEST_P(DirectCallTest, ChangesAreVisibleOnEveryMount) {
   EXPECT_EQ(client_->fetch_object("large"), large_content);
 
   direct::CallCounts counts = get_call_counts(mount_);
-  const auto get_route = [](PoolAccess min_access) {
-    return GetParam().access >= min_access ? CallRoute::kProcess : CallRoute::kChannel;
-  };
   EXPECT_EQ(counts.get_total(CallRoute::kDeclined), 0);
-  EXPECT_GE(counts.get_count(get_route(PoolAccess::kReadOnly), Operation::kRead), 1);
-  EXPECT_EQ(counts.get_count(get_route(PoolAccess::kWritable), Operation::kRename), 4);
+  EXPECT_GE(counts.get_count(CallRoute::kChannel, Operation::kRead), 1);
+  EXPECT_EQ(counts.get_count(CallRoute::kChannel, Operation::kRename), 4);
 }
 
 TEST_P(DirectCallTest, OpenOfASmallImmutableFileSavesItsRead) {
@@ -138,7 +132,7 @@ TEST_P(DirectCallTest, ResolvesOnlyPathsThatStayBelowTheirStart) {
   EXPECT_EQ(client_->read_link(from_root("lib"), target), -EINVAL);
 }
 
-TEST_P(DirectKernelStateTest, DeclinesChangesOfAFileThatTheKernelHasOpen) {
+TEST_P(DirectCallTest, DeclinesChangesOfAFileThatTheKernelHasOpen) {
   Handle handle = client_->open_handle("file", O_RDWR | O_CREAT);
   client_->write_text(handle, "old");
   FileDescriptor file = open_file(mount_ / "file", O_RDONLY);
@@ -216,8 +210,7 @@ TEST_P(DirectCallTest, ServesMoreThreadsThanSlotsAlsoAfterAnIdlePeriod) {
   }
 }
 
-INSTANTIATE_DIRECT_TEST(DirectCallTest, kChannel, kRemote, kReadOnly, kWritable);
-INSTANTIATE_DIRECT_TEST(DirectKernelStateTest, kChannel, kRemote, kReadOnly);
+INSTANTIATE_DIRECT_TEST(DirectCallTest);
 
 }  // namespace
 }  // namespace poolfs::test

@@ -8,14 +8,9 @@ struct DirectConfiguration {
   const char* name;
   const char* pool_transport;
   const char* fuse_transport;
-  PoolAccess access;
 };
-inline constexpr DirectConfiguration kChannel{"mmap_channel", "mmap", "dev", PoolAccess::kChannel};
-inline constexpr DirectConfiguration kRemote{"tcp_channel", "tcp", "auto", PoolAccess::kChannel};
-inline constexpr DirectConfiguration kReadOnly{"mmap_read_only", "mmap", "auto",
-                                               PoolAccess::kReadOnly};
-inline constexpr DirectConfiguration kWritable{"mmap_writable", "mmap", "auto",
-                                               PoolAccess::kWritable};
+inline constexpr DirectConfiguration kMapped{"mmap_dev", "mmap", "dev"};
+inline constexpr DirectConfiguration kRemote{"tcp_auto", "tcp", "auto"};
 
 inline void PrintTo(const DirectConfiguration& configuration, std::ostream* stream) {
   *stream << configuration.name;
@@ -38,5 +33,6 @@ class DirectTest : public testing::TestWithParam<DirectConfiguration> {
 
 }  // namespace poolfs::test
 
-#define INSTANTIATE_DIRECT_TEST(suite, ...) \
-  INSTANTIATE_TEST_SUITE_P(, suite, testing::Values(__VA_ARGS__), testing::PrintToStringParamName())
+#define INSTANTIATE_DIRECT_TEST(suite)                                 \
+  INSTANTIATE_TEST_SUITE_P(, suite, testing::Values(kMapped, kRemote), \
+                           testing::PrintToStringParamName())

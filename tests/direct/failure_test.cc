@@ -1,6 +1,4 @@
 // Processes and daemons that are killed or paused during direct calls.
-#include <gmock/gmock.h>
-
 #include <csignal>
 #include <list>
 #include <random>
@@ -41,7 +39,7 @@ class DirectFailureTest : public DirectTest {
   void start_load_process(std::list<ForkedProcess>& processes, uint64_t seed) {
     const std::string marker = fmt::format("started{}", seed);
     processes.emplace_back([&] {
-      TestClient client(mount_, GetParam().access);
+      TestClient client(mount_);
       client.open_handle(marker, O_RDWR | O_CREAT);
       run_cache_load(client, seed, UINT64_MAX);
       return 0;
@@ -57,7 +55,7 @@ TEST_P(DirectFailureTest, PausedAndKilledProcessesBlockNobodyAndLeakNothing) {
     for (uint64_t index = 0; index < 4; ++index) start_load_process(processes, 4 * round + index);
     for (const ForkedProcess& process : processes) process.send_signal(SIGSTOP);
     for (const Path& mount : {mount_, other_mount_}) {
-      TestClient client(mount, std::min(GetParam().access, PoolAccess::kReadOnly));
+      TestClient client(mount);
       run_cache_load(client, round, 20);
     }
     reclaim_orphans(other_mount_);
@@ -83,7 +81,7 @@ TEST_P(DirectFailureTest, PausedAndKilledProcessesBlockNobodyAndLeakNothing) {
 }
 
 TEST_P(DirectFailureTest, CallsEndWhenTheDaemonIsKilled) {
-  TestClient client(mount_, GetParam().access);
+  TestClient client(mount_);
   std::list<ForkedProcess> processes;
   start_load_process(processes, 0);
   cluster_->kill_host(0);
@@ -92,7 +90,7 @@ TEST_P(DirectFailureTest, CallsEndWhenTheDaemonIsKilled) {
 }
 
 TEST_P(DirectFailureTest, ChildDoesNotEndTheSessionOfItsParent) {
-  TestClient client(mount_, GetParam().access);
+  TestClient client(mount_);
   client.publish_object("file", "text");
   EXPECT_EQ(run_in_process([&] {
               client.disconnect();
@@ -115,7 +113,7 @@ TEST_P(DirectFailureTest, IdleSlotGivesUpItsThreadAndGetsAnother) {
 }
 
 TEST_P(DirectFailureTest, RandomStoresIntoAChannelAffectNoOtherSession) {
-  TestClient client(mount_, GetParam().access);
+  TestClient client(mount_);
   direct::Connection connection;
   ASSERT_EQ(connection.connect(open_file(mount_, O_PATH).get(), 0), 0);
   {
@@ -135,90 +133,7 @@ TEST_P(DirectFailureTest, RandomStoresIntoAChannelAffectNoOtherSession) {
   EXPECT_TRUE(wait_until([&] { return get_call_counts(mount_).session_count == 1; }));
 }
 
-TEST_P(DirectFailureTest, SignalHandlerUsesOnlyTheChannel) {
-  TestClient client(mount_, GetParam().access);
-  Handle handle = client.open_handle("file", O_RDWR | O_CREAT);
-  EXPECT_EQ(client.unlink_file(from_root("file")), 0);
-  const uint64_t process_count = get_call_counts(mount_).get_total(CallRoute::kProcess);
-  direct::may_allocate = false;
-  client.write_text(handle, "text");
-  EXPECT_EQ(client.read_text(handle), "text");
-  client.close_file(handle);
-  direct::may_allocate = true;
-  EXPECT_EQ(get_call_counts(mount_).get_total(CallRoute::kProcess), process_count);
-}
-
-class WorkerLoanTest : public DirectFailureTest {
- protected:
-  void SetUp() override { start_cluster({"--lease=1s"}); }
-};
-
-// R10: the borrower may be in the middle of a commit.
-TEST_P(WorkerLoanTest, PausedBorrowerKeepsTheRecordOfItsHost) {
-  for (const int signal_number : {SIGKILL, SIGTERM}) {
-    std::list<ForkedProcess> processes;
-    start_load_process(processes, signal_number);
-    processes.front().send_signal(SIGSTOP);
-    kill(cluster_->get_host_pid(0), signal_number);
-    EXPECT_TRUE(wait_until(
-        [&] {
-          return std::ranges::count(read_status().hosts, HostState::kExpired, &HostStatus::state) ==
-                 1;
-        },
-        20s));
-    TestClient client(other_mount_);
-    run_cache_load(client, 0, 20);
-    EXPECT_EQ(read_status().hosts.size(), 2);
-    processes.front().send_signal(SIGCONT);
-    processes.front().wait_for_exit();
-    EXPECT_TRUE(wait_until([&] { return read_status().hosts.size() == 1; }));
-    cluster_->restart_host(0);
-  }
-}
-
-using ReadOnlyMappingTest = DirectFailureTest;
-
-// A borrower that is paused between its first mark and its cleanup needs a helper.
-TEST_P(ReadOnlyMappingTest, ReaderLeavesAMarkedWordToTheDaemon) {
-  TestClient client(mount_, PoolAccess::kReadOnly);
-  EXPECT_THAT(read_file("/proc/self/maps"),
-              testing::ContainsRegex(" r--s [^\n]*" + cluster_->get_pool_location()));
-  const ForkedProcess writer([&]() -> int {
-    TestClient borrower(other_mount_, PoolAccess::kWritable);
-    for (Handle handle = borrower.open_handle("file", O_RDWR | O_CREAT);;)
-      borrower.write_text(handle, "x");
-  });
-  ASSERT_TRUE(wait_until([&] { return try_stat(mount_ / "file") == 0; }));
-  EXPECT_TRUE(wait_until([&] {
-    writer.send_signal(SIGSTOP);
-    std::this_thread::sleep_for(1ms);
-    EXPECT_EQ(client.try_stat(from_root("file")), 0);
-    writer.send_signal(SIGCONT);
-    return get_call_counts(mount_).get_count(CallRoute::kChannel, Operation::kGetStatus) > 0;
-  }));
-}
-
-#ifdef POOLFS_DIRECT_MODULE
-TEST_P(ReadOnlyMappingTest, BusyProgramLoadsAModuleThatNeedsOnlyLibc) {
-  EXPECT_EQ(
-      run_shell("ldd $1 | grep '=>' | grep -v libc.so", {POOLFS_DIRECT_MODULE}).standard_output,
-      "");
-  const auto run_program = [&](const char* access) {
-    run_shell_checked(R"(cd "$1"; POOLFS_RUN_ACCESS=$3 "$2" run -- mkdir "$3"{1..3000})",
-                      {mount_, get_poolfs_binary(), access});
-    return get_call_counts(mount_).get_count(CallRoute::kProcess, Operation::kMakeDirectory);
-  };
-  EXPECT_EQ(run_program("channel"), 0);
-  EXPECT_EQ(get_call_counts(mount_).get_count(CallRoute::kChannel, Operation::kDescribeHost), 0);
-  EXPECT_EQ(run_program(""), 0);
-  EXPECT_GT(get_call_counts(mount_).get_count(CallRoute::kChannel, Operation::kDescribeHost), 0);
-  EXPECT_GT(run_program("writable"), 0);
-}
-#endif
-
-INSTANTIATE_DIRECT_TEST(DirectFailureTest, kChannel, kRemote, kReadOnly, kWritable);
-INSTANTIATE_DIRECT_TEST(WorkerLoanTest, kWritable);
-INSTANTIATE_DIRECT_TEST(ReadOnlyMappingTest, kReadOnly);
+INSTANTIATE_DIRECT_TEST(DirectFailureTest);
 
 }  // namespace
 }  // namespace poolfs::test

@@ -52,11 +52,7 @@ TEST(SeededChannelFuzzTest, MutatedRequestsGiveNoFinding) {
   CallCounts counts = get_fuzzed_call_counts();
   for (uint32_t index = 0; index < kOperationCount; ++index) {
     const uint64_t served_count = counts.get_count(CallRoute::kChannel, Operation{index});
-    if (Operation{index} < Operation::kBorrowWorker) {
-      EXPECT_GT(served_count, 100) << "operation " << index;
-    } else {
-      EXPECT_EQ(served_count, 0) << "operation " << index;
-    }
+    EXPECT_GT(served_count, 100) << "operation " << index;
   }
 }
 

@@ -25,9 +25,8 @@ direct::CallCounts get_call_counts(const Path& mount) {
   return REQUIRE(direct::get_call_counts(open_file(mount, O_RDONLY).get()));
 }
 
-TestClient::TestClient(const Path& directory, PoolAccess access)
-    : directory_(test::open_file(directory, O_PATH)) {
-  if (connect(directory_.get(), 0) == 0) attach_engine(direct::poolfs_create_local_engine, access);
+TestClient::TestClient(const Path& directory) : directory_(test::open_file(directory, O_PATH)) {
+  connect(directory_.get(), 0);
 }
 
 int TestClient::try_stat(direct::Path path) {

@@ -14,7 +14,6 @@ using direct::CallRoute;
 using direct::Handle;
 using direct::kDeclined;
 using direct::Operation;
-using direct::PoolAccess;
 
 inline direct::Path from_root(std::string_view text) { return {FUSE_ROOT_ID, text}; }
 
@@ -24,7 +23,7 @@ direct::CallCounts get_call_counts(const Path& mount);
 // A Client that is connected to `directory` if the daemon accepts it.
 class TestClient : public direct::Client {
  public:
-  explicit TestClient(const Path& directory, PoolAccess access = PoolAccess::kChannel);
+  explicit TestClient(const Path& directory);
   TestClient(const TestClient&) = delete;
   TestClient& operator=(const TestClient&) = delete;
   ~TestClient() { disconnect(); }

@@ -13,8 +13,7 @@ using testing::HasSubstr;
 
 uint64_t count_served_calls(const Path& mount, Operation operation) {
   direct::CallCounts counts = direct::get_call_counts(open_file(mount, O_RDONLY).get()).value();
-  return counts.get_count(CallRoute::kChannel, operation) +
-         counts.get_count(CallRoute::kProcess, operation);
+  return counts.get_count(CallRoute::kChannel, operation);
 }
 
 class RunTest : public MountTest {

@@ -125,8 +125,7 @@ pid_t TestCluster::get_host_pid(int host_index) const {
 uint64_t TestCluster::count_direct_calls(int host_index) const {
   const direct::CallCounts counts =
       direct::get_call_counts(test::open_file(get_mount(host_index), O_RDONLY).get()).value();
-  return counts.get_total(direct::CallRoute::kChannel) +
-         counts.get_total(direct::CallRoute::kProcess);
+  return counts.get_total(direct::CallRoute::kChannel);
 }
 
 pid_t TestCluster::get_server_pid() const { return read_pid(get_directory() / "server.pid"); }

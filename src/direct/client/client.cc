@@ -1,19 +1,9 @@
 #include "direct/client/client.h"
 
-#include <dlfcn.h>
 #include <fcntl.h>
-
-#include <cstdlib>
 
 namespace poolfs::direct {
 namespace {
-
-// Loading the engine and mapping the pool cost as much as about this many calls.
-constexpr uint32_t kCallsBeforeEngine = 500;
-
-constinit std::atomic<bool> has_tried_loading = false;
-constinit std::atomic<PoolAccess> pool_access = PoolAccess::kChannel;
-constinit std::atomic<EngineFactory> engine_factory = nullptr;
 
 std::span<std::byte> get_status_bytes(struct stat& status) {
   return std::as_writable_bytes(std::span(&status, 1));
@@ -37,57 +27,12 @@ long transfer_in_slots(size_t size, const auto& transfer) {
 
 }  // namespace
 
-thread_local constinit bool may_allocate = true;
-
-void load_reader() {
-  if (has_tried_loading.exchange(true)) return;
-  const char* variable = secure_getenv("POOLFS_RUN_ACCESS");
-  const std::string_view name = variable != nullptr ? variable : "";
-  if (name == "channel") return;
-  void* module = dlopen("$ORIGIN/libpoolfs-direct.so", RTLD_NOW | RTLD_LOCAL);
-  void* factory = module != nullptr ? dlsym(module, "poolfs_create_local_engine") : nullptr;
-  // The program must not find this error.
-  if (factory == nullptr) dlerror();
-  pool_access = name == "writable" ? PoolAccess::kWritable : PoolAccess::kReadOnly;
-  engine_factory = reinterpret_cast<EngineFactory>(factory);
-}
-
-bool Client::should_load_reader() const {
-  return call_count_ >= kCallsBeforeEngine && !has_tried_loading;
-}
-
-void Client::disconnect() {
-  if (LocalEngine* engine = engine_.exchange(nullptr)) engine->detach_pool(may_allocate);
-  has_tried_engine_ = false;
-  call_count_ = 0;
-  connection_.disconnect();
-}
-
-int64_t Client::route_call(Call& call, Handle* handle) {
-  const SharedMemory* memory = connection_.get_memory();
-  if (!has_tried_engine_ && memory != nullptr && memory->is_pool_remote == 0) {
-    if (call_count_ < kCallsBeforeEngine) {
-      ++call_count_;
-    } else if (const EngineFactory factory = engine_factory; factory != nullptr && may_allocate) {
-      attach_engine(factory, pool_access);
-    }
-  }
-  LocalEngine* engine = engine_;
-  return engine != nullptr ? engine->run_call(call, handle, may_allocate)
-                           : connection_.run_call(call);
-}
-
-void Client::attach_engine(EngineFactory factory, PoolAccess access) {
-  if (access == PoolAccess::kChannel || has_tried_engine_.exchange(true)) return;
-  engine_ = factory(kControlPrefix.data(), connection_, access);
-}
-
-int64_t Client::run_call(Call& call, Path path, bool follows_link, Handle* handle) {
+int64_t Client::run_call(Call& call, Path path, bool follows_link) {
   if (std::max(path.text.size(), call.paths[1].size()) > kMaxPathSize) return kDeclined;
   call.paths[0] = path.text;
   call.request.directory_ids[0] = path.node_id;
   call.request.follows_last_link = follows_link;
-  return route_call(call, handle);
+  return connection_.run_call(call);
 }
 
 int64_t Client::run_call(Call call, Handle& handle) {
@@ -96,7 +41,7 @@ int64_t Client::run_call(Call call, Handle& handle) {
     const int64_t result = connection_.read_slot_content(call, handle.initial_size);
     if (result != kDeclined) return result;
   }
-  return route_call(call, &handle);
+  return connection_.run_call(call);
 }
 
 int Client::get_status(Path path, bool follows_link, struct stat& status) {
@@ -143,18 +88,17 @@ int Client::rename_file(Path source, Path target, unsigned flags) {
 
 int Client::open_file(Path path, int flags, mode_t mode, Handle& handle) {
   Call call{{.operation = Operation::kOpen, .flags = static_cast<uint32_t>(flags), .mode = mode}};
-  handle = {.directory_id = path.node_id, .access_mode = call.request.flags & O_ACCMODE};
-  const int64_t result = run_call(call, path, (flags & (O_NOFOLLOW | O_EXCL)) == 0, &handle);
+  const int64_t result = run_call(call, path, (flags & (O_NOFOLLOW | O_EXCL)) == 0);
   handle.id = call.reply.handle_id;
   handle.node_id = call.reply.node_id;
   handle.initial_size = call.reply.file_size;
   handle.is_immutable = call.reply.is_immutable != 0;
-  handle.has_unsaved_access = handle.access_mode != O_WRONLY;
+  handle.has_unsaved_access = (flags & O_ACCMODE) != O_WRONLY;
   return result;
 }
 
 long Client::read_file(Handle& handle, uint64_t offset, std::span<std::byte> buffer) {
-  handle.was_read = handle.has_unsaved_access = true;
+  handle.has_unsaved_access = true;
   return transfer_in_slots(buffer.size(), [&](size_t start, size_t size) {
     return run_call({.request = {.operation = Operation::kRead, .offset = offset + start},
                      .output = buffer.subspan(start, size)},

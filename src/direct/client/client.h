@@ -1,6 +1,6 @@
 #pragma once
 
-#include "direct/client/local_engine.h"
+#include "direct/client/connection.h"
 
 namespace poolfs::direct {
 
@@ -10,13 +10,14 @@ struct Path {
   std::string_view text;  // Relative. A path that leaves its start directory is declined.
 };
 
-// False while the calling thread may be inside malloc(), as in a signal handler.
-[[gnu::tls_model("initial-exec")]] extern thread_local constinit bool may_allocate;
-
-// Loads libpoolfs-direct.so from the directory of the calling object, so that each busy Client
-// attaches an engine. POOLFS_RUN_ACCESS names its access: channel, read-only (the default) or
-// writable.
-void load_reader();
+// A regular file that the daemon holds open. Calls on one handle must not overlap.
+struct Handle {
+  uint64_t id = 0;
+  uint64_t node_id = 0;
+  uint64_t initial_size = 0;
+  bool is_immutable = false;
+  bool has_unsaved_access = false;
+};
 
 // Serves the calls of one process on one mount without the kernel. Each result is that of the
 // system call, a negated errno, or kDeclined. A call that the daemon has taken before it died gives
@@ -29,7 +30,7 @@ class Client {
   // Lets paths start at or below the directory, and change files unless its mount is read-only.
   int grant_directory(int directory_fd) { return connection_.grant_directory(directory_fd); }
   // Sends nothing, so the child of a fork() can call it. No call may be in progress.
-  void disconnect();
+  void disconnect() { connection_.disconnect(); }
   int get_descriptor() const { return connection_.get_descriptor(); }
   // 0 if the daemon is outside this PID namespace.
   pid_t get_daemon_pid() const { return connection_.get_daemon_pid(); }
@@ -59,20 +60,11 @@ class Client {
   // `directory_fd` is where the path of open_file() started. Only close_file() may follow.
   int reopen_file(Handle& handle, int directory_fd, int flags);
 
-  // True once the calls so far suggest that load_reader() will repay its cost.
-  bool should_load_reader() const;
-  // Acts once for each connection. Calls go to the daemon if it fails.
-  void attach_engine(EngineFactory factory, PoolAccess access);
-
  private:
-  int64_t run_call(Call& call, Path path, bool follows_link, Handle* handle = nullptr);
+  int64_t run_call(Call& call, Path path, bool follows_link);
   int64_t run_call(Call call, Handle& handle);
-  int64_t route_call(Call& call, Handle* handle);
 
   Connection connection_;
-  std::atomic<LocalEngine*> engine_ = nullptr;
-  std::atomic<bool> has_tried_engine_ = false;
-  std::atomic<uint32_t> call_count_ = 0;
 };
 
 }  // namespace poolfs::direct

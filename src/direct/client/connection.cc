@@ -121,13 +121,7 @@ int64_t Connection::read_slot_content(const Call& call, uint64_t file_size) {
       std::copy_n(&memory_->slots[index].data[offset], result, call.output.data());
     });
   }
-  if (result != kDeclined) memory_->count_process_call(Operation::kRead);
   return result;
-}
-
-bool Connection::is_daemon_polling() const {
-  const Slot& slot = memory_->slots[std::countr_one(used_slot_mask_.load()) % kSlotCount];
-  return slot.thread_state == ThreadState::kAwake;
 }
 
 int64_t Connection::run_in_slot(size_t index, Call& call) {

@@ -22,8 +22,6 @@ class Connection {
   int64_t run_call(Call& call);
   // Answers a kRead of an immutable file from the content that its kOpen has left in a slot.
   int64_t read_slot_content(const Call& call, uint64_t file_size);
-  // True if the next call will probably not have to wake a thread.
-  bool is_daemon_polling() const;
 
  private:
   bool open_socket(int directory_fd, int min_fd);

@@ -14,7 +14,7 @@
 namespace poolfs::direct {
 
 // Ends with the version of every definition in this directory.
-inline constexpr std::string_view kControlPrefix = ".poolfs-direct-1";
+inline constexpr std::string_view kControlPrefix = ".poolfs-direct-2";
 inline constexpr size_t kControlNameSize = 256;
 inline constexpr size_t kHexDigitCount = 16;
 

@@ -17,7 +17,7 @@ namespace poolfs::direct {
 inline constexpr int kDeclined = -4096;
 
 inline constexpr size_t kMaxDataSize = size_t{1} << 20;
-// Copying more than this twice costs more than a round trip or the page faults of a mapping.
+// Copying more than this twice costs more than a round trip.
 inline constexpr size_t kSmallFileSize = size_t{32} << 10;
 inline constexpr size_t kMaxPathSize = 4095;
 
@@ -39,19 +39,10 @@ enum class Operation : uint32_t {
   kSetFileMode,
   kClose,
   kPrepareReopen,  // Returns the secret of a control name.
-  // These serve a LocalEngine.
-  kDescribeHost,
-  kBorrowWorker,  // Also sends a DescriptorMessage. The next two require it.
-  kQueueOrphans,
-  kOpenInode,  // Opens the node `directory_ids[1]`.
 };
-inline constexpr size_t kOperationCount = static_cast<size_t>(Operation::kOpenInode) + 1;
+inline constexpr size_t kOperationCount = static_cast<size_t>(Operation::kPrepareReopen) + 1;
 
 constexpr bool has_path(Operation operation) { return operation <= Operation::kOpen; }
-
-constexpr bool has_handle(Operation operation) {
-  return !has_path(operation) && operation <= Operation::kPrepareReopen;
-}
 
 // Every bit pattern is a valid value of each field.
 struct Request {

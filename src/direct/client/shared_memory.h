@@ -43,14 +43,7 @@ struct alignas(64) Slot {
 };
 
 struct SharedMemory {
-  void count_process_call(Operation operation) {
-    process_counts[static_cast<size_t>(operation)].fetch_add(1, std::memory_order_relaxed);
-  }
-
   uint32_t is_pool_remote;
-  std::atomic<uint32_t> has_mappings;  // As KernelFiles::has_mappings().
-  // The calls that the process has served itself. The daemon only reports them.
-  alignas(64) std::array<std::atomic<uint64_t>, kOperationCount> process_counts;
   std::array<Slot, kSlotCount> slots;
 };
 

@@ -46,11 +46,9 @@ class FuzzedMount {
   void run_session(std::span<const uint8_t> input) {
     file_system_->make_symlink({}, writable_, "l", "../f").value();
     file_system_->make_symlink({}, writable_, "m", "p/d").value();
-    const ServedMount mount{*file_system_, kernel_};
     UserQuotas quotas;
     {
-      Session session(mount, make_caller(kUser, kUser, {}), quotas,
-                      [](int) -> bool { std::abort(); });
+      Session session(*file_system_, kernel_, make_caller(kUser, kUser, {}), quotas);
       session.get_grants().add_grant(read_only_, false);
       session.get_grants().add_grant(writable_, true);
       constexpr size_t kRequestSize = sizeof(Request) + kFuzzedDataSize;
