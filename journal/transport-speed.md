@@ -85,3 +85,9 @@ mounts of 8 clients (3 of 3), and leaves `/dev/fuse` as it was.
 | A bulk write runs after a failed comparison | `BulkTransferTest.ReadsAndWritesOfOneBatchKeepTheirOrder`, `SeededFuzzTest` |
 | No read-ahead | `ReadAheadTest.SequentialReadsFetchEachByteOnceInFewRequests` |
 | No blocks are reserved ahead | `RoundTripTest.WritesThatExtendALargeFile` |
+
+## Later: the server's per-CPU loops were deleted
+
+They gained 15 to 19%, only for a mount over io_uring on the server's own machine, where mapping the pool is faster anyway.
+A connection that moves between threads would have complicated the held replies of [replication](replication.md).
+72d6f97 is the last release with `src/server/local_loops.*`.

@@ -99,8 +99,7 @@ void define_serve(CLI::App& program) {
           "on loopback, and admits only root and the owner of the pool")
       ->type_name("FILE");
   add_count_option(command, "--threads", arguments->options.thread_count, {1, 1024},
-                   "Number of threads that execute batches (default: one per core, up to 16, and "
-                   "one on each CPU of a local mount over io_uring)");
+                   "Number of threads that execute batches (default: one per core, up to 16)");
   add_metrics_option(command, arguments->metrics_address);
   set_action(command, [arguments] { return run_serve(*arguments); });
 }

@@ -143,7 +143,7 @@ Result<ClientSocket> ClientSocket::connect_to(std::string_view address, millisec
   Error error;
   for (const SocketAddress& candidate : TRY(resolve_address(address))) {
     auto descriptor = connect_socket(candidate, timeout, stop_token);
-    if (descriptor) return ClientSocket(std::move(*descriptor), candidate.is_loopback());
+    if (descriptor) return ClientSocket(std::move(*descriptor));
     error = descriptor.error();
   }
   return make_error(error.code, "cannot connect to the memory server: {}", describe_error(error));

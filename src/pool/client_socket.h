@@ -36,14 +36,11 @@ class ClientSocket {
   void release_frame() { assembler_.discard_frame(); }
 
   int get_descriptor() const { return socket_.get(); }
-  bool is_loopback() const { return is_loopback_; }
 
  private:
-  ClientSocket(FileDescriptor socket, bool is_loopback)
-      : socket_(std::move(socket)), is_loopback_(is_loopback) {}
+  explicit ClientSocket(FileDescriptor socket) : socket_(std::move(socket)) {}
 
   FileDescriptor socket_;
-  bool is_loopback_;
   FrameAssembler assembler_;
 };
 

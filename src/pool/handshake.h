@@ -19,7 +19,8 @@ using TokenKey = std::array<uint8_t, 32>;
 using Nonce = std::array<uint8_t, 32>;
 using Proof = std::array<uint8_t, 32>;
 
-inline constexpr uint64_t kAnyCpu = UINT64_MAX;
+// Only a primary admits kBatches. Every value other than kControl means kBatches.
+enum class ConnectionPurpose : uint64_t { kControl = UINT64_MAX - 1, kBatches };
 
 // Names one TCP connection.
 struct ConnectionIdentity {
@@ -27,8 +28,7 @@ struct ConnectionIdentity {
   uint64_t connection_id = 0;  // Random, and new in every attempt to connect.
   // A connection of the same incarnation, which the server closes before it answers, or 0.
   uint64_t replaced_id = 0;
-  // On loopback, the CPU to which all threads that use this connection are bound.
-  uint64_t client_cpu = kAnyCpu;
+  ConnectionPurpose purpose = ConnectionPurpose::kBatches;
 };
 
 // `magic` and `version` stay first in every protocol version.

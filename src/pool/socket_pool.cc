@@ -15,16 +15,6 @@ tl::unexpected<Error> make_epoch_error() {
   return make_error(ECONNRESET, "the server has restarted, or has revoked this host");
 }
 
-// Returns the only CPU on which the calling thread could run at its first request, or kAnyCpu.
-uint64_t get_bound_cpu() {
-  thread_local const uint64_t bound_cpu = []() -> uint64_t {
-    cpu_set_t cpus{};
-    sched_getaffinity(0, sizeof(cpus), &cpus);
-    return CPU_COUNT(&cpus) == 1 ? sched_getcpu() : kAnyCpu;
-  }();
-  return bound_cpu;
-}
-
 }  // namespace
 
 Result<uint64_t> SocketPool::reconnect(uint64_t failed_epoch, uint64_t broken_socket_id,
@@ -94,14 +84,13 @@ Result<size_t> SocketPool::receive_result(Socket& socket, std::span<PoolOperatio
 
 Result<SocketPool::SocketLease> SocketPool::acquire_socket(uint64_t epoch,
                                                            const std::stop_token& stop_token) {
-  const uint64_t client_cpu = is_loopback_ ? get_bound_cpu() : kAnyCpu;
-  SocketLease lease = TRY(take_idle_socket(epoch, client_cpu));
+  SocketLease lease = TRY(take_idle_socket(epoch));
   if (!lease.empty()) return lease;
-  const ConnectionIdentity identity{
-      .incarnation = incarnation_, .connection_id = generate_random_id(), .client_cpu = client_cpu};
+  const ConnectionIdentity identity{.incarnation = incarnation_,
+                                    .connection_id = generate_random_id()};
   Result<RunSocket> connection = connector_.open_socket(identity, stop_token);
   // A server that is out of descriptors still serves the established connections.
-  if (!connection) lease = TRY(take_idle_socket(epoch, std::nullopt));
+  if (!connection) lease = TRY(take_idle_socket(epoch));
   if (!lease.empty()) return lease;
   lease = adopt_socket(TRY(std::move(connection)), identity);
   if (lease.front().connection.epoch == epoch) return lease;
@@ -109,20 +98,14 @@ Result<SocketPool::SocketLease> SocketPool::acquire_socket(uint64_t epoch,
   return make_epoch_error();
 }
 
-Result<SocketPool::SocketLease> SocketPool::take_idle_socket(uint64_t epoch,
-                                                             std::optional<uint64_t> client_cpu) {
-  const auto is_suitable = [client_cpu](const Socket& socket) {
-    return !client_cpu || socket.identity.client_cpu == *client_cpu;
-  };
+Result<SocketPool::SocketLease> SocketPool::take_idle_socket(uint64_t epoch) {
   SocketLease lease;
   const std::scoped_lock lock(mutex_);
   if (epoch != epoch_) return make_epoch_error();
   // The scheduler moves a thread towards the CPU that wakes it, so sockets that alternate between
   // CPUs gather all their threads on a few (journal/transport-speed.md).
-  auto socket = std::ranges::find_if(idle_sockets_, [&, cpu = sched_getcpu()](const Socket& idle) {
-    return idle.last_cpu == cpu && is_suitable(idle);
-  });
-  if (socket == idle_sockets_.end()) socket = std::ranges::find_if(idle_sockets_, is_suitable);
+  auto socket = std::ranges::find(idle_sockets_, sched_getcpu(), &Socket::last_cpu);
+  if (socket == idle_sockets_.end()) socket = idle_sockets_.begin();
   if (socket == idle_sockets_.end()) return lease;
   lease.splice(lease.end(), idle_sockets_, socket);
   return lease;
@@ -132,7 +115,6 @@ Result<SocketPool::SocketLease> SocketPool::take_idle_socket(uint64_t epoch,
 // fails, since the server has closed every socket of that epoch.
 SocketPool::SocketLease SocketPool::adopt_socket(RunSocket connection,
                                                  const ConnectionIdentity& identity) {
-  is_loopback_ = connection.socket.is_loopback();
   SocketLease lease;
   lease.push_back({.connection = std::move(connection), .identity = identity});
   const uint64_t epoch = lease.front().connection.epoch;

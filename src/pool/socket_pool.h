@@ -59,8 +59,8 @@ class SocketPool {
 
  private:
   Result<SocketLease> acquire_socket(uint64_t epoch, const std::stop_token& stop_token);
-  // The lease is empty if no socket is idle that was opened for `client_cpu`, if that is given.
-  Result<SocketLease> take_idle_socket(uint64_t epoch, std::optional<uint64_t> client_cpu);
+  // The lease is empty if no socket is idle.
+  Result<SocketLease> take_idle_socket(uint64_t epoch);
   SocketLease adopt_socket(RunSocket connection, const ConnectionIdentity& identity);
   void release_socket(SocketLease lease);
   void close_idle_sockets();
@@ -69,7 +69,6 @@ class SocketPool {
 
   ServerConnector& connector_;
   const uint64_t incarnation_;
-  std::atomic<bool> is_loopback_ = false;
 
   std::mutex mutex_;
   uint64_t epoch_ = 0;              // Of the latest handshake.

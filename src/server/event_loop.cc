@@ -6,8 +6,6 @@
 
 #include <array>
 
-#include "server/local_loops.h"
-
 namespace poolfs {
 namespace {
 
@@ -71,8 +69,7 @@ struct EventLoop::Connection {
 };
 
 Result<std::unique_ptr<EventLoop>> EventLoop::start(ServerContext& context,
-                                                    const HandshakeLimits& limits,
-                                                    LocalLoops* local_loops) {
+                                                    const HandshakeLimits& limits) {
   FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   FileDescriptor wakeup_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!epoll.is_valid() || !wakeup_event.is_valid()) {
@@ -80,31 +77,21 @@ Result<std::unique_ptr<EventLoop>> EventLoop::start(ServerContext& context,
   }
   TRY(watch_descriptor(epoll.get(), EPOLL_CTL_ADD, wakeup_event.get(), EPOLLIN, nullptr));
   try {
-    return std::make_unique<EventLoop>(context, limits, local_loops, std::move(epoll),
-                                       std::move(wakeup_event));
+    return std::make_unique<EventLoop>(context, limits, std::move(epoll), std::move(wakeup_event));
   } catch (const std::system_error& error) {
     return make_error(error.code().value(), "cannot start a thread: {}", error.what());
   }
 }
 
-EventLoop::EventLoop(ServerContext& context, const HandshakeLimits& limits, LocalLoops* local_loops,
-                     FileDescriptor epoll, FileDescriptor wakeup_event)
+EventLoop::EventLoop(ServerContext& context, const HandshakeLimits& limits, FileDescriptor epoll,
+                     FileDescriptor wakeup_event)
     : context_(context),
       limits_(limits),
-      local_loops_(local_loops),
       epoll_(std::move(epoll)),
       wakeup_event_(std::move(wakeup_event)),
       thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
 
 EventLoop::~EventLoop() = default;
-
-Result<void> EventLoop::bind_to_cpu(uint64_t cpu) {
-  cpu_set_t cpus{};
-  CPU_SET(cpu, &cpus);
-  const int error = pthread_setaffinity_np(thread_.native_handle(), sizeof(cpus), &cpus);
-  if (error != 0) return make_error(error);
-  return {};
-}
 
 void EventLoop::add_socket(AcceptedSocket accepted) {
   const std::scoped_lock lock(mutex_);
@@ -132,17 +119,11 @@ void EventLoop::run_loop(const std::stop_token& stop_token) {
 
 void EventLoop::adopt_sockets() {
   std::vector<AcceptedSocket> sockets;
-  ConnectionList connections;
   {
     const std::scoped_lock lock(mutex_);
     eventfd_t count = 0;
     eventfd_read(wakeup_event_.get(), &count);
     sockets.swap(accepted_sockets_);
-    connections.swap(received_connections_);
-  }
-  while (!connections.empty()) {
-    connections.front().move_to(connections, authenticated_connections_);
-    serve_connection(authenticated_connections_.back());
   }
   for (AcceptedSocket& accepted : sockets) {
     const auto position = pending_connections_.emplace(
@@ -167,24 +148,8 @@ void EventLoop::serve_connection(Connection& connection) {
   if (const Result<void> result = transfer_bytes(connection); !result) {
     close_connection(connection, result.error());
   } else if (connection.list == &pending_connections_ && connection.session.is_authenticated()) {
-    finish_handshake(connection);
+    connection.move_to(pending_connections_, authenticated_connections_);
   }
-}
-
-void EventLoop::finish_handshake(Connection& connection) {
-  EventLoop* loop = local_loops_ != nullptr && connection.accepted.peer_address.is_loopback()
-                        ? local_loops_->find_loop(connection.session.get_client_cpu())
-                        : nullptr;
-  if (loop == nullptr) return connection.move_to(pending_connections_, authenticated_connections_);
-  unwatch_connection(connection);
-  const std::scoped_lock lock(loop->mutex_);
-  connection.move_to(pending_connections_, loop->received_connections_);
-  eventfd_write(loop->wakeup_event_.get(), 1);
-}
-
-void EventLoop::unwatch_connection(Connection& connection) {
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.accepted.socket.get(), nullptr);
-  connection.watched_events = 0;
 }
 
 Result<void> EventLoop::transfer_bytes(Connection& connection) {
@@ -208,7 +173,7 @@ void EventLoop::close_connection(Connection& connection, const Error& cause) {
     }
   }
   // Closing is not enough while a forked child of an embedding process shares the socket.
-  unwatch_connection(connection);
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.accepted.socket.get(), nullptr);
   connection.list->erase(connection.position);
 }
 

@@ -13,8 +13,6 @@
 
 namespace poolfs {
 
-class LocalLoops;
-
 struct HandshakeLimits {
   std::chrono::milliseconds timeout = std::chrono::seconds(10);
   // For each thread. One more unauthenticated connection closes the oldest.
@@ -31,18 +29,14 @@ struct AcceptedSocket {
 // connection at most one request in turn.
 class EventLoop {
  public:
-  // Passes the connections that ask for a CPU on to `local_loops`, unless that is null.
   static Result<std::unique_ptr<EventLoop>> start(ServerContext& context,
-                                                  const HandshakeLimits& limits,
-                                                  LocalLoops* local_loops);
+                                                  const HandshakeLimits& limits);
 
-  EventLoop(ServerContext& context, const HandshakeLimits& limits, LocalLoops* local_loops,
-            FileDescriptor epoll, FileDescriptor wakeup_event);
+  EventLoop(ServerContext& context, const HandshakeLimits& limits, FileDescriptor epoll,
+            FileDescriptor wakeup_event);
   // Closes all connections. No batch executes afterwards.
   ~EventLoop();
 
-  // Fails for a CPU that this process may not use.
-  Result<void> bind_to_cpu(uint64_t cpu);
   // Thread-safe.
   void add_socket(AcceptedSocket accepted);
 
@@ -54,14 +48,11 @@ class EventLoop {
   void adopt_sockets();
   void expire_handshakes();
   void serve_connection(Connection& connection);
-  void finish_handshake(Connection& connection);
-  void unwatch_connection(Connection& connection);
   Result<void> transfer_bytes(Connection& connection);
   void close_connection(Connection& connection, const Error& cause);
 
   ServerContext& context_;
   HandshakeLimits limits_;
-  LocalLoops* local_loops_;
   FileDescriptor epoll_;
   FileDescriptor wakeup_event_;
   ConnectionList pending_connections_;  // Unauthenticated, oldest first.
@@ -70,7 +61,6 @@ class EventLoop {
 
   std::mutex mutex_;
   std::vector<AcceptedSocket> accepted_sockets_;  // Guarded by `mutex_`.
-  ConnectionList received_connections_;           // From other loops. Guarded by `mutex_`.
   std::jthread thread_;                           // Last, so that it is joined first.
 };
 

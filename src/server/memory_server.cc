@@ -64,10 +64,9 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<Mapped
       options.thread_count != 0
           ? options.thread_count
           : std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);
-  LocalLoops* local_loops = options.thread_count == 0 ? &server->local_loops_ : nullptr;
   while (server->event_loops_.size() < thread_count) {
     server->event_loops_.push_back(
-        TRY(EventLoop::start(server->context_, options.handshake_limits, local_loops)));
+        TRY(EventLoop::start(server->context_, options.handshake_limits)));
   }
   server->acceptor_ = std::jthread(std::bind_front(&MemoryServer::accept_connections, server.get()),
                                    !options.token_file.empty());

@@ -7,14 +7,14 @@
 #include <vector>
 
 #include "pool/mapped_pool.h"
-#include "server/local_loops.h"
+#include "server/event_loop.h"
 
 namespace poolfs {
 
 struct ServerOptions {
   std::string listen_address = "127.0.0.1:7468";  // Port 0 selects a free port.
   std::filesystem::path token_file{};             // Required unless the address is loopback.
-  unsigned thread_count = 0;  // 0 selects one for each core, up to 16, and LocalLoops.
+  unsigned thread_count = 0;                      // 0 selects one for each core, up to 16.
   HandshakeLimits handshake_limits{};
   // True if the pool has a valid superblock, whose page then holds the use mark and the batch
   // history. Otherwise the server stores nothing of its own.
@@ -43,7 +43,6 @@ class MemoryServer {
   std::shared_ptr<MappedPool> pool_;
   FileDescriptor pool_lock_;
   ServerContext context_;
-  LocalLoops local_loops_{context_};
   std::vector<std::unique_ptr<EventLoop>> event_loops_;
   FileDescriptor listener_;
   std::string address_;

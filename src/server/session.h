@@ -39,7 +39,6 @@ class Session {
   ~Session();
 
   bool is_authenticated() const { return identity_.has_value(); }
-  uint64_t get_client_cpu() const { return identity_ ? identity_->client_cpu : kAnyCpu; }
 
   // Receives, executes and answers at most one request, as far as that needs no wait. After an
   // error, close the connection.

@@ -170,32 +170,6 @@ TEST_F(ServerTest, DelayedHelloCannotCloseANewerConnection) {
   EXPECT_OK(newer.exchange_frames(make_request([](FrameWriter&) {}), kPositionSize, {}));
 }
 
-TEST_F(ServerTest, BoundClientIsServedOnItsCpuAndCanBeRevoked) {
-  options_.thread_count = 0;
-  restart_server();
-  const auto pool = REQUIRE(open_pool(server_->get_url()));
-  const auto connection = open_connection(*pool, 1);
-  cpu_set_t client_cpus{};
-  CPU_SET(sched_getcpu(), &client_cpus);
-  const auto count_bound_threads = [&] {
-    return std::ranges::count_if(
-        std::filesystem::directory_iterator("/proc/self/task"), [&](const auto& entry) {
-          cpu_set_t cpus{};
-          sched_getaffinity(std::stoi(entry.path().filename()), sizeof(cpus), &cpus);
-          return CPU_EQUAL(&cpus, &client_cpus);
-        });
-  };
-  const std::jthread client([&] {
-    ASSERT_EQ(sched_setaffinity(0, sizeof(client_cpus), &client_cpus), 0);
-    const auto initial_count = count_bound_threads();
-    for (const uint64_t value : {2, 1, 0}) EXPECT_OK(store_value(*connection, value));
-    EXPECT_EQ(count_bound_threads(), initial_count + 1);
-    REQUIRE(pool->revoke_incarnation(1));
-    EXPECT_ERRNO(store_value(*connection, 1), ECONNRESET);
-    EXPECT_TRUE(is_pool_zero());
-  });
-}
-
 TEST_F(ServerTest, SecondServerIsRefusedUntilTheFirstIsGone) {
   const ServerOptions options{.listen_address = "127.0.0.1:0", .thread_count = 1};
   EXPECT_ERRNO(MemoryServer::start(memory_, options), EBUSY);
