@@ -1,4 +1,5 @@
 # packaging/build-packages.txt lists the Debian packages that provide these.
+find_package(Boost REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)

@@ -19,6 +19,7 @@ add_library(poolfs_services STATIC ${service_sources})
 target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json PkgConfig::uring
                                              prometheus-cpp::core prometheus-cpp::pull
                                              PkgConfig::microhttpd)
+target_link_libraries(poolfs_services PRIVATE Boost::headers)
 
 add_executable(poolfs_cli ${command_sources})
 target_compile_definitions(poolfs_cli PRIVATE POOLFS_VERSION="${PROJECT_VERSION}")

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "bench/cache_directory.h"
 #include "bench/run_state.h"
+#include "bench/target.h"
 
 namespace poolfs::bench {
 
@@ -25,14 +25,22 @@ class Client {
   Result<void> remove_objects();
 
  private:
+  // The object of a hit.
+  struct PresentObject {
+    EntryName name;
+    bool is_shared = false;
+    const ClientState* owner = nullptr;  // Set if a client of this machine may evict the object.
+    uint64_t number = 0;
+  };
+
   double sample_uniform() { return convert_to_uniform(random_()); }
-  EntryName get_object_name(size_t client_index, uint64_t number) const;
+  uint64_t sample_rank(uint64_t count);
+  PresentObject select_present_object();
   EntryName make_unique_name(uint64_t key);
   // Gives each file its own part of `buffer_`.
   Entry make_entry(const EntryName& name, size_t object_size);
   Entry make_fetch_entry(const EntryName& name);
   bool has_entry(const EntryName& name) const;
-  uint64_t get_object_key(size_t client_index, uint64_t number) const;
   uint64_t get_object_size(uint64_t number) const;
   bool is_working_set_exceeded() const;
 
@@ -46,6 +54,7 @@ class Client {
   Result<void> evict_oldest_object();
   Result<void> evict_excess_objects();
   void check_entry(const Entry& entry, bool is_shared);
+  void record_remote_writer(const Writer& writer);
   void record_latency(Operation operation, Clock::time_point start_time);
 
   const Run& run_;
@@ -55,7 +64,11 @@ class Client {
   // The clients whose objects are visible through this client's directory.
   const std::span<ClientState> peers_;
   ClientState& state_;
-  CacheDirectory directory_;
+  const TimelineRecorder timeline_;
+  std::unique_ptr<Target> target_;
+  // Clients of other machines, from the headers of shared objects. Their earlier objects must be
+  // visible, which lets machines check each other without a clock or a message.
+  std::vector<Writer> remote_writers_;
   std::mt19937_64 random_;
   std::discrete_distribution<int> operation_distribution_;
   std::vector<std::byte> buffer_;

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <mutex>
 #include <random>
@@ -14,6 +15,8 @@
 namespace poolfs::bench {
 namespace {
 
+using Seconds = std::chrono::duration<double>;
+
 constexpr auto kPollInterval = std::chrono::milliseconds(5);
 // How long after the end of the run the clients still start operations that were scheduled in it.
 constexpr auto kBacklogTimeout = std::chrono::seconds(1);
@@ -22,28 +25,43 @@ constexpr auto kBacklogTimeout = std::chrono::seconds(1);
 // only while all are busy.
 class ArrivalSchedule {
  public:
-  ArrivalSchedule(double rate, uint64_t seed) : rate_(rate), random_(seed) {}
+  ArrivalSchedule(const Workload& workload, uint64_t seed)
+      : rate_(workload.rate / static_cast<double>(workload.directories.size()) /
+              workload.machine_count),
+        burst_factor_(workload.burst.rate > 0 ? workload.burst.rate / workload.rate : 1),
+        burst_start_(workload.burst.start_offset),
+        burst_duration_(workload.burst.duration),
+        random_(seed) {}
 
   // Returns the next arrival's offset from the start of the run.
-  std::chrono::duration<double> take_arrival() {
+  Seconds take_arrival() {
     const std::scoped_lock lock(mutex_);
-    offset_ += std::chrono::duration<double>(std::exponential_distribution(rate_)(random_));
-    return offset_;
+    position_ += Seconds(std::exponential_distribution(rate_)(random_));
+    const Seconds time_in_burst =
+        std::clamp((position_ - burst_start_) / burst_factor_, Seconds(0), burst_duration_);
+    return position_ - time_in_burst * (burst_factor_ - 1);
   }
 
   // Takes all arrivals before `end_offset` in constant time, and returns their number.
-  uint64_t skip_arrivals(std::chrono::duration<double> end_offset) {
+  uint64_t skip_arrivals(Seconds end_offset) {
+    const Seconds time_in_burst =
+        std::clamp(end_offset - burst_start_, Seconds(0), burst_duration_);
+    const Seconds end_position = end_offset + time_in_burst * (burst_factor_ - 1);
     const std::scoped_lock lock(mutex_);
-    if (offset_ >= end_offset) return 0;
-    const auto interval = end_offset - std::exchange(offset_, end_offset);
+    if (position_ >= end_position) return 0;
+    const Seconds interval = end_position - std::exchange(position_, end_position);
     return std::poisson_distribution<uint64_t>(rate_ * interval.count())(random_);
   }
 
  private:
   const double rate_;
+  const double burst_factor_;
+  const Seconds burst_start_;
+  const Seconds burst_duration_;
   std::mutex mutex_;
   std::mt19937_64 random_;
-  std::chrono::duration<double> offset_{0};
+  // On a time axis on which the burst is `burst_factor_` times as long, and the rate is constant.
+  Seconds position_{0};
 };
 
 void run_closed_loop(const Run& run, Client& client) {
@@ -85,8 +103,7 @@ void run_client(const Run& run, uint32_t client_index, ArrivalSchedule& schedule
 
 void run_clients(const Run& run, uint32_t directory_index) {
   const Workload& workload = run.workload;
-  ArrivalSchedule schedule(workload.rate / static_cast<double>(workload.directories.size()),
-                           mix_bits(run.id + directory_index));
+  ArrivalSchedule schedule(workload, mix_bits(run.id + directory_index));
   std::vector<std::jthread> threads;
   for (uint32_t index = 0; index < workload.clients_per_directory; ++index) {
     threads.emplace_back(run_client, std::cref(run),

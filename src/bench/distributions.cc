@@ -14,9 +14,13 @@ constexpr uint64_t kMaxObjectSize = uint64_t{256} << 20;
 
 }  // namespace
 
-uint64_t sample_zipf_rank(uint64_t count, double uniform) {
-  const auto position = static_cast<uint64_t>(std::pow(static_cast<double>(count + 1), uniform));
-  return std::min(position, count) - 1;
+uint64_t sample_zipf_rank(uint64_t count, double uniform, double exponent) {
+  const auto end = static_cast<double>(count + 1);
+  const double power = 1 - exponent;
+  const double position = std::abs(power) < 1e-6
+                              ? std::pow(end, uniform)
+                              : std::pow(1 + uniform * (std::pow(end, power) - 1), 1 / power);
+  return std::clamp<uint64_t>(static_cast<uint64_t>(position), 1, count) - 1;
 }
 
 // The 50th, 90th and 99th percentiles are measured. The other points reproduce the measured mean.

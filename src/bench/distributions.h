@@ -21,8 +21,8 @@ inline double convert_to_uniform(uint64_t random_bits) {
   return static_cast<double>(random_bits >> 11) * 0x1p-53;
 }
 
-// Returns a rank below `count`, with a probability close to proportional to 1 / (rank + 1).
-uint64_t sample_zipf_rank(uint64_t count, double uniform);
+// Returns a rank below `count`, with a probability close to proportional to (rank + 1)^-exponent.
+uint64_t sample_zipf_rank(uint64_t count, double uniform, double exponent = 1);
 
 // Object sizes, interpolated logarithmically between measured quantiles.
 class SizeDistribution {

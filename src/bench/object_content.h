@@ -13,7 +13,9 @@ namespace poolfs::bench {
 
 struct Writer {
   uint64_t run_id = 0;
-  uint64_t directory_index = 0;
+  uint32_t client_index = 0;
+  // The client had published its objects below this number before it wrote this one.
+  uint32_t published_count = 0;
 };
 
 inline constexpr size_t kMinObjectSize = 64;

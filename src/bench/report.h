@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "bench/statistics.h"
+#include "bench/timeline.h"
 #include "bench/workload.h"
 
 namespace poolfs::bench {
@@ -18,10 +19,14 @@ struct DirectoryReport {
 struct Report {
   Workload workload;
   std::vector<DirectoryReport> directories;
+  std::vector<TimelineInterval> timeline{};  // Of the directories that are not faulty.
+  std::vector<uint32_t> missing_machines{};
+
+  void merge_timeline(std::span<const TimelineInterval> intervals);
 };
 
-// Returns one line for each directory with a wrong answer, and for each directory that is not
-// faulty and had an error or stalled. The run passed if there is none.
+// Returns one line for each missing machine, each directory with a wrong answer, and each directory
+// that is not faulty and had an error or stalled. The run passed if there is none.
 std::vector<std::string> list_failures(const Report& report);
 
 std::string format_text_report(const Report& report, bool has_directory_tables);

@@ -7,6 +7,7 @@
 #include "bench/access_pattern.h"
 #include "bench/distributions.h"
 #include "bench/statistics.h"
+#include "bench/timeline.h"
 #include "bench/workload.h"
 
 namespace poolfs::bench {
@@ -36,11 +37,12 @@ struct Run {
   const Workload& workload;
   const AccessPattern& pattern;
   SizeDistribution sizes;
-  uint64_t id;
+  uint64_t id;  // The machines of one run share the upper 32 bits.
   uint64_t max_bytes_per_client;
   uint64_t max_files_per_client;
   RunControl& control;
   std::span<ClientState> clients;
+  std::span<TimelineInterval> timeline;  // Empty unless the workload has a timeline.
 
   std::span<ClientState> get_directory_clients(size_t directory_index) const {
     return clients.subspan(directory_index * workload.clients_per_directory,

@@ -5,12 +5,14 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <bit>
 #include <csignal>
 #include <limits>
 #include <thread>
 
 #include "bench/directory_process.h"
 #include "bench/shared_array.h"
+#include "bench/target.h"
 
 namespace poolfs::bench {
 namespace {
@@ -106,6 +108,25 @@ Result<void> check_setup(const Run& run, const std::vector<DirectoryReport>& dir
   return {};
 }
 
+Result<Clock::time_point> get_start_time(const Workload& workload) {
+  if (workload.start_unix_time == 0) return Clock::now() + kStartDelay;
+  const std::chrono::duration<double> delay =
+      std::chrono::duration<double>(workload.start_unix_time) -
+      std::chrono::system_clock::now().time_since_epoch();
+  if (delay.count() < 0) {
+    return make_error(ETIMEDOUT, "--start-at {} passed {:.1f} s before the setup was complete",
+                      workload.start_unix_time, -delay.count());
+  }
+  return Clock::now() + duration_cast<Clock::duration>(delay);
+}
+
+Result<uint64_t> generate_run_id(const Workload& workload) {
+  uint64_t run_id = 0;
+  if (getentropy(&run_id, sizeof(run_id)) != 0) return make_system_error("getentropy");
+  if (workload.start_unix_time == 0) return run_id;
+  return mix_bits(std::bit_cast<uint64_t>(workload.start_unix_time)) << 32 | run_id >> 32;
+}
+
 Result<void> run_phases(const Run& run, std::vector<DirectoryReport>& directories,
                         const std::function<void()>& on_start) {
   ProcessGroup processes;
@@ -114,8 +135,9 @@ Result<void> run_phases(const Run& run, std::vector<DirectoryReport>& directorie
   }
   wait_for_clients(run, Phase::kMeasurement, directories);
   TRY(check_setup(run, directories));
+  if (run.workload.is_setup_only) return {};
 
-  run.control.start_time = Clock::now() + kStartDelay;
+  run.control.start_time = TRY(get_start_time(run.workload));
   run.control.phase = Phase::kMeasurement;
   std::this_thread::sleep_until(run.control.start_time);
   on_start();
@@ -137,16 +159,28 @@ Result<Report> run_workload(const Workload& workload, const std::function<void()
                         directory_count - 1);
     }
   }
-  uint64_t run_id = 0;
-  if (getentropy(&run_id, sizeof(run_id)) != 0) return make_system_error("getentropy");
+  const auto pattern = TRY(make_access_pattern(workload));
+  for (const std::string& location : workload.directories) {
+    TRY(make_target(location, workload, *pattern));
+  }
+  const uint64_t run_id = TRY(generate_run_id(workload));
   const size_t client_count = directory_count * workload.clients_per_directory;
-  const WorkingSet working_set = TRY(get_client_working_set(workload, client_count));
+  const WorkingSet working_set =
+      TRY(get_client_working_set(workload, client_count * workload.machine_count));
   const auto control = TRY(SharedArray<RunControl>::allocate(1));
   const auto clients = TRY(SharedArray<ClientState>::allocate(client_count));
+  const auto timeline = TRY(SharedArray<TimelineInterval>::allocate(
+      workload.has_timeline ? get_interval_count(workload.duration) : 0));
   SizeDistribution sizes = TRY(SizeDistribution::parse(workload.sizes));
-  const auto pattern = TRY(make_access_pattern(workload));
-  const Run run{workload,          *pattern,          std::move(sizes), run_id,
-                working_set.bytes, working_set.files, control[0],       clients.get_elements()};
+  const Run run{workload,
+                *pattern,
+                std::move(sizes),
+                run_id,
+                working_set.bytes,
+                working_set.files,
+                control[0],
+                clients.get_elements(),
+                timeline.get_elements()};
 
   Report report{workload, std::vector<DirectoryReport>(directory_count)};
   for (uint32_t index = 0; index < directory_count; ++index) {
@@ -159,6 +193,7 @@ Result<Report> run_workload(const Workload& workload, const std::function<void()
       report.directories[index].statistics.merge_from(client.statistics);
     }
   }
+  report.merge_timeline(run.timeline);
   return report;
 }
 

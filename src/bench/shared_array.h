@@ -18,6 +18,7 @@ class SharedArray {
 
  public:
   static Result<SharedArray> allocate(size_t count) {
+    if (count == 0) return SharedArray(std::span<T>());
     void* memory =
         mmap(nullptr, count * sizeof(T), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) return make_system_error("cannot map shared benchmark state");

@@ -35,26 +35,48 @@ inline constexpr double kPeakRate = 20000;
 // Parses weights such as "publish=1,hit=2.5". Operations that are not named get 0.
 Result<OperationMix> parse_operation_mix(std::string_view text);
 
+inline constexpr uint32_t kMaxMachineCount = 65536;
+
+// A period of an open loop with another rate.
+struct Burst {
+  double rate = 0;
+  std::chrono::milliseconds start_offset{0};
+  std::chrono::milliseconds duration{0};
+};
+
+// Rates and the working set are totals over all machines.
 struct Workload {
-  std::vector<std::string> directories;  // Views of one file system, one for each host.
+  std::vector<std::string> directories;  // Views of one cache, one for each host (target.h).
+  std::string http_token;
+  uint32_t machine_index = 0;
+  uint32_t machine_count = 1;
+  double start_unix_time = 0;  // In seconds. 0 starts the measurement when the setup is complete.
   std::string cache_name = "bench";
   std::string pattern = "minimal";
   uint32_t hot_directory_count = 0;  // 0 selects the pattern's default.
   uint32_t shared_name_count = 256;
+  double shared_hit_percent = 50;
+  double zipf_exponent = 1;
   uint32_t clients_per_directory = 1;
   OperationMix mix = kPeakMix;
   std::string sizes = "medium";
   double rate = 0;  // Operations per second in total. 0 selects a closed loop.
+  Burst burst;
   std::chrono::milliseconds duration = std::chrono::seconds(10);
   std::chrono::milliseconds stall_timeout = std::chrono::seconds(10);
   uint64_t working_set_size = uint64_t{256} << 20;
   double fill_percent = 0;  // Replaces working_set_size unless 0.
   std::set<uint32_t> faulty_directories;
   bool should_prefill = false;
+  bool is_setup_only = false;
+  bool has_timeline = false;
   bool should_keep_objects = false;
   bool has_external_eviction = false;
   bool are_directories_separate = false;
   bool should_ignore_content = false;
+
+  // Other machines could not tell an evicted object from a lost one.
+  bool should_evict() const { return !has_external_eviction && machine_count == 1; }
 };
 
 }  // namespace poolfs::bench

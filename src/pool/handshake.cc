@@ -40,31 +40,6 @@ Nonce generate_nonce() {
   return nonce;
 }
 
-Result<std::string> read_token(const std::filesystem::path& token_file) {
-  std::string content(kMaxTokenFileSize + 1, '\0');
-  std::ifstream stream(token_file, std::ios::binary);
-  stream.read(content.data(), std::ssize(content));
-  if (!stream.is_open() || stream.bad()) {
-    return make_system_error(fmt::format("token file {}", token_file.string()));
-  }
-  content.resize(static_cast<size_t>(stream.gcount()));
-  const bool is_too_long = content.size() > kMaxTokenFileSize;
-
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  constexpr std::string_view kWhiteSpace = " \t\r\n";
-  if (content.starts_with(kByteOrderMark)) content.erase(0, kByteOrderMark.size());
-  content.erase(content.find_last_not_of(kWhiteSpace) + 1);
-  content.erase(0, content.find_first_not_of(kWhiteSpace));
-  if (is_too_long || content.size() < kMinTokenSize) {
-    return make_error(
-        EINVAL,
-        "token file {}: a token must have {} to {} bytes; create one with `head -c 32 "
-        "/dev/urandom | base64`",
-        token_file.string(), kMinTokenSize, kMaxTokenFileSize);
-  }
-  return content;
-}
-
 // Reads only the field that every protocol version has at this position.
 Result<void> check_version(FrameReader& reader) {
   const auto version = TRY(reader.read_value<uint64_t>());
@@ -92,6 +67,31 @@ tl::unexpected<Error> make_refusal_error(RefusalCause cause) {
 }
 
 }  // namespace
+
+Result<std::string> read_token(const std::filesystem::path& token_file) {
+  std::string content(kMaxTokenFileSize + 1, '\0');
+  std::ifstream stream(token_file, std::ios::binary);
+  stream.read(content.data(), std::ssize(content));
+  if (!stream.is_open() || stream.bad()) {
+    return make_system_error(fmt::format("token file {}", token_file.string()));
+  }
+  content.resize(static_cast<size_t>(stream.gcount()));
+  const bool is_too_long = content.size() > kMaxTokenFileSize;
+
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  constexpr std::string_view kWhiteSpace = " \t\r\n";
+  if (content.starts_with(kByteOrderMark)) content.erase(0, kByteOrderMark.size());
+  content.erase(content.find_last_not_of(kWhiteSpace) + 1);
+  content.erase(0, content.find_first_not_of(kWhiteSpace));
+  if (is_too_long || content.size() < kMinTokenSize) {
+    return make_error(
+        EINVAL,
+        "token file {}: a token must have {} to {} bytes; create one with `head -c 32 "
+        "/dev/urandom | base64`",
+        token_file.string(), kMinTokenSize, kMaxTokenFileSize);
+  }
+  return content;
+}
 
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
   if (sodium_init() < 0) return make_error(EIO, "cannot initialize libsodium");

@@ -60,7 +60,9 @@ enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritte
 static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 120 && sizeof(Welcome) == 64);
 
 TokenKey derive_token_key(std::string_view token);
-// Hashes the token, without surrounding white space. An empty path gives the well-known key.
+// Returns the content of a token file, without surrounding white space.
+Result<std::string> read_token(const std::filesystem::path& token_file);
+// Hashes the token. An empty path gives the well-known key.
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file);
 
 // Never returns 0.

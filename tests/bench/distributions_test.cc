@@ -47,6 +47,16 @@ TEST(ZipfTest, FrequencyIsInverseToRank) {
   EXPECT_EQ(sample_zipf_rank(1, std::nextafter(1.0, 0.0)), 0);
 }
 
+TEST(ZipfTest, FrequencyFollowsTheExponent) {
+  for (const double exponent : {0.0, 0.9, 1.2}) {
+    std::vector<double> counts(100);
+    for (int index = 0; index < kSampleCount; ++index) {
+      ++counts.at(sample_zipf_rank(counts.size(), get_uniform_sample(index), exponent));
+    }
+    EXPECT_NEAR(std::log10(counts[9] / counts[99]), exponent, 0.04);
+  }
+}
+
 TEST(OperationMixTest, ParsesWeights) {
   EXPECT_THAT(parse_operation_mix("hit=2.5, publish=1").value(),
               testing::ElementsAre(1, 0, 0, 2.5, 0));

@@ -19,7 +19,7 @@ TEST(ObjectContentTest, IdentifiesTheWriterAtEverySize) {
     const Result<Writer> writer = verify_object(make_object(size), "name");
     ASSERT_TRUE(writer) << size;
     EXPECT_EQ(writer->run_id, 7);
-    EXPECT_EQ(writer->directory_index, 3);
+    EXPECT_EQ(writer->client_index, 3);
   }
 }
 
