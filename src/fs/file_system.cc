@@ -25,7 +25,8 @@ Result<void> FileSystem::reclaim_space(ReclaimScope scope) {
 }
 
 Result<void> FileSystem::run_maintenance() {
-  TRY(volume_->run_monitor({}));
+  TRY(volume_->send_heartbeat({}));
+  TRY(volume_->watch_hosts({}));
   TRY(volume_->exchange_time({}, false));
   return volume_->run_reclaimer({});
 }

@@ -1,4 +1,4 @@
-// A host's periodic work. The heartbeat has its own thread, so that reclamation cannot delay it.
+// A host's periodic work. The heartbeat has its own thread, so that no other work can delay it.
 #include <spdlog/spdlog.h>
 
 #include "common/interruptible_sleep.h"
@@ -58,12 +58,14 @@ std::jthread start_periodic_thread(const char* name,
 }  // namespace
 
 void Volume::start_threads() {
-  const uint64_t period = Monitor::get_heartbeats_per_watch(get_layout(), is_remote());
-  const auto poll_pool = [this, period, count = uint64_t{0}](const auto& stop_token) mutable {
-    return run_monitor(stop_token, count++ % period == 0);
+  const auto get_heartbeat_interval = [this] { return Monitor::get_poll_interval(get_layout()); };
+  threads_.push_back(start_periodic_thread("heartbeat", get_heartbeat_interval,
+                                           std::bind_front(&Volume::send_heartbeat, this)));
+  const auto get_watch_interval = [this] {
+    return Monitor::get_watch_interval(get_layout(), is_remote());
   };
-  const auto get_poll_interval = [this] { return Monitor::get_poll_interval(get_layout()); };
-  threads_.push_back(start_periodic_thread("monitor", get_poll_interval, poll_pool));
+  threads_.push_back(start_periodic_thread("monitor", get_watch_interval,
+                                           std::bind_front(&Volume::watch_hosts, this)));
   const auto get_reclaim_interval = [] { return kReclaimInterval; };
   threads_.push_back(start_periodic_thread("reclaimer", get_reclaim_interval,
                                            std::bind_front(&Volume::run_reclaimer, this)));
@@ -81,7 +83,7 @@ Result<void> Volume::start_clock() {
   TRY(run_with_channel({}, [this](Channel& channel) {
     return ClockSynchronizer(clock_, channel).start_clock(options_.has_maintenance_thread);
   }));
-  return run_monitor({}, false);
+  return send_heartbeat({});
 }
 
 Result<void> Volume::exchange_time(const std::stop_token& stop_token, bool can_wait) {
@@ -90,8 +92,8 @@ Result<void> Volume::exchange_time(const std::stop_token& stop_token, bool can_w
   });
 }
 
-Result<void> Volume::run_monitor(const std::stop_token& stop_token, bool should_watch_hosts) {
-  const ExclusiveSection section(is_monitoring_);
+Result<void> Volume::send_heartbeat(const std::stop_token& stop_token) {
+  const ExclusiveSection section(is_sending_heartbeat_);
   if (!section.is_entered()) return {};
   destroy_fenced_incarnation();
   std::unique_lock lock(mutex_);
@@ -100,16 +102,22 @@ Result<void> Volume::run_monitor(const std::stop_token& stop_token, bool should_
 
   Channel& channel = incarnation.host->get_monitor_channel();
   channel.exchange_stop_token(&stop_token);
-  auto result = incarnation.monitor.send_heartbeat(hazards_);
-  if (result && incarnation.monitor.take_expiry()) {
+  auto result = incarnation.heartbeat_sender.send_heartbeat(hazards_);
+  if (result && incarnation.heartbeat_sender.take_expiry()) {
     spdlog::warn("this host had expired, and is live again");
     are_open_inodes_unprotected_ = true;
   }
-  if (result && should_watch_hosts) result = incarnation.monitor.watch_hosts();
   channel.exchange_stop_token(nullptr);
   const Attachment& attachment = channel.get_attachment();
   if (attachment.is_fenced) return rejoin(attachment.incarnation, stop_token);
   return result ? result : translate_error(result.error(), stop_token);
+}
+
+Result<void> Volume::watch_hosts(const std::stop_token& stop_token) {
+  const ExclusiveSection section(is_monitoring_);
+  if (!section.is_entered()) return {};
+  return run_with_channel(stop_token,
+                          [this](Channel& channel) { return monitor_.watch_hosts(channel); });
 }
 
 // R9: a reclaimer may have scanned while it could not see this host's hazard slots.

@@ -11,6 +11,7 @@
 #include "fs/snapshot_cache.h"
 #include "fs/space_search.h"
 #include "host/hazards.h"
+#include "host/heartbeat_sender.h"
 #include "host/monitor.h"
 #include "host/retry_limiter.h"
 #include "image/image_reader.h"
@@ -175,7 +176,8 @@ class Volume {
   Result<void> set_description(std::string_view description);
   void begin_leave();
   // Each does nothing while another thread is in it.
-  Result<void> run_monitor(const std::stop_token& stop_token, bool should_watch_hosts = true);
+  Result<void> send_heartbeat(const std::stop_token& stop_token);
+  Result<void> watch_hosts(const std::stop_token& stop_token);
   Result<void> run_reclaimer(const std::stop_token& stop_token);
   Result<void> exchange_time(const std::stop_token& stop_token, bool can_wait);
 
@@ -184,10 +186,10 @@ class Volume {
 
   struct Incarnation {
     Incarnation(std::unique_ptr<Host> joined_host, PoolClock& clock)
-        : host(std::move(joined_host)), monitor(*host, clock) {}
+        : host(std::move(joined_host)), heartbeat_sender(*host, clock) {}
 
     std::unique_ptr<Host> host;
-    Monitor monitor;
+    HeartbeatSender heartbeat_sender;
     size_t next_worker_index = 0;  // Lower ones were seen free after a later incarnation began.
   };
 
@@ -262,7 +264,7 @@ class Volume {
 
   std::mutex mutex_;  // Guards the next four members.
   std::set<std::string> deferred_descriptions_;
-  // All but the last are fenced. Only run_monitor() removes them.
+  // All but the last are fenced. Only send_heartbeat() removes them.
   std::deque<Incarnation> incarnations_;
   std::array<uint64_t, kCounterCount> fenced_counts_{};  // Of the removed incarnations.
   std::string description_;
@@ -270,7 +272,9 @@ class Volume {
   std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> are_open_inodes_unprotected_ = false;
 
+  std::atomic<bool> is_sending_heartbeat_ = false;
   std::atomic<bool> is_monitoring_ = false;
+  Monitor monitor_{*attachment_, clock_};
   std::atomic<bool> is_reclaiming_ = false;
   std::chrono::nanoseconds next_sweep_time_{};
   OrphanSweep sweep_;

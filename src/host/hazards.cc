@@ -36,8 +36,10 @@ void HazardTable::release_uncleared_slot(HazardSlot& slot) {
 Result<void> HazardTable::clear_slots(Channel& channel, std::vector<PoolOperation> batch) {
   static constexpr InodeNumber kEmptySlot{};
   std::unique_lock lock(mutex_);
+  // An abandoned write could set a slot again after the heartbeat has cleared it.
+  const bool can_clear = channel.get_attachment().abandoned_writes->is_empty();
   const auto uncleared_range = std::ranges::partition(
-      free_slots_, [](const HazardSlot* slot) { return !slot->is_uncleared; });
+      free_slots_, [&](const HazardSlot* slot) { return !(can_clear && slot->is_uncleared); });
   const std::vector slots(uncleared_range.begin(), uncleared_range.end());
   free_slots_.resize(free_slots_.size() - slots.size());
   clearing_count_ += slots.size();

@@ -170,10 +170,9 @@ Result<void> Channel::ensure_connected(const std::stop_token* stop_token) {
 Result<void> Channel::ensure_ready() {
   TRY(ensure_connected(stop_token_));
   if (is_settling_ || abandoned_writes_.is_empty()) return {};
-  is_settling_ = true;
-  auto result = abandoned_writes_.run_tasks([this] { return is_stop_requested(); }, *this);
-  is_settling_ = false;
-  return result;
+  return run_without_settling([this] {
+    return abandoned_writes_.run_tasks([this] { return is_stop_requested(); }, *this);
+  });
 }
 
 // The task owns the connection, so any thread can run it while this channel is idle or in use.

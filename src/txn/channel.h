@@ -86,6 +86,13 @@ class Channel final : public PoolReader {
   }
   // Waits as the next batch would before it is sent.
   Result<void> ensure_ready();
+  // Exempts the batches of `function` from invariant 4.
+  Result<void> run_without_settling(const auto& function) {
+    const bool was_settling = std::exchange(is_settling_, true);
+    Result<void> result = function();
+    is_settling_ = was_settling;
+    return result;
+  }
   // Reads the superblock, and fails with EIO if it belongs to another pool.
   Result<void> verify_pool_identity();
 

@@ -1,0 +1,33 @@
+#include "host/heartbeat_sender.h"
+
+#include "host/host_table.h"
+#include "txn/protocol.h"
+
+namespace poolfs {
+
+// Settling an abandoned write needs every member that it was sent to. A heartbeat is no call, so it
+// may precede that write.
+Result<void> HeartbeatSender::send_heartbeat(HazardTable& hazards) {
+  Channel& channel = host_.get_monitor_channel();
+  return channel.run_without_settling([&] { return renew_lease(channel, hazards); });
+}
+
+Result<void> HeartbeatSender::renew_lease(Channel& channel, HazardTable& hazards) {
+  const Layout& layout = channel.get_layout();
+  // This precedes the loop, so that take_expiry() reports only an expiry that has ended.
+  if (host_.get_attachment().has_seen_expiry.exchange(false)) was_expired_ = true;
+  while (true) {
+    const Word word = TRY(load_word(channel, layout.get_host_word(host_.get_index())));
+    if (!host_.get_attachment().confirm_membership(word)) {
+      return make_error(kFenced, "this host has been fenced");
+    }
+    if (HostRecord::decode(word.value).state == HostState::kLive) break;
+    was_expired_ = true;
+    TRY(change_host_state(channel, host_.get_index(), word, HostState::kLive));
+  }
+  const auto store = PoolOperation::make_store(layout.get_heartbeat(host_.get_index()),
+                                               clock_.get_heartbeat().encode(++beat_count_));
+  return hazards.clear_slots(channel, {store});
+}
+
+}  // namespace poolfs
