@@ -56,7 +56,7 @@ TEST_P(TruncationTest, WritesTakeABoundedNumberOfRoundTrips) {
   for (auto& writer : writers) max_count = std::max(max_count, writer.get());
   fmt::print("round trips: slowest write {}, reclaimer {}\n", max_count,
              truncating_host->get_counter(Counter::kBatches) - initial_count);
-  EXPECT_LE(max_count, 300);
+  EXPECT_LE(max_count, 160);
   proxy.set_delay({});
 }
 

@@ -157,8 +157,6 @@ void Cluster::fence_records(const Process* owner, Process& operator_process) {
 
 void Cluster::run_maintenance(Host& host) {
   simulator_.trace_event("MAINTENANCE");
-  // Maintenance claims a host record when it recovers a dead host or rejoins.
-  const MembershipChange change(host);
   const uint64_t expiry_count = host.expiry_count;
   const Result<void> result = host.file_system->run_maintenance();
   check_background_result(host, "run_maintenance", result);

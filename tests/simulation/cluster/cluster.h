@@ -43,7 +43,7 @@ struct Host {
   uint64_t expiry_count = 0;
   bool is_expired = false;
   bool was_fenced = false;
-  bool may_have_abandoned_record = false;  // An outage has overlapped a MembershipChange.
+  bool may_have_abandoned_record = false;  // An outage has overlapped a join or the leave.
 };
 
 class Cluster {

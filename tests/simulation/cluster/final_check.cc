@@ -86,10 +86,31 @@ Result<void> check_for_leaks(const Layout& layout, const CheckReport& report, bo
   return {};
 }
 
+// An outage can interrupt a host's maintenance after it has claimed a record. Any ordinary host
+// must recover that record, once it has been expired for long enough to be revoked.
+Result<void> recover_abandoned_records(Cluster& cluster, Host& host) {
+  constexpr int kMaxLeaseCount = 12;
+  const auto count_records = [&] {
+    return read_pool_status(host.process.get_pool()).map([](const PoolStatus& status) {
+      return status.hosts.size();
+    });
+  };
+  const bool had_outage = std::ranges::any_of(
+      cluster.get_hosts(), [](const Host& other) { return other.process.get_outage_count() > 0; });
+  if (!had_outage || TRY(count_records()) == 0) return {};
+  TRY(cluster.join_host(host));
+  for (int count = 0; count < kMaxLeaseCount && TRY(count_records()) > 1; ++count) {
+    cluster.expire_other_hosts(host);
+  }
+  cluster.leave_host(host);
+  return {};
+}
+
 Result<void> recover_and_check_pool(Cluster& cluster, Host& verifier) {
   // The check completes transactions in flight. Recovery must work both with and without that.
   if (cluster.get_random().is_one_in(4)) TRY(check_idle_pool(cluster));
   cluster.fence_records(nullptr, verifier.process);
+  TRY(recover_abandoned_records(cluster, verifier));
   const PoolStatus status = TRY(read_pool_status(verifier.process.get_pool()));
   if (!status.hosts.empty()) {
     return make_error(EIO, "host record {} is still {}", status.hosts.front().index,
