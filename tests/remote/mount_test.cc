@@ -12,6 +12,7 @@
 #include "format/words.h"
 #include "support/commands.h"
 #include "support/shared_mapping.h"
+#include "support/test_cluster.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
@@ -24,6 +25,7 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
   virtual std::string get_mount_option() const { return "--reconnect-timeout=never"; }
 
   void SetUp() override {
+    if (!has_fuse_transport(GetParam())) GTEST_SKIP() << kMissingUringMessage;
     create_pool({.size = uint64_t{128} << 20, .max_hosts = 4});
     proxy_ = std::make_unique<FaultProxy>(server_->get_address());
     fs::create_directory(mount_point_);
@@ -36,12 +38,13 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
          fs::directory_iterator(fmt::format("/proc/{}/task", daemon_->get_pid()))) {
       std::string name;
       std::ifstream(task.path() / "comm") >> name;
-      if (name == "monitor" || name == "reclaimer" || name == "clock")
+      if (name == "heartbeat" || name == "monitor" || name == "reclaimer" || name == "clock")
         periodic_tasks_.push_back(task);
     }
   }
 
   void TearDown() override {
+    if (IsSkipped()) return;
     daemon_->send_signal(SIGTERM);
     EXPECT_OK(daemon_->wait_for_exit(std::chrono::seconds(60)));
     daemon_.reset();

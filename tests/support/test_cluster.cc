@@ -168,11 +168,13 @@ TestCluster& MountTest::start_cluster(TestClusterOptions options) {
   return cluster_.emplace(GetParam(), std::move(options));
 }
 
-void MountTest::SetUp() {
+bool has_fuse_transport(std::string_view transport) {
   const std::filesystem::path parameter = "/sys/module/fuse/parameters/enable_uring";
-  if (GetParam().fuse == "uring" && !(exists(parameter) && read_file(parameter) == "Y\n")) {
-    GTEST_SKIP() << "FUSE over io_uring needs Linux 6.14 and " << parameter << " set to Y";
-  }
+  return transport != "uring" || (exists(parameter) && read_file(parameter) == "Y\n");
+}
+
+void MountTest::SetUp() {
+  if (!has_fuse_transport(GetParam().fuse)) GTEST_SKIP() << kMissingUringMessage;
 }
 
 std::vector<MountTransports> get_all_transports() {

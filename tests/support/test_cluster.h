@@ -18,6 +18,11 @@ struct MountTransports {
 
 void PrintTo(const MountTransports& transports, std::ostream* stream);
 
+// `transport` is a value of --fuse-transport.
+bool has_fuse_transport(std::string_view transport);
+inline constexpr const char* kMissingUringMessage =
+    "FUSE over io_uring needs Linux 6.14 and /sys/module/fuse/parameters/enable_uring set to Y";
+
 struct TestClusterOptions {
   int host_count = 2;
   int server_count = 1;  // Above 1, the pool is striped.
