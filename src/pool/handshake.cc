@@ -80,17 +80,18 @@ Result<std::string> read_token(const std::filesystem::path& token_file) {
 
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   constexpr std::string_view kWhiteSpace = " \t\r\n";
-  if (content.starts_with(kByteOrderMark)) content.erase(0, kByteOrderMark.size());
-  content.erase(content.find_last_not_of(kWhiteSpace) + 1);
-  content.erase(0, content.find_first_not_of(kWhiteSpace));
-  if (is_too_long || content.size() < kMinTokenSize) {
+  std::string_view token = content;
+  if (token.starts_with(kByteOrderMark)) token.remove_prefix(kByteOrderMark.size());
+  token = token.substr(0, token.find_last_not_of(kWhiteSpace) + 1);
+  token.remove_prefix(std::min(token.find_first_not_of(kWhiteSpace), token.size()));
+  if (is_too_long || token.size() < kMinTokenSize) {
     return make_error(
         EINVAL,
         "token file {}: a token must have {} to {} bytes; create one with `head -c 32 "
         "/dev/urandom | base64`",
         token_file.string(), kMinTokenSize, kMaxTokenFileSize);
   }
-  return content;
+  return std::string(token);
 }
 
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
