@@ -4,8 +4,6 @@
 
 #include "fuse/transport/device_poller.h"
 #include "fuse/transport/payload_buffer.h"
-#include "fuse/transport/reader_affinity.h"
-#include "fuse/transport/scheduling_policy.h"
 #include "fuse/transport/thread_group.h"
 #include "fuse/transport/transport.h"
 
@@ -28,11 +26,6 @@ bool has_reply(uint32_t opcode) {
          opcode != FUSE_NOTIFY_REPLY;
 }
 
-// For other opcodes, the thread ID in the header may be 0.
-bool has_waiting_caller(uint32_t opcode) {
-  return has_reply(opcode) && opcode != FUSE_RELEASE && opcode != FUSE_RELEASEDIR;
-}
-
 // A thread is a reader while it waits for a request. Invariant: while a request blocks, some thread
 // is a reader, or is running a request that cannot block, or has been asked to become a reader.
 //
@@ -46,14 +39,9 @@ class DeviceTransport final : public Transport {
         role_(role),
         dispatcher_(dispatcher),
         on_disconnect_(std::move(on_disconnect)),
-        is_remote_(dispatcher.can_block(FUSE_LOOKUP)) {
-    if (role == DeviceRole::kAllRequests && !is_remote_) {
-      affinity_.emplace([device] { return DevicePoller(device).has_request(); });
-    }
-  }
+        is_remote_(dispatcher.can_block(FUSE_LOOKUP)) {}
 
   ~DeviceTransport() override {
-    if (affinity_) affinity_->stop_monitor();
     threads_.stop_threads([this] {
       dispatcher_.stop_all_requests();
       reader_needed_.notify_all();
@@ -66,16 +54,7 @@ class DeviceTransport final : public Transport {
     is_reader_requested_ = true;
     const int thread_count = role_ == DeviceRole::kAllRequests ? kReservedThreadCount : 1;
     while (thread_count_ < thread_count) TRY(add_thread());
-    if (affinity_) scheduling_policy_.emplace(SCHED_OTHER);
-    advance_tick();
     return {};
-  }
-
-  void advance_tick() override {
-    if (!scheduling_policy_) return;
-    scheduling_policy_->update_policy();
-    can_bind_reader_ = scheduling_policy_->has_max_nice();
-    if (!can_bind_reader_) affinity_->end_burst();
   }
 
  private:
@@ -84,7 +63,6 @@ class DeviceTransport final : public Transport {
     auto buffer = std::make_shared<PayloadBuffer>(TRY(PayloadBuffer::allocate(kBufferSize)));
     TRY(threads_.spawn_thread("fuse-device", [this, buffer] {
       if (stand_by()) serve_requests(buffer->get_bytes());
-      if (affinity_) affinity_->end_burst();
     }));
     ++thread_count_;
     return {};
@@ -92,7 +70,6 @@ class DeviceTransport final : public Transport {
 
   // If no thread can be created, the next one that finishes its request becomes the reader.
   void add_reader() {
-    if (affinity_) affinity_->end_burst();
     const std::scoped_lock lock(mutex_);
     if (is_reader_requested_) return;
     if (standby_count_ > 0) reader_needed_.notify_one();
@@ -126,19 +103,16 @@ class DeviceTransport final : public Transport {
 
   void serve_requests(std::span<std::byte> buffer) {
     DevicePoller poller(device_);
-    const pid_t reader_id = gettid();
     int backlog_length = 0;
     bool should_poll = false;
     while (!threads_.is_stopping()) {
       threads_.set_exhausted(false);
-      // A caller on this CPU queues its next request before this thread runs again.
-      const bool can_poll = !is_remote_ && !(affinity_ && affinity_->is_bound());
-      backlog_length = can_poll && poller.has_request() ? backlog_length + 1 : 0;
+      backlog_length = !is_remote_ && poller.has_request() ? backlog_length + 1 : 0;
       if (!try_become_reader(backlog_length > 0)) {
         if (!stand_by()) return;
         continue;
       }
-      if (can_poll && should_poll && backlog_length == 0) poller.poll_for_request();
+      if (should_poll && backlog_length == 0) poller.poll_for_request();
       const ssize_t size = read(device_, buffer.data(), buffer.size());
       const bool is_last_reader = reader_count_.fetch_sub(1) == 1;
       if (size < 0) {
@@ -149,9 +123,6 @@ class DeviceTransport final : public Transport {
       Request request{.payload = buffer.first(size), .reply_buffer = buffer.first(kMaxPayloadSize)};
       request.header = request.take_value<fuse_in_header>();
       const uint32_t opcode = request.header.opcode;
-      if (can_bind_reader_ && has_waiting_caller(opcode)) {
-        affinity_->record_request(reader_id, request.header.pid);
-      }
       const bool has_backlog = backlog_length >= kBacklogThreshold && has_reply(opcode);
       if (is_last_reader && (has_backlog || dispatcher_.can_block(opcode))) {
         backlog_length = 0;
@@ -169,7 +140,7 @@ class DeviceTransport final : public Transport {
       }
       if (role_ == DeviceRole::kBesideUring && !has_reply(opcode))
         std::this_thread::sleep_for(kForgetBatchTime);
-      should_poll = has_reply(opcode);
+      should_poll = !is_remote_ && has_reply(opcode);
     }
   }
 
@@ -191,9 +162,6 @@ class DeviceTransport final : public Transport {
   int thread_count_ = 0;
   int standby_count_ = 0;
   bool is_reader_requested_ = false;
-  std::optional<ReaderAffinity> affinity_;
-  std::optional<SchedulingPolicy> scheduling_policy_;
-  std::atomic<bool> can_bind_reader_ = false;
   ThreadGroup threads_;
 };
 

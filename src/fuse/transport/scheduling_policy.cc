@@ -57,6 +57,11 @@ CpuCgroup find_cpu_cgroup(const fs::path& root) {
   return unified;
 }
 
+bool set_thread_policy(pid_t thread_id, int policy) {
+  const sched_param parameters{};
+  return sched_setscheduler(thread_id, policy, &parameters) == 0;
+}
+
 // Returns true if it changed any thread.
 bool set_process_priority(int policy, int nice) {
   bool has_changed = false;
@@ -72,11 +77,6 @@ bool set_process_priority(int policy, int nice) {
 }
 
 }  // namespace
-
-bool set_thread_policy(pid_t thread_id, int policy) {
-  const sched_param parameters{};
-  return sched_setscheduler(thread_id, policy, &parameters) == 0;
-}
 
 bool has_own_scheduling_group(const fs::path& root, bool is_session_leader) {
   const CpuCgroup cgroup = find_cpu_cgroup(root);
@@ -102,8 +102,8 @@ SchedulingPriority get_lower_priority(SchedulingPriority priority) {
           .nice = std::min(priority.nice + kNiceStep, kMaxNice)};
 }
 
-SchedulingPolicy::SchedulingPolicy(int lowest_policy)
-    : lowest_policy_(lowest_policy), initial_priority_{SCHED_OTHER, getpriority(PRIO_PROCESS, 0)} {
+SchedulingPolicy::SchedulingPolicy()
+    : initial_priority_{SCHED_OTHER, getpriority(PRIO_PROCESS, 0)} {
   if (sched_getscheduler(0) != SCHED_OTHER) return;
   const std::jthread probe([this] {
     is_changeable_ = set_thread_policy(0, SCHED_IDLE) && set_thread_policy(0, SCHED_OTHER);
@@ -122,15 +122,10 @@ bool SchedulingPolicy::has_idle_cpus() {
              (priority_ == initial_priority_ ? kIdleFractionToStart : kIdleFractionToStop);
 }
 
-bool SchedulingPolicy::has_max_nice() const {
-  return priority_.nice == kMaxNice && priority_ != initial_priority_;
-}
-
 void SchedulingPolicy::update_policy() {
   const bool should_lower =
       is_changeable_ && has_idle_cpus() && has_own_scheduling_group("/", getsid(0) == getpid());
-  SchedulingPriority next = should_lower ? get_lower_priority(priority_) : initial_priority_;
-  if (next.policy == SCHED_IDLE) next.policy = lowest_policy_;
+  const SchedulingPriority next = should_lower ? get_lower_priority(priority_) : initial_priority_;
   // A thread that starts during one pass can inherit the previous priority.
   for (bool has_changed = std::exchange(priority_, next) != next; has_changed;) {
     has_changed = set_process_priority(next.policy, next.nice);

@@ -5,8 +5,6 @@
 // See journal/fuse-scheduling.md.
 #pragma once
 
-#include <sched.h>
-
 #include <filesystem>
 
 namespace poolfs::fuse {
@@ -14,9 +12,6 @@ namespace poolfs::fuse {
 // True if this process is alone in its CPU cgroup, or leads a session that is an autogroup. `root`
 // contains proc and sys.
 bool has_own_scheduling_group(const std::filesystem::path& root, bool is_session_leader);
-
-// Keeps the nice value. Returns false if the kernel refuses.
-bool set_thread_policy(pid_t thread_id, int policy);
 
 struct SchedulingPriority {
   int policy;
@@ -33,19 +28,15 @@ SchedulingPriority get_lower_priority(SchedulingPriority priority);
 class SchedulingPolicy {
  public:
   // Has no effect if the operator has chosen a policy, or if SCHED_IDLE could not be left again.
-  // With SCHED_OTHER as `lowest_policy`, the steps end at the highest nice value.
-  explicit SchedulingPolicy(int lowest_policy);
+  SchedulingPolicy();
 
   // Lowers the priority of all threads by one step, or restores it. Called periodically, at an
   // interval well above 32 ms, the half-life of the kernel's load average.
   void update_policy();
-  // If so, SCHED_IDLE is at most one step away.
-  bool has_max_nice() const;
 
  private:
   bool has_idle_cpus();
 
-  const int lowest_policy_;
   const SchedulingPriority initial_priority_;
   SchedulingPriority priority_ = initial_priority_;
   double previous_uptime_seconds_ = 0;

@@ -36,9 +36,7 @@ class UringTransport final : public Transport {
     TRY(services_.relay->start_thread(services_.threads));
     for (RingQueue& queue : queues_) TRY(queue.start_threads());
     // A thread that waits for the network must preempt other programs when its reply arrives.
-    if (!services_.dispatcher.can_block(FUSE_LOOKUP)) {
-      scheduling_policy_.emplace(SCHED_IDLE).update_policy();
-    }
+    if (!services_.dispatcher.can_block(FUSE_LOOKUP)) scheduling_policy_.emplace().update_policy();
     return {};
   }
 
