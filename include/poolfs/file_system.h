@@ -31,6 +31,9 @@ struct FileSystemOptions {
   bool has_maintenance_thread = true;
   // Replaces the clocks, randomness and process liveness, for simulation. Not owned.
   Environment* environment = nullptr;
+  // For a host that relies on Attributes::is_pinned after the call, as a mount does. If it is
+  // fenced, and another host then unpins any directory, all its later calls fail with EIO.
+  bool caches_pinned_names = false;
 };
 
 // An open inode. Its content stays readable after its last name is removed on any host.
@@ -135,8 +138,6 @@ struct PathQuery {
   std::span<const std::string> paths{};  // Relative to `directory`.
   PathPurpose purpose = PathPurpose::kLookUp;
   int flags = 0;  // For kRead, 0 or O_NOATIME. For kAccess, the mask.
-  bool should_stat_directories =
-      false;  // Treats `directory` and each directory below as for kStat.
 };
 
 struct PathStep {
@@ -244,11 +245,10 @@ class FileSystem {
   // own each directory that is not pinned yet.
   Result<void> pin_directory(const Caller& caller, InodeNumber directory);
   // Undoes that for `directory` and the pinned directories below it, which the caller must own.
-  // Fails with EBUSY if a sealed subtree is below it.
-  Result<void> unpin_directory(const Caller& caller, InodeNumber directory);
-  // Makes lookups grant leases for `directory`, if it is in a cache tree, and for its ancestors.
-  // Renaming or removing one of those, or changing its mode or owner, then waits for the leases.
-  Result<void> enable_name_leases(const Caller& caller, InodeNumber directory);
+  // Fails with EBUSY if a sealed subtree is below it, and with EUSERS while another host is joined,
+  // even an expired one. `drop_cached_names` runs after those checks and before the first change.
+  Result<void> unpin_directory(const Caller& caller, InodeNumber directory,
+                               const std::function<Result<void>()>& drop_cached_names = {});
   // Makes `directory` the root of a cache tree, unless it is in one, and then adds each unsealed
   // directory below it that is in none, atomically and top down. The caller must own those.
   // Repeating the call completes an interrupted one. A regular file that is renamed into a

@@ -57,23 +57,9 @@ struct Caller {
   std::stop_token stop_token{};
   // Called only when a result depends on it. Null means level 0 for every protection.
   int (*get_protection_level)(Protection protection) = nullptr;
-  // For a caller that relies on name leases: the call fails with ENOLINK if their epoch has ended.
-  std::optional<uint32_t> lease_epoch{};
   // The caller may be in further groups, so a mode's "other" bits grant only what its "group" bits
   // grant too.
   bool has_unknown_groups = false;
-  // Called before the operation waits for name leases to end. May be empty.
-  std::function<void()> prepare_wait{};
-};
-
-inline constexpr std::chrono::milliseconds kNameLeaseDuration{1000};
-
-// How long a directory that a lookup has found will keep its name, mode and owner.
-enum class NameLease : uint8_t {
-  kNone,
-  kAvailable,  // None, but FileSystem::enable_name_leases() would change that.
-  kGranted,  // For kNameLeaseDuration from the start of the lookup, and as long as its epoch lasts.
-  kPermanent,
 };
 
 struct Attributes {
@@ -95,9 +81,7 @@ struct Attributes {
   Timestamp last_use_time = 0;
   // Changes with every change of a file's content, and never returns to an earlier value.
   uint64_t content_version = 0;
-  uint32_t lease_epoch = 0;
-  NameLease name_lease = NameLease::kNone;  // Set only by lookups.
-  bool is_sealed = false;                   // Content and attributes never change.
+  bool is_sealed = false;     // Content and attributes never change.
   bool is_pinned = false;     // A directory whose name, mode and owner cannot be changed.
   bool is_immutable = false;  // A regular file whose size and bytes never change.
   // The index of a directory's cache tree, or 0. Any other inode has the index that its directory

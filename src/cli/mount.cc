@@ -50,8 +50,9 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
     spdlog::error("a signal ended the wait to join {:?}", location);
     _exit(EXIT_FAILURE);
   });
-  const auto file_system = TRY(FileSystem::join(TRY(open_pool(location, arguments.pool.options)),
-                                                {.is_read_only = options.is_read_only}));
+  const auto file_system =
+      TRY(FileSystem::join(TRY(open_pool(location, arguments.pool.options)),
+                           {.is_read_only = options.is_read_only, .caches_pinned_names = true}));
   join_watcher = {};
   auto startup_watcher = fuse::watch_termination_signals([&] { file_system->begin_leave(); });
   const Attributes root = TRY(file_system->get_attributes({}, kRootInode));

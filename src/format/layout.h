@@ -123,7 +123,8 @@ class Layout {
     return get_word_address(global_words_, index);
   }
   PoolOffset get_directory_move_word() const { return get_global_word(0); }
-  PoolOffset get_lease_word() const { return get_global_word(10); }
+  // Counts the removed pins. See fs/pin.h.
+  PoolOffset get_pin_word() const { return get_global_word(10); }
   // The cache tree index that was tried last. Creating or removing a tree lists it.
   PoolOffset get_cache_tree_word() const { return get_global_word(6); }
 

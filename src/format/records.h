@@ -72,8 +72,7 @@ enum InodeFlag : uint8_t {
   kHasExcessBlocks = 8,  // Blocks beyond the size await reclamation.
   kDeleting = 16,        // No host has it open, and it is being freed in steps.
   kDeleted = 32,         // The permanent whiteout of a base inode. It owns no line.
-  kImmutable = 64,       // Of a regular file: its size and bytes never change.
-  kLeased = 64,          // Of a directory: see fs/name_leases.h.
+  kImmutable = 64,       // Its size and bytes never change. Ignored on a directory.
   // 128 is reserved: see docs/format.md.
 };
 

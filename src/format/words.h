@@ -142,23 +142,6 @@ struct HostRecord {
   }
 };
 
-enum class LeaseState : uint8_t { kGranting, kDraining, kSuspended };
-
-// {epoch: 30, pool time of the latest change in seconds: 32, state: 2}. See fs/name_leases.h.
-struct LeaseWord {
-  LeaseState state = LeaseState::kGranting;
-  uint32_t change_seconds = 0;
-  uint32_t epoch = 0;
-
-  static LeaseWord decode(uint64_t value) {
-    return {static_cast<LeaseState>(extract_bits(value, 0, 2)), static_cast<uint32_t>(value >> 2),
-            static_cast<uint32_t>(value >> 34)};
-  }
-  uint64_t encode() const {
-    return uint64_t{epoch} << 34 | uint64_t{change_seconds} << 2 | static_cast<uint64_t>(state);
-  }
-};
-
 // Text for `status`, which nothing depends on.
 struct HostInfo {
   uint64_t incarnation = 0;  // A previous owner's, until the new one has written its own text.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "fs/last_use.h"
-#include "fs/name_leases.h"
 
 namespace poolfs {
 namespace {
@@ -146,7 +145,6 @@ Result<void> require_removable_directory(Context& context, const Inode& director
     entry_count += TRY(txn.load(get_lane_word(context.layout, lane.line, kLaneEntryCountWord)));
   }
   if (LaneCounts::decode(entry_count).entry_count != 0) return make_error(ENOTEMPTY);
-  TRY(require_no_name_lease(context, directory));
   for (const LaneTableEntry& lane : lanes) {
     TRY(txn.list(get_lane_word(context.layout, lane.line, kLaneTimeWord)));
   }

@@ -3,7 +3,6 @@
 
 #include "fs/file_data.h"
 #include "fs/last_use.h"
-#include "fs/name_leases.h"
 #include "fs/names.h"
 #include "fs/permissions.h"
 
@@ -54,9 +53,8 @@ Result<Attributes> FileSystem::lookup(const Caller& caller, InodeNumber parent,
     }
     const Inode inode = TRY(look_up_inode(context, parent, name));
     const auto times = TRY(sample_times(context, inode));
-    const LeaseGrant grant = TRY(load_name_lease(context, inode));
     TRY(context.txn.validate());
-    return grant.add_to(TRY(make_lookup_attributes(context, inode, times)));
+    return make_lookup_attributes(context, inode, times);
   });
 }
 

@@ -2,7 +2,6 @@
 #include "fs/file_data.h"
 #include "fs/last_use.h"
 #include "fs/lookup.h"
-#include "fs/name_leases.h"
 #include "fs/names.h"
 #include "fs/permissions.h"
 
@@ -46,7 +45,7 @@ class PathResolver {
   // Returns true in `is_open` if `file` was opened.
   Result<ResolvedPaths> resolve_paths(OpenFile* file, bool& is_open) {
     const Inode directory = TRY(load_directory(context_, query_.directory));
-    TRY(add_inode(directory, query_.should_stat_directories));
+    TRY(add_inode(directory, false));
     std::optional<Inode> last_inode;
     for (const std::string& path : query_.paths) last_inode = TRY(walk_path(directory, path));
 
@@ -69,13 +68,11 @@ class PathResolver {
     Inode inode;
     size_t step_count = 0;  // Of the steps up to its own. 0 for the query's directory.
     bool needs_stat = false;
-    LeaseGrant grant{};
     std::span<const Word> times{};
   };
 
   Result<void> add_inode(const Inode& inode, bool needs_stat) {
-    FoundInode& found = inodes_.emplace_back(inode, result_.steps.size(), needs_stat,
-                                             TRY(load_name_lease(context_, inode)));
+    FoundInode& found = inodes_.emplace_back(inode, result_.steps.size(), needs_stat);
     if (needs_stat) return refresh_attributes(context_, inode);
     found.times = TRY(sample_times(context_, inode));
     return {};
@@ -101,8 +98,7 @@ class PathResolver {
           {inode.record.number, text, child.map([](const Inode&) { return Attributes{}; })});
       if (!child) return std::nullopt;
       inode = *child;
-      TRY(add_inode(inode, (path.empty() && query_.purpose == PathPurpose::kStat) ||
-                               (inode.is_directory() && query_.should_stat_directories)));
+      TRY(add_inode(inode, path.empty() && query_.purpose == PathPurpose::kStat));
     }
     return inode;
   }
@@ -117,10 +113,8 @@ class PathResolver {
     }
     TRY(context_.txn.validate());
     for (const FoundInode& found : inodes_) {
-      Attributes& output = get_output(found);
-      if (!found.needs_stat)
-        output = TRY(make_lookup_attributes(context_, found.inode, found.times));
-      output = found.grant.add_to(output);
+      if (found.needs_stat) continue;
+      get_output(found) = TRY(make_lookup_attributes(context_, found.inode, found.times));
     }
     return {};
   }

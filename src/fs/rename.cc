@@ -3,7 +3,6 @@
 #include "fs/ancestors.h"
 #include "fs/cache_trees.h"
 #include "fs/last_use.h"
-#include "fs/name_leases.h"
 #include "fs/names.h"
 #include "fs/permissions.h"
 
@@ -54,7 +53,6 @@ Result<void> check_rename(Context& context, const Side& source, const Inode& sou
 // Updates `inode` for its new name in `parent`.
 Result<void> move_inode(Context& context, Inode& inode, const Inode& parent) {
   if (inode.is_directory()) {
-    TRY(require_no_name_lease(context, inode));
     // Of two moves that would form a cycle, this word lets only one commit. Its stamp also tells
     // the mounts that a directory has a new path.
     TRY(context.txn.list(context.layout.get_directory_move_word()));

@@ -5,7 +5,6 @@
 #include "fs/lanes.h"
 #include "fs/last_use.h"
 #include "fs/locks.h"
-#include "fs/name_leases.h"
 #include "fs/permissions.h"
 
 namespace poolfs {
@@ -167,7 +166,6 @@ Result<void> apply_update(Context& context, Inode& inode, const AttributeUpdate&
                                    inode.record.uid != old_record.uid ||
                                    inode.record.gid != old_record.gid;
   if (changes_permissions && inode.record.has_flag(kPinned)) return make_error(EBUSY);
-  if (changes_permissions) TRY(require_no_name_lease(context, inode));
   const bool is_restamping = inode.is_directory() && (changes_permissions || update.modify_time);
   if (is_restamping) {
     inode.record.set_flag(kRestamping);

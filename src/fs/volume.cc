@@ -8,7 +8,6 @@
 #include "fs/file_data.h"
 #include "fs/lanes.h"
 #include "fs/last_use.h"
-#include "fs/name_leases.h"
 #include "fs/reclaim.h"
 
 namespace poolfs {
@@ -44,6 +43,7 @@ Result<void> Volume::add_incarnation(const std::stop_token& stop_token) {
   Channel channel(*attachment_);
   if (stop_token.stop_possible()) channel.exchange_stop_token(&stop_token);
   auto host = TRY(Host::join(channel));
+  if (options_.caches_pinned_names) TRY(unpin_counter_.register_host(*host));
 
   // The files that a fenced incarnation had open keep their hazard slots.
   const std::vector<InodeNumber> inodes = hazards_.copy_slots();
@@ -166,7 +166,6 @@ Result<void> Volume::prepare(const Caller& caller, const Preparation& preparatio
     access = Access::kCoordinate;
     return {};
   }
-  if (preparation.kind == Preparation::kDrainNameLeases) return drain_name_leases(*this, caller);
   auto result = run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
     context.priority = Priority::kEmergency;
     Inode inode = TRY(load_unsettled_inode(context, preparation.inode));

@@ -7,6 +7,7 @@
 #include "fs/content_cache.h"
 #include "fs/orphan_queue.h"
 #include "fs/pending_accesses.h"
+#include "fs/pin.h"
 #include "fs/read_ahead.h"
 #include "fs/snapshot_cache.h"
 #include "fs/space_search.h"
@@ -28,7 +29,7 @@ enum class Access {
 
 // What must happen before an operation can run again.
 struct Preparation {
-  enum Kind { kBorrowWriter, kFinishRestamping, kTrimExcessBlocks, kDrainNameLeases };
+  enum Kind { kBorrowWriter, kFinishRestamping, kTrimExcessBlocks };
 
   Kind kind{};
   InodeNumber inode{};
@@ -66,9 +67,6 @@ struct Context {
   }
 };
 
-// Fails with ENOLINK unless the epoch of the name leases is that of the caller.
-Result<void> check_lease_epoch(Context& context);
-
 class Volume {
  public:
   static Result<std::unique_ptr<Volume>> join(std::unique_ptr<Attachment> attachment,
@@ -91,6 +89,7 @@ class Volume {
   HazardTable& get_hazards() { return hazards_; }
   ContentCache& get_content_cache() { return content_cache_; }
   ReadAhead::Budget& get_read_ahead_budget() { return read_ahead_budget_; }
+  UnpinCounter& get_unpin_counter() { return unpin_counter_; }
   OrphanQueue& get_orphans() { return orphans_; }
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
   SnapshotCache& get_snapshot_cache() { return snapshot_cache_; }
@@ -214,7 +213,6 @@ class Volume {
                       access == Access::kReclaim ? Priority::kEmergency : Priority::kNormal};
       // The second word is the RetentionRequest.
       if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 2);
-      if (caller.lease_epoch && access != Access::kReclaim) TRY(check_lease_epoch(context));
       auto result = body(context);
       preparation = context.preparation;
       slot_to_reclaim = context.slot_to_reclaim;
@@ -257,6 +255,7 @@ class Volume {
   OrphanQueue orphans_;
   PendingAccesses pending_accesses_;
   SnapshotCache snapshot_cache_;
+  UnpinCounter unpin_counter_;
   std::atomic<uint32_t> handle_count_ = 0;
   std::atomic<uint64_t> reclaimed_inode_count_ = 0;
   DeferredCalls deferred_transactions_{get_environment()};

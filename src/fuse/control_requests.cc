@@ -33,12 +33,7 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
     return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
   }
   if (request == kCreateCacheTreeIoctl) return file_system.create_cache_tree(caller, directory);
-  if (request == kPinIoctl || request == kUnpinIoctl) {
-    // A pin binds root too.
-    if (caller.uid != 0 && caller.uid != geteuid()) return make_error(EPERM);
-    return request == kPinIoctl ? file_system.pin_directory(caller, directory)
-                                : file_system.unpin_directory(caller, directory);
-  }
+  if (request == kPinIoctl) return file_system.pin_directory(caller, directory);
   TRY(file_system.check_access(caller, directory, W_OK | X_OK));
   return file_system.reclaim_space(request == kReclaimIoctl ? ReclaimScope::kEverything
                                                             : ReclaimScope::kOrphans);
@@ -51,13 +46,13 @@ Reply PoolHandler::run_ioctl(const Call& call) {
   if ((header.flags & FUSE_IOCTL_DIR) == 0) return make_error(ENOTTY);
   const InodeNumber directory = call.node.inode;
   const auto arguments = call.request.take_value<ControlArguments>();
+  // The parent may be outside the caller's bind mount or root directory.
+  if (get_name(arguments) == "..") return make_error(EINVAL);
   switch (header.cmd) {
     case kSpaceUsageIoctl:
       return call.request.write_reply(fuse_ioctl_out{},
                                       TRY(file_system_.get_space_usage(call.caller)));
     case kEntryStateIoctl:
-      // The parent may be outside the caller's bind mount or root directory.
-      if (get_name(arguments) == "..") return make_error(EINVAL);
       return call.request.write_reply(
           fuse_ioctl_out{},
           TRY(load_entry_state(file_system_, call.caller, directory, get_name(arguments))));
@@ -70,7 +65,14 @@ Reply PoolHandler::run_ioctl(const Call& call) {
       if (!write_tokens_.has_grant({arguments.write_token, directory, call.caller.uid})) {
         return make_error(ENOKEY);
       }
-      TRY(change_pool(file_system_, call.caller, directory, header.cmd, arguments));
+      // A pin binds root too.
+      if ((header.cmd == kPinIoctl || header.cmd == kUnpinIoctl) && call.caller.uid != 0 &&
+          call.caller.uid != geteuid()) {
+        return make_error(EPERM);
+      }
+      TRY(header.cmd == kUnpinIoctl
+              ? unpin_directory(call, get_name(arguments))
+              : change_pool(file_system_, call.caller, directory, header.cmd, arguments));
       return call.request.write_reply(fuse_ioctl_out{});
     default:
       return make_error(ENOTTY);

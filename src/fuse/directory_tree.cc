@@ -13,13 +13,21 @@ DirectoryTree::Binding DirectoryTree::bind_directory(const BindingKey& key,
   const auto is_move = [&](const Node* node) {
     return node != nullptr && (node->link.parent_id != key.parent_id || !node->is_move_confirmed);
   };
-  if (const Node* known = find_node(node_id);
-      node_id == refused_id || (known != nullptr && known->is_removed) ||
-      (is_move(known) && is_ancestor(node_id, key.parent_id))) {
+  const auto has_other_name = [&](const Node* node) {
+    return node != nullptr && (node->link.name != key.name ||
+                               (node->link.parent_id != key.parent_id &&
+                                node->parent_inode != nodes_.get_info(key.parent_id).inode));
+  };
+  if (const Node* known = find_node(node_id); has_other_name(known) && known->link.is_pinned) {
+    node_id = nodes_.generate_alias_id();  // This lookup has preceded a rename and the pin.
+  } else if (node_id == refused_id || (known != nullptr && known->is_removed) ||
+             (is_move(known) && is_ancestor(node_id, key.parent_id))) {
     node_id = preferred_aliases_[directory.inode] = nodes_.generate_alias_id();
   }
-  const Binding binding{node_id, is_move(find_node(node_id))};
+  Binding binding{node_id, is_move(find_node(node_id))};
+  const bool is_renamed = has_other_name(find_node(node_id));
   Node& node = directories_[node_id];
+  node.has_several_names |= is_renamed;
   if (start_time < node.rename_time) {
     // The kernel follows the rename that has overtaken this lookup, and perhaps this reply too.
     node.is_move_confirmed = false;
@@ -32,7 +40,9 @@ DirectoryTree::Binding DirectoryTree::bind_directory(const BindingKey& key,
     node.link.inode = directory.inode;
     attach_node(node, key);
   }
-  node.link.is_permanent = directory.name_lease == NameLease::kPermanent;
+  binding.is_pinned = directory.is_pinned && !node.has_several_names && running_unpin_count_ == 0 &&
+                      start_time > unpin_end_time_;
+  node.link.is_pinned |= binding.is_pinned;
   node.is_move_confirmed = !binding.is_move;
   const Node* parent = find_node(key.parent_id);
   if (parent == nullptr || !needs_check(*parent, version)) node.link.checked_version = version;
@@ -46,36 +56,6 @@ std::optional<DirectoryTree::Link> DirectoryTree::rebind_name(const BindingKey& 
   if (node == nullptr) return std::nullopt;
   nodes_.add_lookup(node->link.node_id, {.inode = node->link.inode, .mode = S_IFDIR});
   return node->link;
-}
-
-bool DirectoryTree::has_name(const BindingKey& key) {
-  const std::scoped_lock lock(mutex_);
-  return find_node(key) != nullptr;
-}
-
-bool DirectoryTree::count_lookup(uint64_t node_id, uint32_t period,
-                                 Clock::time_point max_creation_time) {
-  const std::scoped_lock lock(mutex_);
-  Node* node = find_node(node_id);
-  if (node == nullptr || ++node->lookup_count < period || node->creation_time > max_creation_time)
-    return false;
-  node->lookup_count = 0;
-  return true;
-}
-
-void DirectoryTree::add_lock_time(uint64_t node_id, Clock::time_point start_time) {
-  const Clock::time_point now = Clock::now();
-  const std::scoped_lock lock(mutex_);
-  if (Node* node = find_node(node_id)) {
-    node->lock_time_level = std::min(std::max(node->lock_time_level, now) + 10 * (now - start_time),
-                                     now + std::chrono::seconds(2));
-  }
-}
-
-bool DirectoryTree::is_lock_busy(InodeNumber directory) {
-  const std::scoped_lock lock(mutex_);
-  const Node* node = find_node(get_preferred_id(directory));
-  return node != nullptr && node->lock_time_level > Clock::now() + std::chrono::milliseconds(200);
 }
 
 void DirectoryTree::confirm_move(uint64_t node_id) {
@@ -184,6 +164,34 @@ bool DirectoryTree::is_preferred(uint64_t node_id) {
   return node != nullptr && get_preferred_id(node->link.inode) == node_id;
 }
 
+void DirectoryTree::begin_unpin() {
+  const std::scoped_lock lock(mutex_);
+  ++running_unpin_count_;
+}
+
+void DirectoryTree::end_unpin() {
+  const std::scoped_lock lock(mutex_);
+  --running_unpin_count_;
+  unpin_end_time_ = Clock::now();
+}
+
+std::vector<DirectoryTree::Link> DirectoryTree::collect_pinned_links(InodeNumber directory) {
+  const std::scoped_lock lock(mutex_);
+  const auto is_outside = [&](const Node* node) {
+    for (size_t depth = 0; node != nullptr && depth < directories_.size(); ++depth) {
+      if (node->link.inode == directory) break;
+      if (InodeNumber{node->link.parent_id} == kRootInode) return directory != kRootInode;
+      node = find_node(node->link.parent_id);
+    }
+    return false;
+  };
+  std::vector<Link> links;
+  for (const auto& [node_id, node] : directories_) {
+    if (node.link.is_pinned && !is_outside(&node)) links.push_back(node.link);
+  }
+  return links;
+}
+
 DirectoryTree::Node* DirectoryTree::find_node(uint64_t node_id) {
   const auto position = directories_.find(node_id);
   return position != directories_.end() ? &position->second : nullptr;
@@ -212,6 +220,7 @@ void DirectoryTree::attach_node(Node& node, const BindingKey& key) {
   detach_node(&node);
   detach_node(find_node(key));
   node.link.parent_id = key.parent_id;
+  node.parent_inode = nodes_.get_info(key.parent_id).inode;
   node.link.name = key.name;
   node.link.is_attached = true;
   attached_[{key.parent_id, node.link.name}] = &node;
@@ -229,7 +238,7 @@ void DirectoryTree::detach_node(Node* node) {
 bool DirectoryTree::needs_check(const Node& node, Version version) {
   if (node.is_removed) return false;
   if (!node.is_move_confirmed) return true;
-  if (node.link.is_permanent && node.link.is_attached) return false;
+  if (node.link.is_pinned && node.link.is_attached) return false;
   return !version || node.link.checked_version != version;
 }
 

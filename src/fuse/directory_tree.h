@@ -20,6 +20,9 @@ namespace poolfs::fuse {
 // 1. The kernel has marked the node as removed, but a race made the daemon remove another one.
 // 2. The kernel has the node above the new parent, and would fail with ELOOP.
 // 3. The kernel has failed to move the node, which it does during any rename across directories.
+//
+// A late reply moves the kernel's entry to its name, with the timeout of any other reply. So only a
+// node that all replies have given one name counts as pinned.
 class DirectoryTree {
  public:
   // A value of FileSystem::get_directory_rename_version().
@@ -31,14 +34,15 @@ class DirectoryTree {
     InodeNumber inode{};
     uint64_t parent_id = 0;
     std::string name{};
-    bool is_attached = true;  // The kernel has it under this name.
-    bool is_permanent = false;
+    bool is_attached = true;    // The kernel has it under this name.
+    bool is_pinned = false;     // Once set, the pin lasts until the kernel has forgotten the node.
     Version checked_version{};  // At which this link and those above it were current.
   };
 
   struct Binding {
     uint64_t node_id = 0;
-    bool is_move = false;  // The kernel has to move the node, which may fail.
+    bool is_move = false;    // The kernel has to move the node, which may fail.
+    bool is_pinned = false;  // The reply may let the kernel cache the name.
   };
 
   explicit DirectoryTree(NodeTable& nodes) : nodes_(nodes) {}
@@ -49,13 +53,6 @@ class DirectoryTree {
                          Clock::time_point start_time, uint64_t refused_id);
   // Counts one lookup of the directory that the kernel has under `key`, if there is one.
   std::optional<Link> rebind_name(const BindingKey& key);
-  bool has_name(const BindingKey& key);
-  // Returns true once in `period` calls, for a node that has existed since `max_creation_time`.
-  bool count_lookup(uint64_t node_id, uint32_t period, Clock::time_point max_creation_time);
-  // For a request that has held the directory's kernel lock exclusively since `start_time`.
-  void add_lock_time(uint64_t node_id, Clock::time_point start_time);
-  // True if such requests have recently taken more than a tenth of the time.
-  bool is_lock_busy(InodeNumber directory);
   void confirm_move(uint64_t node_id);
   // For a LOOKUP that found no directory.
   void unbind_name(const BindingKey& key);
@@ -75,16 +72,20 @@ class DirectoryTree {
   bool prefer_node(uint64_t node_id);
   bool is_preferred(uint64_t node_id);
 
+  // No lookup that overlaps the interval between these two calls counts a directory as pinned.
+  void begin_unpin();
+  void end_unpin();
+  // Returns the links with `is_pinned` that are, or may be, at or below `directory`.
+  std::vector<Link> collect_pinned_links(InodeNumber directory);
+
  private:
   struct Node {
     Link link;
     bool is_move_confirmed = true;
     bool is_removed = false;
+    bool has_several_names = false;
+    InodeNumber parent_inode{};
     Clock::time_point rename_time{};  // Of the latest rename by this host.
-    Clock::time_point creation_time = Clock::now();
-    uint32_t lookup_count = 0;
-    // A leaky bucket: it advances by ten times each lock time, and is never far from the present.
-    Clock::time_point lock_time_level{};
   };
 
   Node* find_node(uint64_t node_id);
@@ -101,6 +102,8 @@ class DirectoryTree {
   std::map<BindingKey, Node*> attached_;  // Each name views that of its node.
   std::unordered_map<InodeNumber, uint64_t> preferred_aliases_;
   uint64_t last_collected_id_ = 0;
+  int running_unpin_count_ = 0;
+  Clock::time_point unpin_end_time_{};
 };
 
 }  // namespace poolfs::fuse

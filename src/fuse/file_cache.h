@@ -26,6 +26,8 @@ class FileCache {
         client_(client),
         invalidator_(mount) {}
 
+  PageInvalidator& get_invalidator() { return invalidator_; }
+
   // file_cache.cc
   void add_handle(FileNode& file, bool is_read_write);
   // Closing the last O_RDWR handle ends the host's mapping claim.

@@ -33,9 +33,6 @@ Reply PoolHandler::open_file(const Call& call) {
   const TruncatingOpen truncating_open((flags & O_TRUNC) != 0 ? node.get() : nullptr);
   const auto open_flags = static_cast<int>(flags & kOpenFlagMask);
   File file = TRY(retry_while_running(call.request.prepare_wait, [&]() -> Result<File> {
-    auto prefetched =
-        call.results ? call.results->take_file(call.node.inode, open_flags) : std::nullopt;
-    if (prefetched) return std::move(*prefetched);
     return file_system_.open(call.caller, call.node.inode, open_flags);
   }));
   if (is_own_request(call)) {
@@ -83,8 +80,6 @@ Reply PoolHandler::create_file(const Call& call) {
   }
   const Attributes attributes = file->get_initial_attributes();
   if (!S_ISREG(attributes.mode)) return make_error(ESTALE);
-  recent_names_.add_change(key);
-  if (call.results) call.results->add_created_file(attributes);
   const uint64_t node_id = nodes_.choose_file_id(attributes);
   const Result<fuse_open_out> handle =
       add_file_handle(std::move(*file), add_lookup(call, node_id, attributes), arguments.flags);

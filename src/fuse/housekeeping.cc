@@ -8,7 +8,7 @@
 namespace poolfs::fuse {
 namespace {
 
-constexpr std::chrono::milliseconds kTickInterval = LeaseTable::kTickInterval;
+constexpr std::chrono::milliseconds kTickInterval{250};
 // Most files are closed before their first update.
 constexpr uint64_t kTicksPerUpdate = 2;
 
@@ -17,11 +17,9 @@ constexpr uint64_t kTicksPerUpdate = 2;
 void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-cleanup");
   while (sleep_unless_stopped(kTickInterval, stop_token)) {
-    leases_.advance_tick();
     retry_guard_.advance_tick();
     threads_.advance_tick();
     mapped_reads_.advance_tick();
-    call_results_.advance_tick();
     // A kernel that refuses the notification forgets nodes when it needs their memory.
     const std::vector<uint64_t> idle_nodes = nodes_.collect_idle_nodes();
     if (!idle_nodes.empty()) prune_nodes(device_, idle_nodes);

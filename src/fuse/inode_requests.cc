@@ -26,8 +26,7 @@ Reply PoolHandler::get_attributes(const Call& call) {
   if (file && call.follows_lookup && !is_own_request(call)) {
     std::ignore = file_cache_.write_back_stores(*file, call.request.prepare_wait, kStatTimeout);
   }
-  if (file && file_cache_.has_mappings() && file->read_write_handle_count > 0) call.results.reset();
-  const Attributes attributes = TRY(load_attributes(call, file != nullptr));
+  const Attributes attributes = TRY(file_system_.get_attributes(call.caller, call.node.inode));
   if (S_ISDIR(attributes.mode)) {
     TRY(repair_path(call));
   } else if (file) {
@@ -35,8 +34,7 @@ Reply PoolHandler::get_attributes(const Call& call) {
     if (file->handle_count > 0 && file->has_pages() && !is_own_request(call)) {
       TRY(file_cache_.synchronize_file(*file, attributes, call.request.prepare_wait));
     }
-    file_cache_.report_attributes(*file, attributes, call.request.header.pid,
-                                  call.get_start_time());
+    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.start_time);
   }
   return call.request.write_reply(encode_attributes(attributes));
 }
@@ -44,10 +42,7 @@ Reply PoolHandler::get_attributes(const Call& call) {
 // A directory that the thread has just looked up is in its place. Any other was reached from a
 // descriptor or the working directory, and the caller may go on to "..".
 Result<void> PoolHandler::repair_path(const Call& call) {
-  if (call.follows_lookup || (call.results && call.results->was_looked_up(call.node.inode)) ||
-      is_own_request(call) || is_path_leased(call.request.header.nodeid)) {
-    return {};
-  }
+  if (call.follows_lookup || is_own_request(call)) return {};
   return paths_.repair_node(call.caller, call.request.header.nodeid, call.request.prepare_wait);
 }
 
@@ -107,7 +102,6 @@ Result<Attributes> PoolHandler::truncate_handle(const Call& call, Handle& handle
 
 Reply PoolHandler::check_access(const Call& call) {
   const auto mask = static_cast<int>(call.request.take_arguments<fuse_access_in>().mask);
-  if (call.results && call.results->take_access(call.node.inode, mask)) return 0;
   return make_empty_reply(file_system_.check_access(call.caller, call.node.inode, mask));
 }
 

@@ -30,7 +30,9 @@ Result<EntryState> get_entry_state(int directory_fd, std::string_view name) {
 
 Result<void> DirectoryControl::pin_directory() { return send_request(kPinIoctl, {}); }
 
-Result<void> DirectoryControl::unpin_directory() { return send_request(kUnpinIoctl, {}); }
+Result<void> DirectoryControl::unpin_directory(std::string_view name) {
+  return send_request(kUnpinIoctl, TRY(make_arguments(name)));
+}
 
 Result<void> DirectoryControl::create_cache_tree() {
   return send_request(kCreateCacheTreeIoctl, {});

@@ -71,7 +71,9 @@ class DirectoryControl {
 
   // FileSystem::pin_directory(). Only for root and the daemon's user.
   Result<void> pin_directory();
-  Result<void> unpin_directory();
+  // FileSystem::unpin_directory() for the child `name`, or "." for the pool's root. Fails with
+  // ETXTBSY while a program uses one of the directories.
+  Result<void> unpin_directory(std::string_view name);
   Result<void> create_cache_tree();
   // FileSystem::unlink() with a condition.
   Result<void> unlink_if_unchanged(std::string_view name, const UnlinkCondition& condition);

@@ -39,20 +39,30 @@ Reply PoolHandler::look_up_name(const Call& call) {
   if (call.deferred_error) return reply_to_failed_lookup(call, key, *call.deferred_error);
   std::optional<Attributes> parent;
   const Result<Attributes> child = find_child(call, key, parent);
-  if (!child && child.error().code == ENOLINK) return tl::make_unexpected(child.error());
-  if (is_remote_) recent_names_.add_reply(key, child ? child->inode : InodeNumber{});
   if (!child) return reply_to_failed_lookup(call, key, child.error());
-  std::optional<uint32_t> lease_epoch;
-  const auto timeout = TRY(choose_name_timeout(call, *child, parent, lease_epoch));
+  const bool is_cacheable = TRY(is_name_cacheable(call, *child, parent));
   if (is_lost_rename(call, key, *child)) {
     const uint64_t alias_id = nodes_.generate_alias_id();
     add_lookup(call, alias_id, *child);
     return call.request.write_reply(encode_entry(alias_id, *child));
   }
-  const uint64_t node_id = bind_node(call, key, *child);
-  if (lease_epoch) leases_.add_lease(call.request.header.pid, node_id, *lease_epoch);
-  enable_leases_if_used(call, node_id, *child);
-  return call.request.write_reply(encode_entry(node_id, *child, timeout));
+  const DirectoryTree::Binding binding = bind_node(call, key, *child);
+  const auto timeout =
+      is_cacheable && (binding.is_pinned || child->is_sealed || call.node.is_sealed)
+          ? kUnlimitedNameTimeout
+          : std::chrono::nanoseconds(0);
+  return call.request.write_reply(encode_entry(binding.node_id, *child, timeout));
+}
+
+// Without the kernel's checks, a cached entry skips the parent's search permission, so everyone
+// must have that. The parent of a pinned directory is pinned, so its mode is fixed too.
+Result<bool> PoolHandler::is_name_cacheable(const Call& call, const Attributes& child,
+                                            std::optional<Attributes> parent) {
+  if (call.node.is_sealed) return has_kernel_permissions_ || call.node.is_sealed_and_public;
+  if (!child.is_pinned) return false;
+  if (has_kernel_permissions_) return true;
+  if (!parent) parent = TRY(file_system_.resolve_paths(call.caller, {call.node.inode})).directory;
+  return is_public(*parent);
 }
 
 // Sets `parent` if its attributes are known without a further access.
@@ -60,22 +70,22 @@ Result<Attributes> PoolHandler::find_child(const Call& call, const BindingKey& k
                                            std::optional<Attributes>& parent) {
   // The kernel has checked the search permission. A refusal from here would count as the removal of
   // the name, for every user.
-  const Caller root{.stop_token = call.caller.stop_token, .lease_epoch = call.caller.lease_epoch};
+  const Caller root{.stop_token = call.caller.stop_token};
   const Caller& caller = has_kernel_permissions_ ? root : call.caller;
   const uint32_t thread_id = call.request.header.pid;
   if (retry_guard_.is_retrying(thread_id)) {
-    call.results.reset();
     File file = TRY(file_system_.open_at(caller, call.node.inode, key.name, O_PATH));
     const InodeNumber inode = file.get_initial_attributes().inode;
     retry_guard_.hold_file(thread_id, std::move(file));
     Result<Attributes> child = file_system_.lookup(caller, call.node.inode, key.name);
     return child && child->inode == inode ? child : file_system_.get_attributes(caller, inode);
   }
-  if (auto lookup = TRY(take_prefetched_lookup(call, key))) {
-    parent = lookup->parent;
-    return lookup->child;
-  }
-  return file_system_.lookup(caller, call.node.inode, key.name);
+  if (!is_remote_) return file_system_.lookup(caller, call.node.inode, key.name);
+  const std::string name(key.name);
+  const ResolvedPaths resolved =
+      TRY(file_system_.resolve_paths(caller, {call.node.inode, {&name, 1}}));
+  parent = resolved.directory;
+  return resolved.steps.at(0).attributes;
 }
 
 // The kernel looks up "." and ".." to open a file handle, and the MountClient a node's own name.
@@ -140,8 +150,8 @@ bool PoolHandler::is_lost_rename(const Call& call, const BindingKey& key, const 
   return !current || current->inode != child.inode;
 }
 
-uint64_t PoolHandler::bind_node(const Call& call, const BindingKey& key,
-                                const Attributes& attributes) {
+DirectoryTree::Binding PoolHandler::bind_node(const Call& call, const BindingKey& key,
+                                              const Attributes& attributes) {
   const uint32_t thread_id = call.request.header.pid;
   DirectoryTree::Binding binding{nodes_.choose_file_id(attributes)};
   if (S_ISDIR(attributes.mode) && !attributes.is_sealed) {
@@ -149,8 +159,8 @@ uint64_t PoolHandler::bind_node(const Call& call, const BindingKey& key,
     const uint64_t refused_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
       return is_own_request(call) ? 0 : record.moved_node_id;
     });
-    binding = directories_.bind_directory(key, attributes, call.get_origin().rename_version,
-                                          call.get_start_time(), refused_id);
+    binding = directories_.bind_directory(key, attributes, call.rename_version, call.start_time,
+                                          refused_id);
   } else {
     directories_.unbind_name(key);
     add_lookup(call, binding.node_id, attributes);
@@ -160,15 +170,14 @@ uint64_t PoolHandler::bind_node(const Call& call, const BindingKey& key,
     record.owner = attributes.uid;
     if (binding.is_move) record.moved_node_id = binding.node_id;
   });
-  return binding.node_id;
+  return binding;
 }
 
 std::shared_ptr<FileNode> PoolHandler::add_lookup(const Call& call, uint64_t node_id,
                                                   const Attributes& attributes) {
   std::shared_ptr<FileNode> file = nodes_.add_lookup(node_id, attributes);
   if (file)
-    file_cache_.report_attributes(*file, attributes, call.request.header.pid,
-                                  call.get_start_time());
+    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.start_time);
   return file;
 }
 

@@ -27,8 +27,8 @@ Result<RenameMode> decode_rename_mode(uint32_t flags) {
 
 Reply PoolHandler::reply_with_entry(const Call& call, const BindingKey& key,
                                     const Attributes& attributes) {
-  recent_names_.add_change(key);
-  return call.request.write_reply(encode_entry(bind_node(call, key, attributes), attributes));
+  return call.request.write_reply(
+      encode_entry(bind_node(call, key, attributes).node_id, attributes));
 }
 
 Reply PoolHandler::make_directory(const Call& call) {
@@ -72,7 +72,6 @@ Reply PoolHandler::remove_entry(const Call& call) {
   TRY(call.request.header.opcode == FUSE_RMDIR
           ? file_system_.remove_directory(call.caller, call.node.inode, key.name)
           : file_system_.unlink(call.caller, call.node.inode, key.name));
-  recent_names_.add_change(key);
   if (call.request.header.opcode == FUSE_RMDIR) directories_.remove_name(key);
   return 0;
 }
@@ -96,8 +95,6 @@ Reply PoolHandler::rename_entry(const Call& call, uint64_t target_parent_id, uin
   if (mode == RenameMode::kExchange) TRY(save_named_file(call, target));
   TRY(file_system_.rename(call.caller, call.node.inode, source.name,
                           nodes_.get_info(target_parent_id).inode, target.name, mode));
-  recent_names_.add_change(source);
-  recent_names_.add_change(target);
   directories_.move_name(source, target, mode);
   return 0;
 }

@@ -84,7 +84,7 @@ Result<bool> PathRepair::is_chain_current(const Caller& caller, uint64_t node_id
                                           uint64_t version) {
   for (const DirectoryTree::Link& link : tree_.copy_chain(node_id)) {
     if (!link.is_attached) return false;
-    if (link.is_permanent || link.checked_version == version) break;
+    if (link.is_pinned || link.checked_version == version) break;
     if (!TRY(has_name(caller, nodes_.get_info(link.parent_id).inode, link.name, link.inode))) {
       return false;
     }

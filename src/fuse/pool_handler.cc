@@ -17,20 +17,13 @@ Caller make_caller(const Request& request) {
           .gid = request.header.gid,
           .has_supplementary_group = has_group,
           .stop_token = request.stop_token,
-          .get_protection_level = get_protection_level,
-          .prepare_wait = [&request] { request.prepare_wait(); }};
+          .get_protection_level = get_protection_level};
 }
 
 // These use a file that is open already, so no LOOKUP has led to them.
 bool is_handle_request(uint32_t opcode) {
   return opcode == FUSE_READ || opcode == FUSE_WRITE || opcode == FUSE_FLUSH ||
          opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
-}
-
-bool is_name_change(uint32_t opcode) {
-  return opcode == FUSE_CREATE || opcode == FUSE_UNLINK || opcode == FUSE_RENAME ||
-         opcode == FUSE_RENAME2 || opcode == FUSE_LINK || opcode == FUSE_MKDIR ||
-         opcode == FUSE_RMDIR;
 }
 
 }  // namespace
@@ -80,12 +73,7 @@ Reply PoolHandler::handle_request(Request& request) {
   continue_system_call(call);
   Reply reply = call.deferred_error && header.opcode != FUSE_LOOKUP
                     ? Reply(tl::make_unexpected(*call.deferred_error))
-                    : route_with_lease_check(call);
-  if (is_remote_ && is_name_change(header.opcode))
-    directories_.add_lock_time(header.nodeid, call.start_time);
-  if (call.results && !call.results->is_finished() && (reply || reply.error().code == ENOENT)) {
-    call_results_.add_results(header.pid, std::move(call.results));
-  }
+                    : route_call(call);
   if (reply) return reply;
   if (reply.error().code == ESTALE) retry_guard_.begin_retry(header.pid);
   if ((reply.error().code == EIO && !reply.error().is_outage) || reply.error().code == ESPIPE) {
@@ -98,8 +86,6 @@ Reply PoolHandler::handle_request(Request& request) {
 void PoolHandler::continue_system_call(Call& call) {
   const fuse_in_header& header = call.request.header;
   if (is_handle_request(header.opcode)) return;
-  leases_.confirm_delivery(header.pid);
-  if (is_remote_) load_call_results(call);
   bool is_move_confirmed = false;
   threads_.access_record(header.pid, [&](ThreadRecord& record) {
     is_move_confirmed = record.moved_node_id == header.nodeid;

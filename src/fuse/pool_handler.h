@@ -2,17 +2,14 @@
 
 #include <thread>
 
-#include "fuse/call_results.h"
 #include "fuse/directory_locks.h"
 #include "fuse/file_cache.h"
 #include "fuse/handle_table.h"
 #include "fuse/kernel_files.h"
-#include "fuse/lease_table.h"
 #include "fuse/lock_owners.h"
 #include "fuse/lock_waiters.h"
 #include "fuse/mapped_reads.h"
 #include "fuse/node_table.h"
-#include "fuse/recent_names.h"
 #include "fuse/retry_guard.h"
 #include "fuse/thread_table.h"
 #include "fuse/transport/kernel_mount.h"
@@ -57,13 +54,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
     DirectoryTree::Version rename_version;
     std::optional<Error> deferred_error{};  // Of the LOOKUP that returned the node.
     bool follows_lookup = false;  // The thread's previous request on the node was its LOOKUP.
-    // Prefetched for this system call. They are older than the request.
-    mutable std::unique_ptr<CallResults> results{};
 
-    CallResults::Origin get_origin() const {
-      return results ? results->get_origin() : CallResults::Origin{start_time, rename_version};
-    }
-    CachedSize::Clock::time_point get_start_time() const { return get_origin().start_time; }
     BindingKey take_name() const { return {request.header.nodeid, request.take_name()}; }
   };
 
@@ -85,31 +76,15 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply reply_to_failed_lookup(const Call& call, const BindingKey& key, const Error& error);
   Result<Attributes> find_child(const Call& call, const BindingKey& key,
                                 std::optional<Attributes>& parent);
+  Result<bool> is_name_cacheable(const Call& call, const Attributes& child,
+                                 std::optional<Attributes> parent);
   bool is_lost_rename(const Call& call, const BindingKey& key, const Attributes& child);
   // These count one lookup.
-  uint64_t bind_node(const Call& call, const BindingKey& key, const Attributes& attributes);
+  DirectoryTree::Binding bind_node(const Call& call, const BindingKey& key,
+                                   const Attributes& attributes);
   std::shared_ptr<FileNode> add_lookup(const Call& call, uint64_t node_id,
                                        const Attributes& attributes);
   Result<void> check_planted_file(const Call& call, const char* protection_name);
-
-  // path_prefetch.cc
-  void load_call_results(const Call& call);
-  bool may_read_path(const Call& call);
-  Result<void> prefetch_call(const Call& call, std::optional<std::string_view> name);
-  bool is_overtaken(const Attributes& attributes);
-  Result<std::optional<CallResults::Lookup>> take_prefetched_lookup(const Call& call,
-                                                                    const BindingKey& key);
-  Result<Attributes> load_attributes(const Call& call, bool is_file);
-
-  // name_caching.cc
-  // Sets `epoch` if the timeout is that of a lease.
-  Result<std::chrono::nanoseconds> choose_name_timeout(const Call& call, const Attributes& child,
-                                                       std::optional<Attributes> parent,
-                                                       std::optional<uint32_t>& epoch);
-  void enable_leases_if_used(const Call& call, uint64_t node_id, const Attributes& child);
-  bool is_path_leased(uint64_t node_id);
-  bool may_rely_on_lease(const Call& call);
-  Reply route_with_lease_check(Call& call);
 
   // name_requests.cc
   Reply reply_with_entry(const Call& call, const BindingKey& key, const Attributes& attributes);
@@ -132,6 +107,11 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   // control_requests.cc
   Reply run_ioctl(const Call& call);
   Reply register_write_token(const Call& call);
+
+  // unpin_request.cc
+  Result<void> unpin_directory(const Call& call, std::string_view name);
+  Result<void> drop_pinned_names(const Call& call, InodeNumber directory);
+  void restore_pinned_names(InodeNumber directory);
 
   // file_requests.cc
   Reply open_file(const Call& call);
@@ -170,9 +150,6 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   NodeTable nodes_;
   DirectoryTree directories_{nodes_};
   ThreadTable threads_;
-  CallResultTable call_results_;
-  RecentNames recent_names_;
-  LeaseTable leases_;
   MountClient client_;
   FileCache file_cache_;
   MappedReads mapped_reads_;

@@ -3,7 +3,6 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
-#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -14,6 +13,7 @@
 #include <span>
 
 #include "common/timestamp.h"
+#include "fuse/mount_points.h"
 #include "prune/directory_cursor.h"
 #include "prune/empty_directories.h"
 #include "prune/traversal_queue.h"
@@ -28,24 +28,6 @@ constexpr Timestamp kMaxClockError = 60 * kNanosecondsPerSecond;
 // A time in the future is from before the pool time stepped back, so it counts as the oldest.
 Timestamp discard_future_time(Timestamp time, const fuse::EntryState& state) {
   return time > state.pool_time + kMaxClockError ? 0 : time;
-}
-
-// Returns the mount points below `root_fd`, relative to it. The daemon does not see them.
-Result<std::set<std::string>> find_mount_points(int root_fd) {
-  std::error_code error;
-  const std::string root =
-      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", root_fd), error) / "";
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
-                                                    endmntent);
-  if (error || !table) return make_error(ENOENT, "cannot read the mount table; mount /proc");
-  std::set<std::string> paths;
-  mntent entry{};
-  std::vector<char> line(size_t{8} * PATH_MAX);
-  while (getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size())) != nullptr) {
-    const std::string_view path = entry.mnt_dir;
-    if (path.starts_with(root)) paths.emplace(path.substr(root.size()));
-  }
-  return paths;
 }
 
 // Removal by another host gives ESTALE as well as ENOENT.

@@ -49,7 +49,7 @@ add_fault_scenario(server-faults tcp --servers 3 --hosts 6 --load 0.05 --seconds
 
 set(small_cluster --hosts 6 --load 0.05 --size 256M)
 foreach(transport mmap tcp)
-  add_fault_scenario(leased-directories ${transport}_cache-tree ${small_cluster} --seconds 1)
+  add_fault_scenario(replaced-directories ${transport}_cache-tree ${small_cluster} --seconds 1)
   add_fault_scenario(lock-faults ${transport}_cache-tree ${small_cluster} --seconds 2)
 endforeach()
 add_fault_scenario(outage tcp_cache-tree --servers 2 ${small_cluster} --seconds 1)

@@ -259,15 +259,6 @@ TEST_F(CheckerTest, FindsUseOfAReplacedDirectory) {
   expect_violation(recreation.return_time, return_time, "P1: a name that nobody removed is gone");
 }
 
-TEST_F(CheckerTest, AllowsOneLeaseWaitOnTheChangingHost) {
-  add_fault(kPause, 2).set_progress_interval(100, kSecond);
-  add_call(kExchange, kExchangedKey, 7).return_time = 2 * kSecond;
-  Event& fetch = add_call(kFetch, 0, 0, ENOENT);
-  fetch.return_time = 2 * kSecond;
-  expect_violation(fetch.host, 1, "P3: a call waited");
-  expect_violation(fetch.return_time, 3 * kSecond, "P3: a call waited");
-}
-
 TEST_F(CheckerTest, FindsTwoHoldersOfALock) {
   add_fault(kPause, 0);
   add_call(kLock, 0, 0);

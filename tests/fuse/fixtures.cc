@@ -54,7 +54,8 @@ int MultiUserTest::run_as_user(const std::vector<gid_t>& groups, const std::func
 
 ObservedMount::ObservedMount(const TestCluster& cluster, const MountTransports& transports,
                              bool should_allow_other)
-    : file_system_(REQUIRE(FileSystem::join(REQUIRE(open_pool(cluster.get_pool_location()))))),
+    : file_system_(REQUIRE(FileSystem::join(REQUIRE(open_pool(cluster.get_pool_location())),
+                                            {.caches_pinned_names = true}))),
       mount_(REQUIRE(fuse::KernelMount::create(
           path_, {.source = "observed", .should_allow_other = should_allow_other}))),
       handler_(std::make_unique<fuse::PoolHandler>(
@@ -88,8 +89,10 @@ fuse::Reply ObservedMount::handle_request(fuse::Request& request) {
       opcode == hook_opcode_ &&
       (opcode != FUSE_LOOKUP || fuse::Request(request).take_name() == hook_name_);
   const std::function<void()> hook = is_selected ? hook_ : nullptr;
-  const auto run_hook = [&hook, hook_time = hook_time_](HookTime time) {
+  const auto run_hook = [&, hook_time = hook_time_](HookTime time) {
     if (!hook || time != hook_time) return;
+    // Lets other requests overtake this reply.
+    if (time == HookTime::kBeforeReply) request.prepare_wait();
     EXPECT_NO_THROW(hook());
   };
   lock.unlock();

@@ -4,7 +4,6 @@
 #include <future>
 
 #include "fixtures.h"
-#include "fuse/lease_table.h"
 
 namespace poolfs::test {
 namespace {
@@ -43,19 +42,6 @@ class KernelRaceTest : public ObservedMountTest {
     const int previous_count = observed_->get_stale_reply_count();
     EXPECT_EQ(run_in_process(call), 0);
     return observed_->get_stale_reply_count() - previous_count;
-  }
-
-  // A remote host has the reply to `opcode` from the round trip of the lookup, unless the caller
-  // was still running then, or the reply has expired during the replacement.
-  void expect_prefetched_reply(uint32_t opcode, const std::function<int()>& call) {
-    constexpr int kMaxAttemptCount = 3;
-    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-      const auto expiry_time = std::chrono::steady_clock::now() + fuse::LeaseTable::kTickInterval;
-      const int stale_count = count_stale_replies(opcode, call);
-      EXPECT_LE(stale_count, 1);
-      if (stale_count == 0 || std::chrono::steady_clock::now() >= expiry_time) return;
-    }
-    ADD_FAILURE() << "no reply to opcode " << opcode << " was prefetched";
   }
 };
 
@@ -104,13 +90,8 @@ TEST_P(KernelRaceTest, InodeFreedAfterItsLookupIsHeldForTheRetry) {
   const auto set_times = [&] {
     return get_call_errno(utimensat(AT_FDCWD, file.c_str(), nullptr, 0));
   };
-  if (GetParam().pool == "tcp") {
-    expect_prefetched_reply(FUSE_OPEN, open_for_reading);
-    expect_prefetched_reply(FUSE_GETATTR, stat_file);
-  } else {
-    EXPECT_EQ(count_stale_replies(FUSE_OPEN, open_for_reading), 1);
-    EXPECT_EQ(count_stale_replies(FUSE_GETATTR, stat_file), 1);
-  }
+  EXPECT_EQ(count_stale_replies(FUSE_OPEN, open_for_reading), 1);
+  EXPECT_EQ(count_stale_replies(FUSE_GETATTR, stat_file), 1);
   EXPECT_EQ(count_stale_replies(FUSE_OPEN, [&] { return try_open(file, O_RDWR); }), 1);
   EXPECT_EQ(count_stale_replies(FUSE_SETATTR, set_times), 1);
 }

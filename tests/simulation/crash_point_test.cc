@@ -133,18 +133,6 @@ std::vector<CrashCase> list_cache_tree_cases() {
       {"RemoveCacheTree", prepare_cache_tree([](Scenario& scenario) {
          return make_operation(kRemoveDirectory, scenario.first_directory, "n2");
        })},
-      {"EnableLeases", prepare_cache_tree([](Scenario& scenario) {
-         return make_operation(kEnableLeases, scenario.empty_directory);
-       })},
-      {"RemoveLeasedDirectory", prepare_cache_tree([](Scenario& scenario) {
-         scenario.execute_checked(scenario.victim,
-                                  make_operation(kEnableLeases, scenario.empty_directory));
-         return make_operation(kRemoveDirectory, scenario.first_directory, "n2");
-       })},
-      {"Unpin", prepare_cache_tree([](Scenario& scenario) {
-         scenario.execute_checked(scenario.victim, make_operation(kPin, scenario.second_directory));
-         return make_operation(kUnpin, scenario.second_directory);
-       })},
       {"PublishFile", prepare_cache_tree([](Scenario& scenario) {
          return Operation{.kind = kPublishFile,
                           .inode = scenario.empty_directory,

@@ -35,6 +35,14 @@ Result<void> invalidate_pages(int device, uint64_t node_id, uint64_t offset, uin
   return send_notification(device, FUSE_NOTIFY_INVAL_INODE, arguments);
 }
 
+Result<void> invalidate_entry(int device, uint64_t parent_id, const std::string& name) {
+  fuse_notify_inval_entry_out arguments{};
+  arguments.parent = parent_id;
+  arguments.namelen = name.size();
+  return send_notification(device, FUSE_NOTIFY_INVAL_ENTRY, arguments,
+                           std::as_bytes(std::span(name.c_str(), name.size() + 1)));
+}
+
 Result<void> invalidate_attributes(int device, uint64_t node_id) {
   return send_notification(device, FUSE_NOTIFY_INVAL_INODE,
                            fuse_notify_inval_inode_out{.ino = node_id, .off = -1, .len = 0});

@@ -15,6 +15,9 @@ Result<void> prune_nodes(int device, std::span<const uint64_t> node_ids);
 // Has the kernel write back and drop the node's pages in a range, and waits for that.
 // Only PageInvalidator may call this.
 Result<void> invalidate_pages(int device, uint64_t node_id, uint64_t offset, uint64_t size);
+// Has the kernel drop a directory entry with the unused ones below it, and detach the mounts there.
+// It waits for the parent's lock, so only PageInvalidator may call this.
+Result<void> invalidate_entry(int device, uint64_t parent_id, const std::string& name);
 // Makes the kernel ignore the node's attributes in the replies that it is waiting for.
 Result<void> invalidate_attributes(int device, uint64_t node_id);
 

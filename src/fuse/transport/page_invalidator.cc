@@ -35,14 +35,26 @@ PageInvalidator::~PageInvalidator() {
   if (watchdog_pid_ != 0) waitpid(watchdog_pid_, nullptr, 0);
 }
 
-void PageInvalidator::start_invalidation(uint64_t node_id, uint64_t offset, uint64_t size,
-                                         const Counter& counter) {
+void PageInvalidator::ensure_watchdog() {
   std::call_once(watchdog_start_, [this] {
     if (const Result<void> result = start_watchdog(); !result) {
       spdlog::warn("{}; after a kill of the daemon, this mount may need `umount --force`",
                    describe_error(result.error()));
     }
   });
+}
+
+Result<void> PageInvalidator::invalidate_name(uint64_t parent_id, const std::string& name,
+                                              const std::stop_token& stop_token) {
+  ensure_watchdog();
+  const auto task = [=, device = device_] { return invalidate_entry(device, parent_id, name); };
+  const Result<void> result = thread_.run_task(task, stop_token);
+  return !result && result.error().code == ENOENT ? Result<void>() : result;
+}
+
+void PageInvalidator::start_invalidation(uint64_t node_id, uint64_t offset, uint64_t size,
+                                         const Counter& counter) {
+  ensure_watchdog();
   ++*counter;
   const auto task = [=, device = device_] {
     // This fails only if the kernel has evicted the inode or ended the connection.

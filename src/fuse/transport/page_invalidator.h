@@ -27,8 +27,12 @@ class PageInvalidator {
   // Waits for the invalidations of all files that have been started.
   Result<void> wait_for_invalidations(const std::stop_token& stop_token,
                                       std::optional<std::chrono::milliseconds> timeout);
+  // Drops a directory entry, if the kernel has it, and waits for that.
+  Result<void> invalidate_name(uint64_t parent_id, const std::string& name,
+                               const std::stop_token& stop_token);
 
  private:
+  void ensure_watchdog();
   Result<void> start_watchdog();
 
   const int device_;

@@ -7,9 +7,6 @@
 namespace poolfs::fault {
 namespace {
 
-// The documented wait of the first change of a directory that kernels cache.
-constexpr Time kLeaseWaitDuration = 3 * kSecond / 2;
-
 bool are_concurrent(const Event& first, const Event& second) {
   return first.invoke_time <= second.return_time && second.invoke_time <= first.return_time;
 }
@@ -123,19 +120,6 @@ void check_progress(CheckContext& context) {
   for (const Event* fault : context.faults.get_faults()) {
     if (fault->has_progress_interval()) faults_by_begin.emplace(fault->get_progress_begin(), fault);
   }
-  std::vector<Event> lease_waits;
-  std::ranges::copy_if(
-      context.history.events, std::back_inserter(lease_waits), [](const Event& event) {
-        return (event.kind == EventKind::kExchange || event.kind == EventKind::kRecreate) &&
-               event.return_time - event.invoke_time >= kLeaseWaitDuration;
-      });
-  // The waiting call holds the kernel's lock of a directory, so other calls of its host wait too.
-  const auto get_allowed_delay = [&](const Event& event) {
-    const auto is_cause = [&](const Event& wait) {
-      return wait.host == event.host && are_concurrent(wait, event);
-    };
-    return std::ranges::any_of(lease_waits, is_cause) ? kLeaseWaitDuration : 0;
-  };
   for (const Event& event : context.history.events) {
     if (is_fault(event) || is_listed_entry(event) || event.kind == EventKind::kConnect ||
         event.kind == EventKind::kLock || event.client >= kFirstScriptedClient) {
@@ -144,8 +128,7 @@ void check_progress(CheckContext& context) {
     for (auto entry = faults_by_begin.lower_bound(event.invoke_time);
          entry != faults_by_begin.end() && entry->first < event.return_time; ++entry) {
       const Event& fault = *entry->second;
-      if (event.return_time - get_allowed_delay(event) > fault.get_progress_end() &&
-          context.faults.is_survivor(event)) {
+      if (event.return_time > fault.get_progress_end() && context.faults.is_survivor(event)) {
         context.report(Promise::kNonBlocking, "a call waited while another host had a fault",
                        {&fault, &event});
       }

@@ -48,9 +48,7 @@ void Session::create_objects() {
   for (uint32_t token = 0; token < parameters_.token_count; ++token) {
     const std::filesystem::path path =
         mount_ / get_token_path(parameters_, token, kFirstGeneration);
-    // In a cache tree, each rename of a much used directory would suspend all leases for 10 s.
-    const bool is_file =
-        token % 2 == 0 || (parameters_.is_cache_tree && token >= parameters_.reserved_token_count);
+    const bool is_file = token % 2 == 0;
     check_system_call(is_file ? mknod(path.c_str(), S_IFREG | 0644, 0) : mkdir(path.c_str(), 0755),
                       path.c_str());
   }

@@ -13,7 +13,7 @@ void run_workload(Session& session, double load);
 void run_lock_workload(Session& session);
 
 // Replaces the directories of kExchangedKey and kRecreatedKey several times, in a random order.
-// Only the first change waits for leases. Returns the number of changes that succeeded.
+// Returns the number of changes that succeeded.
 int change_directories(Session& session);
 
 // Observes every key, block and directory once, so that a lost last write is noticed.

@@ -41,7 +41,7 @@ const std::map<std::string, ScenarioFactory>& get_scenario_factories() {
       {"random-faults", make_random_faults_scenario},
       {"client-faults", make_client_faults_scenario},
       {"lock-faults", make_lock_faults_scenario},
-      {"leased-directories", make_leased_directories_scenario},
+      {"replaced-directories", make_replaced_directories_scenario},
       {"outage", make_outage_scenario},
       {"server-faults", make_server_faults_scenario},
       {"full-pool-faults", make_full_pool_faults_scenario}};

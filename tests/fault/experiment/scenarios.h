@@ -34,7 +34,7 @@ Scenario make_client_faults_scenario(const ExperimentOptions& options);
 // Injects random faults while two threads on each host increment counters under locks.
 Scenario make_lock_faults_scenario(const ExperimentOptions& options);
 // Replaces, removes and recreates directories that the kernels cache, while a host is paused.
-Scenario make_leased_directories_scenario(const ExperimentOptions& options);
+Scenario make_replaced_directories_scenario(const ExperimentOptions& options);
 // Kills and pauses memory servers for longer than the reconnect timeout.
 Scenario make_outage_scenario(const ExperimentOptions& options);
 

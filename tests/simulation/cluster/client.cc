@@ -47,24 +47,11 @@ const HistoryEntry& Client::execute(Operation operation) {
                           : !result && result.error().is_outage;
   for (HistoryEntry* step : steps) cluster_.record_return(host_, *step, outcome);
   cluster_.record_return(host_, entry, std::move(outcome));
-  check_lease(entry);
   return entry;
-}
-
-// Within the epoch of a lease, its name leads to the same directory, with the same mode and owner.
-void Client::check_lease(const HistoryEntry& entry) {
-  const std::optional<Attributes>& lease = entry.operation.lease;
-  const Outcome& outcome = entry.outcome;
-  if (!lease || !entry.has_returned() || outcome.error == ENOLINK || outcome.error == EINTR) return;
-  const Attributes& found = outcome.attributes;
-  if (found.inode == lease->inode && found.mode == lease->mode && found.uid == lease->uid) return;
-  cluster_.report_failure(fmt::format("R12: {} -> {}, but its lease is for {}", format_call(entry),
-                                      format_outcome(entry), format_attributes(*lease)));
 }
 
 Caller Client::make_caller(const Operation& operation) {
   Caller caller{.uid = operation.uid, .gid = operation.uid};
-  if (operation.lease) caller.lease_epoch = operation.lease->lease_epoch;
   if (!operation.interrupt_delay) return caller;
   std::stop_source source;
   caller.stop_token = source.get_token();
@@ -140,8 +127,6 @@ Result<void> Client::call_file_system(const Caller& caller, const HistoryEntry& 
     case kOpenPath:
     case kReadPath:
       return call_with_path(caller, entry, outcome);
-    case kEnableLeases:
-      return file_system.enable_name_leases(caller, inode);
     case kUnpin:
       return file_system.unpin_directory(caller, inode);
     case kPin:

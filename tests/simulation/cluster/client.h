@@ -30,7 +30,6 @@ class Client {
   Result<void> call_file_system(const Caller& caller, const HistoryEntry& entry, Outcome& outcome);
   Result<void> call_file(const Caller& caller, const Operation& operation, Outcome& outcome);
   Result<void> call_with_path(const Caller& caller, const HistoryEntry& entry, Outcome& outcome);
-  void check_lease(const HistoryEntry& entry);
   void keep_handle(OperationId id, File file, Outcome& outcome);
 
   Cluster& cluster_;

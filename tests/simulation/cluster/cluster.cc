@@ -108,11 +108,13 @@ Host& Cluster::add_host(uint32_t machine_index) {
 Result<void> Cluster::join_host(Host& host) {
   simulator_.trace_event("JOIN");
   const MembershipChange change(host);
-  host.file_system = TRY(FileSystem::join(host.process.get_pool(), {.updates_access_time = false,
-                                                                    .image_cache_size = 0,
-                                                                    .read_ahead_size = 0,
-                                                                    .has_maintenance_thread = false,
-                                                                    .environment = &host.process}));
+  host.file_system = TRY(
+      FileSystem::join(host.process.get_pool(), {.updates_access_time = false,
+                                                 .image_cache_size = 0,
+                                                 .read_ahead_size = 0,
+                                                 .has_maintenance_thread = false,
+                                                 .environment = &host.process,
+                                                 .caches_pinned_names = host.caches_pinned_names}));
   return {};
 }
 

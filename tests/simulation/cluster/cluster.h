@@ -44,6 +44,7 @@ struct Host {
   bool is_expired = false;
   bool was_fenced = false;
   bool may_have_abandoned_record = false;  // An outage has overlapped a join or the leave.
+  bool caches_pinned_names = false;        // For its next join.
 };
 
 class Cluster {

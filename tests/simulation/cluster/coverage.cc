@@ -14,9 +14,6 @@ Coverage count_covered_calls(const History& history) {
   const auto has_kind = [](OperationKind kind) {
     return [kind](const HistoryEntry& entry) { return entry.operation.kind == kind; };
   };
-  const auto has_lease = [](const HistoryEntry& entry) {
-    return entry.operation.lease.has_value();
-  };
   count_calls("resolved_paths", 0, has_kind(kStatPath));
   count_calls("opened_paths", 0, has_kind(kOpenPath));
   count_calls("read_paths", 0, has_kind(kReadPath));
@@ -27,8 +24,6 @@ Coverage count_covered_calls(const History& history) {
   count_calls("deferred_releases", 0,
               [](const HistoryEntry& entry) { return entry.operation.is_release_deferred; });
   count_calls("unpins", 0, has_kind(kUnpin));
-  count_calls("valid_leases", 0, has_lease);
-  count_calls("ended_leases", ENOLINK, has_lease);
   return coverage;
 }
 

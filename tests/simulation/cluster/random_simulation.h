@@ -4,7 +4,7 @@
 
 namespace poolfs::simulation {
 
-// Every second block of this many seeds adds whole paths and name leases.
+// Every second block of this many seeds adds whole paths and pins.
 inline constexpr uint64_t kFirstPathSeed = 10'000;
 
 // Runs random operations and faults on a small cluster. `seed` determines the pool's geometry, the

@@ -43,7 +43,7 @@ const std::vector<std::vector<OperationKind>> kCacheTreeMixes = {
 // With paths, one of these is added too. All but the first need cache trees.
 const std::vector<std::vector<OperationKind>> kPathMixes = {
     {kStatPath, kOpenPath, kReadPath, kReadPath, kClose},
-    {kEnableLeases, kLookup, kLookup, kLookup, kLookup, kUnpin, kRemoveDirectory, kStatPath},
+    {kLookup, kLookup, kLookup, kLookup, kLookup, kUnpin, kRemoveDirectory, kStatPath},
 };
 
 bool opens_handle(OperationKind kind) {
@@ -131,7 +131,7 @@ const HistoryEntry& Workload::run_random_operation(Client& client) {
   const size_t handle_count = client.get_handles().size();
   if (needs_handle(kind) && handle_count == 0) kind = kOpenAt;
   if (opens_handle(kind) && handle_count == kMaxHandlesPerClient) kind = kClose;
-  if (kind == kUnpin && pinned_directories_.empty()) kind = kEnableLeases;
+  if (kind == kUnpin && pinned_directories_.empty()) kind = kLookup;
   const bool uses_handle =
       needs_handle(kind) || (kind == kSetAttributes && handle_count != 0 && random_.is_one_in(2));
   Operation operation =
@@ -159,16 +159,13 @@ KnownTree::Binding Workload::choose_location(bool prefers_existing_name) {
 }
 
 Operation Workload::generate_operation(OperationKind kind) {
-  if (kind == kLookup && !leased_lookups_.empty() && random_.is_one_in(2)) {
-    return random_.choose_element(leased_lookups_);
-  }
   Operation operation{.kind = kind};
   if (uses_permissions_) operation.uid = random_.generate_below(kUserCount);
   if (kind == kStatPath || kind == kOpenPath || kind == kReadPath) {
     generate_path(operation);
   } else if (kind == kUnpin) {
     operation.inode = random_.choose_element(pinned_directories_);
-  } else if (kind == kList || kind == kCreateUnnamedFile || kind == kEnableLeases) {
+  } else if (kind == kList || kind == kCreateUnnamedFile) {
     operation.inode = choose_location(false).parent;
   } else if (kind == kGetAttributes || kind == kSetAttributes) {
     operation.inode = choose_subject(random_.is_one_in(2));
@@ -317,11 +314,6 @@ const HistoryEntry& Workload::execute_operation(Client& client, const Operation&
   std::erase(operations_in_flight_, &operation);
   tree_.learn_outcome(entry);
   const Attributes& attributes = entry.outcome.attributes;
-  if (operation.kind == kLookup && !operation.lease &&
-      attributes.name_lease == NameLease::kGranted) {
-    leased_lookups_.push_back(
-        {.inode = operation.inode, .name = operation.name, .lease = attributes});
-  }
   if (operation.kind == kGetAttributes || operation.kind == kSetAttributes ||
       entry.outcome.was_created) {
     conditions_[attributes.inode] = {attributes.inode, attributes.access_time,

@@ -9,7 +9,7 @@ namespace poolfs::simulation {
 // operations and sizes (swarm testing: Groce et al., 2012), so that the few enabled ones collide.
 class Workload {
  public:
-  // `uses_paths` adds whole paths and deferred releases, and with cache trees also leases and pins.
+  // `uses_paths` adds whole paths and deferred releases, and with cache trees also pins.
   Workload(Cluster& cluster, bool uses_cache_trees, bool uses_paths);
 
   // Creates some directories and `file_count` files, ignoring errors.
@@ -41,7 +41,6 @@ class Workload {
   bool uses_cache_trees_;
   bool uses_paths_;
   std::vector<InodeNumber> pinned_directories_;
-  std::vector<Operation> leased_lookups_;
   KnownTree tree_{random_};
   std::vector<const Operation*> operations_in_flight_;
   std::map<InodeNumber, UnlinkCondition> conditions_;

@@ -43,7 +43,6 @@ constexpr std::array kOperationNames = {"lookup",
                                         "create_cache_tree",
                                         "inherit_cache_tree",
                                         "unpin",
-                                        "enable_leases",
                                         "stat_path",
                                         "open_path",
                                         "read_path",
@@ -104,7 +103,6 @@ std::string format_call(const HistoryEntry& entry) {
   if (operation.inode != InodeNumber{}) text += " " + format_inode(operation.inode);
   if (!operation.name.empty()) text += "/" + format_name(operation.name);
   for (const std::string& name : operation.path) text += "/" + format_name(name);
-  if (operation.lease) text += fmt::format(" epoch={}", operation.lease->lease_epoch);
   if (!operation.target_name.empty()) {
     text +=
         " to " + format_inode(operation.target_parent) + "/" + format_name(operation.target_name);

@@ -40,7 +40,6 @@ enum class OperationKind : uint8_t {
   kCreateCacheTree,   // Its step for the root.
   kInheritCacheTree,  // Its step for one of Operation::subdirectories.
   kUnpin,             // Atomic only if no child is pinned.
-  kEnableLeases,
   // These follow Operation::path from Operation::inode.
   kStatPath,
   kOpenPath,
@@ -82,8 +81,6 @@ struct Operation {
   LockType lock_type = LockType::kUnlock;
   // For kCreateCacheTree: each parent and name below `inode` that may refer to a directory.
   std::vector<std::pair<InodeNumber, std::string>> subdirectories{};
-  // For a kLookup that repeats one which has granted a lease: the result of that one.
-  std::optional<Attributes> lease{};
   bool is_release_deferred = false;  // For kClose.
   bool is_page_fault = false;        // Makes a kRead use read_mapped_range().
   // After this delay, a stop is requested through the caller's token.

@@ -127,12 +127,9 @@ bool apply_entry(ModelState& state, const HistoryEntry& entry) {
       std::erase_if(state.handles,
                     [&](auto& handle) { return handle.id == entry.operation.handle; });
       break;
-    case kEnableLeases:
-      // The model has no leases: Client::check_lease() checks them.
-      return std::ranges::count(std::array{0, ENOENT, ESTALE, ENOSPC, EINTR}, entry.outcome.error) >
-             0;
     default:
-      if (entry.outcome.error == ENOLINK) return entry.operation.lease.has_value();
+      // The model has no host table: PinRaceTest checks this refusal.
+      if (entry.outcome.error == EUSERS) return entry.operation.kind == kUnpin;
       // The model has no notion of space: any change may be refused, and then has no effect.
       if (entry.outcome.error == ENOSPC) return !is_query(entry.operation.kind);
       if (entry.outcome.error == ENOLCK) return entry.operation.handle != kNoHandle;

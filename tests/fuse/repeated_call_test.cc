@@ -1,5 +1,5 @@
-// A result that a remote host has prefetched for one system call answers no other, and never undoes
-// a later change in the kernel.
+// No result of one system call answers another, or undoes a later change in the kernel. See
+// journal/path-prefetch.md for the designs that failed these tests.
 #include <sys/fsuid.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
@@ -9,7 +9,7 @@
 namespace poolfs::test {
 namespace {
 
-class PathPrefetchTest : public ObservedMountTest {
+class RepeatedCallTest : public ObservedMountTest {
  protected:
   void create_tree(bool should_allow_other = false) {
     start_hosts({}, should_allow_other);
@@ -19,7 +19,7 @@ class PathPrefetchTest : public ObservedMountTest {
     ASSERT_EQ(run_in_process([&] { return try_stat(local_ / "a/b"); }), 0);
   }
 
-  // Runs `action` in another process, after the prefetch of a call and before its LOOKUP of "b".
+  // Runs `action` in another process, before a call's LOOKUP of "b".
   void run_during_next_call(const std::function<void()>& action) {
     observed_->set_hook(FUSE_LOOKUP, "b", [this, action] {
       observed_->set_hook(0, "", nullptr);
@@ -27,14 +27,23 @@ class PathPrefetchTest : public ObservedMountTest {
     });
   }
 
-  // The kernel ends `call` with ENOTDIR, without the requests that the daemon expects. Returns the
+  // Mounts a tmpfs on "a/b" for the calling process. Returns a descriptor of the covered directory.
+  FileDescriptor cover_directory() {
+    check_call(unshare(CLONE_NEWNS), "unshare");
+    check_call(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "mount");
+    FileDescriptor directory = open_file(local_ / "a/b", O_PATH);
+    check_call(mount("tmpfs", (local_ / "a/b").c_str(), "tmpfs", 0, nullptr), "mount");
+    return directory;
+  }
+
+  // The kernel itself ends `call` with `error`, after a LOOKUP. Returns the
   // errno of its repetition after `change`. `call` receives a descriptor of "a/b", and must set all
   // six argument registers.
   int repeat_refused_call(const std::function<int64_t(int)>& call,
-                          const std::function<void()>& change) {
+                          const std::function<void()>& change, int error = ENOTDIR) {
     return run_in_process([&] {
       const FileDescriptor directory = open_file(local_ / "a/b", O_PATH);
-      if (get_call_errno(call(directory.get())) != ENOTDIR) return ForkedProcess::kExceptionStatus;
+      if (get_call_errno(call(directory.get())) != error) return ForkedProcess::kExceptionStatus;
       change();
       return get_call_errno(call(directory.get()));
     });
@@ -62,17 +71,17 @@ class PathPrefetchTest : public ObservedMountTest {
   }
 };
 
-TEST_P(PathPrefetchTest, RepeatedCallsSeeEachChange) {
+TEST_P(RepeatedCallTest, RepeatedCallsSeeEachChange) {
   create_tree();
   expect_repeated_calls_see_changes();
 }
 
-TEST_P(PathPrefetchTest, RepeatedCallsSeeEachChangeWithKernelPermissions) {
+TEST_P(RepeatedCallTest, RepeatedCallsSeeEachChangeWithKernelPermissions) {
   create_tree(true);
   expect_repeated_calls_see_changes();
 }
 
-TEST_P(PathPrefetchTest, RefusedOpenDoesNotAnswerItsRepetition) {
+TEST_P(RepeatedCallTest, RefusedOpenDoesNotAnswerItsRepetition) {
   create_tree();
   const auto open_with_slash = [](int directory) {
     return syscall(SYS_openat, directory, "file/", O_RDONLY, 0L, 0L, 0L);
@@ -80,7 +89,7 @@ TEST_P(PathPrefetchTest, RefusedOpenDoesNotAnswerItsRepetition) {
   EXPECT_EQ(repeat_refused_call(open_with_slash, [&] { remove(remote_ / "a/b/file"); }), ENOENT);
 }
 
-TEST_P(PathPrefetchTest, SecondPathDoesNotAnswerTheFirstPathOfARepetition) {
+TEST_P(RepeatedCallTest, SecondPathDoesNotAnswerTheFirstPathOfARepetition) {
   create_tree();
   const auto rename_below_file = [](int directory) {
     return syscall(SYS_renameat, directory, "file/x", directory, "file/y", 0L, 0L);
@@ -88,7 +97,7 @@ TEST_P(PathPrefetchTest, SecondPathDoesNotAnswerTheFirstPathOfARepetition) {
   EXPECT_EQ(repeat_refused_call(rename_below_file, [&] { remove(remote_ / "a/b/file"); }), ENOENT);
 }
 
-TEST_P(PathPrefetchTest, RefusedCallLeavesNoSearchPermissionToItsRepetition) {
+TEST_P(RepeatedCallTest, RefusedCallLeavesNoSearchPermissionToItsRepetition) {
   create_tree(true);
   const auto unlink_as_user = [](int directory) {
     setfsuid(1000);
@@ -101,14 +110,11 @@ TEST_P(PathPrefetchTest, RefusedCallLeavesNoSearchPermissionToItsRepetition) {
   EXPECT_EQ(repeat_refused_call(unlink_as_user, revoke_permission), EACCES);
 }
 
-// The first call leaves the mount at "b", so nothing uses the prefetched "file".
-TEST_P(PathPrefetchTest, UnusedResultDoesNotAnswerTheNextCall) {
+// The first call leaves the mount at "b", and never looks up "file".
+TEST_P(RepeatedCallTest, UnusedResultDoesNotAnswerTheNextCall) {
   create_tree();
   EXPECT_EQ(run_in_process([&] {
-              check_call(unshare(CLONE_NEWNS), "unshare");
-              check_call(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "mount");
-              const FileDescriptor directory = open_file(local_ / "a/b", O_PATH);
-              check_call(mount("tmpfs", (local_ / "a/b").c_str(), "tmpfs", 0, nullptr), "mount");
+              const FileDescriptor directory = cover_directory();
               if (try_stat(local_ / "a/b/file") != ENOENT) return 0;
               remove(remote_ / "a/b/file");
               struct stat status {};
@@ -117,7 +123,57 @@ TEST_P(PathPrefetchTest, UnusedResultDoesNotAnswerTheNextCall) {
             ENOENT);
 }
 
-TEST_P(PathPrefetchTest, OldSizeDoesNotUndoALocalWrite) {
+// The calls have the same arguments, but the second one starts where the first has left the mount.
+TEST_P(RepeatedCallTest, RepetitionFromAnotherDirectorySeesARemoval) {
+  create_tree();
+  create_directory(remote_ / "a/b/b");
+  EXPECT_EQ(
+      run_in_process([&] {
+        const FileDescriptor covered = cover_directory();
+        const FileDescriptor start = open_file(local_ / "a", O_PATH);
+        struct stat status {};
+        const auto stat_path = [&] {
+          return get_call_errno(syscall(SYS_newfstatat, start.get(), "b/b", &status, 0L, 0L, 0L));
+        };
+        if (stat_path() != ENOENT) return ForkedProcess::kExceptionStatus;
+        check_call(dup2(covered.get(), start.get()), "dup2");
+        remove(remote_ / "a/b/b");
+        return stat_path();
+      }),
+      ENOENT);
+}
+
+TEST_P(RepeatedCallTest, RepeatedReadlinkSeesTheRemovalOfADirectory) {
+  create_tree();
+  create_directory(remote_ / "a/b/directory");
+  run_poolfs_checked({"pin", remote_ / "a/b"});
+  char buffer = 0;
+  const auto read_link = [&](int directory) {
+    return syscall(SYS_readlinkat, directory, "directory", &buffer, 1L, 0L, 0L);
+  };
+  EXPECT_EQ(repeat_refused_call(
+                read_link, [&] { remove(remote_ / "a/b/directory"); }, EINVAL),
+            ENOENT);
+}
+
+TEST_P(RepeatedCallTest, StatThroughDotDotIsCurrent) {
+  create_tree();
+  create_directory(remote_ / "a/c");
+  const struct stat expected = get_status(remote_ / "a");
+  for (const char* path : {"a/b/..", "a/../a"}) {
+    EXPECT_EQ(run_in_process([&] {
+                const struct stat status = get_status(local_ / path);
+                return status.st_nlink == expected.st_nlink &&
+                               status.st_mtim.tv_nsec == expected.st_mtim.tv_nsec
+                           ? 0
+                           : 1;
+              }),
+              0)
+        << path;
+  }
+}
+
+TEST_P(RepeatedCallTest, OldSizeDoesNotUndoALocalWrite) {
   create_tree();
   const Path path = local_ / "a/b/file";
   run_during_next_call([&] { EXPECT_EQ(run_shell("printf 234 >>\"$1\"", {path}).exit_status, 0); });
@@ -130,7 +186,7 @@ TEST_P(PathPrefetchTest, OldSizeDoesNotUndoALocalWrite) {
             4);
 }
 
-TEST_P(PathPrefetchTest, OldMissDoesNotRemoveALocalDirectory) {
+TEST_P(RepeatedCallTest, OldMissDoesNotRemoveALocalDirectory) {
   create_tree();
   const Path path = local_ / "a/b/new";
   run_during_next_call([&] {
@@ -142,7 +198,7 @@ TEST_P(PathPrefetchTest, OldMissDoesNotRemoveALocalDirectory) {
   EXPECT_EQ(observed_->take_request_counts()["lookup"], 1);
 }
 
-POOLFS_INSTANTIATE_MOUNT_TEST_ON(PathPrefetchTest, get_remote_transports());
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(RepeatedCallTest, get_remote_transports());
 
 }  // namespace
 }  // namespace poolfs::test

@@ -1,0 +1,34 @@
+// State that earlier programs have written to pools of format 2, and that is no damage.
+#include <gmock/gmock.h>
+
+#include "damage/sample_pool.h"
+#include "pool_editor.h"
+#include "support/manual_environment.h"
+#include "support/result_assertions.h"
+#include "support/test_host.h"
+
+namespace poolfs::test {
+namespace {
+
+TEST(ObsoleteStateTest, NameLeaseFlagAndWordAreIgnored) {
+  const auto pool = std::make_shared<BufferPool>(make_sample_pool());
+  ASSERT_THAT(REQUIRE(check_pool(pool)).errors, testing::IsEmpty());
+  const PoolEditor editor(*pool);
+  editor.get_inode("files").set_flag(InodeFlag{64});
+  // Epoch 5, a time, and the state "draining".
+  editor.get_value(editor.get_layout().get_pin_word()) =
+      uint64_t{5} << 34 | uint64_t{1'799'000'000} << 2 | 1;
+  EXPECT_THAT(REQUIRE(check_pool(pool)).errors, testing::IsEmpty());
+
+  ManualEnvironment environment;
+  FileSystemOptions options = environment.make_host_options();
+  options.caches_pinned_names = true;
+  const TestHost host(REQUIRE(FileSystem::join(pool, options)));
+  EXPECT_FALSE(REQUIRE(host.get_attributes("files")).is_immutable);
+  EXPECT_OK(host.rename("files", "renamed"));
+  EXPECT_EQ(REQUIRE(host.read_file("renamed/small")), "small");
+  EXPECT_THAT(REQUIRE(check_pool(pool)).errors, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace poolfs::test
