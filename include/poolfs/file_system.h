@@ -36,6 +36,12 @@ struct FileSystemOptions {
   bool caches_pinned_names = false;
 };
 
+// What a publish requires of its name at the commit. It fails with ECANCELED otherwise.
+struct PublishCondition {
+  bool allows_existing = true;
+  bool allows_missing = true;
+};
+
 // An open inode. Its content stays readable after its last name is removed on any host.
 // Thread-safe. Destruction closes it, and must precede the destruction of its FileSystem.
 class File {
@@ -69,7 +75,8 @@ class File {
   Result<uint64_t> seek(const Caller& caller, uint64_t offset, int whence);
 
   // Gives a file of create_unnamed_file() its first name, as if it were renamed there.
-  Result<InodeNumber> publish(const Caller& caller, InodeNumber parent, std::string_view name);
+  Result<InodeNumber> publish(const Caller& caller, InodeNumber parent, std::string_view name,
+                              PublishCondition condition = {});
 
   // Sets or clears O_NOATIME for later reads, as fcntl(2) can.
   void set_no_access_time(bool is_set);
@@ -185,9 +192,15 @@ class FileSystem {
   // Finds the regular file at `path`, from the root, and reads the start of its content, at one
   // instant. Counts as a read. `buffer` has at most kMaxAtomicWriteSize bytes. Fails with EXDEV if
   // `requires_cache_tree` and the file's directory is in none, with ELOOP for a symbolic link, and
-  // with EISDIR or ENXIO for another type.
+  // with EISDIR or ENXIO for another type. If the file exceeds `buffer`, the same step opens it
+  // into `opened_file`.
   Result<FileContent> read_file(const Caller& caller, std::string_view path,
-                                std::span<std::byte> buffer, bool requires_cache_tree = false);
+                                std::span<std::byte> buffer, bool requires_cache_tree = false,
+                                std::optional<File>* opened_file = nullptr);
+  // Returns the size of the file at each of `paths`, and fails like read_file() with
+  // `requires_cache_tree`. The use of each file is in the pool when the call returns. Not atomic
+  // across the files. A remote host handles many files in one round trip.
+  Result<std::vector<uint64_t>> use_files(const Caller& caller, std::span<const std::string> paths);
   Result<Attributes> get_attributes(const Caller& caller, InodeNumber inode);
   // chmod, chown, truncate and utimens. The link count of the result is from the change or later.
   Result<Attributes> set_attributes(const Caller& caller, InodeNumber inode,
@@ -211,7 +224,8 @@ class FileSystem {
   // Creates a file with `content`, of at most kMaxAtomicWriteSize bytes, and publishes it, all in
   // one atomic step.
   Result<InodeNumber> publish_file(const Caller& caller, InodeNumber parent, std::string_view name,
-                                   uint32_t mode, std::span<const std::byte> content);
+                                   uint32_t mode, std::span<const std::byte> content,
+                                   PublishCondition condition = {});
 
   Result<Attributes> make_directory(const Caller& caller, InodeNumber parent, std::string_view name,
                                     uint32_t mode);

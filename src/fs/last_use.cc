@@ -56,11 +56,7 @@ void add_pending_access(Context& context, const Inode& inode, const auto& update
 }
 
 void note_use(Context& context, const Inode& inode) {
-  if (may_need_last_use(context.worker.channel,
-                        get_inode_word(context.layout, inode, kAccessTimeWord),
-                        context.get_time())) {
-    add_pending_access(context, inode, [](PendingAccess&) {});
-  }
+  if (needs_last_use(context, inode)) add_pending_access(context, inode, [](PendingAccess&) {});
 }
 
 // Returns true if `access` holds the access time that `inode` should have.
@@ -77,9 +73,7 @@ Result<bool> store_access_time(Context& context, const Inode& inode, const Pendi
   return true;
 }
 
-Result<void> store_access(Context& context, InodeNumber number, const PendingAccess& access) {
-  if (context.txn.get_conflict_count() >= kMaxConflictCount) return {};
-  const Inode inode = TRY(load_inode(context, number));
+Result<void> store_use(Context& context, const Inode& inode, const PendingAccess& access) {
   if (!has_last_use(inode)) return {};
   prefetch_times(context, inode);
   const PoolOffset address = get_inode_word(context.layout, inode, kLastUseWord);
@@ -91,6 +85,11 @@ Result<void> store_access(Context& context, InodeNumber number, const PendingAcc
                         is_current ? std::max(last_use_time, access.use_time) : access.use_time));
   // R2: fails a conditional unlink that has loaded the times.
   return context.txn.list(get_inode_word(context.layout, inode, kChangeTimeWord));
+}
+
+Result<void> store_access(Context& context, InodeNumber number, const PendingAccess& access) {
+  if (context.txn.get_conflict_count() >= kMaxConflictCount) return {};
+  return store_use(context, TRY(load_inode(context, number)), access);
 }
 
 // Saves the entries in one transaction, and keeps them after an error or repeated conflicts.
@@ -152,6 +151,25 @@ void note_read(Context& context, const Inode& inode) {
     }
     access.read_time = now;
     access.access_word = access_word;
+  });
+}
+
+bool needs_last_use(Context& context, const Inode& inode) {
+  return has_last_use(inode) &&
+         may_need_last_use(context.worker.channel,
+                           get_inode_word(context.layout, inode, kAccessTimeWord),
+                           context.get_time());
+}
+
+Result<void> save_uses(Volume& volume, const Caller& caller, std::span<const InodeNumber> inodes) {
+  if (inodes.empty()) return {};
+  return volume.run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
+    for (const InodeNumber number : inodes) {
+      const Inode inode = TRY(load_inode(context, number));
+      if (inode.record.is_orphan()) return make_error(ESTALE);
+      TRY(store_use(context, inode, {.use_time = context.get_time()}));
+    }
+    return {};
   });
 }
 

@@ -21,6 +21,12 @@ Result<void> store_last_use(Context& context, const Inode& inode);
 void note_open(Context& context, const OpenFile& file, const Inode& inode);
 void note_read(Context& context, const Inode& inode);
 
+// False if a use of `inode` would change nothing, since its last-use time is recent.
+bool needs_last_use(Context& context, const Inode& inode);
+// Commits a use of all `inodes`, which takes two words for each. Fails with ESTALE if one of them
+// has lost its last name.
+Result<void> save_uses(Volume& volume, const Caller& caller, std::span<const InodeNumber> inodes);
+
 // Fills in the last-use time, and lets this host see its own pending entry.
 Result<void> load_use_attributes(Context& context, const Inode& inode, Attributes& attributes);
 

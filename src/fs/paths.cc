@@ -10,6 +10,9 @@ namespace {
 
 // The read set of a longer path could exceed the limits of a batch.
 constexpr size_t kMaxNamesPerTransaction = 256;
+// The search of a snapshot is linear, so larger groups take more CPU time than they save.
+constexpr size_t kFilesPerLookup = 128;
+static_assert(2 * kFilesPerLookup < kMaxTransactionWords);
 
 // Removes the first name from `path`, and the slashes around it.
 std::string_view take_name(std::string_view& path) {
@@ -125,22 +128,39 @@ class PathResolver {
   ResolvedPaths result_;
 };
 
+// Returns the directory that has the last name of `path`, and that name, which is empty for the
+// root.
+Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::string_view path) {
+  Inode inode = TRY(load_inode(context, kRootInode));
+  std::string_view text = take_name(path);
+  for (; !path.empty(); text = take_name(path)) {
+    inode = TRY(look_up_inode(context, inode.record.number, text));
+    if (!inode.is_directory()) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENOTDIR);
+  }
+  return std::pair(inode, text);
+}
+
+// Fetches the last name of each of `paths`, and its inode, in one round trip.
+Result<void> fetch_last_names(Context& context, std::span<const std::string> paths) {
+  std::pmr::vector<EntryKey> keys(context.txn.get_arena());
+  for (const std::string& path : paths) {
+    const auto [parent, text] = TRY(find_parent(context, path));
+    keys.push_back({RecordKind::kName, parent.record.number, text});
+  }
+  return fetch_entries(context.txn, keys);
+}
+
 Result<Inode> find_regular_file(Context& context, std::string_view path, bool requires_cache_tree,
                                 Lookahead lookahead) {
-  const bool has_trailing_slash = path.ends_with('/');
-  Inode inode = TRY(load_inode(context, kRootInode));
-  for (auto text = take_name(path); !text.empty(); text = take_name(path)) {
-    if (!inode.is_directory()) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENOTDIR);
-    if (path.empty() && requires_cache_tree && inode.record.cache_tree == 0) {
-      return make_error(EXDEV);
-    }
-    inode = TRY(path.empty() && !is_dot_or_dot_dot(text)
-                    ? load_named_inode(context, TRY(find_name(context, inode, text, lookahead)))
-                    : look_up_inode(context, inode.record.number, text));
-  }
+  auto [inode, text] = TRY(find_parent(context, path));
+  if (text.empty()) return make_error(EISDIR);
+  if (requires_cache_tree && inode.record.cache_tree == 0) return make_error(EXDEV);
+  inode = TRY(is_dot_or_dot_dot(text)
+                  ? look_up_inode(context, inode.record.number, text)
+                  : load_named_inode(context, TRY(find_name(context, inode, text, lookahead))));
   if (inode.is_directory()) return make_error(EISDIR);
   if (!S_ISREG(inode.record.mode)) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENXIO);
-  if (has_trailing_slash) return make_error(ENOTDIR);
+  if (path.ends_with('/')) return make_error(ENOTDIR);
   return inode;
 }
 
@@ -183,17 +203,24 @@ Result<Attributes> FileSystem::lookup_path(const Caller& caller, std::string_vie
 }
 
 Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view path,
-                                          std::span<std::byte> buffer, bool requires_cache_tree) {
+                                          std::span<std::byte> buffer, bool requires_cache_tree,
+                                          std::optional<File>* opened_file) {
   TRY(check_name_count(path));
   if (buffer.size() > kMaxAtomicWriteSize) {
     return make_error(EINVAL, "the buffer has {} bytes, and the limit is {}", buffer.size(),
                       kMaxAtomicWriteSize);
   }
-  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<FileContent> {
+  std::unique_ptr<OpenFile> file;
+  const auto read_content = [&](Context& context) -> Result<FileContent> {
     const Inode inode =
         TRY(find_regular_file(context, path, requires_cache_tree,
                               buffer.empty() ? Lookahead::kMetadata : Lookahead::kContent));
     TRY(check_permission(caller, inode, R_OK));
+    if (opened_file != nullptr && inode.record.size > buffer.size()) {
+      if (!file) file = std::make_unique<OpenFile>(*volume_, O_RDONLY);
+      file->attributes = TRY(get_lookup_attributes(context, inode));
+      TRY(file->protect_inode(context, inode));
+    }
     const auto times = TRY(sample_times(context, inode));
     const size_t read_size = TRY(is_content_cacheable(context, inode) && !buffer.empty()
                                      ? read_cacheable_data(context, inode, buffer)
@@ -201,7 +228,39 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
     TRY(context.txn.validate());
     note_read(context, inode);
     return FileContent{TRY(make_lookup_attributes(context, inode, times)), read_size};
-  });
+  };
+  const FileContent content = TRY(volume_->run(caller, Access::kRead, read_content));
+  // A failed attempt may have found a larger file than the last one.
+  if (file && content.attributes.size > buffer.size()) *opened_file = File(std::move(file));
+  return content;
+}
+
+Result<std::vector<uint64_t>> FileSystem::use_files(const Caller& caller,
+                                                    std::span<const std::string> paths) {
+  for (const std::string& path : paths) TRY(check_name_count(path));
+  std::vector<uint64_t> sizes;
+  for (size_t start = 0; start < paths.size();) {
+    const auto group = paths.subspan(start, std::min(paths.size() - start, kFilesPerLookup));
+    const auto find_unused_inodes = [&](Context& context) -> Result<std::vector<InodeNumber>> {
+      if (volume_->is_remote()) TRY(fetch_last_names(context, group));
+      sizes.resize(start);
+      std::vector<InodeNumber> inodes;
+      for (const std::string& path : group) {
+        const Inode inode = TRY(find_regular_file(context, path, true, Lookahead::kMetadata));
+        TRY(check_permission(caller, inode, R_OK));
+        sizes.push_back(inode.record.size);
+        if (needs_last_use(context, inode)) inodes.push_back(inode.record.number);
+      }
+      return inodes;
+    };
+    const auto result =
+        save_uses(*volume_, caller, TRY(volume_->run(caller, Access::kRead, find_unused_inodes)));
+    // The name may have been only replaced.
+    if (!result && result.error().code == ESTALE) continue;
+    TRY(result);
+    start += group.size();
+  }
+  return sizes;
 }
 
 }  // namespace poolfs

@@ -14,7 +14,8 @@ namespace {
 // stored inode that gets the name.
 template <typename StoreFile>
 Result<InodeNumber> publish_inode(Volume& volume, const Caller& caller, InodeNumber parent,
-                                  std::string_view text, const StoreFile& store_file) {
+                                  std::string_view text, PublishCondition condition,
+                                  const StoreFile& store_file) {
   if (is_dot_or_dot_dot(text)) return make_error(EISDIR);
   return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
     prefetch_creation(context, parent, text);
@@ -29,6 +30,9 @@ Result<InodeNumber> publish_inode(Volume& volume, const Caller& caller, InodeNum
       if (replaced->is_directory()) return make_error(EISDIR);
       prefetch_link_drop(context, name, *replaced);
     }
+    if (!(name.exists() ? condition.allows_existing : condition.allows_missing)) {
+      return make_error(ECANCELED);
+    }
     const Inode inode = TRY(store_file(context, directory));
     const Lane lane = TRY(enter_lane(context, directory));
     if (replaced) TRY(drop_link(context, *replaced));
@@ -42,7 +46,8 @@ Result<InodeNumber> publish_inode(Volume& volume, const Caller& caller, InodeNum
 
 Result<InodeNumber> FileSystem::publish_file(const Caller& caller, InodeNumber parent,
                                              std::string_view name, uint32_t mode,
-                                             std::span<const std::byte> content) {
+                                             std::span<const std::byte> content,
+                                             PublishCondition condition) {
   if (content.size() > kMaxAtomicWriteSize) return make_error(EFBIG);
   const auto store_file = [&](Context& context, const Inode& directory) -> Result<Inode> {
     Inode inode = TRY(make_child_inode(context, directory, S_IFREG | (mode & ALLPERMS)));
@@ -51,7 +56,7 @@ Result<InodeNumber> FileSystem::publish_file(const Caller& caller, InodeNumber p
     TRY(store_inode(context, inode));
     return inode;
   };
-  return publish_inode(*volume_, caller, parent, name, store_file);
+  return publish_inode(*volume_, caller, parent, name, condition, store_file);
 }
 
 // R9: the hazard slot is set before the commit, so a reclaimer that finds the orphan finds the
@@ -74,7 +79,8 @@ Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber d
 }
 
 // Storing the record lists the orphan's slot, which fails a reclaimer that has loaded it.
-Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std::string_view name) {
+Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std::string_view name,
+                                  PublishCondition condition) {
   const auto store_file = [&](Context& context, const Inode& directory) -> Result<Inode> {
     Inode inode = TRY(load_open_file(context, *state_));
     if (!inode.record.is_unnamed()) return make_error(EINVAL, "the file has had a name");
@@ -87,7 +93,7 @@ Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std:
     TRY(store_last_use(context, inode));
     return inode;
   };
-  return publish_inode(state_->volume, caller, parent, name, store_file);
+  return publish_inode(state_->volume, caller, parent, name, condition, store_file);
 }
 
 }  // namespace poolfs

@@ -56,14 +56,10 @@ void add_removal_words(Snapshot& snapshot, const Layout& layout, Source name_rec
   snapshot.add_dependent_words(name_record, reclaim_word, layout.get_reclaim_word(0), 1);
 }
 
-}  // namespace
-
-Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
-                                 RecordKind kind, const KeyHash& hash, Lookahead lookahead) {
-  const Layout& layout = txn.get_layout();
-  // An inode's home guard also validates reads of its data.
-  if (kind == RecordKind::kInode) txn.refresh(bucket_loads[0].offset);
-  Snapshot& snapshot = txn.begin_snapshot();
+// Returns the step that reads the record of a name.
+std::optional<Source> add_lookup(Snapshot& snapshot, const Layout& layout,
+                                 std::span<const PoolOperation, 2> bucket_loads, RecordKind kind,
+                                 const KeyHash& hash, Lookahead lookahead) {
   Source slot = add_matching_slot(snapshot, bucket_loads, hash);
   std::optional<Source> name_record;
   if (kind == RecordKind::kName) {
@@ -81,12 +77,16 @@ Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation
         layout.get_unit(Heap::kLine, 0), kWordsPerLine);
     if (lookahead == Lookahead::kContent) add_content(snapshot, slot, record);
   }
-  TRY(txn.fetch_snapshot());
+  return name_record;
+}
 
+void add_inode_slot_hint(Transaction& txn, const Snapshot& snapshot,
+                         std::optional<Source> name_record) {
+  const Layout& layout = txn.get_layout();
   const auto unit = name_record ? snapshot.get_output(*name_record) : std::span<const std::byte>();
-  if (unit.empty()) return {};
+  if (unit.empty()) return;
   const uint32_t inode_slot = view_as_array<uint32_t>(unit.subspan(kInodeSlotHintOffset)).front();
-  if (inode_slot % kWordsPerBucket == 0 || inode_slot >= layout.get_table_word_count()) return {};
+  if (inode_slot % kWordsPerBucket == 0 || inode_slot >= layout.get_table_word_count()) return;
   const EntryKey inode_key{RecordKind::kInode, view_as_array<NameRecord>(unit).front().inode};
   const KeyHash inode_hash = KeyHash::compute(layout.get_geometry(), inode_key);
   const auto* loaded = snapshot.find_word(layout.get_slot(SlotIndex{inode_slot}));
@@ -94,6 +94,55 @@ Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation
       get_slot_tag(loaded->word.value) / kProbePositionCount == inode_hash.fingerprint) {
     txn.get_channel().get_attachment().slot_hints.insert(inode_hash.hint_hash,
                                                          SlotIndex{inode_slot});
+  }
+}
+
+void add_key_slot_hint(Transaction& txn, const KeyHash& hash, uint32_t position,
+                       std::span<const Word> words) {
+  const uint64_t bucket = hash.get_bucket(txn.get_layout().get_geometry(), position);
+  for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
+    if (get_slot_tag(words[index].value) != make_slot_tag(hash.fingerprint, position)) continue;
+    txn.get_channel().get_attachment().slot_hints.insert(
+        hash.hint_hash, SlotIndex{bucket * kWordsPerBucket + index});
+  }
+}
+
+}  // namespace
+
+Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
+                                 RecordKind kind, const KeyHash& hash, Lookahead lookahead) {
+  // An inode's home guard also validates reads of its data.
+  if (kind == RecordKind::kInode) txn.refresh(bucket_loads[0].offset);
+  Snapshot& snapshot = txn.begin_snapshot();
+  const auto name_record =
+      add_lookup(snapshot, txn.get_layout(), bucket_loads, kind, hash, lookahead);
+  TRY(txn.fetch_snapshot());
+  add_inode_slot_hint(txn, snapshot, name_record);
+  return {};
+}
+
+Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys) {
+  const Layout& layout = txn.get_layout();
+  struct Lookup {
+    KeyHash hash;
+    std::array<std::array<Word, kWordsPerBucket>, 2> buckets;
+    std::optional<Source> name_record;
+  };
+  std::pmr::vector<Lookup> lookups(keys.size(), txn.get_arena());
+  Snapshot& snapshot = txn.begin_snapshot();
+  for (size_t index = 0; index < keys.size(); ++index) {
+    auto& [hash, buckets, name_record] = lookups[index];
+    hash = KeyHash::compute(layout.get_geometry(), keys[index]);
+    const std::array loads = {
+        PoolOperation::make_load(layout.get_bucket(hash.home_bucket), buckets[0]),
+        PoolOperation::make_load(layout.get_bucket(hash.second_bucket), buckets[1])};
+    name_record = add_lookup(snapshot, layout, loads, keys[index].kind, hash, Lookahead::kMetadata);
+  }
+  TRY(txn.fetch_snapshot());
+  for (const auto& [hash, buckets, name_record] : lookups) {
+    for (const uint32_t position : {0, 1})
+      add_key_slot_hint(txn, hash, position, buckets[position]);
+    add_inode_slot_hint(txn, snapshot, name_record);
   }
   return {};
 }

@@ -16,5 +16,7 @@ enum class Lookahead : uint8_t {
 // Runs `bucket_loads`, which are those of the probe positions 0 and 1 of `hash`.
 Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
                                  RecordKind kind, const KeyHash& hash, Lookahead lookahead);
+// Runs the scans of many keys in one batch, so that their lookups need no further one.
+Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys);
 
 }  // namespace poolfs
