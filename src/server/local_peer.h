@@ -6,8 +6,11 @@
 
 namespace poolfs {
 
+// True if the kernel routes packets for `address` to this network namespace.
+Result<bool> is_local_address(const SocketAddress& address);
+
 // Both return the user who created the socket that is connected from `peer` to `local`. They accept
-// only an established socket that a process has open: the kernel reports root for a closed one.
+// only a connected socket that a process has open: the kernel reports root for a closed one.
 Result<uid_t> query_socket_owner(const SocketAddress& peer, const SocketAddress& local);
 // Slower, but needs no tcp_diag module.
 Result<uid_t> search_socket_owner(const SocketAddress& peer, const SocketAddress& local);
