@@ -64,12 +64,6 @@ Result<AttributeUpdate> decode_times(const Request& request) {
 
 }  // namespace
 
-Caller make_caller(uint32_t uid, uint32_t gid, std::vector<gid_t> groups) {
-  return {uid, gid, [groups = std::move(groups)](uint32_t group) {
-            return std::ranges::find(groups, group) != groups.end();
-          }};
-}
-
 Result<StartDirectories> decode_start_directories(const Request& request) {
   const auto [first_id, second_id] = request.directory_ids;
   if (((first_id | second_id) & fuse::kAliasBit) != 0) return decline_call();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/caller.h"
 #include "direct/path_walk.h"
 #include "fuse/kernel_files.h"
 
@@ -34,8 +35,6 @@ class Executor {
   fuse::KernelFiles& kernel_;
   const Caller caller_;
 };
-
-Caller make_caller(uint32_t uid, uint32_t gid, std::vector<gid_t> groups);
 
 // Declines an alias node.
 Result<StartDirectories> decode_start_directories(const Request& request);
