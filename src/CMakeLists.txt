@@ -17,8 +17,9 @@ file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cc)
 list(REMOVE_ITEM service_sources ${library_sources} ${command_sources} ${preload_sources})
 add_library(poolfs_services STATIC ${service_sources})
 target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json PkgConfig::uring
-                                             prometheus-cpp::core prometheus-cpp::pull
-                                             PkgConfig::microhttpd)
+                                             PkgConfig::prometheus PkgConfig::microhttpd
+                                             OpenSSL::Crypto blake3)
+target_include_directories(poolfs_services SYSTEM PUBLIC ${PROTOZERO_INCLUDE_DIRECTORY})
 target_link_libraries(poolfs_services PRIVATE Boost::headers)
 
 add_executable(poolfs_cli ${command_sources})

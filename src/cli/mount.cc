@@ -162,8 +162,8 @@ void add_http_options(CLI::App& command, http::Options& options) {
       ->needs(listen);
   command
       .add_option("--http-user", options.remote_user,
-                  "The user that HTTP clients on other machines act as (default: the daemon's). "
-                  "A local client always acts as its own user")
+                  "The user that HTTP clients on other machines act as (default: the daemon's, "
+                  "or nobody if that is root). A local client always acts as its own user")
       ->type_name("USER")
       ->needs(listen);
   command

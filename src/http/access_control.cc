@@ -31,12 +31,6 @@ std::string get_offered_token(MHD_Connection* connection) {
   return token;
 }
 
-bool has_local_address(const SocketAddress& peer, const SocketAddress& local) {
-  const std::string host = remove_port(peer.format_text());
-  return peer.is_loopback() || local.is_loopback() || host.starts_with("[::ffff:127.") ||
-         host == remove_port(local.format_text());
-}
-
 }  // namespace
 
 Result<AccessControl> AccessControl::create(const Options& options, const SocketAddress& address) {
@@ -58,8 +52,7 @@ Result<void> AccessControl::check_request(MHD_Connection* connection, Method met
     return make_error(EACCES, "requests of web browsers are refused");
   }
   TRY(token_key_ ? check_token(connection) : check_host(connection));
-  if (options_.is_read_only &&
-      (method == Method::kPut || method == Method::kDelete || method == Method::kMkcol)) {
+  if (options_.is_read_only && is_change(method)) {
     return make_error(EROFS, "this HTTP listener is read-only");
   }
   return {};
@@ -93,11 +86,13 @@ Result<Caller> AccessControl::identify_peer(int socket) const {
     return make_system_error("cannot identify the peer");
   }
   // The address decides first, since a local client can close its socket before the query.
-  if (has_local_address(peer, local)) {
-    return find_local_caller(options_, TRY(find_socket_owner(peer, local)));
+  if (!local.is_loopback() && !TRY(is_local_address(peer))) return remote_caller_;
+  const uid_t owner = TRY(find_socket_owner(peer, local));
+  // After a reset, the two addresses may belong to a new connection of another user.
+  if (getpeername(socket, peer.get_pointer(), &peer.size) != 0) {
+    return make_system_error("cannot identify the peer");
   }
-  const Result<uid_t> owner = query_socket_owner(peer, local);
-  return owner ? find_local_caller(options_, *owner) : remote_caller_;
+  return find_local_caller(options_, owner);
 }
 
 }  // namespace poolfs::http

@@ -35,44 +35,39 @@ Result<Response> find_properties(const Request& request) {
       "application/xml");
 }
 
-Result<void> check_upload_headers(MHD_Connection* connection) {
-  // Ignoring one of these would store other bytes than the client means.
-  for (const char* name : {MHD_HTTP_HEADER_CONTENT_RANGE, MHD_HTTP_HEADER_CONTENT_ENCODING}) {
-    if (find_header(connection, name).value_or("identity") != "identity") {
-      return make_error(EINVAL, "a PUT with {} is not supported", name);
-    }
-  }
-  // libmicrohttpd takes the end of the connection as the end of a body with any other coding.
-  const auto coding = find_header(connection, MHD_HTTP_HEADER_TRANSFER_ENCODING);
-  if (coding ? strcasecmp(coding->data(), "chunked") == 0
-             : find_header(connection, MHD_HTTP_HEADER_CONTENT_LENGTH).has_value()) {
-    return {};
-  }
-  return make_error(EINVAL, "a PUT needs Content-Length, or Transfer-Encoding: chunked");
+Result<void> delete_object(const Request& request) {
+  const auto [directory, depth, child] =
+      TRY(request.find_location(request.path.get_parent_depth()));
+  if (depth < request.path.get_parent_depth()) return make_error(ENOENT);
+  if (!request.condition.allows_existing) return make_error(child ? ECANCELED : ENOENT);
+  return request.file_system.unlink(request.caller, directory.inode, request.path.get_name());
 }
 
 }  // namespace
 
 Exchange::Exchange(MHD_Connection* connection, Method method, Result<Request> request)
     : connection_(connection), method_(method), request_(std::move(request)) {
-  if (!request_ || method_ != Method::kPut) return;
-  if (auto result = check_upload_headers(connection_)) {
-    upload_.emplace(*request_);
-  } else {
-    request_ = tl::make_unexpected(std::move(result.error()));
-  }
+  if (request_ && method_ == Method::kPut) record_upload_result(start_upload());
+}
+
+Result<void> Exchange::start_upload() {
+  const std::optional<uint64_t> size = TRY(parse_upload_size(connection_));
+  return upload_.emplace(*request_).check_space(size.value_or(0));
+}
+
+void Exchange::record_upload_result(Result<void> result) {
+  if (result) return;
+  request_ = tl::make_unexpected(std::move(result.error()));
+  upload_.reset();
 }
 
 bool Exchange::should_refuse_body() const {
-  return !request_ && find_header(connection_, MHD_HTTP_HEADER_EXPECT);
+  return !request_ && (request_.error().code == kAmbiguousFraming ||
+                       find_header(connection_, MHD_HTTP_HEADER_EXPECT));
 }
 
 void Exchange::receive_data(std::span<const std::byte> data) {
-  if (!upload_) return;
-  if (auto result = upload_->append_data(data); !result) {
-    request_ = tl::make_unexpected(std::move(result.error()));
-    upload_.reset();
-  }
+  if (upload_) record_upload_result(upload_->append_data(data));
 }
 
 Response Exchange::make_response() {
@@ -82,7 +77,11 @@ Response Exchange::make_response() {
 
 Result<Response> Exchange::execute_request() {
   const Request request = TRY(std::move(request_));
-  const auto& [file_system, caller, path] = request;
+  if (upload_) {
+    TRY(upload_->publish_object());
+    return make_text_response(MHD_HTTP_CREATED);
+  }
+  const AdmissionQueue::Slot slot = request.queue.acquire_slot();
   switch (method_) {
     case Method::kGet:
     case Method::kHead:
@@ -90,17 +89,14 @@ Result<Response> Exchange::execute_request() {
     case Method::kPropfind:
       if (find_header(connection_, MHD_HTTP_HEADER_DEPTH) == "0") return find_properties(request);
       return make_error(ENOSYS, "PROPFIND needs Depth: 0");
-    case Method::kPut:
-      TRY(upload_->publish_object());
-      return make_text_response(MHD_HTTP_CREATED);
-    case Method::kDelete: {
-      const Location location = TRY(request.find_location(path.get_parent_depth()));
-      if (location.depth < path.get_parent_depth()) return make_error(ENOENT);
-      TRY(file_system.unlink(caller, location.directory.inode, path.get_name()));
+    case Method::kDelete:
+      TRY(delete_object(request));
       return make_text_response(MHD_HTTP_NO_CONTENT);
-    }
     case Method::kMkcol:
-      TRY(make_directories(request, path.get_depth()));
+      if (!request.condition.allows_existing || !request.condition.allows_missing) {
+        return make_error(EINVAL, "a MKCOL with a precondition is not supported");
+      }
+      TRY(make_directories(request, request.path.get_depth()));
       return make_text_response(MHD_HTTP_CREATED);
     default:
       return make_error(ENOSYS, "the methods are GET, HEAD, PUT, DELETE, PROPFIND and MKCOL");

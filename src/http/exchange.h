@@ -14,12 +14,15 @@ class Exchange {
 
   Method get_method() const { return method_; }
   std::chrono::steady_clock::time_point get_start_time() const { return start_time_; }
-  // True if the request has failed, and the client waits for permission to send the body.
+  // True if the request has failed, and the client waits for permission to send the body, or the
+  // end of the body is unknown.
   bool should_refuse_body() const;
   void receive_data(std::span<const std::byte> data);
   Response make_response();
 
  private:
+  Result<void> start_upload();
+  void record_upload_result(Result<void> result);
   Result<Response> execute_request();
 
   MHD_Connection* const connection_;

@@ -8,7 +8,8 @@ namespace poolfs::http {
 struct Options {
   std::string listen_address{};  // HOST:PORT. Port 0 selects a free one.
   std::filesystem::path token_file{};
-  std::string remote_user{};  // What a client on another machine acts as. Empty: this process.
+  // What a client on another machine acts as. Empty: this process's user, or nobody for root.
+  std::string remote_user{};
   bool is_read_only = false;
   // A client on this machine gets what this mount would give its user.
   std::filesystem::path mount_point{};

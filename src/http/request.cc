@@ -10,6 +10,7 @@ namespace {
 unsigned get_status_code(Method method, int error_code) {
   switch (error_code) {
     case EINVAL:
+    case kAmbiguousFraming:
       return MHD_HTTP_BAD_REQUEST;
     case ENOKEY:
       return MHD_HTTP_UNAUTHORIZED;
@@ -20,9 +21,10 @@ unsigned get_status_code(Method method, int error_code) {
     case ENOENT:
       return MHD_HTTP_NOT_FOUND;
     case ESTALE:
-      // Other hosts free the unnamed file of a PUT if this host expires.
-      return method == Method::kPut || method == Method::kMkcol ? MHD_HTTP_SERVICE_UNAVAILABLE
-                                                                : MHD_HTTP_NOT_FOUND;
+      // A DELETE has lost its directory. Otherwise this host has expired, and lost an open file.
+      return method == Method::kDelete ? MHD_HTTP_NOT_FOUND : MHD_HTTP_SERVICE_UNAVAILABLE;
+    case ECANCELED:
+      return MHD_HTTP_PRECONDITION_FAILED;
     case ENOTDIR:
       return method == Method::kPut || method == Method::kMkcol ? MHD_HTTP_CONFLICT
                                                                 : MHD_HTTP_NOT_FOUND;
@@ -46,12 +48,6 @@ unsigned get_status_code(Method method, int error_code) {
 Method parse_method(std::string_view name) {
   return static_cast<Method>(std::find(kMethodNames.begin(), kMethodNames.end() - 1, name) -
                              kMethodNames.begin());
-}
-
-std::optional<std::string_view> find_header(MHD_Connection* connection, const char* name) {
-  const char* value = MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name);
-  if (value == nullptr) return std::nullopt;
-  return value;
 }
 
 Result<Location> Request::find_location(size_t max_depth) const {
@@ -87,11 +83,14 @@ Response make_text_response(unsigned status, std::string text, const char* conte
 }
 
 Response make_error_response(Method method, const Error& error) {
-  Response response =
-      make_text_response(get_status_code(method, error.code), describe_error(error) + '\n');
+  const std::string cause = error.code == ECANCELED
+                                ? "If-Match or If-None-Match is false; no object has an ETag"
+                                : describe_error(error);
+  Response response = make_text_response(get_status_code(method, error.code), cause + '\n');
   if (response.status == MHD_HTTP_UNAUTHORIZED) {
     response.add_header(MHD_HTTP_HEADER_WWW_AUTHENTICATE, R"(Basic realm="poolfs")");
   }
+  if (error.code == kAmbiguousFraming) response.add_header(MHD_HTTP_HEADER_CONNECTION, "close");
   return response;
 }
 

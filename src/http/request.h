@@ -7,6 +7,8 @@
 #include <memory>
 #include <optional>
 
+#include "http/admission_queue.h"
+#include "http/headers.h"
 #include "http/object_path.h"
 #include "poolfs/file_system.h"
 
@@ -17,7 +19,9 @@ inline constexpr std::array<std::string_view, 7> kMethodNames = {
     "GET", "HEAD", "PROPFIND", "PUT", "DELETE", "MKCOL", "OTHER"};
 
 Method parse_method(std::string_view name);
-std::optional<std::string_view> find_header(MHD_Connection* connection, const char* name);
+inline bool is_change(Method method) {
+  return method == Method::kPut || method == Method::kDelete || method == Method::kMkcol;
+}
 
 // How much of a path exists.
 struct Location {
@@ -35,6 +39,8 @@ struct Request {
   FileSystem& file_system;
   Caller caller;
   ObjectPath path;
+  AdmissionQueue& queue;  // Each call of `file_system` needs one of its slots.
+  PublishCondition condition;
 };
 
 struct Response {

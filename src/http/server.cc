@@ -112,6 +112,7 @@ MHD_Result Server::handle_request(void* server, MHD_Connection* connection, cons
 
 Result<Request> Server::admit_request(MHD_Connection* connection, Method method,
                                       const char* target) {
+  TRY(check_framing(connection));
   TRY(access_control_.check_request(connection, method));
   const auto handle = *static_cast<ConnectionTable::Handle*>(
       MHD_get_connection_info(connection, MHD_CONNECTION_INFO_SOCKET_CONTEXT)->socket_context);
@@ -121,7 +122,9 @@ Result<Request> Server::admit_request(MHD_Connection* connection, Method method,
   }
   connections_.record_admission(handle);
   ObjectPath path = TRY(ObjectPath::parse(target));
-  return Request{file_system_, *handle->caller, std::move(path)};
+  return Request{file_system_, *handle->caller, std::move(path),
+                 is_change(method) ? change_queue_ : read_queue_,
+                 TRY(parse_preconditions(connection, is_change(method)))};
 }
 
 }  // namespace poolfs::http

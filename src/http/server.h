@@ -20,6 +20,11 @@ struct Listener {
 // Each connection has a thread, which waits for its client and for the pool.
 class Server {
  public:
+  // The requests that use the pool at one time. The queues are separate, so that no hit waits
+  // behind a burst of uploads. See journal/http-admission.md.
+  static constexpr size_t kReadSlotCount = 64;
+  static constexpr size_t kChangeSlotCount = 16;
+
   // `file_system` and `statistics` must outlive the server. Logs the URL.
   static Result<std::unique_ptr<Server>> start(Listener listener, FileSystem& file_system,
                                                Statistics& statistics);
@@ -44,6 +49,8 @@ class Server {
   Statistics& statistics_;
   const AccessControl access_control_;
   ConnectionTable connections_;
+  AdmissionQueue read_queue_{kReadSlotCount, statistics_.queued_count};
+  AdmissionQueue change_queue_{kChangeSlotCount, statistics_.queued_count};
   std::stop_source stop_source_;
   MHD_Daemon* daemon_ = nullptr;
 };

@@ -20,6 +20,7 @@ std::vector<MetricSample> Statistics::collect_samples() {
   const std::lock_guard lock(mutex_);
   std::vector<MetricSample> samples = {
       {"connections", "Open connections", connection_count},
+      {"queued_requests", "Requests that wait for admission", queued_count},
       {"received_bytes_total", "Bytes of request bodies", received_bytes},
       {"served_bytes_total", "Sizes of the objects that GET requests found", response_bytes_}};
   for (const auto& [key, count] : response_counts_) {

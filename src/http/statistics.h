@@ -16,6 +16,7 @@ class Statistics {
   MetricSources make_metric_sources();
 
   std::atomic<uint64_t> connection_count = 0;
+  std::atomic<uint64_t> queued_count = 0;
   std::atomic<uint64_t> received_bytes = 0;
 
  private:

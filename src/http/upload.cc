@@ -2,12 +2,21 @@
 
 #include <sys/stat.h>
 
+#include "http/bazel_path.h"
+
 namespace poolfs::http {
 namespace {
 
 constexpr int kMaxAttemptCount = 16;
+// Loading the free space reads 200 kB of a pool for 256 hosts.
+constexpr uint64_t kMaxUncheckedSize = uint64_t{8} << 20;
 
 uint32_t get_file_mode(const Attributes& directory) { return directory.mode & DEFFILEMODE; }
+
+Result<uint64_t> load_free_size(const Request& request) {
+  const Usage blocks = TRY(request.file_system.get_space_usage(request.caller)).data_blocks;
+  return (blocks.capacity - blocks.used) * kBlockSize;
+}
 
 // Repeats `step` if another client has created a directory since its lookup (EEXIST), or `prune`
 // has removed one (ENOENT, or ESTALE once it is freed).
@@ -34,6 +43,7 @@ Result<Attributes> make_directory(const Request& request, const Attributes& pare
 Result<Attributes> try_make_directories(const Request& request, size_t max_depth) {
   auto [directory, depth, child] = TRY(request.find_location(max_depth));
   if (child && depth < max_depth) return make_error(ENOTDIR);
+  if (depth < max_depth && !request.condition.allows_missing) return make_error(ECANCELED);
   for (; depth < max_depth; ++depth) {
     directory = TRY(make_directory(request, directory, request.path.get_components()[depth]));
   }
@@ -46,9 +56,40 @@ Result<Attributes> make_directories(const Request& request, size_t depth) {
   return retry_directory_races([&] { return try_make_directories(request, depth); });
 }
 
+Upload::Upload(Request request) : request_(std::move(request)) {
+  if (find_bazel_cache(request_.path, kBlobDirectory)) verifier_.emplace(request_.path.get_name());
+}
+
+Upload::~Upload() {
+  std::ignore = finish_write();
+  if (!file_) return;
+  const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
+  file_.reset();
+}
+
+Result<void> Upload::check_space(uint64_t size) {
+  if (size <= kMaxUncheckedSize) return {};
+  if (!max_size_) {
+    TRY(finish_write());
+    const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
+    max_size_ = written_size_ + TRY(load_free_size(request_));
+    if (size > *max_size_) {
+      TRY(request_.file_system.reclaim_space(ReclaimScope::kOrphans));
+      max_size_ = written_size_ + TRY(load_free_size(request_));
+    }
+  }
+  if (size <= *max_size_) return {};
+  return make_error(ENOSPC, "the object has at least {} bytes, and the pool has {} free", size,
+                    *max_size_);
+}
+
 Result<void> Upload::append_data(std::span<const std::byte> data) {
+  TRY(check_space(written_size_ + buffer_.size() + data.size()));
   while (!data.empty()) {
-    if (buffer_.size() == kMaxAtomicWriteSize) TRY(start_write());
+    if (buffer_.size() == kMaxAtomicWriteSize) {
+      TRY(start_write());
+      if (verifier_) verifier_->add_data(write_buffer_);
+    }
     const auto part = data.first(std::min(data.size(), kMaxAtomicWriteSize - buffer_.size()));
     buffer_.insert(buffer_.end(), part.begin(), part.end());
     data = data.subspan(part.size());
@@ -58,6 +99,7 @@ Result<void> Upload::append_data(std::span<const std::byte> data) {
 
 Result<void> Upload::start_write() {
   if (!file_) {
+    const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
     // A missing directory will inherit the mode and group that the file takes from this one.
     file_ = TRY(retry_directory_races([&]() -> Result<File> {
       const Attributes directory =
@@ -69,8 +111,10 @@ Result<void> Upload::start_write() {
   TRY(finish_write());
   buffer_.swap(write_buffer_);
   buffer_.clear();
+  written_size_ += write_buffer_.size();
   // The default policy defers the write to finish_write() if no thread can be started.
   write_ = std::async([this]() -> Result<void> {
+    const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
     // An append of up to kMaxAtomicWriteSize bytes is short only at kMaxFileSize.
     if (TRY(file_->append(request_.caller, write_buffer_)) == write_buffer_.size()) return {};
     return make_error(EFBIG);
@@ -79,14 +123,17 @@ Result<void> Upload::start_write() {
 }
 
 Result<void> Upload::publish_object() {
+  if (verifier_) TRY(verifier_->check_digest(buffer_));
   if (file_) TRY(start_write());
   TRY(finish_write());
+  const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
   const std::string_view name = request_.path.get_name();
   TRY(retry_directory_races([&]() -> Result<InodeNumber> {
     const Attributes parent = TRY(try_make_directories(request_, request_.path.get_parent_depth()));
-    return file_ ? file_->publish(request_.caller, parent.inode, name)
+    return file_ ? file_->publish(request_.caller, parent.inode, name, request_.condition)
                  : request_.file_system.publish_file(request_.caller, parent.inode, name,
-                                                     get_file_mode(parent), buffer_);
+                                                     get_file_mode(parent), buffer_,
+                                                     request_.condition);
   }));
   return {};
 }

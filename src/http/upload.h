@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "http/digest_verifier.h"
 #include "http/request.h"
 
 namespace poolfs::http {
@@ -13,8 +14,14 @@ Result<Attributes> make_directories(const Request& request, size_t depth);
 // The body of a PUT. Before publish_object(), it changes no directory.
 class Upload {
  public:
-  explicit Upload(Request request) : request_(std::move(request)) {}
+  explicit Upload(Request request);
+  Upload(const Upload&) = delete;
+  Upload& operator=(const Upload&) = delete;
+  ~Upload();
 
+  // Fails with ENOSPC if an object of `size` bytes needs more than the pool had free when the
+  // upload became large. Otherwise `prune` would make room for it until the cache is empty.
+  Result<void> check_space(uint64_t size);
   Result<void> append_data(std::span<const std::byte> data);
   Result<void> publish_object();
 
@@ -23,6 +30,9 @@ class Upload {
   Result<void> finish_write() { return write_.valid() ? write_.get() : Result<void>(); }
 
   Request request_;
+  std::optional<DigestVerifier> verifier_;
+  std::optional<uint64_t> max_size_;
+  uint64_t written_size_ = 0;            // With `write_buffer_`.
   std::vector<std::byte> buffer_;        // At most kMaxAtomicWriteSize bytes, which follow `file_`.
   std::vector<std::byte> write_buffer_;  // Of `write_`.
   std::optional<File> file_;             // Unnamed. A body that fits into `buffer_` needs none.

@@ -11,15 +11,19 @@
 #include <charconv>
 #include <vector>
 
+#include "common/caller.h"
 #include "fs/permissions.h"
 
 namespace poolfs::http {
 namespace {
 
+// The user nobody, and its group.
+constexpr uint32_t kNobodyId = 65534;
+
 Caller get_process_caller() {
-  return {.uid = geteuid(), .gid = getegid(), .has_supplementary_group = [](uint32_t gid) {
-            return group_member(gid) != 0;
-          }};
+  std::vector<gid_t> groups(getgroups(0, nullptr));
+  groups.resize(std::max(getgroups(std::ssize(groups), groups.data()), 0));
+  return make_caller(geteuid(), getegid(), std::move(groups));
 }
 
 std::vector<gid_t> load_groups(const passwd& user) {
@@ -40,10 +44,7 @@ Result<Caller> load_caller(const auto& look_up_user, Key key) {
     buffer.resize(2 * buffer.size());
   }
   if (user == nullptr) return make_error(EACCES, "user {} is not in the user database", key);
-  const auto has_group = [groups = load_groups(*user)](uint32_t gid) {
-    return std::ranges::find(groups, gid) != groups.end();
-  };
-  return Caller{.uid = user->pw_uid, .gid = user->pw_gid, .has_supplementary_group = has_group};
+  return make_caller(user->pw_uid, user->pw_gid, load_groups(*user));
 }
 
 Result<void> check_search_permission(const Caller& caller, const std::filesystem::path& directory) {
@@ -64,7 +65,8 @@ Result<void> check_search_permission(const Caller& caller, const std::filesystem
 
 Result<Caller> find_remote_caller(const Options& options) {
   const std::string_view name = options.remote_user;
-  if (name.empty()) return get_process_caller();
+  if (name.empty())
+    return geteuid() == 0 ? make_caller(kNobodyId, kNobodyId, {}) : get_process_caller();
   uid_t uid = 0;
   const auto [end, error] = std::from_chars(name.begin(), name.end(), uid);
   return error == std::errc() && end == name.end() ? load_caller(getpwuid_r, uid)

@@ -1,14 +1,19 @@
 #include "metrics/metrics_endpoint.h"
 
-#include <prometheus/collectable.h>
-#include <prometheus/exposer.h>
+#include <microhttpd.h>
 #include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
 
+#include "pool/socket_address.h"
+
 namespace poolfs {
 namespace {
+
+constexpr unsigned kIdleTimeoutSeconds = 30;
+constexpr unsigned kMaxConnectionCount = 64;
 
 prometheus::ClientMetric convert_histogram(const LatencyHistograms::Snapshot& snapshot) {
   prometheus::ClientMetric metric;
@@ -24,75 +29,90 @@ prometheus::ClientMetric convert_histogram(const LatencyHistograms::Snapshot& sn
   return metric;
 }
 
-class Collector final : public prometheus::Collectable {
- public:
-  explicit Collector(MetricSources sources) : sources_(std::move(sources)) {}
-
-  std::vector<prometheus::MetricFamily> Collect() const override {
-    std::vector<prometheus::MetricFamily> families;
-    if (sources_.latencies != nullptr) {
-      families.push_back({sources_.prefix + "request_duration_seconds",
-                          "Time from the receipt of a request to its reply",
-                          prometheus::MetricType::Histogram,
-                          {}});
-      for (const auto& snapshot : sources_.latencies->take_snapshots()) {
-        families.back().metric.push_back(convert_histogram(snapshot));
-      }
-    }
-    for (const MetricSample& sample : sources_.collect_samples()) add_sample(families, sample);
-    return families;
+void add_sample(std::vector<prometheus::MetricFamily>& families, const std::string& prefix,
+                const MetricSample& sample) {
+  const std::string name = prefix + sample.name;
+  auto family = std::ranges::find(families, name, &prometheus::MetricFamily::name);
+  if (family == families.end()) {
+    const auto type =
+        name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    family = families.insert(family, {name, sample.help, type, {}});
   }
+  prometheus::ClientMetric& metric = family->metric.emplace_back();
+  for (const auto& [label, value] : sample.labels) metric.label.push_back({label, value});
+  metric.counter.value = metric.gauge.value = static_cast<double>(sample.value) * sample.scale;
+}
 
- private:
-  void add_sample(std::vector<prometheus::MetricFamily>& families,
-                  const MetricSample& sample) const {
-    const std::string name = sources_.prefix + sample.name;
-    auto family = std::ranges::find(families, name, &prometheus::MetricFamily::name);
-    if (family == families.end()) {
-      const auto type = name.ends_with("_total") ? prometheus::MetricType::Counter
-                                                 : prometheus::MetricType::Gauge;
-      family = families.insert(family, {name, sample.help, type, {}});
-    }
-    prometheus::ClientMetric& metric = family->metric.emplace_back();
-    for (const auto& [label, value] : sample.labels) metric.label.push_back({label, value});
-    metric.counter.value = metric.gauge.value = static_cast<double>(sample.value) * sample.scale;
-  }
-
-  MetricSources sources_;
-};
+MHD_Result handle_request(void* endpoint, MHD_Connection* connection, const char* path, const char*,
+                          const char*, const char*, size_t*, void**) {
+  const bool is_found =
+      std::string_view(path) == "/metrics" || std::string_view(path) == "/metrics/";
+  std::string text = is_found ? static_cast<MetricsEndpoint*>(endpoint)->format_metrics()
+                              : "the only path is /metrics\n";
+  const std::unique_ptr<MHD_Response, decltype(&MHD_destroy_response)> response(
+      MHD_create_response_from_buffer(text.size(), text.data(), MHD_RESPMEM_MUST_COPY),
+      MHD_destroy_response);
+  if (!response) return MHD_NO;
+  MHD_add_response_header(response.get(), MHD_HTTP_HEADER_CONTENT_TYPE,
+                          "text/plain; version=0.0.4; charset=utf-8");
+  return MHD_queue_response(connection, is_found ? MHD_HTTP_OK : MHD_HTTP_NOT_FOUND,
+                            response.get());
+}
 
 }  // namespace
 
-MetricsEndpoint::MetricsEndpoint() = default;
-MetricsEndpoint::~MetricsEndpoint() = default;
-
 Result<std::unique_ptr<MetricsEndpoint>> MetricsEndpoint::start(const std::string& listen_address,
                                                                 MetricSources sources) {
-  // The HTTP server would take a bare port as every interface, and a comma as a list.
-  const size_t colon = listen_address.rfind(':');
-  if (colon == 0 || colon == std::string::npos || colon + 1 == listen_address.size() ||
-      listen_address.find(',') != std::string::npos ||
-      listen_address.find_first_not_of("0123456789", colon + 1) != std::string::npos) {
-    return make_error(EINVAL, "metrics address \"{}\" is not HOST:PORT", listen_address);
+  const auto addresses = resolve_address(listen_address);
+  if (!addresses) {
+    return make_error(addresses.error().code, "cannot serve metrics on '{}': {}", listen_address,
+                      addresses.error().message);
   }
+  SocketAddress address = addresses->front();
+  auto socket = open_listener(address);
+  if (!socket) return make_error(EADDRNOTAVAIL, "cannot serve metrics: {}", socket.error().message);
   std::unique_ptr<MetricsEndpoint> endpoint(new MetricsEndpoint());
-  try {
-    endpoint->exposer_ = std::make_unique<prometheus::Exposer>(listen_address);
-  } catch (const std::exception&) {
-    return make_error(EADDRNOTAVAIL,
-                      "cannot serve metrics on {}: the address is in use, invalid or not local",
-                      listen_address);
-  }
   endpoint->add_sources(std::move(sources));
-  endpoint->url_ = fmt::format("http://{}:{}/metrics", listen_address.substr(0, colon),
-                               endpoint->exposer_->GetListeningPorts().front());
+  endpoint->url_ = fmt::format("http://{}/metrics", address.format_text());
+  // clang-format off
+  endpoint->daemon_ = MHD_start_daemon(
+      MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC,
+      0, nullptr, nullptr, &handle_request, endpoint.get(),
+      MHD_OPTION_LISTEN_SOCKET, socket->release(),
+      MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,
+      MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,
+      MHD_OPTION_END);
+  // clang-format on
+  if (endpoint->daemon_ == nullptr) return make_system_error("cannot serve " + endpoint->url_);
   spdlog::info("serving metrics on {}", endpoint->url_);
   return endpoint;
 }
 
+MetricsEndpoint::~MetricsEndpoint() {
+  if (daemon_ != nullptr) MHD_stop_daemon(daemon_);
+}
+
 void MetricsEndpoint::add_sources(MetricSources sources) {
-  exposer_->RegisterCollectable(
-      collectors_.emplace_back(std::make_shared<Collector>(std::move(sources))));
+  const std::lock_guard lock(mutex_);
+  sources_.push_back(std::move(sources));
+}
+
+std::string MetricsEndpoint::format_metrics() {
+  std::vector<prometheus::MetricFamily> families;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [prefix, latencies, collect_samples] : sources_) {
+    if (latencies != nullptr) {
+      families.push_back({prefix + "request_duration_seconds",
+                          "Time from the receipt of a request to its reply",
+                          prometheus::MetricType::Histogram,
+                          {}});
+      for (const auto& snapshot : latencies->take_snapshots()) {
+        families.back().metric.push_back(convert_histogram(snapshot));
+      }
+    }
+    for (const MetricSample& sample : collect_samples()) add_sample(families, prefix, sample);
+  }
+  return prometheus::TextSerializer().Serialize(families);
 }
 
 }  // namespace poolfs

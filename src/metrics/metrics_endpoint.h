@@ -3,16 +3,14 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
 #include "common/latency_histograms.h"
 #include "common/result.h"
 
-namespace prometheus {
-class Collectable;
-class Exposer;
-}  // namespace prometheus
+struct MHD_Daemon;
 
 namespace poolfs {
 
@@ -35,20 +33,24 @@ struct MetricSources {
 // Serves /metrics over HTTP in the Prometheus text format, until it is destroyed.
 class MetricsEndpoint {
  public:
-  // `listen_address` is HOST:PORT; port 0 selects a free one. Logs the URL. Starts threads.
+  // `listen_address` is HOST:PORT; port 0 selects a free one. Logs the URL. Starts a thread.
   static Result<std::unique_ptr<MetricsEndpoint>> start(const std::string& listen_address,
                                                         MetricSources sources);
+  MetricsEndpoint(const MetricsEndpoint&) = delete;
+  MetricsEndpoint& operator=(const MetricsEndpoint&) = delete;
   ~MetricsEndpoint();
 
   // Exports further metrics, under another prefix.
   void add_sources(MetricSources sources);
+  std::string format_metrics();
   const std::string& get_url() const { return url_; }
 
  private:
-  MetricsEndpoint();
+  MetricsEndpoint() = default;
 
-  std::vector<std::shared_ptr<prometheus::Collectable>> collectors_;
-  std::unique_ptr<prometheus::Exposer> exposer_;
+  std::mutex mutex_;  // Guards `sources_`.
+  std::vector<MetricSources> sources_;
+  MHD_Daemon* daemon_ = nullptr;
   std::string url_;
 };
 

@@ -1,4 +1,10 @@
+#include <netinet/tcp.h>
+#include <sched.h>
+
+#include <future>
+
 #include "http_fixture.h"
+#include "support/system_calls.h"
 
 namespace poolfs::test {
 namespace {
@@ -98,6 +104,47 @@ TEST_F(HttpUserTest, OtherUserNeedsAllowOtherEvenWithTheToken) {
   start_http_server({.token_file = token_file});
   EXPECT_EQ(send_request("PUT /cache/x", "", "Authorization: Bearer 0123456789abcdef\r\n").status,
             403);
+}
+
+// The listener and its clients are in a network namespace that has two addresses of each family.
+TEST_F(HttpUserTest, LocalClientKeepsItsUserWithAnyAddressInterfaceOrHalfClose) {
+  const auto token_file = directory_.get_path() / "token";
+  write_file(token_file, "0123456789abcdef");
+  REQUIRE(other_.write_file("cache/private", "secret", 0600));
+  REQUIRE(other_.write_file("cache/public", "content"));
+  const auto get_status = [&](const char* name, const char* source, std::string_view mode) {
+    HttpClient client(url_, kUser, [&](int socket) {
+      if (mode == "device") REQUIRE(set_socket_option(socket, SOL_SOCKET, SO_BINDTODEVICE, "lo"));
+      // The request then arrives together with the FIN.
+      if (mode == "half-close") REQUIRE(set_socket_option(socket, SOL_TCP, TCP_CORK, 1));
+      const SocketAddress address = REQUIRE(resolve_address(source)).front();
+      check_call(bind(socket, address.get_pointer(), address.size), source);
+    });
+    client.send_headers(fmt::format("GET /cache/{}", name),
+                        "Authorization: Bearer 0123456789abcdef\r\n");
+    if (mode == "half-close") shutdown(client.get_socket(), SHUT_WR);
+    return client.receive_headers().status;
+  };
+  const auto run_in_namespace = [&] {
+    check_call(unshare(CLONE_NEWNET), "unshare");
+    run_shell_checked(R"(ip link set lo up && for index in 1 2; do
+      ip address add 192.0.2.$index/32 dev lo && ip address add 2001:db8::$index/128 dev lo nodad || exit
+    done)");
+    for (const auto& [listen_address, source] : {std::pair("192.0.2.1:0", "192.0.2.2:0"),
+                                                 {"[::ffff:192.0.2.1]:0", "[::ffff:192.0.2.2]:0"},
+                                                 {"[2001:db8::1]:0", "[2001:db8::2]:0"},
+                                                 {"127.0.0.1:0", "127.0.0.2:0"}}) {
+      start_http_server({.listen_address = listen_address,
+                         .token_file = token_file,
+                         .remote_user = "root",
+                         .should_allow_other = true});
+      for (const char* mode : {"plain", "device", "half-close"}) {
+        EXPECT_EQ(get_status("private", source, mode), 403) << source << ' ' << mode;
+        EXPECT_EQ(get_status("public", source, mode), 200) << source << ' ' << mode;
+      }
+    }
+  };
+  std::async(std::launch::async, run_in_namespace).get();
 }
 
 TEST_F(HttpUserTest, UserMustReachTheMountPoint) {

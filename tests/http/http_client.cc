@@ -10,7 +10,8 @@
 
 namespace poolfs::test {
 
-HttpClient::HttpClient(const std::string& url, uid_t uid) {
+HttpClient::HttpClient(const std::string& url, uid_t uid,
+                       const std::function<void(int)>& prepare_socket) {
   const SocketAddress address = REQUIRE(resolve_address(url.substr(url.find("//") + 2))).front();
   // `poolfs run` serves no more calls of a process that has called setfsuid().
   if (uid != geteuid()) setfsuid(uid);
@@ -18,6 +19,7 @@ HttpClient::HttpClient(const std::string& url, uid_t uid) {
   if (uid != geteuid()) setfsuid(geteuid());
   REQUIRE(set_socket_option(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, timeval{60, 0}));
   REQUIRE(set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1));
+  if (prepare_socket) prepare_socket(socket_.get());
   check_call(connect(socket_.get(), address.get_pointer(), address.size), url);
 }
 

@@ -1,6 +1,7 @@
 // A client that sends requests as they are written. Failures throw std::runtime_error.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "common/file_descriptor.h"
@@ -15,8 +16,11 @@ struct HttpResponse {
 
 class HttpClient {
  public:
-  // The socket belongs to `uid`.
-  explicit HttpClient(const std::string& url, uid_t uid = geteuid());
+  // The socket belongs to `uid`. `prepare_socket` runs before it connects.
+  explicit HttpClient(const std::string& url, uid_t uid = geteuid(),
+                      const std::function<void(int socket)>& prepare_socket = {});
+
+  int get_socket() const { return socket_.get(); }
 
   // `request` is "METHOD PATH". Each of the `headers` ends with CRLF.
   void send_headers(std::string_view request, std::string_view headers = {});

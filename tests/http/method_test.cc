@@ -1,6 +1,7 @@
 #include <future>
 
 #include "http_fixture.h"
+#include "remote/fault_proxy.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
@@ -148,6 +149,67 @@ TEST_F(HttpTest, ObjectThatExceedsThePoolLeavesNothing) {
   EXPECT_EQ(send_request("PUT /cache/new/object", std::string(64 * kMebibyte, 'x')).status, 507);
   EXPECT_THAT(REQUIRE(other_.list_names("cache")), IsEmpty());
   EXPECT_EQ(send_request("PUT /cache/object", std::string(8 * kMebibyte, 'x')).status, 201);
+}
+
+// A pruner frees what an upload takes, so the upload may take only what was free without it.
+TEST_F(HttpTest, OversizedPutDoesNotProfitFromEviction) {
+  HttpClient declared_client(url_);
+  declared_client.send_headers("PUT /cache/object",
+                               "Content-Length: 70000000\r\nExpect: 100-continue\r\n");
+  EXPECT_EQ(declared_client.receive_headers().status, 507);
+
+  const auto count_free_mebibytes = [&] {
+    const Usage blocks = REQUIRE(other_->get_space_usage({})).data_blocks;
+    return (blocks.capacity - blocks.used) * kBlockSize / kMebibyte;
+  };
+  REQUIRE(other_.write_file("cache/entry",
+                            std::string((count_free_mebibytes() - 20) * kMebibyte, 'x')));
+  HttpClient client(url_);
+  client.send_headers("PUT /cache/object", "Transfer-Encoding: chunked\r\n");
+  constexpr size_t kChunkSize = 12 * kMebibyte;
+  const std::string chunk = fmt::format("{:x}\r\n{}\r\n", kChunkSize, std::string(kChunkSize, 'x'));
+  client.send_bytes(chunk);
+  ASSERT_TRUE(wait_until([&] { return statistics_.received_bytes == kChunkSize; }));
+  REQUIRE(other_.unlink("cache/entry"));
+  REQUIRE(other_->reclaim_space());
+  client.send_bytes(chunk + "0\r\n\r\n");
+  EXPECT_EQ(client.receive_headers().status, 507);
+}
+
+TEST_F(HttpTest, LargePutTakesTheSpaceOfDeletedObjects) {
+  const std::string content(32 * kMebibyte, 'x');
+  HttpClient client(url_);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(client.execute_request("PUT /cache/object", content).status, 201);
+    EXPECT_EQ(client.execute_request("DELETE /cache/object").status, 204);
+  }
+}
+
+// The proxy delays each batch, so that the object is replaced and freed between two of them.
+TEST_F(HttpTest, LargeGetFindsANameThatIsOnlyReplaced) {
+  FaultProxy proxy(server_->get_url());
+  http_server_.reset();
+  host_ = join_host(proxy.get_url());
+  start_http_server({});
+  proxy.set_delay(std::chrono::milliseconds(30));
+  const std::string content(kMebibyte + 1, 'x');
+  REQUIRE(other_.write_file("cache/object", content));
+  for (uint64_t batch_count = 1; batch_count <= 5; ++batch_count) {
+    REQUIRE(other_.write_file("cache/new", content));
+    const uint64_t expected_count = server_->get_statistics().batch_count + batch_count;
+    auto fetch = std::async(std::launch::async, [&] { return send_request("GET /cache/object"); });
+    while (server_->get_statistics().batch_count < expected_count &&
+           fetch.wait_for(std::chrono::milliseconds(1)) == std::future_status::timeout) {
+    }
+    REQUIRE(other_.rename("cache/new", "cache/object"));
+    REQUIRE(other_->reclaim_space());
+    const HttpResponse response = fetch.get();
+    EXPECT_EQ(response.status, 200) << batch_count;
+    EXPECT_TRUE(response.body == content) << batch_count;
+  }
+  proxy.set_delay({});
+  http_server_.reset();
+  host_ = {};
 }
 
 TEST_F(HttpTest, DownloadNeverMixesVersions) {
