@@ -73,7 +73,7 @@ for pattern in minimal ccache bazel; do
     cache_name=$pattern-$state
     if [[ $state == cache-tree ]]; then "$poolfs" cache create "$mount_point/$cache_name" >/dev/null; fi
     count_events "$pattern" publish 300 >/dev/null # Creates the entries and warms the host's hints.
-    if [[ $state == pinned ]]; then
+    if [[ $state != unpinned ]]; then
       find "$mount_point/$cache_name" -type d -exec "$poolfs" pin {} + >/dev/null
     fi
     count_events "$pattern" miss 0.001 >/dev/null # The first setup after stores takes more batches.

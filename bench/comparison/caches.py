@@ -72,8 +72,12 @@ def start_poolfs_cache(builds: Builds, network: Network, directory: Path,
             urls.append(f"{root_url}/cache/tool")
         tree = directory / "producer/cache"
         tree.mkdir()
-        run_command(binary, *(["pin"] if kind == "baseline" else ["cache", "create"]), tree)
-        (tree / "tool").mkdir()
+        if kind != "baseline":
+            run_command(binary, "cache", "create", tree)
+        subdirectories = [tree / f"tool/{index:02x}" for index in range(256)]
+        for subdirectory in subdirectories:
+            subdirectory.mkdir(parents=True)
+        run_command(binary, "pin", *subdirectories)
         yield Cache(*urls)
     run_command(binary, "fsck", directory / "pool")
 

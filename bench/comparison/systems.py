@@ -121,7 +121,7 @@ def start_poolfs(binary: Path, directory: Path, mount_count: int, variant: str) 
         if variant.endswith("-tree"):
             run_command(binary, "cache", "create", mounts.directories[0] / "bench")
         hot_directories = make_hot_directories(mounts.directories[0])
-        if variant.endswith("-pinned"):
+        if variant.endswith(("-pinned", "-tree")):
             run_command(binary, "pin", *hot_directories)
         yield mounts
     run_command(binary, "fsck", directory / "pool")
