@@ -64,7 +64,7 @@ TEST_P(FileDataTest, AppendUsesSizeAtCommit) {
 TEST_P(FileDataTest, HolesReadAsZeroAndTakeNoBlocks) {
   File file = REQUIRE(first_.open("file", O_RDWR | O_CREAT));
   ASSERT_OK(write_string(file, 100 * kBlockSize + 10, "x"));
-  EXPECT_TRUE(REQUIRE(read_to_end(file)) == std::string(100 * kBlockSize + 10, '\0') + "x");
+  EXPECT_TRUE(REQUIRE(read_to_end(file)) == std::string(100 * kBlockSize + 10, '\0').append("x"));
   EXPECT_EQ(REQUIRE(second_.get_attributes("file")).block_count, 1);
 }
 
