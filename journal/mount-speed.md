@@ -80,6 +80,19 @@ One process alternated 100 misses with 5 ms of computation, and a second timed a
 So a second caller that meets a bound reader now suspends binding for 250 ms, which limits such delays to four a second. That last change was
 timed only on a busy machine, where no difference exceeded the noise. With it, the reader of the main job was bound in 199 of 200 samples.
 
+### Why the binding was deleted
+
+An independent load, in three alternating runs on Linux 6.18:
+
+| | With the binding | Without it |
+|---|---|---|
+| Publish p99 of 48 mounts at the peak | 7.5–8.3 ms | 4.5–5.0 ms |
+| A closed loop on idle CPUs | 33,000/s | 18,000/s |
+
+With busy CPUs it changed no latency, and on Linux 7.3 the p99 was no worse than that of version 1.0. The p99 matters more than a lone caller's
+rate. The table below had missed the loss: it timed the first design, not the chosen one. Commit 69ef084 added `ReaderAffinity`, and 72d6f97
+is the last release that has it. Over `/dev/fuse`, the daemon again keeps its nice value.
+
 ## 48 mounts at the peak
 
 | Publish, µs | p50 | p99 |

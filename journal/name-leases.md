@@ -1,5 +1,7 @@
 # Directories that the kernel caches, and that can still be removed
 
+Name leases were [deleted](#why-they-were-deleted). Commit 72d6f97 is the last release that has them.
+
 ## Problem
 
 Even without a round trip, each directory of a path is a request. Only a pin removed it, and a pin was for ever, because no host
@@ -47,3 +49,32 @@ one, that round trip happens under the lock, so a change holds it twice as long,
 |---|---|
 | The round trip is long | Not built. It would also cost a host that only reads |
 | Changes have recently held the directory's lock for a tenth of the time (chosen) | 25,100 operations/s in the cache tree (one run each) |
+
+## Why they were deleted
+
+A caller with `SCHED_IDLE` on a busy CPU processed its reply after another host had renamed the directory and created a new one. The kernel
+moved its entry back to the old name, with a fresh timeout. The host then read old files, and a successful publish was missing from that path.
+The daemon's copy of the kernel's tree had the new name, so the epoch check passed.
+
+I had believed that ticks and epochs made the clock irrelevant. But the daemon cannot observe when a thread applies a reply, and a call that
+sends no request cannot be checked at all. The gain did not justify a third repair: none over pins, and none on 48 machines. A removal also held
+its parent's kernel lock for the 1.5 s, which stalled every lookup there.
+
+## An exact `unpin`
+
+A pin now has no timeout, so removing one needs proof that no kernel has the name.
+
+| Hazard | Option | Verdict |
+|---|---|---|
+| Another host's kernel | Keep the directory fixed until every host has mounted again | Allows a rolling change, but needs a generation for each host in the format |
+| | No other host record may be live, expired or fenced (chosen) | An expired host may only be paused |
+| A host joins after that check | List the host records in the transaction | A mark in a host record counts as damage |
+| | A mount restamps the pin word after it has claimed its record (chosen) | One CAS for each mount. `PinRaceTest` joins at every access of an unpin |
+| A fenced remote host rejoins with its kernel's cache | The pin word counts unpins, and a host that has missed one stops | The same as for a replaced pool |
+| The own kernel | `unpin POOL PATH`, with no mount at all | The least code, but breaks the released command |
+| | Invalidate or expire the entry | A late reply restores the timeout |
+| | Give the directory a new node | Exact, but ends `getcwd` there for good |
+| | Invalidate, and wait for FORGET (chosen) | A lookup is counted before its reply, so FORGET also covers late replies. A directory in use is refused |
+
+A relative of the lease fault needed no lease: a late reply for an old name moves the entry, and a late reply for the new, pinned name then gives it
+an unlimited timeout. So a node that has had two names is never cached, and a late lookup never gets a cached node.

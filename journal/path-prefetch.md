@@ -1,5 +1,7 @@
 # One round trip for each system call
 
+The prefetch was [deleted](#why-it-was-deleted). Commit 72d6f97 is the last release that has it.
+
 ## Problem
 
 The kernel sends a LOOKUP for each name, and then a GETATTR or an OPEN. Each took a round trip: 32 for a ccache hit.
@@ -53,3 +55,34 @@ The test of the fourth rule passed without `RecentNames`, because the kernel loo
 | One prefetched result for each expected GETATTR | 10 |
 | Any number of checks on a directory after the first | 9 |
 | No check for a move of a directory that this call has looked up (3), and the CREATE answers the new file's check (1) | 5 |
+
+## Why it was deleted
+
+Two more faults appeared. A cached name left a prefetched lookup unused, which then answered the next `readlink`. And `stat("src/lib/..")` got
+the partial attributes of the lookup of `src`. The second is easy to fix. The first was the fourth of its kind, so I looked for a rule that
+proves two requests to be from one call.
+
+| Rule | Counterexample |
+|---|---|
+| Equal registers and paths | A loop |
+| A counter of the thread | `/proc` counts only reads and writes. Context switches count requests, not calls |
+| The request is exactly the next one that the kernel must send | The kernel need not: a mount point, a security module or a cached name comes between |
+| A repetition must start with the first request, which discards the rest | `fstatat(fd, "b/b")` leaves the pool at a mount on `b`. After `dup2` of the covered directory, the same call starts with the second request |
+| Also no repeated name, no `..` and no second path | A changed symbolic link or bind mount outside the pool enters the path in the middle |
+| Only an OPEN or GETATTR of a node that no descriptor can refer to | None found, but it needs the purpose of every earlier LOOKUP of the node, and serves only a first fetch. Not built |
+
+The path is of no use as a hint either, since dependent reads give a cold LOOKUP one round trip. So the daemon no longer reads it.
+`RepeatedCallTest` keeps the counterexamples.
+
+| Round trips, `bench/round-trips.sh`: hit, miss, publish | 72d6f97 | Now |
+|---|---|---|
+| `minimal`, pinned cache tree | 2.5, 1, 5.9 | 3.5, 1, 6.9 |
+| `ccache`, pinned cache tree | 10, 2, 25.7 | 14, 2, 29.6 |
+| `bazel`, pinned cache tree | 9.8, 0.8, 37.1 | 11.9, 0.9, 40.5 |
+| `minimal`, no pins | 3, 1, 6 | 6, 3, 12.9 |
+| `ccache`, no pins | 14, 2, 25.8 | 30, 6, 51.2 |
+| `bazel`, no pins | 16.9, 1, 37.4 | 34, 3.9, 92.2 |
+
+In a pinned directory, the kernel holds the directory's lock for two round trips of a create (LOOKUP, CREATE) and three of a rename.
+Only facts about the current request are safe to use. For example, the LOOKUP of an `O_EXCL` create could answer ENOENT at once, since
+the CREATE checks it, but a read-only bind mount would then give EROFS for an existing name.
