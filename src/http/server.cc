@@ -10,6 +10,8 @@ namespace poolfs::http {
 namespace {
 
 constexpr std::string_view kScheme = "http://";
+// With this first component, a client asks for a miss where the pool cannot answer.
+constexpr std::string_view kMissOnOutagePrefix = "/.miss-on-outage/";
 constexpr unsigned kIdleTimeoutSeconds = 120;
 
 void delete_exchange(void*, MHD_Connection*, void** state, MHD_RequestTerminationCode) {
@@ -94,6 +96,8 @@ MHD_Result Server::handle_request(void* server, MHD_Connection* connection, cons
                                   size_t* data_size, void** state) {
   Server& self = *static_cast<Server*>(server);
   auto* exchange = static_cast<Exchange*>(*state);
+  const bool should_miss_on_outage = std::string_view(target).starts_with(kMissOnOutagePrefix);
+  if (should_miss_on_outage) target += kMissOnOutagePrefix.size() - 1;
   if (exchange == nullptr) {
     const Method method = parse_method(method_name);
     *state = exchange =
@@ -107,7 +111,11 @@ MHD_Result Server::handle_request(void* server, MHD_Connection* connection, cons
   const Response response = exchange->make_response();
   self.statistics_.record_response(exchange->get_method(), response,
                                    std::chrono::steady_clock::now() - exchange->get_start_time());
-  return MHD_queue_response(connection, response.status, response.body.get());
+  const bool is_miss =
+      should_miss_on_outage && response.status == MHD_HTTP_SERVICE_UNAVAILABLE &&
+      (exchange->get_method() == Method::kGet || exchange->get_method() == Method::kHead);
+  return MHD_queue_response(connection, is_miss ? MHD_HTTP_NOT_FOUND : response.status,
+                            response.body.get());
 }
 
 Result<Request> Server::admit_request(MHD_Connection* connection, Method method,

@@ -245,7 +245,7 @@ TEST_F(HttpTest, PutsRaceForDirectoriesAndNames) {
   EXPECT_EQ(REQUIRE(other_.list_names("cache")).size(), 30);
 }
 
-TEST_F(HttpTest, OutageOfTheMemoryServerIsNoMiss) {
+TEST_F(HttpTest, OutageOfTheMemoryServerIsAMissOnlyOnRequest) {
   http_server_.reset();
   const PoolOptions options{.reconnect_timeout = std::chrono::milliseconds(500)};
   host_ = TestHost(REQUIRE(FileSystem::join(REQUIRE(open_pool(server_->get_url(), options)))));
@@ -254,8 +254,13 @@ TEST_F(HttpTest, OutageOfTheMemoryServerIsNoMiss) {
   server_.reset();
   EXPECT_EQ(send_request("GET /cache/object").status, 503);
   EXPECT_EQ(send_request("PUT /cache/object", std::string(3 * kMebibyte, 'x')).status, 503);
+  EXPECT_EQ(send_request("GET /.miss-on-outage/cache/object").status, 404);
+  for (const std::string method : {"PUT", "DELETE", "MKCOL"}) {
+    EXPECT_EQ(send_request(method + " /.miss-on-outage/cache/other", "x").status, 503) << method;
+  }
   restart_server();
   EXPECT_TRUE(wait_until([&] { return send_request("GET /cache/object").body == "content"; }));
+  EXPECT_EQ(send_request("GET /.miss-on-outage/cache/object").body, "content");
 }
 
 TEST_F(HttpTest, StalledClientsExcludeNobody) {

@@ -1,0 +1,122 @@
+// The GOCACHEPROG protocol against a real listener. tests/tools/go.sh runs it with Go.
+#include "go_cache/session.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "http/http_fixture.h"
+
+namespace poolfs::test {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+constexpr const char* kOutputId = "LPJNul+wow4m6DsqxbninhsWHlwfp0JecwQzYpOLmCQ=";
+constexpr const char* kEncodedHello = "\"aGVsbG8=\"\n";
+
+// All requests are for the action whose ID is zero.
+std::string format_request(const char* command, json fields = json::object()) {
+  fields.update({{"ID", 1}, {"Command", command}, {"ActionID", std::string(43, 'A') + "="}});
+  return fields.dump() + "\n\n";
+}
+
+std::string format_put(size_t size = 5, const char* encoded_body = kEncodedHello) {
+  return format_request("put", {{"OutputID", kOutputId}, {"BodySize", size}}) + encoded_body;
+}
+
+class GoCacheTest : public HttpTest {
+ protected:
+  // Runs one command with the local directory of `host_name`. Returns its last response.
+  json run_session(const char* host_name, const std::string& requests) const {
+    const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path() / host_name));
+    go_cache::RemoteStore remote_store(REQUIRE(http::Url::parse(url_ + "/cache/go")), options_,
+                                       *local_store);
+    std::istringstream input(requests);
+    std::stringstream output;
+    REQUIRE(go_cache::serve_session(input, output, *local_store, remote_store));
+    json response;
+    for (std::string line; std::getline(output, line);) response = json::parse(line);
+    return response;
+  }
+
+  std::string get_output(const char* host_name) const {
+    const json response = run_session(host_name, format_request("get"));
+    return response.value("Miss", false) ? "(miss)" : read_file(response.at("DiskPath"));
+  }
+
+  const std::string object_path_ = "/cache/go/0/" + std::string(64, '0');
+  TemporaryDirectory local_;
+  http::ClientOptions options_;
+};
+
+TEST_F(GoCacheTest, AnotherHostGetsTheSameEntry) {
+  EXPECT_EQ(get_output("reader"), "(miss)");
+  const json stored = run_session("writer", format_put());
+  const json fetched = run_session("reader", format_request("get"));
+  EXPECT_EQ(read_file(fetched.at("DiskPath")), "hello");
+  EXPECT_EQ(fetched.at("OutputID"), kOutputId);
+  EXPECT_EQ(fetched.at("Size"), 5);
+  EXPECT_EQ(fetched.at("Time"), stored.at("Time"));
+}
+
+TEST_F(GoCacheTest, EmptyOutputIsAHitAndCloseIsAnsweredLast) {
+  const json response = run_session("writer", format_put(0, "") + R"({"ID":2,"Command":"close"})"
+                                                                  "\n");
+  EXPECT_EQ(response.dump(), R"({"ID":2})");
+  EXPECT_EQ(get_output("reader"), "");
+}
+
+TEST_F(GoCacheTest, LocalHitRestoresAnEvictedObject) {
+  run_session("writer", format_put());
+  ASSERT_EQ(send_request("DELETE " + object_path_).status, 204);
+  EXPECT_EQ(get_output("reader"), "(miss)");
+  EXPECT_EQ(get_output("writer"), "hello");
+  EXPECT_EQ(get_output("reader"), "hello");
+}
+
+TEST_F(GoCacheTest, MalformedObjectIsAMiss) {
+  run_session("writer", format_put());
+  const std::string object = send_request("GET " + object_path_).body;
+  for (const std::string& content : {object.substr(0, 9), object.substr(0, object.size() - 1),
+                                     object + "x", "x" + object.substr(1)}) {
+    ASSERT_EQ(send_request("PUT " + object_path_, content).status, 201);
+    EXPECT_EQ(get_output("reader"), "(miss)");
+  }
+}
+
+TEST_F(GoCacheTest, SilentListenerLeavesALocalCache) {
+  SocketAddress address = REQUIRE(resolve_address("127.0.0.1:0")).front();
+  const FileDescriptor silent_listener = REQUIRE(open_listener(address));
+  url_ = "http://" + address.format_text();
+  options_.timeout = std::chrono::milliseconds(50);
+  EXPECT_EQ(get_output("writer"), "(miss)");
+  testing::internal::CaptureStderr();
+  run_session("writer", format_put());
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              HasSubstr("timed out; continuing without the shared cache"));
+  EXPECT_EQ(get_output("writer"), "hello");
+}
+
+TEST_F(GoCacheTest, IncompleteBodyIsNotStored) {
+  EXPECT_THAT(run_session("writer", format_put(6)).at("Err"), HasSubstr("not 6 bytes"));
+  EXPECT_EQ(run_session("writer", format_put(5, "\"aGVs")).at("ID"), 0);
+  EXPECT_EQ(get_output("writer"), "(miss)");
+}
+
+TEST_F(GoCacheTest, CommandNamesTheCauseOfWrongUsage) {
+  const auto get_error = [&](const std::string& url, const std::string& input) {
+    return run_shell(R"("$1" go-cache "$2" --local-directory "$3" <<<"$4")",
+                     {get_poolfs_binary(), url, local_.get_path(), input})
+        .standard_error;
+  };
+  EXPECT_THAT(get_error("/mnt/pool/cache", ""), HasSubstr("not a URL of the form http://"));
+  EXPECT_THAT(get_error(url_, "hello"), HasSubstr("not a GOCACHEPROG request"));
+  EXPECT_THAT(get_error(url_, R"({"ID":1,"Command":"get","ActionID":"AAAA"})"),
+              HasSubstr("ActionID is not 32 bytes"));
+}
+
+}  // namespace
+}  // namespace poolfs::test
