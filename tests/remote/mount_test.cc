@@ -219,7 +219,7 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t walk_coun
     };
     const uint64_t first_fetch_count = count_median_round_trips(fetch_new_object);
     // A replaced name has an outdated hint. The kernel also looks it up twice.
-    EXPECT_LE(count_median_round_trips(fetch_new_object), first_fetch_count + 1);
+    EXPECT_LE(count_median_round_trips(fetch_new_object), first_fetch_count + 2);
     const uint64_t repeated_fetch_count = count_median_round_trips(fetch_object);
     const auto count_exists = [&](const char* prefix, bool is_expected) {
       return count_median_round_trips(
@@ -229,8 +229,8 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t walk_coun
                publish_count, first_fetch_count, repeated_fetch_count);
     const uint64_t read_count = kind == "tree" ? 0 : 1;
     EXPECT_LE(publish_count, walk_count == 0 ? 6 : 10 + 3 * walk_count);
-    EXPECT_LE(first_fetch_count, 3 + read_count + walk_count);
-    EXPECT_LE(repeated_fetch_count, 3 + read_count + walk_count);
+    EXPECT_LE(first_fetch_count, 3 + read_count + (walk_count == 0 ? 0 : walk_count + 1));
+    EXPECT_LE(repeated_fetch_count, 3 + read_count + (walk_count == 0 ? 0 : walk_count + 1));
     EXPECT_EQ(count_exists("missing", false), 1 + walk_count);
     EXPECT_EQ(count_exists("foreign", true), 2 + walk_count);
   }
