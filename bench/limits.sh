@@ -56,6 +56,7 @@ done
 for count in 100000 1000000; do
   measure "$count entries: create" create_entries $count
   measure "$count entries: list" list_entries $count
+  "$poolfs" cache create --independent "$writer/directory"
   measure "$count entries: prune, scan only" prune_entries 0 --max-age 1w
   measure "$count entries: prune, remove all" prune_entries $count --max-age 0
   rmdir "$writer/directory"

@@ -52,6 +52,7 @@ run_program() {
 
 for program in ${PROGRAMS:-ls-f ls-l find rm-rf remove-all prune}; do
   [[ -e $tree ]] || create_tree
+  [[ $program != prune ]] || "$poolfs" cache create --independent "$tree"
   start_time=${EPOCHREALTIME/./}
   run_program "$program" >/dev/null
   printf '%-12s %8d ms\n' "$program" $(((${EPOCHREALTIME/./} - start_time) / 1000))

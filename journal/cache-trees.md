@@ -8,6 +8,8 @@ objects in place, and must keep working.
 
 ## When a file becomes immutable
 
+[cache-entries.md](cache-entries.md) later restricted this to cache entries.
+
 | option | verdict |
 |---|---|
 | At its last close | Not built. A close reaches the daemon late, and a killed host sends none. Go also rewrites files. |

@@ -68,6 +68,7 @@ def measure_capacity(builds: Builds, file_count: int) -> Figures:
         with start_cluster(binary, farm, 1, []) as mounts:
             figures["mount_s"] = time.monotonic() - start_time
             large_directory = mounts.directories[0] / "files/0"
+            time_command(binary, "cache", "create", "--independent", large_directory)
             figures["prune_s"] = time_command(binary, "prune", large_directory, "--max-age=1ms")
             figures["daemon_mib"] = read_private_mebibytes(mounts.daemon_pids[0])
             if os.path.exists(large_directory) and os.listdir(large_directory):

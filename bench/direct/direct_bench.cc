@@ -18,7 +18,7 @@ std::string get_object_path(int64_t size, uint64_t number) {
 const Path& get_mount() {
   static const TestCluster cluster({}, {.host_count = 1, .size = "4G", .should_check_pool = false});
   static const Path mount = [] {
-    run_poolfs_checked({"cache", "create", cluster.get_mount(0) / "cache"});
+    run_poolfs_checked({"cache", "create", "--independent", cluster.get_mount(0) / "cache"});
     TestClient client(cluster.get_mount(0));
     for (const int64_t size : kObjectSizes) {
       client.make_directory(from_root(fmt::format("cache/{}", size)), 0755);

@@ -81,12 +81,15 @@ struct Attributes {
   Timestamp last_use_time = 0;
   // Changes with every change of a file's content, and never returns to an earlier value.
   uint64_t content_version = 0;
-  bool is_sealed = false;     // Content and attributes never change.
-  bool is_pinned = false;     // A directory whose name, mode and owner cannot be changed.
-  bool is_immutable = false;  // A regular file whose size and bytes never change.
+  bool is_sealed = false;       // Content and attributes never change.
+  bool is_pinned = false;       // A directory whose name, mode and owner cannot be changed.
+  bool is_immutable = false;    // A regular file whose size and bytes never change.
+  bool is_independent = false;  // A directory in which every file is a cache entry.
   // The index of a directory's cache tree, or 0. Any other inode has the index that its directory
   // had when it was created there or renamed there.
   uint16_t cache_tree = 0;
+  // The directory of a cache tree in which a regular file was published, and is a cache entry.
+  InodeNumber publish_directory{};
 };
 
 // The fields that are set change in one atomic step.
@@ -121,6 +124,11 @@ enum class ReclaimScope {
 };
 
 enum class RenameMode { kReplace, kNoReplace, kExchange };
+
+struct CacheTreeOptions {
+  // Declares every file below the directory a cache entry, whatever its name.
+  bool is_independent = false;
+};
 
 // The state of a file that a conditional unlink requires.
 struct UnlinkCondition {

@@ -22,18 +22,18 @@ Result<void> check_on_writable_pool(const std::string& path) {
   if (ancestor.empty()) ancestor = ".";
   const auto state = fuse::get_entry_state(TRY(open_directory(ancestor)).get(), ".");
   if (!state && (state.error().code == ENOTTY || state.error().code == ENOSYS)) {
-    return make_error(ENOTTY, "{}: not on a poolfs mount", path);
+    return make_error(ENOTTY, "{}: not on a poolfs mount of this version", path);
   }
   return check_mount_writable(ancestor);
 }
 
-Result<void> create_cache_tree(const std::string& path) {
+Result<void> create_cache_tree(const std::string& path, const CacheTreeOptions& options) {
   TRY(check_on_writable_pool(path));
   std::error_code error;
   std::filesystem::create_directories(path, error);
   if (error) return make_error(error.value(), "cannot create {:?}: {}", path, error.message());
   const FileDescriptor directory = TRY(open_directory(path));
-  const Result<void> result = fuse::DirectoryControl(directory.get()).create_cache_tree();
+  const Result<void> result = fuse::DirectoryControl(directory.get()).create_cache_tree(options);
   if (result) return {};
   if (result.error().code == EPERM) {
     return make_error(EPERM,
@@ -53,12 +53,17 @@ void define_cache(CLI::App& program) {
   CLI::App& create = add_command(
       cache, "create",
       "Make a directory and its subdirectories a cache tree, for as long as they exist. A file "
-      "that is renamed into one of them becomes immutable, so hosts can cache its content",
+      "that is renamed to a cache entry in one of them becomes immutable, so hosts can cache its "
+      "content",
       example);
   create.add_option("DIR", *paths, "A directory on a poolfs mount. It is created if it is missing")
       ->required();
-  set_action(create, [paths]() -> Result<int> {
-    for (const std::string& path : *paths) TRY(create_cache_tree(path));
+  auto options = std::make_shared<CacheTreeOptions>();
+  create.add_flag("--independent", options->is_independent,
+                  "Declare every file below DIR a cache entry, whatever its name: prune may evict "
+                  "each by itself, and a rename makes it immutable. This cannot be undone");
+  set_action(create, [paths, options]() -> Result<int> {
+    for (const std::string& path : *paths) TRY(create_cache_tree(path, *options));
     return kExitSuccess;
   });
 }

@@ -56,6 +56,8 @@ class PruneCommand {
   Result<int> prune_once() {
     const PruneReport report = TRY(run_pass());
     fmt::print("{}\n", format_summary(report));
+    if (report.other_files.count > 0) fmt::print("{}\n", format_other_files(report.other_files));
+    std::fflush(stdout);
     if (report.failure_count > 0) {
       return make_error(EIO, "{} files or directories could not be pruned", report.failure_count);
     }
@@ -68,6 +70,7 @@ class PruneCommand {
     PruneReport total;
     std::chrono::steady_clock::time_point next_summary_time;
     std::chrono::steady_clock::time_point next_warning_time;
+    bool has_logged_other_files = false;
     for (;; std::this_thread::sleep_for(arguments_.interval)) {
       const PruneReport report = TRY(run_pass());
       total.removed_count += report.removed_count;
@@ -80,7 +83,12 @@ class PruneCommand {
         next_summary_time = now + kWatchLogInterval;
         printed_failure_count_ = 0;
       }
-      if (!report.unmet_target.empty() && now >= next_warning_time) {
+      const bool should_warn = !report.unmet_target.empty() && now >= next_warning_time;
+      if (report.other_files.count > 0 && (!has_logged_other_files || should_warn)) {
+        spdlog::info("{}", format_other_files(report.other_files));
+        has_logged_other_files = true;
+      }
+      if (should_warn) {
         spdlog::warn("{}", format_warning(report));
         next_warning_time = now + kWatchLogInterval;
       }
@@ -137,6 +145,13 @@ class PruneCommand {
                        report.changed_count);
   }
 
+  std::string format_other_files(const prune::OtherFiles& files) const {
+    return fmt::format(
+        "left {} files ({}) that are not cache entries, such as {}; see `poolfs cache create "
+        "--help`",
+        files.count, format_size(files.byte_count), format_path(files.largest_path));
+  }
+
   std::string format_warning(const PruneReport& report) const {
     return fmt::format("{}: {}", format_path(""), report.unmet_target);
   }
@@ -151,7 +166,7 @@ void define_prune(CLI::App& program) {
   auto arguments = std::make_shared<PruneArguments>();
   prune::PruneOptions& options = arguments->options;
   CLI::App& command = add_command(
-      program, "prune", "Evict the least recently used files below a directory of a mount",
+      program, "prune", "Evict the least recently used cache entries below a directory of a mount",
       "poolfs prune /mnt/pool/cache --max-size 300G --max-age 7d --dry-run\n"
       "poolfs prune /mnt/pool/cache --min-free 10% --watch");
   command.add_option("DIR", options.directory, "Directory on a poolfs mount")->required();

@@ -4,6 +4,8 @@
 
 #include <sys/stat.h>
 
+#include <array>
+#include <bit>
 #include <string_view>
 
 #include "format/words.h"
@@ -76,6 +78,16 @@ enum InodeFlag : uint8_t {
   // 128 is reserved: see docs/format.md.
 };
 
+inline constexpr size_t kMaxShortNameLength = 7;
+
+// What fs/cache_entries.h needs to know of a directory, in its InodeRecord::device.
+struct DirectoryLabel {
+  // Padded with NUL. "/" stands for any longer name, and "" for one that was never stored.
+  std::array<char, kMaxShortNameLength> short_name{};
+  uint8_t is_independent = 0;
+};
+static_assert(sizeof(DirectoryLabel) == 8 && offsetof(DirectoryLabel, is_independent) == 7);
+
 // Followed by the root of the extent tree. Bytes of a block that lie beyond `size` are undefined.
 struct InodeRecord {
   InodeNumber number{};
@@ -92,14 +104,19 @@ struct InodeRecord {
   uint64_t size = 0;
   uint32_t block_count = 0;
   uint32_t reserved_checksum = 0;
-  InodeNumber parent{};  // Of a directory. Otherwise reserved for the publisher.
-  uint64_t device = 0;   // Of a device. Otherwise reserved for the birth time.
+  InodeNumber parent{};  // Of a directory. Of a regular file, Attributes::publish_directory.
+  uint64_t device = 0;   // Of a device. Of a directory, its DirectoryLabel.
 
   // The line of an overlay inode never changes, and no other inode has it meanwhile.
   uint32_t get_serial_number() const {
     return is_base_inode(number) ? get_base_serial_number(number)
                                  : kFirstOverlaySerialNumber + line;
   }
+  DirectoryLabel get_label() const {
+    return S_ISDIR(mode) ? std::bit_cast<DirectoryLabel>(device) : DirectoryLabel{};
+  }
+  void set_label(const DirectoryLabel& label) { device = std::bit_cast<uint64_t>(label); }
+  bool is_independent() const { return get_label().is_independent != 0; }
   bool has_flag(InodeFlag flag) const { return (flags & flag) != 0; }
   void set_flag(InodeFlag flag, bool is_set = true) {
     flags = static_cast<uint8_t>(is_set ? flags | flag : flags & ~flag);

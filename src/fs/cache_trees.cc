@@ -1,5 +1,8 @@
 #include "fs/cache_trees.h"
 
+#include <algorithm>
+#include <cstring>
+
 #include "fs/permissions.h"
 
 namespace poolfs {
@@ -14,28 +17,48 @@ Result<TableEntry> find_tree_entry(Context& context, uint16_t tree) {
   return find_entry(context.txn, {RecordKind::kCacheTree, InodeNumber{tree}});
 }
 
-Result<void> check_may_add_directory(const Caller& caller, const Attributes& directory) {
-  if (directory.cache_tree != 0 || is_superuser(caller) || caller.uid == directory.uid) return {};
+std::string_view get_short_name(const DirectoryLabel& label) {
+  return {label.short_name.data(), strnlen(label.short_name.data(), label.short_name.size())};
+}
+
+bool needs_change(const Attributes& directory, const CacheTreeOptions& options) {
+  return directory.cache_tree == 0 || (options.is_independent && !directory.is_independent);
+}
+
+Result<void> check_may_add_directory(const Caller& caller, const Attributes& directory,
+                                     const CacheTreeOptions& options) {
+  if (!needs_change(directory, options) || is_superuser(caller) || caller.uid == directory.uid) {
+    return {};
+  }
   return make_error(EPERM);
 }
 
-Result<void> store_directory_tree(Context& context, Inode& directory, uint16_t tree) {
+// A directory that is in a tree stays in that one.
+Result<void> store_directory_tree(Context& context, Inode& directory, uint16_t tree,
+                                  const CacheTreeOptions& options) {
+  const Attributes attributes = get_partial_attributes(directory);
+  if (!needs_change(attributes, options)) return {};
   TRY(check_not_sealed(directory));
-  TRY(check_may_add_directory(context.caller, get_partial_attributes(directory)));
-  directory.record.cache_tree = tree;
+  TRY(check_may_add_directory(context.caller, attributes, options));
+  if (options.is_independent) {
+    directory.record.set_label({directory.record.get_label().short_name, /*is_independent=*/1});
+  }
+  if (directory.record.cache_tree == 0) directory.record.cache_tree = tree;
   directory.record.set_flag(kRestamping);
   return store_inode(context, directory);
 }
 
 // Tries the index after the one that was tried last, so a freed index is reused as late as
 // possible. Returns false if that index is in use.
-Result<bool> try_create_root(Context& context, InodeNumber number) {
+Result<bool> try_create_root(Context& context, InodeNumber number,
+                             const CacheTreeOptions& options) {
   Inode directory = TRY(load_directory(context, number));
   if (directory.record.is_orphan()) return make_error(ENOENT);
-  if (directory.record.cache_tree != 0) return true;
-  if (const uint16_t parent_tree =
-          TRY(load_inode(context, directory.record.parent)).record.cache_tree) {
-    TRY(store_directory_tree(context, directory, parent_tree));
+  if (const uint16_t existing_tree =
+          directory.record.cache_tree != 0
+              ? directory.record.cache_tree
+              : TRY(load_inode(context, directory.record.parent)).record.cache_tree) {
+    TRY(store_directory_tree(context, directory, existing_tree, options));
     return true;
   }
   Transaction& txn = context.txn;
@@ -47,49 +70,60 @@ Result<bool> try_create_root(Context& context, InodeNumber number) {
   const auto bytes = txn.build_record({get_bytes(CacheTreeRecord{.index = tree, .root = number})});
   TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, Priority::kNormal)),
                   bytes));
-  TRY(store_directory_tree(context, directory, tree));
+  TRY(store_directory_tree(context, directory, tree, options));
   return true;
 }
 
-Result<void> create_root(Volume& volume, const Caller& caller, InodeNumber number) {
+Result<void> create_root(Volume& volume, const Caller& caller, InodeNumber number,
+                         const CacheTreeOptions& options) {
   for (uint32_t count = 0; count < kMaxCacheTreeCount; ++count) {
-    if (TRY(volume.run(caller, Access::kWrite,
-                       [&](Context& context) { return try_create_root(context, number); }))) {
+    if (TRY(volume.run(caller, Access::kWrite, [&](Context& context) {
+          return try_create_root(context, number, options);
+        }))) {
       return {};
     }
   }
   return make_error(ENOSPC, "the pool already has {} cache trees", kMaxCacheTreeCount);
 }
 
-Result<void> inherit_tree(Context& context, InodeNumber number) {
+// `name` is from a listing. If the directory has been renamed since, it has a short name.
+Result<void> inherit_tree(Context& context, InodeNumber number, std::string_view name,
+                          const CacheTreeOptions& options) {
   Inode directory = TRY(load_directory(context, number));
-  if (directory.record.cache_tree != 0 || directory.is_sealed || directory.record.is_orphan()) {
-    return {};
+  if (directory.is_sealed || directory.record.is_orphan()) return {};
+  const bool lacks_short_name =
+      !name.empty() && get_short_name(directory.record.get_label()).empty();
+  if (lacks_short_name) set_short_name(directory, name);
+  if (!needs_change(get_partial_attributes(directory), options)) {
+    return lacks_short_name ? store_inode(context, directory) : Result<void>();
   }
-  return store_directory_tree(context, directory,
-                              TRY(load_inode(context, directory.record.parent)).record.cache_tree);
+  const InodeRecord parent = TRY(load_inode(context, directory.record.parent)).record;
+  return store_directory_tree(
+      context, directory, parent.cache_tree,
+      {.is_independent = options.is_independent && parent.is_independent()});
 }
 
 // Calls `visit` for `root` and each directory below it, and lists a directory only afterwards.
-// `visit` returns the directory's current attributes. Skips sealed and freed directories.
+// `visit` receives the number and the name, which is empty for `root`, and returns the directory's
+// current attributes. Skips sealed and freed directories.
 template <typename Visitor>
 Result<void> walk_directories(FileSystem& file_system, const Caller& caller, InodeNumber root,
                               const Visitor& visit) {
-  std::vector<InodeNumber> pending{root};
-  const auto visit_and_list = [&](InodeNumber number) -> Result<void> {
-    const Attributes attributes = TRY(visit(number));
+  std::vector<std::pair<InodeNumber, std::string>> pending{{root, ""}};
+  const auto visit_and_list = [&](InodeNumber number, std::string_view name) -> Result<void> {
+    const Attributes attributes = TRY(visit(number, name));
     // The link count is 2 plus the number of subdirectories.
     if (attributes.is_sealed || attributes.link_count <= 2) return {};
     const Listing listing = TRY(file_system.list_directory(caller, number));
     for (const DirectoryEntry& entry : listing.entries) {
-      if (S_ISDIR(entry.type)) pending.push_back(entry.inode);
+      if (S_ISDIR(entry.type)) pending.emplace_back(entry.inode, entry.name);
     }
     return {};
   };
   while (!pending.empty()) {
-    const InodeNumber number = pending.back();
+    const auto [number, name] = std::move(pending.back());
     pending.pop_back();
-    if (auto result = visit_and_list(number); !result && result.error().code != ESTALE) {
+    if (auto result = visit_and_list(number, name); !result && result.error().code != ESTALE) {
       return result;
     }
   }
@@ -97,6 +131,19 @@ Result<void> walk_directories(FileSystem& file_system, const Caller& caller, Ino
 }
 
 }  // namespace
+
+Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
+                                             const Inode& directory, std::string_view name) {
+  const DirectoryLabel label = directory.record.get_label();
+  const DirectoryLabel parent_label =
+      TRY(load_unsettled_inode(context, directory.record.parent)).record.get_label();
+  return classify_cache_entry({.parent_name = get_short_name(parent_label),
+                               .directory_name = get_short_name(label),
+                               .file_name = name,
+                               .file_mode = file.record.mode,
+                               .is_directory_independent = directory.record.is_independent(),
+                               .is_published = file.record.parent == directory.record.number});
+}
 
 Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_parent,
                                        const Inode& new_parent) {
@@ -108,12 +155,34 @@ Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_
   return make_error(EXDEV);
 }
 
-bool assign_cache_tree(Inode& inode, const Inode& new_parent) {
+void set_short_name(Inode& directory, std::string_view name) {
+  DirectoryLabel label{.is_independent = directory.record.get_label().is_independent};
+  std::ranges::copy(name.size() <= kMaxShortNameLength ? name : "/", label.short_name.begin());
+  directory.record.set_label(label);
+}
+
+// Another link could be a name that its users write to, and another user's file is not the caller's
+// to freeze.
+Result<bool> should_freeze_file(Context& context, const Inode& inode, const Inode& directory,
+                                std::string_view name) {
+  const InodeRecord& record = inode.record;
+  return directory.record.cache_tree != 0 && S_ISREG(record.mode) && record.link_count == 1 &&
+         (context.caller.uid == record.uid || is_superuser(context.caller)) &&
+         TRY(load_cache_entry_kind(context, inode, directory, name)) == CacheEntryKind::kWriteOnce;
+}
+
+bool assign_cache_tree(Inode& inode, const Inode& new_parent, bool should_freeze) {
   InodeRecord& record = inode.record;
   const auto old_fields = std::pair(record.cache_tree, record.flags);
   record.cache_tree = new_parent.record.cache_tree;
-  if (record.cache_tree != 0 && S_ISREG(record.mode)) record.set_flag(kImmutable);
+  if (should_freeze) record.set_flag(kImmutable);
   return std::pair(record.cache_tree, record.flags) != old_fields;
+}
+
+void mark_published_file(Inode& file, const Inode& directory) {
+  const bool is_in_tree = directory.record.cache_tree != 0;
+  if (is_in_tree) file.record.parent = directory.record.number;
+  assign_cache_tree(file, directory, /*should_freeze=*/is_in_tree);
 }
 
 Result<void> release_cache_tree(Context& context, const Inode& inode, const Inode& parent) {
@@ -127,25 +196,30 @@ Result<void> release_cache_tree(Context& context, const Inode& inode, const Inod
   return remove_entry(context.txn, entry);
 }
 
-Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber directory) {
+Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber directory,
+                                           const CacheTreeOptions& options) {
   if (volume_->is_read_only()) return make_error(EROFS);
   // No step can be undone, so a refusal should precede the first.
   if (!is_superuser(caller)) {
-    TRY(walk_directories(*this, caller, directory, [&](InodeNumber number) -> Result<Attributes> {
-      const Attributes attributes = TRY(get_attributes(caller, number));
-      if (!S_ISDIR(attributes.mode)) return make_error(ENOTDIR);
-      if (!attributes.is_sealed) TRY(check_may_add_directory(caller, attributes));
-      return attributes;
-    }));
+    TRY(walk_directories(*this, caller, directory,
+                         [&](InodeNumber number, std::string_view) -> Result<Attributes> {
+                           const Attributes attributes = TRY(get_attributes(caller, number));
+                           if (!S_ISDIR(attributes.mode)) return make_error(ENOTDIR);
+                           if (!attributes.is_sealed)
+                             TRY(check_may_add_directory(caller, attributes, options));
+                           return attributes;
+                         }));
   }
-  TRY(create_root(*volume_, caller, directory));
+  TRY(create_root(*volume_, caller, directory, options));
   // get_attributes() finishes the restamping. A concurrent mkdir then has committed, and is in the
   // listing, or it starts again and inherits the index.
-  return walk_directories(*this, caller, directory, [&](InodeNumber number) -> Result<Attributes> {
-    TRY(volume_->run(caller, Access::kWrite,
-                     [&](Context& context) { return inherit_tree(context, number); }));
-    return get_attributes(caller, number);
-  });
+  return walk_directories(*this, caller, directory,
+                          [&](InodeNumber number, std::string_view name) -> Result<Attributes> {
+                            TRY(volume_->run(caller, Access::kWrite, [&](Context& context) {
+                              return inherit_tree(context, number, name, options);
+                            }));
+                            return get_attributes(caller, number);
+                          });
 }
 
 }  // namespace poolfs

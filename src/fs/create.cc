@@ -1,6 +1,7 @@
 // mkdir, mknod, symlink and link.
 #include "fs/create.h"
 
+#include "fs/cache_trees.h"
 #include "fs/file_data.h"
 #include "fs/permissions.h"
 
@@ -52,7 +53,10 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_
   }
   Inode inode = create_inode(context, mode, gid);
   inode.record.cache_tree = directory.record.cache_tree;
-  if (inode.is_directory()) inode.record.parent = directory.record.number;
+  if (inode.is_directory()) {
+    inode.record.parent = directory.record.number;
+    inode.record.set_label({.is_independent = directory.record.get_label().is_independent});
+  }
   return inode;
 }
 
@@ -70,7 +74,10 @@ Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, 
 Result<Attributes> FileSystem::make_directory(const Caller& caller, InodeNumber parent,
                                               std::string_view name, uint32_t mode) {
   return create_child(*volume_, caller, parent, name, S_IFDIR | (mode & ALLPERMS),
-                      [](Context&, Inode&) { return Result<void>(); });
+                      [name](Context&, Inode& inode) {
+                        set_short_name(inode, name);
+                        return Result<void>();
+                      });
 }
 
 Result<Attributes> FileSystem::make_node(const Caller& caller, InodeNumber parent,

@@ -21,7 +21,7 @@ Result<void> check_not_sealed(const Inode& inode) {
 
 Result<void> check_mutable(const Inode& inode) {
   if (!inode.record.is_immutable()) return {};
-  return make_error(EPERM, "the file is immutable, since it was renamed into a cache tree");
+  return make_error(EPERM, "the file is immutable, since it has been a cache entry");
 }
 
 Result<void> check_permission(const Caller& caller, const Inode& inode, int mask) {

@@ -52,7 +52,7 @@ Result<InodeNumber> FileSystem::publish_file(const Caller& caller, InodeNumber p
   const auto store_file = [&](Context& context, const Inode& directory) -> Result<Inode> {
     Inode inode = TRY(make_child_inode(context, directory, S_IFREG | (mode & ALLPERMS)));
     if (!content.empty()) TRY(write_data(context, inode, 0, content));
-    assign_cache_tree(inode, directory);
+    mark_published_file(inode, directory);
     TRY(store_inode(context, inode));
     return inode;
   };
@@ -87,7 +87,7 @@ Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std:
     prefetch_times(context, inode);
     inode.record.link_count = 1;
     inode.record.set_flag(kUnnamed, false);
-    assign_cache_tree(inode, directory);
+    mark_published_file(inode, directory);
     TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));
     TRY(store_last_use(context, inode));

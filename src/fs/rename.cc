@@ -14,6 +14,7 @@ struct Side {
   Inode& directory;
   Name name;
   std::optional<Inode> inode{};
+  bool freezes_new_inode = false;  // The inode that gets this name becomes immutable.
 
   bool is_directory() const { return inode && inode->is_directory(); }
 };
@@ -50,16 +51,18 @@ Result<void> check_rename(Context& context, const Side& source, const Inode& sou
                                : Result<void>();
 }
 
-// Updates `inode` for its new name in `parent`.
-Result<void> move_inode(Context& context, Inode& inode, const Inode& parent) {
+// Updates `inode` for its new name, that of `destination`.
+Result<void> move_inode(Context& context, Inode& inode, const Side& destination) {
+  const Inode& parent = destination.directory;
   if (inode.is_directory()) {
     // Of two moves that would form a cycle, this word lets only one commit. Its stamp also tells
     // the mounts that a directory has a new path.
     TRY(context.txn.list(context.layout.get_directory_move_word()));
     // Listing the record also fails this rename if the directory gets pinned.
     inode.record.parent = parent.record.number;
+    set_short_name(inode, destination.name.text);
     TRY(store_inode(context, inode));
-  } else if (assign_cache_tree(inode, parent)) {
+  } else if (assign_cache_tree(inode, parent, destination.freezes_new_inode)) {
     TRY(store_inode(context, inode));
   }
   TRY(update_change_time(context, inode));
@@ -82,14 +85,19 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
   prefetch_times(context, source_inode);
   if (target.inode) prefetch_link_drop(context, target.name, *target.inode);
   TRY(check_rename(context, source, source_inode, target, mode));
+  target.freezes_new_inode =
+      TRY(should_freeze_file(context, source_inode, target.directory, target.name.text));
+  source.freezes_new_inode =
+      target.inode && mode == RenameMode::kExchange &&
+      TRY(should_freeze_file(context, *target.inode, source.directory, source.name.text));
 
   const Lane source_lane = TRY(enter_lane(context, source.directory));
   const Lane target_lane = &source.directory == &target.directory
                                ? source_lane
                                : TRY(enter_lane(context, target.directory));
-  TRY(move_inode(context, source_inode, target.directory));
+  TRY(move_inode(context, source_inode, target));
   if (target.inode && mode == RenameMode::kExchange) {
-    TRY(move_inode(context, *target.inode, source.directory));
+    TRY(move_inode(context, *target.inode, source));
     TRY(bind_name(context, target_lane, target.name, source_inode));
     return bind_name(context, source_lane, source.name, *target.inode);
   }

@@ -24,7 +24,10 @@ Result<EntryState> load_entry_state(FileSystem& file_system, const Caller& calle
                     .block_count = static_cast<uint32_t>(attributes.block_count),
                     .mode = attributes.mode,
                     .link_count = attributes.link_count,
-                    .uid = attributes.uid};
+                    .uid = attributes.uid,
+                    .cache_tree = attributes.cache_tree,
+                    .is_independent = attributes.is_independent,
+                    .is_published = attributes.publish_directory == directory};
 }
 
 Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNumber directory,
@@ -32,7 +35,10 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
   if (request == kConditionalUnlinkIoctl) {
     return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
   }
-  if (request == kCreateCacheTreeIoctl) return file_system.create_cache_tree(caller, directory);
+  if (request == kCreateCacheTreeIoctl || request == kCreateIndependentCacheTreeIoctl) {
+    return file_system.create_cache_tree(
+        caller, directory, {.is_independent = request == kCreateIndependentCacheTreeIoctl});
+  }
   if (request == kPinIoctl) return file_system.pin_directory(caller, directory);
   TRY(file_system.check_access(caller, directory, W_OK | X_OK));
   return file_system.reclaim_space(request == kReclaimIoctl ? ReclaimScope::kEverything
@@ -59,6 +65,7 @@ Reply PoolHandler::run_ioctl(const Call& call) {
     case kPinIoctl:
     case kUnpinIoctl:
     case kCreateCacheTreeIoctl:
+    case kCreateIndependentCacheTreeIoctl:
     case kConditionalUnlinkIoctl:
     case kReclaimIoctl:
     case kReclaimOrphansIoctl:

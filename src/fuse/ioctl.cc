@@ -34,8 +34,9 @@ Result<void> DirectoryControl::unpin_directory(std::string_view name) {
   return send_request(kUnpinIoctl, TRY(make_arguments(name)));
 }
 
-Result<void> DirectoryControl::create_cache_tree() {
-  return send_request(kCreateCacheTreeIoctl, {});
+Result<void> DirectoryControl::create_cache_tree(const CacheTreeOptions& options) {
+  return send_request(
+      options.is_independent ? kCreateIndependentCacheTreeIoctl : kCreateCacheTreeIoctl, {});
 }
 
 Result<void> DirectoryControl::unlink_if_unchanged(std::string_view name,

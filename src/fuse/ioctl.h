@@ -35,6 +35,10 @@ struct EntryState {
   uint32_t mode = 0;
   uint32_t link_count = 0;
   uint32_t uid = 0;
+  uint16_t cache_tree = 0;
+  bool is_independent = false;
+  bool is_published = false;  // Its `publish_directory` is the directory of the request.
+  uint32_t reserved = 0;
 };
 // Padding would show the daemon's memory to the caller.
 static_assert(std::has_unique_object_representations_v<EntryState>);
@@ -47,16 +51,17 @@ union EntryStateArguments {
 // The kernel leaves the permission checks of the `system.` namespace to the file system.
 inline constexpr const char* kWriteTokenAttribute = "system.poolfs.write_token";
 
-// Numbers 1, 2, 4 and 5 took no write token, and are not reused.
+// Numbers 1, 2 and 4 to 6 had other arguments, and are not reused.
 inline constexpr unsigned kIoctlType = 0xB9;
 inline constexpr unsigned kSpaceUsageIoctl = _IOR(kIoctlType, 3, SpaceUsage);
-inline constexpr unsigned kEntryStateIoctl = _IOWR(kIoctlType, 6, EntryStateArguments);
+inline constexpr unsigned kEntryStateIoctl = _IOWR(kIoctlType, 16, EntryStateArguments);
 // These fail with ENOKEY unless their write token is registered.
 inline constexpr unsigned kPinIoctl = _IOW(kIoctlType, 7, ControlArguments);
 inline constexpr unsigned kConditionalUnlinkIoctl = _IOW(kIoctlType, 8, ControlArguments);
 inline constexpr unsigned kReclaimIoctl = _IOW(kIoctlType, 9, ControlArguments);
 inline constexpr unsigned kReclaimOrphansIoctl = _IOW(kIoctlType, 10, ControlArguments);
 inline constexpr unsigned kCreateCacheTreeIoctl = _IOW(kIoctlType, 11, ControlArguments);
+inline constexpr unsigned kCreateIndependentCacheTreeIoctl = _IOW(kIoctlType, 17, ControlArguments);
 inline constexpr unsigned kUnpinIoctl = _IOW(kIoctlType, 12, ControlArguments);
 
 // FileSystem::get_space_usage() for the pool that holds `directory_fd`.
@@ -74,7 +79,7 @@ class DirectoryControl {
   // FileSystem::unpin_directory() for the child `name`, or "." for the pool's root. Fails with
   // ETXTBSY while a program uses one of the directories.
   Result<void> unpin_directory(std::string_view name);
-  Result<void> create_cache_tree();
+  Result<void> create_cache_tree(const CacheTreeOptions& options);
   // FileSystem::unlink() with a condition.
   Result<void> unlink_if_unchanged(std::string_view name, const UnlinkCondition& condition);
   // FileSystem::reclaim_space() on the host that serves the directory. Needs permission to create

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <set>
 #include <string>
 
@@ -7,6 +8,7 @@
 
 namespace poolfs {
 
+Result<std::filesystem::path> get_absolute_path(int descriptor);
 // Returns the mount points below `root_fd`, relative to it. The daemon does not see them.
 Result<std::set<std::string>> find_mount_points(int root_fd);
 

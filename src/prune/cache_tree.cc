@@ -13,6 +13,7 @@
 #include <span>
 
 #include "common/timestamp.h"
+#include "fs/cache_entries.h"
 #include "fuse/mount_points.h"
 #include "prune/directory_cursor.h"
 #include "prune/empty_directories.h"
@@ -52,6 +53,22 @@ Result<void> read_entries(int directory_fd, const std::function<void(const diren
   }
 }
 
+void assign_state(CacheFile& file, const fuse::EntryState& state) {
+  file.state = {.inode = state.inode,
+                .access_time = state.access_time,
+                .modify_time = state.modify_time,
+                .change_time = state.change_time,
+                .max_last_use_time = state.last_use_time};
+  // Format 1 had no last-use time. No user can set the change time, so it bounds the other two.
+  const Timestamp estimate =
+      std::min(std::max(state.access_time, state.modify_time), state.change_time);
+  file.last_use_time =
+      discard_future_time(state.last_use_time != 0 ? state.last_use_time : estimate, state);
+  file.block_count = state.block_count;
+  file.link_count = state.link_count;
+  file.is_published = state.is_published;
+}
+
 void append_files(const CacheDirectory& directory, std::vector<CacheFile>& files) {
   for (const char* name = directory.names.c_str(); *name != '\0'; name += strlen(name) + 1) {
     files.push_back({.directory = &directory, .name = name, .state = {}});
@@ -71,12 +88,32 @@ void assign_preorder_indices(std::deque<CacheDirectory>& directories) {
   }
 }
 
+// Moves the names that are no cache entries from the sorted `tree.files` to `tree.other_files`.
+void separate_other_files(CacheTree& tree) {
+  std::optional<CacheFile> largest_file;
+  for (std::span<CacheFile> files = tree.files; !files.empty();) {
+    const std::span<CacheFile> names = take_inode(files);
+    const auto other = std::ranges::find_if(names, [](const auto& name) { return !name.is_entry; });
+    if (other == names.end()) continue;
+    ++tree.other_files.count;
+    tree.other_files.byte_count += other->block_count * kBlockSize;
+    if (!largest_file || other->block_count > largest_file->block_count) largest_file = *other;
+    // Evicting the inode's entries frees no block.
+    for (CacheFile& name : names) name.block_count = 0;
+  }
+  if (largest_file) tree.other_files.largest_path = largest_file->get_path();
+  std::erase_if(tree.files, [](const CacheFile& file) { return !file.is_entry; });
+}
+
 class TreeScanner {
  public:
   TreeScanner(int root_fd, size_t thread_count, const ScanObserver& observer)
       : root_fd_(root_fd), thread_count_(thread_count), observer_(observer) {}
 
   Result<CacheTree> scan_tree() {
+    const std::filesystem::path root_path = TRY(get_absolute_path(root_fd_));
+    root_name_ = root_path.filename();
+    root_parent_name_ = root_path.parent_path().filename();
     mount_points_ = TRY(find_mount_points(root_fd_));
     TraversalQueue queue(tree_.directories.emplace_back());
     TRY(run_tasks_with_cursors(root_fd_, thread_count_, thread_count_, [&](size_t, auto& cursor) {
@@ -91,6 +128,7 @@ class TreeScanner {
     std::ranges::sort(tree_.files, {}, [](const CacheFile& file) {
       return std::pair(file.last_use_time, file.state.inode);
     });
+    separate_other_files(tree_);
     return std::move(tree_);
   }
 
@@ -107,12 +145,13 @@ class TreeScanner {
   Result<void> scan_directory(DirectoryCursor& cursor, CacheDirectory& directory,
                               TraversalQueue::Stack& stack) {
     const int descriptor = TRY(cursor.open_directory(directory));
-    const auto state = fuse::get_entry_state(descriptor, ".");
-    if (!state) return make_lookup_error(state.error().code);
-    directory.inode = state->inode;
-    directory.change_time = get_directory_time(*state);
-    directory.mode = state->mode;
-    directory.uid = state->uid;
+    const fuse::EntryState state = TRY(read_entry_state(descriptor, "."));
+    directory.inode = state.inode;
+    directory.change_time = get_directory_time(state);
+    directory.mode = state.mode;
+    directory.uid = state.uid;
+    directory.cache_tree = state.cache_tree;
+    directory.is_independent = state.is_independent;
     size_t file_count = 0;
     TRY(read_entries(descriptor, [&](const dirent& entry) {
       ++directory.entry_count;
@@ -145,13 +184,29 @@ class TreeScanner {
     return tree_.directories.back();
   }
 
-  // `files` are in one directory. One that is not evictable keeps a link count of 0.
+  std::string_view get_name(const CacheDirectory* directory) const {
+    if (directory == nullptr) return root_parent_name_;
+    return directory->parent == nullptr ? root_name_ : directory->name;
+  }
+
+  bool is_cache_entry(const CacheFile& file, const fuse::EntryState& state) const {
+    return classify_cache_entry({.parent_name = get_name(file.directory->parent),
+                                 .directory_name = get_name(file.directory),
+                                 .file_name = file.name,
+                                 .file_mode = state.mode,
+                                 .is_directory_independent = file.directory->is_independent,
+                                 .is_published = file.is_published}) != CacheEntryKind::kNone;
+  }
+
+  // `files` are in one directory. One that is gone or of a special type keeps a link count of 0.
   Result<void> read_file_states(DirectoryCursor& cursor, std::span<CacheFile> files) const {
     const int descriptor = TRY(cursor.open_directory(*files[0].directory));
     for (CacheFile& file : files) {
-      const Result<CacheFile> state = read_file_state(descriptor, file);
-      if (state) file = *state;
+      const Result<fuse::EntryState> state = read_entry_state(descriptor, file.name);
       if (!state && state.error().code != ENOENT) return tl::make_unexpected(state.error());
+      if (!state || (!S_ISREG(state->mode) && !S_ISLNK(state->mode))) continue;
+      assign_state(file, *state);
+      file.is_entry = is_cache_entry(file, *state);
     }
     observer_.report_scanned_files(files.size());
     return {};
@@ -180,6 +235,8 @@ class TreeScanner {
   int root_fd_;
   size_t thread_count_;
   const ScanObserver& observer_;
+  std::string root_name_;
+  std::string root_parent_name_;
   std::set<std::string> mount_points_;
   std::mutex mutex_;  // Guards the next three members during the traversal.
   CacheTree tree_;
@@ -213,23 +270,10 @@ Result<FileDescriptor> open_directory_at(int parent_fd, const char* path, int fl
   return descriptor;
 }
 
-Result<CacheFile> read_file_state(int directory_fd, CacheFile file) {
-  const auto state = fuse::get_entry_state(directory_fd, file.name);
+Result<fuse::EntryState> read_entry_state(int directory_fd, std::string_view name) {
+  auto state = fuse::get_entry_state(directory_fd, name);
   if (!state) return make_lookup_error(state.error().code);
-  if (!S_ISREG(state->mode) && !S_ISLNK(state->mode)) return make_error(ENOENT);
-  file.state = {.inode = state->inode,
-                .access_time = state->access_time,
-                .modify_time = state->modify_time,
-                .change_time = state->change_time,
-                .max_last_use_time = state->last_use_time};
-  // Format 1 had no last-use time. No user can set the change time, so it bounds the other two.
-  const Timestamp estimate =
-      std::min(std::max(state->access_time, state->modify_time), state->change_time);
-  file.last_use_time =
-      discard_future_time(state->last_use_time != 0 ? state->last_use_time : estimate, *state);
-  file.block_count = state->block_count;
-  file.link_count = state->link_count;
-  return file;
+  return state;
 }
 
 Timestamp get_directory_time(const fuse::EntryState& state) {

@@ -4,7 +4,9 @@
 #include <algorithm>
 #include <deque>
 #include <functional>
+#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/file_descriptor.h"
@@ -24,6 +26,8 @@ struct CacheDirectory {
   Timestamp change_time = 0;               // From get_directory_time().
   uint32_t mode = 0;
   uint32_t uid = 0;
+  uint16_t cache_tree = 0;
+  bool is_independent = false;
   bool is_removable = false;  // Once it is empty.
 
   // Relative to the root: empty, or with a trailing slash.
@@ -38,15 +42,33 @@ struct CacheFile {
   Timestamp last_use_time = 0;  // In pool time, and never later than the scan.
   uint32_t block_count = 0;
   uint32_t link_count = 0;
+  bool is_published = false;
+  bool is_entry = false;
 
   std::string get_path() const { return directory->get_path() + name; }
 };
 
+// Removes the names of the first inode from `files`, and returns them.
+template <typename File>
+std::span<File> take_inode(std::span<File>& files) {
+  size_t count = 1;
+  while (count < files.size() && files[count].state.inode == files[0].state.inode) ++count;
+  return std::exchange(files, files.subspan(count)).first(count);
+}
+
+// The inodes that have a name that is no cache entry.
+struct OtherFiles {
+  uint64_t count = 0;
+  uint64_t byte_count = 0;
+  std::string largest_path{};
+};
+
 struct CacheTree {
   std::deque<CacheDirectory> directories;  // Parents precede their children.
-  // Least recently used first, in an order on which all hosts agree. The names of one inode are
-  // adjacent.
+  // The cache entries, least recently used first, in an order on which all hosts agree. The names
+  // of one inode are adjacent.
   std::vector<CacheFile> files;
+  OtherFiles other_files;
 };
 
 // Both are called from any thread.
@@ -63,8 +85,8 @@ Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanOb
 // symbolic link or a mount point.
 Result<FileDescriptor> open_directory_at(int parent_fd, const char* path, int flags);
 
-// Returns the current state of `file`. Fails with ENOENT if its name is gone or is not evictable.
-Result<CacheFile> read_file_state(int directory_fd, CacheFile file);
+// Fails with ENOENT if `name` is gone.
+Result<fuse::EntryState> read_entry_state(int directory_fd, std::string_view name);
 
 // The time of the latest change of a directory, which `touch` can lower but not raise.
 Timestamp get_directory_time(const fuse::EntryState& state);

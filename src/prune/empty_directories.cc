@@ -18,10 +18,15 @@ bool has_fan_out_name(const CacheDirectory& directory) {
   return name.size() <= 2 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
-// False if the directory lets users write who cannot write to its parent.
+// False if `poolfs cache create` has set the directory apart from its parent, or if it lets users
+// write who cannot write to its parent.
 bool can_be_recreated(const CacheDirectory& directory) {
   constexpr uint32_t kSharedWrite = S_IWGRP | S_IWOTH;
   const CacheDirectory& parent = *directory.parent;
+  if (directory.cache_tree != parent.cache_tree ||
+      directory.is_independent != parent.is_independent) {
+    return false;
+  }
   if ((parent.mode & S_IWOTH) != 0) return true;
   return (directory.mode & kSharedWrite & ~parent.mode) == 0 &&
          (directory.uid == parent.uid || (parent.mode & S_IWGRP) != 0);
@@ -72,22 +77,27 @@ void mark_removable_directories(std::deque<CacheDirectory>& directories) {
 EmptyDirectories::EmptyDirectories(const CacheTree& tree) {
   for (const CacheDirectory& directory : tree.directories) {
     states_.push_back({directory.entry_count});
-    if (directory.is_removable && directory.entry_count == 0) candidates_.push_back(&directory);
+    if (directory.is_removable && directory.is_independent && directory.entry_count == 0) {
+      candidates_.push_back(&directory);
+    }
   }
 }
 
 bool EmptyDirectories::subtract_entry(const CacheDirectory& directory,
-                                      std::optional<Timestamp> last_use_time) {
+                                      std::optional<Timestamp> last_use_time, bool is_published) {
   State& state = states_[directory.index];
   state.last_use_time = std::max(state.last_use_time, last_use_time);
-  return --state.entry_count == 0 && directory.is_removable;
+  return --state.entry_count == 0 && directory.is_removable &&
+         (directory.is_independent || is_published);
 }
 
 void EmptyDirectories::subtract_victim(const Victim& victim) {
   const bool is_removed = victim.outcome == EvictionOutcome::kRemoved;
   for (const CacheFile& name : victim.names) {
     const auto last_use_time = is_removed ? std::optional(name.last_use_time) : std::nullopt;
-    if (subtract_entry(*name.directory, last_use_time)) candidates_.push_back(name.directory);
+    if (subtract_entry(*name.directory, last_use_time, name.is_published)) {
+      candidates_.push_back(name.directory);
+    }
   }
 }
 
@@ -101,7 +111,7 @@ Result<uint64_t> EmptyDirectories::remove_directories(int root_fd, Timestamp cut
                                                       size_t thread_count) {
   const auto must_wait = [&](const CacheDirectory* directory) {
     const auto last_use_time = states_[directory->index].last_use_time;
-    return directory->change_time > cutoff_time &&
+    return directory->is_independent && directory->change_time > cutoff_time &&
            (!last_use_time || directory->change_time - kPublishDuration > *last_use_time);
   };
   const auto due = std::ranges::partition(candidates_, must_wait);
@@ -118,7 +128,9 @@ Result<uint64_t> EmptyDirectories::remove_directories(int root_fd, Timestamp cut
       if (!TRY(remove_directory(cursor, *directory, is_emptied))) return {};
       const std::scoped_lock lock(mutex);
       ++removed_count;
-      if (!subtract_entry(*directory->parent, directory->change_time)) return {};
+      const bool had_published_entry = !directory->is_independent;
+      if (!subtract_entry(*directory->parent, directory->change_time, had_published_entry))
+        return {};
       if (must_wait(directory->parent)) {
         candidates_.push_back(directory->parent);
         return {};

@@ -3,6 +3,10 @@
 // A publisher that finds a directory and then creates a file in it fails with ENOENT if the
 // directory is removed in between. So a directory stays if it has changed since the last use of
 // what was evicted from it, or if a tool or a user could not simply create it again.
+//
+// An empty directory can be part of a larger whole, as `refs` is of a Git repository. So one that
+// is not independent is removed only with its last published entry. The HTTP listener creates it
+// again.
 #pragma once
 
 #include <optional>
@@ -38,7 +42,8 @@ class EmptyDirectories {
   };
 
   // Returns true if `directory` is now empty and removable.
-  bool subtract_entry(const CacheDirectory& directory, std::optional<Timestamp> last_use_time);
+  bool subtract_entry(const CacheDirectory& directory, std::optional<Timestamp> last_use_time,
+                      bool is_published);
 
   std::vector<State> states_;  // By CacheDirectory::index.
   std::vector<const CacheDirectory*> candidates_;

@@ -27,7 +27,7 @@ class NameRemover {
     // Removing one hard link sets the change time of the others. A use still shows in the other
     // times.
     if (file.link_count > 1) {
-      condition.change_time = TRY(read_file_state(descriptor, file)).state.change_time;
+      condition.change_time = TRY(read_entry_state(descriptor, file.name)).change_time;
     }
     return control_.unlink_if_unchanged(file.name, condition);
   }

@@ -27,20 +27,15 @@ Result<Timestamp> get_pool_time(int directory_fd) {
   return TRY(fuse::get_entry_state(directory_fd, ".")).pool_time;
 }
 
-// Removes the names of the first inode from `files`, and returns them.
-std::span<const CacheFile> take_inode(std::span<const CacheFile>& files) {
-  size_t count = 1;
-  while (count < files.size() && files[count].state.inode == files[0].state.inode) ++count;
-  return std::exchange(files, files.subspan(count)).first(count);
-}
-
 Result<FileDescriptor> open_root(const std::filesystem::path& path) {
   FileDescriptor root(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!root.is_valid()) return make_error(errno);
-  const Result<SpaceUsage> usage = fuse::get_space_usage(root.get());
-  if (usage) return root;
-  const int code = usage.error().code;
-  if (code == ENOTTY || code == ENOSYS) return make_error(code, "not on a poolfs mount");
+  const Result<Timestamp> time = get_pool_time(root.get());
+  if (time) return root;
+  const int code = time.error().code;
+  if (code == ENOTTY || code == ENOSYS) {
+    return make_error(code, "not on a poolfs mount of this version");
+  }
   return make_error(code);
 }
 
@@ -55,6 +50,7 @@ Result<PruneReport> Pruner::run_pass() {
   std::string unmet_target = TRY(scan_and_evict(root.get()));
   is_first_pass_ = false;
   const std::lock_guard lock(mutex_);
+  report_.other_files = scan_.tree.other_files;
   report_.unmet_target = std::move(unmet_target);
   return std::exchange(report_, {});
 }
@@ -138,7 +134,7 @@ Result<void> Pruner::replace_scan() {
   is_scan_outdated_ = false;
   remaining_files_ = scan_.tree.files;
   empty_directories_ = EmptyDirectories(scan_.tree);
-  tree_bytes_ = 0;
+  tree_bytes_ = scan_.tree.other_files.byte_count;
   for (std::span<const CacheFile> files = remaining_files_; !files.empty();) {
     tree_bytes_ += Victim{take_inode(files)}.get_byte_count();
   }

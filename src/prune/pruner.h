@@ -1,4 +1,4 @@
-// Evicts the least recently used files of a directory on a mount.
+// Evicts the least recently used cache entries of a directory on a mount.
 //
 // Pruners on several hosts do not coordinate. Together they evict what one would, because:
 // 1. All sort the files into the same order, and evict a prefix of it.
@@ -37,6 +37,7 @@ struct PruneReport {
   uint64_t changed_count = 0;  // Used since the scan, or open.
   uint64_t failure_count = 0;
   uint64_t removed_directory_count = 0;
+  OtherFiles other_files{};  // Of the latest scan.
   // Which target is not met, and why. Empty if all are met, or if only a later scan can tell.
   std::string unmet_target{};
 };

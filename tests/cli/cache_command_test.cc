@@ -10,8 +10,9 @@ using testing::HasSubstr;
 
 TEST(CacheCommandTest, CreatesMissingDirectoriesAndCanBeRepeated) {
   const TestCluster cluster(MountTransports{});
-  run_shell_checked(R"(cd "$1"; "$2" cache create team/cache/; "$2" cache create team/cache)",
-                    {cluster.get_mount(0), get_poolfs_binary()});
+  run_shell_checked(
+      R"(cd "$1"; "$2" cache create team/cache/; "$2" cache create --independent team/cache)",
+      {cluster.get_mount(0), get_poolfs_binary()});
   publish_file(cluster.get_mount(1) / "team/cache/object", "content");
   publish_file(cluster.get_mount(1) / "team/file", "content");
   EXPECT_EQ(try_open(cluster.get_mount(0) / "team/cache/object", O_WRONLY), EPERM);

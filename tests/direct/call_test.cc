@@ -47,7 +47,7 @@ TEST_P(DirectCallTest, ChangesAreVisibleOnEveryMount) {
 }
 
 TEST_P(DirectCallTest, OpenOfASmallImmutableFileSavesItsRead) {
-  run_poolfs_checked({"cache", "create", mount_ / "cache"});
+  run_poolfs_checked({"cache", "create", "--independent", mount_ / "cache"});
   client_->publish_object("cache/first", "first content");
   client_->publish_object("cache/second", "second");
   Handle handle = client_->open_handle("cache/first", O_RDONLY);
@@ -183,7 +183,7 @@ TEST_P(DirectCallTest, HandleOutlivesTheNameAndBecomesADescriptor) {
 }
 
 TEST_P(DirectCallTest, WritableHandleOfAnImmutableFileBecomesADescriptor) {
-  run_poolfs_checked({"cache", "create", mount_ / "cache"});
+  run_poolfs_checked({"cache", "create", "--independent", mount_ / "cache"});
   Handle handle = client_->open_handle("cache/temporary", O_RDWR | O_CREAT);
   client_->write_text(handle, "text");
   EXPECT_EQ(client_->rename_file(from_root("cache/temporary"), from_root("cache/object"), 0), 0);

@@ -9,7 +9,7 @@ class EarlierWriterTest : public TwoMountTest {
  protected:
   void SetUp() override {
     TwoMountTest::SetUp();
-    if (!IsSkipped()) run_poolfs_checked({"cache", "create", first_ / "cache"});
+    if (!IsSkipped()) run_poolfs_checked({"cache", "create", "--independent", first_ / "cache"});
   }
 
   void expect_content(const std::string& content) {

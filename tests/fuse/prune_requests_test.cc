@@ -28,6 +28,7 @@ class PruneRequestsTest : public ObservedMountTest {
 
   // Returns the number of lookups that emptying the cache takes.
   int count_prune_lookups() {
+    run_poolfs_checked({"cache", "create", "--independent", remote_ / "cache"});
     observed_->take_request_counts();
     run_poolfs_checked({"prune", local_ / "cache", "--max-size", "0"});
     EXPECT_TRUE(std::filesystem::is_empty(remote_ / "cache"));

@@ -38,10 +38,10 @@ INSTANTIATE_FOR_BACKENDS(CacheTreeTest);
 
 TEST_P(CacheTreeTest, RenamedFileRefusesEveryChangeOfItsContent) {
   REQUIRE(first_.write_file("plain/file", "content"));
-  REQUIRE(first_.link("plain/file", "plain/link"));
   File file = REQUIRE(second_.open("plain/file", O_RDWR));
   REQUIRE(write_string(file, 0, "C"));
   ASSERT_OK(first_.rename("plain/file", "cache/object"));
+  REQUIRE(first_.link("cache/object", "plain/link"));
 
   EXPECT_ERRNO(write_string(file, 0, "x"), EPERM);
   EXPECT_ERRNO(append_string(file, "x"), EPERM);

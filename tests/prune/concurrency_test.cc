@@ -63,6 +63,9 @@ TEST_P(PruneRaceTest, KeepsFilesUsedSinceScanAndEvictsNextOnes) {
 
 TEST_P(PruneRaceTest, DoesNotFollowDirectoryReplacedBySymlink) {
   start_cache();
+  // Only the root of a tree can leave another tree.
+  run_poolfs_checked({"cache", "create", "--independent", get_cache() / "../directory"});
+  fs::rename(get_cache() / "../directory", get_cache() / "directory");
   create_file("directory/file", 1, 1h);
   const auto report = prune_with_interference({.directory = {}, .max_size = 0}, 1, [&] {
     fs::rename(get_cache() / "directory", get_cache() / "../outside");

@@ -14,14 +14,15 @@
 
 namespace poolfs::test {
 
-// The directory "cache" on a cluster.
+// The cache tree "cache" on a cluster. By default, any name in it is a cache entry.
 class PruneFixture : public MountTest {
  protected:
   using Names = std::set<std::string>;
 
-  void start_cache(TestClusterOptions options = {}) {
+  void start_cache(TestClusterOptions options = {}, bool is_independent = true) {
     cluster_ = &start_cluster(std::move(options));
-    std::filesystem::create_directory(get_cache());
+    run_poolfs_checked(
+        {"cache", "create", fmt::format("--independent={}", is_independent), get_cache()});
     attachment_ = REQUIRE(
         attach_pool(REQUIRE(open_pool(cluster_->get_pool_location())), get_system_environment()));
     channel_ = std::make_unique<Channel>(*attachment_);

@@ -193,7 +193,8 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t walk_coun
     const fs::path relative_path = fs::path(kind) / "a/b/c/d";
     const fs::path cache = mount_point_ / relative_path;
     fs::create_directories(cache);
-    if (kind == "tree") run_poolfs_checked({"cache", "create", mount_point_ / kind});
+    if (kind == "tree")
+      run_poolfs_checked({"cache", "create", "--independent", mount_point_ / kind});
     run_poolfs_checked({"pin", cache});
     const auto get_name = [&](const char* prefix, int index) {
       return fmt::format("{}-{}", prefix, index);

@@ -20,7 +20,8 @@ class ReadAheadTest : public FileSystemFixture {
     create_pool({.size = uint64_t{64} << 20, .max_hosts = 4});
     const TestHost publisher = join_mapped_host();
     REQUIRE(publisher.make_directory("cache"));
-    REQUIRE(publisher->create_cache_tree({}, REQUIRE(publisher.get_attributes("cache")).inode));
+    REQUIRE(publisher->create_cache_tree({}, REQUIRE(publisher.get_attributes("cache")).inode,
+                                         {.is_independent = true}));
     REQUIRE(publisher.write_file("cache/temporary", content_));
     REQUIRE(publisher.rename("cache/temporary", "cache/object"));
     host_ = join_host(server_->get_url());

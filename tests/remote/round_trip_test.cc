@@ -160,7 +160,7 @@ TEST_F(RoundTripTest, ImmutabilityAddsNoneToRename) {
   const auto count_renames = [&](const std::string& directory) {
     uint64_t count = 0;
     for (size_t index = 0; index < kSampleCount; ++index) {
-      const std::string name = std::to_string(index);
+      const std::string name = fmt::format("ab{:062x}", index);
       const InodeNumber parent = REQUIRE(host_.find_inode(directory));
       REQUIRE(host_.write_file(directory + "/temporary", "content"));
       EXPECT_ERRNO(host_->lookup({}, parent, name), ENOENT);
@@ -169,9 +169,11 @@ TEST_F(RoundTripTest, ImmutabilityAddsNoneToRename) {
     }
     return count;
   };
-  REQUIRE(host_.create_cache_tree("cache"));
+  REQUIRE(host_.create_cache_tree("cache", {}));
+  REQUIRE(host_.make_directory("cache/ab"));
   const uint64_t plain_count = count_renames("d");
-  const uint64_t cache_count = count_renames("cache");
+  const uint64_t cache_count = count_renames("cache/ab");
+  EXPECT_TRUE(REQUIRE(host_.get_attributes(fmt::format("cache/ab/ab{:062x}", 0))).is_immutable);
   fmt::print("round trips of {} renames: {}, and {} in a cache tree\n", kSampleCount, plain_count,
              cache_count);
   EXPECT_LE(cache_count, plain_count + kSampleCount / 20);
@@ -203,7 +205,7 @@ TEST_F(RoundTripTest, CreateUnlinkAndRename) {
 }
 
 TEST_F(RoundTripTest, WholePaths) {
-  REQUIRE(host_->create_cache_tree({}, parent_));
+  REQUIRE(host_->create_cache_tree({}, parent_, {.is_independent = true}));
   for (const char* path : {"d/a", "d/a/b", "d/a/b/c"}) REQUIRE(host_.make_directory(path));
   const std::string content = generate_content(1, 30'000);
   const Step publish = [&](auto& name) {

@@ -94,9 +94,10 @@ Result<void> TestHost::rename(std::string_view source_path, std::string_view tar
                               mode);
 }
 
-Result<void> TestHost::create_cache_tree(std::string_view path) const {
+Result<void> TestHost::create_cache_tree(std::string_view path,
+                                         const CacheTreeOptions& options) const {
   if (!find_inode(path)) TRY(make_directory(path));
-  return file_system_->create_cache_tree(caller_, TRY(find_inode(path)));
+  return file_system_->create_cache_tree(caller_, TRY(find_inode(path)), options);
 }
 
 Result<void> TestHost::pin_directory(std::string_view path) const {

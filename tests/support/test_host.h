@@ -42,8 +42,9 @@ class TestHost {
   Result<void> rename(std::string_view source_path, std::string_view target_path,
                       RenameMode mode = RenameMode::kReplace) const;
   Result<void> pin_directory(std::string_view path) const;
-  // Creates the directory if it is missing.
-  Result<void> create_cache_tree(std::string_view path) const;
+  // Creates the directory if it is missing. By default, any name in it is a cache entry.
+  Result<void> create_cache_tree(std::string_view path,
+                                 const CacheTreeOptions& options = {.is_independent = true}) const;
   // Returns the names in ascending order.
   Result<std::vector<std::string>> list_names(std::string_view path) const;
 

@@ -69,7 +69,7 @@ Experiment::Experiment(const ExperimentOptions& options, const Setup& setup)
   parameters.is_cache_tree = options.should_use_cache_tree;
   save_parameters(options.history_directory, parameters);
   if (parameters.is_cache_tree) {
-    run_poolfs_checked({"cache", "create", get_root(0)});
+    run_poolfs_checked({"cache", "create", "--independent", get_root(0)});
     for (int host = 0; host < options.host_count; ++host) save_http_url(host, 0);
   }
   Session(get_root(0), create_identity(0)).create_objects();

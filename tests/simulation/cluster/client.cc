@@ -122,7 +122,7 @@ Result<void> Client::call_file_system(const Caller& caller, const HistoryEntry& 
           .mode = S_IFREG};
       return {};
     case kCreateCacheTree:
-      return file_system.create_cache_tree(caller, inode);
+      return file_system.create_cache_tree(caller, inode, {.is_independent = true});
     case kStatPath:
     case kOpenPath:
     case kReadPath:

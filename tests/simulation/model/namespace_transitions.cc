@@ -70,13 +70,18 @@ void remove_name(ModelState& state, ModelInode& parent, std::string_view name, M
 }
 
 // The name that a rename or a publication adds.
-void add_moved_name(ModelState& state, ModelInode& parent, std::string_view name,
+void add_moved_name(Transition& transition, ModelInode& parent, std::string_view name,
                     ModelInode& child) {
-  add_name(state, parent, name, child);
+  add_name(transition.state, parent, name, child);
   if (is_directory(child)) return;
   Attributes& attributes = child.attributes;
   attributes.cache_tree = parent.attributes.cache_tree;
-  attributes.is_immutable |= attributes.cache_tree != 0 && S_ISREG(attributes.mode);
+  const Operation& operation = transition.operation;
+  const bool may_freeze =
+      operation.kind != OperationKind::kRename ||
+      (attributes.link_count == 1 && (operation.uid == 0 || operation.uid == attributes.uid));
+  // The clients declare every cache tree independent.
+  attributes.is_immutable |= may_freeze && attributes.cache_tree != 0 && S_ISREG(attributes.mode);
 }
 
 ModelInode& add_inode(Transition& transition, const ModelInode& parent, uint32_t mode) {
@@ -260,9 +265,9 @@ void apply_rename(Transition& transition, ModelInode& source_parent, ModelInode&
   if (!transition.begin_effect()) return;
   remove_name(state, source_parent, operation.name, *source);
   if (target != nullptr) remove_name(state, target_parent, operation.target_name, *target);
-  add_moved_name(state, target_parent, operation.target_name, *source);
+  add_moved_name(transition, target_parent, operation.target_name, *source);
   if (target != nullptr && is_exchange)
-    add_moved_name(state, source_parent, operation.name, *target);
+    add_moved_name(transition, source_parent, operation.name, *target);
 }
 
 void apply_create_unnamed_file(Transition& transition, ModelInode& directory) {
@@ -282,14 +287,14 @@ void apply_publish_handle(Transition& transition, ModelInode& inode, ModelInode&
   check_lock_state(transition, true);
   if (!begin_publication(transition, target_parent, name)) return;
   inode.is_unnamed = false;
-  add_moved_name(transition.state, target_parent, name, inode);
+  add_moved_name(transition, target_parent, name, inode);
 }
 
 void apply_publish_file(Transition& transition, ModelInode& parent) {
   const Operation& operation = transition.operation;
   if (!begin_publication(transition, parent, operation.name)) return;
   ModelInode& inode = add_inode(transition, parent, S_IFREG | operation.mode);
-  add_moved_name(transition.state, parent, operation.name, inode);
+  add_moved_name(transition, parent, operation.name, inode);
   transition.expect_inode_number(inode, transition.outcome.attributes.inode);
 }
 
