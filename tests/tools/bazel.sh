@@ -1,40 +1,77 @@
 #!/usr/bin/env bash
-# Bazel's --disk_cache in the pool, or with HTTP_URLS its --remote_cache. Each host has its own
-# workspace and output base.
+# Bazel's repository cache in the pool, and either its --disk_cache or, with BAZEL_CACHE=http, its
+# --remote_cache. Each host has its own workspace and output base.
 # shellcheck source=common.sh
 source "$(dirname "$0")/common.sh"
 
-# Bazel would download rules_cc and rules_java, and Debian's rules_cc needs a newer Bazel. This
-# repository forwards to the built-in rules in their place.
-rules=$local_directory/rules
-mkdir -p "$rules"/{cc,java}
-touch "$rules"/{WORKSPACE,cc/BUILD,java/BUILD}
-for rule in cc_{binary,library,test,toolchain,toolchain_suite} java_{binary,import,runtime,toolchain}; do
-  echo "def $rule(**attributes): native.$rule(**attributes)" >>"$rules/${rule%%_*}/defs.bzl"
+# The rules use whichever sources `glob` finds in the extracted archive.
+archive_directory=$local_directory/archive
+mkdir "$archive_directory"
+for ((index = 100; index < 100 + source_count; index++)); do
+  seq "$index" 5000 >"$archive_directory/$index.txt"
+done
+cat >"$archive_directory/BUILD" <<'BUILD'
+filegroup(name = "sources", srcs = glob(["*.txt"]), visibility = ["//visibility:public"])
+BUILD
+tar -czf "$local_directory/sources.tar.gz" -C "$archive_directory" .
+tac "$archive_directory"/*.txt >"$local_directory/expected"
+
+# The built-in modules depend on a dozen others, which Bazel would download. Stubs replace them.
+modules=$local_directory/modules
+options=(--registry="file://$modules" --incompatible_autoload_externally= --noenable_workspace
+  --host_platform=//:host --platforms=//:host --jobs=2)
+names=(bazel_tools)
+major_version=$(bazel --batch version 2>/dev/null | sed -nE 's/^Build label: ([0-9]+).*/\1/p')
+((major_version >= 9)) || names+=(local_config_platform)
+for name in "${names[@]}"; do
+  mkdir -p "$modules/$name"
+  echo "module(name = '$name')" >"$modules/$name/MODULE.bazel"
+  options+=(--override_repository="$name=$modules/$name")
 done
 
-# build_workspace NAME [OPTION...]
-build_workspace() {
-  local workspace=$local_directory/$1
-  write_c_project "$workspace"
-  cd "$workspace"
-  echo "local_repository(name = 'rules_cc', path = '$rules')" >WORKSPACE
-  echo "local_repository(name = 'rules_java', path = '$rules')" >>WORKSPACE
-  echo 'cc_binary(name = "program", srcs = glob(["*.c", "*.h"]))' >BUILD
-  bazel --batch --output_user_root="$local_directory/bazel-root" build --jobs=2 -c opt "${@:2}" \
-    --experimental_repository_disable_download //:program &>"$workspace.log" || exit_with_error "$(<"$workspace.log")"
+write_workspace() {
+  cat >MODULE.bazel <<'MODULE'
+archive = use_repo_rule("//:rules.bzl", "archive")
+archive(name = "archive")
+MODULE
+  cat >BUILD <<'BUILD'
+load(":rules.bzl", "reverse_and_join")
+platform(name = "host")
+reverse_and_join(name = "output", srcs = ["@archive//:sources"])
+BUILD
+  cat >rules.bzl <<RULES
+def extract_archive(context):
+    context.download_and_extract("file://$local_directory/sources.tar.gz",
+                                 sha256 = "$(sha256sum <"$local_directory/sources.tar.gz" | cut -c -64)")
+    return context.repo_metadata(reproducible = True) if hasattr(context, "repo_metadata") else None
+
+def run_filter(context, program, inputs, name):
+    output = context.actions.declare_file(name)
+    context.actions.run_shell(inputs = inputs, outputs = [output], arguments = [file.path for file in inputs],
+                              command = '{} "\$@" >{}'.format(program, output.path))
+    return output
+
+def build_output(context):
+    parts = [run_filter(context, "tac", [file], file.basename) for file in context.files.srcs]
+    return DefaultInfo(files = depset([run_filter(context, "cat", parts, "output")]))
+
+archive = repository_rule(extract_archive)
+reverse_and_join = rule(build_output, attrs = {"srcs": attr.label_list(allow_files = True)})
+RULES
 }
 
-(build_workspace reference)
-
 build_and_compare() {
-  local option=--disk_cache=$2/bazel-cache
-  ((${#urls[@]} == 0)) || option=--remote_cache=${urls[$1]}/bazel-http
-  build_workspace "host$1" "$option"
-  cmp "$local_directory/reference/bazel-bin/program" bazel-bin/program
-  if grep -E 'WARNING.*[Cc]ache' "$local_directory/host$1.log"; then
-    exit_with_error "cache warning"
-  fi
+  local workspace=$local_directory/host$1 option=--disk_cache=$2/bazel-cache
+  [[ ${BAZEL_CACHE:-} != http ]] || option=--remote_cache=${urls[$1]}/bazel-http
+  mkdir "$workspace"
+  cd "$workspace"
+  write_workspace
+  bazel --batch --output_base="$workspace.output" \
+    --host_jvm_args=-XX:{TieredStopAtLevel=1,ActiveProcessorCount=2} build "${options[@]}" "$option" \
+    --repository_cache="$2/bazel-repositories" //:output &>"$workspace.log" ||
+    exit_with_error "$(<"$workspace.log")"
+  cmp "$local_directory/expected" bazel-bin/output
+  if grep -E 'WARNING.*[Cc]ache' "$workspace.log"; then exit_with_error "cache warning"; fi
 }
 
 # Internal actions, such as writing a manifest, are never cached.
@@ -47,3 +84,8 @@ check_hits() {
 }
 
 fill_cache_then_expect_hits build_and_compare check_hits
+# From version 9 on, each output base links to an extracted archive in the repository cache.
+for extracted in "$local_directory"/host?.output/external/*archive; do
+  ((major_version < 9)) || [[ -L $extracted ]] || exit_with_error "$extracted is not in the pool"
+  diff -r --exclude={REPO.bazel,WORKSPACE} "$archive_directory" "$extracted"
+done

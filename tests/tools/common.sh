@@ -1,16 +1,19 @@
 # shellcheck shell=bash
 # Sourced by each tool's script, whose arguments are: LOCAL_DIRECTORY MOUNT MOUNT MOUNT...
 # LOCAL_DIRECTORY is empty and outside the pool, and holds the reference results.
-# If the mounts are cache trees, the variable HTTP_URLS has the URL of each.
+# If the mounts are cache trees, the variable HTTP_URLS has the URL of each, and POOLFS_BINARY the
+# program that evicts from them.
 set -euo pipefail
 
 local_directory=$1
 mounts=("${@:2}")
-# shellcheck disable=SC2034 # The scripts use it.
+# Host indices wrap around once, so that a further build has its own local state.
 read -ra urls <<<"${HTTP_URLS:-}"
+urls+=("${urls[@]}")
 # The user's configuration must not affect the tools.
 export HOME=$local_directory/home
-unset "${!CCACHE_@}" "${!GIT_@}" "${!SCCACHE_@}" "${!XDG_@}" {http,all}_proxy {HTTP,ALL}_PROXY
+unset "${!CARGO_@}" "${!CCACHE_@}" "${!GIT_@}" "${!SCCACHE_@}" "${!UV_@}" "${!XDG_@}" \
+  "${!npm_config_@}" "${!NPM_CONFIG_@}" {http,all}_proxy {HTTP,ALL}_PROXY
 mkdir "$HOME"
 
 exit_with_error() {
@@ -22,7 +25,7 @@ exit_with_error() {
 run_on_hosts() {
   local index pid pids=() failure_count=0
   for index in "${@:2}"; do
-    "$1" "$index" "${mounts[index]}" &
+    "$1" "$index" "${mounts[index % ${#mounts[@]}]}" &
     pids+=($!)
   done
   for pid in "${pids[@]}"; do wait "$pid" || ((++failure_count)); done
@@ -34,13 +37,79 @@ run_on_all_hosts() { run_on_hosts "$1" "${!mounts[@]}"; }
 # Prints the mount of the host after INDEX, through which to check what host INDEX wrote.
 get_next_mount() { echo "${mounts[($1 + 1) % ${#mounts[@]}]}"; }
 
+is_in_cache_tree() { ((${#urls[@]} > 0)); }
+
+# Prints the bytes that the files with the paths on stdin take.
+sum_file_space() {
+  tr '\n' '\0' | du --files0-from=- --total --block-size=1 | tail -1 | cut -f1
+}
+
+# Evicts about half of what `prune` is willing to evict, after using all files in a random order.
+evict_random_half() {
+  is_in_cache_tree || return 0
+  local tree=${mounts[0]} total_size entry_size
+  find "$tree" -type f -print0 | shuf -z | xargs -0 touch -a -c
+  total_size=$(find "$tree" -type f,l | sum_file_space)
+  entry_size=$("$POOLFS_BINARY" prune "$tree" --max-age 0 --dry-run | sed -n '\,^/,p' | sum_file_space)
+  "$POOLFS_BINARY" prune "$tree" --max-size "$((total_size - entry_size / 2))B"
+}
+
+# Until the script exits, evicts whatever has been unused for a random time below a second.
+start_random_eviction() {
+  is_in_cache_tree || return 0
+  while [[ -d $HOME && ! -e $HOME/stop-eviction ]]; do
+    "$POOLFS_BINARY" prune "${mounts[-1]}" --jobs 1 --max-age "$((RANDOM % 1000))ms" >/dev/null
+    sleep 0.3
+  done &
+  # shellcheck disable=SC2064 # $! must be expanded now.
+  trap "touch \"\$HOME/stop-eviction\"; wait $!" EXIT
+}
+
+# run_logged COMMAND...: prints the command's output only if it fails.
+run_logged() {
+  local output
+  output=$("$@" 2>&1) || exit_with_error "$*: $output"
+}
+
+# expect_output EXPECTED_OUTPUT COMMAND...
+expect_output() {
+  local output
+  output=$("${@:2}")
+  [[ $output == "$1" ]] || exit_with_error "${*:2} printed '$output', expected '$1'"
+}
+
+# Makes DIRECTORY a Git repository with one commit, which has the tag v1.0.0.
+commit_directory() {
+  git -C "$1" init -q --initial-branch=main
+  git -C "$1" add .
+  git -C "$1" -c user.name=test -c user.email=test@localhost commit -qm "Add the library"
+  git -C "$1" tag v1.0.0
+}
+
+# repeat_with_eviction FUNCTION: runs it on one host after the other, and evicts during and after each.
+repeat_with_eviction() {
+  local index
+  start_random_eviction
+  for index in "${!mounts[@]}"; do
+    run_on_hosts "$1" "$index"
+    # A tool's daemon may still extend its log, and then the size target is not met.
+    evict_random_half >/dev/null || (($? == 1))
+  done
+}
+
 # fill_cache_then_expect_hits BUILD_FUNCTION CHECK_FUNCTION: all hosts but the last race to fill a
-# cache. Then the last one builds, and CHECK_FUNCTION verifies that it had only hits.
+# cache. Then the last one builds, and CHECK_FUNCTION verifies that it had only hits. In a cache
+# tree, a further build follows a random eviction.
 fill_cache_then_expect_hits() {
   local indices=("${!mounts[@]}")
   run_on_hosts "$1" "${indices[@]:0:${#indices[@]}-1}"
   run_on_hosts "$1" "${indices[-1]}"
   run_on_hosts "$2" "${indices[-1]}"
+  is_in_cache_tree || return 0
+  local summary
+  summary=$(evict_random_half)
+  [[ $summary == "removed "[1-9]* ]] || exit_with_error "prune found no cache entry: $summary"
+  run_on_hosts "$1" "${#mounts[@]}"
 }
 
 source_count=25

@@ -50,4 +50,5 @@ copy_and_compare() {
   rm -rf "${2:?}/$tool$1" "$2/$tool$1-copy"
 }
 
+start_random_eviction
 for tool in tar cp rsync; do run_on_all_hosts copy_and_compare; done

@@ -7,10 +7,7 @@ readonly commits_per_host=5
 git config --global user.name test
 git config --global user.email test@localhost
 git config --global init.defaultBranch main
-# gc renames each reflog into place, and git appends to it later, which a cache tree refuses.
-if ((${#urls[@]} > 0)); then
-  for name in gc.reflogExpire{,Unreachable}; do git config --global "$name" never; done
-fi
+start_random_eviction
 
 # commit_file REPOSITORY HOST_INDEX COMMIT_INDEX
 commit_file() {

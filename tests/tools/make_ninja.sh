@@ -26,6 +26,7 @@ build_and_rebuild() {
   [[ $("$directory/program") == $("$local_directory/edited/program") ]] || exit_with_error "wrong output"
 }
 
+start_random_eviction
 tool=make verbose_option=()
 run_on_all_hosts build_and_rebuild
 tool=ninja verbose_option=(-v)

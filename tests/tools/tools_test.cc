@@ -18,11 +18,11 @@ class ToolTest : public MountTest {
         start_cluster({.host_count = 3,
                        .size = "384M",
                        .extra_arguments = {"--mount-option=--http-listen=127.0.0.1:0"}});
-    const ProcessResult result =
-        run_shell(R"(HTTP_URLS=$1 POOLFS_RUN_THRESHOLD=0 exec ${2:+"$2" run} "${@:3}")",
-                  {prepare_cluster(cluster), is_preloaded ? get_poolfs_binary() : "",
-                   get_source_directory() / "tests/tools" / name, local_directory.get_path(),
-                   cluster.get_mount(0), cluster.get_mount(1), cluster.get_mount(2)});
+    const ProcessResult result = run_shell(
+        R"(HTTP_URLS=$1 POOLFS_BINARY=$2 POOLFS_RUN_THRESHOLD=0 exec ${3:+"$2" "$3"} "${@:4}")",
+        {prepare_cluster(cluster), get_poolfs_binary(), is_preloaded ? "run" : "",
+         get_source_directory() / "tests/tools" / name, local_directory.get_path(),
+         cluster.get_mount(0), cluster.get_mount(1), cluster.get_mount(2)});
     EXPECT_EQ(result.exit_status, 0) << result.standard_error;
     fmt::print("{}", result.standard_output);
     EXPECT_TRUE(!is_preloaded || cluster.count_direct_calls(0) > 0);
@@ -52,6 +52,9 @@ POOLFS_TOOL_TEST(MakeAndNinja, "make_ninja.sh")
 POOLFS_TOOL_TEST(Linkers, "linkers.sh")
 POOLFS_TOOL_TEST(Git, "git.sh")
 POOLFS_TOOL_TEST(TarCpAndRsync, "copy.sh")
+
+TEST_P(CacheTreeToolTest, RewritesAfterRename) { run_script("rewrite.sh"); }
+TEST_P(CacheTreeToolTest, GoModules) { run_script("go_modules.sh"); }
 
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(ToolTest, get_pool_transports());
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(PreloadedToolTest, std::vector{MountTransports{"mmap"}});
