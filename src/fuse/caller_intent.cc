@@ -9,19 +9,19 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
-#include <climits>
 #include <cstring>
 #include <fstream>
+#include <set>
 #include <vector>
 
 #include "common/bits.h"
+#include "fuse/transport/caller_inspection.h"
 #include "fuse/transport/thread_status.h"
 
 namespace poolfs::fuse {
 namespace {
 
 constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, Linux 6.9.
-constexpr uint64_t kPageSize = 4096;
 constexpr uint64_t kMaxControlBlockCount = 1024;
 
 bool is_append(uint64_t write_flags, bool has_append_flag) {
@@ -82,16 +82,6 @@ uint64_t sum_buffer_sizes(uint32_t thread_id, const io_uring_sqe& entry) {
   return size;
 }
 
-}  // namespace
-
-bool has_asynchronous_requests(uint32_t open_flags) {
-  static const bool kIsDefault = [] {
-    utsname system{};
-    return uname(&system) != 0 || strverscmp(system.release, "6.13") >= 0;
-  }();
-  return kIsDefault || (open_flags & O_DIRECT) != 0;
-}
-
 std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags) {
   const bool has_append_flag = (open_flags & O_APPEND) != 0;
   const std::optional<SystemCall> call = read_system_call(thread_id);
@@ -121,69 +111,92 @@ std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags)
   }
 }
 
-std::optional<bool> is_thread_truncating(uint32_t thread_id) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  if (!call || (call->number != SYS_ftruncate && call->number != SYS_io_submit)) {
+// Returns what `classify` makes of the thread's system call.
+template <typename Function>
+std::optional<bool> classify_system_call(uint32_t thread_id, Function classify) {
+  const auto inspect = [=]() -> std::optional<bool> {
+    const std::optional<SystemCall> call = read_system_call(thread_id);
+    if (!call) return std::nullopt;
+    return classify(*call);
+  };
+  return run_inspection(kIntentTimeout, inspect).value_or(std::nullopt);
+}
+
+bool is_io_uring_worker(uint32_t thread_id) {
+  std::string name;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", thread_id)), name);
+  return name.starts_with("iou-");
+}
+
+}  // namespace
+
+bool has_asynchronous_requests(uint32_t open_flags) {
+  static const bool kIsDefault = [] {
+    utsname system{};
+    return uname(&system) != 0 || strverscmp(system.release, "6.13") >= 0;
+  }();
+  return kIsDefault || (open_flags & O_DIRECT) != 0;
+}
+
+Result<WriteIntent> read_write_intent(uint32_t thread_id, uint32_t open_flags, uint64_t offset,
+                                      std::chrono::milliseconds timeout) {
+  return run_inspection(timeout, [=] {
+    WriteIntent intent{is_thread_appending(thread_id, open_flags)};
+    if (intent.is_append) return intent;
+    for (const io_uring_sqe& entry : read_ring_transfers(thread_id)) {
+      intent.has_append_submission |= (entry.rw_flags & RWF_APPEND) != 0;
+      intent.has_no_append_submission |=
+          (entry.rw_flags & kNoAppendFlag) != 0 && entry.off <= offset &&
+          (entry.off == offset || offset - entry.off < sum_buffer_sizes(thread_id, entry));
+    }
+    return intent;
+  });
+}
+
+std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_failed) {
+  if (has_write_failed && is_io_uring_worker(thread_id)) return false;
+  return classify_system_call(thread_id, [=](const SystemCall& call) -> std::optional<bool> {
+    if (call.number == SYS_ftruncate) return true;
+    if (call.number == SYS_io_submit || (has_write_failed && call.number == SYS_io_uring_enter)) {
+      return false;
+    }
     return std::nullopt;
-  }
-  return call->number == SYS_ftruncate;
+  });
 }
 
 std::optional<bool> is_thread_renaming(uint32_t thread_id) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  // The last three are the renames of a 32-bit program.
-  constexpr std::array kRenameCalls = {SYS_rename, SYS_renameat, SYS_renameat2, 38, 302, 353};
-  if (!call) return std::nullopt;
-  return std::ranges::find(kRenameCalls, call->number) != kRenameCalls.end();
+  return classify_system_call(thread_id, [](const SystemCall& call) {
+    // The last three are the renames of a 32-bit program.
+    constexpr std::array kRenameCalls = {SYS_rename, SYS_renameat, SYS_renameat2, 38, 302, 353};
+    return std::ranges::find(kRenameCalls, call.number) != kRenameCalls.end();
+  });
 }
 
 std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_view name) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  if (!call || call->may_be_32_bit) return std::nullopt;
-  if (call->number != SYS_mkdir && call->number != SYS_mkdirat) return false;
-  const uint64_t address = call->arguments[call->number == SYS_mkdir ? 0 : 1];
-  // The page after the end of the path may be unmapped.
-  std::string path;
-  while (path.find('\0') == std::string::npos) {
-    std::string part(kPageSize - (address + path.size()) % kPageSize, '\0');
-    if (path.size() >= PATH_MAX || !read_thread_memory(thread_id, address + path.size(),
-                                                       std::as_writable_bytes(std::span(part)))) {
-      return std::nullopt;
+  return classify_system_call(
+      thread_id, [=, name = std::string(name)](const SystemCall& call) -> std::optional<bool> {
+        if (call.may_be_32_bit) return std::nullopt;
+        if (call.number != SYS_mkdir && call.number != SYS_mkdirat) return false;
+        auto path = read_thread_path(thread_id, call.arguments[call.number == SYS_mkdir ? 0 : 1]);
+        if (!path) return std::nullopt;
+        path->resize(path->find_last_not_of('/') + 1);
+        return path->substr(path->rfind('/') + 1) == name;
+      });
+}
+
+Result<bool> has_position_submission(uint32_t thread_id, uint32_t stat_inode_number,
+                                     uint64_t offset) {
+  return run_inspection(kIntentTimeout, [=] {
+    std::set<int> descriptors;
+    for (const io_uring_sqe& entry : read_ring_transfers(thread_id)) {
+      if (entry.off == UINT64_MAX && (entry.flags & IOSQE_FIXED_FILE) == 0)
+        descriptors.insert(entry.fd);
     }
-    path += part;
-  }
-  path.resize(path.find('\0'));
-  path.resize(path.find_last_not_of('/') + 1);
-  return path.substr(path.rfind('/') + 1) == name;
-}
-
-std::set<int> find_position_descriptors(uint32_t thread_id) {
-  std::set<int> descriptors;
-  for (const io_uring_sqe& entry : read_ring_transfers(thread_id)) {
-    if (entry.off == UINT64_MAX && (entry.flags & IOSQE_FIXED_FILE) == 0)
-      descriptors.insert(entry.fd);
-  }
-  return descriptors;
-}
-
-bool has_append_submission(uint32_t thread_id) {
-  return std::ranges::any_of(read_ring_transfers(thread_id), [](const io_uring_sqe& entry) {
-    return (entry.rw_flags & RWF_APPEND) != 0;
+    return std::ranges::any_of(descriptors, [&](int descriptor) {
+      const std::optional<DescriptorStatus> status = read_descriptor_status(thread_id, descriptor);
+      return status && status->position == offset && status->stat_inode_number == stat_inode_number;
+    });
   });
-}
-
-bool has_no_append_submission(uint32_t thread_id, uint64_t offset) {
-  return std::ranges::any_of(read_ring_transfers(thread_id), [&](const io_uring_sqe& entry) {
-    return (entry.rw_flags & kNoAppendFlag) != 0 && entry.off <= offset &&
-           (entry.off == offset || offset - entry.off < sum_buffer_sizes(thread_id, entry));
-  });
-}
-
-bool is_thread_in_io_uring(uint32_t thread_id) {
-  std::string name;
-  std::getline(std::ifstream(fmt::format("/proc/{}/comm", thread_id)), name);
-  return name.starts_with("iou-") ||
-         read_system_call(thread_id).value_or(SystemCall{}).number == SYS_io_uring_enter;
 }
 
 }  // namespace poolfs::fuse

@@ -122,15 +122,16 @@ Reply PoolHandler::read_file(const Call& call) {
   if (!handle.node) return handle.file.read(call.caller, arguments.offset, buffer);
   // Only a read into the page cache lacks a lock owner.
   if ((arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
-    const size_t size = TRY(handle.position_guard.run_transfer(
+    Reply size = handle.position_guard.run_transfer(
         {call.request.header.pid, arguments.flags, arguments.offset, handle.file,
          call.request.prepare_wait},
-        [&] { return handle.file.read(call.caller, arguments.offset, buffer); }));
+        [&] { return handle.file.read(call.caller, arguments.offset, buffer); });
     if (!file_cache_.has_mappings()) return size;
-    TRY(mapped_reads_.store_data(
+    const Result<void> store = mapped_reads_.store_data(
         {call.request.header.pid, handle.file.get_initial_attributes().serial_number,
-         arguments.offset},
-        buffer.first(size), file_cache_.get_fault_count(), call.request));
+         arguments.offset, arguments.size},
+        buffer.first(size.value_or(0)), file_cache_.get_fault_count(), call.request);
+    if (size) TRY(store);
     return size;
   }
   Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,

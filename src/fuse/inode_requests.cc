@@ -87,9 +87,7 @@ Result<Attributes> PoolHandler::truncate_handle(const Call& call, Handle& handle
   Result<Attributes> attributes = handle.file.set_attributes(call.caller, update);
   if (attributes || attributes.error().code != ECANCELED) return attributes;
   const std::optional<bool> is_truncating =
-      failed_writer_id == thread_id && is_thread_in_io_uring(thread_id)
-          ? false
-          : is_thread_truncating(thread_id);
+      is_thread_truncating(thread_id, failed_writer_id == thread_id);
   if (!is_truncating) {
     // The housekeeping gives the kernel the current size, and then a repeated call succeeds.
     handle.node->update_size([](CachedSize& size) { size.extend_to(0); });

@@ -1,190 +1,253 @@
 #include "fuse/mapped_reads.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <sys/sysmacros.h>
-#include <sys/uio.h>
+#include <csignal>
 
-#include <fstream>
-
-#include "common/file_descriptor.h"
-#include "fuse/transport/thread_status.h"
+#include "fuse/read_call.h"
+#include "fuse/transport/caller_inspection.h"
+#include "fuse/transport/payload_buffer.h"
 
 namespace poolfs::fuse {
 namespace {
 
-// A thread that runs this long after its READ has not been waiting for the reply.
-constexpr std::chrono::milliseconds kMaxRunTime{20};
+// munmap() holds the caller's mmap_lock for a whole write-back, which must not fail its reads.
+constexpr std::chrono::seconds kTimeout{30};
 constexpr int kMaxStoreAttemptCount = 10'000;
+constexpr size_t kPageSize = 4096;
 
-// The bytes of a reply from `start` on that go to `address`.
-struct BufferPart {
-  uint64_t address = 0;
-  size_t start = 0;
-  size_t size = 0;
+using Mappings = std::vector<MemoryMapping>;
+using MappingScan = std::optional<Inspection<Mappings>>;
 
-  bool operator==(const BufferPart&) const = default;
+struct MappedCall {
+  ReadCall call;
+  std::vector<BufferPart> parts;  // Those inside shared mappings of this mount.
 };
 
-// Includes read-only mappings, which mprotect() can make writable without a request.
-std::vector<ByteRange> read_shared_mappings(uint32_t thread_id, dev_t device_number) {
-  std::vector<ByteRange> ranges;
-  for (const MemoryMapping& mapping : find_memory_mappings(
-           thread_id, fmt::format(" {:02x}:{:02x} ", major(device_number), minor(device_number)))) {
-    if (mapping.is_shared) ranges.push_back({mapping.start, mapping.end - mapping.start});
+bool has_found_no_mapping(const MappingScan& scan) {
+  return scan && scan->task.is_finished() && scan->result->empty();
+}
+
+std::vector<BufferPart> clip_parts(const std::vector<BufferPart>& parts, uint64_t first_offset,
+                                   uint64_t end_offset) {
+  std::vector<BufferPart> clipped;
+  for (const BufferPart& part : parts) {
+    const uint64_t first = std::max(part.file_offset, first_offset);
+    const uint64_t end = std::min(part.end_offset, end_offset);
+    if (first < end) clipped.push_back({part.address + first - part.file_offset, first, end});
   }
-  return ranges;
+  return clipped;
 }
 
-bool is_mapping_unchanged(uint32_t thread_id, ByteRange range) {
-  struct stat status {};
-  return lstat(fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id, range.offset, range.get_end())
-                   .c_str(),
-               &status) == 0;
-}
-
-std::vector<ByteRange> get_read_buffers(uint32_t thread_id, const SystemCall& call) {
-  const uint64_t address = call.arguments[1];
-  const uint64_t count = call.arguments[2];
-  if (call.may_be_32_bit) return {};
-  if (call.number == SYS_read || call.number == SYS_pread64) return {{address, count}};
-  if (call.number != SYS_readv && call.number != SYS_preadv && call.number != SYS_preadv2)
-    return {};
-  static_assert(sizeof(ByteRange) == sizeof(iovec));
-  std::vector<ByteRange> buffers(std::min<uint64_t>(count, UIO_MAXIOV));
-  if (!read_thread_memory(thread_id, address, std::as_writable_bytes(std::span(buffers))))
-    return {};
-  return buffers;
-}
-
-// Returns nothing if `call` reads another file. The position advances only as the call returns.
-std::optional<uint64_t> find_start_offset(const MappedReads::Read& read, const SystemCall& call,
-                                          dev_t device_number) {
-  const auto descriptor = static_cast<int>(call.arguments[0]);
-  struct statx status {};
-  if (statx(AT_FDCWD, fmt::format("/proc/{}/fd/{}", read.thread_id, descriptor).c_str(),
-            AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
-      makedev(status.stx_dev_major, status.stx_dev_minor) != device_number ||
-      status.stx_ino != read.serial_number) {
-    return std::nullopt;
+// Returns no parts if `read` is outside `call`.
+std::vector<BufferPart> find_mapped_parts(const ReadOrigin& origin, const MappedReads::Read& read,
+                                          const ReadCall& call, const MappingScan& scan) {
+  if (read.offset < call.file_offset) return {};
+  const std::vector<BufferPart> buffers = read_buffer_parts(origin.thread_id, call);
+  if (buffers.empty() || read.offset + read.requested_size > buffers.back().end_offset) return {};
+  Result<Mappings> mappings = scan ? scan->wait_for_result(kTimeout) : make_error(EAGAIN);
+  if (!mappings ||
+      !std::ranges::all_of(*mappings, std::bind_front(is_mapping_unchanged, origin.thread_id))) {
+    mappings = read_shared_mappings(origin.thread_id, origin.device_number);
   }
-  if (call.number != SYS_read && call.number != SYS_readv && call.arguments[3] != UINT64_MAX) {
-    return call.arguments[3];
-  }
-  std::string label;
-  uint64_t position = 0;
-  std::ifstream fields(fmt::format("/proc/{}/fdinfo/{}", read.thread_id, descriptor));
-  return fields >> label >> position ? std::optional(position) : std::nullopt;
-}
-
-// Returns the parts of a reply of `size` bytes that `call` receives inside `mappings`.
-std::vector<BufferPart> find_mapped_parts(const MappedReads::Read& read, size_t size,
-                                          const SystemCall& call,
-                                          const std::vector<ByteRange>& mappings,
-                                          dev_t device_number) {
-  std::vector<BufferPart> parts;  // At first, `start` counts from the start of the call.
-  size_t buffer_start = 0;
-  for (const ByteRange buffer : get_read_buffers(read.thread_id, call)) {
-    for (const ByteRange mapping : mappings) {
-      const uint64_t first = std::max(buffer.offset, mapping.offset);
-      const uint64_t end = std::min(buffer.get_end(), mapping.get_end());
-      if (first < end) parts.push_back({first, buffer_start + first - buffer.offset, end - first});
+  std::vector<BufferPart> parts;
+  for (const BufferPart& buffer : buffers) {
+    const uint64_t end_address = buffer.address + buffer.end_offset - buffer.file_offset;
+    for (const MemoryMapping& mapping : *mappings) {
+      const uint64_t first = std::max(buffer.address, mapping.start);
+      const uint64_t end = std::min(end_address, mapping.end);
+      const uint64_t offset = buffer.file_offset + first - buffer.address;
+      if (first < end) parts.push_back({first, offset, offset + end - first});
     }
-    buffer_start += buffer.size;
   }
-  if (parts.empty()) return {};
-  const std::optional<uint64_t> start_offset = find_start_offset(read, call, device_number);
-  if (!start_offset || *start_offset > read.offset) return {};
-  const size_t reply_start = read.offset - *start_offset;
-  for (BufferPart& part : parts) {
-    const size_t first = std::clamp(part.start, reply_start, reply_start + size);
-    const size_t end = std::clamp(part.start + part.size, reply_start, reply_start + size);
-    part = {part.address + first - part.start, first - reply_start, end - first};
-  }
-  std::erase_if(parts, [](const BufferPart& part) { return part.size == 0; });
   return parts;
 }
 
-// A write to `memory` also pins a page before it copies, so it is repeated until a read shows it.
-// The bytes are then in a page that was marked dirty after the copy, or in the pool.
-Result<void> store_bytes(const FileDescriptor& memory, uint64_t address,
-                         std::span<const std::byte> bytes) {
-  std::array<std::byte, kBlockSize> loaded{};
-  for (int attempt_count = 0; !bytes.empty();) {
-    const size_t size = std::min(bytes.size(), kBlockSize - address % kBlockSize);
-    const auto position = static_cast<off_t>(address);
-    if (++attempt_count > kMaxStoreAttemptCount ||
-        pwrite(memory.get(), bytes.data(), size, position) <= 0 ||
-        pread(memory.get(), loaded.data(), size, position) <= 0) {
-      return make_error(EFAULT);
-    }
-    if (std::memcmp(loaded.data(), bytes.data(), size) != 0) continue;
-    address += size;
-    bytes = bytes.subspan(size);
-    attempt_count = 0;
+// The data of one READ, and the parts of the call's buffer that it covers.
+struct BufferUpdate {
+  std::span<const std::byte> get_bytes(const BufferPart& part,
+                                       std::span<const std::byte> copy) const {
+    return copy.subspan(part.file_offset - offset, part.end_offset - part.file_offset);
   }
+
+  bool has_data(const BufferPart& part) const {
+    std::vector<std::byte> loaded(part.end_offset - part.file_offset);
+    return read_thread_memory(origin.thread_id, part.address, loaded) &&
+           std::memcmp(loaded.data(), get_bytes(part, data).data(), loaded.size()) == 0;
+  }
+
+  // This write also pins a page before it copies, so it is repeated until a read shows it. The
+  // bytes are then in a page that was marked dirty after the copy, or in the pool.
+  bool store_part(BufferPart part) const {
+    for (int attempt_count = 0; part.file_offset < part.end_offset;) {
+      const uint64_t size =
+          std::min(part.end_offset - part.file_offset, kPageSize - part.address % kPageSize);
+      const BufferPart page{part.address, part.file_offset, part.file_offset + size};
+      if (++attempt_count > kMaxStoreAttemptCount ||
+          !write_thread_memory(origin.thread_id, page.address,
+                               get_bytes(page, source->get_bytes()))) {
+        return false;
+      }
+      if (!has_data(page)) continue;
+      part = {part.address + size, page.end_offset, part.end_offset};
+      attempt_count = 0;
+    }
+    return true;
+  }
+
+  // Returns 0 or an errno.
+  int apply_update() const {
+    if (is_too_short ||
+        !std::ranges::all_of(stored_parts, std::bind_front(&BufferUpdate::has_data, this))) {
+      return find_read_call(origin) == call ? EAGAIN : 0;
+    }
+    return std::ranges::all_of(new_parts, std::bind_front(&BufferUpdate::store_part, this))
+               ? 0
+               : EFAULT;
+  }
+
+  ReadOrigin origin;
+  ReadCall call;
+  uint64_t offset = 0;
+  std::vector<BufferPart> stored_parts;
+  std::vector<BufferPart> new_parts;
+  bool is_too_short = false;  // It ends the file before bytes that an earlier READ has stored.
+  std::vector<std::byte> data{};
+  std::shared_ptr<PayloadBuffer> source{};  // A copy of `data` that only the kernel reads.
+};
+
+Result<void> run_update(BufferUpdate update, std::span<const std::byte> data,
+                        const std::stop_token& stop_token) {
+  if (update.stored_parts.empty() && update.new_parts.empty() && !update.is_too_short) return {};
+  const auto source =
+      std::make_shared<PayloadBuffer>(TRY(PayloadBuffer::allocate(kMaxPayloadSize)));
+  std::ranges::copy(data, source->get_bytes().begin());
+  update.data.assign(data.begin(), data.end());
+  update.source = source;
+  const Result<int> code = run_inspection(
+      kTimeout, [update = std::move(update)] { return update.apply_update(); }, stop_token);
+  // No store may follow the reply. One that is blocked now fails as soon as it continues.
+  if (!code) mprotect(source->get_bytes().data(), kMaxPayloadSize, PROT_NONE);
+  if (TRY(code) != 0) return make_error(*code);
   return {};
 }
 
 }  // namespace
 
-// mmap() drops the file's pages, so a new mapping has pinned pages only after a further fault.
-MappedReads::ThreadMappings MappedReads::find_mappings(uint32_t thread_id, uint64_t fault_count,
-                                                       const PrepareWait& prepare_wait) {
-  std::unique_lock lock(mutex_);
-  ThreadMappings mappings = threads_[thread_id];
-  lock.unlock();
-  if (mappings.fault_count == fault_count && mappings.address_ranges.empty()) return mappings;
-  prepare_wait();
-  if (mappings.fault_count == fault_count &&
-      std::ranges::all_of(mappings.address_ranges,
-                          std::bind_front(is_mapping_unchanged, thread_id))) {
-    return mappings;
+class MappedReads::ThreadState {
+ public:
+  // Does not wait. mmap() drops the file's pages, so a new mapping has pinned pages only after a
+  // further fault. Returns nothing while an outdated scan is blocked.
+  MappingScan start_scan(const ReadOrigin& origin, uint64_t fault_count) {
+    const std::scoped_lock lock(scan_mutex_);
+    if (scan_fault_count_ == fault_count) return scan_;
+    if (is_scanning()) return std::nullopt;
+    const auto scan = Inspection<Mappings>::start(
+        [origin] { return read_shared_mappings(origin.thread_id, origin.device_number); });
+    if (!scan) return std::nullopt;
+    scan_fault_count_ = fault_count;
+    return scan_ = *scan;
   }
-  mappings.fault_count = fault_count;
-  mappings.address_ranges = read_shared_mappings(thread_id, device_number_);
-  lock.lock();
-  return threads_[thread_id] = mappings;
-}
+
+  // Returns false if the state is still needed. No request may be using it.
+  bool expire_state(uint32_t thread_id) {
+    const std::scoped_lock lock(scan_mutex_);
+    scan_fault_count_.reset();
+    return !is_scanning() && (!has_mapped_call_ || !does_thread_exist(thread_id));
+  }
+
+  void record_call(const ReadCall& call) { latest_sequence_number_ = call.sequence_number; }
+
+  // For a READ that fails before its buffer is known.
+  void end_latest_call() {
+    const std::scoped_lock lock(store_mutex_);
+    select_call(latest_sequence_number_);
+    progress_.may_have_ended = true;
+  }
+
+  Result<void> update_buffer(const ReadOrigin& origin, const Read& read, const MappedCall& mapped,
+                             std::span<const std::byte> data, const std::stop_token& stop_token) {
+    const std::scoped_lock lock(store_mutex_);
+    if (!select_call(mapped.call.sequence_number)) return {};
+    const uint64_t stored_end = progress_.stored_end_offset;
+    // The call sends its READs one at a time, in the order of their offsets.
+    if (!clip_parts(mapped.parts, stored_end, read.offset).empty()) return {};
+    const uint64_t data_end = read.offset + data.size();
+    const uint64_t new_offset =
+        progress_.may_have_ended ? data_end : std::min(stored_end, data_end);
+    const bool is_short = data.size() < read.requested_size;
+    Result<void> result = run_update(
+        {.origin = origin,
+         .call = mapped.call,
+         .offset = read.offset,
+         .stored_parts = clip_parts(mapped.parts, read.offset, new_offset),
+         .new_parts = clip_parts(mapped.parts, new_offset, data_end),
+         .is_too_short = is_short && !clip_parts(mapped.parts, data_end, stored_end).empty()},
+        data, stop_token);
+    if (!progress_.may_have_ended) progress_.stored_end_offset = std::max(stored_end, data_end);
+    progress_.may_have_ended |= is_short || !result;
+    return result;
+  }
+
+ private:
+  struct CallProgress {
+    uint64_t sequence_number = 0;
+    uint64_t stored_end_offset = 0;
+    bool may_have_ended = false;
+  };
+
+  static bool does_thread_exist(uint32_t thread_id) {
+    return kill(static_cast<pid_t>(thread_id), 0) == 0 || errno != ESRCH;
+  }
+
+  bool is_scanning() const { return scan_ && !scan_->task.is_finished(); }
+
+  // Returns false if a later call has begun.
+  bool select_call(uint64_t sequence_number) {
+    has_mapped_call_ = true;
+    if (sequence_number > progress_.sequence_number) progress_ = {sequence_number};
+    return sequence_number == progress_.sequence_number;
+  }
+
+  std::mutex scan_mutex_;
+  std::optional<uint64_t> scan_fault_count_;
+  MappingScan scan_;
+  std::atomic<uint64_t> latest_sequence_number_ = 0;
+  std::atomic<bool> has_mapped_call_ = false;
+  std::mutex store_mutex_;  // Invariant 2. No request of another thread takes it.
+  CallProgress progress_;
+};
 
 Result<void> MappedReads::store_data(const Read& read, std::span<const std::byte> data,
                                      uint64_t fault_count, const Request& request) {
-  if (data.empty()) return {};
-  const ThreadMappings mappings = find_mappings(read.thread_id, fault_count, request.prepare_wait);
-  if (mappings.address_ranges.empty()) return {};
-  const std::optional<SystemCall> call = read_system_call(
-      read.thread_id, mappings.has_asynchronous_reads ? std::chrono::milliseconds(0) : kMaxRunTime);
-  if (!call) {
-    const std::scoped_lock lock(mutex_);
-    threads_[read.thread_id].has_asynchronous_reads = true;
-    return {};
-  }
-  const auto find_parts = [read, size = data.size(), ranges = mappings.address_ranges,
-                           device_number = device_number_](const SystemCall& current_call) {
-    return find_mapped_parts(read, size, current_call, ranges, device_number);
+  if (read.thread_id == 0) return {};
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<ThreadState>& element = threads_[read.thread_id];
+  if (!element) element = std::make_shared<ThreadState>();
+  const std::shared_ptr<ThreadState> thread = element;
+  lock.unlock();
+  const ReadOrigin origin{read.thread_id, device_number_, read.serial_number};
+  // munmap() holds mmap_lock until a WRITE that is queued behind the asynchronous READs. So a READ
+  // waits for the scan only if its thread is in a call that covers it.
+  const MappingScan scan = thread->start_scan(origin, fault_count);
+  if (has_found_no_mapping(scan)) return {};
+  const auto find_mapped_call = [=] {
+    const auto call = find_read_call(origin, [&] { return !has_found_no_mapping(scan); });
+    if (!call) return MappedCall{};
+    thread->record_call(*call);
+    return MappedCall{*call, find_mapped_parts(origin, read, *call, scan)};
   };
-  const std::vector<BufferPart> parts = find_parts(*call);
-  if (parts.empty()) return {};
-  auto store_parts = [=, bytes = std::vector(data.begin(), data.end())]() -> Result<void> {
-    // The descriptor stays bound to this address space, so the repeated check excludes a write into
-    // a program that the process has executed since.
-    const FileDescriptor memory(open(fmt::format("/proc/{}/mem", read.thread_id).c_str(), O_RDWR));
-    if (!memory.is_valid()) return make_error(EFAULT);
-    const std::optional<SystemCall> current_call = read_system_call(read.thread_id, kMaxRunTime);
-    if (!current_call || find_parts(*current_call) != parts) return {};
-    for (const BufferPart& part : parts) {
-      TRY(store_bytes(memory, part.address, std::span(bytes).subspan(part.start, part.size)));
-    }
-    return {};
-  };
-  // No store may follow the reply, so an interrupt must not end this wait.
-  return thread_.run_task(std::move(store_parts), request.session_stop_source->get_token());
+  request.prepare_wait();
+  const std::stop_token stop_token = request.session_stop_source->get_token();
+  const Result<MappedCall> mapped = run_inspection(kTimeout, find_mapped_call, stop_token);
+  if (!mapped) thread->end_latest_call();
+  if (TRY(mapped).parts.empty()) return {};
+  return thread->update_buffer(origin, read, *mapped, data, stop_token);
 }
 
 void MappedReads::advance_tick() {
   const std::scoped_lock lock(mutex_);
-  threads_.clear();
+  std::erase_if(threads_, [](const auto& element) {
+    return element.second.use_count() == 1 && element.second->expire_state(element.first);
+  });
 }
 
 }  // namespace poolfs::fuse

@@ -13,6 +13,8 @@ constexpr uint64_t kMaxCopySize = uint64_t{64} << 20;
 // Of each part of a contiguous buffer but the last.
 constexpr uint64_t kMinPartSize = kMaxPayloadSize - kBlockSize;
 constexpr std::chrono::milliseconds kPartWait{1};
+// The parts can occupy every background request, and delay the WRITE that munmap() waits for.
+constexpr std::chrono::milliseconds kPartIntentTimeout{50};
 constexpr int kMaxPartWaitCount = 5000;
 constexpr int kMaxUnknownPartWaitCount = 250;
 
@@ -45,6 +47,17 @@ bool may_share_page_with_store(FileNode& file, ByteRange range) {
   return file.read_write_handle_count > 0 &&
          (range.offset % kBlockSize != 0 || (range.get_end() % kBlockSize != 0 &&
                                              range.get_end() < file.copy_size().get_upper_bound()));
+}
+
+// Releases `append_lock` meanwhile, if it is held.
+Result<WriteIntent> read_intent_unlocked(const Request& request, const fuse_write_in& write,
+                                         std::unique_lock<std::timed_mutex>& append_lock) {
+  request.prepare_wait();
+  const bool was_locked = append_lock.owns_lock();
+  if (was_locked) append_lock.unlock();
+  Result<WriteIntent> intent = read_write_intent(request.header.pid, write.flags, write.offset);
+  if (was_locked) append_lock = TRY(lock_unless_aborted(*append_lock.mutex()));
+  return intent;
 }
 
 size_t reply_with_size(Request& request, size_t size) {
@@ -95,12 +108,13 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
     lock = TRY(lock_mutex(file.append_mutex, call.request.prepare_wait));
   }
   bool is_moved = false;
-  Result<size_t> size = write_or_append(call, handle, arguments, is_moved);
-  if (!size && may_have_later_parts(arguments)) call.request.prepare_wait();
+  Result<size_t> size = write_or_append(call, handle, arguments, lock, is_moved);
   if (size && is_moved) {
     file.update_size([&](CachedSize& cached) { cached.continue_append_at(offset + *size); });
   } else if (size || !may_have_later_parts(arguments) ||
-             !has_append_submission(call.request.header.pid)) {
+             !read_intent_unlocked(call.request, arguments, lock)
+                  .map([](const WriteIntent& intent) { return intent.has_append_submission; })
+                  .value_or(true)) {
     // Otherwise the later parts need the old bounds, until the kernel's truncation ends the call.
     extend_cached_size(file, offset, size.value_or(0));
   }
@@ -113,13 +127,15 @@ Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& fil
   const uint32_t thread_id = call.request.header.pid;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
   const std::stop_token stop_token = call.request.prepare_wait();
-  const std::optional<bool> is_append = is_thread_appending(thread_id, arguments.flags);
+  // Waiting like an append costs only time.
+  const WriteIntent intent =
+      read_write_intent(thread_id, arguments.flags, arguments.offset, kPartIntentTimeout)
+          .value_or(WriteIntent{.is_append = true});
   int max_wait_count = kMaxPartWaitCount;
-  if (!is_append.value_or(has_append_flag &&
-                          !has_no_append_submission(thread_id, arguments.offset))) {
+  if (!intent.is_append.value_or(has_append_flag && !intent.has_no_append_submission)) {
     // It is probably no append. If it is one, its offset is right unless the size is out of date.
-    if (is_append) return {};
-    const bool is_likely = has_append_submission(thread_id);
+    if (intent.is_append) return {};
+    const bool is_likely = intent.has_append_submission;
     if (!is_likely && arguments.offset <= file.copy_size().get_latest()) return {};
     const uint64_t size = TRY(file_system_.get_attributes(call.caller, file.inode)).size;
     const CachedSize cached_size = file.copy_size();
@@ -138,7 +154,9 @@ Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& fil
 // The kernel sends an append as a write at its cached size, which other hosts do not update.
 // Sets `is_moved` if the data goes to the true end of the file instead.
 Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
-                                            const fuse_write_in& arguments, bool& is_moved) {
+                                            const fuse_write_in& arguments,
+                                            std::unique_lock<std::timed_mutex>& append_lock,
+                                            bool& is_moved) {
   const std::span<const std::byte> data = call.request.payload.first(arguments.size);
   const uint64_t offset = arguments.offset;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
@@ -150,13 +168,12 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
   Result<size_t> size = handle.file.append(call.caller, data, offset);
   if (size || size.error().code != ECANCELED) return size;
 
-  call.request.prepare_wait();
-  const uint32_t thread_id = call.request.header.pid;
-  std::optional<bool> is_append = is_thread_appending(thread_id, arguments.flags);
-  if (!is_append && has_append_flag && !has_no_append_submission(thread_id, offset)) {
+  const WriteIntent intent = TRY(read_intent_unlocked(call.request, arguments, append_lock));
+  std::optional<bool> is_append = intent.is_append;
+  if (!is_append && has_append_flag && !intent.has_no_append_submission) {
     is_append = cached_size.is_possible(offset);
   } else if (!is_append && (!cached_size.is_probable(offset) ||
-                            (!has_append_flag && !has_append_submission(thread_id) &&
+                            (!has_append_flag && !intent.has_append_submission &&
                              TRY(is_inner_hole(call.caller, handle.file, arguments))))) {
     is_append = false;
   }

@@ -81,11 +81,6 @@ const std::array kCalls{
     CALL("write_with_lock", write(own.file_fd, "x", 1), true),
 };
 
-char read_process_state(const ForkedProcess& process) {
-  const std::string text = read_file(fmt::format("/proc/{}/stat", process.get_pid()));
-  return text.at(text.rfind(')') + 2);
-}
-
 class OutageTest : public MountTest {
  protected:
   void start_with_timeout(const std::string& timeout) {
@@ -107,7 +102,7 @@ class OutageTest : public MountTest {
         _exit(get_call_errno(call.run(own)));
         return 0;
       });
-      ASSERT_TRUE(wait_until([&] { return read_process_state(process) == 'T'; })) << call.name;
+      ASSERT_TRUE(wait_until([&] { return process.read_state() == 'T'; })) << call.name;
     }
   }
 
@@ -126,14 +121,14 @@ class OutageTest : public MountTest {
 
   void wait_for_blocked_calls() {
     for (const ForkedProcess& process : processes_) {
-      EXPECT_TRUE(wait_until([&] { return std::strchr("SD", read_process_state(process)); }));
+      EXPECT_TRUE(wait_until([&] { return std::strchr("SD", process.read_state()); }));
     }
     // The kernel itself drops a request that the daemon has not read yet.
     std::this_thread::sleep_for(std::chrono::milliseconds(700));
   }
 
   bool wait_for_exits() {
-    const auto has_exited = [](const auto& process) { return read_process_state(process) == 'Z'; };
+    const auto has_exited = [](const auto& process) { return process.read_state() == 'Z'; };
     return wait_until([&] { return std::ranges::all_of(processes_, has_exited); });
   }
 
@@ -143,7 +138,7 @@ class OutageTest : public MountTest {
     std::ignore = wait_for_exits();
     for (size_t index = 0; const ForkedProcess& process : processes_) {
       SCOPED_TRACE(kCalls.at(index++).name);
-      EXPECT_EQ(read_process_state(process), 'Z');
+      EXPECT_EQ(process.read_state(), 'Z');
     }
     end_outage();
     for (size_t index = 0; ForkedProcess & process : processes_) {
@@ -217,7 +212,7 @@ TEST_P(OutageTest, FaultBehindAnotherFaultIsKillable) {
     wait_for_blocked_calls();
   }
   processes_.back().send_signal(SIGKILL);
-  EXPECT_TRUE(wait_until([&] { return read_process_state(processes_.back()) == 'Z'; }));
+  EXPECT_TRUE(wait_until([&] { return processes_.back().read_state() == 'Z'; }));
   end_outage();
   EXPECT_EQ(processes_.front().wait_for_exit(), 0);
 }

@@ -149,8 +149,11 @@ bool is_in_system_call(pid_t thread_id, int number) {
   return first_field == std::to_string(number);
 }
 
-bool ForkedProcess::is_uninterruptible() const {
-  return read_file(fmt::format("/proc/{}/status", pid_)).find("\nState:\tD") != std::string::npos;
+char ForkedProcess::read_state() const {
+  // Unlike `stat`, this file does not wait for an execve().
+  const std::string text = read_file(fmt::format("/proc/{}/status", pid_));
+  constexpr std::string_view kLabel = "\nState:\t";
+  return text.at(text.find(kLabel) + kLabel.size());
 }
 
 int ForkedProcess::wait_for_exit() {

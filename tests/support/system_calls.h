@@ -92,7 +92,9 @@ class ForkedProcess {
   void send_signal(int signal_number) const;
   bool is_in_system_call(int number) const { return test::is_in_system_call(pid_, number); }
   // True in a wait that only a fatal signal ends, as after a signal during a FUSE request.
-  bool is_uninterruptible() const;
+  bool is_uninterruptible() const { return read_state() == 'D'; }
+  // Returns the state letter of proc(5), such as T for stopped and Z for exited.
+  char read_state() const;
   // Returns the exit status, or 128 plus the number of the signal that ended the process.
   int wait_for_exit();
 

@@ -1,7 +1,6 @@
 #include "fuse/transport/dispatcher.h"
 
 #include "common/thread_sanitizer.h"
-#include "fuse/transport/thread_status.h"
 #include "poolfs/abort_scope.h"
 
 namespace poolfs::fuse {
@@ -11,6 +10,8 @@ namespace {
 constexpr std::chrono::seconds kUnknownSignalDelay{30};
 // With a reachable server, a commit in flight and the cleanup of a killed request end before this.
 constexpr int kTicksBeforeAbort = 2;
+// execve() blocks the inspection while it waits for a FLUSH. The next tick looks again.
+constexpr std::chrono::milliseconds kExitInspectionTimeout{10};
 
 }  // namespace
 
@@ -84,18 +85,22 @@ Reply Dispatcher::translate_reply(Reply reply) const {
 }
 
 void Dispatcher::stop_killed_requests() {
-  const std::scoped_lock lock(mutex_);
-  for (BlockingRequest& request : blocking_requests_) {
-    const bool is_new = !std::exchange(request.was_checked_for_signals, true);
+  std::unique_lock lock(mutex_);
+  // A copy shares the stop sources of its request.
+  std::list<BlockingRequest> requests = blocking_requests_;
+  lock.unlock();
+  auto previous_checks = std::exchange(signal_checks_, {});
+  for (BlockingRequest& request : requests) {
+    const bool is_new = !signal_checks_.insert(previous_checks.extract(request.unique)).inserted;
+    SignalCheck& check = signal_checks_[request.unique];
     // Over io_uring, the kernel sends no interrupt for a signal that preceded the delivery.
-    if (is_new && !request.interrupt_time && has_pending_signal(request.thread_id)) {
-      interrupt_request(request);
-    }
+    if (is_new) check.has_pending_signal = has_pending_signal(request.thread_id);
+    if (check.has_pending_signal) interrupt_request(request);
     // Nor does it for asynchronous I/O, or for the FLUSH of a thread that has taken its signal.
     const bool may_be_killed = request.interrupt_time || (!is_new && request.opcode != FUSE_SETLKW);
-    if (request.killed_tick_count == 0 && !(may_be_killed && is_killed(request))) continue;
+    if (check.killed_tick_count == 0 && !(may_be_killed && is_killed(request, check))) continue;
     request.stop_source.request_stop();
-    if (request.killed_tick_count++ >= kTicksBeforeAbort) request.abort_source.request_stop();
+    if (check.killed_tick_count++ >= kTicksBeforeAbort) request.abort_source.request_stop();
   }
 }
 
@@ -121,13 +126,20 @@ void Dispatcher::interrupt_request(BlockingRequest& request) {
 }
 
 // The kernel sends one interrupt, for the first signal, so a later fatal one must be polled for.
-bool Dispatcher::is_killed(const BlockingRequest& request) {
+bool Dispatcher::is_killed(const BlockingRequest& request, SignalCheck& check) {
   if (request.thread_id == 0) {
     return request.interrupt_time && *request.interrupt_time + kUnknownSignalDelay <= Clock::now();
   }
   if (has_fatal_signal(request.thread_id)) return true;
+  if (!check.exit_inspection) {
+    const auto inspection =
+        Inspection<ExitCause>::start(std::bind_front(read_exit_cause, request.thread_id));
+    if (!inspection) return false;
+    check.exit_inspection = *inspection;
+  }
+  const Result<ExitCause> cause = check.exit_inspection->wait_for_result(kExitInspectionTimeout);
+  if (cause) check.exit_inspection.reset();
   // The kernel discards a SIGKILL for a process that is exiting, and the result of its FLUSH.
-  const ExitCause cause = read_exit_cause(request.thread_id);
   return cause == ExitCause::kSignal || (cause == ExitCause::kExit && request.opcode == FUSE_FLUSH);
 }
 

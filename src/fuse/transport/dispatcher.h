@@ -3,10 +3,13 @@
 #include <chrono>
 #include <condition_variable>
 #include <list>
+#include <map>
 #include <mutex>
 #include <optional>
 
+#include "fuse/transport/caller_inspection.h"
 #include "fuse/transport/request.h"
+#include "fuse/transport/thread_status.h"
 
 namespace poolfs::fuse {
 
@@ -27,7 +30,7 @@ class Dispatcher {
   }
   // `add_thread` is called at most once, if a request waits although it cannot block.
   Reply dispatch_request(Request& request, const std::function<void()>& add_thread = {});
-  // Must be called periodically.
+  // One thread must call this periodically.
   void stop_killed_requests();
   // For the end of the session.
   void stop_all_requests();
@@ -41,18 +44,23 @@ class Dispatcher {
     uint64_t unique = 0;
     uint32_t opcode = 0;
     uint32_t thread_id = 0;
-    bool was_checked_for_signals = false;
-    int killed_tick_count = 0;
     std::stop_source stop_source{};
     std::stop_source abort_source{};
     std::optional<Clock::time_point> interrupt_time{};
+  };
+
+  // What stop_killed_requests() keeps about a request from one call to the next.
+  struct SignalCheck {
+    bool has_pending_signal = false;
+    int killed_tick_count = 0;
+    std::optional<Inspection<ExitCause>> exit_inspection{};
   };
 
   void track_deferred_request(Request& request, std::list<BlockingRequest>::iterator position);
   Reply translate_reply(Reply reply) const;
   void record_interrupt(uint64_t unique);
   static void interrupt_request(BlockingRequest& request);
-  static bool is_killed(const BlockingRequest& request);
+  static bool is_killed(const BlockingRequest& request, SignalCheck& check);
 
   RequestHandler& handler_;
   std::mutex mutex_;
@@ -63,6 +71,7 @@ class Dispatcher {
   // An interrupt can overtake its request, which another thread has read. Indexed by a hash of the
   // request ID.
   std::array<uint64_t, 1021> unmatched_interrupts_{};
+  std::map<uint64_t, SignalCheck> signal_checks_;  // By request ID. Needs no mutex.
 };
 
 }  // namespace poolfs::fuse

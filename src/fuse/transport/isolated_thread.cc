@@ -14,9 +14,10 @@
 
 #ifdef __SANITIZE_THREAD__
 // ThreadSanitizer assumes one descriptor table, and so confuses the descriptors of the
-// MountClient, the PageInvalidator and MappedReads with those of other threads.
+// MountClient, the PageInvalidator and inspections with those of other threads.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:transport/mount_client.cc\nrace:send_notification\nrace:fuse/mapped_reads.cc";
+  return "race:transport/mount_client.cc\nrace:send_notification\n"
+         "race:transport/caller_inspection.cc";
 }
 #endif
 

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "common/child_process.h"
+#include "fuse/transport/caller_inspection.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -152,6 +153,7 @@ Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& m
 
 Result<std::unique_ptr<KernelMount>> KernelMount::create(const std::filesystem::path& mount_point,
                                                          const KernelMountOptions& options) {
+  TRY(prepare_caller_inspection());
   FileDescriptor device =
       TRY(options.should_use_fusermount ? mount_with_fusermount(mount_point, options)
                                         : mount_directly(mount_point, options));

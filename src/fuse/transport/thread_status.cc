@@ -1,10 +1,13 @@
 #include "fuse/transport/thread_status.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <climits>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -47,22 +50,27 @@ std::optional<uint64_t> read_stat_field(uint32_t thread_id, int field_number) {
   return fields >> value ? std::optional(value) : std::nullopt;
 }
 
-}  // namespace
-
+// Returns the CPU time that the thread has used.
 std::chrono::nanoseconds read_run_time(uint32_t thread_id) {
   int64_t nanoseconds = 0;
   std::ifstream(fmt::format("/proc/{}/schedstat", thread_id)) >> nanoseconds;
   return std::chrono::nanoseconds(nanoseconds);
 }
 
-bool may_await_reply(uint32_t thread_id) {
-  // A waiting thread becomes runnable, so the wait is checked first.
-  std::string text;
-  std::ifstream(fmt::format("/proc/{}/wchan", thread_id)) >> text;
-  if (text.starts_with("request_wait_answer") || text.find("fuse_") != std::string::npos)
-    return true;
-  ThreadStatus(thread_id).read_field("State") >> text;
-  return text == "R" || text == "D";
+}  // namespace
+
+// NSpid lists the process's ID in each namespace, from that of /proc inwards.
+bool is_proc_of_own_namespace() {
+  std::error_code error;
+  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) return false;
+  std::array<pid_t, 2> ids{};
+  return !(ThreadStatus(getpid()).read_field("NSpid") >> ids[0] >> ids[1]);
+}
+
+bool is_thread_runnable(uint32_t thread_id) {
+  char state = 0;
+  ThreadStatus(thread_id).read_field("State") >> state;
+  return state == 'R';
 }
 
 bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
@@ -108,16 +116,46 @@ ExitCause read_exit_cause(uint32_t thread_id) {
   return (flags & kExitingFlag) != 0 ? ExitCause::kExit : ExitCause::kNotExiting;
 }
 
-std::optional<int> read_cpu_index(uint32_t thread_id) {
-  constexpr int kProcessorField = 39;
-  return read_stat_field(thread_id, kProcessorField);
-}
-
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output) {
   const iovec local{output.data(), output.size()};
   const iovec remote{reinterpret_cast<void*>(address), output.size()};
   return process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0) ==
          std::ssize(output);
+}
+
+bool write_thread_memory(uint32_t thread_id, uint64_t address, std::span<const std::byte> input) {
+  const iovec local{const_cast<std::byte*>(input.data()), input.size()};
+  const iovec remote{reinterpret_cast<void*>(address), input.size()};
+  return process_vm_writev(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0) ==
+         std::ssize(input);
+}
+
+// No read crosses a page boundary, since the next page may be unmapped.
+std::optional<std::string> read_thread_path(uint32_t thread_id, uint64_t address) {
+  constexpr uint64_t kPageSize = 4096;
+  std::array<char, 512> buffer{};
+  std::string path;
+  while (address != 0 && path.size() < PATH_MAX) {
+    const auto part =
+        std::span(buffer).first(std::min(buffer.size(), kPageSize - address % kPageSize));
+    if (!read_thread_memory(thread_id, address, std::as_writable_bytes(part))) break;
+    const auto end = std::ranges::find(part, '\0');
+    path.append(part.begin(), end);
+    if (end != part.end()) return path;
+    address += part.size();
+  }
+  return std::nullopt;
+}
+
+std::optional<DescriptorStatus> read_descriptor_status(uint32_t thread_id, int descriptor) {
+  std::ifstream fields(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor));
+  DescriptorStatus status;
+  std::string label;
+  if (!(fields >> label >> status.position)) return std::nullopt;
+  for (uint64_t value = 0; fields >> label >> value;) {
+    if (label == "ino:") status.stat_inode_number = value;
+  }
+  return status;
 }
 
 std::vector<MemoryMapping> find_memory_mappings(uint32_t thread_id, std::string_view text) {
@@ -135,16 +173,23 @@ std::vector<MemoryMapping> find_memory_mappings(uint32_t thread_id, std::string_
   return mappings;
 }
 
-SystemCallFile::SystemCallFile(uint32_t thread_id)
-    : thread_id_(thread_id),
-      file_(open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC)) {}
-
-std::optional<SystemCall> SystemCallFile::read_call(
-    const std::function<bool()>& should_retry) const {
-  std::array<char, 256> text{};
-  do {
-    text[std::max<ssize_t>(pread(file_.get(), text.data(), text.size() - 1, 0), 0)] = '\0';
-  } while (std::string_view(text.data()).starts_with("running") && should_retry());
+std::optional<SystemCall> read_system_call(uint32_t thread_id,
+                                           std::chrono::nanoseconds max_run_time,
+                                           const std::function<bool()>& should_retry) {
+  using namespace std::chrono_literals;
+  std::optional<std::chrono::nanoseconds> first_run_time;
+  std::string text;
+  for (auto delay = 50us;; delay = std::min(2 * delay, 5000us)) {
+    if (!std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread_id)), text))
+      return std::nullopt;
+    if (text != "running") break;
+    // A request can arrive before its thread has gone to sleep.
+    const std::chrono::nanoseconds run_time = read_run_time(thread_id);
+    if (!first_run_time) first_run_time = run_time;
+    if (run_time - *first_run_time >= max_run_time || (should_retry && !should_retry()))
+      return std::nullopt;
+    std::this_thread::sleep_for(delay);
+  }
   char* position = text.data();
   SystemCall call{.number = static_cast<int>(strtol(position, &position, 10))};
   for (uint64_t& argument : call.arguments) argument = strtoull(position, &position, 16);
@@ -153,22 +198,6 @@ std::optional<SystemCall> SystemCallFile::read_call(
   if (stack_pointer == 0) return std::nullopt;
   call.may_be_32_bit = stack_pointer <= UINT32_MAX;
   return call;
-}
-
-std::optional<SystemCall> read_system_call(uint32_t thread_id,
-                                           std::optional<std::chrono::nanoseconds> max_run_time) {
-  using namespace std::chrono_literals;
-  std::optional<std::chrono::nanoseconds> first_run_time;
-  auto delay = 50us;
-  return SystemCallFile(thread_id).read_call([&] {
-    if (max_run_time) {
-      const std::chrono::nanoseconds run_time = read_run_time(thread_id);
-      if (!first_run_time) first_run_time = run_time;
-      if (run_time - *first_run_time >= *max_run_time) return false;
-    }
-    std::this_thread::sleep_for(std::exchange(delay, 2 * delay));
-    return delay < 5s;
-  });
 }
 
 }  // namespace poolfs::fuse

@@ -8,12 +8,16 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
-#include "common/file_descriptor.h"
-
 namespace poolfs::fuse {
+
+// False if /proc numbers threads differently from the requests.
+bool is_proc_of_own_namespace();
+
+bool is_thread_runnable(uint32_t thread_id);
 
 // The thread waits for its reply, so its groups cannot change while they are read.
 bool has_supplementary_group(uint32_t thread_id, uint32_t gid);
@@ -27,18 +31,24 @@ bool has_pending_signal(uint32_t thread_id);
 // True if a signal is pending that will end the thread's process.
 bool has_fatal_signal(uint32_t thread_id);
 
-// True if the thread is runnable, or sleeps in a FUSE request.
-bool may_await_reply(uint32_t thread_id);
-// Returns the CPU time that the thread has used.
-std::chrono::nanoseconds read_run_time(uint32_t thread_id);
+// The functions above never wait for the thread's process. Those below can, and so run only in an
+// inspection (caller_inspection.h).
 
 enum class ExitCause { kNotExiting, kExit, kSignal };
 ExitCause read_exit_cause(uint32_t thread_id);
 
-// The CPU on which the thread ran last. Empty if there is no such thread.
-std::optional<int> read_cpu_index(uint32_t thread_id);
-
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output);
+// Fails for a page that the thread itself could not write.
+bool write_thread_memory(uint32_t thread_id, uint64_t address, std::span<const std::byte> input);
+// Returns the string at `address`, unless it is longer than a path can be.
+std::optional<std::string> read_thread_path(uint32_t thread_id, uint64_t address);
+
+struct DescriptorStatus {
+  uint64_t position = 0;
+  uint64_t stat_inode_number = 0;  // 0 before Linux 5.14.
+};
+
+std::optional<DescriptorStatus> read_descriptor_status(uint32_t thread_id, int descriptor);
 
 struct MemoryMapping {
   uint64_t start = 0;
@@ -58,25 +68,11 @@ struct SystemCall {
   bool operator==(const SystemCall&) const = default;
 };
 
-// Keeps /proc/TID/syscall open.
-class SystemCallFile {
- public:
-  explicit SystemCallFile(uint32_t thread_id);
-
-  uint32_t get_thread_id() const { return thread_id_; }
-  // Like read_system_call(). A request can arrive before its thread has gone to sleep, and then
-  // `should_retry` may wait and decides.
-  std::optional<SystemCall> read_call(const std::function<bool()>& should_retry) const;
-
- private:
-  uint32_t thread_id_;
-  FileDescriptor file_;
-};
-
 // Returns the system call in which the thread waits for its reply. Returns nothing if the daemon
 // may not trace the thread, if it is a worker of the kernel, or if it uses more than `max_run_time`
-// of CPU time without sleeping.
+// of CPU time without sleeping. `should_retry` can end that wait earlier.
 std::optional<SystemCall> read_system_call(
-    uint32_t thread_id, std::optional<std::chrono::nanoseconds> max_run_time = std::nullopt);
+    uint32_t thread_id, std::chrono::nanoseconds max_run_time = std::chrono::seconds(1),
+    const std::function<bool()>& should_retry = {});
 
 }  // namespace poolfs::fuse
