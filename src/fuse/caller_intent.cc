@@ -6,10 +6,8 @@
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
-#include <sys/utsname.h>
 
 #include <algorithm>
-#include <cstring>
 #include <fstream>
 #include <set>
 #include <vector>
@@ -129,14 +127,6 @@ bool is_io_uring_worker(uint32_t thread_id) {
 }
 
 }  // namespace
-
-bool has_asynchronous_requests(uint32_t open_flags) {
-  static const bool kIsDefault = [] {
-    utsname system{};
-    return uname(&system) != 0 || strverscmp(system.release, "6.13") >= 0;
-  }();
-  return kIsDefault || (open_flags & O_DIRECT) != 0;
-}
 
 Result<WriteIntent> read_write_intent(uint32_t thread_id, uint32_t open_flags, uint64_t offset,
                                       std::chrono::milliseconds timeout) {

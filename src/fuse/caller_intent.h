@@ -19,9 +19,6 @@
 
 namespace poolfs::fuse {
 
-// Whether the kernel sends the parts of an AIO or io_uring call on such a descriptor all at once.
-bool has_asynchronous_requests(uint32_t open_flags);
-
 inline constexpr std::chrono::seconds kIntentTimeout{5};
 
 // A WRITE has the flags of its descriptor, but not RWF_APPEND or RWF_NOAPPEND.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "fuse/caller_intent.h"
+#include "fuse/transport/async_probe.h"
 
 namespace poolfs::fuse {
 

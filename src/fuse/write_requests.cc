@@ -4,6 +4,7 @@
 #include "common/interruptible_sleep.h"
 #include "fuse/caller_intent.h"
 #include "fuse/pool_handler.h"
+#include "fuse/transport/async_probe.h"
 
 namespace poolfs::fuse {
 namespace {

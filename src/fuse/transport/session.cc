@@ -112,6 +112,7 @@ Result<std::unique_ptr<Session>> Session::start(KernelMount& mount, RequestHandl
         pthread_setname_np(pthread_self(), "fuse-signals");
         while (sleep_unless_stopped(kTickInterval, stop_token)) dispatcher.stop_killed_requests();
       });
+  session->probe_.run_probe(mount.get_mount_point());
   return session;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "fuse/transport/async_probe.h"
 #include "fuse/transport/kernel_mount.h"
 #include "fuse/transport/transport.h"
 
@@ -41,13 +42,14 @@ class Session {
   Result<void> wait_for_end();
 
  private:
-  Session(KernelMount& mount, RequestHandler& handler) : mount_(mount), dispatcher_(handler) {}
+  Session(KernelMount& mount, RequestHandler& handler) : mount_(mount), probe_(handler) {}
 
   Result<void> negotiate_features(TransportChoice choice);
   Result<void> select_transport(TransportChoice choice, uint64_t kernel_flags);
 
   KernelMount& mount_;
-  Dispatcher dispatcher_;
+  AsyncProbe probe_;
+  Dispatcher dispatcher_{probe_};
   std::string transport_description_;
   FileDescriptor disconnect_event_;
   std::unique_ptr<Transport> device_transport_;
