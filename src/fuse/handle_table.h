@@ -13,7 +13,7 @@
 namespace poolfs::fuse {
 
 // An open file description of the kernel.
-struct Handle {
+struct Handle : std::enable_shared_from_this<Handle> {
   explicit Handle(File opened_file) : file(std::move(opened_file)) {}
 
   File file;

@@ -35,6 +35,7 @@ PrepareWait make_uninterruptible_wait(const Request& request) {
 
 Reply PoolHandler::find_conflicting_lock(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_lk_in>();
+  TRY(closing_tasks_.wait_for_deferred_tasks(call.caller.stop_token));
   const std::optional<FileLock> conflict =
       TRY(HandleTable::get_handle(arguments.fh)
               .file.find_conflicting_lock(call.caller, decode_lock(arguments)));
@@ -53,6 +54,8 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
   const auto arguments = call.request.take_arguments<fuse_lk_in>();
   const FileLock lock = decode_lock(arguments);
   Handle& handle = HandleTable::get_handle(arguments.fh);
+  if (lock.type != LockType::kUnlock)
+    TRY(closing_tasks_.wait_for_deferred_tasks(call.caller.stop_token));
   // The next holder must find the stores through a mapping, and this one the previous holder's.
   if (lock.type != LockType::kExclusive)
     TRY(file_cache_.save_all_stores(call.request.prepare_wait));
@@ -101,6 +104,14 @@ Reply PoolHandler::finish_locking(uint64_t handle_id, const FileLock& lock,
   return make_empty_reply(file_cache_.synchronize_all_pages(prepare_wait));
 }
 
+Result<void> PoolHandler::mark_locks_closing(Handle& handle, const Caller& caller) {
+  const auto lock = TRY(lock_unless_aborted(handle.closing_mutex));
+  Result<void> result = handle.file.set_closing(caller, true);
+  handle.closing_tick_count = kClosingTickCount;
+  lock_waiters_.wake_waiters(handle.file.get_initial_attributes().inode);
+  return result;
+}
+
 // Closing any descriptor of a file releases the process's fcntl locks on it. The last close of a
 // handle also releases its other locks, but only a RELEASE after close() has returned says so.
 Reply PoolHandler::flush_file(const Call& call) {
@@ -117,10 +128,10 @@ Reply PoolHandler::flush_file(const Call& call) {
     TRY(handle.file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
                              false));
   }
-  const auto lock = TRY(lock_unless_aborted(handle.closing_mutex));
-  const Result<void> result = handle.file.set_closing(caller, true);
-  handle.closing_tick_count = kClosingTickCount;
-  lock_waiters_.wake_waiters(call.node.inode);
+  const Result<void> result =
+      closing_tasks_.run_task([this, caller, owner = handle.shared_from_this()] {
+        return mark_locks_closing(*owner, caller);
+      });
   return make_empty_reply(result ? saving : result);
 }
 

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "fuse/closing_tasks.h"
 #include "fuse/directory_locks.h"
 #include "fuse/file_cache.h"
 #include "fuse/handle_table.h"
@@ -137,11 +138,12 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply read_directory(const Call& call);
 
   // lock_requests.cc
-  static Reply find_conflicting_lock(const Call& call);
+  Reply find_conflicting_lock(const Call& call);
   Reply set_lock(const Call& call, bool should_wait);
   void defer_lock_request(Request& request, uint64_t handle_id, const FileLock& lock);
   Reply finish_locking(uint64_t handle_id, const FileLock& lock, const PrepareWait& prepare_wait);
   Reply flush_file(const Call& call);
+  Result<void> mark_locks_closing(Handle& handle, const Caller& caller);
 
   FileSystem& file_system_;
   const int device_;
@@ -158,6 +160,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   HandleTable handles_;
   LockOwners lock_owners_;
   LockWaiters lock_waiters_;
+  ClosingTasks closing_tasks_{file_system_};
   WriteTokens write_tokens_;
   RetryGuard retry_guard_;
   std::jthread housekeeping_thread_;

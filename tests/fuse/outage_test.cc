@@ -229,6 +229,39 @@ TEST_P(OutageTest, CallsBehindTheDirectoryLockShareOneTimeout) {
   for (ForkedProcess& process : processes_) EXPECT_EQ(process.wait_for_exit(), EIO);
 }
 
+// The child closes the inherited descriptor, which releases no lock.
+TEST_P(OutageTest, LockHolderStartsPrograms) {
+  start_with_timeout("never");
+  for (const LockKind kind : {LockKind::kFlock, LockKind::kOpenFileDescription}) {
+    SCOPED_TRACE(get_lock_name(kind));
+    const auto try_lock = [&](const Path& mount) {
+      const FileDescriptor file = open_file(mount / "file", O_RDWR);
+      return kind == LockKind::kFlock ? try_flock(file, LOCK_EX)
+                                      : set_record_lock(file, F_OFD_SETLK, F_WRLCK);
+    };
+    const auto run_during_outage = [&](const ForkedProcess& process) {
+      ASSERT_TRUE(wait_until([&] { return process.read_state() == 'T'; }));
+      begin_outage(SIGKILL);
+      process.send_signal(SIGCONT);
+      EXPECT_TRUE(wait_until([&] { return process.read_state() == 'T'; }));
+      end_outage();
+    };
+    const ForkedProcess holder([&] {
+      FileDescriptor file = open_file(mount_ / "file", O_RDWR | O_CREAT | O_CLOEXEC);
+      set_lock(file, kind, F_WRLCK);
+      raise(SIGSTOP);
+      run_shell_checked("true");
+      raise(SIGSTOP);
+      file.reset();
+      return raise(SIGSTOP);
+    });
+    run_during_outage(holder);
+    EXPECT_EQ(try_lock(cluster_->get_mount(1)), EAGAIN);
+    run_during_outage(holder);
+    EXPECT_EQ(try_lock(mount_), 0);
+  }
+}
+
 TEST_P(OutageTest, IsReportedAndKeepsOpenFilesAndLocks) {
   start_with_timeout("3s");
   const FileDescriptor file = open_file(mount_ / "file", O_RDWR | O_CREAT);
