@@ -176,6 +176,17 @@ TEST_F(CheckerTest, FindsSurvivorThatWaitsForAPausedHost) {
   expect_violation(fault.host, 2, "P3: a call waited");
 }
 
+TEST_F(CheckerTest, FindsLockWaiterThatDoesNotProceedAfterTheLease) {
+  parameters_.lease_seconds = 4;
+  Event& fault = add_fault(kPause, 1);
+  Event& lock = add_call(kLock, 0, 0);
+  lock.return_time = lock.invoke_time + 4 * kSecond + kLockGracePeriod;
+  expect_violation(lock.return_time, lock.return_time + 1, "P3: a lock's waiter did not proceed");
+  lock.return_time = fault.return_time;
+  lock.host = 1;
+  expect_violation(fault.host, 2, "P3: a lock's waiter did not proceed");
+}
+
 TEST_F(CheckerTest, FindsErrorsThatNoFaultJustifies) {
   add_publish(0, 7);
   Event& kill = add_fault(kKill, 0);

@@ -25,13 +25,17 @@ constexpr const char* kWatchdogScript = R"(
 
 pid_t read_pid(const std::filesystem::path& path) { return std::stoi(read_file(path)); }
 
+// A thread in state D can be waiting for its own daemon's reply. Once another thread has stopped,
+// it stops too before it leaves the kernel.
 bool are_all_threads_stopped(pid_t pid) {
+  std::string states;
   for (const auto& task : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid))) {
     std::string status;
     std::getline(std::ifstream(task.path() / "stat"), status);
-    if (!status.empty() && status.at(status.rfind(')') + 2) != 'T') return false;
+    if (!status.empty()) states += status.at(status.rfind(')') + 2);
   }
-  return true;
+  return states.find('T') != std::string::npos &&
+         states.find_first_not_of("TD") == std::string::npos;
 }
 
 ProcessHandle find_daemon_process(const std::filesystem::path& directory, const std::string& name) {

@@ -136,4 +136,20 @@ void check_progress(CheckContext& context) {
   }
 }
 
+void check_lock_progress(CheckContext& context) {
+  const Time max_wait = context.history.parameters.lease_seconds * kSecond + kLockGracePeriod;
+  for (const Event& event : context.history.events) {
+    if (event.kind != EventKind::kLock) continue;
+    for (const Event* fault : context.faults.get_faults()) {
+      const Time begin = std::max(event.invoke_time, fault->invoke_time);
+      const Time end = std::min(event.return_time, fault->return_time);
+      if (end - begin > max_wait &&
+          !context.faults.has_fault(event.host, begin, end, [](const Event&) { return true; })) {
+        context.report(Promise::kNonBlocking, "a lock's waiter did not proceed after the lease",
+                       {fault, &event});
+      }
+    }
+  }
+}
+
 }  // namespace poolfs::fault

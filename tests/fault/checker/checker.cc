@@ -24,6 +24,7 @@ std::vector<Violation> check_history(const History& history) {
   check_durability(context);
   check_listings(context);
   check_progress(context);
+  check_lock_progress(context);
   check_linearizability(context);
   return std::move(context.violations);
 }

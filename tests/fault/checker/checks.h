@@ -33,6 +33,8 @@ void check_linearizability(CheckContext& context);
 void check_listings(CheckContext& context);
 // P3: no call waits for another host's fault to end.
 void check_progress(CheckContext& context);
+// P3: another host's fault delays a lock only until the end of the lease.
+void check_lock_progress(CheckContext& context);
 // P1, P3, P5: each error is one that the call's own host or a full pool justifies.
 void check_errors(CheckContext& context);
 // P4: each read returns exactly the bytes of one write to that file. P3, P5: and that write was not

@@ -9,6 +9,9 @@ namespace poolfs::fault {
 namespace {
 
 constexpr int kThreadsPerHost = 2;
+// Long enough for the checker to report a waiter that does not proceed.
+constexpr std::chrono::nanoseconds kMaxPause{kRandomFaultLeaseSeconds * kSecond +
+                                             2 * kLockGracePeriod};
 
 // Pauses host 0 between its read and its write, until another host has got the lock.
 void break_lock(Experiment& experiment, uint32_t counter) {
@@ -20,8 +23,10 @@ void break_lock(Experiment& experiment, uint32_t counter) {
       experiment.record_fault(recorder, EventKind::kPause, 0, [&](const auto& wait_for_survivors) {
         experiment.get_cluster().pause_host(0);
         wait_for_survivors();
-        waiter.increment_counter(counter);
+        auto increment = std::async(std::launch::async, [&] { waiter.increment_counter(counter); });
+        increment.wait_for(kMaxPause);
         experiment.get_cluster().resume_host(0);
+        increment.get();
       });
     }
     call();
@@ -39,10 +44,7 @@ std::string increment_during_faults(Experiment& experiment) {
   const std::shared_future<void> faults = std::async(std::launch::async, [&] {
     break_lock(experiment, broken_counter);
     experiment.restart_timer();
-    // The execve of a new server would close the sessions' inherited descriptors, and each FLUSH
-    // would wait for that server.
-    inject_random_faults(
-        experiment, [&] { return experiment.has_time_left(); }, /*restarts_servers=*/false);
+    inject_random_faults(experiment, [&] { return experiment.has_time_left(); });
   });
   std::vector<int> increment_counts(sessions.size());
   run_in_parallel(thread_count, [&](int index) {

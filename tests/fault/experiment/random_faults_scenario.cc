@@ -59,7 +59,7 @@ class Injector {
         restart_mutex_(restart_mutex),
         recorder_(experiment.open_fault_recorder()) {}
 
-  void inject_faults(const std::function<bool()>& should_continue, bool restarts_servers = true) {
+  void inject_faults(const std::function<bool()>& should_continue) {
     while (should_continue()) {
       sleep_up_to(3s);
       const int host =
@@ -69,7 +69,7 @@ class Injector {
       if (choice == 1) pause_host(host, std::chrono::seconds(kRandomFaultLeaseSeconds), 4s);
       if (choice == 2) kill_host(host);
       if (choice == 3) restart_host(host);
-      if (restarts_servers && experiment_.is_remote() && index_ == 0 && draw_below(8) == 0) {
+      if (experiment_.is_remote() && index_ == 0 && draw_below(8) == 0) {
         restart_server(draw_below(experiment_.get_options().server_count));
       }
     }
@@ -152,11 +152,10 @@ class Injector {
 
 }  // namespace
 
-void inject_random_faults(Experiment& experiment, const std::function<bool()>& should_continue,
-                          bool restarts_servers) {
+void inject_random_faults(Experiment& experiment, const std::function<bool()>& should_continue) {
   std::mutex restart_mutex;
   run_in_parallel(kInjectorCount, [&](int index) {
-    Injector(experiment, index, restart_mutex).inject_faults(should_continue, restarts_servers);
+    Injector(experiment, index, restart_mutex).inject_faults(should_continue);
   });
 }
 

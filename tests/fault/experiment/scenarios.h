@@ -41,7 +41,6 @@ Scenario make_outage_scenario(const ExperimentOptions& options);
 // Starts random faults while `should_continue`, which several threads call, returns true. The
 // pool's lease must be kRandomFaultLeaseSeconds.
 inline constexpr uint32_t kRandomFaultLeaseSeconds = 4;
-void inject_random_faults(Experiment& experiment, const std::function<bool()>& should_continue,
-                          bool restarts_servers = true);
+void inject_random_faults(Experiment& experiment, const std::function<bool()>& should_continue);
 
 }  // namespace poolfs::fault

@@ -22,6 +22,8 @@ inline constexpr uint16_t kFirstScriptedClient = 10000;
 inline constexpr uint32_t kBlockSize = 128 * 1024;
 inline constexpr uint64_t kFirstGeneration = 1;
 inline constexpr uint32_t kCounterCount = 2;
+// A waiter must have its lock this long after the end of the holder's lease, at any load.
+inline constexpr Time kLockGracePeriod = 30 * kSecond;
 // In a cache tree, each of these keys has two directories of its own, which kernels cache.
 inline constexpr uint32_t kExchangedKey = 1'000'000'000;      // Changed only by kExchange.
 inline constexpr uint32_t kRecreatedKey = kExchangedKey + 1;  // See kRecreate.
