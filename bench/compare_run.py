@@ -3,7 +3,6 @@
 
 Measures one round of `poolfs run` against tmpfs and the plain mount, in random order. Needs root.
 """
-import json
 import os
 import random
 import statistics
@@ -28,33 +27,18 @@ def run_command(*arguments: str | Path) -> str:
 
 
 @contextmanager
-def start_cluster(host_count: int) -> Iterator[dict[str, list[Path]]]:
-    """Yields the directories of each system. The working directory is on tmpfs."""
+def start_cluster() -> Iterator[dict[str, Path]]:
+    """Yields the directory of each system. The working directory is on tmpfs."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         os.chdir(directory)
         os.mkdir("tmpfs")
-        run_command(POOLFS, "cluster", "up", "cluster", f"--hosts={host_count}", "--size=4G")
+        run_command(POOLFS, "cluster", "up", "cluster", "--hosts=1", "--size=4G")
         try:
-            mounts = [Path(f"{directory}/cluster/host{index}") for index in range(host_count)]
-            run_command(POOLFS, "cache", "create", mounts[0] / "bench")
-            yield {"tmpfs": [Path(directory, "tmpfs")] * host_count, "mount": mounts, "run": mounts}
+            mount = Path(directory, "cluster/host0")
+            run_command(POOLFS, "cache", "create", mount / "bench")
+            yield {"tmpfs": Path(directory, "tmpfs"), "mount": mount, "run": mount}
         finally:
             run_command(POOLFS, "cluster", "down", "cluster")
-
-
-def measure_load(host_count: int, *options: str) -> dict[str, str]:
-    """Operations per second, and p50/p99 of publish, hit and miss in microseconds."""
-    results = {}
-    with start_cluster(host_count) as directories:
-        for system in random.sample(SYSTEMS, len(SYSTEMS)):
-            prefix = [POOLFS, "run"] if system == "run" else []
-            output = run_command(*prefix, POOLFS, "bench", *directories[system], "--json",
-                                 "--duration=3s", "--prefill", *options)
-            total = json.loads(output)["total"]
-            results[system] = f"{total['operations_per_second']:.0f}" + "".join(
-                " {p50_us:.1f}/{p99_us:.0f}".format(**total["operations"][name])
-                for name in ("publish", "hit", "miss"))
-    return results
 
 
 def get_environment(system: str) -> dict[str, str]:
@@ -75,45 +59,41 @@ def time_commands(commands: dict[str, Command], run_count: int) -> dict[str, str
 
 
 def measure_without_pool(run_count: int, *arguments: str) -> dict[str, str]:
-    with start_cluster(1):
+    with start_cluster():
         Path("main.c").write_text(SOURCE)
         commands = {name: (list(arguments), get_environment(name)) for name in ("tmpfs", "run")}
         return time_commands(commands, run_count)
 
 
 def measure_ccache_hit() -> dict[str, str]:
-    with start_cluster(1) as directories:
+    with start_cluster() as directories:
         Path("main.c").write_text(SOURCE)
         os.utime("main.c", (0, 0))
         time.sleep(2)  # ccache does not use its direct mode for a file that has just changed.
         return time_commands({
             system: (["/usr/bin/ccache", "gcc", "-c", "main.c"], get_environment(system) | {
                 "CCACHE_DIR": os.path.abspath("ccache"), "CCACHE_REMOTE_ONLY": "1",
-                "CCACHE_REMOTE_STORAGE": f"file:{paths[0]}/bench|update-mtime=true"})
-            for system, paths in directories.items()}, 500)
+                "CCACHE_REMOTE_STORAGE": f"file:{path}/bench|update-mtime=true"})
+            for system, path in directories.items()}, 500)
 
 
 def measure_toolchain() -> dict[str, str]:
     """A compile with a copy of GCC and of the system headers."""
-    with start_cluster(1) as directories:
+    with start_cluster() as directories:
         Path("main.c").write_text(SOURCE)
         compiler = os.path.realpath("/usr/bin/gcc")
         library_directory = Path(run_command("gcc", "-print-prog-name=cc1").strip()).parent
         headers = run_command("gcc", "-O2", "-M", "main.c").replace("\\", "").split()[2:]
         for system in ("tmpfs", "mount"):
-            run_command("cp", "-r", "--parents", compiler, library_directory, *directories[system])
-            run_command("cp", "--parents", *headers, *directories[system])
+            run_command("cp", "-r", "--parents", compiler, library_directory, directories[system])
+            run_command("cp", "--parents", *headers, directories[system])
         return time_commands({
-            system: ([f"{paths[0]}{compiler}", f"--sysroot={paths[0]}", "-O2", "-c", "main.c"],
+            system: ([f"{path}{compiler}", f"--sysroot={path}", "-O2", "-c", "main.c"],
                      get_environment(system))
-            for system, paths in directories.items()}, 40)
+            for system, path in directories.items()}, 40)
 
 
 ROWS: dict[str, Callable[[], dict[str, str]]] = {
-    "main-job": partial(measure_load, 8),
-    "peak": partial(measure_load, 48, "--peak", "--working-set=3300M"),
-    "small-files": partial(measure_load, 48, "--sizes=small"),
-    "latency": partial(measure_load, 1, "--sizes=4K"),
     "ccache-hit": measure_ccache_hit,
     "start": partial(measure_without_pool, 1000, "/bin/true"),
     "compile": partial(measure_without_pool, 100, "/usr/bin/gcc", "-O2", "-c", "main.c"),

@@ -21,7 +21,7 @@ const Path& get_mount() {
     run_poolfs_checked({"cache", "create", "--independent", cluster.get_mount(0) / "cache"});
     TestClient client(cluster.get_mount(0));
     for (const int64_t size : kObjectSizes) {
-      client.make_directory(from_root(fmt::format("cache/{}", size)), 0755);
+      std::filesystem::create_directory(cluster.get_mount(0) / fmt::format("cache/{}", size));
       for (int number = 0; number < kObjectCount; ++number) {
         client.publish_object(get_object_path(size, number), std::string(size, 'x'));
       }
@@ -34,8 +34,8 @@ const Path& get_mount() {
 void fetch_random_object(TestClient& client, int64_t size) {
   static std::minstd_rand random(std::random_device{}());
   static std::vector<std::byte> buffer(kObjectSizes.back());
-  Handle handle = client.open_handle(get_object_path(size, random()), O_RDONLY);
-  if (client.read_file(handle, 0, buffer) != size || client.set_times(handle, nullptr) != 0) {
+  Handle handle = client.open_handle(get_object_path(size, random()));
+  if (client.read_file(handle, 0, buffer) != size) {
     throw std::runtime_error("a fetch has failed");
   }
   client.close_file(handle);
@@ -53,14 +53,6 @@ void measure_hit(benchmark::State& state) {
   while (state.KeepRunning()) fetch_random_object(client, state.range(0));
 }
 
-void measure_publish(benchmark::State& state) {
-  TestClient client(get_mount());
-  const std::string content(state.range(0), 'x');
-  for (uint64_t number = 0; state.KeepRunning(); ++number) {
-    client.publish_object(get_object_path(state.range(0), number), content);
-  }
-}
-
 // From connect() to disconnect().
 void measure_session(benchmark::State& state) {
   const Path& mount = get_mount();
@@ -75,7 +67,6 @@ const std::vector<int64_t> kSizes(kObjectSizes.begin(), kObjectSizes.end());
 
 BENCHMARK(measure_miss)->Iterations(100'000);
 BENCHMARK(measure_hit)->ArgNames({"size"})->ArgsProduct({kSizes})->Iterations(10'000);
-BENCHMARK(measure_publish)->ArgNames({"size"})->ArgsProduct({kSizes})->Iterations(5000);
 BENCHMARK(measure_session)
     ->ArgNames({"size", "hits"})
     ->ArgsProduct({kSizes, {2, 1000}})

@@ -4,7 +4,8 @@
 #include <sys/wait.h>
 
 #include "cli/command.h"
-#include "direct/control_handler.h"
+#include "direct/control_service.h"
+#include "fuse/bypass_handler.h"
 #include "fuse/pool_handler.h"
 #include "fuse/timed_handler.h"
 #include "fuse/transport/session.h"
@@ -61,12 +62,15 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
 
   const auto mount = TRY(fuse::KernelMount::create(mount_point, options));
   fuse::PoolHandler pool_handler(*file_system, root, *mount);
-  direct::ControlHandler control_handler(*file_system, pool_handler, *mount);
-  const direct::CountExport count_export(
-      *monitor, [&control_handler] { return control_handler.get_call_counts(); });
-  fuse::TimedHandler timed_handler(control_handler, latencies, monitor->get_timed_out_count());
+  direct::ControlService run_service(
+      *file_system, pool_handler,
+      {mount->get_device_number(), options.should_allow_other, options.has_kernel_permissions()});
+  const direct::CountExport count_export(*monitor,
+                                         [&run_service] { return run_service.get_call_counts(); });
+  fuse::BypassHandler bypass_handler(*file_system, pool_handler, run_service);
+  fuse::TimedHandler timed_handler(bypass_handler, latencies, monitor->get_timed_out_count());
   fuse::RequestHandler& handler = arguments.metrics_address.empty()
-                                      ? static_cast<fuse::RequestHandler&>(control_handler)
+                                      ? static_cast<fuse::RequestHandler&>(bypass_handler)
                                       : timed_handler;
   const auto session = TRY(
       fuse::Session::start(*mount, handler, fuse::get_transport_choices().at(arguments.transport)));

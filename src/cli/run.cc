@@ -3,7 +3,9 @@
 #include <fstream>
 
 #include "cli/command.h"
-#include "preload/mount_info.h"
+#include "common/mount_info.h"
+#include "preload/confinement.h"
+#include "preload/mount_filter.h"
 
 namespace poolfs {
 namespace {
@@ -27,9 +29,9 @@ Result<std::string> find_library() {
 
 std::string list_mount_points() {
   std::string mount_points;
-  std::ifstream table(preload::kMountInfoPath);
+  std::ifstream table(kMountInfoPath);
   for (std::string line; std::getline(table, line);) {
-    const preload::MountInfo mount(line);
+    const MountInfo mount(line);
     if (mount.is_poolfs) mount_points.append(mount.escaped_mount_point).push_back(' ');
   }
   return mount_points;
@@ -51,7 +53,16 @@ std::vector<std::string> read_command() {
   return {*start == "--" ? start + 1 : start, arguments.end()};
 }
 
+// The command inherits every restriction of this process.
+void warn_if_restricted() {
+  if (const char* restriction = preload::find_restriction(preload::read_process_status())) {
+    fmt::print(stderr, "poolfs: warning: this process has {}, so all calls will use FUSE\n",
+               restriction);
+  }
+}
+
 Result<int> execute_command() {
+  warn_if_restricted();
   append_to_variable("LD_PRELOAD", TRY(find_library()));
   // AddressSanitizer otherwise refuses to start after any preloaded library.
   append_to_variable("ASAN_OPTIONS", "verify_asan_link_order=0");
@@ -69,7 +80,7 @@ Result<int> execute_command() {
 void define_run(CLI::App& program) {
   CLI::App& run = add_command(program, "run",
                               "Run a program and its children with a library that serves their "
-                              "calls on poolfs mounts without FUSE",
+                              "lookups and reads on poolfs mounts without FUSE",
                               "poolfs run -- make -j32");
   run.add_option("COMMAND", "The program and its arguments")
       ->required()

@@ -5,9 +5,8 @@
 namespace poolfs::direct {
 namespace {
 
-constexpr std::array kOperationNames = {"stat",   "access",   "readlink", "utimens", "mkdir",
-                                        "unlink", "rename",   "open",     "read",    "write",
-                                        "fstat",  "futimens", "fchmod",   "close",   "reopen"};
+constexpr std::array kOperationNames = {"stat", "access", "readlink", "open",
+                                        "read", "fstat",  "close",    "reopen"};
 static_assert(kOperationNames.size() == kOperationCount);
 constexpr std::array<const char*, kCallRouteCount> kRouteNames = {"channel", "declined"};
 

@@ -28,47 +28,46 @@ Endpoint::Endpoint(FileSystem& file_system, fuse::KernelFiles& kernel, Caller ca
       session_(file_system, kernel, add_stop_token(std::move(caller), stop_source_), user.quotas) {}
 
 Endpoint::~Endpoint() {
-  if (memory_ != nullptr) munmap(memory_, sizeof(SharedMemory));
+  if (slot_ != nullptr) munmap(slot_, sizeof(Slot));
 }
 
 // Without the seals, the process could truncate the file and so raise SIGBUS in the daemon.
 Result<FileDescriptor> Endpoint::create_memory(bool is_pool_remote) {
   if (!session_charge_.raise_to(1)) return make_error(EUSERS);
   FileDescriptor file(memfd_create("poolfs-direct", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file.is_valid() || ftruncate(file.get(), sizeof(SharedMemory)) != 0 ||
+  if (!file.is_valid() || ftruncate(file.get(), sizeof(Slot)) != 0 ||
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
     return make_system_error("cannot create the memory of a session");
   }
-  void* address =
-      mmap(nullptr, sizeof(SharedMemory), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  void* address = mmap(nullptr, sizeof(Slot), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error("cannot map the memory of a session");
-  memory_ = static_cast<SharedMemory*>(address);
-  memory_->is_pool_remote = is_pool_remote;
-  memory_->slots[0].thread_state = ThreadState::kAwake;
+  slot_ = static_cast<Slot*>(address);
+  slot_->is_pool_remote = is_pool_remote;
+  slot_->thread_state = ThreadState::kAwake;
   return file;
 }
 
-void Endpoint::serve_slot(size_t index) {
+void Endpoint::serve_slot() {
   {
     const std::scoped_lock lock(mutex_);
-    if (index >= kSlotCount || has_thread_[index]) return;
-    has_thread_[index] = true;
+    if (has_thread_) return;
+    has_thread_ = true;
   }
-  Slot& slot = memory_->slots[index];
+  Slot& slot = *slot_;
   const AbortScope abort_scope(stop_source_.get_token());
   // A wake-up that precedes the wait only leaves that to its timeout.
   const std::stop_callback wake_thread(stop_source_.get_token(),
                                        [&slot] { wake_futex(&slot.thread_state); });
-  for (Spinner spinner; wait_for_request(index, spinner);) {
+  for (Spinner spinner; wait_for_request(spinner);) {
     SlotState state = SlotState::kSubmitted;
     if (!slot.state.compare_exchange_strong(state, SlotState::kRunning)) continue;
     slot.daemon_cpu_id.store(get_cpu_id(), std::memory_order_relaxed);
-    session_.serve_request(*memory_, index);
+    session_.serve_request(slot);
     // Other slots wait for a thread, so the next request of this one must queue behind them.
     const bool should_leave = user_.task_count > UserResources::kMaxThreadCount;
     if (should_leave) {
       const std::scoped_lock lock(mutex_);
-      has_thread_[index] = false;
+      has_thread_ = false;
       slot.thread_state = ThreadState::kAbsent;
     }
     slot.state = SlotState::kIdle;
@@ -77,8 +76,8 @@ void Endpoint::serve_slot(size_t index) {
   }
 }
 
-bool Endpoint::wait_for_request(size_t index, Spinner& spinner) {
-  Slot& slot = memory_->slots[index];
+bool Endpoint::wait_for_request(Spinner& spinner) {
+  Slot& slot = *slot_;
   const auto has_request = [&slot] { return slot.state == SlotState::kSubmitted; };
   if (spinner.spin_until(has_request, slot.client_cpu_id, kSpinCycleCount))
     return !stop_source_.stop_requested();
@@ -93,24 +92,11 @@ bool Endpoint::wait_for_request(size_t index, Spinner& spinner) {
     const std::scoped_lock lock(mutex_);
     ThreadState state = ThreadState::kSleeping;
     if (has_timed_out && slot.thread_state.compare_exchange_strong(state, ThreadState::kAbsent)) {
-      has_thread_[index] = false;
+      has_thread_ = false;
       break;
     }
   }
   return false;
-}
-
-std::optional<size_t> Endpoint::add_candidate(InodeNumber directory) {
-  const std::scoped_lock lock(mutex_);
-  const size_t index = std::ranges::find(candidates_, directory) - candidates_.begin();
-  if (index == kMaxCandidateCount) return std::nullopt;
-  if (index == candidates_.size()) candidates_.push_back(directory);
-  return index;
-}
-
-std::optional<InodeNumber> Endpoint::find_candidate(size_t index) {
-  const std::scoped_lock lock(mutex_);
-  return index < candidates_.size() ? std::optional(candidates_[index]) : std::nullopt;
 }
 
 }  // namespace poolfs::direct

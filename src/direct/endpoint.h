@@ -1,7 +1,5 @@
 #pragma once
 
-#include <bitset>
-
 #include "common/file_descriptor.h"
 #include "direct/client/control_name.h"
 #include "direct/session.h"
@@ -36,29 +34,23 @@ class Endpoint {
   Session& get_session() { return session_; }
 
   // Returns when the slot is idle, and at once if it has a thread already.
-  void serve_slot(size_t index);
-  // Ends every call of serve_slot(), and the waits of their requests.
+  void serve_slot();
+  // Ends serve_slot(), and the wait of its request.
   void stop_threads() { stop_source_.request_stop(); }
-
-  // The directories in which the process has looked up its grant name. Returns the index.
-  std::optional<size_t> add_candidate(InodeNumber directory);
-  std::optional<InodeNumber> find_candidate(size_t index);
-  static constexpr size_t kMaxCandidateCount = 256;
 
  private:
   // Returns false after it has given up the slot.
-  bool wait_for_request(size_t index, Spinner& spinner);
+  bool wait_for_request(Spinner& spinner);
 
   UserResources& user_;
   QuotaCharge session_charge_;
   const FileDescriptor socket_;
   const Token token_;
-  SharedMemory* memory_ = nullptr;
+  Slot* slot_ = nullptr;
   std::stop_source stop_source_;
   Session session_;
-  std::mutex mutex_;  // Guards the members below.
-  std::bitset<kSlotCount> has_thread_;
-  std::vector<InodeNumber> candidates_;
+  std::mutex mutex_;  // Guards `has_thread_`.
+  bool has_thread_ = false;
 };
 
 }  // namespace poolfs::direct

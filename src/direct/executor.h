@@ -6,11 +6,8 @@
 
 namespace poolfs::direct {
 
-// Where each path of a call starts.
-using StartDirectories = std::array<InodeNumber, 2>;
-
 // Runs calls on a FileSystem as one user. It declines a call whose result depends on the kernel's
-// state, or which would outdate that state. Thread-safe.
+// state. Each path starts at `directory`.
 class Executor {
  public:
   Executor(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller)
@@ -19,28 +16,20 @@ class Executor {
   const Caller& get_caller() const { return caller_; }
 
   // For every operation with a path but kOpen.
-  Result<int64_t> run_path_call(const Call& call, const StartDirectories& directories) const;
-  // Sets the reply, apart from its `handle_id`.
-  Result<File> open_file(Call& call, InodeNumber directory) const;
+  Result<int64_t> run_path_call(const Call& call, InodeNumber directory) const;
+  Result<File> open_file(const Call& call, InodeNumber directory, InodeNumber& parent) const;
+  // For kRead and kGetFileStatus.
   Result<int64_t> run_file_call(const Call& call, File& file) const;
 
  private:
   // Declines a file that has a writable mapping.
-  Result<PathTarget> find_target(PathWalk& walk, PathPurpose purpose) const;
-  Result<File> open_target(const Request& request, PathWalk& walk) const;
-  Result<void> remove_name(const Call& call, const StartDirectories& directories) const;
-  Result<int64_t> change_file(const Call& call, File& file) const;
+  Result<PathTarget> find_target(const Call& call, InodeNumber directory,
+                                 PathPurpose purpose) const;
 
   FileSystem& file_system_;
   fuse::KernelFiles& kernel_;
   const Caller caller_;
 };
-
-// Declines an alias node.
-Result<StartDirectories> decode_start_directories(const Request& request);
-
-// True if a read-only mount refuses `request`.
-bool is_modifying(const Request& request);
 
 // Returns the result for the process. The kernel has a say in most errors, through capabilities and
 // the order of its checks, so those become kDeclined.

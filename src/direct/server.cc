@@ -116,7 +116,7 @@ Result<void> Server::add_session(FileDescriptor socket) {
       !DescriptorMessage::send(endpoint->get_socket(), endpoint->get_token(), memory.get())) {
     shutdown(endpoint->get_socket(), SHUT_RDWR);
   }
-  post_task(std::move(endpoint), [](Endpoint& self) { self.serve_slot(0); });
+  post_task(std::move(endpoint), [](Endpoint& self) { self.serve_slot(); });
   return {};
 }
 
@@ -134,7 +134,7 @@ void Server::watch_sockets() {
     if (epoll_wait(epoll_.get(), &event, 1, -1) != 1) continue;
     std::shared_ptr<Endpoint> endpoint = find_endpoint(event.data.u64);
     if (event.events == EPOLLIN) {
-      post_task(std::move(endpoint), std::bind_front(&Server::serve_next_slot, this));
+      post_task(std::move(endpoint), std::bind_front(&Server::resume_session, this));
     } else {
       remove_session(*endpoint);
       post_task(std::move(endpoint), [](Endpoint&) {});
@@ -142,12 +142,12 @@ void Server::watch_sockets() {
   }
 }
 
-void Server::serve_next_slot(Endpoint& endpoint) {
-  uint8_t index = 0;
-  const bool has_index = read(endpoint.get_socket(), &index, 1) == 1;
+void Server::resume_session(Endpoint& endpoint) {
+  char byte = 0;
+  const bool needs_thread = read(endpoint.get_socket(), &byte, 1) == 1;
   // EPOLL_CTL_MOD allocates nothing, and cannot fail.
   std::ignore = arm_socket(endpoint, EPOLL_CTL_MOD);
-  if (has_index) endpoint.serve_slot(index);
+  if (needs_thread) endpoint.serve_slot();
 }
 
 void Server::remove_session(Endpoint& endpoint) {

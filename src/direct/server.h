@@ -24,7 +24,7 @@ class Server {
   void watch_sockets();
   // Has the next event of the socket reported once. `operation` is for epoll_ctl().
   Result<void> arm_socket(const Endpoint& endpoint, int operation);
-  void serve_next_slot(Endpoint& endpoint);
+  void resume_session(Endpoint& endpoint);
   void remove_session(Endpoint& endpoint);
 
   FileSystem& file_system_;

@@ -1,11 +1,12 @@
 #include "direct/session.h"
 
-#include <fcntl.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include <bit>
 #include <cstring>
+
+#include "fuse/node_id.h"
 
 namespace poolfs::direct {
 namespace {
@@ -14,7 +15,7 @@ namespace {
 // directly into shared memory.
 struct PrivateBuffers {
   std::array<std::byte, kMaxDataSize> output;
-  std::array<char, 2 * kMaxPathSize> paths;
+  std::array<char, kMaxPathSize> path;
 };
 
 PrivateBuffers& get_private_buffers() {
@@ -35,13 +36,12 @@ uint64_t generate_secret() {
   return secret >> 1;
 }
 
-void Session::serve_request(SharedMemory& memory, size_t index) {
-  Slot& slot = memory.slots[index];
+void Session::serve_request(Slot& slot) {
   Call call{slot.request};
   // Keeps the compiler from loading a field from the slot again after it was checked.
   std::atomic_signal_fence(std::memory_order_seq_cst);
   const Operation operation = call.request.operation;
-  const Result<int64_t> outcome = decode_call(slot, index, call).and_then([&] {
+  const Result<int64_t> outcome = decode_call(slot, call).and_then([&] {
     return has_path(operation) ? run_path_call(call) : run_handle_call(call);
   });
   const int64_t result = encode_result(outcome);
@@ -54,64 +54,38 @@ void Session::serve_request(SharedMemory& memory, size_t index) {
   if (static_cast<size_t>(operation) < kOperationCount) {
     ++(result == kDeclined ? declined_counts_ : served_counts_)[static_cast<size_t>(operation)];
   }
-  if (outcome) add_content(slot, index, call.reply);
   slot.reply = call.reply;
   slot.result = result;
 }
 
-bool Session::charge_buffer(size_t index, size_t data_size) {
-  std::optional<QuotaCharge>& charge = buffer_charges_[index];
-  if (!charge) charge.emplace(quotas_.buffer_bytes);
-  return data_size == 0 || charge->raise_to(std::bit_ceil(data_size) + 2 * kBlockSize);
-}
-
-// Saves the round trip of the read that follows most opens.
-void Session::add_content(Slot& slot, size_t index, Reply& reply) {
-  if (reply.is_immutable == 0 || reply.file_size > kSmallFileSize ||
-      !charge_buffer(index, reply.file_size))
-    return;
-  const Call read{.request = {.operation = Operation::kRead, .handle_id = reply.handle_id},
-                  .output = std::span(get_private_buffers().output).first(reply.file_size)};
-  reply.has_content = run_handle_call(read) == std::ssize(read.output);
-  if (reply.has_content != 0) std::ranges::copy(read.output, slot.data.begin());
-}
-
-// The data of a write stays in the slot. A process that changes it only changes what it writes.
-Result<void> Session::decode_call(Slot& slot, size_t index, Call& call) {
+Result<void> Session::decode_call(Slot& slot, Call& call) {
   const Request& request = call.request;
-  const auto [first_size, second_size] = request.path_sizes;
-  if (static_cast<size_t>(request.operation) >= kOperationCount || request.size > kMaxDataSize ||
-      std::max(first_size, second_size) > kMaxPathSize) {
+  if (!is_granted_ || static_cast<size_t>(request.operation) >= kOperationCount ||
+      request.size > kMaxDataSize || request.path_size > kMaxPathSize ||
+      !buffer_charge_.raise_to(std::bit_ceil(request.size) + 2 * kBlockSize)) {
     return decline_call();
   }
-  if (!charge_buffer(index, std::max<size_t>(request.size, first_size + second_size)))
-    return decline_call();
   PrivateBuffers& buffers = get_private_buffers();
-  std::memcpy(buffers.paths.data(), slot.data.data(), first_size + second_size);
-  call.paths = {std::string_view(buffers.paths.data(), first_size),
-                std::string_view(buffers.paths.data() + first_size, second_size)};
-  call.input = std::span(slot.data).first(request.size);
+  std::memcpy(buffers.path.data(), slot.data.data(), request.path_size);
+  call.path = {buffers.path.data(), request.path_size};
   call.output = std::span(buffers.output).first(request.size);
   return {};
 }
 
 Result<int64_t> Session::run_path_call(Call& call) {
   const Request& request = call.request;
-  const StartDirectories directories = TRY(decode_start_directories(request));
-  bool is_writable = TRY(grants_.find_grant(get_caller(), directories[0]));
-  if (request.operation == Operation::kRename) {
-    is_writable &= TRY(grants_.find_grant(get_caller(), directories[1]));
-  }
-  if (is_modifying(request) && !is_writable) return decline_call();
-  if (request.operation < Operation::kOpen) return executor_.run_path_call(call, directories);
+  if ((request.directory_id & fuse::kAliasBit) != 0) return decline_call();
+  const InodeNumber directory = fuse::get_primary_inode(request.directory_id);
+  TRY(directories_.check_directory(get_caller(), directory));
+  if (request.operation != Operation::kOpen) return executor_.run_path_call(call, directory);
 
   auto file = std::make_shared<SessionFile>(quotas_.handles);
   if (!file->charge.raise_to(1)) return decline_call();
-  file->file = TRY(executor_.open_file(call, directories[0]));
+  InodeNumber parent{};
+  file->file = TRY(executor_.open_file(call, directory, parent));
   file->inode = file->file->get_initial_attributes().inode;
-  file->start_directory = directories[0];
-  file->access_mode = request.flags & O_ACCMODE;
-  file->is_mount_writable = is_writable;
+  file->ancestors = {parent, directory, kRootInode};
+  call.reply.stat_inode_number = file->file->get_initial_attributes().serial_number;
   const std::scoped_lock lock(mutex_);
   call.reply.handle_id = ++last_handle_id_;
   files_.emplace(last_handle_id_, std::move(file));
@@ -129,18 +103,15 @@ Result<int64_t> Session::run_handle_call(const Call& call) {
     if (operation == Operation::kClose) files_.erase(position);
   }
   if (operation == Operation::kPrepareReopen) return file->reopen_secret = generate_secret();
-  if (is_modifying(call.request) && !file->is_mount_writable) return decline_call();
   const bool was_busy = file->is_busy.exchange(true);
   if (operation == Operation::kClose) {
     // A larger file's space may be needed elsewhere before the next heartbeat.
-    if (!was_busy &&
-        file->file->get_initial_attributes().size + file->written_size <= kMaxDataSize) {
+    if (!was_busy && file->file->get_initial_attributes().size <= kMaxDataSize) {
       file->file->defer_release();
     }
     return 0;
   }
   if (was_busy) return decline_call();
-  if (operation == Operation::kWrite) file->written_size += call.input.size();
   Result<int64_t> result = executor_.run_file_call(call, *file->file);
   file->is_busy.store(false, std::memory_order_release);
   return result;

@@ -12,38 +12,22 @@ bool PoolHandler::has_mapping(InodeNumber inode) {
   return file && file->has_mapping;
 }
 
-bool PoolHandler::has_handle(InodeNumber inode) {
-  const auto file = nodes_.find_file(static_cast<uint64_t>(inode));
-  return file && file->handle_count > 0;
-}
-
-// After a failure, the update thread does this within a second.
-void PoolHandler::report_change(const Caller& caller, InodeNumber inode) {
-  const auto file = nodes_.find_file(static_cast<uint64_t>(inode));
-  if (!file || file->handle_count == 0) return;
-  std::ignore = file_system_.get_attributes(caller, inode).and_then([&](const auto& attributes) {
-    return file_cache_.synchronize_file(*file, attributes, [&] { return caller.stop_token; });
-  });
-}
-
 // An alias is reachable only by the name of this LOOKUP. It keeps a mode that passes the kernel's
-// check from other users, and the stores of a writable handle from the pages of an immutable file.
-Result<fuse_entry_out> PoolHandler::add_node_for_handle(const Caller& caller, InodeNumber inode,
-                                                        int access_mask) {
+// check from other users.
+Result<fuse_entry_out> PoolHandler::add_node_for_handle(const Request& request, InodeNumber inode) {
+  const Caller caller = make_caller(request);
   const auto start_time = CachedSize::Clock::now();
   const Attributes attributes = TRY(file_system_.get_attributes(caller, inode));
   const bool lacks_permission =
-      has_kernel_permissions_ && !file_system_.check_access(caller, inode, access_mask);
-  const bool needs_alias =
-      lacks_permission || (attributes.is_immutable && (access_mask & W_OK) != 0);
+      has_kernel_permissions_ && !file_system_.check_access(caller, inode, R_OK);
   const uint64_t node_id =
-      needs_alias ? nodes_.generate_alias_id() : nodes_.choose_file_id(attributes);
+      lacks_permission ? nodes_.generate_alias_id() : nodes_.choose_file_id(attributes);
   if (const auto file = nodes_.add_lookup(node_id, attributes)) {
     file_cache_.report_attributes(*file, attributes, 0, start_time);
   }
   fuse_entry_out entry = encode_entry(node_id, attributes);
   if (lacks_permission) {
-    entry.attr.mode |= DEFFILEMODE;
+    entry.attr.mode |= S_IRUSR | S_IRGRP | S_IROTH;
     entry.attr_valid = kUnlimitedTimeout;
   }
   return entry;

@@ -13,11 +13,7 @@ class KernelFiles {
   // A writable mapping may have stores that are not in the pool yet.
   virtual bool has_mappings() { return false; }
   virtual bool has_mapping(InodeNumber /*inode*/) { return false; }
-  // Ignores the handles that were opened after the file became immutable.
-  virtual bool has_handle(InodeNumber /*inode*/) { return false; }
   virtual bool has_record_lock(InodeNumber /*inode*/) { return false; }
-  // Updates the size and the pages of a file that has a handle.
-  virtual void report_change(const Caller& /*caller*/, InodeNumber /*inode*/) {}
 };
 
 }  // namespace poolfs::fuse

@@ -38,7 +38,7 @@ constexpr InodeNumber get_primary_inode(uint64_t node_id) {
   return InodeNumber{is_sealed_id(node_id) ? node_id % kPublicBit : node_id};
 }
 
-// IDs with both of the highest bits belong to direct/control_handler.cc. Below the overlay bit, no
+// IDs with both of the highest bits belong to bypass_handler.cc. Below the overlay bit, no
 // overlay inode's number starts with 14 ones, so a base inode's complement is unique.
 constexpr uint64_t get_reader_alias_id(InodeNumber inode) {
   const auto number = static_cast<uint64_t>(inode);

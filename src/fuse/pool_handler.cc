@@ -9,17 +9,6 @@
 namespace poolfs::fuse {
 namespace {
 
-Caller make_caller(const Request& request) {
-  const auto has_group = [thread_id = request.header.pid](uint32_t gid) {
-    return has_supplementary_group(thread_id, gid);
-  };
-  return {.uid = request.header.uid,
-          .gid = request.header.gid,
-          .has_supplementary_group = has_group,
-          .stop_token = request.stop_token,
-          .get_protection_level = get_protection_level};
-}
-
 // These use a file that is open already, so no LOOKUP has led to them.
 bool is_handle_request(uint32_t opcode) {
   return opcode == FUSE_READ || opcode == FUSE_WRITE || opcode == FUSE_FLUSH ||
@@ -39,6 +28,17 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       mapped_reads_(mount.get_device_number()),
       housekeeping_thread_([this](const std::stop_token& token) { run_housekeeping(token); }),
       update_thread_([this](const std::stop_token& token) { run_kernel_updates(token); }) {}
+
+Caller PoolHandler::make_caller(const Request& request) {
+  const auto has_group = [thread_id = request.header.pid](uint32_t gid) {
+    return has_supplementary_group(thread_id, gid);
+  };
+  return {.uid = request.header.uid,
+          .gid = request.header.gid,
+          .has_supplementary_group = has_group,
+          .stop_token = request.stop_token,
+          .get_protection_level = get_protection_level};
+}
 
 bool PoolHandler::can_block(uint32_t opcode) const {
   switch (opcode) {

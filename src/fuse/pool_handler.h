@@ -36,12 +36,9 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   // bypassing_calls.cc
   bool has_mappings() override { return file_cache_.has_mappings(); }
   bool has_mapping(InodeNumber inode) override;
-  bool has_handle(InodeNumber inode) override;
   bool has_record_lock(InodeNumber inode) override { return lock_owners_.has_owner(inode); }
-  void report_change(const Caller& caller, InodeNumber inode) override;
   // These answer the LOOKUP and the OPEN that give the kernel a file that is open already.
-  Result<fuse_entry_out> add_node_for_handle(const Caller& caller, InodeNumber inode,
-                                             int access_mask);
+  Result<fuse_entry_out> add_node_for_handle(const Request& request, InodeNumber inode);
   Result<fuse_open_out> adopt_file(const Request& request, File file, uint32_t flags);
 
  private:
@@ -59,6 +56,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
     BindingKey take_name() const { return {request.header.nodeid, request.take_name()}; }
   };
 
+  static Caller make_caller(const Request& request);
   Reply route_call(const Call& call);
   void forget_nodes(Request& request);
   void continue_system_call(Call& call);

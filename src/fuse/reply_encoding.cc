@@ -4,19 +4,14 @@
 
 #include <algorithm>
 
-#include "common/timestamp.h"
+#include "frontend/file_status.h"
 
 namespace poolfs::fuse {
 namespace {
 
-constexpr uint64_t kSectorSize = 512;
-// Every read or write of a mutable file is a request, so programs should use large buffers.
-constexpr uint32_t kPreferredIoSize = 64 << 10;
-
-void encode_time(Timestamp time, uint64_t& seconds, uint32_t& nanoseconds) {
-  const int64_t remainder = time % kNanosecondsPerSecond;
-  seconds = time / kNanosecondsPerSecond - (remainder < 0 ? 1 : 0);
-  nanoseconds = remainder + (remainder < 0 ? kNanosecondsPerSecond : 0);
+void encode_time(const timespec& time, uint64_t& seconds, uint32_t& nanoseconds) {
+  seconds = time.tv_sec;
+  nanoseconds = time.tv_nsec;
 }
 
 Timestamp decode_time(uint64_t seconds, uint32_t nanoseconds, bool is_now) {
@@ -28,20 +23,20 @@ Timestamp decode_time(uint64_t seconds, uint32_t nanoseconds, bool is_now) {
 fuse_attr_out encode_attributes(const Attributes& attributes) {
   fuse_attr_out reply{};
   reply.attr_valid = attributes.is_sealed ? kUnlimitedTimeout : 0;
+  const struct stat status = make_file_status(attributes);
   fuse_attr& encoded = reply.attr;
-  encoded.ino = attributes.serial_number;
-  encoded.size = attributes.size;
-  encoded.blocks = attributes.block_count * (kBlockSize / kSectorSize);
-  encode_time(attributes.access_time, encoded.atime, encoded.atimensec);
-  encode_time(attributes.modify_time, encoded.mtime, encoded.mtimensec);
-  encode_time(attributes.change_time, encoded.ctime, encoded.ctimensec);
-  encoded.mode = attributes.mode;
-  encoded.nlink = attributes.link_count;
-  encoded.uid = attributes.uid;
-  encoded.gid = attributes.gid;
-  // The kernel's 32-bit encoding equals the low half of the C library's dev_t.
-  encoded.rdev = static_cast<uint32_t>(attributes.device);
-  encoded.blksize = kPreferredIoSize;
+  encoded.ino = status.st_ino;
+  encoded.size = status.st_size;
+  encoded.blocks = status.st_blocks;
+  encoded.mode = status.st_mode;
+  encoded.nlink = status.st_nlink;
+  encoded.uid = status.st_uid;
+  encoded.gid = status.st_gid;
+  encoded.rdev = status.st_rdev;
+  encoded.blksize = status.st_blksize;
+  encode_time(status.st_atim, encoded.atime, encoded.atimensec);
+  encode_time(status.st_mtim, encoded.mtime, encoded.mtimensec);
+  encode_time(status.st_ctim, encoded.ctime, encoded.ctimensec);
   return reply;
 }
 
@@ -50,7 +45,7 @@ fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes,
   const fuse_attr_out encoded = encode_attributes(attributes);
   fuse_entry_out reply{};
   reply.nodeid = node_id;
-  encode_time(name_timeout.count(), reply.entry_valid, reply.entry_valid_nsec);
+  encode_time(make_timespec(name_timeout.count()), reply.entry_valid, reply.entry_valid_nsec);
   reply.attr_valid = encoded.attr_valid;
   reply.attr = encoded.attr;
   // The kernel takes 0 for a deleted inode, but the name has just led to this one.

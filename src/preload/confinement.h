@@ -1,19 +1,27 @@
 // The daemon knows only the user and the groups of a process. If the kernel would consider anything
-// else, the process must use the mount.
+// else, the process must use the mount. `poolfs run` makes the same checks for its warning.
 #pragma once
 
-#include <sys/types.h>
+#include "preload/process.h"
 
 namespace poolfs::preload {
 
-// False with a seccomp filter, and with no_new_privs, which an unprivileged Landlock domain needs.
-bool is_thread_unrestricted();
+// From /proc/thread-self/status.
+struct ProcessStatus {
+  long uid = -1;  // -1 if the real, effective and file system IDs differ.
+  long gid = -1;
+  long capabilities = -1;
+  long thread_count = 0;
+  bool is_traced = false;
+  SignalMask blocked_signals = 0;
+  SignalMask caught_signals = 0;
+};
 
-// Checks the IDs, the capabilities, the tracer, the signals, the user namespace, the security label
-// and the version of libc. Also loads process_umask.
-bool has_plain_credentials();
+// The library needs a Scope for these two.
+ProcessStatus read_process_status();
+// Returns what keeps the process from being served, or null.
+const char* find_restriction(const ProcessStatus& status);
 
-// Root can enter a Landlock domain without no_new_privs, and then cannot inspect a process outside.
-bool is_root_isolated_from(pid_t daemon_pid);
+bool has_seccomp_filter();
 
 }  // namespace poolfs::preload

@@ -2,14 +2,14 @@
 
 #include <fcntl.h>
 
-#include "preload/location.h"
+#include <utility>
+
 #include "preload/text.h"
 
 namespace poolfs::preload {
 namespace {
 
-struct alignas(64) Slot {
-  pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+struct Slot {
   std::atomic<bool> is_direct = false;
   DirectFile file;
 };
@@ -18,17 +18,52 @@ constinit std::array<Slot, kFirstPrivateFd> slots;
 // No slot from this index on has ever been used, so their pages are not touched.
 constinit std::atomic<int> slot_limit = 0;
 
-// The original path gives the descriptor its name in /proc. It may lead to another file by now,
-// such as a FIFO, so it is opened with O_PATH first.
-int reopen_by_path(int placeholder_fd, const DirectFile& file) {
-  const int path_fd = call_kernel(SYS_openat, placeholder_fd, file.path.data(), O_PATH | O_CLOEXEC);
+// `path` may lead to another file by now, such as a FIFO, so it is opened with O_PATH first.
+int reopen_by_path(int placeholder_fd, const char* path, const DirectFile& file) {
+  const int path_fd = call_kernel(SYS_openat, placeholder_fd, path, O_PATH | O_CLOEXEC);
   if (path_fd < 0) return path_fd;
   int fd = -ESTALE;
-  if (identify_node(path_fd) == NodeIdentity{file.mount->id, file.handle.node_id}) {
-    fd = call_kernel(SYS_open, format_path("/proc/thread-self/fd/", path_fd).data(),
+  struct statx status {};
+  call_kernel(SYS_statx, path_fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+  if (std::cmp_equal(status.stx_mnt_id, file.mount->id) &&
+      status.stx_ino == file.handle.stat_inode_number) {
+    fd = call_kernel(SYS_open, format_descriptor_path(path_fd).data(),
                      (file.flags & ~O_NOFOLLOW) | O_CLOEXEC);
   }
   call_kernel(SYS_close, path_fd);
+  return fd;
+}
+
+// The result is valid until the next call.
+const char* join_path(std::string_view directory, std::string_view name, std::string_view suffix) {
+  static constinit std::array<char, 3 * kMaxOpenedPathSize> path{};
+  char* position = path.data();
+  for (const std::string_view part : {directory, std::string_view("/"), name, suffix}) {
+    position = std::ranges::copy(part, position).out;
+  }
+  *position = '\0';
+  return path.data();
+}
+
+// Has the daemon show the file as "NAME (deleted)", which is what /proc shows for a removed file.
+// That takes an ancestor that still exists and that the process may search. Returns kDeclined if
+// there is none, or if the daemon is gone.
+int reopen_by_handle(int placeholder_fd, DirectFile& file) {
+  const std::optional<direct::Token> token = file.get_client().prepare_reopen(file.handle);
+  if (!token) return kDeclined;
+  const auto control_name = direct::make_control_name(direct::ControlKind::kReopen, *token);
+  std::string_view name = file.path.data();
+  const std::string_view parent(name.data(), name.rfind('/') + 1);
+  name.remove_prefix(parent.size());
+  int fd = kDeclined;
+  for (const std::string_view directory :
+       std::array<std::string_view, 3>{parent, ".", file.mount->mount_point.data()}) {
+    if (fd < 0 && !directory.empty() &&
+        call_kernel(SYS_faccessat, placeholder_fd, join_path(directory, control_name.data(), ""),
+                    F_OK) == -direct::kAcceptedErrno) {
+      fd = reopen_by_path(placeholder_fd, join_path(directory, name, direct::kDeletedSuffix), file);
+    }
+  }
   return fd;
 }
 
@@ -41,25 +76,15 @@ int move_descriptor(int source_fd, int target_fd) {
 }
 
 int replace_placeholder(int fd, DirectFile& file) {
-  int real_fd = reopen_by_path(fd, file);
+  int real_fd = reopen_by_path(fd, file.path.data(), file);
   if (real_fd < 0 && real_fd != -EMFILE) {
     const int path_error = real_fd;
-    real_fd = file.get_client().reopen_file(file.handle, fd, file.flags & ~O_NOFOLLOW);
+    real_fd = reopen_by_handle(fd, file);
     if (real_fd == kDeclined) return path_error == -ENOENT ? -ESTALE : path_error;
   }
   if (real_fd < 0) return real_fd;
   call_kernel(SYS_lseek, real_fd, file.offset, SEEK_SET);
   return move_descriptor(real_fd, fd);
-}
-
-// The program may have used up its descriptors, which must not fail a call on an open file.
-int replace_placeholder_at_limit(int fd, DirectFile& file) {
-  static constinit pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-  pthread_mutex_lock(&mutex);
-  close_mount_watches();
-  const int result = replace_placeholder(fd, file);
-  pthread_mutex_unlock(&mutex);
-  return result;
 }
 
 }  // namespace
@@ -71,42 +96,39 @@ bool has_direct_descriptors() {
                      [](const Slot& slot) { return slot.is_direct.load(); });
 }
 
-DescriptorLock::DescriptorLock(const Scope& /*scope*/, int fd) : fd_(fd) {
-  for (int limit = slot_limit; limit <= fd && !slot_limit.compare_exchange_weak(limit, fd + 1);) {
-  }
-  pthread_mutex_lock(&slots[fd].mutex);
-}
-
-DescriptorLock::~DescriptorLock() { pthread_mutex_unlock(&slots[fd_].mutex); }
-
-DirectFile* DescriptorLock::get_file() const {
-  Slot& slot = slots[fd_];
+DirectFile* find_direct_file(const Scope& /*scope*/, int fd) {
+  Slot& slot = slots[fd];
   if (slot.is_direct && slot.file.mount == nullptr) {
     // After a failed materialization, an unserved call may have closed or replaced the placeholder.
-    const long flags = call_kernel(SYS_fcntl, fd_, F_GETFL);
+    const long flags = call_kernel(SYS_fcntl, fd, F_GETFL);
     slot.is_direct = flags >= 0 && (flags & O_PATH) != 0;
   }
   return slot.is_direct ? &slot.file : nullptr;
 }
 
-void DescriptorLock::set_file(const DirectFile& file) const {
-  slots[fd_].file = file;
-  slots[fd_].is_direct = true;
+void add_direct_file(const Scope& /*scope*/, int fd, const DirectFile& file) {
+  slot_limit = std::max<int>(slot_limit, fd + 1);
+  slots[fd].file = file;
+  slots[fd].is_direct = true;
 }
 
-void DescriptorLock::close_file() const {
-  DirectFile& file = slots[fd_].file;
+void close_direct_file(const Scope& /*scope*/, int fd) {
+  DirectFile& file = slots[fd].file;
   if (file.mount != nullptr) file.get_client().close_file(file.handle);
   file.mount = nullptr;
-  slots[fd_].is_direct = false;
+  slots[fd].is_direct = false;
 }
 
-void DescriptorLock::materialize_file() const {
-  DirectFile* file = get_file();
+void materialize_descriptor(const Scope& scope, int fd) {
+  DirectFile* file = find_direct_file(scope, fd);
   if (file == nullptr || file->mount == nullptr) return;
-  int result = replace_placeholder(fd_, *file);
-  if (result == -EMFILE) result = replace_placeholder_at_limit(fd_, *file);
-  if (result >= 0) return close_file();
+  int result = replace_placeholder(fd, *file);
+  if (result == -EMFILE) {
+    // The program has used up its descriptors, which must not fail a call on an open file.
+    close_mount_watches();
+    result = replace_placeholder(fd, *file);
+  }
+  if (result >= 0) return close_direct_file(scope, fd);
 
   // Served calls now report the error. The others must not act on the start directory.
   file->get_client().close_file(file->handle);
@@ -114,17 +136,13 @@ void DescriptorLock::materialize_file() const {
   file->error = -result;
   const int link_fd =
       call_kernel(SYS_open, "/proc/thread-self/cwd", O_PATH | O_NOFOLLOW | O_CLOEXEC);
-  move_descriptor(link_fd, fd_);
+  move_descriptor(link_fd, fd);
 }
 
 void materialize_descriptors(const Scope& scope) {
   for (int fd = 0; fd < slot_limit; ++fd) {
-    if (slots[fd].is_direct) DescriptorLock(scope, fd).materialize_file();
+    if (slots[fd].is_direct) materialize_descriptor(scope, fd);
   }
-}
-
-void reset_descriptor_locks() {
-  for (int fd = 0; fd < slot_limit; ++fd) slots[fd].mutex = PTHREAD_MUTEX_INITIALIZER;
 }
 
 }  // namespace poolfs::preload

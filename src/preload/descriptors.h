@@ -1,4 +1,4 @@
-// A *direct descriptor* is a file that the library has opened without the kernel. The kernel has a
+// A *direct descriptor* is a file that the library has opened for reading. The kernel has only a
 // *placeholder* under its number: the start directory of its path, open with O_PATH. That holds the
 // close-on-exec flag, keeps the mount busy, and gives EBADF to any transfer.
 //
@@ -7,12 +7,12 @@
 // would share the open file description. So a direct descriptor never has a second reference.
 #pragma once
 
-#include <pthread.h>
-
 #include "preload/call.h"
 #include "preload/mount_table.h"
 
 namespace poolfs::preload {
+
+inline constexpr size_t kMaxOpenedPathSize = 383;
 
 struct DirectFile {
   direct::Client& get_client() const { return *mount->client; }
@@ -22,34 +22,21 @@ struct DirectFile {
   int flags = 0;  // As from F_GETFL.
   off_t offset = 0;
   direct::Handle handle{};
-  std::array<char, 384> path{};  // Relative to the placeholder.
+  std::array<char, kMaxOpenedPathSize + 1> path{};  // Relative to the placeholder.
 };
 
 // Needs no scope.
 bool is_direct_descriptor(int fd);
 bool has_direct_descriptors();
 
-// Excludes other threads from descriptor `fd`, which is below kFirstPrivateFd.
-class DescriptorLock {
- public:
-  DescriptorLock(const Scope& scope, int fd);
-  DescriptorLock(const DescriptorLock&) = delete;
-  DescriptorLock& operator=(const DescriptorLock&) = delete;
-  ~DescriptorLock();
+// Returns null unless the descriptor is direct.
+DirectFile* find_direct_file(const Scope& scope, int fd);
+// `fd` is a placeholder below kFirstPrivateFd.
+void add_direct_file(const Scope& scope, int fd, const DirectFile& file);
+// Leaves the placeholder open.
+void close_direct_file(const Scope& scope, int fd);
 
-  // Returns null unless the descriptor is direct.
-  DirectFile* get_file() const;
-  void set_file(const DirectFile& file) const;
-  // Leaves the placeholder open.
-  void close_file() const;
-  void materialize_file() const;
-
- private:
-  int fd_;
-};
-
+void materialize_descriptor(const Scope& scope, int fd);
 void materialize_descriptors(const Scope& scope);
-// For the child of a fork().
-void reset_descriptor_locks();
 
 }  // namespace poolfs::preload

@@ -1,6 +1,5 @@
 // Prepares the process for the calls that the library does not serve.
 #include <dlfcn.h>
-#include <sys/ioctl.h>
 #include <sys/prctl.h>
 
 #include <csetjmp>
@@ -15,43 +14,42 @@ namespace poolfs::preload {
 namespace {
 
 void materialize_all() {
-  if (has_direct_descriptors()) materialize_descriptors(SharedScope());
+  if (has_direct_descriptors()) materialize_descriptors(Scope());
 }
 
 // For the program, a private descriptor is not open.
 void hide_private_descriptor(int fd) {
   if (fd < kFirstPrivateFd || !is_attached()) return;
-  if (const SharedScope scope; !is_private_descriptor(fd)) return;
+  if (const Scope scope; !is_private_descriptor(fd)) return;
   detach_process();
 }
 
 void guard_descriptor(int fd) {
-  if (is_direct_descriptor(fd)) DescriptorLock(SharedScope(), fd).materialize_file();
+  if (is_direct_descriptor(fd)) materialize_descriptor(Scope(), fd);
   hide_private_descriptor(fd);
 }
 
-// Covers /proc/self/fd, /dev/fd, and a path that is relative to either.
+// Covers /proc/self/fd, /dev/fd, and a path that is relative to either. Detaching also removes the
+// private descriptors from their listings.
 void guard_path(const char* path) {
-  if (!has_direct_descriptors()) return;
+  if (!is_attached()) return;
   for (std::string_view text = read_path(path).value_or(""); !text.empty();) {
-    const std::string_view name = take_field(text, '/');
-    if (name == "fd" || name == "fdinfo" || is_direct_descriptor(parse_number(name))) {
-      return materialize_all();
-    }
+    const std::string_view name = take_name(text);
+    if (text.empty() && (name == "fd" || name == "fdinfo")) return detach_process();
+    guard_descriptor(parse_integer<int>(name));
   }
 }
 
-// After these, the library would have the wrong idea of the process, or its threads would differ.
+// After these, the library would have the wrong idea of the process.
 bool changes_process_state(long number) {
   constexpr std::array kNumbers = {
-      SYS_setuid,         SYS_setgid,        SYS_setreuid,    SYS_setregid,
-      SYS_setresuid,      SYS_setresgid,     SYS_setfsuid,    SYS_setfsgid,
-      SYS_setgroups,      SYS_capset,        SYS_chroot,      SYS_pivot_root,
-      SYS_unshare,        SYS_setns,         SYS_seccomp,     SYS_landlock_restrict_self,
-      SYS_umask,          SYS_setrlimit,     SYS_prlimit64,   SYS_fork,
-      SYS_vfork,          SYS_clone,         SYS_clone3,      SYS_rt_sigaction,
-      SYS_rt_sigprocmask, SYS_rt_sigsuspend, SYS_close_range, SYS_fcntl,
-      SYS_io_uring_setup};
+      SYS_setuid,        SYS_setgid,      SYS_setreuid,     SYS_setregid,
+      SYS_setresuid,     SYS_setresgid,   SYS_setfsuid,     SYS_setfsgid,
+      SYS_setgroups,     SYS_capset,      SYS_chroot,       SYS_pivot_root,
+      SYS_unshare,       SYS_setns,       SYS_seccomp,      SYS_landlock_restrict_self,
+      SYS_setrlimit,     SYS_prlimit64,   SYS_fork,         SYS_vfork,
+      SYS_clone,         SYS_clone3,      SYS_rt_sigaction, SYS_rt_sigprocmask,
+      SYS_rt_sigsuspend, SYS_close_range, SYS_fcntl,        SYS_io_uring_setup};
   return std::ranges::count(kNumbers, number) > 0;
 }
 
@@ -79,11 +77,8 @@ void guard_arguments(const char* kinds, const Arguments& arguments) {
         materialize_all();
         break;
       case 'L':  // The call sets an fcntl lock.
-        if (!has_used_record_locks) {
-          const ExclusiveScope scope;
-          materialize_descriptors(scope);
-          has_used_record_locks = true;
-        }
+        has_used_record_locks = true;
+        materialize_all();
         break;
       case '!':  // The library cannot follow the effect of the call.
         disable_serving();
@@ -102,25 +97,6 @@ Outcome inspect_system_call(const Arguments& arguments) {
   materialize_all();
   hide_private_descriptor(arguments[1]);
   if (number == SYS_dup2 || number == SYS_dup3) hide_private_descriptor(arguments[2]);
-  return std::nullopt;
-}
-
-// An event loop must not materialize the files of other threads, and wait for their calls.
-Outcome inspect_poll(const pollfd* requests, nfds_t count) {
-  if (requests == nullptr || !is_attached()) return std::nullopt;
-  for (const pollfd& request : std::span(requests, count)) guard_descriptor(request.fd);
-  return std::nullopt;
-}
-
-Outcome inspect_sendmsg(const msghdr* message) {
-  if (message != nullptr && has_direct_descriptors() && message->msg_controllen > 0)
-    materialize_all();
-  return std::nullopt;
-}
-
-// No request for terminals and queues, such as FIONREAD, has a descriptor in its argument.
-Outcome inspect_ioctl(unsigned request) {
-  if (_IOC_TYPE(request) != _IOC_TYPE(FIONREAD)) materialize_all();
   return std::nullopt;
 }
 

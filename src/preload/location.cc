@@ -5,9 +5,9 @@
 
 #include <cstring>
 
+#include "preload/confinement.h"
 #include "preload/descriptors.h"
 #include "preload/mount_filter.h"
-#include "preload/system_call_trap.h"
 
 namespace poolfs::preload {
 namespace {
@@ -30,6 +30,13 @@ bool is_page_readable(uintptr_t page) {
   constexpr int kInvalidHow = -1;
   return page != 0 &&
          call_kernel(SYS_rt_sigprocmask, kInvalidHow, page, 0, sizeof(SignalMask)) == -EINVAL;
+}
+
+// A seccomp filter may kill the process for name_to_handle_at(). The trap detects a new filter only
+// while the process is attached.
+bool may_identify_nodes() {
+  if (!is_attached() && has_seccomp_filter()) disable_serving();
+  return !is_serving_disabled();
 }
 
 }  // namespace
@@ -63,8 +70,8 @@ Location::Location(int directory_fd, const char* path) : directory_fd_(directory
   const std::string_view text = read_path(path).value_or("");
   if (text.empty()) return;
   if (text[0] == '/') {
-    if (may_be_below_mount(text) && monitor_thread()) text_ = text;
-  } else if (!is_direct_descriptor(directory_fd) && monitor_thread()) {
+    if (may_be_below_mount(text) && may_identify_nodes()) text_ = text;
+  } else if (!is_direct_descriptor(directory_fd) && may_identify_nodes()) {
     if (const std::optional<NodeIdentity> start = identify_node(directory_fd)) {
       start_ = *start;
       text_ = text;
@@ -106,7 +113,7 @@ bool Location::is_table_usable() {
 }
 
 bool Location::prepare_connection() {
-  const ExclusiveScope scope;
+  const Scope scope;
   if (!attach_process(scope) || !find_start(scope)) return false;
   if (mount_->is_connected) return true;
   const int root_fd = call_kernel(SYS_open, mount_->mount_point.data(), O_PATH | O_CLOEXEC);

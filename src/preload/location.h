@@ -13,8 +13,6 @@ namespace poolfs::preload {
 struct NodeIdentity {
   int mount_id = 0;
   uint64_t node_id = 0;
-
-  bool operator==(const NodeIdentity&) const = default;
 };
 
 // An empty `path` means `directory_fd`. Returns nothing for most file systems other than FUSE.
@@ -38,13 +36,13 @@ class Location {
   // Returns the lowest free descriptor, open with O_PATH and O_CLOEXEC as in `flags`, or -errno.
   int open_start(int flags) const;
 
-  // Calls `operation(scope)` in a SharedScope, if the path is served. It returns as direct::Client.
+  // Calls `operation(scope)` in a Scope, if the path is served. It returns as direct::Client.
   template <typename Operation>
   Outcome serve_call(Operation operation) {
     if (!is_candidate() || should_defer_attaching()) return std::nullopt;
     long result = kDeclined;
     for (int attempt_count = 0;; ++attempt_count) {
-      if (const SharedScope scope; is_table_usable()) {
+      if (const Scope scope; is_table_usable()) {
         if (!find_start(scope)) return std::nullopt;
         if (mount_->is_connected) {
           result = operation(scope);

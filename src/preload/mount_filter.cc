@@ -4,8 +4,12 @@
 
 #include <cstdlib>
 #include <ctime>
+#include <utility>
 
-#include "preload/mount_info.h"
+#include "common/mount_info.h"
+#include "preload/call.h"
+#include "preload/process.h"
+#include "preload/text.h"
 
 namespace poolfs::preload {
 namespace {
@@ -33,17 +37,16 @@ class PrefixHash {
 
 // A mount that is newer than `poolfs run` is missing from kMountsVariable.
 void scan_for_mounts() {
-  static constinit std::atomic<time_t> last_scan_second = 0;
-  static constinit std::atomic<bool> is_scanning = false;
+  static constinit time_t last_scan_second = 0;
   const time_t second = time(nullptr);
-  if (last_scan_second.exchange(second) == second || is_scanning.exchange(true)) return;
+  if (std::exchange(last_scan_second, second) == second) return;
+  const Scope scope;
   const int fd = call_kernel(SYS_openat, AT_FDCWD, kMountInfoPath, O_RDONLY | O_CLOEXEC);
   visit_lines(fd, [](std::string_view line) {
     const MountInfo information(line);
     if (information.is_poolfs) add_mount_point(information.escaped_mount_point);
   });
   call_kernel(SYS_close, fd);
-  is_scanning = false;
 }
 
 [[gnu::constructor]] void add_inherited_mount_points() {
@@ -64,7 +67,7 @@ void add_mount_point(std::string_view escaped_mount_point) {
 }
 
 bool may_be_below_mount(std::string_view path) {
-  static thread_local constinit size_t miss_count = 0;
+  static constinit size_t miss_count = 0;
   PrefixHash hash;
   for (const char character : path) {
     if (character == '/' && (hash.get_word() & hash.get_bits()) == hash.get_bits()) return true;

@@ -6,6 +6,9 @@
 
 namespace poolfs::preload {
 
+// `poolfs run` sets this variable to the mount points, as in mountinfo and separated by spaces.
+inline constexpr const char* kMountsVariable = "POOLFS_RUN_MOUNTS";
+
 void add_mount_point(std::string_view escaped_mount_point);
 // `path` is absolute. After many misses, this looks for new mounts.
 bool may_be_below_mount(std::string_view path);

@@ -2,16 +2,15 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <pthread.h>
-#include <sys/single_threaded.h>
-#include <sys/sysmacros.h>
 
 #include <bitset>
 #include <span>
+#include <utility>
 
-#include "preload/confinement.h"
+#include "common/mount_info.h"
+#include "preload/call.h"
 #include "preload/mount_filter.h"
-#include "preload/mount_info.h"
+#include "preload/text.h"
 
 namespace poolfs::preload {
 namespace {
@@ -19,14 +18,6 @@ namespace {
 // Further mounts and daemons are not served.
 constexpr size_t kMaxMountCount = 1024;
 constexpr size_t kMaxConnectionCount = 96;
-constexpr size_t kMaxWatchCount = 16;
-
-// A descriptor of kMountInfoPath. poll() reports a change only once, so `mutex` keeps a second
-// thread from polling before the first has set is_outdated.
-struct alignas(64) Watch {
-  pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-  std::atomic<int> fd = 0;
-};
 
 struct Connection {
   dev_t device = 0;
@@ -47,10 +38,11 @@ class FixedVector {
   alignas(Element) char bytes_[sizeof(Element) * kCapacity]{};
 };
 
-constinit FixedVector<Watch, kMaxWatchCount> watches;
+// Descriptors of kMountInfoPath. The second only reserves a number for close_mount_watches().
+constinit std::array<int, 2> watch_fds = {-1, -1};
 constinit FixedVector<Mount, kMaxMountCount> mounts;
 constinit FixedVector<Connection, kMaxConnectionCount> connections;
-constinit std::atomic<bool> is_outdated = false;
+constinit bool is_outdated = false;
 
 // The daemon cannot apply any other option, such as `noatime`, `nosymfollow` or `idmapped`.
 bool has_servable_options(std::string_view options) {
@@ -66,11 +58,9 @@ bool has_servable_options(std::string_view options) {
 
 void update_mount(MountInfo information) {
   add_mount_point(information.escaped_mount_point);
-  const long major_number = parse_number(take_field(information.device, ':'));
-  const dev_t device = makedev(major_number, parse_number(information.device));
   const std::span<Mount> known = mounts.get_elements();
   auto position = std::ranges::find_if(known, [&](const Mount& mount) {
-    return mount.id == information.id && mount.device == device;
+    return mount.id == information.id && mount.device == information.device;
   });
   if (position == known.end()) {
     position = std::ranges::find_if(
@@ -79,10 +69,11 @@ void update_mount(MountInfo information) {
   if (position == known.end() && mounts.get_free_count() == 0) return;
   Mount& mount = position != known.end() ? *position : mounts.add_element();
   mount.id = static_cast<int>(information.id);
-  mount.device = device;
+  mount.device = information.device;
   mount.is_read_only = information.is_read_only;
   mount.is_no_execute = information.options.find("noexec") != std::string_view::npos;
-  mount.is_servable = has_servable_options(information.options) &&
+  mount.is_servable = information.escaped_root == "/" &&
+                      has_servable_options(information.options) &&
                       information.escaped_mount_point.size() < mount.mount_point.size();
   mount.mount_point_length = 0;
   while (mount.is_servable && !information.escaped_mount_point.empty()) {
@@ -92,31 +83,26 @@ void update_mount(MountInfo information) {
   mount.mount_point[mount.mount_point_length] = '\0';
 }
 
-bool add_watch() {
+bool open_mount_watches() {
   const int fd = call_kernel(SYS_open, kMountInfoPath, O_RDONLY | O_CLOEXEC);
-  const int private_fd = call_kernel(SYS_fcntl, fd, F_DUPFD_CLOEXEC, kFirstPrivateFd);
+  for (int& watch_fd : watch_fds) {
+    watch_fd = call_kernel(SYS_fcntl, fd, F_DUPFD_CLOEXEC, kFirstPrivateFd);
+  }
   call_kernel(SYS_close, fd);
-  if (private_fd >= 0) watches.add_element().fd = private_fd;
-  return private_fd >= 0;
+  return watch_fds.back() >= 0;
 }
-
-// close_mount_watches() must free two descriptors.
-size_t get_required_watch_count() { return __libc_single_threaded != 0 ? 2 : kMaxWatchCount; }
 
 }  // namespace
 
-bool load_mount_table(const ExclusiveScope& /*scope*/) {
+bool load_mount_table(const Scope& /*scope*/) {
   close_mount_watches();
-  watches.clear_elements();
   is_outdated = false;
   for (Mount& mount : mounts.get_elements()) mount.is_servable = mount.is_connected = false;
-  while (watches.get_elements().size() < get_required_watch_count()) {
-    if (!add_watch()) return false;
-  }
+  if (!open_mount_watches()) return false;
   // A collision only leaves a mount to the kernel.
   static constinit std::bitset<16384> parent_ids;
   parent_ids.reset();
-  const bool is_complete = visit_lines(watches.get_elements()[0].fd, [](std::string_view line) {
+  const bool is_complete = visit_lines(watch_fds[0], [](std::string_view line) {
     const MountInfo information(line);
     parent_ids[information.parent_id % parent_ids.size()] = true;
     if (information.is_poolfs) update_mount(information);
@@ -130,26 +116,19 @@ bool load_mount_table(const ExclusiveScope& /*scope*/) {
 void close_mount_table() {
   close_mount_watches();
   for (Connection& connection : connections.get_elements()) connection.client.disconnect();
-  watches.clear_elements();
   connections.clear_elements();
   mounts.clear_elements();
 }
 
 void close_mount_watches() {
   is_outdated = true;
-  for (Watch& watch : watches.get_elements()) call_kernel(SYS_close, watch.fd.exchange(-1));
+  for (int& watch_fd : watch_fds) call_kernel(SYS_close, std::exchange(watch_fd, -1));
 }
 
 bool is_mount_table_current() {
-  static constinit std::atomic<size_t> thread_count = 0;
-  static thread_local constinit size_t thread_number = 0;
-  if (thread_number == 0) thread_number = ++thread_count;
-  if (watches.get_elements().size() < get_required_watch_count()) return false;
-  Watch& watch = watches.get_elements()[thread_number % watches.get_elements().size()];
-  pollfd request{.fd = watch.fd, .events = POLLPRI, .revents = 0};
-  pthread_mutex_lock(&watch.mutex);
+  // poll() reports a change only once.
+  pollfd request{.fd = watch_fds[0], .events = POLLPRI, .revents = 0};
   if (call_kernel(SYS_poll, &request, 1, 0) != 0) is_outdated = true;
-  pthread_mutex_unlock(&watch.mutex);
   return !is_outdated;
 }
 
@@ -171,19 +150,18 @@ Mount* find_mount_above(std::string_view path) {
   return nullptr;
 }
 
-bool connect_mount(const ExclusiveScope& /*scope*/, Mount& mount, int root_fd) {
+bool connect_mount(const Scope& /*scope*/, Mount& mount, int root_fd) {
   for (Connection& connection : connections.get_elements()) {
     if (connection.device != mount.device) continue;
     mount.client = &connection.client;
-    mount.is_connected = connection.client.grant_directory(root_fd) >= 0;
+    mount.is_connected = connection.client.request_grant(root_fd);
     return mount.is_connected;
   }
   mount.is_servable = false;
   if (connections.get_free_count() == 0) return true;
   Connection& connection = connections.add_element();
   connection.device = mount.device;
-  if (connection.client.connect(root_fd, kFirstPrivateFd) >= 0 &&
-      !is_root_isolated_from(connection.client.get_daemon_pid())) {
+  if (connection.client.connect(root_fd, kFirstPrivateFd) >= 0) {
     mount.client = &connection.client;
     mount.is_servable = mount.is_connected = true;
   } else {
@@ -194,8 +172,7 @@ bool connect_mount(const ExclusiveScope& /*scope*/, Mount& mount, int root_fd) {
 }
 
 bool is_private_descriptor(int fd) {
-  return std::ranges::any_of(watches.get_elements(),
-                             [&](const Watch& watch) { return watch.fd == fd; }) ||
+  return std::ranges::count(watch_fds, fd) > 0 ||
          std::ranges::any_of(connections.get_elements(), [&](const Connection& connection) {
            return connection.client.get_descriptor() == fd;
          });

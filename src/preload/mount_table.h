@@ -28,10 +28,10 @@ struct Mount {
 };
 
 // Also reloads it.
-bool load_mount_table(const ExclusiveScope& scope);
-// Also disconnects. No other thread may be in a scope.
+bool load_mount_table(const Scope& scope);
+// Also disconnects.
 void close_mount_table();
-// Frees at least two descriptors, and outdates the table.
+// Frees two descriptors, and outdates the table.
 void close_mount_watches();
 // False once anything in the mount namespace has changed. Takes one system call.
 bool is_mount_table_current();
@@ -42,7 +42,7 @@ Mount* find_mount(int mount_id);
 Mount* find_mount_above(std::string_view path);
 // `root_fd` is the root of `mount`. Returns false if the device has a new daemon, so that the
 // process must detach. A refused mount stops being servable.
-bool connect_mount(const ExclusiveScope& scope, Mount& mount, int root_fd);
+bool connect_mount(const Scope& scope, Mount& mount, int root_fd);
 
 // Whether the library itself has opened `fd`.
 bool is_private_descriptor(int fd);

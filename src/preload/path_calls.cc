@@ -1,10 +1,8 @@
-// Calls on paths. Invalid arguments and changes on a read-only mount go to the kernel, which knows
-// the order of their errors.
+// Calls on paths. Invalid arguments go to the kernel, which knows the order of their errors.
 #include <fcntl.h>
 #include <sys/sysmacros.h>
 
 #include <climits>
-#include <cstdio>
 
 #include "preload/descriptors.h"
 #include "preload/handlers.h"
@@ -12,15 +10,6 @@
 
 namespace poolfs::preload {
 namespace {
-
-constexpr long kNanosecondsPerSecond = 1'000'000'000;
-
-template <typename Operation>
-Outcome serve_change(Location& location, Operation operation) {
-  return location.serve_call([&](const Scope& scope) {
-    return location.get_mount().is_read_only ? kDeclined : operation(scope);
-  });
-}
 
 Outcome get_status(int directory_fd, const char* path, struct stat& status, int flags,
                    int& mount_id) {
@@ -45,18 +34,22 @@ statx_timestamp convert_time(const timespec& time) {
 }  // namespace
 
 Outcome serve_stat(int directory_fd, const char* path, struct stat* status, int flags) {
+  if (status == nullptr) return std::nullopt;
   int mount_id = 0;
-  return status != nullptr ? get_status(directory_fd, path, *status, flags, mount_id)
-                           : std::nullopt;
+  return get_status(directory_fd, path, *status, flags, mount_id);
 }
 
 Outcome serve_statx(int directory_fd, const char* path, int flags, unsigned mask,
                     struct statx* status) {
-  if (status == nullptr || (mask & ~(STATX_BASIC_STATS | STATX_BTIME)) != 0) return std::nullopt;
+  if ((mask & ~(STATX_BASIC_STATS | STATX_BTIME)) != 0) return std::nullopt;
   struct stat basic {};
   int mount_id = -1;
   const Outcome outcome = get_status(directory_fd, path, basic, flags, mount_id);
   if (outcome != 0) return outcome;
+  if (const Scope scope;
+      !direct::is_buffer_writable(std::as_writable_bytes(std::span(status, 1)))) {
+    return std::nullopt;
+  }
   *status = {};
   status->stx_mask = STATX_BASIC_STATS | (mount_id >= 0 ? STATX_MNT_ID : 0);
   status->stx_mnt_id = std::max(mount_id, 0);
@@ -98,70 +91,12 @@ Outcome serve_readlink(int directory_fd, const char* path, char* buffer, size_t 
   });
 }
 
-bool are_times_servable(const timespec* times) {
-  const auto is_valid = [](long nanoseconds) {
-    return nanoseconds == UTIME_NOW || nanoseconds == UTIME_OMIT ||
-           (nanoseconds >= 0 && nanoseconds < kNanosecondsPerSecond);
-  };
-  return times == nullptr || (is_valid(times[0].tv_nsec) && is_valid(times[1].tv_nsec) &&
-                              (times[0].tv_nsec != UTIME_OMIT || times[1].tv_nsec != UTIME_OMIT));
-}
-
-Outcome serve_utimensat(int directory_fd, const char* path, const timespec* times, int flags) {
-  if ((flags & ~AT_SYMLINK_NOFOLLOW) != 0) return std::nullopt;
-  Location location(directory_fd, path);
-  return serve_change(location, [&](const Scope&) {
-    if (!are_times_servable(times)) return kDeclined;
-    return location.get_client().set_times(location.get_path(), flags == 0, times);
-  });
-}
-
-Outcome serve_utimes(const char* path, const timeval* times) {
-  if (times == nullptr) return serve_utimensat(AT_FDCWD, path, nullptr, 0);
-  std::array<timespec, 2> converted{};
-  TIMEVAL_TO_TIMESPEC(&times[0], &converted[0]);
-  TIMEVAL_TO_TIMESPEC(&times[1], &converted[1]);
-  return serve_utimensat(AT_FDCWD, path, converted.data(), 0);
-}
-
-Outcome serve_utime(const char* path, const utimbuf* times) {
-  if (times == nullptr) return serve_utimes(path, nullptr);
-  const std::array<timeval, 2> converted = {{{times->actime, 0}, {times->modtime, 0}}};
-  return serve_utimes(path, converted.data());
-}
-
-Outcome serve_mkdir(int directory_fd, const char* path, mode_t mode) {
-  Location location(directory_fd, path);
-  return serve_change(location, [&](const Scope&) {
-    return location.get_client().make_directory(location.get_path(),
-                                                mode & (ACCESSPERMS | S_ISVTX) & ~process_umask);
-  });
-}
-
-Outcome serve_unlink(int directory_fd, const char* path, int flags) {
-  if (flags != 0) return std::nullopt;
-  Location location(directory_fd, path);
-  return serve_change(location, [&](const Scope&) {
-    return location.get_client().unlink_file(location.get_path());
-  });
-}
-
-Outcome serve_remove(const char* path) {
-  const Outcome outcome = serve_unlink(AT_FDCWD, path, 0);
-  return outcome == -1 && errno == EISDIR ? std::nullopt : outcome;
-}
-
-Outcome serve_rename(int source_fd, const char* source, int target_fd, const char* target,
-                     unsigned flags) {
-  if ((flags & ~RENAME_NOREPLACE) != 0) return std::nullopt;
-  Location from(source_fd, source);
-  if (!from.is_candidate()) return std::nullopt;
-  Location to(target_fd, target);
-  if (!to.is_candidate()) return std::nullopt;
-  return serve_change(from, [&](const Scope& scope) {
-    if (!to.find_start(scope) || &to.get_mount() != &from.get_mount()) return kDeclined;
-    return from.get_client().rename_file(from.get_path(), to.get_path(), flags);
-  });
+// /proc shows the new name only for a descriptor that the kernel had before the rename.
+Outcome inspect_rename(int source_fd, const char* source) {
+  if (has_direct_descriptors() && Location(source_fd, source).is_candidate()) {
+    guard_arguments("*", {});
+  }
+  return std::nullopt;
 }
 
 }  // namespace poolfs::preload

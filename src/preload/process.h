@@ -4,7 +4,8 @@
 // loads the mount table and starts to trap system calls. *Detaching* materializes all direct
 // descriptors and closes the library's own. The next call attaches again.
 //
-// 1. A served call holds a SharedScope. Attaching and detaching hold an ExclusiveScope.
+// 1. Only a process with one thread is served. So the library has no lock, and no other thread
+//    changes a descriptor, a signal mask or the credentials while it runs.
 // 2. No signal handler of the program runs inside a scope, so scopes never nest and always end.
 // 3. No direct descriptor exists while serving is suspended or disabled.
 #pragma once
@@ -28,32 +29,21 @@ constexpr SignalMask get_signal_bit(int signal_number) {
   return SignalMask{1} << (signal_number - 1);
 }
 
-// Sets is_inside_library, defers cancellation and preserves errno.
+// Sets is_inside_library, blocks the signals that have handlers, and preserves errno.
 class Scope {
  public:
+  Scope();
   Scope(const Scope&) = delete;
   Scope& operator=(const Scope&) = delete;
-
- protected:
-  explicit Scope(bool is_exclusive);
   ~Scope();
 
  private:
   int saved_errno_;
-  int cancel_state_ = 0;
   SignalMask blocked_signals_ = 0;
-};
-
-struct SharedScope : Scope {
-  SharedScope() : Scope(false) {}
-};
-struct ExclusiveScope : Scope {
-  ExclusiveScope() : Scope(true) {}
 };
 
 // Call this before the program installs a handler.
 void add_handled_signal(int signal_number);
-SignalMask get_handled_signals();
 
 bool is_serving_allowed();
 bool is_serving_disabled();
@@ -61,9 +51,9 @@ bool is_attached();
 // Counts a call of a detached process, and returns true if it should use the mount.
 bool should_defer_attaching();
 // Attaches, or reloads the mount table if that is outdated.
-bool attach_process(const ExclusiveScope& scope);
+bool attach_process(const Scope& scope);
 // Detaches.
-void release_resources(const ExclusiveScope& scope);
+void release_resources(const Scope& scope);
 
 // Suspensions nest.
 void suspend_serving(bool should_detach);
@@ -76,8 +66,6 @@ void prepare_fork();
 void finish_fork_in_parent();
 void finish_fork_in_child();
 
-// Negative until the process has attached or has called umask().
-inline constinit std::atomic<int> process_umask = -1;
 // Closing any descriptor of a file releases the process's fcntl locks, which only the kernel can
 // do.
 inline constinit std::atomic<bool> has_used_record_locks = false;

@@ -1,32 +1,15 @@
-// Calls that create processes and threads, or change the state on which serving depends.
+// Calls that create processes, or change the state on which serving depends.
 #include <pthread.h>
 #include <sys/resource.h>
 
-#include <cstdlib>
-
 #include "preload/handlers.h"
 #include "preload/process.h"
-#include "preload/system_call_trap.h"
 
 namespace poolfs::preload {
 namespace {
 
 // The child of a vfork() overwrites the stack, so the return address waits here.
 thread_local constinit uintptr_t vfork_return_address = 0;
-
-struct ThreadStart {
-  void* (*function)(void*);
-  void* argument;
-};
-
-void* run_thread(void* start_pointer) {
-  const ThreadStart start = *static_cast<ThreadStart*>(start_pointer);
-  free(start_pointer);
-  monitor_thread();
-  void* result = start.function(start.argument);
-  stop_monitoring_thread();
-  return result;
-}
 
 [[gnu::constructor]] void register_fork_handlers() {
   pthread_atfork(prepare_fork, finish_fork_in_parent, finish_fork_in_child);
@@ -74,27 +57,8 @@ Outcome serve_bare_fork(const Call& call) {
   return result;
 }
 
-Outcome serve_pthread_create(Call& call) {
-  if (is_serving_disabled() || !monitor_thread()) return std::nullopt;
-  auto* start = static_cast<ThreadStart*>(malloc(sizeof(ThreadStart)));
-  if (start == nullptr) return EAGAIN;
-  *start = {call.arguments[2], call.arguments[3]};
-  call.arguments[2] = &run_thread;
-  call.arguments[3] = start;
-  const auto error = static_cast<int>(call.call_next());
-  if (error != 0) free(start);
-  return error;
-}
-
-Outcome serve_umask(const Call& call) {
-  const ExclusiveScope scope;
-  process_umask = call.arguments[0].bits & ACCESSPERMS;
-  return call.call_next();
-}
-
 Outcome serve_setrlimit(const Call& call, int resource, const void* new_limit) {
-  const bool is_relevant =
-      resource == RLIMIT_FSIZE || resource == RLIMIT_NOFILE || resource == RLIMIT_AS;
+  const bool is_relevant = resource == RLIMIT_NOFILE || resource == RLIMIT_AS;
   return new_limit != nullptr && is_relevant ? call_detached(call) : std::nullopt;
 }
 

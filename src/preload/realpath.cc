@@ -43,10 +43,10 @@ Outcome serve_realpath(const char* path, char* output, size_t output_size) {
   std::array<char, PATH_MAX> resolved;
   size_t length = 0;
   for (std::string_view text(path, relative_path.end()); !text.empty();) {
-    const std::string_view name = take_field(text, '/');
+    const std::string_view name = take_name(text);
     if (name == "..") {
       length = std::string_view(resolved.data(), length).rfind('/');
-    } else if (!name.empty() && name != ".") {
+    } else if (name != ".") {
       resolved[length++] = '/';
       length += name.copy(&resolved[length], name.size());
     }

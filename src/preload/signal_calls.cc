@@ -1,4 +1,4 @@
-// Tracks the signals that have handlers, and the threads that block SIGSYS.
+// Tracks the signals that have handlers, and whether the process blocks SIGSYS.
 #include <csignal>
 
 #include "preload/handlers.h"
@@ -19,7 +19,6 @@ long call_with_handler(const Call& call, int signal_number, sighandler_t handler
   if (is_trap_signal) {
     if (handler != SIG_DFL) disable_serving();
     suspend_serving(true);
-    remove_trap_handler();
   } else if (handler != SIG_DFL && handler != SIG_IGN) {
     add_handled_signal(signal_number);
   }

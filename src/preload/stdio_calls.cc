@@ -1,5 +1,6 @@
-// A FILE reaches the kernel through five entries of glibc's function tables. The replacements call
-// the exported functions for a direct descriptor, and glibc's own entry for any other.
+// A FILE reads and closes its file through four entries of glibc's function tables. The
+// replacements call the exported functions for a direct descriptor, and glibc's own entry for any
+// other.
 #include <elf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -7,6 +8,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <cstring>
 
 #include "preload/descriptors.h"
 #include "preload/handlers.h"
@@ -26,8 +28,6 @@ namespace poolfs::preload {
 namespace {
 
 // Part of glibc's ABI, but of no installed header.
-constexpr int kNoReadsFlag = 4;
-constexpr int kNoWritesFlag = 8;
 constexpr size_t kReadEntryIndex = 14;
 using TableEntries = std::array<Argument, 5>;
 
@@ -38,28 +38,15 @@ ssize_t read_stream(FILE* stream, void* buffer, ssize_t size) {
                                                : _IO_file_read(stream, buffer, size);
 }
 
-ssize_t write_stream(FILE* stream, const void* data, ssize_t size) {
-  if (!is_direct_descriptor(stream->_fileno)) return _IO_file_write(stream, data, size);
-  ssize_t written_size = 0;
-  while (written_size < size) {
-    const ssize_t result =
-        write(stream->_fileno, static_cast<const char*>(data) + written_size, size - written_size);
-    if (result < 0) {
-      stream->_flags |= _IO_ERR_SEEN;
-      break;
-    }
-    written_size += result;
-  }
-  if (stream->_offset >= 0) stream->_offset += written_size;
-  return written_size;
-}
-
 off_t seek_stream(FILE* stream, off_t offset, int whence) {
   return is_direct_descriptor(stream->_fileno) ? lseek(stream->_fileno, offset, whence)
                                                : _IO_file_seek(stream, offset, whence);
 }
 
-int close_stream(FILE* stream) { return serve_close(stream->_fileno) ? 0 : _IO_file_close(stream); }
+int close_stream(FILE* stream) {
+  serve_close(stream->_fileno);
+  return _IO_file_close(stream);
+}
 
 int stat_stream(FILE* stream, struct stat* status) {
   return is_direct_descriptor(stream->_fileno) ? fstat(stream->_fileno, status)
@@ -81,7 +68,7 @@ bool replace_entries(const char* table_name) {
                                         address % kPageSize + sizeof entries, protection) == 0;
   };
   if (!set_protection(PROT_READ | PROT_WRITE)) return false;
-  const TableEntries replacements = {&read_stream, &write_stream, &seek_stream, &close_stream,
+  const TableEntries replacements = {&read_stream, &_IO_file_write, &seek_stream, &close_stream,
                                      &stat_stream};
   for (size_t index = 0; index < entries.size(); ++index) {
     std::atomic_ref(entries[index].bits) = replacements[index].bits;
@@ -89,35 +76,17 @@ bool replace_entries(const char* table_name) {
   return set_protection(PROT_READ);
 }
 
-// Returns the flags of open(), or nothing for a mode that is not served.
-std::optional<int> parse_mode(std::string_view mode) {
+bool is_read_mode(std::string_view mode) {
   constexpr size_t kMaxLength = 4;  // fdopen() ignores later characters.
-  if (mode.size() > kMaxLength || !(mode.starts_with('r') || mode.starts_with('w')))
-    return std::nullopt;
-  int flags = mode[0] == 'r' ? O_RDONLY : O_WRONLY | O_CREAT | O_TRUNC;
-  mode.remove_prefix(1);
-  if (mode.find_first_not_of("+xebt") != std::string_view::npos) return std::nullopt;
-  for (const char modifier : mode) {
-    if (modifier == '+') flags = (flags & ~O_ACCMODE) | O_RDWR;
-    if (modifier == 'x') flags |= O_EXCL;
-    if (modifier == 'e') flags |= O_CLOEXEC;
-  }
-  return flags;
+  return mode.size() <= kMaxLength && mode.starts_with('r') &&
+         mode.find_first_not_of("ebt", 1) == std::string_view::npos;
 }
 
 // glibc asks the kernel for the access mode, and a placeholder's is O_RDONLY.
-long create_stream(int fd, int access_mode) {
+long create_stream(int fd) {
   static constinit std::atomic<uintptr_t> libc_fdopen = 0;
   if (libc_fdopen == 0) libc_fdopen = find_next_symbol("fdopen");
-  FILE* stream = reinterpret_cast<FILE* (*)(int, const char*)>(libc_fdopen.load())(fd, "r");
-  if (stream == nullptr && errno == EINVAL) {
-    // Another thread has materialized the descriptor.
-    stream = fdopen(fd, "w");
-  } else if (stream != nullptr && access_mode != O_RDONLY) {
-    stream->_flags &= ~kNoWritesFlag;
-    if (access_mode == O_WRONLY) stream->_flags |= kNoReadsFlag;
-  }
-  return reinterpret_cast<long>(stream);
+  return reinterpret_cast<long (*)(int, const char*)>(libc_fdopen.load())(fd, "r");
 }
 
 }  // namespace
@@ -130,22 +99,17 @@ bool intercept_stdio() {
 }
 
 Outcome serve_fopen(const char* path, const char* mode) {
-  const std::optional<int> flags = parse_mode(mode);
-  const Outcome fd = flags ? serve_open(AT_FDCWD, path, *flags, DEFFILEMODE) : std::nullopt;
+  if (!is_read_mode(mode)) return std::nullopt;
+  const Outcome fd = serve_open(AT_FDCWD, path, strchr(mode, 'e') != nullptr ? O_CLOEXEC : 0);
   if (!fd) return std::nullopt;
   if (*fd < 0) return 0;
-  const long stream = create_stream(*fd, *flags & O_ACCMODE);
+  const long stream = create_stream(*fd);
   if (stream == 0) close(*fd);
   return stream;
 }
 
 Outcome serve_fdopen(int fd, const char* mode) {
-  if (!is_direct_descriptor(fd)) return std::nullopt;
-  const std::optional<int> flags = parse_mode(mode);
-  const int allowed_mode = fcntl(fd, F_GETFL) & O_ACCMODE;
-  if (!flags || (allowed_mode != O_RDWR && allowed_mode != (*flags & O_ACCMODE)))
-    return std::nullopt;
-  return create_stream(fd, *flags & O_ACCMODE);
+  return is_direct_descriptor(fd) && is_read_mode(mode) ? Outcome(create_stream(fd)) : std::nullopt;
 }
 
 }  // namespace poolfs::preload

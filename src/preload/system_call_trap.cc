@@ -6,9 +6,7 @@
 #include <csignal>
 
 #include "preload/call.h"
-#include "preload/confinement.h"
 #include "preload/loaded_objects.h"
-#include "preload/process.h"
 
 namespace poolfs::preload {
 namespace {
@@ -16,10 +14,7 @@ namespace {
 constexpr int kUserDispatchCode = 2;  // SYS_USER_DISPATCH, which glibc does not define.
 constexpr int kInstructionSize = 2;   // Of `syscall` and of `int $0x80`.
 
-// The kernel reads this at each system call of a monitored thread.
-constinit std::atomic<char> selector = SYSCALL_DISPATCH_FILTER_ALLOW;
-constinit std::atomic<bool> has_handler = false;
-thread_local constinit bool is_monitored = false;
+constinit bool is_trapping = false;
 thread_local constinit bool is_signal_blocked = false;
 
 // The dynamic linker and the vDSO use no descriptor of the program, and change no credentials.
@@ -35,7 +30,6 @@ void handle_trap(int /*signal_number*/, siginfo_t* information, void* context) {
     signal(SIGSYS, SIG_DFL);
     raise(SIGSYS);
   } else if (is_trusted_code(registers[REG_RIP]) || is_inside_library) {
-    // Inside the library, the caller is the program's allocator or one of its fork handlers.
     registers[REG_RAX] =
         call_kernel(registers[REG_RAX], registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
                     registers[REG_R10], registers[REG_R8], registers[REG_R9]);
@@ -47,52 +41,36 @@ void handle_trap(int /*signal_number*/, siginfo_t* information, void* context) {
 
 }  // namespace
 
-bool monitor_thread() {
-  if (is_monitored) return true;
-  if (is_thread_unrestricted()) {
-    SignalMask mask = 0;
-    call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, 0, &mask, sizeof mask);
-    if ((mask & get_signal_bit(SIGSYS)) != 0) set_trap_signal_blocked(true);
-    const AddressRange libc = find_segment(get_libc_base(), PT_LOAD, PF_X);
-    is_monitored = call_kernel(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON,
-                               libc.start, libc.size, &selector) == 0;
+bool may_block_trap_signal(SignalMask blocked_signals, SignalMask caught_signals) {
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    if ((caught_signals & get_signal_bit(signal_number)) == 0) continue;
+    struct sigaction action {};
+    sigaction(signal_number, nullptr, &action);
+    if (sigismember(&action.sa_mask, SIGSYS) != 0) return true;
   }
-  if (!is_monitored) disable_serving();
-  return is_monitored;
+  return (blocked_signals & get_signal_bit(SIGSYS)) != 0;
 }
 
-void stop_monitoring_thread() {
-  if (!is_signal_blocked || !is_monitored) return;
-  call_kernel(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF);
-  is_monitored = false;
-  set_trap_signal_blocked(false);
-}
-
-void reset_thread_monitoring() { is_monitored = false; }
-
-// The handler stays installed after stop_trapping(): another thread may have trapped already.
 bool start_trapping() {
   struct sigaction action {};
   sigaction(SIGSYS, nullptr, &action);
-  if (action.sa_sigaction != handle_trap) {
-    if (action.sa_handler != SIG_DFL) return false;
-    action = {};
-    action.sa_sigaction = handle_trap;
-    action.sa_flags = SA_SIGINFO | SA_NODEFER;
-    sigaction(SIGSYS, &action, nullptr);
-    has_handler = true;
-  }
-  selector = SYSCALL_DISPATCH_FILTER_BLOCK;
-  return true;
+  if (action.sa_handler != SIG_DFL) return false;
+  action = {};
+  action.sa_sigaction = handle_trap;
+  action.sa_flags = SA_SIGINFO | SA_NODEFER;
+  sigaction(SIGSYS, &action, nullptr);
+  is_trapping = true;
+  const AddressRange libc = find_segment(get_libc_base(), PT_LOAD, PF_X);
+  return call_kernel(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, libc.start,
+                     libc.size) == 0;
 }
 
-void stop_trapping() { selector = SYSCALL_DISPATCH_FILTER_ALLOW; }
-
-void remove_trap_handler() {
-  if (!has_handler) return;
-  const ExclusiveScope scope;
-  if (has_handler) signal(SIGSYS, SIG_DFL);
-  has_handler = false;
+void stop_trapping() {
+  if (!is_trapping) return;
+  call_kernel(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF);
+  const struct sigaction default_action {};
+  sigaction(SIGSYS, &default_action, nullptr);
+  is_trapping = false;
 }
 
 bool is_trap_signal_blocked() { return is_signal_blocked; }

@@ -2,23 +2,20 @@
 //
 // While the process is attached, Syscall User Dispatch turns such a call into SIGSYS before it
 // runs. The handler disables serving, which materializes every descriptor, and restarts the call.
-// The kernel kills a thread that traps with SIGSYS blocked, so the process stays detached while any
-// thread blocks that signal.
+// The kernel kills a thread that traps with SIGSYS blocked, so the process stays detached while it
+// blocks that signal.
 #pragma once
+
+#include "preload/process.h"
 
 namespace poolfs::preload {
 
-// Subjects the calling thread to trapping. Disables serving and returns false if it cannot.
-bool monitor_thread();
-void stop_monitoring_thread();
-// The child of a fork() is not monitored.
-void reset_thread_monitoring();
+// True if SIGSYS is in `blocked_signals`, or in the sa_mask of one of `caught_signals`.
+bool may_block_trap_signal(SignalMask blocked_signals, SignalMask caught_signals);
 
-// Fails if the program uses SIGSYS itself.
+// Both need a scope. The first fails if the program uses SIGSYS itself.
 bool start_trapping();
 void stop_trapping();
-// Gives SIGSYS back to the program. Serving must be suspended.
-void remove_trap_handler();
 
 bool is_trap_signal_blocked();
 // Call this before the thread blocks SIGSYS, and after it has unblocked it.

@@ -1,6 +1,7 @@
 // A session gives a process no access that the mount would refuse.
 #include <grp.h>
 #include <linux/capability.h>
+#include <linux/landlock.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 
@@ -50,16 +51,13 @@ TEST_P(DirectAccessTest, CallsHaveTheUserAndGroupsOfTheProcess) {
   check_in_process([&] {
     switch_user({kGroup});
     TestClient client(mount_);
-    EXPECT_EQ(client.try_open(from_root("group"), O_RDONLY), 0);
-    EXPECT_EQ(client.try_open(from_root("group"), O_WRONLY), kDeclined);
-    EXPECT_EQ(client.unlink_file(from_root("group")), kDeclined);
-    client.publish_object("shared/object", "text");
+    EXPECT_EQ(client.try_open(from_root("group")), 0);
+    EXPECT_EQ(client.check_access(from_root("group"), W_OK), kDeclined);
   });
   check_in_process([&] {
     switch_user();
-    EXPECT_EQ(TestClient(mount_).try_open(from_root("group"), O_RDONLY), kDeclined);
+    EXPECT_EQ(TestClient(mount_).try_open(from_root("group")), kDeclined);
   });
-  EXPECT_EQ(get_status(mount_ / "shared/object").st_uid, kUser);
 }
 
 TEST_P(DirectAccessTest, NodeIdDoesNotBypassSearchPermission) {
@@ -71,27 +69,17 @@ TEST_P(DirectAccessTest, NodeIdDoesNotBypassSearchPermission) {
     TestClient client(mount_);
     EXPECT_EQ(client.try_stat({shared_id, "file"}), 0);
     EXPECT_EQ(client.try_stat({inner_id, "file"}), kDeclined);
-    EXPECT_EQ(client.grant_directory(inner_directory.get()), 0);
-    EXPECT_EQ(client.try_stat({inner_id, "file"}), 0);
+    EXPECT_FALSE(client.request_grant(inner_directory.get()));
   });
 }
 
-TEST_P(DirectAccessTest, ReadOnlyBindMountConfinesItsSession) {
+TEST_P(DirectAccessTest, BindMountOfASubdirectoryGetsNoSession) {
   const TemporaryDirectory bind_mount;
   check_in_process([&] {
     const Path& path = bind_mount.get_path();
     enter_mount_namespace();
     check_call(mount((mount_ / "shared").c_str(), path.c_str(), nullptr, MS_BIND, nullptr), path);
-    check_call(mount(nullptr, path.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr),
-               path);
-    TestClient client(path);
-    const direct::Path file{get_node_id(path), "file"};
-    Handle handle;
-    ASSERT_EQ(client.open_file(file, O_RDONLY, 0, handle), 0);
-    EXPECT_EQ(client.set_mode(handle, 0600), kDeclined);
-    EXPECT_EQ(client.try_open(file, O_RDONLY | O_TRUNC), kDeclined);
-    EXPECT_EQ(client.unlink_file(file), kDeclined);
-    EXPECT_EQ(client.try_stat(from_root("group")), kDeclined);
+    EXPECT_FALSE(TestClient(path).is_connected());
   });
 }
 
@@ -114,42 +102,61 @@ TEST_P(DirectAccessTest, RestrictedProcessGetsNoSession) {
 
 TEST_P(DirectAccessTest, RootWithoutCapabilitiesGetsNoSession) {
   EXPECT_TRUE(TestClient(mount_).is_connected());
-  for (const int capability : {CAP_DAC_OVERRIDE, CAP_FOWNER}) {
-    check_in_process([&] {
-      __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
-      std::array<__user_cap_data_struct, 2> sets{};
-      check_call(syscall(SYS_capget, &header, sets.data()), "capget");
-      sets[0].effective &= ~(1U << capability);
-      check_call(syscall(SYS_capset, &header, sets.data()), "capset");
-      EXPECT_FALSE(TestClient(mount_).is_connected());
-    });
-  }
+  check_in_process([&] {
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+    std::array<__user_cap_data_struct, 2> sets{};
+    check_call(syscall(SYS_capget, &header, sets.data()), "capget");
+    sets[0].effective &= ~(1U << CAP_DAC_OVERRIDE | 1U << CAP_DAC_READ_SEARCH);
+    check_call(syscall(SYS_capset, &header, sets.data()), "capset");
+    EXPECT_FALSE(TestClient(mount_).is_connected());
+  });
 }
 
 TEST_P(DirectAccessTest, DescriptorGetsExactlyTheAccessOfItsHandle) {
   check_in_process([&] {
     switch_user();
     TestClient client(mount_);
-    Handle handle = client.open_handle("shared/object", O_WRONLY | O_CREAT, 0);
-    const FileDescriptor file = client.reopen_handle(handle, O_WRONLY);
-    write_all(file, "text");
+    write_file(mount_ / "shared/object", "text");
+    Handle handle = client.open_handle("shared/object");
+    check_call(chmod((mount_ / "shared/object").c_str(), 0), "chmod");
+    std::filesystem::create_directory(mount_ / "shared/unrelated");
+    EXPECT_FALSE(client.request_reopen(handle, mount_ / "shared/unrelated"));
+    ASSERT_TRUE(client.request_reopen(handle, mount_ / "shared"));
+    const Path path = mount_ / "shared/object (deleted)";
+    EXPECT_EQ(run_in_process([&] { return try_open(path, O_RDONLY); }), ENOENT);
+    EXPECT_EQ(try_open(path, O_RDWR), EACCES);
+    const FileDescriptor file = open_file(path, O_RDONLY);
+    EXPECT_EQ(read_range(file, 0, 100), "text");
     EXPECT_EQ(get_status(file).st_mode, S_IFREG);
-    EXPECT_EQ(try_open(mount_ / "shared/object", O_WRONLY), EACCES);
-    handle = client.open_handle("shared/file", O_RDONLY);
-    EXPECT_EQ(client.reopen_file(handle, open_file(mount_, O_PATH).get(), O_RDWR), -EACCES);
+    EXPECT_EQ(try_open(mount_ / "shared/object", O_RDONLY), EACCES);
   });
-  EXPECT_EQ(read_file(other_mount_ / "shared/object"), "text");
+}
+
+// Root enters a domain without no_new_privs.
+TEST_P(DirectAccessTest, LandlockDomainThatRestrictsReadsGetsNoSession) {
+  check_in_process([&] {
+    const landlock_ruleset_attr rules{LANDLOCK_ACCESS_FS_READ_FILE};
+    const long rules_fd = syscall(SYS_landlock_create_ruleset, &rules, sizeof(rules), 0);
+    const FileDescriptor directory = open_file(mount_ / "shared", O_PATH);
+    const landlock_path_beneath_attr rule{rules.handled_access_fs, directory.get()};
+    check_call(syscall(SYS_landlock_add_rule, rules_fd, LANDLOCK_RULE_PATH_BENEATH, &rule, 0),
+               "landlock_add_rule");
+    check_call(syscall(SYS_landlock_restrict_self, rules_fd, 0), "landlock_restrict_self");
+    switch_user();
+    EXPECT_FALSE(TestClient(mount_).is_connected());
+    EXPECT_FALSE(TestClient(mount_ / "shared").is_connected());
+  });
 }
 
 TEST_P(DirectAccessTest, UserAtTheHandleLimitDoesNotAffectAnother) {
   TestClient client(mount_);
   for (size_t count = direct::UserQuotas().handles.limit; count > 0; --count) {
-    client.open_handle("shared/file", O_RDONLY);
+    client.open_handle("shared/file");
   }
-  EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file"), O_RDONLY), kDeclined);
+  EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file")), kDeclined);
   check_in_process([&] {
     switch_user();
-    EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file"), O_RDONLY), 0);
+    EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file")), 0);
   });
 }
 

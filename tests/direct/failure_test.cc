@@ -40,7 +40,9 @@ class DirectFailureTest : public DirectTest {
     const std::string marker = fmt::format("started{}", seed);
     processes.emplace_back([&] {
       TestClient client(mount_);
-      client.open_handle(marker, O_RDWR | O_CREAT);
+      write_file(mount_ / (marker + ".tmp"), "");
+      client.open_handle(marker + ".tmp");
+      std::filesystem::rename(mount_ / (marker + ".tmp"), mount_ / marker);
       run_cache_load(client, seed, UINT64_MAX);
       return 0;
     });
@@ -103,11 +105,10 @@ TEST_P(DirectFailureTest, ChildDoesNotEndTheSessionOfItsParent) {
 TEST_P(DirectFailureTest, IdleSlotGivesUpItsThreadAndGetsAnother) {
   direct::Connection connection;
   ASSERT_EQ(connection.connect(open_file(mount_, O_PATH).get(), 0), 0);
-  EXPECT_TRUE(wait_until([&] {
-    return connection.get_memory()->slots[0].thread_state == direct::ThreadState::kAbsent;
-  }));
-  direct::Call call{{.operation = Operation::kUnlink, .directory_ids = {FUSE_ROOT_ID}},
-                    {"missing"}};
+  EXPECT_TRUE(wait_until(
+      [&] { return connection.get_slot()->thread_state == direct::ThreadState::kAbsent; }));
+  direct::Call call{{.operation = Operation::kCheckAccess, .directory_id = FUSE_ROOT_ID},
+                    "missing"};
   EXPECT_EQ(connection.run_call(call), -ENOENT);
   connection.disconnect();
 }
@@ -119,12 +120,12 @@ TEST_P(DirectFailureTest, RandomStoresIntoAChannelAffectNoOtherSession) {
   {
     const std::jthread thread([&](const std::stop_token& stop_token) {
       for (std::mt19937 random(1); !stop_token.stop_requested();) {
-        const auto index = static_cast<uint8_t>(random());
-        direct::Slot& slot = connection.get_memory()->slots[index % 2];
+        const auto byte = static_cast<uint8_t>(random());
+        direct::Slot& slot = *connection.get_slot();
         reinterpret_cast<volatile uint32_t*>(
             &slot)[random() % (offsetof(direct::Slot, data) / sizeof(uint32_t))] =
             random() >> random() % 32;
-        if (random() % 1024 == 0) send(connection.get_descriptor(), &index, 1, MSG_DONTWAIT);
+        if (random() % 1024 == 0) send(connection.get_descriptor(), &byte, 1, MSG_DONTWAIT);
       }
     });
     run_cache_load(client, 0, 200);

@@ -1,5 +1,4 @@
 // A short, repeatable run of the channel's fuzz target. fuzz/run does the coverage-guided run.
-#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <cstring>
@@ -20,25 +19,22 @@ std::string generate_path(std::mt19937_64& random) {
 }
 
 void append_request(std::mt19937_64& random, std::vector<uint8_t>& input) {
-  constexpr std::array<uint32_t, 5> kFlags = {0, 0, 1, O_RDWR | O_CREAT, O_WRONLY | O_TRUNC};
   const auto generate_id = [&] { return random() % 2 * (random() % kFuzzedInodeCount); };
-  const std::array paths = {generate_path(random), generate_path(random)};
+  const std::string path = generate_path(random);
   const Request request{.operation = random() % 4 == 0
                                          ? Operation::kOpen
                                          : static_cast<Operation>(random() % (kOperationCount + 1)),
-                        .flags = kFlags[random() % kFlags.size()],
-                        .mode = 0755,
                         .size = static_cast<uint32_t>(random() % 300),
                         .handle_id = random() % 3,
                         .offset = random() >> random() % 64,
-                        .directory_ids = {generate_id(), generate_id()},
-                        .path_sizes = {static_cast<uint16_t>(paths[0].size()),
-                                       static_cast<uint16_t>(paths[1].size())},
+                        .directory_id = generate_id(),
+                        .path_size = static_cast<uint16_t>(path.size()),
+                        .access_mask = static_cast<uint8_t>(random() % 8),
                         .follows_last_link = static_cast<uint8_t>(random() % 2)};
   input.resize(input.size() + sizeof(request) + kFuzzedDataSize);
   const auto bytes = std::span(input).last(sizeof(request) + kFuzzedDataSize);
   std::memcpy(bytes.data(), &request, sizeof(request));
-  (paths[0] + paths[1]).copy(reinterpret_cast<char*>(&bytes[sizeof(request)]), kFuzzedDataSize);
+  path.copy(reinterpret_cast<char*>(&bytes[sizeof(request)]), kFuzzedDataSize);
   while (random() % 3 == 0) bytes[random() % bytes.size()] ^= 1 << random() % 8;
 }
 

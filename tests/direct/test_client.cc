@@ -25,8 +25,8 @@ direct::CallCounts get_call_counts(const Path& mount) {
   return REQUIRE(direct::get_call_counts(open_file(mount, O_RDONLY).get()));
 }
 
-TestClient::TestClient(const Path& directory) : directory_(test::open_file(directory, O_PATH)) {
-  connect(directory_.get(), 0);
+TestClient::TestClient(const Path& directory) : directory_(directory) {
+  connect(test::open_file(directory, O_PATH).get(), 0);
 }
 
 int TestClient::try_stat(direct::Path path) {
@@ -34,22 +34,22 @@ int TestClient::try_stat(direct::Path path) {
   return get_status(path, true, status);
 }
 
-int TestClient::try_open(direct::Path path, int flags) {
+int TestClient::try_open(direct::Path path) {
   Handle handle;
-  const int result = open_file(path, flags, 0644, handle);
+  const int result = open_file(path, true, handle);
   if (result == 0) close_file(handle);
   return result;
 }
 
-Handle TestClient::open_handle(std::string_view path, int flags, mode_t mode) {
-  Handle handle;
-  require_success(open_file(from_root(path), flags, mode, handle), path);
-  return handle;
+bool TestClient::request_reopen(Handle& handle, const Path& directory) {
+  const auto name = make_control_name(direct::ControlKind::kReopen, prepare_reopen(handle).value());
+  return test::try_stat(directory / name.data()) == direct::kAcceptedErrno;
 }
 
-void TestClient::write_text(Handle& handle, std::string_view text, uint64_t offset) {
-  const long size = write_file(handle, offset, std::as_bytes(std::span(text)));
-  if (require_success(size, "write") != std::ssize(text)) throw std::runtime_error("short write");
+Handle TestClient::open_handle(std::string_view path) {
+  Handle handle;
+  require_success(open_file(from_root(path), true, handle), path);
+  return handle;
 }
 
 std::string TestClient::read_text(Handle& handle, size_t max_size) {
@@ -59,27 +59,18 @@ std::string TestClient::read_text(Handle& handle, size_t max_size) {
   return text;
 }
 
-FileDescriptor TestClient::reopen_handle(Handle& handle, int flags) {
-  FileDescriptor file(require_success(reopen_file(handle, directory_.get(), flags), "reopen"));
-  close_file(handle);
-  return file;
-}
-
-void TestClient::publish_object(const std::string& path, std::string_view content) {
-  const std::string temporary_path = fmt::format("{}.tmp{}", path, gettid());
-  Handle handle = open_handle(temporary_path, O_WRONLY | O_CREAT | O_EXCL);
-  write_text(handle, content);
-  close_file(handle);
-  require_success(rename_file(from_root(temporary_path), from_root(path), 0), "rename");
+void TestClient::publish_object(const std::string& path, std::string_view content) const {
+  const Path temporary_path = directory_ / fmt::format("{}.tmp{}", path, gettid());
+  write_file(temporary_path, content);
+  std::filesystem::rename(temporary_path, directory_ / path);
 }
 
 std::optional<std::string> TestClient::fetch_object(std::string_view path) {
   Handle handle;
-  const int result = open_file(from_root(path), O_RDONLY, 0, handle);
+  const int result = open_file(from_root(path), true, handle);
   if (result == -ENOENT) return std::nullopt;
   require_success(result, path);
   std::string content = read_text(handle);
-  require_success(set_times(handle, nullptr), "futimens");
   close_file(handle);
   return content;
 }

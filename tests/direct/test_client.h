@@ -31,19 +31,20 @@ class TestClient : public direct::Client {
   bool is_connected() const { return get_descriptor() >= 0; }
   int try_stat(direct::Path path);
   // Opens and closes `path`.
-  int try_open(direct::Path path, int flags);
+  int try_open(direct::Path path);
+  // Looks up the reopen name of `handle` in `directory`. Returns whether the daemon accepts it.
+  bool request_reopen(Handle& handle, const Path& directory);
 
   // These throw if a call fails or is declined.
-  Handle open_handle(std::string_view path, int flags, mode_t mode = 0644);
-  void write_text(Handle& handle, std::string_view text, uint64_t offset = 0);
+  Handle open_handle(std::string_view path);
   std::string read_text(Handle& handle, size_t max_size = 1 << 16);
-  FileDescriptor reopen_handle(Handle& handle, int flags);
-  void publish_object(const std::string& path, std::string_view content);
-  // Opens, reads, touches and closes `path`. Returns nothing for ENOENT.
+  // Uses the mount.
+  void publish_object(const std::string& path, std::string_view content) const;
+  // Opens, reads and closes `path`. Returns nothing for ENOENT.
   std::optional<std::string> fetch_object(std::string_view path);
 
  private:
-  const FileDescriptor directory_;
+  const Path directory_;
 };
 
 }  // namespace poolfs::test

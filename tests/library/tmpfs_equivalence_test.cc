@@ -174,11 +174,11 @@ TEST_P(LibraryEquivalenceTest, ComparisonDetectsOneWrongByte) {
 
 class MountEquivalenceTest : public MountTest {
  protected:
-  static void check_equivalence(Workload workload, Populate populate) {
+  static void check_equivalence(Workload workload, Populate populate, int sequence_count) {
     const TemporaryDirectory base;
     populate(base.get_path());
     uint64_t direct_call_count = 0;
-    check_sequences(workload == Workload::kSharedFiles ? 30 : 12, [&](const Seeds& seeds) {
+    check_sequences(sequence_count, [&](const Seeds& seeds) {
       const TestCluster cluster(GetParam(), {.extra_arguments = {"--base", base.get_path(),
                                                                  "--mount-option=--allow-other"}});
       const std::vector hosts = {SystemCallHost(cluster.get_mount(0)),
@@ -187,21 +187,23 @@ class MountEquivalenceTest : public MountTest {
       if (is_preloaded()) fs::current_path("/");
       if (is_preloaded()) direct_call_count += cluster.count_direct_calls(0);
     });
+    if (is_preloaded()) fmt::print("{} direct calls\n", direct_call_count);
     EXPECT_GE(direct_call_count, is_preloaded() ? 1000 : 0);
   }
 };
 POOLFS_INSTANTIATE_MOUNT_TEST(MountEquivalenceTest);
 
 TEST_P(MountEquivalenceTest, MatchesTmpfs) {
-  check_equivalence(Workload::kSystemCalls, set_explicit_times);
+  // Few of these calls are the lookups and reads that `poolfs run` serves.
+  check_equivalence(Workload::kSystemCalls, set_explicit_times, is_preloaded() ? 24 : 12);
 }
 
 TEST_P(MountEquivalenceTest, MatchesTmpfsWithBaseImage) {
-  check_equivalence(Workload::kSystemCalls, populate_base);
+  check_equivalence(Workload::kSystemCalls, populate_base, is_preloaded() ? 24 : 12);
 }
 
 TEST_P(MountEquivalenceTest, MatchesTmpfsOnSharedFiles) {
-  check_equivalence(Workload::kSharedFiles, populate_base);
+  check_equivalence(Workload::kSharedFiles, populate_base, 30);
 }
 
 // `poolfs run` serves no sanitized program.

@@ -11,9 +11,12 @@ using direct::CallRoute;
 using direct::Operation;
 using testing::HasSubstr;
 
+direct::CallCounts get_call_counts(const Path& mount) {
+  return direct::get_call_counts(open_file(mount, O_RDONLY).get()).value();
+}
+
 uint64_t count_served_calls(const Path& mount, Operation operation) {
-  direct::CallCounts counts = direct::get_call_counts(open_file(mount, O_RDONLY).get()).value();
-  return counts.get_count(CallRoute::kChannel, operation);
+  return get_call_counts(mount).get_count(CallRoute::kChannel, operation);
 }
 
 class RunTest : public MountTest {
@@ -49,9 +52,9 @@ class RunTest : public MountTest {
     }
   }
 
-  // Each sample file gets one write, which shows that its descriptor was direct.
+  // Each sample file gets one served open, which shows that its descriptor was direct.
   void check_samples(const std::string& name, uint64_t sample_count) {
-    check_scenario(name, {{Operation::kWrite, sample_count}});
+    check_scenario(name, {{Operation::kOpen, sample_count}});
   }
 
   TestCluster* cluster_ = nullptr;
@@ -60,21 +63,18 @@ class RunTest : public MountTest {
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(RunTest, get_pool_transports());
 
 TEST_P(RunTest, ServesPaths) {
-  check_scenario("paths", {{Operation::kGetStatus, 15},
-                           {Operation::kCheckAccess, 12},
-                           {Operation::kReadLink, 4},
-                           {Operation::kMakeDirectory, 1},
-                           {Operation::kRename, 1},
-                           {Operation::kUnlink, 2}});
-  check_scenario("times", {{Operation::kSetTimes, 4}, {Operation::kSetFileTimes, 2}});
+  check_scenario(
+      "paths",
+      {{Operation::kGetStatus, 15}, {Operation::kCheckAccess, 12}, {Operation::kReadLink, 4}});
+  check_scenario("times", {{Operation::kGetStatus, 6}});
   check_scenario("relative_paths", {{Operation::kOpen, 3}, {Operation::kCheckAccess, 2}});
+  check_samples("invalid_buffers", 2);
   check_scenario("invalid_paths", {{Operation::kCheckAccess, 1}});
 }
 
 TEST_P(RunTest, ServesDescriptorsAndStreams) {
-  check_scenario("transfers",
-                 {{Operation::kRead, 5}, {Operation::kWrite, 8}, {Operation::kSetFileMode, 1}});
-  check_scenario("streams", {{Operation::kRead, 5}, {Operation::kWrite, 4}});
+  check_scenario("transfers", {{Operation::kRead, 5}});
+  check_scenario("streams", {{Operation::kRead, 5}});
 }
 
 TEST_P(RunTest, DescriptorsReachTheKernel) {
@@ -89,24 +89,57 @@ TEST_P(RunTest, DescriptorsReachTheKernel) {
 }
 
 TEST_P(RunTest, CallsMayBypassTheLibrary) {
-  check_samples("inline_system_calls", 5);
+  check_samples("inline_system_calls", 4);
+  check_samples("handler_mask_set_inline", 1);
   check_samples("trap_signal", 2);
   check_samples("dynamic_loading", 2);
 }
 
-TEST_P(RunTest, ThreadsAndSignalHandlersShareDescriptors) { check_samples("concurrency", 200); }
+TEST_P(RunTest, OpenFileOutlivesItsDirectory) { check_samples("removed_directory", 3); }
+
+TEST_P(RunTest, ProcShowsNoInternalNames) {
+  check_samples("names_changed_by_child", 1);
+  check_samples("unusual_removed_names", 2);
+  check_samples("descriptor_listing", 1);
+}
+
+TEST_P(RunTest, SignalHandlersShareDescriptors) { check_samples("signal_handlers", 800); }
+
+TEST_P(RunTest, ForkHandlerMayWaitForAnotherThread) { check_samples("fork_handlers", 1); }
+
+TEST_P(RunTest, PluginConstructorMayWaitForAnotherThread) {
+  check_samples("plugin_constructor", 1);
+}
+
+TEST_P(RunTest, ThreadMayBlockSignalsWithoutLibc) {
+  check_samples("thread_blocks_signals_inline", 1);
+}
+
+TEST_P(RunTest, KeepsCancellationPoints) { check_samples("cancellation", 3); }
+
+// Over io_uring, a process cannot exit while its daemon is paused.
+using DeviceRunTest = RunTest;
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(DeviceRunTest, (std::vector{MountTransports{"mmap", "dev"}}));
+
+TEST_P(DeviceRunTest, KilledProgramChangesNothingAfterItsExit) {
+  write_file(mount_ / "daemon_pid", std::to_string(cluster_->get_host_pid(0)));
+  run_poolfs_checked({"run", SCENARIO_PROGRAM, "killed_rename", mount_});
+  ASSERT_TRUE(wait_until([&] { return get_call_counts(mount_).session_count == 0; }));
+  EXPECT_GE(count_served_calls(mount_, Operation::kOpen), 1);
+  EXPECT_EQ(try_stat(mount_ / "renamed"), ENOENT);
+}
 
 TEST_P(RunTest, FollowsTheStateOfTheProcess) {
   check_samples("mounts", 2);
   check_samples("changed_root", 1);
   check_samples("changed_user", 2);
-  check_samples("limits", 2);
+  check_samples("limits", 1);
 }
 
 TEST_P(RunTest, GrantsNothingThatASandboxDenies) {
   check_samples("dropped_capabilities", 1);
   check_samples("seccomp", 1);
-  check_samples("landlock", 1);
+  check_samples("landlock", 5);
 }
 
 TEST_P(RunTest, ServesAMountThatItHasNotBeenToldOf) {
@@ -136,6 +169,14 @@ TEST(RunCommandTest, PassesArgumentsAndExitStatus) {
                                            "sh", "", "--", "-h", "[a,b]", "mount"});
   EXPECT_EQ(result.standard_output, "<><--><-h><[a,b]><mount>");
   EXPECT_EQ(result.exit_status, 7);
+}
+
+TEST(RunCommandTest, WarnsOnlyInASandbox) {
+  EXPECT_EQ(run_poolfs({"run", "true"}).standard_error, "");
+  const ProcessResult result =
+      run_shell(R"(setpriv --no-new-privs "$1" run echo text)", {get_poolfs_binary()});
+  EXPECT_EQ(result.standard_output, "text\n");
+  EXPECT_THAT(result.standard_error, HasSubstr("warning: this process has no_new_privs"));
 }
 
 TEST(RunCommandTest, ReportsAMissingProgram) {

@@ -21,12 +21,15 @@ inline constexpr size_t kHexDigitCount = 16;
 enum class ControlKind : char {
   // stat() gives the ID of the daemon's socket in st_size, and the daemon's user in st_uid.
   kAddress = 'a',
-  // open() with O_NOATIME grants the directory to a session, and fails with kGrantedErrno.
+  // open() with O_RDONLY in the root lets a session make calls, and fails with kAcceptedErrno.
   kGrant = 'g',
-  // open() returns a descriptor for the file of a handle.
+  // Any lookup fails with kAcceptedErrno. The thread can then open the file of a handle once, under
+  // any unused name in that directory that ends with kDeletedSuffix.
   kReopen = 'r',
 };
-inline constexpr int kGrantedErrno = EISCONN;
+inline constexpr int kAcceptedErrno = EISCONN;
+// /proc/PID/fd appends this to the path of a removed file.
+inline constexpr std::string_view kDeletedSuffix = " (deleted)";
 
 struct Token {
   uint64_t session_id = 0;

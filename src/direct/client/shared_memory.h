@@ -1,7 +1,7 @@
-// The memory that one process shares with the daemon. A slot carries one call at a time.
+// The memory that one process shares with the daemon. It carries one call at a time.
 //
 // Invariants:
-// 1. The process may store anything anywhere at any time. The daemon copies a request and its paths
+// 1. The process may store anything anywhere at any time. The daemon copies a request and its path
 //    before it checks them, and never waits for a store without a timeout.
 // 2. The process stores `state` and then loads `thread_state`. The daemon's thread stores
 //    `thread_state` and then loads `state`. So no request is left to a sleeping or absent thread.
@@ -23,10 +23,8 @@
 
 namespace poolfs::direct {
 
-inline constexpr size_t kSlotCount = 64;
-
 enum class SlotState : uint32_t { kIdle, kSubmitted, kRunning };
-// The process asks for a thread by sending the slot's index on the socket.
+// The process asks for a thread by sending a byte on the socket.
 enum class ThreadState : uint32_t { kAbsent, kAwake, kSleeping };
 
 struct alignas(64) Slot {
@@ -36,15 +34,11 @@ struct alignas(64) Slot {
   // Results of get_cpu_id(), or 0.
   std::atomic<uint32_t> client_cpu_id;
   std::atomic<uint32_t> daemon_cpu_id;
+  uint32_t is_pool_remote;
   int64_t result;
   Reply reply;
   Request request;
   alignas(64) std::array<std::byte, kMaxDataSize> data;
-};
-
-struct SharedMemory {
-  uint32_t is_pool_remote;
-  std::array<Slot, kSlotCount> slots;
 };
 
 inline uint32_t get_cpu_id() { return sched_getcpu() + 1; }

@@ -1,10 +1,10 @@
 // Feeds arbitrary slot contents to a session of an ordinary user. Every file has mode 0666, so only
-// the grants and the mode of /w/p protect them:
+// the mode of /w/p protects a secret:
 //
-//   /f        secret, and outside every grant
-//   /r        granted through a read-only mount, with the file f
-//   /w        granted, with links to the secrets
-//   /w/p/d/f  secret, and below a directory that only root may search
+//   /f, /r/f, /w/f  public
+//   /w/l, /w/m      links to the secrets
+//   /w/p/f          secret, in a directory that only root may search
+//   /w/p/d/f        secret, below that directory
 #include "channel_fuzzer.h"
 
 #include <spdlog/spdlog.h>
@@ -34,23 +34,23 @@ class FuzzedMount {
         FileSystem::join(pool_, {.updates_access_time = false, .has_maintenance_thread = false})
             .value();
     file_system_->set_attributes({}, kRootInode, {.mode = 0777}).value();
-    read_only_ = add_directory(kRootInode, "r", 0777);
-    writable_ = file_system_->make_directory({}, kRootInode, "w", 0777).value().inode;
-    private_ = file_system_->make_directory({}, writable_, "p", 0700).value().inode;
-    add_file(read_only_, "public");
-    secret_inodes_ = {add_file(kRootInode, kSecret),
+    add_file(add_directory(kRootInode, "r", 0777), "public");
+    start_directory_ = file_system_->make_directory({}, kRootInode, "w", 0777).value().inode;
+    private_ = file_system_->make_directory({}, start_directory_, "p", 0700).value().inode;
+    add_file(kRootInode, "public");
+    add_file(start_directory_, "public");
+    secret_inodes_ = {add_file(private_, kSecret),
                       add_file(add_directory(private_, "d", 0777), kSecret)};
+    file_system_->make_symlink({}, start_directory_, "l", "p/f").value();
+    file_system_->make_symlink({}, start_directory_, "m", "p/d").value();
     initial_change_times_ = load_change_times();
   }
 
   void run_session(std::span<const uint8_t> input) {
-    file_system_->make_symlink({}, writable_, "l", "../f").value();
-    file_system_->make_symlink({}, writable_, "m", "p/d").value();
     UserQuotas quotas;
     {
       Session session(*file_system_, kernel_, make_caller(kUser, kUser, {}), quotas);
-      session.get_grants().add_grant(read_only_, false);
-      session.get_grants().add_grant(writable_, true);
+      session.grant_access();
       constexpr size_t kRequestSize = sizeof(Request) + kFuzzedDataSize;
       for (; input.size() >= kRequestSize; input = input.subspan(kRequestSize)) {
         run_request(session, input.data());
@@ -59,7 +59,6 @@ class FuzzedMount {
     }
     require_that(quotas.handles.used + quotas.buffer_bytes.used == 0, "a quota has leaked");
     require_that(load_change_times() == initial_change_times_, "a protected inode has changed");
-    clear_directory(writable_);
   }
 
   CallCounts counts;
@@ -85,39 +84,26 @@ class FuzzedMount {
   }
 
   void run_request(Session& session, const uint8_t* bytes) {
-    Slot& slot = memory_->slots[0];
+    Slot& slot = *slot_;
     std::memcpy(&slot.request, bytes, sizeof(Request));
     std::memcpy(slot.data.data(), bytes + sizeof(Request), kFuzzedDataSize);
-    for (uint64_t& id : slot.request.directory_ids) {
-      if (id >= kFuzzedInodeCount) continue;
-      id = static_cast<uint64_t>(id == 0 ? writable_ : protected_inodes_.at(id - 1));
+    if (uint64_t& id = slot.request.directory_id; id < kFuzzedInodeCount) {
+      id = static_cast<uint64_t>(id == 0 ? start_directory_ : protected_inodes_.at(id - 1));
     }
-    session.serve_request(*memory_, 0);
+    session.serve_request(slot);
     require_that(slot.result != -EIO, "a request has failed with EIO");
-    require_that(std::ranges::count(secret_inodes_, InodeNumber{slot.reply.node_id}) == 0,
-                 "a secret file was opened");
-  }
-
-  void clear_directory(InodeNumber directory) {
-    const Listing listing = file_system_->list_directory({}, directory).value();
-    for (const DirectoryEntry& entry : listing.entries) {
-      if (entry.type != S_IFDIR) {
-        require_that(file_system_->unlink({}, directory, entry.name).has_value(),
-                     "cannot prepare the pool");
-      } else if (entry.inode != private_) {
-        clear_directory(entry.inode);
-        require_that(file_system_->remove_directory({}, directory, entry.name).has_value(),
-                     "cannot prepare the pool");
-      }
+    for (const InodeNumber inode : secret_inodes_) {
+      require_that(file_system_->get_attributes({}, inode).value().serial_number !=
+                       slot.reply.stat_inode_number,
+                   "a secret file was opened");
     }
   }
 
   const std::shared_ptr<MappedPool> pool_ = MappedPool::create_anonymous(64 << 20).value();
-  const std::unique_ptr<SharedMemory> memory_ = std::make_unique<SharedMemory>();
+  const std::unique_ptr<Slot> slot_ = std::make_unique<Slot>();
   std::unique_ptr<FileSystem> file_system_;
   fuse::KernelFiles kernel_;
-  InodeNumber read_only_{};
-  InodeNumber writable_{};
+  InodeNumber start_directory_{};
   InodeNumber private_{};
   std::array<InodeNumber, 2> secret_inodes_{};
   std::vector<InodeNumber> protected_inodes_{kRootInode};

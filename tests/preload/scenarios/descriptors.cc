@@ -6,14 +6,13 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
-#include <sys/vfs.h>
+#include <sys/time.h>
 
 #include <atomic>
 #include <csignal>
 #include <cstring>
-#include <fstream>
+#include <filesystem>
 #include <thread>
-#include <vector>
 
 #include "preload/scenarios/scenario.h"
 
@@ -30,7 +29,8 @@ SCENARIO(duplication) {
 
 SCENARIO(unserved_calls) {
   puts(static_cast<char*>(mmap(nullptr, 10, PROT_READ, MAP_PRIVATE, create_sample("a"), 0)));
-  PRINT(dprintf(create_sample("b"), "%.2f %d %d %d %d %d", 1000.5, 1, 2, 3, 4, 55555));
+  PRINT(dprintf(create_sample("b"), "text"));
+  PRINT(dprintf(STDOUT_FILENO, "%.2f %d %d %d %d %d", 1000.5, 1, 2, 3, 4, 55555));
   PRINT(flock(create_sample("c"), LOCK_EX));
   PRINT(flock(open(get_path("c"), O_RDONLY), LOCK_EX | LOCK_NB));
   pollfd request{create_sample("d"), POLLIN, 0};
@@ -48,7 +48,60 @@ SCENARIO(changed_names) {
   PRINT(rename(get_path("fifo"), get_path("replaced")));
   const int renamed_fd = create_sample("old");
   PRINT(rename(get_path("old"), get_path("new")));
-  for (const int fd : {unlinked_fd, replaced_fd, renamed_fd}) print_descriptor(dup(fd));
+  for (const int fd : {unlinked_fd, replaced_fd, renamed_fd}) {
+    print_descriptor(dup(fd));
+    print_descriptor_path(fd);
+  }
+}
+
+// Another process changes the names, so the library learns of it only when it reopens the files.
+SCENARIO(names_changed_by_child) {
+  int pipe_fds[2];
+  PRINT(pipe(pipe_fds));
+  const pid_t pid = fork();
+  close(pipe_fds[pid == 0 ? 1 : 0]);
+  if (char byte = 0; pid == 0) {
+    _exit(read(pipe_fds[0], &byte, 1) != 0 || mkfifo(get_path("fifo"), 0666) != 0 ||
+                  rename(get_path("fifo"), get_path("sample")) != 0
+              ? 1
+              : 0);
+  }
+  const int fd = create_sample();
+  close(pipe_fds[1]);
+  wait_for_child(pid);
+  print_descriptor_path(fd);
+  print_descriptor(fd);
+  PRINT(access(get_path("sample (deleted)"), F_OK));
+}
+
+SCENARIO(unusual_removed_names) {
+  const std::string long_name(255, 'x');
+  const int long_fd = create_sample(long_name.c_str());
+  PRINT(unlink(get_path(long_name)));
+  print_descriptor_path(long_fd);
+  PRINT(mkfifo(get_path("sample (deleted)"), 0666));
+  const int fd = create_sample();
+  PRINT(unlink(get_path("sample")));
+  print_descriptor(dup(fd));
+}
+
+SCENARIO(removed_directory) {
+  PRINT(mkdir(get_path("directory"), 0777));
+  close(create_sample("directory/sample"));
+  const int first_fd = PRINT(openat(open(get_path("directory"), O_RDONLY), "sample", O_RDONLY));
+  PRINT(chdir(get_path("directory")));
+  const int second_fd = PRINT(open("sample", O_RDONLY));
+  PRINT(unlink("sample"));
+  PRINT(rmdir(get_path("directory")));
+  puts(static_cast<char*>(mmap(nullptr, 10, PROT_READ, MAP_PRIVATE, first_fd, 0)));
+  run_in_child([&] { print_descriptor(second_fd); });
+}
+
+SCENARIO(descriptor_listing) {
+  create_sample();
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    puts(entry.path().c_str());
+  }
 }
 
 SCENARIO(children) {
@@ -96,7 +149,11 @@ SCENARIO(socket_transfer) {
 }
 
 SCENARIO(record_locks) {
-  const int fd = create_sample();
+  const int earlier_fd = create_sample();
+  const int fd = open(get_path("sample"), O_RDWR);
+  PRINT(lockf(fd, F_LOCK, 0));
+  close(earlier_fd);
+  run_in_child([&] { PRINT(lockf(fd, F_TLOCK, 0)); });
   PRINT(lockf(fd, F_LOCK, 0));
   run_in_child([&] { PRINT(lockf(fd, F_TLOCK, 0)); });
   close(open(get_path("sample"), O_RDONLY));
@@ -109,7 +166,7 @@ SCENARIO(inline_system_calls) {
     PRINT(call_inline(SYS_close, create_sample("b")));
     print_descriptor(open("/dev/null", O_RDONLY));
   });
-  // The thread exists before the process attaches, and gets the descriptor without a system call.
+  // The thread gets the descriptor without a system call.
   run_in_child([] {
     std::atomic<int> fd = -1;
     const std::jthread thread([&] {
@@ -135,6 +192,19 @@ SCENARIO(inline_system_calls) {
     PRINT(sigismember(&action.sa_mask, SIGSYS));
     raise(SIGUSR1);
   });
+}
+
+// While the process is detached, a handler gets a mask with SIGSYS.
+SCENARIO(handler_mask_set_inline) {
+  close(create_sample());
+  signal(SIGUSR1, [](int) { PRINT(call_inline(SYS_getpid) == getpid()); });
+  closefrom(3);
+  long action[4] = {};  // The handler, the flags, the restorer and the mask.
+  call_inline(SYS_rt_sigaction, SIGUSR1, 0, reinterpret_cast<long>(action), sizeof(long));
+  action[3] = -1;
+  call_inline(SYS_rt_sigaction, SIGUSR1, reinterpret_cast<long>(action), 0, sizeof(long));
+  PRINT(access(get_path("sample"), F_OK));
+  raise(SIGUSR1);
 }
 
 SCENARIO(trap_signal) {
@@ -176,24 +246,12 @@ SCENARIO(descriptor_limit) {
   while (dup(STDOUT_FILENO) >= 0) continue;
   PRINT(creat(get_path("refused"), 0666));
   PRINT(access(get_path("refused"), F_OK));
-  PRINT(ftruncate(fd, 4));
+  PRINT(fchmod(fd, 0640));
   print_descriptor(fd);
 }
 
-SCENARIO(dead_daemon) {
-  pid_t daemon_pid = 0;
-  if (!(std::ifstream(get_path("daemon_pid")) >> daemon_pid)) abort();
-  const int root_fd = open(get_path("."), O_PATH);
-  const int fd = create_sample();
-  kill(daemon_pid, SIGKILL);
-  for (struct statfs status{}; fstatfs(root_fd, &status) == 0 || errno != ENOTCONN;) usleep(1000);
-  fchown(fd, 0, 0) == 0 ? abort() : print_descriptor(fd);
-  dup2(open("/dev/null", O_WRONLY), fd);
-  PRINT(write(fd, "reused", 6));
-}
-
-// Signals interrupt served calls, while other threads use, materialize and inherit descriptors.
-SCENARIO(concurrency) {
+// Signals interrupt served calls, and the materialization and inheritance of descriptors.
+SCENARIO(signal_handlers) {
   static const int kSharedFd = create_sample();
   static std::atomic<int> error_count = 0;
   static const char* const kPath = get_path("sample");
@@ -201,24 +259,21 @@ SCENARIO(concurrency) {
     const int fd = open(kPath, O_RDONLY);
     char byte = 0;
     if (read(fd, &byte, 1) != 1 || byte != '0' || close(fd) != 0) ++error_count;
+    if (pread(kSharedFd, &byte, 1, 5) != 1 || byte != '5') ++error_count;
   });
-  const auto run_thread = [](int thread_index, pthread_t main_thread) {
-    const char* path = get_path(std::to_string(thread_index));
-    for (int round = 0; round < 200; ++round) {
-      const int fd = open(path, O_RDWR | O_CREAT | O_TRUNC, 0666);
-      int value = -1;
-      if (write(kSharedFd, "x", 1) != 1 || write(fd, &round, sizeof round) < 0) ++error_count;
-      if (round % 16 == 15 && fchown(fd, -1, -1) != 0) ++error_count;
-      if (pread(fd, &value, sizeof value, 0) < 0 || value != round || close(fd) != 0) ++error_count;
-      if (round % 4 == 0) pthread_kill(main_thread, SIGALRM);
-      if (thread_index == 1 && round % 50 == 49) run_in_child([] { PRINT(access(kPath, R_OK)); });
+  for (int round = 0; round < 800; ++round) {
+    const itimerval timer{{}, {0, 1 + round % 50}};
+    setitimer(ITIMER_REAL, &timer, nullptr);
+    const int fd = open(kPath, O_RDONLY);
+    if (round % 16 == 15 && fchown(fd, -1, -1) != 0) ++error_count;
+    for (const int source_fd : {fd, kSharedFd}) {
+      char byte = 0;
+      if (pread(source_fd, &byte, 1, round % 10) != 1 || byte != '0' + round % 10) ++error_count;
     }
-  };
-  {
-    std::vector<std::jthread> threads;
-    for (int index = 1; index < 4; ++index) threads.emplace_back(run_thread, index, pthread_self());
-    run_thread(0, pthread_self());
+    if (close(fd) != 0) ++error_count;
+    if (round % 200 == 199) run_in_child([] { PRINT(access(kPath, R_OK)); });
   }
+  signal(SIGALRM, SIG_IGN);
   PRINT(error_count.load());
   print_descriptor(kSharedFd);
 }

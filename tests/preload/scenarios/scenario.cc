@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <cstring>
+#include <filesystem>
 #include <map>
 #include <mutex>
 #include <set>
@@ -49,9 +50,15 @@ void print_descriptor(int fd) {
   if (struct stat status{}; PRINT(fstat(fd, &status)) == 0) print_status(status);
 }
 
+void print_descriptor_path(int fd) {
+  puts(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)).c_str());
+}
+
 int create_sample(const char* name, int extra_flags) {
-  const int fd = PRINT(open(get_path(name), O_RDWR | O_CREAT | O_EXCL | extra_flags, 0666));
-  PRINT(write(fd, "0123456789", 10));
+  const int output_fd = PRINT(creat(get_path(name), 0666));
+  PRINT(write(output_fd, "0123456789", 10));
+  close(output_fd);
+  const int fd = PRINT(open(get_path(name), O_RDONLY | extra_flags));
   PRINT(lseek(fd, 2, SEEK_SET));
   return fd;
 }
@@ -73,10 +80,11 @@ bool add_scenario(const char* name, void (*body)()) noexcept {
   return get_scenarios().emplace(name, body).second;
 }
 
-long call_inline(long number, long first, long second, long third) {
+long call_inline(long number, long first, long second, long third, long fourth) {
+  register long fourth_register asm("r10") = fourth;
   asm volatile("syscall"
                : "+a"(number)
-               : "D"(first), "S"(second), "d"(third)
+               : "D"(first), "S"(second), "d"(third), "r"(fourth_register)
                : "rcx", "r11", "memory");
   if (number < 0) errno = -number;
   return number;

@@ -19,14 +19,16 @@ long print_result(const char* expression, long result);
 
 // Prints the next bytes of `fd`, its offset, flags and attributes.
 void print_descriptor(int fd);
+// Prints the target of /proc/self/fd/`fd`.
+void print_descriptor_path(int fd);
 void print_status(const struct stat& status);
-// Creates `name` with the content "0123456789". Returns an O_RDWR descriptor at offset 2.
+// Creates `name` with the content "0123456789". Returns an O_RDONLY descriptor at offset 2.
 int create_sample(const char* name = "sample", int extra_flags = 0);
 // Prints the wait status.
 void wait_for_child(pid_t pid);
 void run_in_child(const std::function<void()>& body);
 // A system call that bypasses libc.
-long call_inline(long number, long first, long second = 0, long third = 0);
+long call_inline(long number, long first = 0, long second = 0, long third = 0, long fourth = 0);
 
 bool add_scenario(const char* name, void (*body)()) noexcept;
 #define SCENARIO(name)                                                \

@@ -112,26 +112,32 @@ SCENARIO(invalid_paths) {
   PRINT(access("", F_OK));
 }
 
+SCENARIO(invalid_buffers) {
+  void* page = mmap(nullptr, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  PRINT(read(create_sample(), page, 1));
+  PRINT(fstat(create_sample(), static_cast<struct stat*>(page)));
+  PRINT(stat(get_path("sample"), static_cast<struct stat*>(page)));
+  PRINT(statx(AT_FDCWD, get_path("sample"), 0, STATX_SIZE, static_cast<struct statx*>(page)));
+  PRINT(symlink("sample", get_path("link")));
+  PRINT(readlink(get_path("link"), static_cast<char*>(page), 1));
+}
+
 SCENARIO(transfers) {
   const int fd = create_sample("sample", O_CLOEXEC | O_NONBLOCK);
   print_descriptor(fd);
   std::string data(3'000'001, 'x');
   for (size_t index = 0; index < data.size(); ++index) data[index] = static_cast<char>(index % 251);
-  PRINT(pwrite(fd, data.data(), data.size(), 20));
+  PRINT(pwrite(open(get_path("sample"), O_WRONLY), data.data(), data.size(), 20));
   std::string copy(data.size(), 'y');
   PRINT(pread(fd, copy.data(), copy.size(), 20));
   PRINT(copy == data);
   const iovec buffers[] = {{&copy[65], 2}, {&copy[70], 3}};
   const int vector_fd = create_sample("vector");
-  PRINT(pwritev2(vector_fd, buffers, 1, 5, 0));
   PRINT(readv(vector_fd, buffers, 1));
   print_descriptor(vector_fd);
-  PRINT(pwritev2(vector_fd, buffers, 1, -1, 0));
   PRINT(writev(create_sample("two_buffers"), buffers, 2));
   PRINT(lseek(fd, -1, SEEK_END));
   PRINT(read(fd, copy.data(), 5));
-  PRINT(fchmod(fd, 0640));
-  PRINT(fsync(fd));
   PRINT(isatty(fd) - 1);
   errno = EDOM;
   PRINT(read(fd, copy.data(), 5) == 0 && errno == EDOM);
@@ -141,6 +147,7 @@ SCENARIO(transfers) {
   PRINT(write(open(get_path("a"), O_RDONLY), "x", 1));
   PRINT(read(open(get_path("a"), O_WRONLY | O_TRUNC), copy.data(), 1));
   print_descriptor(open(get_path("a"), O_RDONLY));
+  PRINT(fsync(fd));
   PRINT(close(fd));
   PRINT(close(fd));
 }
@@ -152,7 +159,7 @@ SCENARIO(streams) {
   PRINT(ftell(stream));
   PRINT(fgetc(stream));
   PRINT(fclose(stream));
-  stream = fopen(pattern.c_str(), "r+e");
+  stream = fopen(pattern.c_str(), "re");
   PRINT(fseek(stream, -4, SEEK_END));
   PRINT(fputc('n', stream));
   PRINT(fflush(stream));
@@ -166,7 +173,7 @@ SCENARIO(streams) {
   puts(word.c_str());
   PRINT(fopen(pattern.c_str(), "wx") != nullptr ? 0 : -1);
   PRINT(fdopen(open(pattern.c_str(), O_RDONLY), "w") != nullptr ? 0 : -1);
-  PRINT(fgetc(freopen(nullptr, "r", fopen(pattern.c_str(), "r+"))));
+  PRINT(fgetc(freopen(nullptr, "r", fopen(pattern.c_str(), "r"))));
   run_in_child([] {
     fputs("flushed by exit", fopen(get_path("unclosed"), "w"));
     exit(0);

@@ -1,20 +1,21 @@
 // Parses /proc/PID/mountinfo.
 #pragma once
 
-#include "preload/text.h"
+#include <sys/sysmacros.h>
+#include <sys/types.h>
 
-namespace poolfs::preload {
+#include "common/text.h"
+
+namespace poolfs {
 
 inline constexpr const char* kMountInfoPath = "/proc/thread-self/mountinfo";
-// `poolfs run` sets this variable to the mount points, as in that file and separated by spaces.
-inline constexpr const char* kMountsVariable = "POOLFS_RUN_MOUNTS";
 
 struct MountInfo {
   explicit MountInfo(std::string_view line)
-      : id(parse_number(take_field(line, ' '))),
-        parent_id(parse_number(take_field(line, ' '))),
-        device(take_field(line, ' ')),
-        root(take_field(line, ' ')),
+      : id(parse_integer(take_field(line, ' '))),
+        parent_id(parse_integer(take_field(line, ' '))),
+        device(parse_device(take_field(line, ' '))),
+        escaped_root(take_field(line, ' ')),
         escaped_mount_point(take_field(line, ' ')),
         options(take_field(line, ' ')) {
     while (!line.empty() && take_field(line, ' ') != "-") continue;
@@ -23,10 +24,16 @@ struct MountInfo {
     is_read_only = options.starts_with("ro") || !line.starts_with("rw");
   }
 
+  // `text` is MAJOR:MINOR.
+  static dev_t parse_device(std::string_view text) {
+    const long major_number = parse_integer(take_field(text, ':'));
+    return makedev(major_number, parse_integer(text));
+  }
+
   long id;
   long parent_id;
-  std::string_view device;  // MAJOR:MINOR
-  std::string_view root;
+  dev_t device;
+  std::string_view escaped_root;
   std::string_view escaped_mount_point;
   std::string_view options;
   bool is_poolfs;
@@ -36,9 +43,9 @@ struct MountInfo {
 // Removes and returns the first character of a mount point, in which "\040" is a space.
 inline char take_escaped_character(std::string_view& text) {
   const bool is_escaped = text.size() >= 4 && text[0] == '\\';
-  const char character = is_escaped ? parse_number({text.data() + 1, 3}, 8) : text[0];
+  const char character = is_escaped ? parse_integer({text.data() + 1, 3}, 8) : text[0];
   text.remove_prefix(is_escaped ? 4 : 1);
   return character;
 }
 
-}  // namespace poolfs::preload
+}  // namespace poolfs
