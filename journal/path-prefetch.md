@@ -86,3 +86,22 @@ The path is of no use as a hint either, since dependent reads give a cold LOOKUP
 In a pinned directory, the kernel holds the directory's lock for two round trips of a create (LOOKUP, CREATE) and three of a rename.
 Only facts about the current request are safe to use. For example, the LOOKUP of an `O_EXCL` create could answer ENOENT at once, since
 the CREATE checks it, but a read-only bind mount would then give EROFS for an existing name.
+
+### Permission checks
+
+With `--allow-other`, the kernel sends a GETATTR for each directory of a path, pinned or not. The prefetch had answered those. A check uses only the mode
+and the owner, which a pin fixes, but `stat` sends the same request and needs current times.
+
+| Evidence of a check | Verdict |
+|---|---|
+| The system call is no `stat` | Exact, but a miss is usually a `stat` |
+| The path's last name is not the directory's | A symbolic link or a bind mount can lead there |
+| `fuse_permission` is in `/proc/TID/stack` (chosen) | A fact about this request alone. Without root, or if the kernel renames that function, the check takes its round trip |
+
+| Pinned directories | 72d6f97 | No prefetch | With the stack |
+|---|---|---|---|
+| Round trips of a miss, repeated fetch and publish, 5 deep | 1, 2, 5 | 7, 10, 28 | 1, 4, 7 |
+| Median miss, 3 deep, through a proxy with a round trip of about 0.6 ms | | 2.9–3.2 ms | 1.1–1.4 ms |
+| The same on loopback, io_uring | | 0.21–0.69 ms | 0.57–0.67 ms |
+
+The times are from three alternating runs on an overloaded machine. An inspection costs about 0.1 ms there, so it loses on loopback.

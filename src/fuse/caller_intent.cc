@@ -174,6 +174,15 @@ std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_v
       });
 }
 
+bool is_thread_checking_permission(uint32_t thread_id) {
+  static const bool can_read_stacks = !read_kernel_stack(gettid()).empty();
+  // This runs once the thread sleeps. Its frames above the request then stay until the reply.
+  const auto is_in_check = [=](const SystemCall&) {
+    return read_kernel_stack(thread_id).find(" fuse_permission+") != std::string::npos;
+  };
+  return can_read_stacks && classify_system_call(thread_id, is_in_check).value_or(false);
+}
+
 Result<bool> has_position_submission(uint32_t thread_id, uint32_t stat_inode_number,
                                      uint64_t offset) {
   return run_inspection(kIntentTimeout, [=] {

@@ -38,6 +38,8 @@ std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_fail
 // A LOOKUP does not say which call it serves.
 std::optional<bool> is_thread_renaming(uint32_t thread_id);
 std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_view name);
+// A permission check sends the same GETATTR as stat(). False if the daemon cannot tell.
+bool is_thread_checking_permission(uint32_t thread_id);
 
 // True if a recent io_uring submission uses the position of a descriptor of that file, and the
 // position is `offset`.

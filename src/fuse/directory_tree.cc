@@ -40,8 +40,7 @@ DirectoryTree::Binding DirectoryTree::bind_directory(const BindingKey& key,
     node.link.inode = directory.inode;
     attach_node(node, key);
   }
-  binding.is_pinned = directory.is_pinned && !node.has_several_names && running_unpin_count_ == 0 &&
-                      start_time > unpin_end_time_;
+  binding.is_pinned = is_still_pinned(directory, start_time) && !node.has_several_names;
   node.link.is_pinned |= binding.is_pinned;
   node.is_move_confirmed = !binding.is_move;
   const Node* parent = find_node(key.parent_id);
@@ -96,6 +95,7 @@ void DirectoryTree::move_name(const BindingKey& source, const BindingKey& target
 void DirectoryTree::forget_node(uint64_t node_id, uint64_t lookup_count) {
   const std::scoped_lock lock(mutex_);
   if (!nodes_.forget_node(node_id, lookup_count)) return;
+  pinned_attributes_.erase(node_id);
   Node* node = find_node(node_id);
   if (node == nullptr) return;
   detach_node(node);
@@ -164,9 +164,27 @@ bool DirectoryTree::is_preferred(uint64_t node_id) {
   return node != nullptr && get_preferred_id(node->link.inode) == node_id;
 }
 
+bool DirectoryTree::is_still_pinned(const Attributes& directory,
+                                    Clock::time_point start_time) const {
+  return directory.is_pinned && running_unpin_count_ == 0 && start_time > unpin_end_time_;
+}
+
+void DirectoryTree::store_pinned_attributes(uint64_t node_id, const Attributes& attributes,
+                                            Clock::time_point start_time) {
+  const std::scoped_lock lock(mutex_);
+  if (is_still_pinned(attributes, start_time)) pinned_attributes_[node_id] = attributes;
+}
+
+std::optional<Attributes> DirectoryTree::find_pinned_attributes(uint64_t node_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto position = pinned_attributes_.find(node_id);
+  return position != pinned_attributes_.end() ? std::optional(position->second) : std::nullopt;
+}
+
 void DirectoryTree::begin_unpin() {
   const std::scoped_lock lock(mutex_);
   ++running_unpin_count_;
+  pinned_attributes_.clear();
 }
 
 void DirectoryTree::end_unpin() {

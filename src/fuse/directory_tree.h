@@ -72,6 +72,11 @@ class DirectoryTree {
   bool prefer_node(uint64_t node_id);
   bool is_preferred(uint64_t node_id);
 
+  // Keeps the attributes of a pinned directory, whose mode and owner stay valid until an unpin.
+  // `start_time` precedes their load from the pool.
+  void store_pinned_attributes(uint64_t node_id, const Attributes& attributes,
+                               Clock::time_point start_time);
+  std::optional<Attributes> find_pinned_attributes(uint64_t node_id);
   // No lookup that overlaps the interval between these two calls counts a directory as pinned.
   void begin_unpin();
   void end_unpin();
@@ -94,6 +99,7 @@ class DirectoryTree {
   bool is_ancestor(uint64_t node_id, uint64_t descendant_id);
   void attach_node(Node& node, const BindingKey& key);
   void detach_node(Node* node);
+  bool is_still_pinned(const Attributes& directory, Clock::time_point start_time) const;
   static bool needs_check(const Node& node, Version version);
 
   NodeTable& nodes_;
@@ -102,6 +108,7 @@ class DirectoryTree {
   std::map<BindingKey, Node*> attached_;  // Each name views that of its node.
   std::unordered_map<InodeNumber, uint64_t> preferred_aliases_;
   uint64_t last_collected_id_ = 0;
+  std::unordered_map<uint64_t, Attributes> pinned_attributes_;
   int running_unpin_count_ = 0;
   Clock::time_point unpin_end_time_{};
 };

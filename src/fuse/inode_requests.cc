@@ -26,8 +26,18 @@ Reply PoolHandler::get_attributes(const Call& call) {
   if (file && call.follows_lookup && !is_own_request(call)) {
     std::ignore = file_cache_.write_back_stores(*file, call.request.prepare_wait, kStatTimeout);
   }
+  // A permission check uses only the mode and the owner, which a pin has fixed.
+  const bool should_reuse_pins = is_remote_ && has_kernel_permissions_ && !file;
+  if (should_reuse_pins) {
+    const std::optional<Attributes> pinned = directories_.find_pinned_attributes(node_id);
+    if (pinned && is_thread_checking_permission(call.request.header.pid)) {
+      return call.request.write_reply(encode_attributes(*pinned));
+    }
+  }
   const Attributes attributes = TRY(file_system_.get_attributes(call.caller, call.node.inode));
   if (S_ISDIR(attributes.mode)) {
+    if (should_reuse_pins)
+      directories_.store_pinned_attributes(node_id, attributes, call.start_time);
     TRY(repair_path(call));
   } else if (file) {
     // The kernel does not take a new size from this reply then, so it gets that separately.

@@ -173,6 +173,20 @@ TEST_P(RepeatedCallTest, StatThroughDotDotIsCurrent) {
   }
 }
 
+// The daemon answers the permission checks on a pinned directory from earlier attributes.
+TEST_P(RepeatedCallTest, StatOfAPinnedDirectoryIsCurrentWithKernelPermissions) {
+  create_tree(true);
+  create_directory_symlink(Path("."), remote_ / "a/b/link");
+  run_poolfs_checked({"pin", remote_ / "a/b"});
+  int link_count = 2;
+  for (const char* path : {"a/b", "a/b", "a/b/.", "a/b/../b", "a/b/link"}) {
+    create_directory(remote_ / "a/b" / std::to_string(++link_count));
+    EXPECT_EQ(run_in_process([&] { return static_cast<int>(hard_link_count(local_ / path)); }),
+              link_count)
+        << path;
+  }
+}
+
 TEST_P(RepeatedCallTest, OldSizeDoesNotUndoALocalWrite) {
   create_tree();
   const Path path = local_ / "a/b/file";

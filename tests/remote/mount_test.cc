@@ -76,8 +76,8 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
     return counts.at(counts.size() / 2);
   }
 
-  // The kernel's permission checks take `walk_count` round trips for each path.
-  void expect_round_trips_of_publish_and_fetch(uint64_t walk_count);
+  // The kernel's check of a file's permissions takes `check_count` round trips.
+  void expect_round_trips_of_publish_and_fetch(uint64_t check_count);
 
   fs::path mount_point_ = directory_.get_path() / "mount";
   std::unique_ptr<FaultProxy> proxy_;
@@ -185,7 +185,7 @@ TEST_P(RemoteMountTest, BlockedWriteHoldsUpNoOtherRequest) {
   EXPECT_TRUE(read_file(mount_point_ / "blocked") == content);
 }
 
-void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t walk_count) {
+void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_count) {
   const std::string content = generate_content(1, 32 << 10);
   const TestHost other_host = join_mapped_host();
 
@@ -229,11 +229,11 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t walk_coun
     fmt::print("round trips, {}: publish {}, first fetch {}, repeated fetch {}\n", kind,
                publish_count, first_fetch_count, repeated_fetch_count);
     const uint64_t read_count = kind == "tree" ? 0 : 1;
-    EXPECT_LE(publish_count, walk_count == 0 ? 6 : 10 + 3 * walk_count);
-    EXPECT_LE(first_fetch_count, 3 + read_count + (walk_count == 0 ? 0 : walk_count + 1));
-    EXPECT_LE(repeated_fetch_count, 3 + read_count + (walk_count == 0 ? 0 : walk_count + 1));
-    EXPECT_EQ(count_exists("missing", false), 1 + walk_count);
-    EXPECT_EQ(count_exists("foreign", true), 2 + walk_count);
+    EXPECT_LE(publish_count, 6 + check_count);
+    EXPECT_LE(first_fetch_count, 3 + read_count + check_count);
+    EXPECT_LE(repeated_fetch_count, 3 + read_count + check_count);
+    EXPECT_EQ(count_exists("missing", false), 1);
+    EXPECT_EQ(count_exists("foreign", true), 2);
   }
 }
 
@@ -270,7 +270,7 @@ class AllowOtherMountTest : public RemoteMountTest {
 };
 
 TEST_P(AllowOtherMountTest, RoundTripsOfPublishAndFetch) {
-  expect_round_trips_of_publish_and_fetch(6);
+  expect_round_trips_of_publish_and_fetch(1);
 }
 
 INSTANTIATE_TEST_SUITE_P(, AllowOtherMountTest, testing::Values("dev", "uring"),

@@ -116,6 +116,12 @@ ExitCause read_exit_cause(uint32_t thread_id) {
   return (flags & kExitingFlag) != 0 ? ExitCause::kExit : ExitCause::kNotExiting;
 }
 
+std::string read_kernel_stack(uint32_t thread_id) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stack", thread_id)), text, '\0');
+  return text;
+}
+
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output) {
   const iovec local{output.data(), output.size()};
   const iovec remote{reinterpret_cast<void*>(address), output.size()};

@@ -37,6 +37,9 @@ bool has_fatal_signal(uint32_t thread_id);
 enum class ExitCause { kNotExiting, kExit, kSignal };
 ExitCause read_exit_cause(uint32_t thread_id);
 
+// Returns one line for each frame. Empty without CAP_SYS_ADMIN.
+std::string read_kernel_stack(uint32_t thread_id);
+
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output);
 // Fails for a page that the thread itself could not write.
 bool write_thread_memory(uint32_t thread_id, uint64_t address, std::span<const std::byte> input);
