@@ -38,7 +38,8 @@ A layout depends on the names of two directories, but a rename has only the inod
 | The directory's own name in its record | Chosen. `mkdir` and `rename` already write that record. No layout needs more than 7 bytes, and a new one needs no migration. |
 
 So the decision needs the name record and three inode records, and no path. A rename already has all but that of the directory's parent,
-which the lookup of the path has cached. `prune` passes the names that it has walked, so it also evicts from directories that are older than the field.
+which the lookup of the path or the previous rename has cached. 400 remote renames take 410 round trips in a plain directory and 424 in a tree, both as before.
+`prune` passes the names that it has walked, so it also evicts from directories that are older than the field.
 
 An upload stores the number of its directory. A flag would follow a hard link into a checkout, where the file is no longer independent.
 
@@ -56,3 +57,5 @@ Files that 72d6f97 froze stay frozen, and are evicted only if they are entries. 
 - **"The length of a name tells ccache from Git."** It does for ccache 4.7, with 31 base32hex digits. ccache 4.14 writes `xx/` and 38 hexadecimal digits, exactly as
   Git does. The parent's name and the mode tell them apart. Both are needed: a push stages objects in another directory, and an archive can lose their mode.
 - **"Empty directories are harmless to remove."** Git does not recognize a repository without `refs`. `prune` also removed the root of a cache tree below its directory, and with it the tree.
+- **"A rebuild after a random eviction shows a split archive."** With the old `prune`, Bazel 9 still built the right output after half of all files were gone. The test therefore also
+  compares the extracted archive that each earlier output base links to.

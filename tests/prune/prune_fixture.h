@@ -21,8 +21,8 @@ class PruneFixture : public MountTest {
 
   void start_cache(TestClusterOptions options = {}, bool is_independent = true) {
     cluster_ = &start_cluster(std::move(options));
-    run_poolfs_checked(
-        {"cache", "create", fmt::format("--independent={}", is_independent), get_cache()});
+    run_poolfs_checked({"cache", "create", get_cache()});
+    if (is_independent) run_poolfs_checked({"cache", "create", "--independent", get_cache()});
     attachment_ = REQUIRE(
         attach_pool(REQUIRE(open_pool(cluster_->get_pool_location())), get_system_environment()));
     channel_ = std::make_unique<Channel>(*attachment_);
