@@ -16,18 +16,7 @@ BUILD
 tar -czf "$local_directory/sources.tar.gz" -C "$archive_directory" .
 tac "$archive_directory"/*.txt >"$local_directory/expected"
 
-# The built-in modules depend on a dozen others, which Bazel would download. Stubs replace them.
-modules=$local_directory/modules
-options=(--registry="file://$modules" --incompatible_autoload_externally= --noenable_workspace
-  --host_platform=//:host --platforms=//:host --jobs=2)
-names=(bazel_tools)
-major_version=$(bazel --batch version 2>/dev/null | sed -nE 's/^Build label: ([0-9]+).*/\1/p')
-((major_version >= 9)) || names+=(local_config_platform)
-for name in "${names[@]}"; do
-  mkdir -p "$modules/$name"
-  echo "module(name = '$name')" >"$modules/$name/MODULE.bazel"
-  options+=(--override_repository="$name=$modules/$name")
-done
+bazel_major_version=$(get_bazel_major_version)
 
 write_workspace() {
   cat >MODULE.bazel <<'MODULE'
@@ -61,15 +50,14 @@ RULES
 }
 
 build_and_compare() {
-  local workspace=$local_directory/host$1 option=--disk_cache=$2/bazel-cache
-  [[ ${BAZEL_CACHE:-} != http ]] || option=--remote_cache=${urls[$1]}/bazel-http
+  local workspace=$local_directory/host$1 options=(--disk_cache="$2/bazel-cache")
+  [[ ${BAZEL_CACHE:-} != http ]] ||
+    options=(--remote_cache="${urls[$1]}/bazel-http" --remote_retries=0)
   mkdir "$workspace"
   cd "$workspace"
   write_workspace
-  bazel --batch --output_base="$workspace.output" \
-    --host_jvm_args=-XX:{TieredStopAtLevel=1,ActiveProcessorCount=2} build "${options[@]}" "$option" \
-    --repository_cache="$2/bazel-repositories" //:output &>"$workspace.log" ||
-    exit_with_error "$(<"$workspace.log")"
+  run_bazel "$workspace.output" "${options[@]}" --repository_cache="$2/bazel-repositories" //:output \
+    &>"$workspace.log" || exit_with_error "$(<"$workspace.log")"
   cmp "$local_directory/expected" bazel-bin/output
   if grep -E 'WARNING.*[Cc]ache' "$workspace.log"; then exit_with_error "cache warning"; fi
 }
@@ -86,6 +74,6 @@ check_hits() {
 fill_cache_then_expect_hits build_and_compare check_hits
 # From version 9 on, each output base links to an extracted archive in the repository cache.
 for extracted in "$local_directory"/host?.output/external/*archive; do
-  ((major_version < 9)) || [[ -L $extracted ]] || exit_with_error "$extracted is not in the pool"
+  ((bazel_major_version < 9)) || [[ -L $extracted ]] || exit_with_error "$extracted is not in the pool"
   diff -r --exclude={REPO.bazel,WORKSPACE} "$archive_directory" "$extracted"
 done

@@ -152,3 +152,50 @@ NINJA
     touch -d '1 hour ago' -- *
   )
 }
+
+get_bazel_major_version() {
+  (cd / && bazel --batch version 2>/dev/null) | sed -nE 's/^Build label: ([0-9]+).*/\1/p'
+}
+
+# run_bazel OUTPUT_BASE ARGUMENT...: builds the workspace in the working directory, which defines the
+# platform //:host. Stubs replace the built-in modules, whose dependencies Bazel would download.
+run_bazel() {
+  local name modules=$1.modules options=() names=(bazel_tools)
+  ((${bazel_major_version:?} >= 9)) || names+=(local_config_platform)
+  for name in "${names[@]}"; do
+    mkdir -p "$modules/$name"
+    echo "module(name = '$name')" >"$modules/$name/MODULE.bazel"
+    options+=(--override_repository="$name=$modules/$name")
+  done
+  bazel --batch --output_base="$1" --host_jvm_args=-XX:{TieredStopAtLevel=1,ActiveProcessorCount=2} \
+    build --registry="file://$modules" --incompatible_autoload_externally= --noenable_workspace \
+    --host_platform=//:host --platforms=//:host --jobs=2 "${options[@]}" "${@:2}"
+}
+
+# run_gradle URL ARGUMENT...: builds the project in the working directory, with its cache at URL.
+run_gradle() {
+  local credentials="credentials { username = 'any'; password = System.getenv('TOKEN') }"
+  cat >settings.gradle <<SETTINGS
+rootProject.name = 'hello'
+buildCache {
+  local { enabled = false }
+  remote(HttpBuildCache) {
+    url = '$1'; push = true
+    ${TOKEN:+$credentials}
+  }
+}
+SETTINGS
+  GRADLE_USER_HOME=$PWD.home gradle --no-daemon "${@:2}"
+}
+
+# configure_sccache PATH_PREFIX URL: URL names the cache tree /cache.
+configure_sccache() {
+  export SCCACHE_CONF=$1.config SCCACHE_SERVER_UDS=$1.socket
+  cat >"$SCCACHE_CONF" <<CONFIG
+server_startup_timeout_ms = 30000
+[cache.webdav]
+endpoint = "${2%/cache}/.miss-on-outage/cache"
+key_prefix = "sccache"
+CONFIG
+  [[ ! -v TOKEN ]] || echo "token = \"$TOKEN\"" >>"$SCCACHE_CONF"
+}

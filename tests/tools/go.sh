@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Go's build cache in the pool. -trimpath makes Go compile the standard library into it too.
+# Go's build cache in the pool: as GOCACHE or, with GO_CACHE=http, through `poolfs go-cache`.
+# -trimpath makes Go compile the standard library into it too.
 # shellcheck source=common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -20,7 +21,12 @@ action_count=$(count_compilations "$local_directory/local.log")
 ((action_count > 0)) || exit_with_error "the reference build compiled nothing"
 
 build_and_compare() {
-  build_program "$2/hello$1" "$2/go-cache" "$local_directory/host$1.log"
+  local cache=$2/go-cache
+  if [[ ${GO_CACHE:-} == http ]]; then
+    cache=$local_directory/cache$1
+    export GOCACHEPROG="$POOLFS_BINARY go-cache ${urls[$1]}/go --local-directory $cache"
+  fi
+  build_program "$2/hello$1" "$cache" "$local_directory/host$1.log"
   cmp "$local_directory/hello/program" "$(get_next_mount "$1")/hello$1/program"
 }
 

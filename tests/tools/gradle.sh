@@ -8,15 +8,7 @@ build_project() {
   cd "$local_directory/host$1"
   echo 'class Hello { int answer = 42; }' >src/main/java/Hello.java
   echo "plugins { id 'java' }" >build.gradle
-  cat >settings.gradle <<SETTINGS
-rootProject.name = 'hello'
-buildCache {
-  local { enabled = false }
-  remote(HttpBuildCache) { url = '${urls[$1]}/gradle/'; push = true }
-}
-SETTINGS
-  GRADLE_USER_HOME=$PWD.home gradle --no-daemon --build-cache compileJava &>log ||
-    exit_with_error "$(<log)"
+  run_gradle "${urls[$1]}/gradle/" --build-cache compileJava &>log || exit_with_error "$(<log)"
   if grep -i 'remote build cache' log; then exit_with_error "cache warning"; fi
 }
 

@@ -8,7 +8,7 @@ make -s -j2 -C "$local_directory/project"
 
 build_project() {
   local directory=$local_directory/host$1
-  export SCCACHE_WEBDAV_ENDPOINT=${urls[$1]} SCCACHE_SERVER_UDS=$directory.socket
+  configure_sccache "$directory" "${urls[$1]}"
   write_c_project "$directory"
   sccache --start-server >/dev/null
   trap 'sccache --stop-server >/dev/null' EXIT
