@@ -1,6 +1,7 @@
 #include "cluster/cluster.h"
 
 #include "cli/mkfs_options.h"
+#include "fs/new_pool_file.h"
 #include "fs/pool_member.h"
 #include "fuse/transport/session.h"
 #include "poolfs/types.h"
@@ -16,6 +17,7 @@ struct UpArguments {
   std::string transport;
   std::string fuse_transport = "auto";
   ClusterOptions cluster;
+  uint32_t replica_count = 0;
   MakePoolOptions pool{.size = uint64_t{2} << 30};
   std::vector<const CLI::Option*> mkfs_options;
 };
@@ -25,33 +27,51 @@ struct RestartArguments {
   uint32_t host_index = 0;
   bool is_server = false;
   uint32_t member_index = 0;
+  uint32_t replica_index = 0;
 };
 
-// Returns the number of members.
-Result<uint32_t> initialize_pool(const UpArguments& arguments, const Cluster& cluster) {
+// Either copy of member 0 may be absent or damaged.
+uint32_t read_member_count(const Cluster& cluster) {
+  for (const uint32_t replica_index : {0, 1}) {
+    const auto pool = open_pool(cluster.get_pool_path(0, replica_index));
+    if (const auto label = pool ? read_member_label(**pool) : std::nullopt)
+      return label->geometry.member_count;
+  }
+  return 1;
+}
+
+Result<ServerCounts> initialize_pool(const UpArguments& arguments, const Cluster& cluster) {
   const std::filesystem::path path = cluster.get_pool_path();
+  const bool has_second_copy = exists(cluster.get_pool_path(0, 1));
   const bool should_create =
-      !exists(path) || std::ranges::any_of(arguments.mkfs_options, [](const CLI::Option* option) {
-        return option->count() > 0;
-      });
-  uint32_t member_count = arguments.pool.server_count;
-  if (const auto label = should_create ? std::nullopt : read_member_label(*TRY(open_pool(path)))) {
-    member_count = label->geometry.member_count;
+      (!exists(path) && !has_second_copy) ||
+      std::ranges::any_of(arguments.mkfs_options,
+                          [](const CLI::Option* option) { return option->count() > 0; });
+  const uint32_t default_replica_count = has_second_copy && !should_create ? 2 : 1;
+  const ServerCounts counts{
+      should_create ? arguments.pool.server_count : read_member_count(cluster),
+      arguments.replica_count != 0 ? arguments.replica_count : default_replica_count};
+  if (const uint32_t count = counts.member_count * counts.replica_count;
+      count > 1 && arguments.transport == "mmap") {
+    return make_error(EINVAL, "a pool on {} servers needs --transport tcp", count);
   }
-  if (member_count > 1 && arguments.transport == "mmap") {
-    return make_error(EINVAL, "a pool on {} servers needs --transport tcp", member_count);
-  }
-  if (!should_create) return member_count;
+  if (!should_create) return counts;
+  if (has_second_copy && !arguments.pool.should_overwrite)
+    return make_overwrite_error(cluster.get_pool_path(0, 1));
   TRY(run_mkfs(path, arguments.pool));
-  for (uint32_t index = 1; index < member_count; ++index) {
+  for (uint32_t index = 0; index < counts.member_count; ++index) {
+    if (arguments.pool.should_overwrite) std::filesystem::remove(cluster.get_pool_path(index, 1));
+    if (index == 0) continue;
     TRY(make_pool_member(cluster.get_pool_path(index), *TRY(open_pool(path)), index,
                          arguments.pool.should_overwrite));
   }
-  return member_count;
+  return counts;
 }
 
 Result<int> start_cluster(UpArguments& arguments) {
   ClusterOptions& options = arguments.cluster;
+  if (options.host_count == 0 && arguments.replica_count == 0) throw CLI::RequiredError("--hosts");
+  if (options.host_count == 0) options.host_count = 2;
   options.has_server = arguments.transport == "tcp";
   options.mount_options.push_back("--fuse-transport=" + arguments.fuse_transport);
   if (arguments.pool.max_hosts != 0 && arguments.pool.max_hosts < options.host_count) {
@@ -85,8 +105,10 @@ void define_up(CLI::App& parent) {
       "poolfs cluster up /dev/shm/remote --hosts 2 --transport tcp --size 1G");
   add_directory_argument(command, arguments->directory);
   add_count_option(command, "--hosts", arguments->cluster.host_count, {1, kMaxHostCount},
-                   "Number of mounts")
-      ->required();
+                   "Number of mounts; required, except that --replicas defaults to 2 mounts");
+  add_count_option(
+      command, "--replicas", arguments->replica_count, {1, 2},
+      "Copies of each member, with a memory server each (default: 1, or as many as DIR has)");
   command
       .add_option("--transport", arguments->transport,
                   "How hosts reach the pool: mapped, or through a memory server on loopback "
@@ -129,12 +151,18 @@ void define_restart(CLI::App& parent) {
                        "Restart only the server of member K")
           ->type_name("K")
           ->needs(server);
-  set_action(command, [arguments, host, member]() -> Result<int> {
+  CLI::Option* replica =
+      add_count_option(command, "--replica", arguments->replica_index, {0, 1},
+                       "Restart only replica R. It catches up, also if its file is gone")
+          ->type_name("R")
+          ->needs(server);
+  set_action(command, [arguments, host, member, replica]() -> Result<int> {
     if (!*host && !arguments->is_server) throw CLI::RequiredError("--host or --server");
     Cluster cluster = TRY(Cluster::load(arguments->directory));
     TRY(*host ? cluster.restart_host(arguments->host_index)
-              : cluster.restart_servers(*member ? std::optional(arguments->member_index)
-                                                : std::nullopt));
+              : cluster.restart_servers(
+                    *member ? std::optional(arguments->member_index) : std::nullopt,
+                    *replica ? std::optional(arguments->replica_index) : std::nullopt));
     return kExitSuccess;
   });
 }

@@ -120,7 +120,7 @@ void add_reconnect_timeout_option(CLI::App& command, PoolOptions& options) {
 
 Result<std::shared_ptr<Pool>> open_pool_with_timeout(const PoolArguments& arguments) {
   PoolOptions options = arguments.options;
-  options.reconnect_timeout = std::chrono::seconds(10);
+  options.reconnect_timeout = kCommandReconnectTimeout;
   return open_pool(arguments.location, options);
 }
 

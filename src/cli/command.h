@@ -74,6 +74,7 @@ CLI::Option* add_token_option(CLI::App& command, PoolOptions& options);
 void add_pool_arguments(CLI::App& command, PoolArguments& arguments);
 void add_reconnect_timeout_option(CLI::App& command, PoolOptions& options);
 
+inline constexpr std::chrono::seconds kCommandReconnectTimeout{10};
 // Unlike a mount, the caller does not wait through a long outage of the memory server.
 Result<std::shared_ptr<Pool>> open_pool_with_timeout(const PoolArguments& arguments);
 

@@ -3,11 +3,16 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/replication_output.h"
 #include "cli/report_output.h"
 #include "common/environment.h"
 #include "common/units.h"
+#include "format/superblock.h"
 #include "metrics/space_resources.h"
+#include "pool/open_pool.h"
+#include "pool/socket_address.h"
 #include "poolfs/admin.h"
+#include "txn/channel.h"
 
 namespace poolfs {
 namespace {
@@ -60,7 +65,8 @@ size_t get_max_probe_length(const std::vector<uint64_t>& histogram) {
   return length;
 }
 
-void print_json_status(const std::string& location, const PoolStatus& status) {
+void print_json_status(const std::string& location, const PoolStatus& status,
+                       std::span<const MemberReport> members) {
   nlohmann::ordered_json space;
   for (const SpaceResource& resource : kSpaceResources) {
     const Usage& usage = status.space.*resource.usage;
@@ -83,21 +89,24 @@ void print_json_status(const std::string& location, const PoolStatus& status) {
                      {"reserved_bytes", host.reserved_bytes},
                      {"open_file_count", host.open_file_count}});
   }
-  print_json_line({{"pool", location},
-                   {"format_version", status.format_version},
-                   {"pool_size", status.pool_size},
-                   {"image_size", status.image_size},
-                   {"block_size", kBlockSize},
-                   {"max_hosts", status.max_hosts},
-                   {"lease_seconds", std::chrono::duration<double>(status.lease).count()},
-                   {"pool_time_seconds", static_cast<double>(status.time) / 1e9},
-                   {"space", space},
-                   {"probe_length",
-                    {{"mean", get_mean_probe_length(status.probe_length_histogram)},
-                     {"max", get_max_probe_length(status.probe_length_histogram)},
-                     {"histogram", status.probe_length_histogram}}},
-                   {"orphan_count", status.orphan_count},
-                   {"hosts", hosts}});
+  nlohmann::ordered_json report(
+      {{"pool", location},
+       {"format_version", status.format_version},
+       {"pool_size", status.pool_size},
+       {"image_size", status.image_size},
+       {"block_size", kBlockSize},
+       {"max_hosts", status.max_hosts},
+       {"lease_seconds", std::chrono::duration<double>(status.lease).count()},
+       {"pool_time_seconds", static_cast<double>(status.time) / 1e9},
+       {"space", space},
+       {"probe_length",
+        {{"mean", get_mean_probe_length(status.probe_length_histogram)},
+         {"max", get_max_probe_length(status.probe_length_histogram)},
+         {"histogram", status.probe_length_histogram}}},
+       {"orphan_count", status.orphan_count},
+       {"hosts", hosts}});
+  if (!members.empty()) report["members"] = make_members_json(members);
+  print_json_line(report);
 }
 
 void print_host_table(const PoolStatus& status) {
@@ -145,16 +154,43 @@ void print_text_status(const std::string& location, const PoolStatus& status) {
   if (!status.hosts.empty()) print_host_table(status);
 }
 
-Result<int> show_status(const StatusArguments& arguments) {
-  const auto pool = TRY(open_pool_with_timeout(arguments.pool));
-  while (true) {
-    const PoolStatus status = TRY(read_pool_status(pool));
-    if (arguments.is_json) {
-      print_json_status(arguments.pool.location, status);
-    } else {
-      if (arguments.should_watch) std::fputs(isatty(STDOUT_FILENO) ? "\033[H\033[J" : "\n", stdout);
-      print_text_status(arguments.pool.location, status);
+// Opens `pool` if it is null. Prints the replicas even if the pool is unreadable.
+Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
+                          std::shared_ptr<Pool>& pool) {
+  const std::string& location = arguments.pool.location;
+  std::vector<MemberReport> members;
+  const bool is_remote = location.starts_with(kTcpScheme);
+  bool is_replicated = is_remote && location.find('+') != std::string::npos;
+  const auto status = [&]() -> Result<PoolStatus> {
+    if (!pool) {
+      pool = TRY(is_remote ? open_remote_pool(location, key,
+                                              {.reconnect_timeout = kCommandReconnectTimeout})
+                           : open_pool(location));
     }
+    is_replicated = pool->is_remote() && TRY(fetch_unchecked_superblock(*pool)).is_replicated();
+    return read_pool_status(pool);
+  }();
+  if (is_replicated) members = fetch_member_reports(TRY(parse_pool_url(location)), key);
+  if (!arguments.is_json) {
+    if (arguments.should_watch) std::fputs(isatty(STDOUT_FILENO) ? "\033[H\033[J" : "\n", stdout);
+    if (status) print_text_status(location, *status);
+    print_member_table(members);
+  } else if (status) {
+    print_json_status(location, *status, members);
+  } else if (!members.empty()) {
+    print_json_line({{"pool", location}, {"members", make_members_json(members)}});
+  }
+  // A watch continues through an outage.
+  if (status || (arguments.should_watch && pool && is_replicated)) return {};
+  return tl::make_unexpected(status.error());
+}
+
+Result<int> show_status(const StatusArguments& arguments) {
+  const bool is_remote = arguments.pool.location.starts_with(kTcpScheme);
+  const TokenKey key = TRY(load_token_key(is_remote ? arguments.pool.options.token_file : ""));
+  std::shared_ptr<Pool> pool;
+  while (true) {
+    TRY(print_status(arguments, key, pool));
     if (std::fflush(stdout) != 0) return make_system_error("cannot write the status");
     if (!arguments.should_watch) return kExitSuccess;
     std::this_thread::sleep_for(arguments.interval);

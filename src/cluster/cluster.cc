@@ -6,7 +6,6 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -17,8 +16,6 @@ namespace poolfs {
 namespace {
 
 constexpr const char* kStateFileName = "cluster.json";
-constexpr std::string_view kServerUrlPrefix = "tcp://127.0.0.1:";
-constexpr std::chrono::seconds kStopGracePeriod{10};
 
 // Sends no request to the daemon, which may be paused or dead.
 bool is_mount_point(const std::filesystem::path& path) {
@@ -41,29 +38,9 @@ Result<void> remove_mount_point(const std::filesystem::path& path) {
   return {};
 }
 
-// Returns 0 until the server has printed its URL.
-uint16_t parse_server_port(std::string_view output) {
-  uint16_t port = 0;
-  const size_t position = output.find(kServerUrlPrefix);
-  if (position != std::string_view::npos) {
-    std::from_chars(output.begin() + position + kServerUrlPrefix.size(), output.end(), port);
-  }
-  return port;
-}
-
-std::string add_member_suffix(const std::string& name, uint32_t member_index) {
-  return member_index == 0 ? name : name + std::to_string(member_index);
-}
-
-bool is_running(const Daemon& daemon) { return daemon.find_process().has_value(); }
-
 }  // namespace
 
 std::string get_host_name(uint32_t host_index) { return fmt::format("host{}", host_index); }
-
-std::string get_server_name(uint32_t member_index) {
-  return add_member_suffix("server", member_index);
-}
 
 Cluster::Cluster(const std::filesystem::path& directory, ClusterOptions options)
     : directory_(std::filesystem::canonical(directory)), options_(std::move(options)) {}
@@ -83,12 +60,12 @@ Result<Cluster> Cluster::start(const std::filesystem::path& directory,
   }
 
   Cluster cluster(directory, options);
-  const uint32_t member_count = TRY(initialize_pool(cluster));
-  cluster.options_.has_server |= member_count > 1;
-  if (cluster.options_.has_server) cluster.server_ports_.resize(member_count);
+  const ServerCounts counts = TRY(initialize_pool(cluster));
+  cluster.options_.has_server |= counts.member_count * counts.replica_count > 1;
+  std::vector<FileDescriptor> reservations;
+  if (cluster.options_.has_server) reservations = TRY(cluster.servers_.reserve_ports(counts));
   TRY(cluster.save_state());
-  Result<void> result =
-      cluster.options_.has_server ? cluster.restart_servers(std::nullopt) : Result<void>();
+  Result<void> result = cluster.servers_.restart_servers({}, {});
   if (result) result = cluster.start_hosts(0, options.host_count);
   if (result) return cluster;
   TRY(cluster.stop_all());
@@ -105,9 +82,9 @@ Result<Cluster> Cluster::load(const std::filesystem::path& directory) {
                                 state.at("mount_options").get<std::vector<std::string>>()});
     cluster.options_.first_http_port = state.value("first_http_port", uint16_t{0});
     if (cluster.options_.has_server) {
-      cluster.server_ports_ = state.value("further_server_ports", std::vector<uint16_t>());
-      cluster.server_ports_.insert(cluster.server_ports_.begin(),
-                                   state.at("server_port").get<uint16_t>());
+      auto ports = state.value("further_server_ports", std::vector<uint16_t>());
+      ports.insert(ports.begin(), state.at("server_port").get<uint16_t>());
+      cluster.servers_ = ServerSet(cluster.directory_, ports, state.value("replica_count", 1U));
     }
     return cluster;
   } catch (const nlohmann::json::exception& error) {
@@ -121,8 +98,11 @@ Result<void> Cluster::save_state() const {
                           {"first_http_port", options_.first_http_port},
                           {"mount_options", options_.mount_options}};
   if (options_.has_server) {
-    state["server_port"] = server_ports_.front();
-    state["further_server_ports"] = std::vector(server_ports_.begin() + 1, server_ports_.end());
+    const std::vector<uint16_t>& ports = servers_.get_ports();
+    state["url"] = servers_.get_url();
+    state["replica_count"] = servers_.get_replica_count();
+    state["server_port"] = ports.front();
+    state["further_server_ports"] = std::vector(ports.begin() + 1, ports.end());
   }
   const std::filesystem::path path = directory_ / kStateFileName;
   const std::string temporary_path = path.string() + ".new";
@@ -135,14 +115,8 @@ Result<void> Cluster::save_state() const {
   return {};
 }
 
-std::filesystem::path Cluster::get_pool_path(uint32_t member_index) const {
-  return directory_ / add_member_suffix("pool", member_index);
-}
-
 std::string Cluster::get_pool_location() const {
-  return options_.has_server
-             ? fmt::format("{}{}", kServerUrlPrefix, fmt::join(server_ports_, ",127.0.0.1:"))
-             : get_pool_path().string();
+  return options_.has_server ? servers_.get_url() : get_pool_path().string();
 }
 
 Result<void> Cluster::restart_host(uint32_t host_index) {
@@ -154,31 +128,22 @@ Result<void> Cluster::restart_host(uint32_t host_index) {
   return start_hosts(host_index, 1);
 }
 
-Result<void> Cluster::restart_servers(std::optional<uint32_t> member_index) {
+Result<void> Cluster::restart_servers(std::optional<uint32_t> member_index,
+                                      std::optional<uint32_t> replica_index) {
   if (!options_.has_server) {
     return make_error(EINVAL, "{}: the cluster has no server, since its transport is mmap",
                       directory_.string());
   }
-  const std::vector<Daemon> servers = get_servers();
-  if (member_index && *member_index >= servers.size()) {
-    return make_error(EINVAL, "{}: there is no member {}; the members are 0 to {}",
-                      directory_.string(), *member_index, servers.size() - 1);
-  }
-  for (uint32_t index = 0; index < servers.size(); ++index) {
-    if (member_index.value_or(index) != index) continue;
-    TRY(stop_daemons({&servers[index], 1}, kStopGracePeriod));
-    TRY(start_server(index));
-  }
-  return {};
+  return servers_.restart_servers(member_index, replica_index);
 }
 
 Result<void> Cluster::stop_all() {
   // Hosts need the servers in order to leave the pool.
-  for (const Daemon& server : get_servers()) {
+  for (const Daemon& server : servers_.get_daemons()) {
     if (const auto process = server.find_process()) process->send_signal(SIGCONT);
   }
   Result<void> host_result = stop_hosts(0, options_.host_count);
-  TRY(stop_daemons(get_servers(), kStopGracePeriod));
+  TRY(stop_daemons(servers_.get_daemons(), kStopGracePeriod));
   return host_result;
 }
 
@@ -186,24 +151,7 @@ bool Cluster::has_running_daemon() const {
   for (uint32_t index = 0; index < options_.host_count; ++index) {
     if (Daemon(directory_, get_host_name(index)).find_process()) return true;
   }
-  return std::ranges::any_of(get_servers(), is_running);
-}
-
-Result<void> Cluster::start_server(uint32_t member_index) {
-  Daemon server(directory_, get_server_name(member_index));
-  TRY(server.start({"serve", get_pool_path(member_index),
-                    fmt::format("--listen=127.0.0.1:{}", server_ports_[member_index])}));
-  TRY(server.wait_until_ready([&] { return parse_server_port(server.read_output()) != 0; }));
-  server_ports_[member_index] = parse_server_port(server.read_output());
-  return save_state();
-}
-
-std::vector<Daemon> Cluster::get_servers() const {
-  std::vector<Daemon> servers;
-  for (uint32_t index = 0; index < server_ports_.size(); ++index) {
-    servers.emplace_back(directory_, get_server_name(index));
-  }
-  return servers;
+  return std::ranges::any_of(servers_.get_daemons(), &Daemon::is_running);
 }
 
 Result<void> Cluster::start_hosts(uint32_t first_index, uint32_t count) {
@@ -233,7 +181,7 @@ Result<void> Cluster::stop_hosts(uint32_t first_index, uint32_t count) {
     daemons.emplace_back(directory_, get_host_name(index));
   }
   // A host whose server is gone would wait for it throughout the grace period.
-  const bool can_leave = std::ranges::all_of(get_servers(), is_running);
+  const bool can_leave = std::ranges::all_of(servers_.get_daemons(), &Daemon::is_running);
   TRY(stop_daemons(daemons, can_leave ? kStopGracePeriod : std::chrono::seconds(0)));
   for (uint32_t index = first_index; index < first_index + count; ++index) {
     TRY(remove_mount_point(directory_ / get_host_name(index)));

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/daemon.h"
+#include "cluster/server_set.h"
 
 namespace poolfs {
 
@@ -19,13 +19,11 @@ struct ClusterOptions {
 
 // The name of a host's mount point, and the stem of its pid file and log.
 std::string get_host_name(uint32_t host_index);
-// The stem of the pid file and log of a member's server.
-std::string get_server_name(uint32_t member_index);
 
 class Cluster {
  public:
-  // Creates the pool files of `cluster`, and returns their count.
-  using PoolInitializer = std::function<Result<uint32_t>(const Cluster& cluster)>;
+  // Creates the files of replica 0 of each member.
+  using PoolInitializer = std::function<Result<ServerCounts>(const Cluster& cluster)>;
 
   // Calls `initialize_pool`, then starts every daemon. On failure nothing stays running.
   static Result<Cluster> start(const std::filesystem::path& directory,
@@ -34,14 +32,17 @@ class Cluster {
   static Result<Cluster> load(const std::filesystem::path& directory);
 
   const std::filesystem::path& get_directory() const { return directory_; }
-  std::filesystem::path get_pool_path(uint32_t member_index = 0) const;
+  std::filesystem::path get_pool_path(uint32_t member_index = 0, uint32_t replica_index = 0) const {
+    return servers_.get_pool_path(member_index, replica_index);
+  }
   // The POOL argument of the mounts.
   std::string get_pool_location() const;
 
   // These work whether the daemons are running, paused or dead.
   Result<void> restart_host(uint32_t host_index);
-  // Restarts every server, or only that of `member_index`.
-  Result<void> restart_servers(std::optional<uint32_t> member_index);
+  // Restarts every server, or only those with the given indices.
+  Result<void> restart_servers(std::optional<uint32_t> member_index,
+                               std::optional<uint32_t> replica_index);
   // Keeps the pool and the logs.
   Result<void> stop_all();
 
@@ -50,14 +51,12 @@ class Cluster {
 
   Result<void> save_state() const;
   bool has_running_daemon() const;
-  std::vector<Daemon> get_servers() const;
-  Result<void> start_server(uint32_t member_index);
   Result<void> start_hosts(uint32_t first_index, uint32_t count);
   Result<void> stop_hosts(uint32_t first_index, uint32_t count);
 
   std::filesystem::path directory_;
   ClusterOptions options_;
-  std::vector<uint16_t> server_ports_;  // For each member. 0 until its first server has chosen one.
+  ServerSet servers_{directory_};
 };
 
 }  // namespace poolfs

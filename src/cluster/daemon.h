@@ -15,6 +15,8 @@
 
 namespace poolfs {
 
+inline constexpr std::chrono::seconds kStopGracePeriod{10};
+
 class Daemon {
  public:
   Daemon(const std::filesystem::path& directory, const std::string& name);
@@ -28,6 +30,7 @@ class Daemon {
 
   // Empty unless the daemon is running or paused.
   std::optional<ProcessHandle> find_process() const;
+  bool is_running() const { return find_process().has_value(); }
   void remove_pid_file() const;
 
  private:

@@ -11,8 +11,10 @@ inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr std::array<char, 8> kMagic = {'p', 'o', 'o', 'l', 'f', 's', '\r', '\n'};
 
 inline constexpr uint64_t kStripingFeature = 1;
+// Set in the file of a replica, so that no older program uses it without the other copy.
+inline constexpr uint64_t kReplicationFeature = 2;
 // The bits of Superblock::features that this program implements.
-inline constexpr uint64_t kSupportedFeatures = kStripingFeature;
+inline constexpr uint64_t kSupportedFeatures = kStripingFeature | kReplicationFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
@@ -34,6 +36,7 @@ struct Superblock {
   uint64_t checksum = 0;
 
   bool is_striped() const { return (features & kStripingFeature) != 0; }
+  bool is_replicated() const { return (features & kReplicationFeature) != 0; }
   // The size of the file that starts with this superblock: the pool, or one member of it.
   uint64_t get_file_size() const {
     return is_striped() ? label.geometry.get_member_size(label.member_index) : geometry.pool_size;

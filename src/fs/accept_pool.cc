@@ -2,6 +2,7 @@
 #include "host/host_table.h"
 #include "pool/batch_history.h"
 #include "pool/file_lock.h"
+#include "pool/replica_record.h"
 #include "pool/striped_member.h"
 #include "pool/use_mark.h"
 
@@ -50,10 +51,16 @@ Result<void> accept_pool(const std::shared_ptr<Pool>& pool) {
   const auto attachment =
       TRY((label ? attach_member : attach_pool)(pool, get_system_environment()));
   Channel channel(*attachment);
+  if (load_replica_record(mapped_pool->get_memory()).state == FileState::kIncomplete) {
+    return make_error(EINVAL, "{}: is a replica that had not caught up; accept the other copy",
+                      pool->get_location());
+  }
   // The mark is cleared last, so that an interrupted call leaves the pool refused.
   TRY(clear_batch_history(mapped_pool->get_memory()));
   if (label) TRY(clear_witnesses(mapped_pool->get_memory()));
   if (!label || label->member_index == 0) TRY(declare_all_hosts_dead(channel));
+  store_replica_record(mapped_pool->get_memory(), {});
+  TRY(set_replication_feature(*mapped_pool, false));
   return reset_use_mark(*mapped_pool, label ? label->get_trailer() : attachment->layout.get_end(),
                         channel.generate_random());
 }

@@ -20,6 +20,17 @@ Result<std::unique_ptr<Attachment>> attach_member(std::shared_ptr<Pool> member,
   return std::make_unique<Attachment>(std::move(member), layout, environment, true);
 }
 
+Result<void> set_replication_feature(const MappedPool& member, bool is_replicated) {
+  Superblock superblock;
+  member.get_memory().try_read({}, get_writable_bytes(superblock));
+  if (superblock.is_replicated() == is_replicated) return {};
+  superblock.features ^= kReplicationFeature;
+  superblock.checksum = compute_superblock_checksum(superblock);
+  if (pwrite(member.get_file().get(), &superblock, sizeof(superblock), 0) == sizeof(superblock))
+    return {};
+  return make_system_error(member.get_location());
+}
+
 Result<void> make_pool_member(const std::filesystem::path& path, Pool& other_member,
                               uint32_t member_index, bool should_overwrite) {
   Superblock superblock = TRY(fetch_unchecked_superblock(other_member));
@@ -33,6 +44,7 @@ Result<void> make_pool_member(const std::filesystem::path& path, Pool& other_mem
     return make_error(EINVAL, "{}: the pool has {} members, so --member is 1 to {}, not {}",
                       other_member.get_location(), member_count, member_count - 1, member_index);
   }
+  superblock.features &= ~kReplicationFeature;
   superblock = make_member_superblock(superblock, member_index);
   const std::filesystem::path target = TRY(resolve_pool_path(path));
   const NewPoolFile file = TRY(NewPoolFile::create(target, should_overwrite));

@@ -12,4 +12,8 @@ std::optional<MemberLabel> read_member_label(Pool& pool);
 Result<std::unique_ptr<Attachment>> attach_member(std::shared_ptr<Pool> member,
                                                   Environment& environment);
 
+class MappedPool;
+// Changes the bit and the checksum in one system call, which a kill cannot divide.
+Result<void> set_replication_feature(const MappedPool& member, bool is_replicated);
+
 }  // namespace poolfs

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "pool/replica_protocol.h"
+
 namespace poolfs {
 namespace {
 
@@ -150,9 +152,11 @@ size_t find_failed_index(std::span<const PoolOperation> batch) {
   return static_cast<size_t>(std::ranges::find_if(batch, has_failed) - batch.begin());
 }
 
-Result<void> encode_batch(std::span<const PoolOperation> batch, ByteBuffer& request) {
+Result<void> encode_batch(std::span<const PoolOperation> batch, ByteBuffer& request,
+                          const BackupRoute* route) {
   TRY(check_batch_limits(batch));
-  FrameWriter writer(request, FrameType::kBatch);
+  FrameWriter writer(request, route != nullptr ? FrameType::kRoutedBatch : FrameType::kBatch);
+  if (route != nullptr) writer.append_value(*route);
   for (const PoolOperation& operation : batch) {
     if (operation.kind != Kind::kPrefetch) encode_operation(operation, writer);
   }

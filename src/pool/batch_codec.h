@@ -12,6 +12,8 @@
 
 namespace poolfs {
 
+struct BackupRoute;
+
 // Divides a request into independent batches: a failure before it skips nothing after it.
 inline constexpr PoolOperation kBatchSeparator{.kind = PoolOperation::Kind::kFence,
                                                .is_required = true};
@@ -40,7 +42,8 @@ Result<void> check_batch_limits(std::span<const PoolOperation> batch);
 size_t find_failed_index(std::span<const PoolOperation> batch);
 
 // Client side. Fails as check_batch_limits() does.
-Result<void> encode_batch(std::span<const PoolOperation> batch, ByteBuffer& request);
+Result<void> encode_batch(std::span<const PoolOperation> batch, ByteBuffer& request,
+                          const BackupRoute* route = nullptr);
 // Fills the outputs of `batch`, except bulk data. Returns the position in the batch history.
 Result<uint64_t> decode_batch_result(const Frame& frame, std::span<PoolOperation> batch);
 

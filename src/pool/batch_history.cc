@@ -2,8 +2,6 @@
 
 #include <array>
 
-#include "pool/handshake.h"
-
 namespace poolfs {
 namespace {
 
@@ -18,11 +16,11 @@ Result<RunWords> load_runs(const PoolMemory& memory) {
 
 }  // namespace
 
-Result<void> BatchHistory::begin_run(const PoolMemory& memory) {
+Result<void> BatchHistory::begin_run(const PoolMemory& memory, uint64_t run_id) {
   const RunWords runs = TRY(load_runs(memory));
   const auto [oldest, latest] = std::ranges::minmax_element(runs, {}, &Word::value);
   memory_ = &memory;
-  run_id_ = generate_random_id() | 1;
+  run_id_ = run_id;
   address_ = kBatchHistoryOffset + (oldest - runs.begin()) * sizeof(Word);
   position_ = latest->value + 1;
   auto store = PoolOperation::make_store(address_, {.value = position_, .tag = run_id_});

@@ -25,9 +25,11 @@ inline constexpr size_t kBatchHistoryRunCount = 124;
 class BatchHistory {
  public:
   // Replaces the oldest run in `memory`. Without this call, nothing is recorded.
-  Result<void> begin_run(const PoolMemory& memory);
+  Result<void> begin_run(const PoolMemory& memory, uint64_t run_id);
 
   uint64_t get_run_id() const { return run_id_; }
+  PoolOffset get_run_address() const { return address_; }
+  uint64_t get_position() const { return position_; }
   // Returns 0 if the pool has no such run.
   Result<uint64_t> find_last_position(uint64_t run_id) const;
   // False, for good, once the word of the current run has been overwritten.

@@ -194,6 +194,13 @@ Result<Frame> ClientSocket::receive_reply(std::vector<iovec>& bulk_buffers, size
   return frame;
 }
 
+Result<std::string> ClientSocket::get_peer_address() const {
+  SocketAddress peer;
+  if (getpeername(socket_.get(), peer.get_pointer(), &peer.size) != 0)
+    return make_error(ECONNRESET);
+  return peer.format_text();
+}
+
 Result<void> send_all(int socket, std::span<const std::byte> bytes) {
   iovec buffer = make_iovec(bytes);
   return send_all_buffers(socket, {&buffer, 1});

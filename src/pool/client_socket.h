@@ -35,6 +35,8 @@ class ClientSocket {
                               const std::stop_token& stop_token);
   void release_frame() { assembler_.discard_frame(); }
 
+  // The numeric HOST:PORT.
+  Result<std::string> get_peer_address() const;
   int get_descriptor() const { return socket_.get(); }
 
  private:

@@ -56,6 +56,8 @@ tl::unexpected<Error> make_refusal_error(RefusalCause cause) {
                       "the server's pool was overwritten with an older copy or another pool while "
                       "it was served, and the server must be restarted");
   }
+  if (cause == RefusalCause::kNotPrimary)
+    return make_error(kNotPrimary, "the replica is not the primary");
   if (cause == RefusalCause::kWrongUser) {
     return make_error(EACCES,
                       "a server without a token admits only root and the owner of its pool; run as "
@@ -96,7 +98,8 @@ Result<std::string> read_token(const std::filesystem::path& token_file) {
 
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
   if (sodium_init() < 0) return make_error(EIO, "cannot initialize libsodium");
-  return derive_token_key(token_file.empty() ? std::string() : TRY(read_token(token_file)));
+  if (token_file.empty()) return derive_token_key("");
+  return read_token(token_file).map(derive_token_key);
 }
 
 TokenKey derive_token_key(std::string_view token) {

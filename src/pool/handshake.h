@@ -55,7 +55,9 @@ struct Welcome {
 };
 
 // The body of a refusal.
-enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritten };
+enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritten, kNotPrimary };
+
+inline constexpr int kNotPrimary = EREMOTE;
 
 static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 120 && sizeof(Welcome) == 64);
 
@@ -78,8 +80,8 @@ Result<Hello> verify_hello(const TokenKey& key, const Challenge& challenge, cons
 
 // Returns `welcome` with its proof.
 Welcome sign_welcome(const TokenKey& key, const Hello& hello, Welcome welcome);
-// Fails with ESTALE if the server's pool was overwritten, and with EACCES for another refusal or if
-// the server has another token.
+// Fails with ESTALE if the server's pool was overwritten, with kNotPrimary if it is a replica other
+// than the primary, and with EACCES for another refusal or if the server has another token.
 Result<Welcome> verify_welcome(const TokenKey& key, const Hello& hello, const Frame& frame);
 
 }  // namespace poolfs

@@ -11,6 +11,7 @@
 #include "pool/backing_store.h"
 #include "pool/dax_device.h"
 #include "pool/file_lock.h"
+#include "pool/replica_record.h"
 #include "pool/use_mark.h"
 
 namespace poolfs {
@@ -30,6 +31,10 @@ class MappedConnection final : public PoolConnection {
  private:
   PoolMemory memory_;
 };
+
+bool is_replica(const PoolMemory& memory) {
+  return load_replica_record(memory).state != FileState::kUnreplicated;
+}
 
 Result<std::shared_ptr<MappedPool>> map_pool(const std::string& location, FileDescriptor file,
                                              const MappedPoolOptions& options) {
@@ -114,7 +119,14 @@ Result<void> MappedPool::revoke_incarnation(uint64_t /*incarnation*/) {
                     location_);
 }
 
-Result<std::shared_ptr<UseMark>> MappedPool::acquire_use_mark() { return UseMark::acquire(*this); }
+Result<std::shared_ptr<UseMark>> MappedPool::acquire_use_mark() {
+  if (!is_replica(memory_)) return UseMark::acquire(*this);
+  return make_error(
+      EINVAL,
+      "{0}: is one copy of a replicated pool; serve it with --peer or --machines, and "
+      "use its URL. `poolfs fsck --accept {0}` makes it a pool of its own",
+      location_);
+}
 
 Result<bool> MappedPool::is_device() const {
   struct stat status {};

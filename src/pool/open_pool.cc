@@ -1,42 +1,31 @@
-#include "poolfs/open_pool.h"
-
-#include <sstream>
+#include "pool/open_pool.h"
 
 #include "pool/mapped_pool.h"
-#include "pool/remote_pool.h"
+#include "pool/pool_url.h"
 #include "pool/socket_address.h"
+#include "pool/striped_member.h"
 #include "pool/striped_pool.h"
 
 namespace poolfs {
-namespace {
-
-// Each address of the list may repeat the scheme, and may have spaces around it.
-Result<std::vector<std::string>> split_server_list(const std::string& location) {
-  std::vector<std::string> urls;
-  std::istringstream stream(location + ',');
-  for (std::string address; std::getline(stream >> std::ws, address, ',');) {
-    if (address.starts_with(kTcpScheme)) address.erase(0, kTcpScheme.size());
-    address.erase(address.find_last_not_of(' ') + 1);
-    if (address.empty()) return make_error(EINVAL, "{}: a server of the list is empty", location);
-    urls.push_back(std::string(kTcpScheme) + address);
-  }
-  return urls;
-}
-
-}  // namespace
 
 Result<std::shared_ptr<Pool>> open_pool(const std::string& location, const PoolOptions& options) {
   if (!location.starts_with(kTcpScheme)) return TRY(MappedPool::open_path(location));
-  const RemotePoolOptions remote_options{.token_file = options.token_file,
-                                         .reconnect_timeout = options.reconnect_timeout};
-  if (location.find(',') == std::string::npos) {
-    return TRY(RemotePool::open_url(location, remote_options));
-  }
-  const TokenKey key = TRY(load_token_key(options.token_file));
+  return open_remote_pool(location, TRY(load_token_key(options.token_file)),
+                          {.reconnect_timeout = options.reconnect_timeout});
+}
+
+Result<std::shared_ptr<Pool>> open_remote_pool(const std::string& location, const TokenKey& key,
+                                               const RemotePoolOptions& options) {
+  const PoolUrl url = TRY(parse_pool_url(location));
   std::vector<std::shared_ptr<Pool>> members;
-  for (const std::string& url : TRY(split_server_list(location))) {
-    members.push_back(TRY(RemotePool::open_url(url, key, remote_options)));
+  for (size_t count = url.members.size(); members.size() < count;) {
+    const std::string member_url = format_member_url(url.members[members.size()]);
+    members.push_back(TRY(RemotePool::open_url(member_url, key, options)));
+    if (url.is_ring && members.size() == 1) {
+      count = std::min<size_t>(count, TRY(fetch_label(*members[0])).geometry.member_count);
+    }
   }
+  if (members.size() == 1) return members[0];
   return open_striped_pool(location, std::move(members));
 }
 

@@ -114,6 +114,10 @@ struct PoolOperation {
   Word observed{};  // Unspecified for a skipped kCas.
 
   bool is_dependent() const { return kind >= Kind::kDependentRead; }
+  bool can_write() const {
+    return kind == Kind::kWrite || kind == Kind::kStore || kind == Kind::kCas ||
+           kind == Kind::kRaise;
+  }
   // Of a dependent operation that has run. Empty if it was skipped.
   Region get_resolved_range() const { return {PoolOffset{observed.value}, observed.tag}; }
   void set_resolved_range(Region range) { observed = {to_integer(range.offset), range.size}; }

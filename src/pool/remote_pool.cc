@@ -91,7 +91,7 @@ Result<std::shared_ptr<RemotePool>> RemotePool::open_url(const std::string& url,
                                                          const TokenKey& key,
                                                          const RemotePoolOptions& options) {
   auto pool = std::make_shared<RemotePool>(url, key, options);
-  TRY(pool->connector_.open_socket({.connection_id = generate_random_id()}, {}));
+  TRY(pool->connector_.open_first_socket());
   return pool;
 }
 
@@ -108,12 +108,13 @@ std::unique_ptr<PoolConnection> RemotePool::create_connection(uint64_t incarnati
 
 Result<void> RemotePool::revoke_incarnation(uint64_t incarnation) {
   if (incarnation == 0) return make_error(EINVAL, "incarnation 0 belongs to no host");
-  ClientSocket socket =
-      TRY(connector_.open_socket({.connection_id = generate_random_id()}, {})).socket;
+  const ReplicaLocator::WaitScope wait = connector_.begin_wait();
+  RunSocket connection = TRY(connector_.open_socket({.connection_id = generate_random_id()}, {}));
   ByteBuffer request;
   encode_message(FrameType::kRevoke, incarnation, request);
-  return expect_frame_type(TRY(socket.exchange_frames(request, kMaxHandshakeBodySize, {})),
-                           FrameType::kRevokeResult);
+  return expect_frame_type(
+      TRY(connection.socket.exchange_frames(request, kMaxHandshakeBodySize, {})),
+      FrameType::kRevokeResult);
 }
 
 }  // namespace poolfs

@@ -6,6 +6,7 @@
 
 #include "pool/client_socket.h"
 #include "pool/outage_tracker.h"
+#include "pool/replica_locator.h"
 
 namespace poolfs {
 
@@ -18,14 +19,20 @@ struct RemotePoolOptions {
 };
 
 struct RunSocket {
+  using Interrupter = std::stop_callback<std::function<void()>>;
+
   ClientSocket socket;
   uint64_t run_id = 0;  // Of the server process at the other end.
   uint64_t epoch = 0;   // As in Welcome.
-  // Shuts `socket` down when an outage times out, so that no request on it waits any longer.
-  std::unique_ptr<std::stop_callback<std::function<void()> > > timeout_callback{};
+  // These shut `socket` down, so that no request on it waits any longer: when an outage times out,
+  // and when another replica has become the primary.
+  std::vector<std::unique_ptr<Interrupter>> interrupters{};
+
+  void add_interrupter(const std::stop_token& token);
 };
 
-// Opens the authenticated sockets to one memory server. Thread-safe after the first open_socket().
+// Opens the authenticated sockets to one memory server, or to the primary of a replicated member.
+// Thread-safe after open_first_socket().
 class ServerConnector {
  public:
   ServerConnector(std::string url, const TokenKey& key, const RemotePoolOptions& options);
@@ -36,12 +43,18 @@ class ServerConnector {
   // Returns false if the reply must be discarded.
   bool record_reply(const HistoryPoint& point) {
     outages_.record_reply();
+    if (ReplicaLocator* locator = locator_) locator->record_progress();
     return history_.record_reply(point);
   }
   // For a request on an open socket.
   void record_failed_request(const Error& error);
   ServerStatus get_status() { return outages_.get_status(); }
+  // Null until the member is known to be replicated.
+  ReplicaLocator* get_locator() const { return locator_; }
+  ReplicaLocator::WaitScope begin_wait() const;
 
+  // Fails at once if no server is reachable.
+  Result<void> open_first_socket();
   // Makes one attempt, or none during an outage. Fails with ESTALE if the server's pool has another
   // size, or has lost a batch whose result this process has received.
   Result<RunSocket> open_socket(const ConnectionIdentity& identity,
@@ -51,10 +64,14 @@ class ServerConnector {
                                     const std::stop_token& stop_token);
 
  private:
+  // `address` is used unless the member is replicated.
+  Result<RunSocket> connect_to_member(const std::string& address,
+                                      const ConnectionIdentity& identity,
+                                      const std::stop_token& stop_token);
   Result<RunSocket> connect_to(const std::string& address, const ConnectionIdentity& identity,
                                const std::stop_token& stop_token);
   Result<void> probe_server(const std::stop_token& stop_token);
-  void record_address(const ClientSocket& socket);
+  Result<void> start_locator();
 
   const std::string url_;
   const TokenKey key_;
@@ -65,6 +82,8 @@ class ServerConnector {
   // Numeric after the first connection. Only probes resolve `url_` again, since nothing can
   // interrupt a name resolution.
   std::string address_ = url_;
+  std::unique_ptr<ReplicaLocator> owned_locator_;  // Set once, under `address_mutex_`.
+  std::atomic<ReplicaLocator*> locator_ = nullptr;
   OutageTracker outages_;
 };
 

@@ -10,12 +10,6 @@
 #include <memory>
 
 namespace poolfs {
-namespace {
-
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
 
 Result<HostAndPort> split_address(std::string_view text) {
   if (text.starts_with(kTcpScheme)) text.remove_prefix(kTcpScheme.size());
@@ -34,8 +28,6 @@ Result<HostAndPort> split_address(std::string_view text) {
   }
   return HostAndPort{.host = std::string(host), .port = port};
 }
-
-}  // namespace
 
 bool SocketAddress::is_loopback() const {
   if (storage.ss_family == AF_INET6) {
@@ -75,18 +67,23 @@ Result<std::vector<SocketAddress>> resolve_address(std::string_view text) {
   return addresses;
 }
 
-Result<FileDescriptor> open_listener(SocketAddress& address) {
+Result<FileDescriptor> bind_socket(SocketAddress& address) {
   const std::string context = "cannot listen on " + address.format_text();
   FileDescriptor listener(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!listener.is_valid()) return make_system_error(context);
   TRY(set_socket_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1));
   TRY(set_socket_option(listener.get(), IPPROTO_TCP, TCP_NODELAY, 1));
   if (bind(listener.get(), address.get_pointer(), address.size) != 0 ||
-      listen(listener.get(), SOMAXCONN) != 0 ||
       getsockname(listener.get(), address.get_pointer(), &address.size) != 0) {
     return make_system_error(context);
   }
   return listener;
+}
+
+Result<FileDescriptor> open_listener(SocketAddress& address) {
+  FileDescriptor listener = TRY(bind_socket(address));
+  if (listen(listener.get(), SOMAXCONN) == 0) return listener;
+  return make_system_error("cannot listen on " + address.format_text());
 }
 
 }  // namespace poolfs

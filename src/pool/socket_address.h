@@ -24,12 +24,19 @@ struct SocketAddress {
   std::string format_text() const;
 };
 
-// Accepts HOST:PORT and [IPV6]:PORT, also with the tcp:// scheme and a trailing slash. The result
-// is never empty.
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+// Both accept HOST:PORT and [IPV6]:PORT, also with the tcp:// scheme and a trailing slash.
+Result<HostAndPort> split_address(std::string_view text);
+// The result is never empty.
 Result<std::vector<SocketAddress>> resolve_address(std::string_view text);
 
-// Replaces port 0 in `address` by the port that the kernel selected. Accepted sockets have
+// Both replace port 0 in `address` by the port that the kernel selected. Accepted sockets have
 // TCP_NODELAY.
+Result<FileDescriptor> bind_socket(SocketAddress& address);
 Result<FileDescriptor> open_listener(SocketAddress& address);
 
 template <typename T>

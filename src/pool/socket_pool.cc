@@ -37,20 +37,24 @@ SocketPool::StartedRequest SocketPool::start_request(std::span<const PoolOperati
   Result<SocketLease> lease = acquire_socket(epoch, stop_token);
   if (!lease) return {tl::make_unexpected(std::move(lease.error()))};
   Socket& socket = lease->front();
-  Result<void> status = encode_batch(operations, socket.request).and_then([&] {
+  ReplicaLocator::WaitScope wait = connector_.begin_wait();
+  std::optional<BackupSocket> backup = wait ? wait->take_backup_socket() : std::nullopt;
+  const BackupRoute* route = backup ? &backup->get_route() : nullptr;
+  Result<void> status = encode_batch(operations, socket.request, route).and_then([&] {
     socket.buffers.assign({{socket.request.data(), socket.request.size()}});
     append_bulk_buffers(operations, PoolOperation::Kind::kWrite, socket.buffers);
     return socket.connection.socket.send_buffers(socket.buffers, stop_token);
   });
   release_buffer(socket.request);
-  return {std::move(status), std::move(*lease)};
+  if (backup && std::ranges::none_of(operations, &PoolOperation::can_write)) backup->send_query();
+  return {std::move(status), std::move(*lease), std::move(wait), std::move(backup)};
 }
 
 RequestOutcome SocketPool::finish_request(StartedRequest request,
                                           std::span<PoolOperation> operations,
                                           const std::stop_token& stop_token) {
-  Result<size_t> result = request.status.and_then(
-      [&] { return receive_result(request.lease.front(), operations, stop_token); });
+  Result<size_t> result =
+      request.status.and_then([&] { return receive_result(request, operations, stop_token); });
   // A stop request shuts the socket down, even if the reply has already arrived.
   const bool is_stopped = stop_token.stop_requested();
   if (result) {
@@ -68,18 +72,45 @@ RequestOutcome SocketPool::finish_request(StartedRequest request,
           socket_id};
 }
 
-Result<size_t> SocketPool::receive_result(Socket& socket, std::span<PoolOperation> operations,
+Result<size_t> SocketPool::receive_result(StartedRequest& request,
+                                          std::span<PoolOperation> operations,
                                           const std::stop_token& stop_token) {
+  Socket& socket = request.lease.front();
   RunSocket& connection = socket.connection;
   socket.buffers.clear();
   append_bulk_buffers(operations, PoolOperation::Kind::kRead, socket.buffers);
-  const Frame frame =
-      TRY(connection.socket.receive_reply(socket.buffers, kMaxFrameBodySize, stop_token));
-  if (!connector_.record_reply({connection.run_id, TRY(decode_batch_result(frame, operations))})) {
+  Frame frame = TRY(connection.socket.receive_reply(socket.buffers, kMaxFrameBodySize, stop_token));
+  const FrameType result_type = frame.type;
+  const bool is_provisional = request.backup && (result_type == FrameType::kCleanResult ||
+                                                 result_type == FrameType::kLoggedResult);
+  if (is_provisional) frame.type = FrameType::kBatchResult;
+  const uint64_t position = TRY(decode_batch_result(frame, operations));
+  if (is_provisional) {
+    TRY(confirm_result(request, result_type, stop_token));
+  } else if (request.backup) {
+    request.wait->record_backup_failure();  // The primary has closed that log.
+  }
+  if (!connector_.record_reply({connection.run_id, position})) {
     return make_error(ECONNRESET, "the result is from a previous server process");
   }
   connection.socket.release_frame();
   return find_failed_index(operations);
+}
+
+Result<void> SocketPool::confirm_result(StartedRequest& request, FrameType result_type,
+                                        const std::stop_token& stop_token) {
+  ClientSocket& socket = request.lease.front().connection.socket;
+  if (request.backup && request.backup->confirm_result(result_type, socket.get_descriptor())) {
+    request.wait->return_backup_socket(std::move(*request.backup));
+    return {};
+  }
+  request.wait->record_backup_failure();
+  // The primary holds the result of an empty batch until every earlier batch is safe.
+  ByteBuffer empty_batch;
+  TRY(encode_batch({}, empty_batch));
+  return expect_frame_type(
+      TRY(socket.exchange_frames(empty_batch, kMaxControlBodySize, stop_token)),
+      FrameType::kBatchResult);
 }
 
 Result<SocketPool::SocketLease> SocketPool::acquire_socket(uint64_t epoch,

@@ -41,6 +41,9 @@ class SocketPool {
   struct StartedRequest {
     Result<void> status;
     SocketLease lease{};  // Empty if nothing was sent.
+    // For a replicated member.
+    ReplicaLocator::WaitScope wait{};
+    std::optional<BackupSocket> backup{};
   };
 
   SocketPool(ServerConnector& connector, uint64_t incarnation)
@@ -64,8 +67,10 @@ class SocketPool {
   SocketLease adopt_socket(RunSocket connection, const ConnectionIdentity& identity);
   void release_socket(SocketLease lease);
   void close_idle_sockets();
-  Result<size_t> receive_result(Socket& socket, std::span<PoolOperation> operations,
+  Result<size_t> receive_result(StartedRequest& request, std::span<PoolOperation> operations,
                                 const std::stop_token& stop_token);
+  static Result<void> confirm_result(StartedRequest& request, FrameType result_type,
+                                     const std::stop_token& stop_token);
 
   ServerConnector& connector_;
   const uint64_t incarnation_;

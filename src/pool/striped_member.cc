@@ -7,9 +7,8 @@
 #include "pool/batch_history.h"
 
 namespace poolfs {
-namespace {
 
-Result<MemberLabel> read_label(Pool& member) {
+Result<MemberLabel> fetch_label(Pool& member) {
   const auto connection = member.create_connection(0);
   MemberLabel label;
   auto read = PoolOperation::make_read(kMemberLabelOffset, get_writable_bytes(label));
@@ -19,6 +18,13 @@ Result<MemberLabel> read_label(Pool& member) {
     if (member.get_size() >= kMemberHeaderSize) result = connection->execute({&read, 1}, {});
   } while (!result && result.error().code == ECONNRESET);
   TRY(std::move(result));
+  return label;
+}
+
+namespace {
+
+Result<MemberLabel> read_label(Pool& member) {
+  const MemberLabel label = TRY(fetch_label(member));
   if (!label.is_valid()) {
     return make_error(EINVAL,
                       "{}: not a member of a striped pool; see --servers and --member of mkfs",

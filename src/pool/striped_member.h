@@ -45,6 +45,8 @@ class MemberConnection {
   Result<size_t> finish_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) {
     return check_result(connection_->finish_batch(batch, stop_token));
   }
+  Result<void> load_words(PoolOffset address, std::span<Word> words,
+                          const std::stop_token& stop_token);
   void require_reconnection() { is_connected_ = false; }
   Result<void> ensure_connected(const std::stop_token& stop_token);
 
@@ -53,8 +55,6 @@ class MemberConnection {
 
  private:
   Result<size_t> check_result(Result<size_t> result);
-  Result<void> load_words(PoolOffset address, std::span<Word> words,
-                          const std::stop_token& stop_token);
 
   Pool& pool_;
   uint32_t index_;
@@ -66,6 +66,8 @@ class MemberConnection {
 // Makes `member` accept the other members in any state. No server may be running.
 Result<void> clear_witnesses(const PoolMemory& member);
 
+// Does not validate the label. It is zero in a pool that is not striped.
+Result<MemberLabel> fetch_label(Pool& member);
 // Reads the labels of `members`. Fails unless they are all members of one pool, in its order.
 Result<StripeGeometry> read_stripe_geometry(std::span<const std::shared_ptr<Pool>> members);
 

@@ -105,11 +105,14 @@ Result<void> sync_and_clear_mark(const MappedPool& pool, const Word& mark) {
 
 }  // namespace
 
-Result<std::shared_ptr<UseMark>> UseMark::acquire(const MappedPool& pool) {
+Result<std::shared_ptr<UseMark>> UseMark::acquire(const MappedPool& pool, bool is_exclusive) {
   FileDescriptor file = TRY(pool.reopen_file());
-  if (!TRY(try_set_file_lock(file, F_RDLCK, LockByte::kUseMark))) {
-    return make_error(EBUSY, "{}: `poolfs fsck --accept` holds the pool; wait until it has ended",
-                      pool.get_location());
+  if (!TRY(try_set_file_lock(file, is_exclusive ? F_WRLCK : F_RDLCK, LockByte::kUseMark))) {
+    return make_error(EBUSY, "{}: {}", pool.get_location(),
+                      is_exclusive
+                          ? "a mount has mapped the file; unmount it, and mount the pool by its URL"
+                          : "`poolfs fsck --accept` holds the pool, or a replica's server does; "
+                            "wait until it has ended");
   }
   const uint64_t identity = TRY(compute_identity(file));
   const Word reference = TRY(pool.get_memory().load_word(kTrailerReferenceOffset));

@@ -32,8 +32,9 @@ inline constexpr PoolOffset kTrailerReferenceOffset{2064};
 // Held by a process while it may store to a mapped pool. Must not outlive the pool.
 class UseMark {
  public:
-  // Fails like check_use_mark().
-  static Result<std::shared_ptr<UseMark>> acquire(const MappedPool& pool);
+  // Fails like check_use_mark(). With `is_exclusive`, no other process can be a holder.
+  static Result<std::shared_ptr<UseMark>> acquire(const MappedPool& pool,
+                                                  bool is_exclusive = false);
 
   UseMark(const MappedPool& pool, FileDescriptor file, uint64_t identity, const Word& reference)
       : pool_(pool), file_(std::move(file)), identity_(identity), trailer_reference_(reference) {}

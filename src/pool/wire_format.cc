@@ -55,7 +55,28 @@ void prepare_growth(ByteBuffer& buffer, size_t size) {
   buffer.swap(large_buffer);
 }
 
+// `bytes` starts with a complete header.
+Result<size_t> read_frame_size(std::span<const std::byte> bytes, size_t max_body_size) {
+  const size_t body_size = TRY(FrameReader(bytes).read_value<uint32_t>());
+  if (body_size <= max_body_size) return kFrameHeaderSize + body_size;
+  return make_error(EPROTO, "frame body of {} bytes exceeds the limit of {}", body_size,
+                    max_body_size);
+}
+
+Frame split_frame(std::span<const std::byte> bytes, size_t frame_size) {
+  return {.type = static_cast<FrameType>(bytes[kFrameHeaderSize - 1]),
+          .body = bytes.first(frame_size).subspan(kFrameHeaderSize),
+          .trailing_bytes = bytes.subspan(frame_size)};
+}
+
 }  // namespace
+
+Result<std::optional<Frame>> take_frame(std::span<const std::byte>& bytes) {
+  if (bytes.size() < kFrameHeaderSize) return std::nullopt;
+  const size_t frame_size = TRY(read_frame_size(bytes, kMaxFrameBodySize));
+  if (bytes.size() < frame_size) return std::nullopt;
+  return split_frame(std::exchange(bytes, bytes.subspan(frame_size)), frame_size);
+}
 
 void resize_buffer(ByteBuffer& buffer, size_t size) {
   prepare_growth(buffer, size);
@@ -146,17 +167,9 @@ std::span<std::byte> FrameAssembler::get_free_space() {
 Result<std::optional<Frame>> FrameAssembler::add_received_bytes(size_t size, size_t max_body_size) {
   received_size_ += size;
   if (received_size_ < kFrameHeaderSize) return std::nullopt;
-  uint32_t body_size = 0;
-  std::memcpy(&body_size, buffer_.data(), sizeof(body_size));
-  if (body_size > max_body_size) {
-    return make_error(EPROTO, "frame body of {} bytes exceeds the limit of {}", body_size,
-                      max_body_size);
-  }
-  frame_size_ = kFrameHeaderSize + body_size;
+  frame_size_ = TRY(read_frame_size(buffer_, max_body_size));
   if (received_size_ < frame_size_) return std::nullopt;
-  return Frame{.type = static_cast<FrameType>(buffer_[sizeof(body_size)]),
-               .body = std::span(buffer_).subspan(kFrameHeaderSize, body_size),
-               .trailing_bytes = std::span(buffer_).first(received_size_).subspan(frame_size_)};
+  return split_frame(std::span(buffer_).first(received_size_), frame_size_);
 }
 
 void FrameAssembler::discard_frame() {

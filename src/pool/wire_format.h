@@ -9,6 +9,7 @@
 #include <optional>
 #include <span>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "common/result.h"
@@ -27,6 +28,25 @@ enum class FrameType : uint8_t {
   kBatchResult,
   kRevoke,
   kRevokeResult,
+  // Between a host and a replica: pool/replica_protocol.h.
+  kStatusRequest,
+  kStatus,
+  kPromotion,
+  kRoutedBatch,
+  kCleanResult,
+  kLoggedResult,
+  kBackupQuery,
+  kBackupAnswer,
+  // Between servers: server/replication/messages.h.
+  kArbiterRequest,
+  kArbiterReply,
+  kLogBegin,
+  kLogEffects,
+  kLogHashes,
+  kLogChunk,
+  kLogTicket,
+  kLogEnd,
+  kLogAcknowledgement,
 };
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.
@@ -74,6 +94,7 @@ class FrameReader {
   bool is_at_end() const { return remaining_.empty(); }
   Result<void> expect_end() const;
   Result<std::span<const std::byte>> read_bytes(uint64_t size);
+  std::span<const std::byte> read_remainder() { return std::exchange(remaining_, {}); }
   Result<uint64_t> read_varint();
   template <WireValue T>
   Result<T> read_value() {
@@ -90,12 +111,31 @@ Result<void> expect_frame_type(const Frame& frame, FrameType expected_type);
 // Fails with EPROTO if the peer has sent more than `frame` and its `bulk_size` bytes of bulk data.
 Result<void> check_trailing_size(const Frame& frame, size_t bulk_size = 0);
 
-// Encodes a frame whose body is exactly `message`.
+// Encodes a frame whose body is `message`, followed by `text`.
 template <WireValue T>
-void encode_message(FrameType type, const T& message, ByteBuffer& buffer) {
+void encode_message(FrameType type, const T& message, ByteBuffer& buffer,
+                    std::string_view text = {}) {
   FrameWriter writer(buffer, type);
   writer.append_value(message);
+  writer.append_bytes(std::as_bytes(std::span(text)));
   writer.finish_frame();
+}
+
+template <WireValue T>
+ByteBuffer make_frame(FrameType type, const T& message, std::string_view text = {}) {
+  ByteBuffer buffer;
+  encode_message(type, message, buffer, text);
+  return buffer;
+}
+
+template <WireValue T>
+Result<T> decode_message(FrameType expected_type, const Frame& frame, std::string& text) {
+  TRY(expect_frame_type(frame, expected_type));
+  FrameReader reader(frame.body);
+  const T message = TRY(reader.read_value<T>());
+  const std::span<const std::byte> bytes = reader.read_remainder();
+  text.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  return message;
 }
 
 template <WireValue T>
@@ -106,6 +146,10 @@ Result<T> decode_message(FrameType expected_type, const Frame& frame) {
   TRY(reader.expect_end());
   return message;
 }
+
+// Removes the first frame from `bytes`, if it is complete. Fails with EPROTO for a body over
+// kMaxFrameBodySize.
+Result<std::optional<Frame>> take_frame(std::span<const std::byte>& bytes);
 
 // These two take a large buffer from a cache of the process, to which release_buffer() returns it.
 void resize_buffer(ByteBuffer& buffer, size_t size);

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "common/bits.h"
 #include "pool/batch_codec.h"
 #include "pool/dependent_read.h"
 
@@ -17,6 +18,8 @@ Result<void> BatchExecution::decode_request(const PoolMemory& memory, const Fram
   memory_ = &memory;
   result_writer_.emplace(begin_batch_result(operations_, result, dependent_outputs_));
   next_index_ = 0;
+  buffers_output_ = false;
+  bulk_reads_.clear();
   buffered_input_ = request.trailing_bytes;
   request_size_ = kFrameHeaderSize + request.body.size() + bulk_input_size;
   reply_size_ = 0;
@@ -32,6 +35,27 @@ void BatchExecution::begin_batch() {
   batch_start_index_ = next_index_;
 }
 
+Result<bool> BatchExecution::buffer_bulk_data(ByteStream& stream) {
+  if (bulk_data_.empty()) {
+    resize_buffer(bulk_data_, get_bulk_size(operations_, Kind::kWrite));
+    written_size_ = buffered_input_.size();
+    copy_bytes(buffered_input_, bulk_data_);
+  }
+  while (written_size_ < bulk_data_.size()) {
+    const size_t size = TRY(stream.receive_bytes(std::span(bulk_data_).subspan(written_size_)));
+    if (size == 0) return false;
+    written_size_ += size;
+  }
+  written_size_ = 0;
+  const std::byte* input = bulk_data_.data();
+  for (PoolOperation& operation : operations_) {
+    buffers_output_ |= operation.can_write();
+    if (operation.kind != Kind::kWrite || !is_bulk(operation)) continue;
+    operation.input = std::exchange(input, input + operation.length);
+  }
+  return true;
+}
+
 Result<bool> BatchExecution::execute_operations(ByteStream& stream, ByteBuffer& unsent_bytes) {
   for (; next_index_ < operations_.size(); ++next_index_) {
     PoolOperation& operation = operations_[next_index_];
@@ -40,7 +64,7 @@ Result<bool> BatchExecution::execute_operations(ByteStream& stream, ByteBuffer& 
       executor_->push_back(resolve_dependency(std::span(operations_).subspan(batch_start_index_),
                                               next_index_ - batch_start_index_,
                                               memory_->get_size()));
-    } else if (!is_bulk(operation)) {
+    } else if (!is_bulk(operation) || operation.input != nullptr) {
       executor_->execute_operation(operation);
     } else if (operation.kind == Kind::kRead) {
       TRY(send_bulk_data(operation, stream, unsent_bytes));
@@ -48,6 +72,7 @@ Result<bool> BatchExecution::execute_operations(ByteStream& stream, ByteBuffer& 
       return false;
     }
   }
+  for (const auto& [index, length] : bulk_reads_) operations_[index].length = length;
   return true;
 }
 
@@ -77,17 +102,20 @@ Result<bool> BatchExecution::receive_bulk_data(const PoolOperation& write, ByteS
 
 Result<void> BatchExecution::send_bulk_data(PoolOperation& read, ByteStream& stream,
                                             ByteBuffer& unsent_bytes) {
+  bulk_reads_.emplace_back(next_index_, read.length);
   // `read` has no output. With length 0, a dependent operation treats it as skipped.
   std::span<const std::byte> bytes =
       memory_->get_bytes({read.offset, std::exchange(read.length, 0)});
   reply_size_ += bytes.size();
-  if (unsent_bytes.empty()) bytes = bytes.subspan(TRY(stream.send_bytes(bytes, true)));
+  if (unsent_bytes.empty() && !buffers_output_)
+    bytes = bytes.subspan(TRY(stream.send_bytes(bytes, true)));
   append_to_buffer(unsent_bytes, bytes);
   return {};
 }
 
 void BatchExecution::finish_result(uint64_t history_position) {
   reply_size_ += finish_batch_result(operations_, history_position, *result_writer_);
+  release_buffer(bulk_data_);
 }
 
 }  // namespace poolfs

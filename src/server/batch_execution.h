@@ -21,12 +21,15 @@ class BatchExecution {
  public:
   // `memory`, `request` and `result` must stay valid until finish_result().
   Result<void> decode_request(const PoolMemory& memory, const Frame& request, ByteBuffer& result);
+  // Optional. Receives all bulk data, so that execute_operations() neither waits nor fails in a
+  // batch that can write. Returns false if it must be called again when more bytes have arrived.
+  Result<bool> buffer_bulk_data(ByteStream& stream);
   // Returns false if it must be called again when more bytes have arrived. Appends the bulk bytes
   // that `stream` does not accept to `unsent_bytes`.
   Result<bool> execute_operations(ByteStream& stream, ByteBuffer& unsent_bytes);
   void finish_result(uint64_t history_position);
 
-  size_t get_operation_count() const { return operations_.size(); }
+  std::span<const PoolOperation> get_operations() const { return operations_; }
   // Both include the bulk data.
   size_t get_request_size() const { return request_size_; }
   size_t get_reply_size() const { return reply_size_; }
@@ -46,6 +49,10 @@ class BatchExecution {
   size_t next_index_ = 0;
   std::span<const std::byte> buffered_input_;  // Bulk data that was received with the frame.
   size_t written_size_ = 0;                    // Of the bulk write at `next_index_`.
+  ByteBuffer bulk_data_;                       // Of buffer_bulk_data().
+  bool buffers_output_ = false;
+  // The index and the length of each bulk read that has run.
+  std::vector<std::pair<size_t, uint32_t>> bulk_reads_;
   size_t request_size_ = 0;
   size_t reply_size_ = 0;
 };

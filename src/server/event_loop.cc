@@ -48,11 +48,11 @@ class SocketStream final : public ByteStream {
 }  // namespace
 
 struct EventLoop::Connection {
-  Connection(ServerContext& context, AcceptedSocket accepted_socket, Clock::time_point deadline)
+  Connection(EventLoop& loop, AcceptedSocket accepted_socket, Clock::time_point deadline)
       : accepted(std::move(accepted_socket)),
         session(
-            context, [socket = accepted.socket.get()] { shutdown(socket, SHUT_RDWR); },
-            accepted.admission),
+            loop.context_, [socket = accepted.socket.get()] { shutdown(socket, SHUT_RDWR); },
+            accepted.admission, [this, &loop] { loop.wake_connection(*this); }),
         handshake_deadline(deadline) {}
 
   void move_to(ConnectionList& source, ConnectionList& destination) {
@@ -105,29 +105,40 @@ void EventLoop::run_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const int timeout = pending_connections_.empty() ? -1 : kExpiryIntervalMilliseconds;
     const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout);
+    bool is_woken = false;
     for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
       if (event.data.ptr == nullptr) {
-        adopt_sockets();
+        is_woken = true;
       } else {
         serve_connection(*static_cast<Connection*>(event.data.ptr));
       }
     }
     // Only now may a connection close another: `events` pointed to them.
+    if (is_woken) handle_wakeup();
     expire_handshakes();
   }
 }
 
-void EventLoop::adopt_sockets() {
+void EventLoop::wake_connection(Connection& connection) {
+  const std::scoped_lock lock(mutex_);
+  if (woken_connections_.empty()) eventfd_write(wakeup_event_.get(), 1);
+  woken_connections_.insert(&connection);
+}
+
+void EventLoop::handle_wakeup() {
+  std::set<Connection*> connections;
   std::vector<AcceptedSocket> sockets;
   {
     const std::scoped_lock lock(mutex_);
     eventfd_t count = 0;
     eventfd_read(wakeup_event_.get(), &count);
     sockets.swap(accepted_sockets_);
+    connections.swap(woken_connections_);
   }
+  for (Connection* connection : connections) serve_connection(*connection);
   for (AcceptedSocket& accepted : sockets) {
     const auto position = pending_connections_.emplace(
-        pending_connections_.end(), context_, std::move(accepted), Clock::now() + limits_.timeout);
+        pending_connections_.end(), *this, std::move(accepted), Clock::now() + limits_.timeout);
     position->list = &pending_connections_;
     position->position = position;
     serve_connection(*position);
@@ -174,7 +185,11 @@ void EventLoop::close_connection(Connection& connection, const Error& cause) {
   }
   // Closing is not enough while a forked child of an embedding process shares the socket.
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, connection.accepted.socket.get(), nullptr);
+  // The session can be woken until its destruction.
+  Connection* const address = &connection;
   connection.list->erase(connection.position);
+  const std::scoped_lock lock(mutex_);
+  woken_connections_.erase(address);
 }
 
 }  // namespace poolfs

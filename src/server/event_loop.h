@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -45,7 +46,9 @@ class EventLoop {
   using ConnectionList = std::list<Connection>;
 
   void run_loop(const std::stop_token& stop_token);
-  void adopt_sockets();
+  // Thread-safe.
+  void wake_connection(Connection& connection);
+  void handle_wakeup();
   void expire_handshakes();
   void serve_connection(Connection& connection);
   Result<void> transfer_bytes(Connection& connection);
@@ -55,13 +58,14 @@ class EventLoop {
   HandshakeLimits limits_;
   FileDescriptor epoll_;
   FileDescriptor wakeup_event_;
+  std::mutex mutex_;
+  std::vector<AcceptedSocket> accepted_sockets_;  // Guarded by `mutex_`.
+  std::set<Connection*> woken_connections_;       // Guarded by `mutex_`.
+
   ConnectionList pending_connections_;  // Unauthenticated, oldest first.
   ConnectionList authenticated_connections_;
   std::chrono::steady_clock::time_point next_warning_time_;
-
-  std::mutex mutex_;
-  std::vector<AcceptedSocket> accepted_sockets_;  // Guarded by `mutex_`.
-  std::jthread thread_;                           // Last, so that it is joined first.
+  std::jthread thread_;  // Last, so that it is joined first.
 };
 
 }  // namespace poolfs

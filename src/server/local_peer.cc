@@ -196,7 +196,7 @@ Result<void> check_local_peer(const FileDescriptor& socket, const SocketAddress&
   SocketAddress local;
   struct stat status {};
   if (getsockname(socket.get(), local.get_pointer(), &local.size) != 0 ||
-      fstat(pool_file.get(), &status) != 0) {
+      (pool_file.is_valid() && fstat(pool_file.get(), &status) != 0)) {
     return make_system_error("cannot identify the peer");
   }
   const uid_t uid = TRY(find_socket_owner(peer, local));

@@ -46,41 +46,67 @@ Result<SocketAddress> resolve_listen_address(const ServerOptions& options) {
 
 Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<MappedPool> pool,
                                                           const ServerOptions& options) {
-  SocketAddress address = TRY(resolve_listen_address(options));
   const TokenKey key = TRY(load_token_key(options.token_file));
-  // The lock comes before the listener: it proves that no predecessor can resume a write.
-  FileDescriptor pool_lock = TRY(pool->acquire_server_lock());
-  auto server = std::make_unique<MemoryServer>(std::move(pool), std::move(pool_lock), key);
-  server->listener_ = TRY(open_listener(address));
-  TRY(configure_peer_timeout(server->listener_.get()));
-  server->address_ = address.format_text();
+  auto server = std::make_unique<MemoryServer>(std::move(pool), key, options.process);
+  TRY(server->open_port(options));
   if (options.is_formatted) {
     ServerContext& context = server->context_;
     context.use_mark = TRY(server->pool_->acquire_use_mark());
-    TRY(context.history.begin_run(context.memory));
+    TRY(context.history.begin_run(context.memory, generate_random_id()));
   }
+  TRY(server->start_threads(options));
+  return server;
+}
 
+Result<std::unique_ptr<MemoryServer>> MemoryServer::start_replica(
+    std::shared_ptr<MappedPool> pool, const ServerOptions& options, const TokenKey& key,
+    ReplicaConfiguration configuration) {
+  auto server = std::make_unique<MemoryServer>(std::move(pool), key, options.process);
+  TRY(server->open_port(options));
+  ServerContext& context = server->context_;
+  configuration.options.process_id = context.process->arbiter.get_run_id();
+  auto use_mark = server->pool_ ? TRY(UseMark::acquire(*server->pool_, true)) : nullptr;
+  context.replica = std::make_unique<ReplicaDriver>(configuration, key, std::move(use_mark));
+  TRY(server->start_threads(options));
+  return server;
+}
+
+MemoryServer::MemoryServer(std::shared_ptr<MappedPool> pool, const TokenKey& key,
+                           const std::shared_ptr<ServerProcess>& process)
+    : pool_(std::move(pool)),
+      context_{.memory = pool_ ? pool_->get_memory() : PoolMemory({}, false),
+               .key = key,
+               .process = process ? process : std::make_shared<ServerProcess>()} {}
+
+MemoryServer::~MemoryServer() {
+  if (context_.replica) context_.replica->close_links();
+}
+
+Result<void> MemoryServer::open_port(const ServerOptions& options) {
+  SocketAddress address = TRY(resolve_listen_address(options));
+  // The lock comes before the listener: it proves that no predecessor can resume a write.
+  if (pool_) pool_lock_ = TRY(pool_->acquire_server_lock());
+  listener_ = TRY(open_listener(address));
+  address_ = address.format_text();
+  return configure_peer_timeout(listener_.get());
+}
+
+Result<void> MemoryServer::start_threads(const ServerOptions& options) {
   const unsigned thread_count =
       options.thread_count != 0
           ? options.thread_count
           : std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);
-  while (server->event_loops_.size() < thread_count) {
-    server->event_loops_.push_back(
-        TRY(EventLoop::start(server->context_, options.handshake_limits)));
+  while (event_loops_.size() < thread_count) {
+    event_loops_.push_back(TRY(EventLoop::start(context_, options.handshake_limits)));
   }
-  server->acceptor_ = std::jthread(std::bind_front(&MemoryServer::accept_connections, server.get()),
-                                   !options.token_file.empty());
-  return server;
+  acceptor_ = std::jthread(std::bind_front(&MemoryServer::accept_connections, this),
+                           !options.token_file.empty());
+  return {};
 }
-
-MemoryServer::MemoryServer(std::shared_ptr<MappedPool> pool, FileDescriptor pool_lock,
-                           const TokenKey& key)
-    : pool_(std::move(pool)),
-      pool_lock_(std::move(pool_lock)),
-      context_{.memory = pool_->get_memory(), .key = key} {}
 
 void MemoryServer::accept_connections(const std::stop_token& stop_token, bool has_token) {
   const std::stop_callback waker(stop_token, [this] { shutdown(listener_.get(), SHUT_RDWR); });
+  const FileDescriptor no_file;
   for (size_t accepted_count = 0; !stop_token.stop_requested();) {
     AcceptedSocket accepted;
     SocketAddress& peer = accepted.peer_address;
@@ -88,7 +114,8 @@ void MemoryServer::accept_connections(const std::stop_token& stop_token, bool ha
         accept4(listener_.get(), peer.get_pointer(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (accepted.socket.is_valid()) {
       if (!has_token)
-        accepted.admission = check_local_peer(accepted.socket, peer, pool_->get_file());
+        accepted.admission =
+            check_local_peer(accepted.socket, peer, pool_ ? pool_->get_file() : no_file);
       event_loops_[accepted_count++ % event_loops_.size()]->add_socket(std::move(accepted));
     } else if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
       spdlog::warn("{}", make_system_error("cannot accept a connection").value().message);

@@ -19,6 +19,7 @@ struct ServerOptions {
   // True if the pool has a valid superblock, whose page then holds the use mark and the batch
   // history. Otherwise the server stores nothing of its own.
   bool is_formatted = false;
+  std::shared_ptr<ServerProcess> process{};  // Null selects a new one.
 };
 
 // Executes the batches of remote hosts on a mapped pool. It knows nothing of files.
@@ -28,15 +29,27 @@ class MemoryServer {
   // EUCLEAN as check_use_mark() does.
   static Result<std::unique_ptr<MemoryServer>> start(std::shared_ptr<MappedPool> pool,
                                                      const ServerOptions& options);
+  // `pool` is null unless `configuration.file` has its memory.
+  static Result<std::unique_ptr<MemoryServer>> start_replica(std::shared_ptr<MappedPool> pool,
+                                                             const ServerOptions& options,
+                                                             const TokenKey& key,
+                                                             ReplicaConfiguration configuration);
 
-  MemoryServer(std::shared_ptr<MappedPool> pool, FileDescriptor pool_lock, const TokenKey& key);
+  MemoryServer(std::shared_ptr<MappedPool> pool, const TokenKey& key,
+               const std::shared_ptr<ServerProcess>& process);
+  ~MemoryServer();
 
   // The numeric HOST:PORT on which the server listens.
   const std::string& get_address() const { return address_; }
   std::string get_url() const { return std::string(kTcpScheme) + address_; }
   const ServerStatistics& get_statistics() const { return context_.statistics; }
+  bool has_pool() const { return pool_ != nullptr; }
+  // Null unless the server is a replica.
+  ReplicaDriver* get_replica() const { return context_.replica.get(); }
 
  private:
+  Result<void> open_port(const ServerOptions& options);
+  Result<void> start_threads(const ServerOptions& options);
   void accept_connections(const std::stop_token& stop_token, bool has_token);
 
   // Destruction runs from the bottom up, so the lock is released after the last batch.

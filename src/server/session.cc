@@ -20,24 +20,49 @@ bool ServerContext::is_pool_intact() {
   return false;
 }
 
-Session::Session(ServerContext& context, std::function<void()> on_close, Result<void> admission)
-    : context_(context), admission_(std::move(admission)), gate_(std::move(on_close)) {
+Session::Session(ServerContext& context, std::function<void()> on_close, Result<void> admission,
+                 Waker waker)
+    : context_(context),
+      admission_(std::move(admission)),
+      gate_(std::move(on_close)),
+      waker_(std::move(waker)) {
   encode_message(FrameType::kChallenge, challenge_, output_);
   ++context_.statistics.connection_count;
 }
 
 Session::~Session() {
+  if (run_id_ != 0) context_.replica->remove_waker(waker_);
   if (identity_) context_.registry.remove_session(*identity_, gate_);
   --context_.statistics.connection_count;
 }
 
 Result<void> Session::transfer_bytes(ByteStream& stream) {
   Result<void> result;
-  if (!execution_ && output_.empty()) result = receive_frame(stream);
-  if (result && execution_) result = continue_batch(stream);
+  if (required_sequence_ != 0) {
+    TRY(poll_held_reply());
+    // Only the end of the connection may arrive before the reply.
+    std::byte byte{};
+    if (required_sequence_ != 0 && TRY(stream.receive_bytes({&byte, 1})) != 0) {
+      return make_error(EPROTO, "bytes follow a frame that has not been answered");
+    }
+  } else if (control_) {
+    control_->append_due_answers(output_);
+    if (output_.empty()) result = control_->receive_frames(stream, output_);
+  } else {
+    if (!execution_ && output_.empty()) result = receive_frame(stream);
+    if (result && execution_) result = continue_batch(stream);
+    if (result && required_sequence_ != 0) result = poll_held_reply();
+  }
   // After an error, the output is a refusal.
   const Result<void> sent = has_output() ? send_output(stream) : Result<void>();
   return result ? sent : result;
+}
+
+Result<void> Session::poll_held_reply() {
+  if (TRY(context_.replica->is_reply_released(run_id_, required_sequence_, waker_))) {
+    required_sequence_ = 0;
+  }
+  return {};
 }
 
 Result<void> Session::receive_frame(ByteStream& stream) {
@@ -45,10 +70,7 @@ Result<void> Session::receive_frame(ByteStream& stream) {
   const size_t max_body_size = is_authenticated() ? kMaxFrameBodySize : kMaxHandshakeBodySize;
   const std::optional<Frame> frame = TRY(assembler_.add_received_bytes(size, max_body_size));
   if (!frame) return {};
-  if (is_authenticated() && frame->type != FrameType::kRevoke) {
-    execution_ = spare_execution ? std::move(spare_execution) : std::make_unique<BatchExecution>();
-    return execution_->decode_request(context_.memory, *frame, output_);
-  }
+  if (is_authenticated() && frame->type != FrameType::kRevoke) return begin_batch(*frame);
   TRY(check_trailing_size(*frame));
   TRY(is_authenticated() ? handle_revoke(*frame) : handle_hello(*frame));
   context_.statistics.received_bytes += kFrameHeaderSize + frame->body.size();
@@ -81,24 +103,72 @@ Result<void> Session::handle_hello(const Frame& frame) {
   }
   const ConnectionIdentity identity = TRY(hello).identity;
   if (!admission_) return refuse_hello(RefusalCause::kWrongUser, admission_.error());
-  if (!context_.is_pool_intact()) {
-    return refuse_hello(RefusalCause::kPoolOverwritten, {ECANCELED, {}});
-  }
-  const uint64_t epoch = TRY(context_.registry.add_session(identity, gate_));
-  identity_ = identity;
-  const Welcome welcome{
-      .pool_size = context_.memory.get_size(),
-      .run_id = context_.history.get_run_id(),
-      .retained_position = TRY(context_.history.find_last_position(hello->latest_point.run_id)),
-      .epoch = epoch};
-  if (welcome.retained_position < hello->latest_point.position) {
-    spdlog::warn(
-        "incarnation {:016x} has seen batch {}, which this pool lacks: the pool is an older copy "
-        "or was replaced, and that host must mount it again",
-        identity.incarnation, hello->latest_point.position);
+  Welcome welcome;
+  if (identity.purpose == ConnectionPurpose::kControl) {
+    control_ = std::make_unique<ControlSession>(*context_.process, context_.replica.get(),
+                                                identity.connection_id, waker_);
+  } else {
+    welcome = TRY(admit_host(*hello));
   }
   encode_message(FrameType::kWelcome, sign_welcome(context_.key, *hello, welcome), output_);
   return {};
+}
+
+Result<Welcome> Session::admit_host(const Hello& hello) {
+  if (!context_.is_pool_intact()) {
+    return refuse_hello(RefusalCause::kPoolOverwritten, {ECANCELED, {}});
+  }
+  Welcome welcome{
+      .pool_size = context_.memory.get_size(),
+      .run_id = context_.history.get_run_id(),
+      .retained_position = TRY(context_.history.find_last_position(hello.latest_point.run_id)),
+      .epoch = TRY(context_.registry.add_session(hello.identity, gate_))};
+  identity_ = hello.identity;
+  if (context_.replica) {
+    const auto admission = context_.replica->admit_host(hello.latest_point.run_id);
+    if (!admission) return refuse_hello(RefusalCause::kNotPrimary, admission.error());
+    welcome.run_id = run_id_ = admission->run_id;
+    welcome.retained_position = admission->retained_position;
+    // Each run has epochs of its own, like a new process.
+    welcome.epoch = (welcome.epoch + run_id_) | kReplicaEpochFlag;
+    required_sequence_ = admission->required_sequence;
+  }
+  if (welcome.retained_position < hello.latest_point.position) {
+    spdlog::warn(
+        "incarnation {:016x} has seen batch {}, which this pool lacks: the pool is an older copy "
+        "or was replaced, and that host must mount it again",
+        hello.identity.incarnation, hello.latest_point.position);
+  }
+  return welcome;
+}
+
+Result<void> Session::begin_batch(Frame frame) {
+  route_ = {};
+  if (frame.type == FrameType::kRoutedBatch) {
+    FrameReader reader(frame.body);
+    route_ = TRY(reader.read_value<BackupRoute>());
+    frame = {FrameType::kBatch, reader.read_remainder(), frame.trailing_bytes};
+  }
+  execution_ = spare_execution ? std::move(spare_execution) : std::make_unique<BatchExecution>();
+  return execution_->decode_request(context_.memory, frame, output_);
+}
+
+Result<bool> Session::execute_batch(ByteStream& stream) {
+  if (!TRY(execution_->execute_operations(stream, bulk_output_))) return false;
+  execution_->finish_result(TRY(context_.history.advance_position()));
+  return true;
+}
+
+Result<bool> Session::execute_replicated_batch(ByteStream& stream) {
+  if (!TRY(execution_->buffer_bulk_data(stream))) return false;
+  const ReplyPlan plan =
+      TRY(context_.replica->execute_batch(run_id_, execution_->get_operations(), route_, [&] {
+        return execution_->execute_operations(stream, bulk_output_).map([](bool) {});
+      }));
+  execution_->finish_result(plan.position);
+  output_[kFrameHeaderSize - 1] = static_cast<std::byte>(plan.type);
+  required_sequence_ = plan.required_sequence;
+  return true;
 }
 
 // After an error `execution_` stays set, so that its partial result is never sent.
@@ -107,15 +177,14 @@ Result<void> Session::continue_batch(ByteStream& stream) {
   if (!context_.is_pool_intact()) return make_error(ECANCELED);
   bool is_finished = false;
   TRY(gate_.run_if_open([&]() -> Result<void> {
-    is_finished = TRY(execution_->execute_operations(stream, bulk_output_));
-    if (is_finished) execution_->finish_result(TRY(context_.history.advance_position()));
+    is_finished = TRY(context_.replica ? execute_replicated_batch(stream) : execute_batch(stream));
     return {};
   }));
   if (!is_finished) return {};
   ServerStatistics& statistics = context_.statistics;
   statistics.batch_latencies.record_latency(0, std::chrono::steady_clock::now() - start_time);
   ++statistics.batch_count;
-  statistics.operation_count += execution_->get_operation_count();
+  statistics.operation_count += execution_->get_operations().size();
   statistics.received_bytes += execution_->get_request_size();
   statistics.sent_bytes += execution_->get_reply_size();
   spare_execution = std::move(execution_);

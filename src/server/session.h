@@ -8,6 +8,7 @@
 #include "pool/use_mark.h"
 #include "pool/wire_format.h"
 #include "server/batch_execution.h"
+#include "server/control_session.h"
 #include "server/server_statistics.h"
 #include "server/session_registry.h"
 
@@ -24,7 +25,10 @@ struct ServerContext {
   BatchHistory history{};
   std::atomic<bool> is_overwrite_logged = false;
   SessionRegistry registry{};
-  ServerStatistics statistics{};
+  std::shared_ptr<ServerProcess> process = std::make_shared<ServerProcess>();
+  ServerStatistics& statistics = process->statistics;
+  // Null unless the pool is replicated. It then has the use mark and the history.
+  std::unique_ptr<ReplicaDriver> replica{};
 };
 
 // The server's side of the protocol on one connection, without the socket. A batch starts only
@@ -33,24 +37,31 @@ class Session {
  public:
   // Leaves the challenge in the output. `on_close` runs on any thread, when the connection has been
   // replaced or revoked. If `admission` is an error, the hello is refused.
-  Session(ServerContext& context, std::function<void()> on_close, Result<void> admission = {});
+  Session(
+      ServerContext& context, std::function<void()> on_close, Result<void> admission = {},
+      Waker waker = [] {});
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
 
-  bool is_authenticated() const { return identity_.has_value(); }
+  bool is_authenticated() const { return identity_ || control_; }
 
   // Receives, executes and answers at most one request, as far as that needs no wait. After an
   // error, close the connection.
   Result<void> transfer_bytes(ByteStream& stream);
   // If true, the next transfer only sends. That bounds the memory of a peer that does not read.
-  bool has_output() const { return !execution_ && !output_.empty(); }
+  bool has_output() const { return !execution_ && required_sequence_ == 0 && !output_.empty(); }
 
  private:
   Result<void> receive_frame(ByteStream& stream);
   Result<void> handle_hello(const Frame& frame);
+  Result<Welcome> admit_host(const Hello& hello);
   tl::unexpected<Error> refuse_hello(RefusalCause cause, const Error& error);
+  Result<void> begin_batch(Frame frame);
   Result<void> continue_batch(ByteStream& stream);
+  Result<bool> execute_batch(ByteStream& stream);
+  Result<bool> execute_replicated_batch(ByteStream& stream);
+  Result<void> poll_held_reply();
   Result<void> handle_revoke(const Frame& frame);
   Result<void> send_output(ByteStream& stream);
 
@@ -64,6 +75,13 @@ class Session {
   ByteBuffer bulk_output_;                     // Precedes `output_`.
   ByteBuffer output_;
   size_t sent_size_ = 0;  // Of the first of these two that is not empty.
+
+  const Waker waker_;
+  std::unique_ptr<ControlSession> control_;  // Takes over after the hello of a control connection.
+  // Of a host's connection to a replica.
+  uint64_t run_id_ = 0;
+  BackupRoute route_;
+  uint64_t required_sequence_ = 0;  // Not 0 while the output is held.
 };
 
 }  // namespace poolfs

@@ -57,7 +57,7 @@ class SessionRegistry {
     return revocation_counts_[incarnation % revocation_counts_.size()];
   }
 
-  const uint64_t first_epoch_ = generate_random_id() / 2 + 1;
+  const uint64_t first_epoch_ = generate_random_id() / 4 + 1;
   std::mutex mutex_;
   // By incarnation and connection ID.
   std::map<std::pair<uint64_t, uint64_t>, ExecutionGate*> gates_;

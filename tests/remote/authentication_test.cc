@@ -47,13 +47,6 @@ Result<std::shared_ptr<Pool>> open_mock_server(const ByteBuffer& greeting,
   return open_pool(listener.url);
 }
 
-template <typename T>
-ByteBuffer make_frame(FrameType type, const T& message) {
-  ByteBuffer frame;
-  encode_message(type, message, frame);
-  return frame;
-}
-
 TEST_F(AuthenticationTest, AcceptsTheTokenAsEditorsSaveIt) {
   for (const std::string& content : {std::string(kToken), fmt::format("{}\n", kToken),
                                      fmt::format("\xEF\xBB\xBF {}\r\n", kToken)}) {

@@ -1,0 +1,74 @@
+#include "cli/replication_output.h"
+
+#include "cli/report_output.h"
+#include "common/units.h"
+
+namespace poolfs {
+namespace {
+
+nlohmann::ordered_json make_replica_json(const ReplicaReport& replica) {
+  if (!replica.status) {
+    return {{"address", replica.address},
+            {"role", "unreachable"},
+            {"error", describe_error(replica.status.error())}};
+  }
+  const ReplicaStatus& status = *replica.status;
+  return {{"address", replica.address},
+          {"role", get_role_name(status.role)},
+          {"file_state", get_file_state_name(status.record.state)},
+          {"term", status.record.term},
+          {"failover_count", status.failover_count},
+          {"file_size", status.identity.file_size},
+          {"synchronized_bytes", status.synchronized_bytes},
+          {"copied_bytes", status.copied_bytes}};
+}
+
+std::string describe_state(const ReplicaStatus& status) {
+  if (status.role == ReplicaRole::kJoining) {
+    return fmt::format("{} of {} caught up", format_size(status.synchronized_bytes),
+                       format_size(status.identity.file_size));
+  }
+  if (status.is_claiming != 0) return "waits for the arbiter or its peer";
+  if (status.is_serving() || status.role == ReplicaRole::kBackup) return "current";
+  return fmt::format("file state: {}", get_file_state_name(status.record.state));
+}
+
+}  // namespace
+
+nlohmann::ordered_json make_members_json(std::span<const MemberReport> members) {
+  auto result = nlohmann::ordered_json::array();
+  for (const MemberReport& member : members) {
+    auto replicas = nlohmann::ordered_json::array();
+    std::ranges::transform(member.replicas, std::back_inserter(replicas), make_replica_json);
+    result.push_back({{"index", result.size()},
+                      {"copy_count", member.get_copy_count()},
+                      {"is_redundant", member.is_redundant()},
+                      {"replicas", replicas}});
+  }
+  return result;
+}
+
+void print_member_table(std::span<const MemberReport> members) {
+  if (members.empty()) return;
+  constexpr std::string_view kRow = "{:>6}  {:>6}  {:<24}  {:<11}  {:>5}  {}\n";
+  fmt::print("\n");
+  fmt::print(kRow, "MEMBER", "COPIES", "REPLICA", "ROLE", "TERM", "STATE");
+  for (size_t index = 0; index < members.size(); ++index) {
+    for (const auto& [address, status] : members[index].replicas) {
+      fmt::print(kRow, index, members[index].get_copy_count(), escape_control_characters(address),
+                 status ? get_role_name(status->role) : "unreachable",
+                 status ? std::to_string(status->record.term) : "",
+                 status ? describe_state(*status) : describe_error(status.error()));
+    }
+  }
+  constexpr std::array kWarningsByCopyCount = {
+      "has no primary; start its servers, or see `poolfs promote --help`", "has only one copy",
+      "has no arbiter, so it cannot fail over"};
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (members[index].is_redundant()) continue;
+    fmt::print("warning: member {} {}\n", index,
+               kWarningsByCopyCount.at(members[index].get_copy_count()));
+  }
+}
+
+}  // namespace poolfs

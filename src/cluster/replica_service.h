@@ -1,0 +1,56 @@
+// One replica on this machine: starts its server, and creates or repairs its file.
+#pragma once
+
+#include "server/memory_server.h"
+
+namespace poolfs {
+
+struct ReplicaServiceOptions {
+  std::filesystem::path path{};  // Empty for a server that is only an arbiter.
+  ServerOptions server{};
+  std::string own_address{};  // By default, the listen address, or this machine's name.
+  std::string peer_address{};
+  std::vector<std::string> arbiter_addresses{};
+  std::optional<uint32_t> member_index{};  // If set, the file must be this member.
+  std::chrono::milliseconds failover_timeout{400};
+  uint64_t copy_window_size = uint64_t{1} << 20;
+  // Called while neither replica has a file. May create the member at `path`.
+  std::function<Result<void>()> create_member{};
+};
+
+class ReplicaService {
+ public:
+  ReplicaService(ReplicaServiceOptions options, const TokenKey& key)
+      : options_(std::move(options)), key_(key) {}
+
+  const ReplicaServiceOptions& get_options() const { return options_; }
+  // Opens the file again, and returns once the server listens.
+  Result<void> restart_server();
+  // Call this periodically. It fails for a wrong configuration, or if it cannot create the file.
+  Result<void> maintain_replica();
+  // Thread-safe. Does nothing after restart_server() has failed.
+  void visit_server(const std::function<void(MemoryServer&)>& visit);
+
+ private:
+  Result<void> check_peer(const ReplicaStatus& status, const ReplicaStatusFields& peer) const;
+  Result<void> check_configured_peer(const ReplicaStatus& status,
+                                     std::span<const Peer> peers) const;
+  Result<void> prepare_file(const Peer& peer);
+  void report_wait(const ReplicaStatus& status, std::span<const Peer> peers);
+
+  const ReplicaServiceOptions options_;
+  const TokenKey key_;
+  std::mutex mutex_;  // Guards changes of `server_`.
+  std::unique_ptr<MemoryServer> server_;
+  bool had_file_ = false;  // At the latest restart_server().
+  // Of report_wait().
+  uint64_t waiting_state_id_ = 0;
+  std::chrono::steady_clock::time_point report_time_;
+};
+
+// Maintains the replicas of this process until `stop_token` stops. An error ends that only while no
+// replica has had a role, and is otherwise logged.
+Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> services,
+                               const std::stop_token& stop_token);
+
+}  // namespace poolfs

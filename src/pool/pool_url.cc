@@ -1,0 +1,78 @@
+#include "pool/pool_url.h"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <sstream>
+
+#include "pool/socket_address.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint16_t kDefaultPort = 7468;
+
+Result<std::vector<std::string>> split_addresses(const std::string& list, char separator) {
+  std::vector<std::string> addresses;
+  std::istringstream stream(list + separator);
+  for (std::string address; std::getline(stream >> std::ws, address, separator);) {
+    if (address.starts_with(kTcpScheme)) address.erase(0, kTcpScheme.size());
+    address.erase(address.find_last_not_of(" /") + 1);
+    if (address.empty()) return make_error(EINVAL, "a server of the list is empty");
+    addresses.push_back(address);
+  }
+  return addresses;
+}
+
+Result<std::string> get_replica_address(const std::string& machine, uint32_t replica_index) {
+  const bool has_port = machine.find(':') != std::string::npos && !machine.ends_with(']');
+  const std::string address = has_port ? machine : fmt::format("{}:{}", machine, kDefaultPort);
+  const uint16_t port = TRY(split_address(address)).port;
+  if (port == 0 || port == UINT16_MAX) {
+    return make_error(EINVAL, "{}: the port must be 1 to 65534, since the next is used too",
+                      machine);
+  }
+  return fmt::format("{}:{}", address.substr(0, address.rfind(':')), port + replica_index);
+}
+
+Result<PoolUrl> parse_members(const std::string& location) {
+  PoolUrl url;
+  for (const std::string& member : TRY(split_addresses(location, ','))) {
+    url.members.push_back(TRY(split_addresses(member, '+')));
+    url.is_ring |= url.members.back().size() >= kMinRingSize;
+  }
+  if (!url.is_ring) return url;
+  if (url.members.size() > 1) return make_error(EINVAL, "a member has at most 2 replicas");
+  url.members = TRY(expand_ring(url.members.front()));
+  return url;
+}
+
+}  // namespace
+
+Result<PoolUrl> parse_pool_url(const std::string& location) {
+  Result<PoolUrl> url = parse_members(location);
+  if (!url) return make_error(EINVAL, "{}: {}", location, url.error().message);
+  return url;
+}
+
+std::string format_member_url(const MemberAddresses& addresses) {
+  return fmt::format("{}{}", kTcpScheme, fmt::join(addresses, "+"));
+}
+
+Result<std::vector<MemberAddresses>> expand_ring(const std::vector<std::string>& machines) {
+  std::vector<MemberAddresses> members;
+  std::set<std::string> addresses;
+  for (size_t index = 0; index < machines.size(); ++index) {
+    std::string first = TRY(get_replica_address(machines[index], 0));
+    std::string second = TRY(get_replica_address(machines[(index + 1) % machines.size()], 1));
+    members.push_back({std::move(first), std::move(second)});
+    for (const std::string& address : members.back()) {
+      if (addresses.insert(address).second) continue;
+      return make_error(EINVAL, "two machines would use {}; each needs its port and the next",
+                        address);
+    }
+  }
+  return members;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,79 @@
+// A replica's outgoing connections. Each has a thread, so that a slow peer or name resolution
+// delays no other.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "pool/control_client.h"
+
+namespace poolfs {
+
+// All functions of a link require the mutex that was passed to its constructor, except destruction,
+// which must not hold it. Callbacks run on the link's threads, and hold it.
+class PeerLink {
+ public:
+  virtual ~PeerLink() = default;
+
+  // Does not wait. No callback follows.
+  void close_link();
+  // If true, destruction does not wait for the network.
+  bool is_finished() const { return is_finished_; }
+
+ protected:
+  explicit PeerLink(std::mutex& mutex) : mutex_(mutex) {}
+  bool is_closed() const { return stop_source_.stop_requested(); }
+
+  std::mutex& mutex_;
+  std::condition_variable work_added_;
+  std::stop_source stop_source_;
+  bool is_finished_ = false;
+};
+
+// Sends requests one at a time, and reconnects as needed.
+class RequestLink final : public PeerLink {
+ public:
+  using ReplyHandler = std::function<void(const Result<Frame>&)>;
+
+  RequestLink(std::mutex& mutex, const std::string& address, const TokenKey& key,
+              ReplyHandler handle_reply);
+
+  // Drops the oldest request if too many are waiting.
+  void add_request(ByteBuffer request);
+
+ private:
+  void send_requests();
+
+  ControlClient client_;
+  const ReplyHandler handle_reply_;
+  std::deque<ByteBuffer> requests_;
+  std::jthread thread_;
+};
+
+// Sends one log, and receives its acknowledgements.
+class LogLink final : public PeerLink {
+ public:
+  struct Callbacks {
+    std::function<bool()> produce_bytes;  // Returns false if it has nothing to append for now.
+    std::function<Result<void>(const Frame&)> handle_frame;
+    std::function<void()> handle_close;
+  };
+
+  LogLink(std::mutex& mutex, const std::string& address, const TokenKey& key, Callbacks callbacks);
+
+  void append_bytes(std::span<const std::byte> bytes);
+
+ private:
+  Result<void> send_log(const std::string& address, const TokenKey& key);
+  Result<void> receive_frames(int socket);
+  void report_close();
+
+  const Callbacks callbacks_;
+  ByteBuffer unsent_bytes_;
+  std::jthread thread_;
+};
+
+}  // namespace poolfs

@@ -1,0 +1,220 @@
+#include "server/replica_driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/interruptible_sleep.h"
+
+namespace poolfs {
+
+// Surrounds each step of the Replica.
+class ReplicaDriver::Lock {
+ public:
+  explicit Lock(ReplicaDriver& driver) : driver_(driver), lock_(driver.mutex_) {
+    if (driver.use_mark_ && !driver.use_mark_->is_intact()) driver.replica_.discard_file();
+  }
+  ~Lock() { driver_.wake_released_sessions(); }
+
+ private:
+  ReplicaDriver& driver_;
+  const std::scoped_lock<std::mutex> lock_;
+};
+
+class ReplicaDriver::Stream final : public LogStream {
+ public:
+  explicit Stream(std::shared_ptr<LogLink> link) : link_(std::move(link)) {}
+  ~Stream() override { link_->close_link(); }
+
+  void append_bytes(std::span<const std::byte> bytes) override { link_->append_bytes(bytes); }
+
+ private:
+  const std::shared_ptr<LogLink> link_;
+};
+
+ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const TokenKey& key,
+                             std::shared_ptr<UseMark> use_mark)
+    : configuration_(configuration),
+      key_(key),
+      use_mark_(std::move(use_mark)),
+      replica_(configuration.options, configuration.file, *this),
+      timer_(std::bind_front(&ReplicaDriver::run_timer, this)) {}
+
+void ReplicaDriver::close_links() {
+  timer_ = {};
+  const std::scoped_lock lock(mutex_);
+  are_links_closed_ = true;
+  for (const auto& link : links_) link->close_link();
+}
+
+// Ticks that a pause of this process has skipped are not made up for, so it blames no peer.
+void ReplicaDriver::run_timer(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "replica-timer");
+  const auto period = std::chrono::nanoseconds(configuration_.failover_timeout) /
+                      configuration_.options.timeout_tick_count;
+  do {
+    std::vector<std::shared_ptr<PeerLink>> finished_links;
+    const Lock lock(*this);
+    replica_.handle_tick();
+    finished_links = take_finished_links();
+  } while (sleep_unless_stopped(period, stop_token));
+}
+
+std::vector<std::shared_ptr<PeerLink>> ReplicaDriver::take_finished_links() {
+  for (auto entry = request_targets_.begin(); entry != request_targets_.end();) {
+    if (++entry->second.idle_tick_count <= configuration_.options.get_long_timeout()) {
+      ++entry;
+    } else {
+      entry->second.link->close_link();
+      entry = request_targets_.erase(entry);
+    }
+  }
+  const auto finished = std::ranges::partition(links_, std::not_fn(&PeerLink::is_finished));
+  std::vector<std::shared_ptr<PeerLink>> links(finished.begin(), finished.end());
+  links_.erase(finished.begin(), finished.end());
+  return links;
+}
+
+ReplicaStatus ReplicaDriver::get_status() {
+  const Lock lock(*this);
+  return replica_.get_status();
+}
+
+std::vector<Peer> ReplicaDriver::list_responsive_peers() {
+  const Lock lock(*this);
+  return replica_.get_peers().list_responsive_peers();
+}
+
+Result<void> ReplicaDriver::get_link_result(const std::string& address) {
+  const Lock lock(*this);
+  const auto entry = request_targets_.find(address);
+  return entry == request_targets_.end() ? Result<void>() : entry->second.result;
+}
+
+void ReplicaDriver::set_arbiters(std::vector<std::string> addresses) {
+  const Lock lock(*this);
+  arbiter_addresses_ = std::move(addresses);
+}
+
+Result<PrimaryRun*> ReplicaDriver::find_run(uint64_t run_id) {
+  PrimaryRun* run = replica_.get_primary_run();
+  if (run == nullptr || run->get_history().get_run_id() != run_id) return make_error(ECANCELED);
+  return run;
+}
+
+Result<ReplicaDriver::Admission> ReplicaDriver::admit_host(uint64_t previous_run_id) {
+  const Lock lock(*this);
+  PrimaryRun* run = replica_.get_primary_run();
+  if (run == nullptr) return make_error(ECANCELED);
+  const BatchHistory& history = run->get_history();
+  return Admission{history.get_run_id(), TRY(history.find_last_position(previous_run_id)),
+                   run->append_barrier()};
+}
+
+Result<ReplyPlan> ReplicaDriver::execute_batch(
+    uint64_t run_id, std::span<const PoolOperation> operations, const BackupRoute& route,
+    const std::function<Result<void>()>& execute_operations) {
+  const bool can_write = std::ranges::any_of(operations, &PoolOperation::can_write);
+  if (!can_write) TRY(execute_operations());
+  const Lock lock(*this);
+  PrimaryRun* run = TRY(find_run(run_id));
+  if (can_write) TRY(execute_operations());
+  replica_.record_host_contact();
+  return run->finish_batch(operations, route);
+}
+
+Result<uint64_t> ReplicaDriver::append_barrier(uint64_t run_id) {
+  const Lock lock(*this);
+  return TRY(find_run(run_id))->append_barrier();
+}
+
+Result<bool> ReplicaDriver::is_reply_released(uint64_t run_id, uint64_t required_sequence,
+                                              const Waker& waker) {
+  const Lock lock(*this);
+  if (TRY(find_run(run_id))->get_released_sequence() >= required_sequence) return true;
+  held_sessions_.emplace(required_sequence, &waker);
+  return false;
+}
+
+void ReplicaDriver::wake_released_sessions() {
+  const PrimaryRun* run = replica_.get_primary_run();
+  const uint64_t released_sequence = run != nullptr ? run->get_released_sequence() : UINT64_MAX;
+  while (!held_sessions_.empty() && held_sessions_.begin()->first <= released_sequence) {
+    (*held_sessions_.extract(held_sessions_.begin()).mapped())();
+  }
+}
+
+Result<ByteBuffer> ReplicaDriver::handle_request(const Frame& request) {
+  const Lock lock(*this);
+  return replica_.handle_request(request);
+}
+
+Result<ByteBuffer> ReplicaDriver::receive_log(uint64_t& log_id, std::span<const std::byte>& bytes) {
+  const Lock lock(*this);
+  return replica_.receive_log(log_id, bytes);
+}
+
+void ReplicaDriver::handle_closed_log(uint64_t log_id) {
+  const Lock lock(*this);
+  replica_.handle_closed_log(log_id);
+}
+
+void ReplicaDriver::add_subscriber(uint64_t subscriber_id, const Waker& waker) {
+  const Lock lock(*this);
+  subscribers_.emplace(subscriber_id, &waker);
+}
+
+void ReplicaDriver::remove_waker(const Waker& waker) {
+  const auto has_waker = [&](const auto& entry) { return entry.second == &waker; };
+  const Lock lock(*this);
+  std::erase_if(held_sessions_, has_waker);
+  std::erase_if(subscribers_, has_waker);
+}
+
+void ReplicaDriver::notify_subscriber(uint64_t subscriber_id) {
+  const auto entry = subscribers_.find(subscriber_id);
+  if (entry != subscribers_.end()) (*entry->second)();
+}
+
+void ReplicaDriver::send_request(const std::string& address, ByteBuffer request) {
+  if (are_links_closed_) return;
+  RequestTarget& target = request_targets_[address];
+  if (!target.link) {
+    target.link = std::make_shared<RequestLink>(
+        mutex_, address, key_, std::bind_front(&ReplicaDriver::handle_reply, this, address));
+    links_.push_back(target.link);
+  }
+  target.idle_tick_count = 0;
+  target.link->add_request(std::move(request));
+}
+
+void ReplicaDriver::handle_reply(const std::string& address, const Result<Frame>& reply) {
+  const Result<void> result =
+      reply.and_then([&](const Frame& frame) { return replica_.handle_reply(address, frame); });
+  wake_released_sessions();
+  const Result<void> previous = std::exchange(request_targets_[address].result, result);
+  if (!result && (previous || previous.error().code != result.error().code)) {
+    spdlog::warn("{}: {}: {}", configuration_.name, address, describe_error(result.error()));
+  }
+}
+
+std::unique_ptr<LogStream> ReplicaDriver::open_log(const std::string& address, uint64_t log_id) {
+  const auto handle_frame = [this, log_id](const Frame& frame) {
+    Result<void> result = replica_.handle_acknowledgement(log_id, frame);
+    wake_released_sessions();
+    return result;
+  };
+  const auto handle_close = [this, log_id] {
+    replica_.handle_closed_log(log_id);
+    wake_released_sessions();
+  };
+  const auto link = std::make_shared<LogLink>(
+      mutex_, address, key_,
+      LogLink::Callbacks{[this] { return replica_.continue_join(); }, handle_frame, handle_close});
+  links_.push_back(link);
+  return std::make_unique<Stream>(link);
+}
+
+void ReplicaDriver::report_event(const std::string& description) {
+  spdlog::info("{} {}", configuration_.name, description);
+}
+
+}  // namespace poolfs

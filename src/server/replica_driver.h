@@ -1,0 +1,104 @@
+// Runs a Replica with real sockets, threads and a timer, all under one mutex. Thread-safe.
+#pragma once
+
+#include <map>
+
+#include "pool/use_mark.h"
+#include "server/peer_links.h"
+#include "server/replication/replica.h"
+
+namespace poolfs {
+
+struct ReplicaConfiguration {
+  std::string name;  // For the log.
+  ReplicaOptions options;
+  ReplicaFile file;
+  std::chrono::milliseconds failover_timeout;
+  std::function<Result<void>()> mark_file_replicated;
+};
+
+// Makes a session's event loop call it again. Runs on any thread, under the driver's mutex.
+using Waker = std::function<void()>;
+
+class ReplicaDriver final : private ReplicaEnvironment {
+ public:
+  struct Admission {
+    uint64_t run_id = 0;
+    uint64_t retained_position = 0;
+    uint64_t required_sequence = 0;
+  };
+
+  // `use_mark` is null if there is no file.
+  ReplicaDriver(const ReplicaConfiguration& configuration, const TokenKey& key,
+                std::shared_ptr<UseMark> use_mark);
+  ~ReplicaDriver() override { close_links(); }
+
+  // Sends nothing from now on. A server that stops calls this before it closes its sessions.
+  // Otherwise it would claim the ticket of its closed log, and might win.
+  void close_links();
+
+  ReplicaStatus get_status();
+  std::vector<Peer> list_responsive_peers();
+  // The outcome of the latest request to `address`.
+  Result<void> get_link_result(const std::string& address);
+  void set_arbiters(std::vector<std::string> addresses);
+
+  // For the sessions of hosts. Each fails with ECANCELED unless this replica is the primary, and
+  // in the run `run_id`.
+  Result<Admission> admit_host(uint64_t previous_run_id);
+  Result<ReplyPlan> execute_batch(uint64_t run_id, std::span<const PoolOperation> operations,
+                                  const BackupRoute& route,
+                                  const std::function<Result<void>()>& execute_operations);
+  Result<uint64_t> append_barrier(uint64_t run_id);
+  // If this returns false, `waker` runs when another call would not.
+  Result<bool> is_reply_released(uint64_t run_id, uint64_t required_sequence, const Waker& waker);
+
+  // For control sessions.
+  Result<ByteBuffer> handle_request(const Frame& request);
+  Result<ByteBuffer> receive_log(uint64_t& log_id, std::span<const std::byte>& bytes);
+  void handle_closed_log(uint64_t log_id);
+  // `waker` runs once for each BackupAnswer::kApplied that the subscriber is due.
+  void add_subscriber(uint64_t subscriber_id, const Waker& waker);
+  void remove_waker(const Waker& waker);
+
+ private:
+  class Lock;
+  class Stream;
+
+  struct RequestTarget {
+    std::shared_ptr<RequestLink> link;
+    Result<void> result;
+    uint64_t idle_tick_count = 0;
+  };
+
+  void run_timer(const std::stop_token& stop_token);
+  // These require `mutex_`.
+  Result<PrimaryRun*> find_run(uint64_t run_id);
+  void wake_released_sessions();
+  std::vector<std::shared_ptr<PeerLink>> take_finished_links();
+  void handle_reply(const std::string& address, const Result<Frame>& reply);
+
+  uint64_t generate_id() override { return generate_random_id(); }
+  std::vector<std::string> list_arbiters() override { return arbiter_addresses_; }
+  void send_request(const std::string& address, ByteBuffer request) override;
+  std::unique_ptr<LogStream> open_log(const std::string& address, uint64_t log_id) override;
+  void notify_subscriber(uint64_t subscriber_id) override;
+  Result<void> mark_file_replicated() override { return configuration_.mark_file_replicated(); }
+  void report_event(const std::string& description) override;
+
+  const ReplicaConfiguration configuration_;
+  const TokenKey key_;
+  const std::shared_ptr<UseMark> use_mark_;
+
+  std::mutex mutex_;
+  bool are_links_closed_ = false;
+  std::vector<std::string> arbiter_addresses_;
+  std::vector<std::shared_ptr<PeerLink>> links_;  // Also the closed ones, until they have finished.
+  std::map<std::string, RequestTarget> request_targets_;
+  std::multimap<uint64_t, const Waker*> held_sessions_;  // By required sequence.
+  std::map<uint64_t, const Waker*> subscribers_;
+  Replica replica_;
+  std::jthread timer_;
+};
+
+}  // namespace poolfs

@@ -1,0 +1,94 @@
+// The steps of a Replica that receives a log, or has received one.
+#include "server/replication/replica.h"
+
+namespace poolfs {
+
+void Replica::handle_status_as_target(const ReplicaStatusFields& peer) {
+  if (is_receiving(peer.backup_log_id) || is_receiving(peer.join_log_id)) {
+    state_.contact_tick = tick_count_;
+  } else if (role_ == ReplicaRole::kBackup && peer.is_newcomer()) {
+    // The newcomer names this replica as its peer, and therefore replaces the primary.
+    request_handover(HandoverReason::kMove);
+  } else if (role_ == ReplicaRole::kCandidate && peer.is_claiming != 0 &&
+             peer.record.log_id == record_.log_id &&
+             tick_count_ - state_.start_tick > options_.timeout_tick_count / 4) {
+    set_role(ReplicaRole::kUnassigned, "it withdraws in favor of its primary");  // Rule 8.
+  }
+}
+
+void Replica::request_handover(HandoverReason reason) {
+  state_.handover_reason = reason;
+  state_.handover_expiry_tick = tick_count_ + options_.timeout_tick_count / 2;
+}
+
+Result<ByteBuffer> Replica::receive_log(uint64_t& log_id, std::span<const std::byte>& bytes) {
+  const size_t initial_size = bytes.size();
+  while (const std::optional<Frame> record = TRY(take_frame(bytes))) {
+    if (log_id == 0) {
+      log_id = TRY(accept_log(*record));
+    } else if (is_receiving(log_id)) {
+      TRY(apply_record(*record));
+    }
+  }
+  if (log_id == 0) return ByteBuffer();
+  if (!is_receiving(log_id)) return make_error(ECANCELED, "the log is closed");
+  state_.contact_tick = tick_count_;
+  return receiver_->make_acknowledgement(initial_size - bytes.size());
+}
+
+Result<uint64_t> Replica::accept_log(const Frame& record) {
+  const auto begin = TRY(decode_message<LogBegin>(FrameType::kLogBegin, record));
+  if (begin.target_state_id != state_id_ || begin.identity != file_.identity || begin.log_id == 0 ||
+      !get_status().can_accept_log()) {
+    return make_error(ECANCELED, "the log is obsolete");
+  }
+  TRY(ensure_file_marked());
+  store_record({FileState::kIncomplete, begin.term, begin.log_id, begin.target_replica_id,
+                begin.primary_replica_id});
+  set_role(ReplicaRole::kJoining, "it catches up with the primary");
+  receiver_ = std::make_unique<LogReceiver>(options_, file_, environment_, begin.needs_copy != 0);
+  return begin.log_id;
+}
+
+Result<void> Replica::apply_record(const Frame& record) {
+  if (record.type == FrameType::kLogTicket) return accept_ticket(record);
+  if (record.type != FrameType::kLogEnd) return receiver_->apply_record(record);
+  const auto end = TRY(decode_message<LogEnd>(record.type, record));
+  if (end.suspended_state_id == 0) {
+    set_role(ReplicaRole::kUnassigned, "a new replica has replaced it, and it can be stopped");
+  } else {
+    close_received_log("the primary hands over");
+    state_.suspended_state_id = end.suspended_state_id;
+  }
+  return {};
+}
+
+Result<void> Replica::accept_ticket(const Frame& record) {
+  std::string arbiter_address;
+  const auto ticket = TRY(decode_message<TicketRecord>(record.type, record, arbiter_address));
+  if (!receiver_->is_copy_complete()) {
+    return make_error(EPROTO, "the ticket precedes the end of the copy");
+  }
+  tickets_.replace_tickets({ticket.id, arbiter_address});
+  if (role_ == ReplicaRole::kBackup) return {};
+  record_.state = FileState::kBackup;
+  record_.term = static_cast<uint32_t>(ticket.term);
+  store_record(record_);
+  set_role(ReplicaRole::kBackup,
+           fmt::format("it has caught up, and copied {} bytes", receiver_->get_copied_bytes()));
+  return {};
+}
+
+// Rule 5: the change of the role closes the log, before the claim.
+void Replica::close_received_log(std::string_view cause) {
+  if (role_ == ReplicaRole::kJoining) return set_role(ReplicaRole::kUnassigned, cause);
+  set_role(ReplicaRole::kCandidate, cause);
+  tickets_.begin_claims();
+}
+
+void Replica::handle_closed_log(uint64_t log_id) {
+  if (is_receiving(log_id)) close_received_log("the primary closed the log");
+  close_sent_log(log_id, "closed the log");
+}
+
+}  // namespace poolfs

@@ -1,0 +1,41 @@
+// The target's end of one log: applies effects and chunks, and knows when its copy is complete.
+#pragma once
+
+#include <deque>
+
+#include "server/replication/replica_environment.h"
+#include "server/replication/replica_file.h"
+
+namespace poolfs {
+
+class LogReceiver {
+ public:
+  LogReceiver(const ReplicaOptions& options, const ReplicaFile& file,
+              ReplicaEnvironment& environment, bool needs_copy);
+
+  bool is_copy_complete() const { return synchronized_bytes_ == memory_.get_size(); }
+  uint64_t get_synchronized_bytes() const { return synchronized_bytes_; }
+  uint64_t get_copied_bytes() const { return copied_bytes_; }
+
+  // For kLogEffects, kLogHashes and kLogChunk.
+  Result<void> apply_record(const Frame& record);
+  // `size` counts the bytes of all records that were applied since the previous call.
+  ByteBuffer make_acknowledgement(uint64_t size);
+
+ private:
+  Result<void> apply_effects(FrameReader& reader);
+  Result<void> compare_hashes(FrameReader& reader);
+  Result<void> apply_chunk(FrameReader& reader);
+
+  const PoolMemory& memory_;
+  const ChunkedFile chunks_;
+  ReplicaEnvironment& environment_;
+  uint64_t applied_size_ = 0;
+  uint64_t hash_count_;
+  std::deque<uint64_t> missing_chunks_;
+  std::vector<uint64_t> unreported_chunks_;
+  uint64_t synchronized_bytes_;
+  uint64_t copied_bytes_ = 0;
+};
+
+}  // namespace poolfs

@@ -1,0 +1,86 @@
+// The primary's end of one log: its records, their acknowledgements, and the copy of a join.
+//
+// Hashes and chunks are read between batches, and travel in the same stream as the effects. So each
+// describes the memory at its own position in the log (rule 10 of docs/replication.md).
+#pragma once
+
+#include <deque>
+
+#include "server/replication/replica_environment.h"
+#include "server/replication/replica_file.h"
+
+namespace poolfs {
+
+// Bytes that a batch has stored.
+struct Effect {
+  PoolOffset offset{};
+  std::span<const std::byte> bytes;
+};
+
+struct LogPoint {
+  uint64_t sequence = 0;  // Counts the requests of the primary's run that must wait for a log.
+  uint64_t position = 0;  // In the batch history.
+};
+
+class LogSender {
+ public:
+  LogSender(const ReplicaOptions& options, const ReplicaFile& file,
+            std::unique_ptr<LogStream> stream, const LogBegin& begin, uint64_t target_process_id);
+
+  uint64_t get_log_id() const { return begin_.log_id; }
+  uint64_t get_target_replica_id() const { return begin_.target_replica_id; }
+  uint64_t get_target_process_id() const { return target_process_id_; }
+  const LogPoint& get_acknowledged_point() const { return acknowledged_.point; }
+  const TicketId& get_acknowledged_ticket() const { return acknowledged_.ticket_id; }
+  uint64_t get_backlog_size() const { return appended_.size - acknowledged_.size; }
+  // True once the target has acknowledged the whole copy.
+  bool is_copy_complete() const;
+
+  void append_effects(std::span<const Effect> effects, const LogPoint& point,
+                      uint64_t subscriber_id);
+  void append_heartbeat();
+  void append_ticket(const Ticket& ticket, uint32_t term);
+  void append_end(const LogEnd& end);
+  // Appends one record of the copy. Returns false if the copy has ended or must wait.
+  bool continue_copy();
+
+  Result<void> handle_acknowledgement(const Frame& frame);
+  // The target's status shows that it receives this log. Unlike an acknowledgement, a status never
+  // waits behind bulk data.
+  void record_status() { silent_tick_count_ = 0; }
+  // Returns false if the log has timed out.
+  bool handle_tick();
+
+  // Only destruction may follow.
+  std::unique_ptr<LogStream> release_stream() { return std::move(stream_); }
+
+ private:
+  // Describes a prefix of the log.
+  struct Prefix {
+    uint64_t size = 0;
+    LogPoint point;
+    TicketId ticket_id;
+    uint64_t hash_count = 0;
+    uint64_t chunk_count = 0;
+  };
+
+  void begin_record(FrameType type, size_t body_size);
+  void append_record(FrameType type, std::span<const std::byte> header,
+                     std::span<const std::byte> payload = {});
+
+  const ReplicaOptions& options_;
+  const ChunkedFile chunks_;
+  std::unique_ptr<LogStream> stream_;
+  const LogBegin begin_;
+  const uint64_t target_process_id_;
+  const uint64_t required_hash_count_;
+
+  Prefix appended_;
+  Prefix acknowledged_;
+  std::deque<Prefix> unacknowledged_;      // One for each record.
+  std::deque<uint64_t> requested_chunks_;  // They differ, and have not been appended.
+  uint64_t silent_tick_count_ = 0;
+  uint64_t unacknowledged_tick_count_ = 0;
+};
+
+}  // namespace poolfs

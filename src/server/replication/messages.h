@@ -1,0 +1,78 @@
+// The messages between servers, besides the status of pool/replica_protocol.h.
+#pragma once
+
+#include "pool/replica_protocol.h"
+
+namespace poolfs {
+
+struct TicketId {
+  uint64_t run_id = 0;  // Of the arbiter.
+  uint64_t number = 0;
+
+  bool operator==(const TicketId&) const = default;
+};
+
+// The body of a kLogTicket is a TicketRecord and the arbiter's address.
+struct Ticket {
+  TicketId id;
+  std::string arbiter_address;
+};
+
+struct TicketRecord {
+  TicketId id;
+  uint64_t term = 0;
+};
+
+// Without a ticket number, it only asks for the arbiter's run ID.
+struct ArbiterRequest {
+  uint64_t claimant_id = 0;
+  TicketId ticket{};
+};
+
+struct ArbiterReply {
+  ArbiterRequest request;
+  uint64_t run_id = 0;
+  uint64_t winner_id = 0;  // 0 unless the request claimed a ticket of this run.
+};
+
+// The first record of a log.
+struct LogBegin {
+  uint64_t log_id = 0;
+  uint64_t target_state_id = 0;  // A target whose role has changed since then refuses the log.
+  uint64_t target_replica_id = 0;
+  uint64_t primary_replica_id = 0;
+  MemberIdentity identity;
+  uint32_t term = 0;
+  uint32_t needs_copy = 0;  // 0 only after a handover, when both files are equal.
+};
+
+// A kLogEffects record has this header, and then any number of {EffectHeader, bytes}.
+struct EffectsHeader {
+  uint64_t subscriber_id = 0;  // If not 0, the backup answers kApplied on that connection.
+};
+
+struct EffectHeader {
+  PoolOffset offset{};
+  uint64_t size = 0;
+};
+
+// A kLogHashes record has the hashes of the next chunks. A kLogChunk has an index and the bytes.
+struct ChunkHash {
+  uint64_t low = 0;
+  uint64_t high = 0;
+
+  bool operator==(const ChunkHash&) const = default;
+};
+
+// The last record of a log that the primary ends on purpose.
+struct LogEnd {
+  // In a handover, the `state_id` of the suspended primary. With 0, the backup withdraws.
+  uint64_t suspended_state_id = 0;
+};
+
+// Followed by the index of each chunk that was found to differ since the previous one.
+struct LogAcknowledgement {
+  uint64_t applied_size = 0;  // In bytes, from the start of the log.
+};
+
+}  // namespace poolfs

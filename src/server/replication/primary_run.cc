@@ -1,0 +1,124 @@
+#include "server/replication/primary_run.h"
+
+#include <bit>
+
+#include "common/bits.h"
+#include "pool/batch_codec.h"
+#include "pool/batch_executor.h"
+
+namespace poolfs {
+namespace {
+
+using Kind = PoolOperation::Kind;
+
+constexpr uint64_t kTrackedBlockSize = 256;
+constexpr uint64_t kMaxTrackedBlockCount = uint64_t{1} << 20;
+
+Region get_accessed_region(const PoolOperation& operation) {
+  if (operation.is_dependent()) return operation.get_resolved_range();
+  if (operation.kind >= Kind::kFence) return {};
+  return {operation.offset, get_access_length(operation)};
+}
+
+}  // namespace
+
+PrimaryRun::PrimaryRun(const ReplicaOptions& options, const PoolMemory& memory)
+    : options_(options),
+      memory_(memory),
+      write_sequences_(std::min(std::bit_ceil(divide_up(memory.get_size(), kTrackedBlockSize)),
+                                kMaxTrackedBlockCount)) {}
+
+void PrimaryRun::for_each_write_sequence(Region region, const auto& visit) {
+  const uint64_t end = to_integer(region.offset) + region.size;
+  for (uint64_t index = to_integer(region.offset) / kTrackedBlockSize;
+       index * kTrackedBlockSize < end; ++index) {
+    visit(write_sequences_[index & (write_sequences_.size() - 1)]);
+  }
+}
+
+Result<ReplyPlan> PrimaryRun::finish_batch(std::span<const PoolOperation> operations,
+                                           const BackupRoute& route) {
+  TRY(collect_effects(operations));
+  const uint64_t position = history_.get_position();
+  if (backup_log_ && route.log_id == backup_log_->get_log_id()) {
+    if (std::ranges::none_of(operations, &PoolOperation::can_write) &&
+        !has_read_unacknowledged_bytes(operations)) {
+      return ReplyPlan{FrameType::kCleanResult, backup_log_->get_acknowledged_point().position};
+    }
+    append_effects(effects_, route.subscriber_id);
+    return ReplyPlan{FrameType::kLoggedResult, position};
+  }
+  return ReplyPlan{FrameType::kBatchResult, position,
+                   effects_.empty() ? append_barrier() : append_effects(effects_, 0)};
+}
+
+// Only a batch with effects advances the history. That covers reads too, since no host can map the
+// file and commit unseen.
+Result<void> PrimaryRun::collect_effects(std::span<const PoolOperation> operations) {
+  effects_.clear();
+  bool is_skipped = false;
+  for (const PoolOperation& operation : operations) {
+    is_skipped =
+        !is_separator(operation) && (is_skipped || find_failed_index({&operation, 1}) == 0);
+    if (is_skipped) continue;
+    if (operation.kind == Kind::kWrite) {
+      effects_.push_back(
+          {operation.offset, {static_cast<const std::byte*>(operation.input), operation.length}});
+    } else if (operation.kind == Kind::kStore ||
+               (operation.kind == Kind::kCas && operation.observed == operation.expected)) {
+      effects_.push_back({operation.offset, get_bytes(operation.desired)});
+    } else if (operation.kind == Kind::kRaise) {
+      add_word_effect(operation.offset);
+    }
+  }
+  if (effects_.empty()) return {};
+  TRY(history_.advance_position());
+  add_word_effect(history_.get_run_address());
+  return {};
+}
+
+void PrimaryRun::add_word_effect(PoolOffset address) {
+  effects_.push_back({address, memory_.get_bytes({address, sizeof(Word)})});
+}
+
+uint64_t PrimaryRun::append_effects(std::span<const Effect> effects, uint64_t subscriber_id) {
+  const LogPoint point{++sequence_, history_.get_position()};
+  if (join_log_) join_log_->append_effects(effects, point, 0);
+  if (backup_log_) backup_log_->append_effects(effects, point, subscriber_id);
+  for (const Effect& effect : effects) {
+    for_each_write_sequence({effect.offset, effect.bytes.size()},
+                            [this](uint64_t& sequence) { sequence = sequence_; });
+  }
+  release_replies();
+  return sequence_;
+}
+
+bool PrimaryRun::has_read_unacknowledged_bytes(std::span<const PoolOperation> operations) {
+  uint64_t latest_sequence = 0;
+  for (const PoolOperation& operation : operations) {
+    for_each_write_sequence(get_accessed_region(operation), [&](uint64_t sequence) {
+      latest_sequence = std::max(latest_sequence, sequence);
+    });
+  }
+  return latest_sequence > backup_log_->get_acknowledged_point().sequence;
+}
+
+void PrimaryRun::begin_join(std::unique_ptr<LogSender> log) {
+  join_log_ = std::move(log);
+  // A join without a copy lacks only this word.
+  effects_.clear();
+  add_word_effect(history_.get_run_address());
+  append_effects(effects_, 0);
+}
+
+void PrimaryRun::release_replies() {
+  const LogSender* awaited_log = is_sole_ ? join_log_.get() : backup_log_.get();
+  if (is_sole_ && (!join_log_ || join_log_->get_backlog_size() <= options_.max_backlog_size)) {
+    released_sequence_ = sequence_;
+  } else if (awaited_log != nullptr) {
+    released_sequence_ =
+        std::max(released_sequence_, awaited_log->get_acknowledged_point().sequence);
+  }
+}
+
+}  // namespace poolfs

@@ -1,0 +1,63 @@
+// One uninterrupted period in the primary's role: logs the effects of batches, and decides when
+// their replies may leave (rules 1 to 3 and 16 of docs/replication.md).
+//
+// Invariants, for which the caller serializes all calls on a Replica and its PrimaryRun:
+// 1. A batch that can write is executed and passed to finish_batch() in one such step. Each prefix
+//    of a log is therefore a state in which a killed server could leave the pool.
+// 2. A batch that only reads may execute at any time during the run, before its finish_batch().
+// 3. A reply that is not released when the run ends is never sent.
+#pragma once
+
+#include "pool/batch_history.h"
+#include "server/replication/log_sender.h"
+
+namespace poolfs {
+
+struct ReplyPlan {
+  FrameType type = FrameType::kBatchResult;
+  uint64_t position = 0;           // For the result.
+  uint64_t required_sequence = 0;  // Hold the reply until get_released_sequence() reaches this.
+};
+
+class PrimaryRun {
+ public:
+  // The run begins sole.
+  PrimaryRun(const ReplicaOptions& options, const PoolMemory& memory);
+
+  BatchHistory& get_history() { return history_; }
+  uint64_t get_released_sequence() const { return released_sequence_; }
+
+  // `operations` have been executed, and have their observed words and all their inputs. Fails with
+  // ESTALE if the file was overwritten.
+  Result<ReplyPlan> finish_batch(std::span<const PoolOperation> operations,
+                                 const BackupRoute& route = {});
+  // Returns the required sequence of a welcome, or of the confirmation of a revocation.
+  uint64_t append_barrier() { return is_sole_ ? 0 : append_effects({}, 0); }
+
+ private:
+  friend class Replica;
+
+  void begin_join(std::unique_ptr<LogSender> log);
+  void release_replies();
+
+  Result<void> collect_effects(std::span<const PoolOperation> operations);
+  void add_word_effect(PoolOffset address);
+  uint64_t append_effects(std::span<const Effect> effects, uint64_t subscriber_id);
+  bool has_read_unacknowledged_bytes(std::span<const PoolOperation> operations);
+  void for_each_write_sequence(Region region, const auto& visit);
+
+  const ReplicaOptions& options_;
+  const PoolMemory& memory_;
+  BatchHistory history_;
+  bool is_sole_ = true;
+  std::unique_ptr<LogSender> backup_log_;  // Has carried a ticket. Null while sole or claiming.
+  std::unique_ptr<LogSender> join_log_;
+  uint64_t sequence_ = 0;
+  uint64_t released_sequence_ = 0;
+  // The sequence of the latest logged write to each block. Distant blocks share an element.
+  std::vector<uint64_t> write_sequences_;
+  // Of the current batch.
+  std::vector<Effect> effects_;
+};
+
+}  // namespace poolfs

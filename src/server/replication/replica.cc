@@ -1,0 +1,220 @@
+#include "server/replication/replica.h"
+
+namespace poolfs {
+namespace {
+
+// A promoted file outranks every term that an unreachable replica can have reached alone.
+constexpr uint32_t kPromotionTermIncrement = 1 << 12;
+
+ReplicaRecord load_record(const ReplicaFile& file) {
+  if (file.memory.get_size() != 0) return load_replica_record(file.memory);
+  return {.state = file.is_damaged ? FileState::kDamaged : FileState::kAbsent};
+}
+
+}  // namespace
+
+Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& environment)
+    : options_(std::move(options)),
+      file_(std::move(file)),
+      environment_(environment),
+      record_(load_record(file_)) {}
+
+ReplicaStatus Replica::get_status() const {
+  ReplicaStatus status{{.process_id = options_.process_id,
+                        .state_id = state_id_,
+                        .identity = file_.identity,
+                        .record = record_,
+                        .role = role_,
+                        .is_claiming = tickets_.is_claiming(),
+                        .has_valid_ticket = (run_ || receiver_) && tickets_.has_valid_ticket(),
+                        .failover_count = failover_count_}};
+  if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
+  if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
+  if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
+  if (status.is_serving()) status.synchronized_bytes = file_.identity.file_size;
+  if (receiver_) {
+    status.synchronized_bytes = receiver_->get_synchronized_bytes();
+    status.copied_bytes = receiver_->get_copied_bytes();
+  }
+  for (const Peer& peer : peers_.list_responsive_peers()) {
+    if (check_same_member(file_.identity, *peer.status)) {
+      status.peer_addresses.push_back(peer.address);
+    }
+  }
+  return status;
+}
+
+void Replica::store_record(const ReplicaRecord& record) {
+  record_ = record;
+  store_replica_record(file_.memory, record);
+}
+
+Result<void> Replica::ensure_file_marked() {
+  if (record_.state != FileState::kUnreplicated) return {};
+  return environment_.mark_file_replicated();
+}
+
+void Replica::set_role(ReplicaRole role, std::string_view cause) {
+  environment_.report_event(fmt::format("is now {}: {}", get_role_name(role), cause));
+  role_ = role;
+  state_id_ = environment_.generate_id();
+  state_ = {.start_tick = tick_count_, .contact_tick = tick_count_};
+  if (role != ReplicaRole::kPrimary) run_.reset();
+  if (role != ReplicaRole::kBackup) receiver_.reset();
+  if (role == ReplicaRole::kUnassigned || role == ReplicaRole::kJoining) tickets_.clear_tickets();
+}
+
+void Replica::discard_file() {
+  if (!has_file()) return;
+  record_ = {.state = FileState::kDamaged};
+  set_role(ReplicaRole::kUnassigned, "its file was overwritten");
+}
+
+void Replica::become_sole(std::string_view cause, uint32_t min_term) {
+  if (const Result<void> result = ensure_file_marked(); !result) {
+    return environment_.report_event("cannot become primary: " + describe_error(result.error()));
+  }
+  if (role_ != ReplicaRole::kUnassigned) ++failover_count_;
+  const uint64_t suspended_state_id = state_.suspended_state_id;
+  const LogSender* join_log = run_ ? run_->join_log_.get() : nullptr;
+  store_record(
+      {.state = FileState::kSole,
+       .term = std::max(record_.term + 1, min_term),
+       .replica_id = record_.replica_id != 0 ? record_.replica_id : environment_.generate_id(),
+       .partner_id = join_log != nullptr ? join_log->get_target_replica_id() : record_.partner_id});
+  tickets_.clear_tickets();
+  set_role(ReplicaRole::kPrimary, fmt::format("{}; it has the only copy", cause));
+  if (!run_) {
+    run_ = std::make_unique<PrimaryRun>(options_, file_.memory);
+    if (!run_->history_.begin_run(file_.memory, environment_.generate_id())) return discard_file();
+  }
+  run_->is_sole_ = true;
+  run_->release_replies();
+  // After a handover the files are still equal, since this run has executed nothing.
+  for (Peer& peer : peers_.list_responsive_peers()) {
+    if (suspended_state_id == 0 || peer.status->record.replica_id != record_.partner_id) continue;
+    peer.status->state_id = suspended_state_id;
+    return begin_join(peer.address, *peer.status, false);
+  }
+}
+
+void Replica::handle_tick() {
+  const bool should_poll = tick_count_++ % options_.poll_tick_count == 0;
+  peers_.handle_tick(record_.partner_id);
+  if (run_) {
+    handle_primary_tick();
+  } else if (receiver_ && tick_count_ - state_.contact_tick > options_.timeout_tick_count) {
+    close_received_log("the primary does not answer");
+  } else if (role_ == ReplicaRole::kSuspended && !tickets_.is_claiming() &&
+             tick_count_ - state_.start_tick > options_.get_long_timeout()) {
+    tickets_.begin_claims();  // Rule 17: the backup may have failed during the handover.
+  }
+  if (should_poll) poll_servers();
+}
+
+void Replica::poll_servers() {
+  for (const Peer& peer : peers_.get_peers()) {
+    environment_.send_request(
+        peer.address,
+        make_frame(FrameType::kStatusRequest, StatusRequest{state_id_, options_.process_id},
+                   options_.own_address));
+  }
+  if (run_ && (run_->join_log_ || run_->backup_log_)) {
+    const auto& log = run_->join_log_ ? run_->join_log_ : run_->backup_log_;
+    tickets_.poll_or_replace_arbiter(log->get_target_process_id());
+  } else if (!tickets_.is_empty()) {
+    tickets_.poll_arbiter();
+  }
+}
+
+Result<ByteBuffer> Replica::handle_request(const Frame& request) {
+  if (request.type == FrameType::kBackupQuery) {
+    const auto log_id = TRY(decode_message<uint64_t>(request.type, request));
+    const bool is_current = role_ == ReplicaRole::kBackup && is_receiving(log_id);
+    return make_frame(FrameType::kBackupAnswer,
+                      is_current ? BackupAnswer::kCurrent : BackupAnswer::kObsolete);
+  }
+  if (request.type != FrameType::kPromotion) return handle_status_request(request);
+  handle_promotion(TRY(decode_message<Promotion>(request.type, request)));
+  return encode_status(get_status());
+}
+
+Result<ByteBuffer> Replica::handle_status_request(const Frame& frame) {
+  std::string address;
+  const auto request =
+      TRY(decode_message<StatusRequest>(FrameType::kStatusRequest, frame, address));
+  if (request.process_id != 0) {
+    peers_.record_request(address, request.process_id);
+  } else if (run_) {
+    record_host_contact();
+  } else if (role_ == ReplicaRole::kBackup && request.is_stalled != 0) {
+    request_handover(HandoverReason::kHostsCutOff);
+  }
+  ReplicaStatus status = get_status();
+  status.request_id = request.request_id;
+  return encode_status(status);
+}
+
+void Replica::handle_promotion(const Promotion& promotion) {
+  const bool has_log = receiver_ || (run_ && run_->backup_log_);
+  if (promotion.state_id != state_id_ || !record_.is_complete() || has_log || is_sole()) return;
+  become_sole("an operator promoted it",
+              static_cast<uint32_t>(promotion.max_term) + kPromotionTermIncrement);
+}
+
+Result<void> Replica::handle_reply(const std::string& address, const Frame& reply) {
+  if (reply.type != FrameType::kArbiterReply) {
+    handle_status(address, TRY(decode_status(reply)));
+    return {};
+  }
+  TRY(tickets_.handle_reply(address, reply));
+  if (tickets_.is_claiming() && tickets_.is_empty()) {
+    become_sole("it won the ticket");
+  } else if (run_ && tickets_.has_lost()) {
+    set_role(ReplicaRole::kSuspended, "its backup won the ticket");
+  } else if (run_) {
+    update_ticket();
+  }
+  return {};
+}
+
+void Replica::handle_status(const std::string& address, const ReplicaStatusFields& peer) {
+  peers_.record_status(address, peer);
+  if (peer.request_id != state_id_ || peer.process_id == options_.process_id || !has_file() ||
+      !check_same_member(file_.identity, peer)) {
+    return;
+  }
+  if (may_serve_without(peer)) {
+    become_sole(fmt::format("{} has no role, and no later history", address));
+  } else if (run_) {
+    handle_status_as_primary(address, peer);
+  } else {
+    handle_status_as_target(peer);
+  }
+}
+
+// Rules 8 and 14.
+bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
+  const bool is_unassigned = role_ == ReplicaRole::kUnassigned;
+  if (record_.state == FileState::kUnreplicated) return peer.record.state == FileState::kAbsent;
+  if (record_.state == FileState::kSole) {
+    // If this file were an old copy, its partner would have a later term.
+    const bool is_partner =
+        (peer.record.replica_id == record_.partner_id &&
+         peer.record.state != FileState::kDamaged) ||
+        (peer.record.partner_id == record_.replica_id && peer.record.term == record_.term) ||
+        (record_.partner_id == 0 && peer.is_newcomer());
+    const bool is_older = peer.record.term < record_.term ||
+                          (peer.record.term == record_.term && !peer.record.is_complete());
+    return is_unassigned && is_partner && is_older && peer.role != ReplicaRole::kBackup &&
+           (peer.role != ReplicaRole::kPrimary || peer.is_claiming != 0);
+  }
+  // A partner that had become sole would have cleared the log's ID. Of two replicas without
+  // tickets, only the former primary proceeds.
+  const bool is_waiting =
+      tickets_.is_claiming() || (is_unassigned && record_.state == FileState::kPaired);
+  return is_waiting && peer.role == ReplicaRole::kUnassigned &&
+         peer.record.replica_id == record_.partner_id && peer.record.log_id == record_.log_id;
+}
+
+}  // namespace poolfs

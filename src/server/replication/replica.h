@@ -1,0 +1,119 @@
+// One replica of a member: its roles, as a state machine of messages and ticks. docs/replication.md
+// has the rules. The caller serializes all calls.
+//
+//   kUnassigned --log--> kJoining --ticket--> kBackup --log closed--> kCandidate --won--> kPrimary
+//
+// Invariants:
+// 1. A primary releases a reply only if it is sole, or its backup has acknowledged it.
+// 2. A replica becomes sole only if it has every released reply's effects, and its partner can
+//    never become sole: it has won every ticket, or the partner has given up its own.
+// 3. `state_id_` is new after each change of the role. A reply or a log that names an older one
+//    changes no role.
+#pragma once
+
+#include "server/replication/log_receiver.h"
+#include "server/replication/peer_table.h"
+#include "server/replication/primary_run.h"
+#include "server/replication/ticket_holder.h"
+
+namespace poolfs {
+
+class Replica {
+ public:
+  // Starts unassigned, whatever `file` says (rule 9). Its memory is empty, or has at least 4 KiB.
+  Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& environment);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  ReplicaStatus get_status() const;
+  const PeerTable& get_peers() const { return peers_; }
+  // Null unless the role is kPrimary. A host's connection belongs to the run that welcomed it.
+  PrimaryRun* get_primary_run() { return run_.get(); }
+  // For a primary that has received a request of a host. It then does not hand over (rule 17).
+  void record_host_contact() { state_.contact_tick = tick_count_; }
+
+  void handle_tick();
+  // Performs a bounded part of a join's copy. Call it until it returns false, and again after each
+  // other call.
+  bool continue_join();
+  // The file has been overwritten. Gives up the role for good (rule 15).
+  void discard_file();
+
+  // Returns the reply to a kStatusRequest, kBackupQuery or kPromotion.
+  Result<ByteBuffer> handle_request(const Frame& request);
+  // For the reply to ReplicaEnvironment::send_request().
+  Result<void> handle_reply(const std::string& address, const Frame& reply);
+
+  // The target's end of a log stream, whose `log_id` is 0 at first. Removes the complete records
+  // from `bytes`, and returns their acknowledgement. After an error, close the stream.
+  Result<ByteBuffer> receive_log(uint64_t& log_id, std::span<const std::byte>& bytes);
+  // The primary's end. After an error, close the stream.
+  Result<void> handle_acknowledgement(uint64_t log_id, const Frame& frame);
+  // Either end of a stream was closed. Without this call, a timeout has the same effect.
+  void handle_closed_log(uint64_t log_id);
+
+ private:
+  // replica.cc: every role.
+  bool has_file() const { return record_.state <= FileState::kSole; }
+  bool is_sole() const { return run_ && run_->is_sole_; }
+  void store_record(const ReplicaRecord& record);
+  Result<void> ensure_file_marked();
+  void set_role(ReplicaRole role, std::string_view cause);
+  void become_sole(std::string_view cause, uint32_t min_term = 0);
+  void poll_servers();
+  Result<ByteBuffer> handle_status_request(const Frame& frame);
+  void handle_promotion(const Promotion& promotion);
+  void handle_status(const std::string& address, const ReplicaStatusFields& peer);
+  bool may_serve_without(const ReplicaStatusFields& peer) const;
+
+  // primary_role.cc.
+  LogSender* find_log(uint64_t log_id) const;
+  void handle_primary_tick();
+  void handle_status_as_primary(const std::string& address, const ReplicaStatusFields& peer);
+  void begin_join(const std::string& address, const ReplicaStatusFields& target, bool needs_copy);
+  void update_ticket();
+  void close_sent_log(uint64_t log_id, std::string_view cause);
+  void consider_handover(const ReplicaStatusFields& backup);
+
+  // backup_role.cc.
+  bool is_receiving(uint64_t log_id) const { return receiver_ && log_id == record_.log_id; }
+  void handle_status_as_target(const ReplicaStatusFields& peer);
+  void request_handover(HandoverReason reason);
+  Result<uint64_t> accept_log(const Frame& record);
+  Result<void> apply_record(const Frame& record);
+  Result<void> accept_ticket(const Frame& record);
+  void close_received_log(std::string_view cause);
+
+  const ReplicaOptions options_;
+  const ReplicaFile file_;
+  ReplicaEnvironment& environment_;
+  ReplicaRecord record_;
+  PeerTable peers_{options_};
+  TicketHolder tickets_{options_, environment_};
+
+  ReplicaRole role_ = ReplicaRole::kUnassigned;
+  uint64_t state_id_ = environment_.generate_id();
+  uint64_t tick_count_ = 0;
+  uint32_t failover_count_ = 0;
+  std::unique_ptr<PrimaryRun> run_;
+  std::unique_ptr<LogReceiver> receiver_;  // Of kJoining and kBackup.
+
+  // Cleared by each change of the role.
+  struct RoleState {
+    uint64_t start_tick = 0;
+    // Of a target: when it last heard of its log. Of a primary: when it last heard from a host, or
+    // from a backup that had no stalled host.
+    uint64_t contact_tick = 0;
+    // Of a backup: the reason stands until this tick.
+    HandoverReason handover_reason = HandoverReason::kNone;
+    uint64_t handover_expiry_tick = 0;
+    // Of a candidate in a handover: while the primary has this state, both files are equal.
+    uint64_t suspended_state_id = 0;
+    // Of a primary in a move: it has asked its backup to withdraw.
+    bool is_retiring_backup = false;
+    // Of a suspended primary: stays open until the last record has arrived.
+    std::unique_ptr<LogStream> ended_stream{};
+  } state_;
+};
+
+}  // namespace poolfs

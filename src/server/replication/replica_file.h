@@ -1,0 +1,39 @@
+// A replica's memory, as the chunks that a join compares and copies.
+#pragma once
+
+#include "server/replication/messages.h"
+
+namespace poolfs {
+
+struct ReplicaFile {
+  PoolMemory memory{{}, false};  // Empty if the file is absent or damaged.
+  MemberIdentity identity{};     // Unknown if the file is absent, or its superblock is damaged.
+  bool is_damaged = false;
+  // The bytes that describe this file and not the member, in ascending order. They include the
+  // ReplicaRecord, and are neither hashed nor copied (rules 12 and 13 of docs/replication.md).
+  std::vector<Region> local_regions{};
+};
+
+class ChunkedFile {
+ public:
+  ChunkedFile(const ReplicaFile& file, uint64_t chunk_size)
+      : file_(file), chunk_size_(chunk_size) {}
+
+  uint64_t get_chunk_count() const;
+  // The last chunk may be shorter.
+  Region get_region(uint64_t chunk_index) const;
+  std::span<const std::byte> get_chunk(uint64_t chunk_index) const {
+    return file_.memory.get_bytes(get_region(chunk_index));
+  }
+  ChunkHash compute_hash(uint64_t chunk_index) const;
+  // `bytes` has the size of the chunk.
+  void write_chunk(uint64_t chunk_index, std::span<const std::byte> bytes) const;
+
+ private:
+  std::vector<Region> list_shared_regions(uint64_t chunk_index) const;
+
+  const ReplicaFile& file_;
+  const uint64_t chunk_size_;
+};
+
+}  // namespace poolfs

@@ -1,0 +1,94 @@
+#include "server/replication/ticket_holder.h"
+
+namespace poolfs {
+
+bool TicketHolder::has_valid_ticket() const {
+  return !tickets_.empty() && !is_claiming() && !is_arbiter_silent() &&
+         tickets_.back().id.run_id == arbiter_run_id_;
+}
+
+bool TicketHolder::has_arbiter(uint64_t partner_process_id) const {
+  return arbiter_run_id_ != 0 && !is_arbiter_silent() && arbiter_run_id_ != options_.process_id &&
+         arbiter_run_id_ != partner_process_id;
+}
+
+const Ticket& TicketHolder::add_ticket() {
+  tickets_.push_back({{arbiter_run_id_, environment_.generate_id()}, arbiter_address_});
+  return tickets_.back();
+}
+
+void TicketHolder::discard_tickets_before(const TicketId& acknowledged_id) {
+  const auto ticket = std::ranges::find(tickets_, acknowledged_id, &Ticket::id);
+  if (ticket != tickets_.end()) tickets_.erase(tickets_.begin(), ticket);
+}
+
+void TicketHolder::replace_tickets(Ticket ticket) {
+  select_arbiter(ticket.arbiter_address);
+  tickets_ = {std::move(ticket)};
+  poll_arbiter();
+}
+
+void TicketHolder::clear_tickets() {
+  tickets_.clear();
+  claimant_id_ = 0;
+  has_lost_ = false;
+  select_arbiter(arbiter_address_);
+}
+
+void TicketHolder::begin_claims() {
+  claimant_id_ = environment_.generate_id();
+  poll_arbiter();
+}
+
+void TicketHolder::select_arbiter(const std::string& address) {
+  arbiter_address_ = address;
+  arbiter_run_id_ = 0;
+  silent_tick_count_ = 0;
+}
+
+void TicketHolder::send_request(const std::string& address, const TicketId& ticket_id) {
+  environment_.send_request(
+      address, make_frame(FrameType::kArbiterRequest, ArbiterRequest{claimant_id_, ticket_id}));
+}
+
+void TicketHolder::poll_arbiter() {
+  if (is_claiming()) {
+    for (const Ticket& ticket : tickets_) send_request(ticket.arbiter_address, {});
+  } else if (!arbiter_address_.empty()) {
+    silent_tick_count_ += options_.poll_tick_count;
+    send_request(arbiter_address_, {});
+  }
+}
+
+void TicketHolder::poll_or_replace_arbiter(uint64_t partner_process_id) {
+  const bool awaits_first_reply =
+      !arbiter_address_.empty() && arbiter_run_id_ == 0 && !is_arbiter_silent();
+  if (!has_arbiter(partner_process_id) && !awaits_first_reply) {
+    const std::vector<std::string> addresses = environment_.list_arbiters();
+    if (!addresses.empty()) select_arbiter(addresses[selection_count_++ % addresses.size()]);
+  }
+  poll_arbiter();
+}
+
+Result<void> TicketHolder::handle_reply(const std::string& address, const Frame& frame) {
+  const auto reply = TRY(decode_message<ArbiterReply>(FrameType::kArbiterReply, frame));
+  if (address == arbiter_address_) {
+    arbiter_run_id_ = reply.run_id;
+    silent_tick_count_ = 0;
+  }
+  if (!is_claiming() || reply.request.claimant_id != claimant_id_) return {};
+  if (reply.request.ticket.number == 0) {
+    // A claim follows a fresh reply, so that a machine that cannot receive never wins (rule 4).
+    for (const Ticket& ticket : tickets_) {
+      if (ticket.arbiter_address == address) send_request(address, ticket.id);
+    }
+  } else if (reply.winner_id == claimant_id_) {
+    std::erase_if(tickets_,
+                  [&](const Ticket& ticket) { return ticket.id == reply.request.ticket; });
+  } else if (reply.winner_id != 0) {
+    has_lost_ = true;
+  }
+  return {};
+}
+
+}  // namespace poolfs

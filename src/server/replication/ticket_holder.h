@@ -1,0 +1,53 @@
+// The tickets that a replica must win before it serves alone, and its dialogue with arbiters.
+#pragma once
+
+#include "server/replication/replica_environment.h"
+
+namespace poolfs {
+
+class TicketHolder {
+ public:
+  TicketHolder(const ReplicaOptions& options, ReplicaEnvironment& environment)
+      : options_(options), environment_(environment) {}
+
+  bool is_empty() const { return tickets_.empty(); }
+  bool is_claiming() const { return claimant_id_ != 0; }
+  bool has_lost() const { return has_lost_; }
+  // True if the arbiter answers, and has not restarted since the latest ticket (rule 18).
+  bool has_valid_ticket() const;
+  // True if an arbiter answers that runs in neither this process nor that of the partner.
+  bool has_arbiter(uint64_t partner_process_id) const;
+
+  // For a primary, if has_arbiter(). The earlier tickets stay until discard_tickets_before().
+  const Ticket& add_ticket();
+  void discard_tickets_before(const TicketId& acknowledged_id);
+  // For a backup.
+  void replace_tickets(Ticket ticket);
+  void clear_tickets();
+
+  // The log must be closed.
+  void begin_claims();
+
+  // Call one of these in each poll period. The second also looks for another arbiter, if needed.
+  void poll_arbiter();
+  void poll_or_replace_arbiter(uint64_t partner_process_id);
+  Result<void> handle_reply(const std::string& address, const Frame& frame);
+
+ private:
+  void select_arbiter(const std::string& address);
+  void send_request(const std::string& address, const TicketId& ticket_id);
+  bool is_arbiter_silent() const { return silent_tick_count_ > 2 * options_.timeout_tick_count; }
+
+  const ReplicaOptions& options_;
+  ReplicaEnvironment& environment_;
+  std::vector<Ticket> tickets_;  // The oldest first.
+  uint64_t claimant_id_ = 0;
+  bool has_lost_ = false;
+
+  std::string arbiter_address_;
+  uint64_t arbiter_run_id_ = 0;  // 0 until it has answered.
+  uint64_t silent_tick_count_ = 0;
+  size_t selection_count_ = 0;
+};
+
+}  // namespace poolfs
