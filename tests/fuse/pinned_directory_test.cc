@@ -113,6 +113,20 @@ TEST_P(PinnedDirectoryTest, PinCoversTheRequestedLevels) {
   EXPECT_EQ(count_lookups("outside"), 2);
 }
 
+TEST_P(PinnedDirectoryTest, PruneLeavesAPinnedDirectoryWithoutAnError) {
+  run_poolfs_checked({"cache", "create", "--independent", remote_ / "cache"});
+  for (const char* path : {"cache/pinned", "cache/plain"}) {
+    create_directory(remote_ / path);
+    publish_file(remote_ / path / "entry", "content");
+  }
+  run_poolfs_checked({"pin", remote_ / "cache/pinned"});
+  const ProcessResult result = run_poolfs({"prune", remote_ / "cache", "--max-size", "0"});
+  EXPECT_EQ(result.exit_status, 0);
+  EXPECT_EQ(result.standard_error, "");
+  EXPECT_TRUE(std::filesystem::is_empty(remote_ / "cache/pinned"));
+  EXPECT_EQ(open_path("cache/plain"), ENOENT);
+}
+
 TEST_P(PinnedDirectoryTest, UnpinNeedsTheOtherHostsUnmountedAndDropsTheCachedNames) {
   run_poolfs_checked({"pin", remote_ / "tree/sub"});
   EXPECT_TRUE(has_error(run_poolfs({"unpin", local_ / "tree"}), "another host"));
