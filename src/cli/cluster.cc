@@ -122,6 +122,11 @@ void define_up(CLI::App& parent) {
                   "Option for each `poolfs mount`, as in --mount-option=--allow-other; repeatable")
       ->allow_extra_args(false)
       ->type_name("OPTION");
+  command
+      .add_option("--server-option", arguments->cluster.server_options,
+                  "The same for each `poolfs serve`")
+      ->allow_extra_args(false)
+      ->type_name("OPTION");
   add_count_option(command, "--http-port", arguments->cluster.first_http_port,
                    {1, UINT16_MAX - kMaxHostCount},
                    "Give host K an HTTP listener on 127.0.0.1, at this port plus K")

@@ -16,7 +16,8 @@ namespace {
 
 using ReplicaServices = std::vector<std::unique_ptr<ReplicaService>>;
 
-constexpr std::chrono::milliseconds kMinFailoverTimeout{50};
+constexpr std::chrono::milliseconds kMinFailoverTimeout{200};
+constexpr std::chrono::hours kMaxFailoverTimeout{1};
 
 struct ServeArguments {
   std::string pool_path;
@@ -111,8 +112,12 @@ Result<int> run_serve(ServeArguments& arguments) {
   TRY(raise_descriptor_limit());  // Every host has up to a few dozen connections.
   arguments.options.path = arguments.pool_path;
   arguments.options.server.process = std::make_shared<ServerProcess>();
-  const bool is_single_copy = !arguments.pool_path.empty() && arguments.ring.machines.empty() &&
-                              arguments.options.peer_address.empty();
+  if (arguments.pool_path.empty()) {
+    const auto arbiter = TRY(MemoryServer::start(nullptr, arguments.options.server));
+    return serve_until_stopped(arguments, arbiter->get_url(), {});
+  }
+  const bool is_single_copy =
+      arguments.ring.machines.empty() && arguments.options.peer_address.empty();
   return is_single_copy ? serve_single_copy(arguments) : serve_replicas(arguments);
 }
 
@@ -215,9 +220,10 @@ void define_serve(CLI::App& program) {
   add_replication_options(command, *arguments, listen);
   set_action(command, [arguments]() -> Result<int> {
     if (arguments->pool_path.empty()) return make_error(EINVAL, "POOL must not be empty");
-    if (arguments->options.failover_timeout < kMinFailoverTimeout) {
-      return make_error(EINVAL, "--failover-timeout must be at least {}ms",
-                        kMinFailoverTimeout.count());
+    if (arguments->options.failover_timeout < kMinFailoverTimeout ||
+        arguments->options.failover_timeout > kMaxFailoverTimeout) {
+      return make_error(EINVAL, "--failover-timeout must be {}ms to {}h",
+                        kMinFailoverTimeout.count(), kMaxFailoverTimeout.count());
     }
     arguments->new_pool.server_count = static_cast<uint32_t>(arguments->ring.machines.size());
     if (arguments->new_pool.size != 0) {

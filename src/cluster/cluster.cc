@@ -65,7 +65,7 @@ Result<Cluster> Cluster::start(const std::filesystem::path& directory,
   std::vector<FileDescriptor> reservations;
   if (cluster.options_.has_server) reservations = TRY(cluster.servers_.reserve_ports(counts));
   TRY(cluster.save_state());
-  Result<void> result = cluster.servers_.restart_servers({}, {});
+  Result<void> result = cluster.servers_.restart_servers({}, {}, options.server_options);
   if (result) result = cluster.start_hosts(0, options.host_count);
   if (result) return cluster;
   TRY(cluster.stop_all());
@@ -82,6 +82,7 @@ Result<Cluster> Cluster::load(const std::filesystem::path& directory) {
                                 state.at("mount_options").get<std::vector<std::string>>()});
     cluster.options_.first_http_port = state.value("first_http_port", uint16_t{0});
     if (cluster.options_.has_server) {
+      cluster.options_.server_options = state.value("server_options", std::vector<std::string>());
       auto ports = state.value("further_server_ports", std::vector<uint16_t>());
       ports.insert(ports.begin(), state.at("server_port").get<uint16_t>());
       cluster.servers_ = ServerSet(cluster.directory_, ports, state.value("replica_count", 1U));
@@ -99,6 +100,7 @@ Result<void> Cluster::save_state() const {
                           {"mount_options", options_.mount_options}};
   if (options_.has_server) {
     const std::vector<uint16_t>& ports = servers_.get_ports();
+    state["server_options"] = options_.server_options;
     state["url"] = servers_.get_url();
     state["replica_count"] = servers_.get_replica_count();
     state["server_port"] = ports.front();
@@ -134,7 +136,7 @@ Result<void> Cluster::restart_servers(std::optional<uint32_t> member_index,
     return make_error(EINVAL, "{}: the cluster has no server, since its transport is mmap",
                       directory_.string());
   }
-  return servers_.restart_servers(member_index, replica_index);
+  return servers_.restart_servers(member_index, replica_index, options_.server_options);
 }
 
 Result<void> Cluster::stop_all() {

@@ -53,7 +53,9 @@ Result<void> create_first_member(const RingOptions& ring,
                                  const std::filesystem::path& path, const TokenKey& key) {
   for (const MemberReport& member : fetch_member_reports({members}, key)) {
     for (const ReplicaReport& replica : member.replicas) {
-      if (!replica.status || replica.status->record.state != FileState::kAbsent) return {};
+      if (replica.status && replica.status->record.state == FileState::kAbsent) continue;
+      return make_error(EAGAIN, "creates no pool while {} {}", replica.address,
+                        replica.status ? "has a file" : "does not answer");
     }
   }
   if (!ring.make_first_member) {
@@ -72,15 +74,17 @@ Result<void> create_further_member(const MemberAddresses& first_member, uint32_t
     return replica.status && replica.status->is_serving() &&
            member_index < replica.status->identity.member_count;
   };
-  if (std::ranges::none_of(fetch_member_report(first_member, key).replicas, is_missing)) return {};
+  const auto obstacle = make_error(EAGAIN, "waits for a pool that has a member {}", member_index);
+  if (std::ranges::none_of(fetch_member_report(first_member, key).replicas, is_missing))
+    return obstacle;
   const auto pool = RemotePool::open_url(format_member_url(first_member), key,
                                          {.reconnect_timeout = std::chrono::seconds(2)});
-  if (!pool) return {};
+  if (!pool) return obstacle;
   MemberConnection connection(**pool, 0, 0);
   Word witness;
   if (!connection.ensure_connected({}) ||
       !connection.load_words(get_witness_address(member_index), {&witness, 1}, {})) {
-    return {};
+    return obstacle;
   }
   if (witness != Word{}) {
     return make_error(ENODATA,
@@ -122,6 +126,7 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
       options.arbiter_addresses.push_back(members[(member_index + distance) % count][0]);
     }
     if (replica_index != 0) continue;
+    options.prefers_primary_role = true;
     options.create_member = [ring, members, member_index, path = options.path, key] {
       return member_index == 0 ? create_first_member(ring, members, path, key)
                                : create_further_member(members[0], member_index, path, key);

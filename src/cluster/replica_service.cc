@@ -13,6 +13,7 @@ namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kMaintenancePeriod{20};
+constexpr std::chrono::milliseconds kCreationRetryDelay{200};
 constexpr std::chrono::seconds kWarningPeriod{10};
 constexpr std::chrono::seconds kFirstWarningDelay{3};
 
@@ -50,8 +51,7 @@ Result<void> ReplicaService::restart_server() {
   server_.reset();
   std::error_code error;
   had_file_ = exists(options_.path, error);
-  const auto stored =
-      options_.path.empty() ? StoredReplica() : TRY(open_replica_file(options_.path));
+  const auto stored = TRY(open_replica_file(options_.path));
   const MemberIdentity& identity = stored.file.identity;
   const uint32_t expected_index = options_.member_index.value_or(identity.member_index);
   if (identity.is_known() && identity.member_index != expected_index) {
@@ -62,10 +62,12 @@ Result<void> ReplicaService::restart_server() {
                                      .options = {.own_address = TRY(choose_own_address(options_)),
                                                  .peer_address = options_.peer_address},
                                      .file = stored.file,
-                                     .failover_timeout = options_.failover_timeout,
                                      .mark_file_replicated = [pool = stored.pool] {
                                        return set_replication_feature(*pool, true);
                                      }};
+  configuration.options.prefers_primary_role = options_.prefers_primary_role;
+  configuration.options.timeout_tick_count =
+      static_cast<uint32_t>(options_.failover_timeout / kTickPeriod);
   configuration.options.max_sent_chunk_count =
       std::max<uint64_t>(options_.copy_window_size / configuration.options.chunk_size, 1);
   server_ = TRY(MemoryServer::start_replica(stored.pool, options_.server, key_, configuration));
@@ -84,7 +86,7 @@ Result<void> ReplicaService::maintain_replica() {
   const ReplicaStatus status = replica.get_status();
   const std::vector<Peer> peers = replica.list_responsive_peers();
   report_wait(status, peers);
-  if (status.role != ReplicaRole::kUnassigned || options_.path.empty()) return {};
+  if (status.role != ReplicaRole::kUnassigned) return {};
   TRY(check_configured_peer(status, peers));
   if (status.record.state <= FileState::kSole) return {};
   std::error_code error;
@@ -102,8 +104,18 @@ Result<void> ReplicaService::maintain_replica() {
   };
   if (options_.create_member && status.record.state == FileState::kAbsent && !peers.empty() &&
       std::ranges::all_of(peers, lacks_file)) {
-    return options_.create_member();
+    return create_member();
   }
+  return {};
+}
+
+Result<void> ReplicaService::create_member() {
+  Result<void> result = options_.create_member();
+  if (result || result.error().code != EAGAIN) return result;
+  if (std::exchange(creation_obstacle_, result.error().message) != result.error().message) {
+    spdlog::info("{}: {}", options_.path.string(), creation_obstacle_);
+  }
+  std::this_thread::sleep_for(kCreationRetryDelay);
   return {};
 }
 

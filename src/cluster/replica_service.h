@@ -6,15 +6,16 @@
 namespace poolfs {
 
 struct ReplicaServiceOptions {
-  std::filesystem::path path{};  // Empty for a server that is only an arbiter.
+  std::filesystem::path path{};
   ServerOptions server{};
   std::string own_address{};  // By default, the listen address, or this machine's name.
   std::string peer_address{};
   std::vector<std::string> arbiter_addresses{};
   std::optional<uint32_t> member_index{};  // If set, the file must be this member.
+  bool prefers_primary_role = false;
   std::chrono::milliseconds failover_timeout{400};
   uint64_t copy_window_size = uint64_t{1} << 20;
-  // Called while neither replica has a file. May create the member at `path`.
+  // Called while neither replica has a file. Creates the member at `path`, or fails with EAGAIN.
   std::function<Result<void>()> create_member{};
 };
 
@@ -36,6 +37,7 @@ class ReplicaService {
   Result<void> check_configured_peer(const ReplicaStatus& status,
                                      std::span<const Peer> peers) const;
   Result<void> prepare_file(const Peer& peer);
+  Result<void> create_member();
   void report_wait(const ReplicaStatus& status, std::span<const Peer> peers);
 
   const ReplicaServiceOptions options_;
@@ -43,6 +45,7 @@ class ReplicaService {
   std::mutex mutex_;  // Guards changes of `server_`.
   std::unique_ptr<MemoryServer> server_;
   bool had_file_ = false;  // At the latest restart_server().
+  std::string creation_obstacle_;
   // Of report_wait().
   uint64_t waiting_state_id_ = 0;
   std::chrono::steady_clock::time_point report_time_;

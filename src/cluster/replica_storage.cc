@@ -11,6 +11,9 @@
 namespace poolfs {
 namespace {
 
+// A higher number is damage, and not a format of the future.
+constexpr uint32_t kMaxPlausibleVersion = 100;
+
 Result<PoolOffset> get_trailer_offset(const Superblock& superblock) {
   return superblock.is_striped() ? superblock.label.get_trailer()
                                  : TRY(superblock.compute_layout()).get_end();
@@ -81,7 +84,8 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   const Superblock superblock = copy_superblock(*pool);
   const bool has_checksum = superblock.checksum == compute_superblock_checksum(superblock);
   const bool has_other_version = superblock.magic == kMagic && superblock.format_version != 0 &&
-                                 superblock.format_version != kFormatVersion;
+                                 superblock.format_version != kFormatVersion &&
+                                 superblock.format_version <= kMaxPlausibleVersion;
   if (has_other_version || (has_checksum && (superblock.needs_upgrade() ||
                                              (superblock.features & ~kSupportedFeatures) != 0))) {
     TRY(attach_pool(pool, get_system_environment()));  // Fails, and names the cause.

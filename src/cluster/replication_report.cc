@@ -61,7 +61,8 @@ uint32_t MemberReport::get_copy_count() const {
 
 bool MemberReport::is_redundant() const {
   return get_copy_count() == 2 && find_primary()->has_valid_ticket != 0 &&
-         find_backup()->has_valid_ticket != 0;
+         find_backup()->has_valid_ticket != 0 &&
+         find_backup()->handover_reason != HandoverReason::kMove;
 }
 
 MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKey& key) {

@@ -67,7 +67,8 @@ std::vector<Daemon> ServerSet::get_daemons() const {
 }
 
 Result<void> ServerSet::restart_servers(std::optional<uint32_t> member_index,
-                                        std::optional<uint32_t> replica_index) const {
+                                        std::optional<uint32_t> replica_index,
+                                        std::span<const std::string> server_options) const {
   if (member_index >= get_member_count()) {
     return make_error(EINVAL, "{}: there is no member {}; the members are 0 to {}",
                       directory_.string(), member_index.value_or(0), get_member_count() - 1);
@@ -83,15 +84,17 @@ Result<void> ServerSet::restart_servers(std::optional<uint32_t> member_index,
         (!replica_index || (replica_index == index % replica_count_ && !is_arbiter(index)));
     if (!is_selected) continue;
     TRY(stop_daemons({&daemons[index], 1}, kStopGracePeriod));
-    TRY(start_server(daemons[index], index));
+    TRY(start_server(daemons[index], index, server_options));
   }
   return {};
 }
 
-Result<void> ServerSet::start_server(Daemon& daemon, uint32_t index) const {
+Result<void> ServerSet::start_server(Daemon& daemon, uint32_t index,
+                                     std::span<const std::string> server_options) const {
   const uint32_t member_index = index / replica_count_;
   std::vector<std::string> arguments = {"serve",
                                         get_pool_path(member_index, index % replica_count_)};
+  std::ranges::copy(server_options, std::back_inserter(arguments));
   if (is_arbiter(index)) {
     arguments = {"arbiter"};
   } else if (replica_count_ > 1) {

@@ -33,7 +33,8 @@ class ServerSet {
 
   // Replicas that are running restart one at a time, each after the previous one has caught up.
   Result<void> restart_servers(std::optional<uint32_t> member_index,
-                               std::optional<uint32_t> replica_index) const;
+                               std::optional<uint32_t> replica_index,
+                               std::span<const std::string> server_options) const;
 
  private:
   uint32_t get_member_count() const {
@@ -41,7 +42,8 @@ class ServerSet {
   }
   bool is_arbiter(uint32_t index) const { return index / replica_count_ == get_member_count(); }
   std::string get_address(uint32_t index) const;
-  Result<void> start_server(Daemon& daemon, uint32_t index) const;
+  Result<void> start_server(Daemon& daemon, uint32_t index,
+                            std::span<const std::string> server_options) const;
   bool is_catching_up() const;
 
   std::filesystem::path directory_;

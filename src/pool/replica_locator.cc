@@ -177,9 +177,9 @@ void ReplicaLocator::select_roles(const Server& server) {
   if (status == nullptr) return;  // The primary may only be slow.
 
   const bool is_primary = status->role == ReplicaRole::kPrimary;
-  const bool is_changed = primary_ == &server ? !is_primary
-                                              : is_primary && (primary_ == nullptr ||
-                                                               status->record.term > primary_term_);
+  const bool is_better = primary_ == nullptr || status->record.term > primary_term_ ||
+                         (status->record.term == primary_term_ && get_status(*primary_) == nullptr);
+  const bool is_changed = primary_ == &server ? !is_primary : is_primary && is_better;
   if (is_changed) {
     if (is_primary && primary_term_ != 0) spdlog::info("{} is the primary now", server.address);
     primary_ = is_primary ? &server : nullptr;

@@ -94,9 +94,11 @@ Result<void> MemberConnection::verify_witness(MemberConnection& subject,
 }
 
 Result<void> clear_witnesses(const PoolMemory& member) {
-  const std::array<Word, kMaxMemberCount> zeros{};
-  auto write = PoolOperation::make_write(get_witness_address(0), get_bytes(zeros));
-  TRY(member.execute({&write, 1}));
+  for (uint32_t index = 0; index < kMaxMemberCount; ++index) {
+    // The position stays, as evidence that the member has been in use.
+    const Word witness = TRY(member.load_word(get_witness_address(index)));
+    TRY(member.swap_word(get_witness_address(index), witness, {.value = witness.value}));
+  }
   return {};
 }
 

@@ -26,7 +26,7 @@ struct ServerOptions {
 class MemoryServer {
  public:
   // Returns once the server listens. Fails with EBUSY if another server holds the pool, and with
-  // EUCLEAN as check_use_mark() does.
+  // EUCLEAN as check_use_mark() does. With a null `pool`, the server is only an arbiter.
   static Result<std::unique_ptr<MemoryServer>> start(std::shared_ptr<MappedPool> pool,
                                                      const ServerOptions& options);
   // `pool` is null unless `configuration.file` has its memory.

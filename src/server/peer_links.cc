@@ -82,11 +82,14 @@ Result<void> LogLink::send_log(const std::string& address, const TokenKey& key) 
     report_close();
   });
   ByteBuffer bytes;
+  bool has_produced = false;
   do {
     bytes.clear();
+    if (std::exchange(has_produced, false)) callbacks_.prepare_bytes();
     std::unique_lock lock(mutex_);
-    work_added_.wait(lock, [this] {
-      return is_closed() || callbacks_.produce_bytes() || !unsent_bytes_.empty();
+    work_added_.wait(lock, [&] {
+      has_produced = !is_closed() && callbacks_.produce_bytes();
+      return is_closed() || has_produced || !unsent_bytes_.empty();
     });
     bytes.swap(unsent_bytes_);
   } while (!is_closed() && send_all(socket, bytes));
@@ -105,7 +108,7 @@ Result<void> LogLink::receive_frames(int socket) {
     while (const std::optional<Frame> frame = TRY(take_frame(bytes))) {
       TRY(callbacks_.handle_frame(*frame));
     }
-    callbacks_.produce_bytes();
+    if (callbacks_.may_produce_bytes()) work_added_.notify_one();
   }
 }
 

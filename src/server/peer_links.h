@@ -57,9 +57,11 @@ class RequestLink final : public PeerLink {
 class LogLink final : public PeerLink {
  public:
   struct Callbacks {
+    std::function<bool()> may_produce_bytes;
     std::function<bool()> produce_bytes;  // Returns false if it has nothing to append for now.
     std::function<Result<void>(const Frame&)> handle_frame;
     std::function<void()> handle_close;
+    std::function<void()> prepare_bytes;  // Precedes produce_bytes(), and does not hold the mutex.
   };
 
   LogLink(std::mutex& mutex, const std::string& address, const TokenKey& key, Callbacks callbacks);

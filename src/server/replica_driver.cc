@@ -1,6 +1,7 @@
 #include "server/replica_driver.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include "common/interruptible_sleep.h"
 
@@ -48,14 +49,12 @@ void ReplicaDriver::close_links() {
 // Ticks that a pause of this process has skipped are not made up for, so it blames no peer.
 void ReplicaDriver::run_timer(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "replica-timer");
-  const auto period = std::chrono::nanoseconds(configuration_.failover_timeout) /
-                      configuration_.options.timeout_tick_count;
   do {
     std::vector<std::shared_ptr<PeerLink>> finished_links;
     const Lock lock(*this);
     replica_.handle_tick();
     finished_links = take_finished_links();
-  } while (sleep_unless_stopped(period, stop_token));
+  } while (sleep_unless_stopped(kTickPeriod, stop_token));
 }
 
 std::vector<std::shared_ptr<PeerLink>> ReplicaDriver::take_finished_links() {
@@ -189,6 +188,7 @@ void ReplicaDriver::send_request(const std::string& address, ByteBuffer request)
 void ReplicaDriver::handle_reply(const std::string& address, const Result<Frame>& reply) {
   const Result<void> result =
       reply.and_then([&](const Frame& frame) { return replica_.handle_reply(address, frame); });
+  if (!result) replica_.handle_failed_request(address);
   wake_released_sessions();
   const Result<void> previous = std::exchange(request_targets_[address].result, result);
   if (!result && (previous || previous.error().code != result.error().code)) {
@@ -208,9 +208,22 @@ std::unique_ptr<LogStream> ReplicaDriver::open_log(const std::string& address, u
   };
   const auto link = std::make_shared<LogLink>(
       mutex_, address, key_,
-      LogLink::Callbacks{[this] { return replica_.continue_join(); }, handle_frame, handle_close});
+      LogLink::Callbacks{.may_produce_bytes = [this] { return replica_.has_join(); },
+                         .produce_bytes = [this] { return replica_.continue_join(); },
+                         .handle_frame = handle_frame,
+                         .handle_close = handle_close,
+                         .prepare_bytes = [this] { prefault_join_region(); }});
   links_.push_back(link);
   return std::make_unique<Stream>(link);
+}
+
+// Batches must not wait for the page faults of a join.
+void ReplicaDriver::prefault_join_region() {
+  std::unique_lock lock(mutex_);
+  const std::span<std::byte> bytes =
+      configuration_.file.memory.get_bytes(replica_.get_next_join_region());
+  lock.unlock();
+  madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ);
 }
 
 void ReplicaDriver::report_event(const std::string& description) {

@@ -9,11 +9,12 @@
 
 namespace poolfs {
 
+inline constexpr std::chrono::milliseconds kTickPeriod{25};
+
 struct ReplicaConfiguration {
   std::string name;  // For the log.
   ReplicaOptions options;
   ReplicaFile file;
-  std::chrono::milliseconds failover_timeout;
   std::function<Result<void>()> mark_file_replicated;
 };
 
@@ -72,6 +73,7 @@ class ReplicaDriver final : private ReplicaEnvironment {
   };
 
   void run_timer(const std::stop_token& stop_token);
+  void prefault_join_region();
   // These require `mutex_`.
   Result<PrimaryRun*> find_run(uint64_t run_id);
   void wake_released_sessions();

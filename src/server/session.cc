@@ -196,6 +196,7 @@ Result<void> Session::handle_revoke(const Frame& frame) {
   const auto incarnation = TRY(decode_message<uint64_t>(FrameType::kRevoke, frame));
   if (incarnation == 0) return make_error(EPROTO, "incarnation 0 cannot be revoked");
   const size_t closed_count = context_.registry.revoke_incarnation(incarnation);
+  if (context_.replica) required_sequence_ = TRY(context_.replica->append_barrier(run_id_));
   ++context_.statistics.revocation_count;
   spdlog::info("revoked incarnation {:016x}, which had {} connections", incarnation, closed_count);
   FrameWriter(output_, FrameType::kRevokeResult).finish_frame();

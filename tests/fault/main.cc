@@ -97,6 +97,8 @@ void define_run(CLI::App& program, Arguments& arguments) {
   run.add_option("--transport", options.transports.pool)->check(CLI::IsMember({"mmap", "tcp"}));
   run.add_option("--fuse-transport", options.transports.fuse);
   run.add_option("--hosts", options.host_count)->check(CLI::Range(6, 256));
+  run.add_option("--replicas", options.replica_count, "Copies of each member")
+      ->check(CLI::Range(1, 2));
   run.add_option("--servers", options.server_count, "Stripe the pool")->check(CLI::Range(1, 64));
   run.add_option("--load", options.load, "Multiple of the peak load")->check(CLI::PositiveNumber);
   run.add_option("--seconds", arguments.seconds)->check(CLI::PositiveNumber);

@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "cluster/cluster.h"
+#include "cluster/replication_report.h"
 #include "direct/call_counts.h"
 #include "support/system_calls.h"
 #include "support/test_pool.h"
@@ -96,6 +97,11 @@ TestCluster::TestCluster(const MountTransports& transports, TestClusterOptions o
                                         "--fuse-transport=" + transports.fuse};
   if (options_.server_count > 1)
     arguments.push_back(fmt::format("--servers={}", options_.server_count));
+  if (options_.replica_count > 1) {
+    arguments.emplace_back("--replicas=2");
+    arguments.push_back(
+        fmt::format("--server-option=--failover-timeout={}s", kTestFailoverTimeout.count()));
+  }
   arguments.insert(arguments.end(), options_.extra_arguments.begin(),
                    options_.extra_arguments.end());
   run_poolfs_checked(arguments);
@@ -150,22 +156,37 @@ void TestCluster::restart_host(int host_index) const {
   run_poolfs_checked({"cluster", "restart", get_directory(), "--host", std::to_string(host_index)});
 }
 
-void TestCluster::pause_server(int member_index) const {
-  pause_daemon(get_directory(), get_server_name(member_index));
+void TestCluster::pause_server(int member_index, int replica_index) const {
+  pause_daemon(get_directory(), get_server_name(member_index, replica_index));
 }
 
-void TestCluster::resume_server(int member_index) const {
-  find_daemon_process(get_directory(), get_server_name(member_index)).send_signal(SIGCONT);
+void TestCluster::resume_server(int member_index, int replica_index) const {
+  find_daemon_process(get_directory(), get_server_name(member_index, replica_index))
+      .send_signal(SIGCONT);
 }
 
-void TestCluster::kill_server(int member_index) const {
-  kill_daemon(get_directory(), get_server_name(member_index));
+void TestCluster::kill_server(int member_index, int replica_index) const {
+  kill_daemon(get_directory(), get_server_name(member_index, replica_index));
 }
 
-void TestCluster::restart_server(int member_index) const {
+void TestCluster::restart_server(int member_index, int replica_index) const {
   std::vector<std::string> arguments = {"cluster", "restart", get_directory(), "--server"};
   if (options_.server_count > 1) arguments.push_back(fmt::format("--member={}", member_index));
+  if (options_.replica_count > 1) arguments.push_back(fmt::format("--replica={}", replica_index));
   run_poolfs_checked(arguments);
+}
+
+void TestCluster::remove_pool_file(int member_index, int replica_index) const {
+  remove(Cluster::load(get_directory()).value().get_pool_path(member_index, replica_index));
+}
+
+void wait_for_redundancy(const std::string& url) {
+  const auto is_redundant = [&] {
+    return std::ranges::all_of(
+        fetch_member_reports(parse_pool_url(url).value(), derive_token_key("")),
+        &MemberReport::is_redundant);
+  };
+  if (!wait_until(is_redundant)) throw std::runtime_error(url + " does not become redundant");
 }
 
 TestCluster& MountTest::start_cluster(TestClusterOptions options) {

@@ -23,9 +23,16 @@ bool has_fuse_transport(std::string_view transport);
 inline constexpr const char* kMissingUringMessage =
     "FUSE over io_uring needs Linux 6.14 and /sys/module/fuse/parameters/enable_uring set to Y";
 
+// On a loaded machine, a false failover just before an injected fault would be a second failure.
+inline constexpr std::chrono::seconds kTestFailoverTimeout{2};
+
+// Returns once every member of the replicated pool at `url` can lose any one server.
+void wait_for_redundancy(const std::string& url);
+
 struct TestClusterOptions {
   int host_count = 2;
   int server_count = 1;  // Above 1, the pool is striped.
+  int replica_count = 1;
   std::string size = "128M";
   // For `cluster up`: mkfs options, and --mount-option=--OPTION for each option of `mount`.
   std::vector<std::string> extra_arguments{};
@@ -57,10 +64,11 @@ class TestCluster {
   void resume_host(int host_index) const;
   void kill_host(int host_index) const;
   void restart_host(int host_index) const;
-  void pause_server(int member_index = 0) const;
-  void resume_server(int member_index = 0) const;
-  void kill_server(int member_index = 0) const;
-  void restart_server(int member_index = 0) const;
+  void pause_server(int member_index = 0, int replica_index = 0) const;
+  void resume_server(int member_index = 0, int replica_index = 0) const;
+  void kill_server(int member_index = 0, int replica_index = 0) const;
+  void restart_server(int member_index = 0, int replica_index = 0) const;
+  void remove_pool_file(int member_index, int replica_index) const;
 
  private:
   TestClusterOptions options_;

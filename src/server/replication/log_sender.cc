@@ -90,6 +90,14 @@ bool LogSender::continue_copy() {
   return true;
 }
 
+Region LogSender::get_next_hashed_region() const {
+  const uint64_t count = std::min(kHashesPerRecord, required_hash_count_ - appended_.hash_count);
+  if (count == 0) return {};
+  return {chunks_.get_region(appended_.hash_count).offset,
+          (count - 1) * options_.chunk_size +
+              chunks_.get_region(appended_.hash_count + count - 1).size};
+}
+
 Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
   TRY(expect_frame_type(frame, FrameType::kLogAcknowledgement));
   FrameReader reader(frame.body);

@@ -43,6 +43,7 @@ class LogSender {
   void append_end(const LogEnd& end);
   // Appends one record of the copy. Returns false if the copy has ended or must wait.
   bool continue_copy();
+  Region get_next_hashed_region() const;
 
   Result<void> handle_acknowledgement(const Frame& frame);
   // The target's status shows that it receives this log. Unlike an acknowledgement, a status never

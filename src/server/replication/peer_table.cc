@@ -39,6 +39,11 @@ void PeerTable::record_status(const std::string& address, const ReplicaStatusFie
   if (find_process(status.process_id) != &*peer) peers_.erase(peer);
 }
 
+void PeerTable::record_failure(const std::string& address) {
+  const auto peer = std::ranges::find(peers_, address, &Peer::address);
+  if (peer != peers_.end()) peer->silent_tick_count = options_.get_long_timeout();
+}
+
 void PeerTable::handle_tick(uint64_t partner_id) {
   for (Peer& peer : peers_) ++peer.silent_tick_count;
   std::erase_if(peers_, [&](const Peer& peer) {

@@ -22,6 +22,7 @@ class PeerTable {
 
   void record_request(const std::string& address, uint64_t process_id);
   void record_status(const std::string& address, const ReplicaStatusFields& status);
+  void record_failure(const std::string& address);
   // Forgets the silent peers, except the configured one and the replica `partner_id`.
   void handle_tick(uint64_t partner_id);
 

@@ -53,8 +53,10 @@ void Replica::begin_join(const std::string& address, const ReplicaStatusFields& 
       options_, file_, environment_.open_log(address, begin.log_id), begin, target.process_id));
 }
 
-bool Replica::continue_join() {
-  return run_ && run_->join_log_ && run_->join_log_->continue_copy();
+bool Replica::continue_join() { return has_join() && run_->join_log_->continue_copy(); }
+
+Region Replica::get_next_join_region() const {
+  return has_join() ? run_->join_log_->get_next_hashed_region() : Region();
 }
 
 // Ends a join whose copy is complete, or replaces the arbiter (rules 7, 10, 18 and 19).
@@ -123,7 +125,7 @@ void Replica::consider_handover(const ReplicaStatusFields& backup) {
   }
   const std::unique_ptr<LogSender> log = std::move(run_->backup_log_);
   set_role(ReplicaRole::kSuspended,
-           is_move ? "a new replica replaces it" : "hosts reach only its backup");
+           is_move ? "its backup asks for the role" : "hosts reach only its backup");
   log->append_end({state_id_});
   state_.ended_stream = log->release_stream();
 }

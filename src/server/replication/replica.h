@@ -33,9 +33,12 @@ class Replica {
   void record_host_contact() { state_.contact_tick = tick_count_; }
 
   void handle_tick();
+  bool has_join() const { return run_ && run_->join_log_; }
   // Performs a bounded part of a join's copy. Call it until it returns false, and again after each
   // other call.
   bool continue_join();
+  // The bytes that continue_join() hashes next.
+  Region get_next_join_region() const;
   // The file has been overwritten. Gives up the role for good (rule 15).
   void discard_file();
 
@@ -43,6 +46,11 @@ class Replica {
   Result<ByteBuffer> handle_request(const Frame& request);
   // For the reply to ReplicaEnvironment::send_request().
   Result<void> handle_reply(const std::string& address, const Frame& reply);
+  // The connection to `address` broke. Without this call, a timeout has the same effect.
+  void handle_failed_request(const std::string& address) {
+    tickets_.handle_failed_request(address);
+    peers_.record_failure(address);
+  }
 
   // The target's end of a log stream, whose `log_id` is 0 at first. Removes the complete records
   // from `bytes`, and returns their acknowledgement. After an error, close the stream.

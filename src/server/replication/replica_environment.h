@@ -12,6 +12,8 @@ struct ReplicaOptions {
   std::string own_address;   // Where the other replicas reach this one.
   std::string peer_address;  // May be empty. Further replicas are learned from their requests.
   uint64_t process_id = 0;   // The run ID of this process's arbiter.
+  // After a catch-up, this replica asks for a handover. That keeps one primary on each machine.
+  bool prefers_primary_role = false;
 
   // These only trigger steps. Any values are safe.
   uint32_t poll_tick_count = 2;

@@ -70,6 +70,10 @@ void TicketHolder::poll_or_replace_arbiter(uint64_t partner_process_id) {
   poll_arbiter();
 }
 
+void TicketHolder::handle_failed_request(const std::string& address) {
+  if (address == arbiter_address_) silent_tick_count_ = options_.get_long_timeout();
+}
+
 Result<void> TicketHolder::handle_reply(const std::string& address, const Frame& frame) {
   const auto reply = TRY(decode_message<ArbiterReply>(FrameType::kArbiterReply, frame));
   if (address == arbiter_address_) {

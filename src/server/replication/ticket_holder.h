@@ -32,6 +32,7 @@ class TicketHolder {
   void poll_arbiter();
   void poll_or_replace_arbiter(uint64_t partner_process_id);
   Result<void> handle_reply(const std::string& address, const Frame& frame);
+  void handle_failed_request(const std::string& address);
 
  private:
   void select_arbiter(const std::string& address);

@@ -12,6 +12,7 @@ struct ExperimentOptions {
   MountTransports transports;
   int host_count = 48;
   int server_count = 1;
+  int replica_count = 1;
   double load = 1;  // A multiple of the peak load.
   std::chrono::seconds duration{30};
   uint64_t pool_size = uint64_t{1} << 30;

@@ -78,10 +78,13 @@ class Injector {
   // Kills and pauses every server, at least once.
   void inject_server_faults() {
     const int server_count = experiment_.get_options().server_count;
-    for (int count = 0; count < server_count || experiment_.has_time_left(); ++count) {
-      restart_server(count % server_count);
+    const int replica_count = experiment_.get_options().replica_count;
+    for (int count = 0; count < server_count * replica_count || experiment_.has_time_left();
+         ++count) {
+      const int member_index = count / replica_count % server_count;
+      restart_server(member_index, count % replica_count);
       sleep_up_to(1s);
-      pause_server(count % server_count);
+      pause_server(member_index, (count + member_index + 1) % replica_count);
       sleep_up_to(1s);
     }
   }
@@ -123,24 +126,34 @@ class Injector {
     });
   }
 
-  // Hosts wait for the server, and no call may fail.
-  void restart_server(int member_index) {
-    const std::scoped_lock lock(restart_mutex_);
-    experiment_.record_fault(recorder_, EventKind::kPause, kAllHosts, [&](const auto&) {
-      cluster_.kill_server(member_index);
+  // Hosts wait for the server, and no call may fail. A replica loses its file.
+  void restart_server(int member_index, int replica_index = 0) {
+    inject_server_fault([&] {
+      cluster_.kill_server(member_index, replica_index);
+      if (is_replicated()) cluster_.remove_pool_file(member_index, replica_index);
       sleep_up_to(1s);
-      cluster_.restart_server(member_index);
+      cluster_.restart_server(member_index, replica_index);
     });
   }
 
-  void pause_server(int member_index) {
-    const std::scoped_lock lock(restart_mutex_);
-    experiment_.record_fault(recorder_, EventKind::kPause, kAllHosts, [&](const auto&) {
-      cluster_.pause_server(member_index);
+  // A replica stays paused beyond the failover timeout.
+  void pause_server(int member_index, int replica_index) {
+    inject_server_fault([&] {
+      cluster_.pause_server(member_index, replica_index);
+      if (is_replicated()) std::this_thread::sleep_for(kTestFailoverTimeout);
       sleep_up_to(1s);
-      cluster_.resume_server(member_index);
+      cluster_.resume_server(member_index, replica_index);
     });
   }
+
+  void inject_server_fault(const std::function<void()>& inject) {
+    const std::scoped_lock lock(restart_mutex_);
+    if (is_replicated()) wait_for_redundancy(cluster_.get_pool_location());
+    experiment_.record_fault(recorder_, EventKind::kPause, kAllHosts,
+                             [&](const auto&) { inject(); });
+  }
+
+  bool is_replicated() const { return experiment_.get_options().replica_count > 1; }
 
   Experiment& experiment_;
   const TestCluster& cluster_;
@@ -176,8 +189,9 @@ Scenario make_server_faults_scenario(const ExperimentOptions& /*options*/) {
               if (index == kInjectorCount) return injector.inject_server_faults();
               injector.inject_faults([&] { return experiment.has_time_left(); });
             });
-            return fmt::format("killed and paused each of {} servers",
-                               experiment.get_options().server_count);
+            return fmt::format(
+                "killed and paused each of {} servers",
+                experiment.get_options().server_count * experiment.get_options().replica_count);
           }};
 }
 

@@ -1,0 +1,2 @@
+poolfs_add_test(replication_test PROCESSORS 2)
+add_dependencies(replication_test poolfs_cli)

@@ -1,0 +1,130 @@
+// What the commands show of replicas, and what they refuse.
+#include <nlohmann/json.hpp>
+
+#include "pair_fixture.h"
+
+namespace poolfs::test {
+namespace {
+
+using testing::ElementsAre;
+
+void expect_refusal(const std::vector<std::string>& arguments, const std::string& cause) {
+  const ProcessResult result = run_poolfs(arguments);
+  EXPECT_NE(result.exit_status, 0);
+  EXPECT_THAT(result.standard_error, HasSubstr(cause));
+}
+
+class ReplicaCommandTest : public PairFixture {
+ protected:
+  void expect_second_refused(const std::string& cause) {
+    // A server sets and clears the use mark, at both ends of a valid file.
+    const auto read_content = [&] { return read_file(second_.path).substr(4096, 1 << 20); };
+    const std::string superblock = read_file(second_.path).substr(0, 512);
+    const std::string content = read_content();
+    expect_refusal(get_arguments(second_), cause);
+    EXPECT_TRUE(read_file(second_.path).starts_with(superblock) && read_content() == content);
+    remove(second_.path);
+  }
+};
+
+TEST_F(ReplicaCommandTest, WrongFileIsNotOverwritten) {
+  start_pair();
+  second_.server.stop_process(SIGTERM);
+  run_poolfs_checked({"mkfs", second_.path, "--size=32M", "--force"});
+  expect_second_refused("has another pool");
+  run_shell_checked("head -c 32M /dev/urandom >$1", {second_.path});
+  expect_second_refused("not a poolfs pool");
+  run_shell_checked("truncate -s 16M $1", {second_.path});
+  expect_second_refused("has a size of 16777216 bytes, but the member has 33554432");
+  EXPECT_TRUE(fetch_status(first_).is_serving());
+}
+
+TEST_F(ReplicaCommandTest, WrongPeerIsNamed) {
+  const std::string own_address = first_.port.get_address();
+  const auto make_arguments = [&](const std::string& peer_address) -> std::vector<std::string> {
+    return {"serve",  first_.path,  "--listen",  own_address,
+            "--peer", peer_address, "--arbiter", arbiter_port_.get_address()};
+  };
+  expect_refusal(make_arguments(own_address), "is this process itself");
+  expect_refusal(make_arguments("127.0.0.1"), "HOST:PORT");
+  expect_refusal(make_arguments(arbiter_port_.get_address()), "is not a replica");
+  expect_refusal({"serve", first_.path, "--peer", own_address}, "--arbiter");
+  expect_refusal({"serve", first_.path, "--machines", own_address + "," + own_address}, "needs 3");
+
+  start_machine(second_);
+  std::vector<std::string> arguments = make_arguments(second_.port.get_address());
+  arguments.insert(arguments.end(), {"--token-file", directory_.get_path() / "token"});
+  write_file(arguments.back(), "0123456789abcdef");
+  expect_refusal(arguments, "refused the token");
+  // The file has not become a replica.
+  join_pool(first_.path);
+}
+
+TEST_F(ReplicaCommandTest, OnlyItsServerUsesAReplicaUntilItIsAccepted) {
+  start_pair();
+  const uint64_t file_count = Workload(url_).finish_workload();
+  second_.server.stop_process(SIGTERM);
+  expect_refusal({"serve", second_.path, "--listen=127.0.0.1:0"}, "one copy of a replicated pool");
+  EXPECT_ERRNO(FileSystem::join(REQUIRE(open_pool(second_.path))), EINVAL);
+  run_poolfs_checked({"fsck", "--accept", second_.path});
+  expect_files(second_.path, file_count);
+}
+
+TEST_F(ReplicaCommandTest, StatusAndMetricsShowTheCopies) {
+  const ReservedPort metrics_port;
+  std::vector<std::string> arguments = get_arguments(first_);
+  arguments.push_back("--metrics-listen=" + metrics_port.get_address());
+  first_.server.start_process(arguments);
+  start_machine(second_);
+  wait_for_redundancy(url_);
+  const auto read_metrics = [&] {
+    return run_shell_checked("curl -fsS http://$1/metrics", {metrics_port.get_address()});
+  };
+  wait_for_match(read_metrics, R"((poolfs_server_replica_copies\{member="0"\} 2))");
+  // One address suffices while that server runs.
+  const auto status = nlohmann::json::parse(
+      run_poolfs_checked({"status", "tcp://" + first_.port.get_address(), "--json"}));
+  EXPECT_EQ(status["members"][0]["replicas"][0]["role"], "primary");
+
+  second_.server.stop_process(SIGTERM);
+  wait_for_match(read_metrics, R"((poolfs_server_replica_copies\{member="0"\} 1))");
+  EXPECT_THAT(read_metrics(),
+              HasSubstr(R"(poolfs_server_replica_role{member="0",role="primary"} 1)"));
+  EXPECT_THAT(run_poolfs_checked({"status", url_}), HasSubstr("member 0 has only one copy"));
+  const auto member =
+      nlohmann::json::parse(run_poolfs_checked({"status", url_, "--json"}))["members"][0];
+  EXPECT_EQ(member["copy_count"], 1);
+  EXPECT_EQ(member["replicas"][1]["role"], "unreachable");
+}
+
+TEST(ReplicatedClusterTest, ExistingPoolGainsACopyAndSurvivesTheLossOfItsFile) {
+  const TestCluster cluster({.pool = "tcp"}, {.should_check_pool = false});
+  const std::string directory = cluster.get_directory();
+  write_file(cluster.get_mount(0) / "file", "content");
+  for (const char* option : {"--replicas=2", "--hosts=2"}) {
+    run_poolfs_checked({"cluster", "down", directory});
+    run_poolfs_checked(
+        {"cluster", "up", directory, option, "--server-option=--failover-timeout=1h"});
+  }
+  for (const int replica_index : {0, 1}) {
+    cluster.kill_server(0, replica_index);
+    ASSERT_TRUE(remove(cluster.get_directory() / (replica_index == 0 ? "pool" : "pool.1")));
+    EXPECT_EQ(read_file(cluster.get_mount(replica_index) / "file"), "content");
+    run_poolfs_checked({"cluster", "restart", directory, "--server", "--member=0", "--replica",
+                        std::to_string(replica_index)});
+  }
+}
+
+TEST(PoolUrlTest, ExpandsPairsAndRings) {
+  EXPECT_THAT(REQUIRE(parse_pool_url("tcp://a:1 + tcp://b:2, c:3/")).members,
+              ElementsAre(ElementsAre("a:1", "b:2"), ElementsAre("c:3")));
+  EXPECT_THAT(REQUIRE(parse_pool_url("tcp://a+b:9000+[::1]")).members,
+              ElementsAre(ElementsAre("a:7468", "b:9001"), ElementsAre("b:9000", "[::1]:7469"),
+                          ElementsAre("[::1]:7468", "a:7469")));
+  for (const char* url : {"tcp://a:1+", "tcp://a+b+c,d:1", "tcp://a+b+a", "tcp://a+b+c:65535"}) {
+    EXPECT_ERRNO(parse_pool_url(url), EINVAL) << url;
+  }
+}
+
+}  // namespace
+}  // namespace poolfs::test

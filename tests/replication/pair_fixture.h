@@ -1,0 +1,76 @@
+#pragma once
+
+#include "pool/control_client.h"
+#include "replication_fixture.h"
+#include "stream_proxy.h"
+
+namespace poolfs::test {
+
+// One member with `serve --peer`, and an arbiter. Hosts and the peer reach each replica through
+// separate proxies.
+class PairFixture : public testing::Test {
+ protected:
+  struct Machine {
+    std::filesystem::path path;
+    ReservedPort port{};
+    StreamProxy host_link{port.get_address()};
+    StreamProxy peer_link{port.get_address(), false};
+    TestServer server{};
+  };
+
+  void SetUp() override {
+    run_poolfs_checked({"mkfs", first_.path, "--size=32M"});
+    start_arbiter();
+  }
+
+  void start_arbiter() {
+    arbiter_.start_process({"arbiter", "--listen", arbiter_port_.get_address()});
+  }
+
+  std::vector<std::string> get_arguments(Machine& machine) {
+    return {"serve",
+            machine.path,
+            "--threads=2",
+            "--listen=" + machine.port.get_address(),
+            "--advertise=" + machine.peer_link.get_address(),
+            "--peer=" + get_partner(machine).peer_link.get_address(),
+            "--arbiter=" + arbiter_port_.get_address(),
+            fmt::format("--failover-timeout={}s", failover_timeout_.count())};
+  }
+  void start_machine(Machine& machine) { machine.server.start_process(get_arguments(machine)); }
+
+  void start_pair() {
+    start_machine(first_);
+    start_machine(second_);
+    wait_for_redundancy(url_);
+  }
+
+  Machine& get_partner(const Machine& machine) { return &machine == &first_ ? second_ : first_; }
+
+  static ReplicaStatus fetch_status(const Machine& machine) {
+    return REQUIRE(ControlClient(machine.port.get_address(), derive_token_key(""), kCommandTimeout)
+                       .fetch_status());
+  }
+
+  // Waits for redundancy first.
+  Machine& find_primary() {
+    wait_for_redundancy(url_);
+    return fetch_status(first_).is_serving() ? first_ : second_;
+  }
+
+  void set_peer_partition(bool is_partitioned) {
+    first_.peer_link.set_partition(is_partitioned, is_partitioned);
+    second_.peer_link.set_partition(is_partitioned, is_partitioned);
+  }
+
+  TemporaryDirectory directory_;
+  std::chrono::seconds failover_timeout_ = kTestFailoverTimeout;
+  ReservedPort arbiter_port_;
+  TestServer arbiter_;
+  Machine first_{directory_.get_path() / "first"};
+  Machine second_{directory_.get_path() / "second"};
+  const std::string url_ =
+      format_member_url({first_.host_link.get_address(), second_.host_link.get_address()});
+};
+
+}  // namespace poolfs::test

@@ -1,0 +1,120 @@
+// Replicas that return with other files, and two failures at once.
+#include "pair_fixture.h"
+
+namespace poolfs::test {
+namespace {
+
+struct FileDamage {
+  const char* name;
+  const char* script;  // $1 is the file. $1.old was copied while stopped, and $1.torn while in use.
+};
+
+class CatchUpTest : public PairFixture, public testing::WithParamInterface<FileDamage> {};
+
+TEST_P(CatchUpTest, ReplicaCatchesUpUnderLoadAndThenServesAlone) {
+  run_shell_checked("cp $1 $1.unreplicated", {first_.path});
+  start_pair();
+  Workload workload(url_);
+  run_shell_checked("cp $1 $1.torn", {first_.path});
+  first_.server.stop_process(SIGTERM);
+  run_shell_checked("cp $1 $1.old", {first_.path});
+  start_machine(first_);
+  wait_for_redundancy(url_);
+  first_.server.stop_process(SIGTERM);
+  workload.wait_for_progress();
+
+  run_shell_checked(GetParam().script, {first_.path});
+  start_machine(first_);
+  wait_for_redundancy(url_);
+  second_.server.stop_process(SIGKILL);
+  expect_files(url_, workload.finish_workload());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , CatchUpTest,
+    testing::Values(
+        FileDamage{"Absent", "rm $1"}, FileDamage{"Empty", ": >$1"},
+        FileDamage{"Old", "cp $1.old $1"}, FileDamage{"Unreplicated", "cp $1.unreplicated $1"},
+        FileDamage{"Torn", "cp $1.torn $1"}, FileDamage{"Truncated", "truncate -s 1M $1"},
+        FileDamage{"Superblock", "dd if=/dev/urandom of=$1 bs=8 seek=1 count=300 conv=notrunc"},
+        FileDamage{"Content", "dd if=/dev/urandom of=$1 bs=4K seek=1 count=7000 conv=notrunc"}),
+    [](const auto& info) { return info.param.name; });
+
+class TwoFailuresTest : public PairFixture {
+ protected:
+  void SetUp() override {
+    PairFixture::SetUp();
+    start_pair();
+  }
+
+  void expect_forced_promotion(const std::string& obstacle, uint64_t file_count) {
+    const ProcessResult refusal = run_poolfs({"promote", url_});
+    EXPECT_EQ(refusal.exit_status, 1);
+    EXPECT_THAT(refusal.standard_error, HasSubstr(obstacle));
+    EXPECT_THAT(run_poolfs_checked({"promote", url_, "--force"}), HasSubstr("promoted"));
+    expect_files(url_, file_count);
+  }
+};
+
+TEST_F(TwoFailuresTest, SurvivorWithoutAnArbiterWaitsForTheOperator) {
+  const uint64_t file_count = Workload(url_).finish_workload();
+  Machine& primary = find_primary();
+  arbiter_.stop_process(SIGKILL);
+  primary.server.stop_process(SIGKILL);
+  const ProcessResult status = run_poolfs({"status", url_});
+  EXPECT_EQ(status.exit_status, 1);
+  EXPECT_THAT(status.standard_output, HasSubstr("member 0 has no primary"));
+  expect_forced_promotion(primary.host_link.get_address(), file_count);
+}
+
+TEST_F(TwoFailuresTest, SurvivorWithAnEmptyPartnerWaitsForTheOperator) {
+  const uint64_t file_count = Workload(url_).finish_workload();
+  second_.server.stop_process(SIGKILL);
+  first_.server.stop_process(SIGKILL);
+  remove(second_.path);
+  start_machine(first_);
+  start_machine(second_);
+  first_.server.wait_for_message("cannot prove that its file is the latest");
+  expect_forced_promotion("is absent", file_count);
+  wait_for_redundancy(url_);
+}
+
+TEST_F(TwoFailuresTest, OldFilesNeverServeInPlaceOfTheLatest) {
+  second_.server.stop_process(SIGTERM);
+  run_shell_checked("cp $1 $1.old", {second_.path});
+  start_machine(second_);
+  wait_for_redundancy(url_);
+  first_.server.stop_process(SIGTERM);
+  const uint64_t file_count = Workload(url_).finish_workload();
+  second_.server.stop_process(SIGTERM);
+
+  run_shell_checked("mv $1 $1.latest; mv $1.old $1", {second_.path});
+  start_machine(second_);
+  start_machine(first_);
+  first_.server.wait_for_message("cannot prove that its file is the latest");
+  EXPECT_EQ(fetch_member(url_).get_copy_count(), 0);
+
+  second_.server.stop_process(SIGTERM);
+  run_shell_checked("mv $1.latest $1", {second_.path});
+  start_machine(second_);
+  wait_for_redundancy(url_);
+  expect_files(url_, file_count);
+}
+
+TEST_F(TwoFailuresTest, AcceptedFileServesAfterBothWereTorn) {
+  const uint64_t file_count = Workload(url_).finish_workload();
+  for (const Machine* machine : {&first_, &second_})
+    run_shell_checked("cp $1 $1.torn", {machine->path});
+  for (Machine* machine : {&first_, &second_}) {
+    machine->server.stop_process(SIGKILL);
+    run_shell_checked("mv $1.torn $1", {machine->path});
+  }
+  run_poolfs_checked({"fsck", "--accept", first_.path});
+  start_machine(first_);
+  start_machine(second_);
+  expect_forced_promotion("is damaged", file_count);
+  wait_for_redundancy(url_);
+}
+
+}  // namespace
+}  // namespace poolfs::test

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "pool/socket_address.h"
+
+namespace poolfs::test {
+
+// Forwards TCP connections on loopback, and can hold their bytes as a partition does.
+class StreamProxy {
+ public:
+  explicit StreamProxy(std::string server_address, bool admits_this_process = true);
+
+  const std::string& get_address() const { return address_; }
+  void set_partition(bool holds_requests, bool holds_replies) {
+    holds_requests_ = holds_requests;
+    holds_replies_ = holds_replies;
+  }
+
+ private:
+  void accept_connections(const std::stop_token& stop_token);
+  void relay_bytes(const std::stop_token& stop_token, FileDescriptor client) const;
+
+  const std::string server_address_;
+  const bool admits_this_process_;
+  FileDescriptor listener_;
+  std::string address_;
+  std::atomic<bool> holds_requests_ = false;
+  std::atomic<bool> holds_replies_ = false;
+  std::jthread acceptor_;
+};
+
+}  // namespace poolfs::test
