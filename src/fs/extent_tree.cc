@@ -20,11 +20,21 @@ Result<Node> load_child(Context& context, const Inode& inode, const Extent& entr
   return child;
 }
 
-// Returns the root if the tree is no higher than `node_height`.
-Result<Node> load_last_node(Context& context, const Inode& inode, uint32_t node_height) {
+// Returns the entries of an index node whose children may overlap `range`. There is at least one.
+Node select_children(Node node, BlockRange range) {
+  const auto first =
+      std::prev(std::ranges::upper_bound(node.subspan(1), range.first, {}, &Extent::first_block));
+  return {first, std::ranges::lower_bound(std::next(first), node.end(), range.end, {},
+                                          &Extent::first_block)};
+}
+
+// Returns the last node that starts before `end_block`, or else the first. That is the root if the
+// tree is no higher than `node_height`.
+Result<Node> load_last_node(Context& context, const Inode& inode, uint32_t node_height,
+                            uint64_t end_block = kMaxExtentBlocks) {
   Node node = inode.root;
   for (uint32_t height = inode.record.tree_height; height > node_height; --height) {
-    node = TRY(load_child(context, inode, node.back(), height));
+    node = TRY(load_child(context, inode, select_children(node, {0, end_block}).back(), height));
   }
   return node;
 }
@@ -37,14 +47,6 @@ Result<void> fetch_children(Context& context, const Inode& inode, Node entries) 
     records.push_back({get_inode_slot(context.layout, inode), RecordReference(entry.target)});
   }
   return context.txn.fetch_records(records);
-}
-
-// Returns the entries of an index node whose children may overlap `range`. There is at least one.
-Node select_children(Node node, BlockRange range) {
-  const auto first =
-      std::prev(std::ranges::upper_bound(node.subspan(1), range.first, {}, &Extent::first_block));
-  return {first, std::ranges::lower_bound(std::next(first), node.end(), range.end, {},
-                                          &Extent::first_block)};
 }
 
 // Appends the extents that overlap `range`, until `extents` has `max_count`.
@@ -187,14 +189,16 @@ Result<Node> load_last_leaf(Context& context, const Inode& inode) {
   return load_last_node(context, inode, 0);
 }
 
-Result<ExtentVector> find_last_extents(Context& context, const Inode& inode, uint64_t first_block) {
+Result<ExtentVector> find_last_extents(Context& context, const Inode& inode, BlockRange range) {
   constexpr size_t kMaxLeafCount = 32;
-  const Node node = TRY(load_last_node(context, inode, 1));
   if (inode.record.tree_height > 0) {
-    first_block = std::max<uint64_t>(
-        first_block, node.last(std::min(node.size(), kMaxLeafCount)).front().first_block);
+    const Node node = select_children(TRY(load_last_node(context, inode, 1, range.end)), range);
+    range.first = std::max<uint64_t>(
+        range.first, node.last(std::min(node.size(), kMaxLeafCount)).front().first_block);
   }
-  return find_extents(context, inode, {first_block, kMaxExtentBlocks});
+  ExtentVector extents = TRY(find_extents(context, inode, range));
+  for (Extent& extent : extents) extent = clip_extent(extent, range);
+  return extents;
 }
 
 Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, Node new_extents,

@@ -25,8 +25,8 @@ Result<std::optional<Extent>> find_next_extent(Context& context, const Inode& in
                                                uint64_t block);
 // Returns the extents of the last leaf.
 Result<std::span<const Extent>> load_last_leaf(Context& context, const Inode& inode);
-// Returns the extents of the last few leaves that end after `first_block`.
-Result<ExtentVector> find_last_extents(Context& context, const Inode& inode, uint64_t first_block);
+// Returns the extents of the last few leaves that overlap `range`, clipped to it.
+Result<ExtentVector> find_last_extents(Context& context, const Inode& inode, BlockRange range);
 
 enum class OldBlocks : uint8_t { kFree, kKeep };
 

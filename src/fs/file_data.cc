@@ -250,15 +250,15 @@ Result<uint64_t> punch_hole(Context& context, Inode& inode, uint64_t offset, uin
 }
 
 Result<void> trim_excess_blocks(Context& context, Inode& inode) {
-  const uint64_t kept_block_count = divide_up(inode.record.size, kBlockSize);
-  const ExtentVector extents = TRY(find_last_extents(context, inode, kept_block_count));
+  // The remaining blocks may need the spare blocks.
+  const BlockRange excess{divide_up(inode.record.size, kBlockSize),
+                          inode.record.size > 0 ? kMaxFileBlocks : kMaxExtentBlocks};
+  const ExtentVector extents = TRY(find_last_extents(context, inode, excess));
   std::optional<uint64_t> first_block;
   uint64_t budget = kMaxTrimmedBitmapWords;
   std::optional<uint64_t> previous_bitmap_index;
   for (auto extent = extents.rbegin(); extent != extents.rend() && budget > 2; ++extent) {
-    const uint64_t excess_count =
-        extent->get_end_block() - std::max<uint64_t>(extent->first_block, kept_block_count);
-    uint64_t count = excess_count;
+    uint64_t count = extent->block_count;
     if (const auto unit = find_data_unit(context.layout, *extent)) {
       count = std::min(count, (budget - 1) * kUnitsPerBitmapWord);
       const uint64_t end_unit = *unit + extent->block_count;
@@ -268,12 +268,13 @@ Result<void> trim_excess_blocks(Context& context, Inode& inode) {
       previous_bitmap_index = first_index;
     }
     first_block = extent->get_end_block() - count;
-    if (count < excess_count) break;
+    if (count < extent->block_count) break;
   }
-  if (first_block) TRY(replace_extents(context, inode, {*first_block, kMaxExtentBlocks}, {}));
-  inode.record.set_flag(
-      kHasExcessBlocks,
-      first_block > kept_block_count && TRY(find_next_extent(context, inode, kept_block_count)));
+  const uint64_t end_block = first_block.value_or(excess.first);
+  if (first_block) TRY(replace_extents(context, inode, {end_block, excess.end}, {}));
+  const auto next =
+      end_block > excess.first ? TRY(find_next_extent(context, inode, excess.first)) : std::nullopt;
+  inode.record.set_flag(kHasExcessBlocks, next && next->first_block < excess.end);
   return {};
 }
 

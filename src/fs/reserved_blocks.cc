@@ -13,6 +13,10 @@ constexpr uint64_t kBlocksPerTransaction = kMaxAtomicWriteSize / kBlockSize;
 constexpr int kMaxSkippedExtentCount = 64;
 // One path of new extent nodes, and their splits.
 constexpr uint64_t kNodeBlockCount = 8;
+constexpr uint64_t kMinSpareBlockCount = kOverwriteBlockCount + kNodeBlockCount;
+// A paused or dead host may never return the spare blocks that it has borrowed.
+constexpr std::chrono::seconds kLoanTimeout{2};
+constexpr std::chrono::microseconds kMaxLoanPollInterval{16'000};
 constexpr BlockRange kSpareBlocks{kMaxFileBlocks, kMaxExtentBlocks};
 
 // In the worst case each block becomes an extent of its own, and each node is half full. Two
@@ -20,8 +24,7 @@ constexpr BlockRange kSpareBlocks{kMaxFileBlocks, kMaxExtentBlocks};
 BlockRange get_spare_range(const Layout& layout, uint64_t block_count) {
   const uint64_t blocks_per_node = std::max(layout.get_geometry().extent_fanout / 2, 3U) - 2;
   const uint64_t node_count = round_up(block_count / blocks_per_node, kNodeBlockCount);
-  return {kSpareBlocks.first,
-          kSpareBlocks.first + kOverwriteBlockCount + kNodeBlockCount + node_count};
+  return {kSpareBlocks.first, kSpareBlocks.first + kMinSpareBlockCount + node_count};
 }
 
 void append_range(std::vector<BlockRange>& ranges, BlockRange range) {
@@ -157,6 +160,23 @@ class BlockLoan {
   std::vector<BlockRange> borrowed_ranges_;
 };
 
+struct BlockCoverage {
+  bool is_complete = false;  // Every block is a data block of the file.
+  uint64_t unwritten_count = 0;
+};
+
+Result<BlockCoverage> get_coverage(Context& context, const Inode& inode, BlockRange range) {
+  uint64_t total_count = 0;
+  uint64_t unwritten_count = 0;
+  for (const Extent& extent : TRY(find_extents(context, inode, range))) {
+    const uint64_t count = std::min(range.end, extent.get_end_block()) -
+                           std::max<uint64_t>(range.first, extent.first_block);
+    if (find_data_unit(context.layout, extent)) total_count += count;
+    if (extent.is_unwritten()) unwritten_count += count;
+  }
+  return BlockCoverage{total_count == range.end - range.first, unwritten_count};
+}
+
 }  // namespace
 
 BlockReserver::~BlockReserver() {
@@ -227,41 +247,72 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
 
 Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Inode& inode,
                                BlockRange range) {
-  if (!file.has_reserved_blocks || inode.record.has_flag(kHasExcessBlocks)) return false;
-  for (const Extent& extent : TRY(find_extents(context, inode, range))) {
-    if (extent.first_block > range.first || !find_data_unit(context.layout, extent)) return false;
-    range.first = extent.get_end_block();
-  }
-  if (range.first < range.end) return false;
+  const BlockCoverage coverage = TRY(get_coverage(context, inode, range));
+  // Whoever reserved unwritten blocks has added spare blocks for them, but not for written ones.
+  return coverage.is_complete &&
+         (file.has_reserved_blocks || coverage.unwritten_count == range.end - range.first) &&
+         TRY(has_spare_blocks(context, inode));
+}
+
+Result<bool> has_spare_blocks(Context& context, const Inode& inode) {
   const auto leaf = TRY(load_last_leaf(context, inode));
   return !leaf.empty() && leaf.back().get_end_block() > kSpareBlocks.first;
 }
 
-// The spare blocks are the file's last.
-Result<bool> has_reserved_blocks(Context& context, OpenFile& file) {
-  const auto leaf = TRY(load_last_leaf(context, TRY(load_inode(context, file.get_inode_number()))));
-  return !leaf.empty() && leaf.back().is_unwritten();
+// Other writes may have borrowed every spare block.
+Result<bool> may_use_reserved_blocks(Context& context, OpenFile& file, BlockRange range) {
+  const Inode inode = TRY(load_inode(context, file.get_inode_number()));
+  const BlockCoverage coverage = TRY(get_coverage(context, inode, range));
+  return coverage.is_complete && (coverage.unwritten_count > 0 || file.has_reserved_blocks ||
+                                  TRY(has_spare_blocks(context, inode)));
 }
 
 Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
                                           const WriteBody& body) {
+  // The first and last block stay in the file, since a write of other bytes may need them too.
+  const BlockRange inner_blocks =
+      blocks.end - blocks.first > 2 ? BlockRange{blocks.first + 1, blocks.end - 1} : BlockRange{};
+  // Growth also copies the block of the old end of the file.
+  const uint64_t required_count = kNodeBlockCount + blocks.end - blocks.first + 1;
+  const uint64_t min_spare_count = required_count - (inner_blocks.end - inner_blocks.first);
+  bool lacks_spare_blocks = false;
   const auto write = [&](const WorkerLease& writer) -> Result<size_t> {
     BlockLoan loan(file, writer);
     // The spare blocks come first, since splitting an unwritten extent can take a new node.
-    uint64_t count = TRY(loan.borrow_blocks(kSpareBlocks, kNodeBlockCount));
-    const uint64_t block_count = blocks.end - blocks.first;
-    const uint64_t unwritten_count = TRY(loan.borrow_blocks(blocks, block_count));
-    // Growth also copies the block of the old end of the file.
-    count +=
-        unwritten_count + TRY(loan.borrow_blocks(kSpareBlocks, block_count + 1 - unwritten_count));
-    if (count == 0) return make_error(ENOSPC, "the pool has no space for the write");
+    uint64_t spare_count = TRY(loan.borrow_blocks(kSpareBlocks, min_spare_count));
+    const uint64_t inner_count =
+        spare_count > 0 ? TRY(loan.borrow_blocks(inner_blocks, required_count - min_spare_count))
+                        : 0;
+    spare_count +=
+        TRY(loan.borrow_blocks(kSpareBlocks, required_count - inner_count - spare_count));
+    lacks_spare_blocks = spare_count < std::min(required_count - inner_count, kMinSpareBlockCount);
+    if (spare_count == 0) return make_error(ENOSPC, "the pool has no space for the write");
     return file.volume.run_reclamation(writer, caller, [&](Context& context) {
       context.priority = Priority::kNormal;
       BlockRange written_blocks;
       return body(context, written_blocks);
     });
   };
-  return file.volume.run_with_worker(WorkerKind::kWriter, {}, write);
+  const auto load_change_time = [&](Context& context) -> Result<Timestamp> {
+    const Inode inode = TRY(load_inode(context, file.get_inode_number()));
+    return TRY(load_times(context, inode))[kChangeTimeWord];
+  };
+  // Waits for the loans of other writes, until none has succeeded for kLoanTimeout.
+  Environment& environment = file.volume.get_environment();
+  std::optional<Timestamp> previous_change_time;
+  std::chrono::nanoseconds deadline{};
+  while (true) {
+    Result<size_t> size = file.volume.run_with_worker(WorkerKind::kWriter, {}, write);
+    if (size || size.error().code != ENOSPC || !lacks_spare_blocks) return size;
+    const Timestamp change_time = TRY(file.volume.run(caller, Access::kRead, load_change_time));
+    if (std::exchange(previous_change_time, change_time) != change_time) {
+      deadline = environment.get_monotonic_time() + kLoanTimeout;
+    }
+    if (environment.get_monotonic_time() > deadline) return size;
+    if (caller.stop_token.stop_requested()) return make_error(EINTR);
+    environment.sleep_for(
+        std::chrono::microseconds(environment.generate_random() % kMaxLoanPollInterval.count()));
+  }
 }
 
 Result<void> trim_spare_blocks(Volume& volume, InodeNumber number) {
@@ -269,14 +320,10 @@ Result<void> trim_spare_blocks(Volume& volume, InodeNumber number) {
       TRY(volume.run({}, Access::kRead, [&](Context& context) -> Result<BlockRange> {
         if (TRY(find_mapping_host(context, number))) return BlockRange{};
         const Inode inode = TRY(load_inode(context, number));
-        uint64_t unwritten_count = 0;
-        uint64_t end_block = 0;
-        for (const Extent& extent : TRY(find_extents(context, inode, {0, kMaxExtentBlocks}))) {
-          end_block = extent.get_end_block();
-          if (extent.is_unwritten() && extent.first_block < kSpareBlocks.first) {
-            unwritten_count += extent.block_count;
-          }
-        }
+        const uint64_t unwritten_count =
+            TRY(get_coverage(context, inode, {0, kSpareBlocks.first})).unwritten_count;
+        const auto leaf = TRY(load_last_leaf(context, inode));
+        const uint64_t end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
         if (unwritten_count == 0) return BlockRange{kSpareBlocks.first, end_block};
         return BlockRange{get_spare_range(context.layout, unwritten_count).end, end_block};
       }));

@@ -44,14 +44,16 @@ class BlockReserver {
   std::vector<BlockRange> reserved_ranges_;
 };
 
-// True if BlockReserver::reserve_range() would change nothing.
+// True if the write-back of `range` needs no BlockReserver.
 Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Inode& inode,
                                BlockRange range);
 
 // An attempt of a write. It sets its second parameter to the blocks that it writes.
 using WriteBody = std::function<Result<size_t>(Context&, BlockRange&)>;
 
-Result<bool> has_reserved_blocks(Context& context, OpenFile& file);
+Result<bool> has_spare_blocks(Context& context, const Inode& inode);
+// False if a write to `range` would use up blocks that are reserved for other writes.
+Result<bool> may_use_reserved_blocks(Context& context, OpenFile& file, BlockRange range);
 // Repeats a write that has failed with ENOSPC, with the file's reserved blocks.
 Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
                                           const WriteBody& body);
@@ -64,8 +66,8 @@ Result<size_t> run_write(OpenFile& file, const Caller& caller, const Body& body)
     bool has_reserve = false;
     auto size = file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<size_t> {
       Result<size_t> result = body(context, blocks);
-      has_reserve =
-          !result && result.error().code == ENOSPC && TRY(has_reserved_blocks(context, file));
+      has_reserve = !result && result.error().code == ENOSPC &&
+                    TRY(may_use_reserved_blocks(context, file, blocks));
       return result;
     });
     if (size || size.error().code != ENOSPC || !has_reserve) return size;

@@ -6,6 +6,7 @@
 #include "fs/last_use.h"
 #include "fs/locks.h"
 #include "fs/permissions.h"
+#include "fs/reserved_blocks.h"
 
 namespace poolfs {
 namespace {
@@ -108,6 +109,7 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
   Word slot_before;
   Word slot_after;
   uint64_t old_version = 0;
+  bool should_trim_spare_blocks = false;
   Attributes attributes =
       TRY(volume.run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
         Inode inode = TRY(load_inode(context, number));
@@ -115,6 +117,8 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
         if (update.required_size.value_or(inode.record.size) != inode.record.size) {
           return make_error(ECANCELED);
         }
+        should_trim_spare_blocks = update.size > 0 && update.size <= inode.record.size &&
+                                   TRY(has_spare_blocks(context, inode));
         merger.begin_attempt(context, inode);
         // A remote host first tries the times that it last saw. The merger needs current ones.
         const bool uses_hints =
@@ -137,6 +141,8 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
         return load_attributes(context, inode);
       }));
   if (file != nullptr) file->advance_version({old_version, attributes.content_version});
+  // After a failure, the file keeps them until it is freed.
+  if (should_trim_spare_blocks) std::ignore = trim_spare_blocks(volume, number);
   if (slot_after != slot_before && is_removed(volume, number)) attributes.link_count = 0;
   if (!is_restamping) return attributes;
   // The change has committed, and takes effect when the flag is cleared, so no interrupt applies.

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <thread>
 
 #include "support/commands.h"
 #include "support/library_fixture.h"
@@ -92,6 +93,47 @@ TEST_P(ReservedBlocksTest, RandomWritesSucceedOnAFullPoolAfterReopening) {
     REQUIRE(write_string(*file_, offset, content.substr(offset, kBlockSize)));
   });
   EXPECT_TRUE(REQUIRE(second_.read_file("file")) == content);
+}
+
+TEST_P(ReservedBlocksTest, ShrunkFileKeepsItsReservation) {
+  ASSERT_OK(file_->allocate({}, 0, 0, kSize + 5000));
+  ASSERT_OK(file_->set_attributes({}, {.size = kSize}));
+  std::string page(kBlockSize, '\0');
+  write_shuffled_blocks([&](uint64_t offset) {
+    // A new handle finds that earlier writes have used up some spare blocks.
+    if (offset % (100 * kBlockSize) == 0) file_ = REQUIRE(first_.open("file", O_RDWR));
+    REQUIRE(file_->read_mapped_range({}, offset, std::as_writable_bytes(std::span(page))));
+    save_stores(*file_, offset, page, std::string(kBlockSize, 'x'));
+  });
+  EXPECT_TRUE(REQUIRE(second_.read_file("file")) == std::string(kSize, 'x'));
+  ASSERT_OK(file_->set_attributes({}, {.size = 1}));
+  REQUIRE(first_->reclaim_space());
+  EXPECT_EQ(REQUIRE(second_.get_attributes("file")).block_count, 1);
+}
+
+TEST_P(ReservedBlocksTest, ConcurrentWritesOfTwoHostsSucceedOnAFullPool) {
+  constexpr uint64_t kThreadCount = 16;
+  constexpr uint64_t kWrittenSize = 8 * kThreadCount * kBlockSize;
+  ASSERT_OK(file_->allocate({}, 0, 0, kWrittenSize));
+  File other_file = REQUIRE(second_.open("file", O_RDWR));
+  fill_pool();
+  std::vector<std::jthread> threads(kThreadCount);
+  for (uint64_t index = 0; index < kThreadCount; ++index) {
+    threads[index] = std::jthread([&, index] {
+      for (uint64_t block = index; block * kBlockSize < kWrittenSize; block += kThreadCount) {
+        EXPECT_OK(write_string(index % 2 == 0 ? *file_ : other_file, block * kBlockSize,
+                               std::string(kBlockSize, 'x')));
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_TRUE(REQUIRE(second_.read_file("file")) == std::string(kWrittenSize, 'x'));
+}
+
+TEST_P(ReservedBlocksTest, UnreservedWriteTakesNoSpareBlock) {
+  ASSERT_OK(file_->allocate({}, 0, 0, kSize));
+  fill_pool();
+  EXPECT_ERRNO(append_string(*file_, std::string(4 * kBlockSize, 'x')), ENOSPC);
 }
 
 TEST_P(ReservedBlocksTest, RefusedAllocationChangesNothing) {
