@@ -166,6 +166,15 @@ struct FileContent {
   size_t read_size = 0;
 };
 
+struct ContentState {
+  InodeNumber inode{};
+  std::optional<uint64_t> content_version{};  // Empty if the inode could not be loaded.
+  uint64_t size = 0;
+  // The word that every change of the inode restamps.
+  uint64_t word_address = 0;
+  uint64_t word_stamp = 0;
+};
+
 // One host of a pool. Thread-safe. Every operation is linearizable across all hosts, checks POSIX
 // permissions and reports the errno of the matching system call. An inode number whose inode was
 // freed gives ESTALE. A `mode` is used as given: the caller applies the umask.
@@ -202,6 +211,9 @@ class FileSystem {
   // across the files. A remote host handles many files in one round trip.
   Result<std::vector<uint64_t>> use_files(const Caller& caller, std::span<const std::string> paths);
   Result<Attributes> get_attributes(const Caller& caller, InodeNumber inode);
+  // Each element has only its `inode`, or is an earlier result. Thousands of unchanged files share
+  // one round trip.
+  Result<void> update_content_states(const Caller& caller, std::span<ContentState> states);
   // chmod, chown, truncate and utimens. The link count of the result is from the change or later.
   Result<Attributes> set_attributes(const Caller& caller, InodeNumber inode,
                                     const AttributeUpdate& update);

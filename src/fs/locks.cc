@@ -187,12 +187,18 @@ Result<void> File::mark_running(const Caller& caller) {
   return {};
 }
 
-// The previous claim may end with munmap(), which nothing announces, so every conflict waits.
+// The previous claim may end with munmap(), which nothing announces, so every conflict waits. A
+// new content version makes the other host check whether it still needs its claim.
 Result<void> File::claim_mapping(const Caller& caller) {
-  const auto try_claim = [&] {
+  const auto restamp_inode = [&](Context& context) -> Result<void> {
+    return list_entry(context.txn, TRY(load_inode(context, state_->get_inode_number())).entry);
+  };
+  const auto try_claim = [&]() -> Result<std::optional<LockEntry>> {
     const FileLock claim{.type = LockType::kExclusive,
                          .owner = reinterpret_cast<uintptr_t>(state_.get())};
-    return run_lock_request(*state_, caller, claim, LockKind::kMapping);
+    const auto holder = TRY(run_lock_request(*state_, caller, claim, LockKind::kMapping));
+    if (holder) TRY(state_->volume.run(caller, Access::kCoordinate, restamp_inode));
+    return holder;
   };
   const auto conflict = TRY(wait_for_no_conflict(
       *state_, caller, try_claim, [](const LockEntry&, std::chrono::nanoseconds elapsed) {

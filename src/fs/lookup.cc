@@ -64,6 +64,42 @@ Result<Attributes> FileSystem::get_attributes(const Caller& caller, InodeNumber 
   });
 }
 
+Result<void> FileSystem::update_content_states(const Caller& caller,
+                                               std::span<ContentState> states) {
+  constexpr size_t kMaxBatchSize = 2048;
+  std::vector<Word> words(states.size());
+  std::vector<PoolOperation> loads;
+  for (size_t index = 0; index < states.size(); ++index) {
+    if (!states[index].content_version) continue;
+    loads.push_back(
+        PoolOperation::make_load(PoolOffset{states[index].word_address}, {&words[index], 1}));
+  }
+  for (size_t start = 0; start < loads.size(); start += kMaxBatchSize) {
+    TRY(volume_->run_with_channel(caller.stop_token, [&](Channel& channel) {
+      return channel.execute_reads(
+          std::span(loads).subspan(start, std::min(kMaxBatchSize, loads.size() - start)));
+    }));
+  }
+  for (size_t index = 0; index < states.size(); ++index) {
+    ContentState& state = states[index];
+    if (state.content_version && is_clean(words[index]) &&
+        get_stamp(words[index]) == Stamp{state.word_stamp}) {
+      continue;
+    }
+    const auto load_state = [&](Context& context) -> Result<ContentState> {
+      const Inode inode = TRY(load_unsettled_inode(context, state.inode));
+      // R5: the copy-up of a base inode lists its home guard.
+      const PoolOffset address = inode.is_in_overlay() ? get_inode_slot(context.layout, inode)
+                                                       : get_overwrite_guard(context.layout, inode);
+      const Stamp stamp = get_stamp(TRY(context.txn.load_original(address)));
+      return ContentState{state.inode, inode.content_version, inode.record.size,
+                          to_integer(address), static_cast<uint64_t>(stamp)};
+    };
+    state = volume_->run(caller, Access::kRead, load_state).value_or(ContentState{state.inode});
+  }
+  return {};
+}
+
 Result<void> FileSystem::check_access(const Caller& caller, InodeNumber inode, int mask) {
   if ((mask & ~(R_OK | W_OK | X_OK)) != 0) return make_error(EINVAL);
   return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<void> {

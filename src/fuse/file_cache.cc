@@ -6,10 +6,11 @@
 namespace poolfs::fuse {
 namespace {
 
-constexpr size_t kMaxCopiedPageCount = (size_t{256} << 20) / kBlockSize;
 // Asynchronous WRITEs that wait for an invalidation can occupy every slot that its write-back
 // needs.
 constexpr std::chrono::milliseconds kRangeTimeout{1000};
+// A RELEASE occupies one of the slots that the READs of an eviction need.
+constexpr uint32_t kMaxEvictingReleaseCount = 4;
 constexpr uint64_t kUnknownVersion = UINT64_MAX;
 
 }  // namespace
@@ -29,10 +30,27 @@ void FileCache::remove_handle(FileNode& file, bool is_read_write) {
   }
   if (!is_read_write || --file.read_write_handle_count > 0) return;
   const std::scoped_lock lock(file.mapping_mutex);
-  if (file.read_write_handle_count > 0 || !file.mapping) return;
+  if (file.read_write_handle_count > 0 || !std::exchange(file.was_mapped, false)) return;
+  --mapped_file_count_;
+  if (!file.mapping) return;
   file.has_uncopied_pages = true;
+  end_mapping(file);
+}
+
+void FileCache::release_handle(const Handle& handle, const PrepareWait& prepare_wait) {
+  FileNode& file = *handle.node;
+  if (file.has_mapping) prepare_wait();
+  remove_handle(file, handle.is_read_write);
+  if (!handle.is_read_write || !file.has_mapping) return;
+  // Otherwise the update thread does this.
+  if (++evicting_release_count_ <= kMaxEvictingReleaseCount) {
+    std::ignore = end_unused_mapping(file, prepare_wait);
+  }
+  --evicting_release_count_;
+}
+
+void FileCache::end_mapping(FileNode& file) {
   file.has_mapping = false;
-  --mapping_count_;
   client_.close_file(file.node_id);
   file.mapping.reset();
 }
@@ -79,9 +97,10 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     if (writer) writer->track_content_version(file.content_version);
     file.mapping = std::make_unique<WritableMapping>(TRY(std::move(writer)));
     file.has_mapping = true;
-    ++mapping_count_;
+    if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;
   }
-  ++fault_count_;
+  file.fault_index = ++fault_count_;
+  file.unlock_count = 0;
   const uint64_t visible_size = file.copy_size().get_upper_bound();
   const size_t size = TRY(file.mapping->read_pages(caller, offset, buffer, visible_size));
   if (offset + size > visible_size) file.content_version = kUnknownVersion;
@@ -107,21 +126,10 @@ Result<void> FileCache::invalidate_pages(FileNode& file, ByteRange range,
   if (!file.has_pages()) return {};
   prepare_wait();
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  if (file.mapping) file.mapping->mark_overwritten(range);
   start_invalidation(file, range);
   lock.unlock();
   return wait_for_invalidations(file, prepare_wait, kRangeTimeout);
-}
-
-Result<void> FileCache::limit_memory(FileNode& file, const PrepareWait& prepare_wait) {
-  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-  if (!file.mapping || file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
-  file.mapping->forget_evicted_pages();
-  if (file.mapping->count_pages() <= kMaxCopiedPageCount) return {};
-  for (const ByteRange range : file.mapping->evict_older_half()) start_invalidation(file, range);
-  lock.unlock();
-  TRY(wait_for_invalidations(file, prepare_wait));
-  // Before Linux 6.16, an invalidation does not wait for a write-back that has started.
-  return write_back_stores(file, prepare_wait, std::nullopt);
 }
 
 // A local change that has committed but not yet advanced `content_version` costs a comparison.
@@ -135,6 +143,7 @@ Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attr
     if (version != old_version && version != file.content_version) {
       if (file.has_uncopied_pages) start_invalidation(file, kWholeFile);
       if (file.mapping) {
+        file.has_foreign_change = true;
         for (const ByteRange range : TRY(file.mapping->find_outdated_ranges(caller))) {
           start_invalidation(file, range);
         }
@@ -161,8 +170,15 @@ std::vector<std::shared_ptr<FileNode>> FileCache::copy_paged_files() {
 }
 
 Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
-  for (const auto& file : copy_paged_files()) {
-    if (!file->has_pages()) continue;
+  std::vector<std::shared_ptr<FileNode>> files = copy_paged_files();
+  std::erase_if(files, [](const auto& file) { return !file->has_pages(); });
+  std::vector<ContentState> states;
+  states.reserve(files.size());
+  for (const auto& file : files) states.push_back(file->copy_content_state());
+  TRY(file_system_.update_content_states({}, states));
+  for (size_t index = 0; index < files.size(); ++index) {
+    const auto& file = files[index];
+    if (file->record_content_state(states[index])) continue;
     // A file that has been freed or is damaged fails its own requests.
     const Result<Attributes> attributes = file_system_.get_attributes({}, file->inode);
     if (attributes) TRY(synchronize_file(*file, *attributes, prepare_wait));

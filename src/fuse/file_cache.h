@@ -32,6 +32,8 @@ class FileCache {
   void add_handle(FileNode& file, bool is_read_write);
   // Closing the last O_RDWR handle ends the host's mapping claim.
   void remove_handle(FileNode& file, bool is_read_write);
+  // For a RELEASE. Also ends a claim that the remaining O_RDWR handles do not use.
+  void release_handle(const Handle& handle, const PrepareWait& prepare_wait);
   // After add_handle(). Returns false if the kernel must drop the pages at this open.
   bool prepare_pages_for_open(const Handle& handle, const PrepareWait& prepare_wait);
   // A READ of the page cache. `source` is the request's handle.
@@ -39,10 +41,8 @@ class FileCache {
                             std::span<std::byte> buffer, const PrepareWait& prepare_wait);
   // Counts the calls of read_pages() for a WritableMapping.
   uint64_t get_fault_count() const { return fault_count_; }
-  // Writes back and drops the pages of `range`.
+  // Writes back and drops the pages of `range`, which a LocalChange in progress has changed.
   Result<void> invalidate_pages(FileNode& file, ByteRange range, const PrepareWait& prepare_wait);
-  // Drops the older half of the pages if their copies take too much memory.
-  Result<void> limit_memory(FileNode& file, const PrepareWait& prepare_wait);
   // These take the current attributes of the file.
   Result<void> synchronize_pages(FileNode& file, const Attributes& attributes,
                                  const PrepareWait& prepare_wait);
@@ -52,20 +52,22 @@ class FileCache {
   Result<void> synchronize_all_pages(const PrepareWait& prepare_wait);
 
   // file_cache_stores.cc
-  bool has_mappings() const { return mapping_count_ > 0; }
-  // A WRITE of the page cache.
-  static Result<void> write_pages(FileNode& file, uint64_t offset, std::span<const std::byte> data,
-                                  const PrepareWait& prepare_wait);
+  // Stays true after end_unused_mapping(), since a read may have pinned a page that is now dropped.
+  bool has_mappings() const { return mapped_file_count_ > 0; }
+  // A WRITE of the page cache. Records a failure in `file`.
+  static void write_pages(FileNode& file, uint64_t offset, std::span<const std::byte> data,
+                          const PrepareWait& prepare_wait);
   // These return once the stores through this host's mappings are in the pool.
   // Compares every cached page with its copy, which works while the request holds the inode's lock.
   Result<void> save_stores(FileNode& file, const PrepareWait& prepare_wait);
-  // Has the kernel write the dirty pages. Without a `timeout`, the request must hold no kernel
-  // lock.
-  Result<void> write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
-                                 std::optional<std::chrono::milliseconds> timeout);
+  // Has the kernel write the dirty pages.
+  void write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
+                         std::chrono::milliseconds timeout);
   // For an unlock. The request must hold no kernel lock.
   Result<void> save_all_stores(const PrepareWait& prepare_wait);
-  // Answers a READ that save_stores() has caused, and which shows that `range` is not cached.
+  // Ends the mapping and its claim if no page is mapped, pinned or dirty. Drops no such page.
+  Result<void> end_unused_mapping(FileNode& file, const PrepareWait& prepare_wait);
+  // Answers a READ of the MountClient, which shows that `range` is not cached.
   static Result<size_t> refuse_own_read(FileNode& file, ByteRange range,
                                         const PrepareWait& prepare_wait);
 
@@ -78,8 +80,13 @@ class FileCache {
 
  private:
   std::vector<std::shared_ptr<FileNode>> copy_paged_files();
-  Result<void> save_ranges(FileNode& file, const std::vector<ByteRange>& ranges,
-                           uint64_t update_count, const Caller& caller);
+  // Needs the file's `mapping_mutex`.
+  void end_mapping(FileNode& file);
+  Result<std::vector<std::byte>> read_cached_pages(FileNode& file, ByteRange range,
+                                                   bool should_evict,
+                                                   const std::stop_token& stop_token);
+  // For after each use of the MountClient's descriptor, which may follow end_mapping().
+  void close_if_unmapped(FileNode& file);
   Result<void> wait_for_invalidations(FileNode& file, const PrepareWait& prepare_wait,
                                       std::optional<std::chrono::milliseconds> timeout = {});
   // Needs the file's `mapping_mutex`, and does not wait.
@@ -91,8 +98,9 @@ class FileCache {
   const int device_;
   MountClient& client_;
   PageInvalidator invalidator_;
-  std::atomic<uint32_t> mapping_count_ = 0;
+  std::atomic<uint32_t> mapped_file_count_ = 0;
   std::atomic<uint64_t> fault_count_ = 0;
+  std::atomic<uint32_t> evicting_release_count_ = 0;
   std::mutex mutex_;
   std::unordered_set<std::shared_ptr<FileNode>> paged_files_;  // Open, and read into pages.
 };

@@ -1,6 +1,7 @@
 // The size that the kernel caches. With FUSE_EXPLICIT_INVAL_DATA, a new size drops only the pages
 // beyond it. The page at the old or new end of the file then has zeros in place of data, so while
 // an open file has pages, only refresh_size() changes its size.
+#include "common/bits.h"
 #include "fuse/file_cache.h"
 #include "fuse/transport/notification.h"
 
@@ -28,6 +29,9 @@ void FileCache::report_attributes(FileNode& file, const Attributes& attributes, 
 
 Result<void> FileCache::refresh_size(FileNode& file, const PrepareWait& prepare_wait) {
   const CachedSize old_size = file.copy_size();
+  // A store beyond the kernel's size has no effect, so another host's append conflicts with none.
+  const uint64_t old_end = old_size.get_current_lower_bound();
+  const LocalChange change(file, {old_end, round_up(old_end, kBlockSize) - old_end});
   const bool may_be_truncated = file.may_have_truncating_open();
   const Result<uint64_t> kernel_size = client_.refresh_size(file.node_id, prepare_wait());
   if (!kernel_size) {
@@ -37,7 +41,8 @@ Result<void> FileCache::refresh_size(FileNode& file, const PrepareWait& prepare_
   // This precedes supersede(), after which other requests take the size for current.
   if (file.has_pages() && !old_size.is_exactly(*kernel_size)) {
     const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-    const uint64_t start = std::min(old_size.get_current_lower_bound(), *kernel_size);
+    if (file.mapping) file.mark_local_changes();
+    const uint64_t start = std::min(old_end, *kernel_size);
     const uint64_t page_start = start - start % kBlockSize;
     const uint64_t end = std::min(old_size.get_upper_bound(), *kernel_size);
     if (page_start < end) start_invalidation(file, {page_start, end - page_start});

@@ -1,15 +1,32 @@
 // Saving the stores through writable mappings.
+#include <spdlog/spdlog.h>
+
 #include "fuse/file_cache.h"
 
 namespace poolfs::fuse {
+namespace {
 
-Result<void> FileCache::write_pages(FileNode& file, uint64_t offset,
-                                    std::span<const std::byte> data,
-                                    const PrepareWait& prepare_wait) {
+// The eviction of a page that is still mapped waits for every CPU (lru_add_drain_all). So only the
+// first unlocks after a fault attempt it, for the files with the latest faults.
+constexpr uint64_t kMaxEvictingUnlockCount = 4;
+constexpr size_t kMaxEvictedFileCount = 4;
+
+}  // namespace
+
+void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std::byte> data,
+                            const PrepareWait& prepare_wait) {
   const Caller caller{.stop_token = prepare_wait()};
-  const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-  if (!file.mapping) return make_error(EIO, "the kernel wrote back a page that it never read");
-  return file.mapping->write_pages(caller, offset, data);
+  const auto result = lock_unless_aborted(file.mapping_mutex).and_then([&](auto) -> Result<void> {
+    if (!file.mapping) return make_error(EIO, "the kernel wrote back a page that it never read");
+    file.mark_local_changes();
+    return file.mapping->write_pages(caller, offset, data);
+  });
+  if (result) return;
+  file.write_back_errno = result.error().code == EINTR ? EIO : result.error().code;
+  if (file.write_back_error_count++ == file.reported_error_count) {
+    spdlog::warn("cannot write back the file with st_ino {}: {}",
+                 file.copy_attributes().serial_number, describe_error(result.error()));
+  }
 }
 
 // A store waits for the write-back of its page (fuse_page_mkwrite). So a WRITE that arrives later
@@ -19,36 +36,51 @@ Result<void> FileCache::save_stores(FileNode& file, const PrepareWait& prepare_w
   if (!file.has_mapping) return {};
   const Caller caller{.stop_token = prepare_wait()};
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-  if (!file.mapping) return {};
-  const uint64_t update_count = file.mapping->get_update_count();
-  const std::vector<ByteRange> ranges = file.mapping->find_ranges(update_count);
-  // `update_count` is valid only for this mapping, so it must not end.
-  add_handle(file, true);
+  const uint64_t update_count = WritableMapping::get_update_count();
+  for (uint64_t offset = 0; const auto range = file.find_mapped_range(offset);) {
+    lock.unlock();
+    const auto snapshot = read_cached_pages(file, *range, false, caller.stop_token);
+    if (!snapshot && snapshot.error().code == EINTR) return make_error(EINTR);
+    lock = TRY(lock_unless_aborted(file.mapping_mutex));
+    // A notification works even if no path leads to the mount.
+    if (!snapshot) start_invalidation(file, kWholeFile);
+    if (!snapshot || !file.mapping) break;
+    file.mark_local_changes();
+    TRY(file.mapping->write_snapshot(caller, range->offset, *snapshot, update_count));
+    offset = range->offset + std::max<uint64_t>(snapshot->size(), 1);
+  }
   lock.unlock();
-  Result<void> result = save_ranges(file, ranges, update_count, caller);
-  remove_handle(file, true);
-  TRY(result);
   return wait_for_invalidations(file, prepare_wait);
 }
 
-Result<void> FileCache::save_ranges(FileNode& file, const std::vector<ByteRange>& ranges,
-                                    uint64_t update_count, const Caller& caller) {
-  for (const ByteRange range : ranges) {
-    for (uint64_t offset = range.offset; offset < range.get_end();) {
-      const Result<std::vector<std::byte>> snapshot = client_.read_cached_pages(
-          file.node_id, offset, range.get_end() - offset, caller.stop_token);
-      if (!snapshot && snapshot.error().code == EINTR) return make_error(EINTR);
-      const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-      if (!snapshot) {
-        // A notification works even if the mount point no longer leads to the mount.
-        start_invalidation(file, kWholeFile);
-        return {};
-      }
-      TRY(file.mapping->write_snapshot(caller, offset, *snapshot, update_count));
-      offset = file.mapping->find_next_page(offset + std::max<uint64_t>(snapshot->size(), 1));
-    }
+// Once every page has been absent since the latest READ, the next store needs another READ.
+Result<void> FileCache::end_unused_mapping(FileNode& file, const PrepareWait& prepare_wait) {
+  if (!file.has_mapping) return {};
+  const std::stop_token stop_token = prepare_wait();
+  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  const uint64_t fault_index = file.fault_index;
+  for (uint64_t offset = 0; const auto range = file.find_mapped_range(offset);) {
+    offset = range->offset + 1;
+    lock.unlock();
+    if (!TRY(read_cached_pages(file, *range, true, stop_token)).empty()) return {};
+    lock = TRY(lock_unless_aborted(file.mapping_mutex));
+    if (file.fault_index != fault_index) return {};
   }
+  if (file.mapping && file.mapping->is_claimed()) end_mapping(file);
   return {};
+}
+
+Result<std::vector<std::byte>> FileCache::read_cached_pages(FileNode& file, ByteRange range,
+                                                            bool should_evict,
+                                                            const std::stop_token& stop_token) {
+  auto content =
+      client_.read_cached_pages(file.node_id, range.offset, range.size, should_evict, stop_token);
+  close_if_unmapped(file);
+  return content;
+}
+
+void FileCache::close_if_unmapped(FileNode& file) {
+  if (!file.has_mapping) client_.close_file(file.node_id);
 }
 
 // The kernel sends the READ of a page only after the page's write-back has ended.
@@ -60,20 +92,38 @@ Result<size_t> FileCache::refuse_own_read(FileNode& file, ByteRange range,
   return make_error(ENODATA);
 }
 
-Result<void> FileCache::write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
-                                          std::optional<std::chrono::milliseconds> timeout) {
-  if (!file.has_mapping) return {};
-  Result<void> result = client_.write_back_file(file.node_id, prepare_wait(), timeout);
-  // The mapping may have ended before the descriptor was opened.
-  if (!file.has_mapping) client_.close_file(file.node_id);
-  return result;
+void FileCache::write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
+                                  std::chrono::milliseconds timeout) {
+  if (!file.has_mapping) return;
+  std::ignore = client_.write_back_files({file.node_id}, prepare_wait(), timeout);
+  close_if_unmapped(file);
 }
 
 Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
   if (!has_mappings()) return {};
-  for (const auto& file : copy_paged_files()) {
-    if (!write_back_stores(*file, prepare_wait, std::nullopt))
+  std::vector<std::shared_ptr<FileNode>> files = copy_paged_files();
+  std::erase_if(files, [](const auto& file) { return !file->has_mapping; });
+  std::vector<uint64_t> node_ids;
+  std::ranges::transform(files, std::back_inserter(node_ids), &FileNode::node_id);
+  const bool is_written =
+      client_.write_back_files(std::move(node_ids), prepare_wait(), {}).has_value();
+  for (const auto& file : files) close_if_unmapped(*file);
+  std::map<uint64_t, FileNode*> recent_files;  // By `fault_index`.
+  for (const auto& file : files) {
+    // After a failed write-back the page is clean, but still has the stores.
+    if (const uint32_t error_count = file->write_back_error_count;
+        !is_written || error_count != file->retried_error_count) {
       TRY(save_stores(*file, prepare_wait));
+      file->retried_error_count = error_count;
+    }
+    recent_files.emplace(file->fault_index, file.get());
+    if (recent_files.size() > kMaxEvictedFileCount) recent_files.erase(recent_files.begin());
+  }
+  // The lock's next holder may map them.
+  for (const auto& [fault_index, file] : recent_files) {
+    if (++file->unlock_count <= kMaxEvictingUnlockCount) {
+      std::ignore = end_unused_mapping(*file, prepare_wait);
+    }
   }
   return {};
 }

@@ -38,6 +38,19 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     return attributes_;
   }
 
+  ContentState copy_content_state() {
+    const std::scoped_lock lock(cache_mutex_);
+    return content_state_;
+  }
+
+  // Returns true if the kernel's size and pages have that state.
+  bool record_content_state(const ContentState& state) {
+    const std::scoped_lock lock(cache_mutex_);
+    content_state_ = state;
+    return state.content_version == content_version.load() && size_.is_exactly(state.size) &&
+           !has_invalidations();
+  }
+
   CachedSize copy_size() {
     const std::scoped_lock lock(cache_mutex_);
     return size_;
@@ -58,10 +71,16 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   bool has_invalidations() const { return was_paged && *invalidation_count > 0; }
   // Each change sets a later condition before it clears an earlier one.
   bool has_pages() const { return has_mapping || has_uncopied_pages || has_invalidations(); }
-  // Whether the kernel's size may be inside a page of `mapping`. Needs `mapping_mutex`.
-  bool has_partial_page() {
-    const uint64_t size = copy_size().get_upper_bound();
-    return mapping->find_next_page(size - size % kBlockSize) < size;
+  // Needs `mapping_mutex`.
+  std::optional<ByteRange> find_mapped_range(uint64_t offset) const {
+    return mapping ? mapping->find_next_range(offset) : std::nullopt;
+  }
+  // Tells `mapping` of each LocalChange in progress. Needs `mapping_mutex`.
+  void mark_local_changes() {
+    std::unique_lock lock(cache_mutex_);
+    const std::vector<ByteRange> ranges = local_changes_;
+    lock.unlock();
+    for (const ByteRange range : ranges) mapping->mark_overwritten(range);
   }
 
   const uint64_t node_id;
@@ -99,11 +118,26 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::timed_mutex mapping_mutex;
   std::unique_ptr<WritableMapping> mapping;
   std::atomic<bool> has_mapping = false;
+  bool was_mapped = false;  // It has had a `mapping` since it last had no O_RDWR handle.
+  // The mount's fault count at the latest READ into `mapping`, and the unlocks since.
+  std::atomic<uint64_t> fault_index = 0;
+  std::atomic<uint64_t> unlock_count = 0;
+  // Another host has changed the content version, as it does while it waits for the claim.
+  std::atomic<bool> has_foreign_change = false;
+
+  // The kernel would pass the error of a write-back to any one read(), write() or close(), of any
+  // process. So its WRITE succeeds, and each handle reports the error.
+  std::atomic<int> write_back_errno = 0;
+  std::atomic<uint32_t> write_back_error_count = 0;
+  // The values of that count at the latest report, and at the latest save_stores() for an unlock.
+  std::atomic<uint32_t> reported_error_count = 0;
+  std::atomic<uint32_t> retried_error_count = 0;
 
   std::mutex execution_mutex;  // Never held during a pool operation.
   std::weak_ptr<File> execution_mark;
 
  private:
+  friend class LocalChange;
   using Permissions = std::array<uint32_t, 3>;
 
   static Permissions get_permissions(const Attributes& attributes) {
@@ -113,6 +147,28 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::mutex cache_mutex_;
   CachedSize size_;
   Attributes attributes_;
+  ContentState content_state_{inode};
+  std::vector<ByteRange> local_changes_;
+};
+
+// The scope of a call of this host that changes `range`, and then drops its pages. A store into one
+// of those pages precedes the call or overlaps it, so the two do not conflict.
+class LocalChange {
+ public:
+  LocalChange(FileNode& file, ByteRange range) : file_(file), range_(range) {
+    const std::scoped_lock lock(file_.cache_mutex_);
+    file_.local_changes_.push_back(range);
+  }
+  LocalChange(const LocalChange&) = delete;
+  LocalChange& operator=(const LocalChange&) = delete;
+  ~LocalChange() {
+    const std::scoped_lock lock(file_.cache_mutex_);
+    file_.local_changes_.erase(std::ranges::find(file_.local_changes_, range_));
+  }
+
+ private:
+  FileNode& file_;
+  const ByteRange range_;
 };
 
 // Counts as an OPEN with O_TRUNC of `file`, which may be null, until it is destroyed.

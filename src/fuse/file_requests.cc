@@ -36,9 +36,8 @@ Reply PoolHandler::open_file(const Call& call) {
     return file_system_.open(call.caller, call.node.inode, open_flags);
   }));
   if (is_own_request(call)) {
-    // This handle writes back and reads the cached pages, and must drop none.
     fuse_open_out reply = TRY(add_file_handle(std::move(file), nullptr, flags));
-    reply.open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
+    reply.open_flags = client_.get_open_flags(call.request.header.pid);
     return call.request.write_reply(reply);
   }
   // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size,
@@ -99,6 +98,7 @@ Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<Fi
       file_cache_.remove_handle(*node, true);
       return make_error(EPERM);
     }
+    handle->synced_error_count = node->reported_error_count.load();
     handle->file.track_content_version(node->content_version);
     if ((flags & O_TRUNC) != 0) {
       node->update_size([](CachedSize& size) { size.truncate_to(0, true); });
@@ -159,10 +159,7 @@ Reply PoolHandler::release_handle(const Call& call) {
   const uint64_t handle_id = call.request.take_arguments<fuse_release_in>().fh;
   lock_owners_.remove_handle(call.node.inode, handle_id);
   const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
-  if (handle->node) {
-    if (handle->node->has_mapping) call.request.prepare_wait();
-    file_cache_.remove_handle(*handle->node, handle->is_read_write);
-  }
+  if (handle->node) file_cache_.release_handle(*handle, call.request.prepare_wait);
   const uint64_t size = handle->node ? handle->node->copy_size().get_upper_bound()
                                      : handle->file.get_initial_attributes().size;
   if (size <= kMaxDeferredReleaseSize) handle->file.defer_release();

@@ -16,9 +16,17 @@ namespace poolfs::fuse {
 struct Handle : std::enable_shared_from_this<Handle> {
   explicit Handle(File opened_file) : file(std::move(opened_file)) {}
 
+  // Fails if stores through a mapping may have been lost since the open or the latest fsync().
+  Result<void> check_write_back() const {
+    if (!node || node->write_back_error_count == synced_error_count) return {};
+    node->reported_error_count = node->write_back_error_count.load();
+    return make_error(node->write_back_errno, "stores through a mapping may have been lost");
+  }
+
   File file;
   std::shared_ptr<FileNode> node{};  // For a regular file whose content may change.
   bool is_read_write = false;
+  std::atomic<uint32_t> synced_error_count = 0;
   std::shared_ptr<File> execution_mark{};
   PositionGuard position_guard{};
   bool has_directory_lock = false;

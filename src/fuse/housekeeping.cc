@@ -58,7 +58,6 @@ void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
 Result<void> PoolHandler::update_open_file(FileNode& file, const std::stop_token& stop_token) {
   if (file.handle_count == 0) return {};
   const PrepareWait prepare_wait = [&] { return stop_token; };
-  TRY(file_cache_.limit_memory(file, prepare_wait));
   const uint64_t change_count = file.copy_size().get_change_count();
   const Attributes attributes =
       TRY(file_system_.get_attributes({.stop_token = stop_token}, file.inode));
@@ -71,9 +70,12 @@ Result<void> PoolHandler::update_open_file(FileNode& file, const std::stop_token
                               attributes.size < file.copy_size().get_latest();
   // This host's own write may be what changed the size.
   if (may_grow_again || file.copy_size().get_change_count() != change_count) {
-    return file_cache_.synchronize_pages(file, attributes, prepare_wait);
+    TRY(file_cache_.synchronize_pages(file, attributes, prepare_wait));
+  } else {
+    TRY(file_cache_.synchronize_file(file, attributes, prepare_wait));
   }
-  return file_cache_.synchronize_file(file, attributes, prepare_wait);
+  if (!file.has_foreign_change.exchange(false)) return {};
+  return file_cache_.end_unused_mapping(file, prepare_wait);
 }
 
 }  // namespace poolfs::fuse

@@ -24,7 +24,7 @@ Reply PoolHandler::get_attributes(const Call& call) {
   }
   // Saving a store sets the mtime, which stat() of a path should show.
   if (file && call.follows_lookup && !is_own_request(call)) {
-    std::ignore = file_cache_.write_back_stores(*file, call.request.prepare_wait, kStatTimeout);
+    file_cache_.write_back_stores(*file, call.request.prepare_wait, kStatTimeout);
   }
   // A permission check uses only the mode and the owner, which a pin has fixed.
   const bool should_reuse_pins = is_remote_ && has_kernel_permissions_ && !file;

@@ -122,7 +122,8 @@ Reply PoolHandler::flush_file(const Call& call) {
   // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
   const Caller caller{.uid = call.caller.uid, .gid = call.caller.gid};
   const bool has_record_locks = lock_owners_.remove_owner(call.node.inode, arguments.lock_owner);
-  if (!has_record_locks && !handle.has_set_lock) return 0;
+  const Result<void> write_back = handle.is_read_write ? handle.check_write_back() : Result<void>();
+  if (!has_record_locks && !handle.has_set_lock) return make_empty_reply(write_back);
   const Result<void> saving = file_cache_.save_all_stores(make_uninterruptible_wait(call.request));
   if (has_record_locks) {
     TRY(handle.file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
@@ -132,7 +133,8 @@ Reply PoolHandler::flush_file(const Call& call) {
       closing_tasks_.run_task([this, caller, owner = handle.shared_from_this()] {
         return mark_locks_closing(*owner, caller);
       });
-  return make_empty_reply(result ? saving : result);
+  TRY(result ? saving : result);
+  return make_empty_reply(write_back);
 }
 
 }  // namespace poolfs::fuse

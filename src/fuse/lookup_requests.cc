@@ -98,6 +98,11 @@ Reply PoolHandler::look_up_node(const Call& call, const BindingKey& key) {
   }
   const bool is_handle = key.name == ".";
   const uint64_t node_id = is_handle ? key.parent_id : MountClient::parse_node_name(key.name);
+  if (!is_handle && node_id == MountClient::kNodeDirectoryId) {
+    // The kernel keeps sealed attributes, so it sends no other request than LOOKUP for this node.
+    return call.request.write_reply(
+        encode_entry(node_id, {.mode = S_IFDIR | 0111, .link_count = 1, .is_sealed = true}));
+  }
   const Attributes attributes =
       TRY(file_system_.get_attributes(root, nodes_.get_info(node_id).inode));
   const bool is_valid_id = (node_id & kAliasBit) != 0 || node_id == get_primary_id(attributes);

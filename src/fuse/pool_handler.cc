@@ -44,6 +44,7 @@ bool PoolHandler::can_block(uint32_t opcode) const {
   switch (opcode) {
     case FUSE_FORGET:
     case FUSE_BATCH_FORGET:
+    case FUSE_FSYNC:
       return false;
     // Even a test for a lock waits for the RELEASE of a closed handle.
     case FUSE_GETLK:
@@ -142,6 +143,8 @@ Reply PoolHandler::route_call(const Call& call) {
       return read_file(call);
     case FUSE_WRITE:
       return write_file(call);
+    case FUSE_FSYNC:
+      return sync_file(call);
     case FUSE_FALLOCATE:
       return allocate_range(call);
     case FUSE_LSEEK:
@@ -163,8 +166,8 @@ Reply PoolHandler::route_call(const Call& call) {
     case FUSE_FLUSH:
       return flush_file(call);
     default:
-      // The kernel stops asking. It then reports success for fsync, which is right because every
-      // write is saved when it returns, and EOPNOTSUPP for extended attributes and O_TMPFILE.
+      // The kernel stops asking. It then reports success for fsync of a directory, and EOPNOTSUPP
+      // for extended attributes and O_TMPFILE.
       return make_error(ENOSYS);
   }
 }

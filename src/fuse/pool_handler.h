@@ -127,6 +127,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                       const fuse_write_in& arguments);
   Result<size_t> write_or_append(const Call& call, Handle& handle, const fuse_write_in& arguments,
                                  std::unique_lock<std::timed_mutex>& append_lock, bool& is_moved);
+  static Reply sync_file(const Call& call);
   Reply allocate_range(const Call& call);
   Reply copy_range(const Call& call);
   void invalidate_changed_pages(const Call& call, FileNode& file, uint64_t offset, uint64_t size);

@@ -1,8 +1,11 @@
 #include "fuse/writable_mapping.h"
 
+#include <malloc.h>
+#include <xxhash.h>
+
 #include <algorithm>
 #include <cstring>
-#include <vector>
+#include <ranges>
 
 #include "common/bits.h"
 #include "common/result.h"
@@ -12,6 +15,8 @@ namespace {
 
 // The kernel repeats a failed READ several times for one fault, and a claim takes 2 s to fail.
 constexpr std::chrono::milliseconds kClaimErrorLifetime{200};
+// Other mappings cannot displace the copies of the latest request.
+constexpr size_t kMinCopiesPerMapping = kMaxAtomicWriteSize / kBlockSize;
 
 template <typename Byte>
 std::span<Byte> select_page(std::span<Byte> bytes, size_t start) {
@@ -26,21 +31,69 @@ void append_page(std::vector<ByteRange>& ranges, uint64_t offset) {
   ranges.back().size += kBlockSize;
 }
 
+// Returns the elements of `pages` that overlap `range`.
+auto select_pages(auto& pages, ByteRange range) {
+  return std::ranges::subrange(pages.lower_bound(range.offset - range.offset % kBlockSize),
+                               pages.lower_bound(range.get_end()));
+}
+
+bool is_set(const std::vector<bool>& flags, size_t index) { return !flags.empty() && flags[index]; }
+
 }  // namespace
 
-std::span<const std::byte> WritableMapping::Page::get_bytes() const {
-  static constexpr PageBytes kZeros{};
-  return bytes ? *bytes : kZeros;
+WritableMapping::PageHash WritableMapping::hash_page(std::span<const std::byte> data) {
+  PageBytes bytes{};
+  copy_bytes(data, bytes);
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {hash.low64, hash.high64};
 }
 
-bool WritableMapping::Page::starts_with(std::span<const std::byte> content) const {
-  return std::memcmp(content.data(), get_bytes().data(), content.size()) == 0;
+const WritableMapping::Copy* WritableMapping::Page::find_copy() const {
+  static const Copy kZeros;
+  if (const auto* copy = std::get_if<CopyIterator>(&content)) return &**copy;
+  return std::holds_alternative<PageHash>(content) ? nullptr : &kZeros;
 }
 
-void WritableMapping::Page::store_bytes(std::span<const std::byte> content) {
-  if (!bytes && starts_with(content)) return;
-  if (!bytes) bytes = std::make_unique<PageBytes>();
-  copy_bytes(content, *bytes);
+bool WritableMapping::Page::has_content(std::span<const std::byte> data) const {
+  const Copy* copy = find_copy();
+  if (copy == nullptr) return std::get<PageHash>(content) == hash_page(data);
+  return copy->is_unknown.empty() && std::memcmp(data.data(), copy->bytes.data(), data.size()) == 0;
+}
+
+WritableMapping::Copy& WritableMapping::get_or_add_copy(uint64_t offset, Page& page) {
+  if (!std::holds_alternative<CopyIterator>(page.content)) {
+    page.content = copies_.insert(copies_.end(), Copy{offset});
+    ++copy_count_;
+  }
+  return *std::get<CopyIterator>(page.content);
+}
+
+void WritableMapping::store_copy(uint64_t offset, Page& page, std::span<const std::byte> data) {
+  if (page.find_copy() != nullptr && page.has_content(data)) return;
+  Copy& copy = get_or_add_copy(offset, page);
+  copy_bytes(data, copy.bytes);
+  copy.is_unknown.clear();
+}
+
+// find_original() restores a copy from the pool if that has the same hash.
+void WritableMapping::limit_copies() {
+  for (size_t count = copies_.size(); count > kMinCopiesPerMapping && copy_count_ > max_copy_count_;
+       --count) {
+    if (!copies_.front().is_unknown.empty()) {
+      copies_.splice(copies_.end(), copies_, copies_.begin());
+      continue;
+    }
+    pages_.at(copies_.front().offset).content = hash_page(copies_.front().bytes);
+    copies_.pop_front();
+    --copy_count_;
+  }
+}
+
+WritableMapping::~WritableMapping() {
+  const bool is_large = copies_.size() > max_copy_count_ / 16;
+  forget_pages(kWholeFile);
+  // glibc keeps freed small blocks otherwise.
+  if (is_large) malloc_trim(0);
 }
 
 Result<void> WritableMapping::claim_file(const Caller& caller) {
@@ -63,53 +116,79 @@ Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset
   const auto content = buffer.first(TRY(file_.read_mapped_range(caller, offset, buffer)));
   zero_bytes(
       content.subspan(std::min(content.size(), visible_size - std::min(visible_size, offset))));
-  ++update_count_;
+  forget_pages({offset, buffer.size()});
+  const uint64_t update_index = ++update_count_;
   for (size_t start = 0; start < buffer.size(); start += kBlockSize) {
-    Page& page = pages_[offset + start] = {update_count_, update_count_};
-    if (start < content.size()) page.store_bytes(select_page(content, start));
+    Page& page = pages_[offset + start] = {update_index};
+    if (start < content.size()) store_copy(offset + start, page, select_page(content, start));
   }
+  limit_copies();
   return content.size();
+}
+
+// Fills `original` so that it differs from `data` in the bytes to be saved. Returns false if that
+// may omit a store. The pool is read after the stores, so it has every change that preceded one.
+Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offset,
+                                            std::span<const std::byte> data,
+                                            std::span<std::byte> original) {
+  std::vector<std::byte> content(round_up(data.size(), kBlockSize));
+  file_.set_no_access_time(true);
+  const size_t size = TRY(file_.read(caller, offset, content));
+  zero_bytes(std::span(content).subspan(size));
+  copy_bytes(data, original);
+  const size_t end = std::min(size, data.size());
+  bool is_complete = true;
+  for (size_t start = 0; start < end; start += kBlockSize) {
+    const auto page = pages_.find(offset + start);
+    if (page == pages_.end()) return make_error(EIO, "the kernel wrote back an unread page");
+    const auto current = select_page(std::span(content), start);
+    if (page->second.has_content(current)) {
+      store_copy(page->first, page->second, current);
+      copy_bytes(current.first(select_page(data, start).size()), original.subspan(start));
+      continue;
+    }
+    const Copy* copy = page->second.find_copy();
+    is_complete = is_complete && copy != nullptr;
+    for (size_t index = 0; copy != nullptr && index < std::min(kBlockSize, end - start); ++index) {
+      const std::byte cached = data[start + index];
+      original[start + index] = is_set(copy->is_unknown, index) ? ~cached : copy->bytes[index];
+      if (cached == original[start + index] && cached != current[index] &&
+          !is_set(copy->is_overwritten, index)) {
+        is_complete = false;
+      }
+    }
+  }
+  return is_complete;
 }
 
 Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
                                           std::span<const std::byte> data) {
   std::vector<std::byte> original(data.size());
-  for (size_t start = 0; start < data.size(); start += kBlockSize) {
-    const auto output = select_page(std::span(original), start);
-    if (const auto page = pages_.find(offset + start); page != pages_.end()) {
-      copy_bytes(page->second.get_bytes().first(output.size()), output);
-      const std::vector<bool>& is_unknown = page->second.is_unknown;
-      for (size_t index = 0; index < std::min(is_unknown.size(), output.size()); ++index) {
-        if (is_unknown[index]) output[index] = ~data[start + index];
-      }
-    } else {
-      // Without a copy, every byte counts as changed.
-      std::ranges::transform(select_page(data, start), output.begin(), std::bit_not());
-    }
-  }
+  const bool is_complete = TRY(find_original(caller, offset, data, original));
   const MappedStores stores{offset, original, data};
   const Result<void> result = file_.save_mapped_stores(caller, stores);
   if (!result && result.error().is_outage) mark_unknown_bytes(stores);
   TRY(result);
-  ++update_count_;
-  for (size_t start = 0; start < data.size(); start += kBlockSize) {
-    const auto page = pages_.find(offset + start);
-    if (page == pages_.end()) continue;
-    page->second.store_bytes(select_page(data, start));
-    page->second.is_unknown.clear();
-    page->second.update_index = update_count_;
+  const uint64_t update_index = ++update_count_;
+  for (auto& [page_offset, page] : select_pages(pages_, {offset, data.size()})) {
+    if (page.find_copy() == nullptr) continue;
+    store_copy(page_offset, page, select_page(data, page_offset - offset));
+    page.update_index = update_index;
   }
-  return {};
+  limit_copies();
+  if (is_complete) return {};
+  return make_error(EIO, "another host has changed a dirty page between the offsets {} and {}",
+                    offset, offset + data.size());
 }
 
 // Otherwise a later store that restores a byte's original value would count as no change.
 void WritableMapping::mark_unknown_bytes(const MappedStores& stores) {
   for (size_t index = 0; index < stores.modified.size(); ++index) {
     if (stores.modified[index] == stores.original[index]) continue;
-    const auto page = pages_.find(stores.offset + index - index % kBlockSize);
-    if (page == pages_.end()) continue;
-    page->second.is_unknown.resize(kBlockSize);
-    page->second.is_unknown[index % kBlockSize] = true;
+    const uint64_t offset = stores.offset + index - index % kBlockSize;
+    std::vector<bool>& is_unknown = get_or_add_copy(offset, pages_.at(offset)).is_unknown;
+    is_unknown.resize(kBlockSize);
+    is_unknown[index % kBlockSize] = true;
   }
 }
 
@@ -117,11 +196,10 @@ Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offs
                                              std::span<const std::byte> data,
                                              uint64_t update_count) {
   std::vector<ByteRange> changed_ranges;
-  for (size_t start = 0; start < data.size(); start += kBlockSize) {
-    const auto page = pages_.find(offset + start);
-    if (page != pages_.end() && page->second.update_index <= update_count &&
-        (!page->second.is_unknown.empty() || !page->second.starts_with(select_page(data, start)))) {
-      append_page(changed_ranges, offset + start);
+  for (const auto& [page_offset, page] : select_pages(pages_, {offset, data.size()})) {
+    if (page.update_index <= update_count &&
+        !page.has_content(select_page(data, page_offset - offset))) {
+      append_page(changed_ranges, page_offset);
     }
   }
   for (const ByteRange range : changed_ranges) {
@@ -132,12 +210,12 @@ Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offs
   return {};
 }
 
-std::vector<ByteRange> WritableMapping::find_ranges(uint64_t update_count) const {
+std::optional<ByteRange> WritableMapping::find_next_range(uint64_t offset) const {
   std::vector<ByteRange> ranges;
-  for (const auto& [offset, page] : pages_) {
-    if (page.read_index <= update_count) append_page(ranges, offset);
+  for (auto page = pages_.lower_bound(offset); page != pages_.end() && ranges.size() < 2; ++page) {
+    append_page(ranges, page->first);
   }
-  return ranges;
+  return ranges.empty() ? std::nullopt : std::optional(ranges.front());
 }
 
 Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Caller& caller) {
@@ -158,7 +236,7 @@ Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Calle
     for (size_t start = 0; start < range.size; start += kBlockSize) {
       // After a failure, the next fault on the page reports it.
       if (!size ||
-          !pages_.at(range.offset + start).starts_with(select_page(std::span(content), start))) {
+          !pages_.at(range.offset + start).has_content(select_page(std::span(content), start))) {
         append_page(outdated_ranges, range.offset + start);
       }
     }
@@ -167,35 +245,29 @@ Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Calle
 }
 
 void WritableMapping::mark_invalidated(ByteRange range) {
-  const auto end = pages_.lower_bound(range.get_end());
-  const uint64_t first_offset = range.offset - range.offset % kBlockSize;
-  for (auto page = pages_.lower_bound(first_offset); page != end; ++page) {
-    page->second.is_invalidated = true;
+  for (auto& [offset, page] : select_pages(pages_, range)) page.is_invalidated = true;
+}
+
+void WritableMapping::mark_overwritten(ByteRange range) {
+  for (auto& [offset, page] : select_pages(pages_, range)) {
+    if (page.find_copy() == nullptr) continue;
+    std::vector<bool>& is_overwritten = get_or_add_copy(offset, page).is_overwritten;
+    is_overwritten.resize(kBlockSize);
+    const uint64_t start = std::max(range.offset, offset);
+    std::fill_n(is_overwritten.begin() + static_cast<ptrdiff_t>(start - offset),
+                std::min(range.get_end(), offset + kBlockSize) - start, true);
+    limit_copies();
   }
 }
 
 void WritableMapping::forget_pages(ByteRange range) {
-  pages_.erase(pages_.lower_bound(range.offset), pages_.lower_bound(range.get_end()));
-}
-
-uint64_t WritableMapping::find_next_page(uint64_t offset) const {
-  const auto page = pages_.lower_bound(offset);
-  return page != pages_.end() ? page->first : UINT64_MAX;
-}
-
-std::vector<ByteRange> WritableMapping::evict_older_half() {
-  std::vector<uint64_t> indexes;
-  indexes.reserve(pages_.size());
-  for (const auto& [offset, page] : pages_) indexes.push_back(page.read_index);
-  const auto median = indexes.begin() + std::ssize(indexes) / 2;
-  std::ranges::nth_element(indexes, median);
-  evicted_read_index_ = *median;
-  return find_ranges(evicted_read_index_);
-}
-
-void WritableMapping::forget_evicted_pages() {
-  std::erase_if(pages_,
-                [this](const auto& page) { return page.second.read_index <= evicted_read_index_; });
+  const auto pages = select_pages(pages_, range);
+  for (const auto& [offset, page] : pages) {
+    if (!std::holds_alternative<CopyIterator>(page.content)) continue;
+    copies_.erase(std::get<CopyIterator>(page.content));
+    --copy_count_;
+  }
+  pages_.erase(pages.begin(), pages.end());
 }
 
 }  // namespace poolfs::fuse

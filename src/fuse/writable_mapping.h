@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <chrono>
+#include <list>
 #include <map>
-#include <memory>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "poolfs/file_system.h"
@@ -16,6 +18,7 @@ struct ByteRange {
   uint64_t size = 0;
 
   uint64_t get_end() const { return offset + size; }
+  bool operator==(const ByteRange&) const = default;
 };
 
 inline constexpr ByteRange kWholeFile{0, INT64_MAX};
@@ -28,68 +31,91 @@ inline constexpr ByteRange kWholeFile{0, INT64_MAX};
 // 1. It claims the file, since two hosts' page caches cannot be kept equal.
 // 2. It reserves the page's block, so that the write-back cannot fail with ENOSPC.
 // 3. It keeps a copy, so that the write-back saves only the bytes that stores have changed.
+//
+// A store of a byte's cached value leaves no trace. So if another host has changed a byte of a
+// dirty page, the correct value is unknown: the write-back keeps that change, and fails with EIO.
 class WritableMapping {
  public:
-  explicit WritableMapping(File file) : file_(std::move(file)) {}
+  // While all mappings together have more than `max_copy_count` copies, this one replaces its
+  // oldest by hashes. The stores into such a page are not saved if another host changes it.
+  explicit WritableMapping(File file, size_t max_copy_count = (size_t{256} << 20) / kBlockSize)
+      : file_(std::move(file)), max_copy_count_(max_copy_count) {}
+  WritableMapping(const WritableMapping&) = delete;
+  WritableMapping& operator=(const WritableMapping&) = delete;
+  ~WritableMapping();
 
   // Bytes from `visible_size` on are served as zeros, as the kernel may zero them itself, which
   // must not look like a store.
   Result<size_t> read_pages(const Caller& caller, uint64_t offset, std::span<std::byte> buffer,
                             uint64_t visible_size);
   Result<void> write_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data);
-  // Counts the calls of read_pages() and write_pages().
-  uint64_t get_update_count() const { return update_count_; }
+  // Counts the calls of read_pages() and write_pages() on all mappings.
+  static uint64_t get_update_count() { return update_count_; }
   // Like write_pages(), for `data` that was read from the page cache after `update_count`. A page
   // that has been updated since is skipped, because its copy may be newer than `data`.
   Result<void> write_snapshot(const Caller& caller, uint64_t offset,
                               std::span<const std::byte> data, uint64_t update_count);
 
   // These return ranges of whole pages, each of at most kMaxAtomicWriteSize bytes.
-  // The pages whose latest READ was one of the first `update_count` updates.
-  std::vector<ByteRange> find_ranges(uint64_t update_count) const;
+  // The first pages from `offset` on.
+  std::optional<ByteRange> find_next_range(uint64_t offset) const;
   // The pages that differ from the pool or have lost their reservation, unless already invalidated.
   Result<std::vector<ByteRange>> find_outdated_ranges(const Caller& caller);
 
   // The copies stay, since a write-back may arrive after the invalidation.
   void mark_invalidated(ByteRange range);
+  // For a change of `range` that is ordered after every store into the pages that are now cached.
+  void mark_overwritten(ByteRange range);
   // The kernel must have neither these pages nor a WRITE of them in progress.
   void forget_pages(ByteRange range);
-  // Returns the first offset of a page from `offset` on, or UINT64_MAX.
-  uint64_t find_next_page(uint64_t offset) const;
-  size_t count_pages() const { return pages_.size(); }
-
-  // Returns the half of the pages that was read first. The caller invalidates them, and calls
-  // forget_evicted_pages() after their write-back. There must be a page.
-  std::vector<ByteRange> evict_older_half();
-  void forget_evicted_pages();
+  static size_t get_copy_count() { return copy_count_; }
+  bool is_claimed() const { return is_claimed_; }
 
  private:
   using Clock = std::chrono::steady_clock;
   using PageBytes = std::array<std::byte, kBlockSize>;
-  struct Page {
-    std::span<const std::byte> get_bytes() const;
-    bool starts_with(std::span<const std::byte> content) const;
-    void store_bytes(std::span<const std::byte> content);
+  using PageHash = std::array<uint64_t, 2>;
 
-    // The values of `update_count_` after the page's latest READ, and its latest READ or WRITE.
-    uint64_t read_index = 0;
-    uint64_t update_index = 0;
+  // Each vector is empty, or has one element for each byte.
+  struct Copy {
+    uint64_t offset = 0;
+    PageBytes bytes{};
+    std::vector<bool> is_unknown{};  // A WRITE with an unknown outcome may have changed the byte.
+    std::vector<bool> is_overwritten{};
+  };
+  using CopyIterator = std::list<Copy>::iterator;
+
+  struct Page {
+    // Returns null if only the hash is known.
+    const Copy* find_copy() const;
+    bool has_content(std::span<const std::byte> data) const;
+
+    uint64_t update_index = 0;  // The `update_count` after the page's latest READ or WRITE.
+    std::variant<std::monostate, CopyIterator, PageHash> content{};  // The first means zeros.
     bool is_invalidated = false;
-    std::unique_ptr<PageBytes> bytes{};  // Null if all are zero.
-    // Empty, or set for each byte that a WRITE with an unknown outcome may have changed.
-    std::vector<bool> is_unknown{};
   };
 
+  // Pads `data` with zeros.
+  static PageHash hash_page(std::span<const std::byte> data);
+  // Adds a copy of zeros if the page has none.
+  Copy& get_or_add_copy(uint64_t offset, Page& page);
+  void store_copy(uint64_t offset, Page& page, std::span<const std::byte> data);
+  void limit_copies();
+  Result<bool> find_original(const Caller& caller, uint64_t offset, std::span<const std::byte> data,
+                             std::span<std::byte> original);
   void mark_unknown_bytes(const MappedStores& stores);
   Result<void> claim_file(const Caller& caller);
 
+  static inline std::atomic<uint64_t> update_count_ = 0;
+  static inline std::atomic<size_t> copy_count_ = 0;
+
   File file_;
+  const size_t max_copy_count_;
   bool is_claimed_ = false;
   std::optional<Error> claim_error_;
   Clock::time_point claim_time_{};
-  uint64_t update_count_ = 0;
-  uint64_t evicted_read_index_ = 0;
   std::map<uint64_t, Page> pages_;  // By offset.
+  std::list<Copy> copies_;          // The oldest is the first.
 };
 
 }  // namespace poolfs::fuse

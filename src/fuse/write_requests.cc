@@ -72,12 +72,12 @@ Reply PoolHandler::write_file(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_write_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
   if ((arguments.write_flags & FUSE_WRITE_CACHE) != 0) {
-    TRY(FileCache::write_pages(*handle.node, arguments.offset,
-                               call.request.payload.first(arguments.size),
-                               call.request.prepare_wait));
+    FileCache::write_pages(*handle.node, arguments.offset,
+                           call.request.payload.first(arguments.size), call.request.prepare_wait);
     return reply_with_size(call.request, arguments.size);
   }
   FileNode& file = *handle.node;
+  const LocalChange change(file, {arguments.offset, arguments.size});
   const Result<size_t> size =
       handle.position_guard.run_transfer({call.request.header.pid, arguments.flags,
                                           arguments.offset, handle.file, call.request.prepare_wait},
@@ -190,17 +190,27 @@ Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
                     : handle.file.write(call.caller, offset, data);
 }
 
+// Every write is saved when it returns, and the kernel has written back the dirty pages. Unlike
+// close(), whose result is often ignored for a duplicate, this reports an error only once.
+Reply PoolHandler::sync_file(const Call& call) {
+  Handle& handle = HandleTable::get_handle(call.request.take_arguments<fuse_fsync_in>().fh);
+  const uint32_t error_count = handle.node ? handle.node->write_back_error_count.load() : 0;
+  const Result<void> result = handle.check_write_back();
+  handle.synced_error_count = error_count;
+  return make_empty_reply(result);
+}
+
 Reply PoolHandler::allocate_range(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_fallocate_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
+  const uint64_t hole_size = (arguments.mode & FALLOC_FL_PUNCH_HOLE) != 0 ? arguments.length : 0;
+  const LocalChange change(*handle.node, {arguments.offset, hole_size});
   TRY(handle.file.allocate(call.caller, static_cast<int>(arguments.mode), arguments.offset,
                            arguments.length));
   if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
     extend_cached_size(*handle.node, arguments.offset, arguments.length);
   }
-  if ((arguments.mode & FALLOC_FL_PUNCH_HOLE) != 0) {
-    invalidate_changed_pages(call, *handle.node, arguments.offset, arguments.length);
-  }
+  invalidate_changed_pages(call, *handle.node, arguments.offset, hole_size);
   return 0;
 }
 
@@ -211,6 +221,7 @@ Reply PoolHandler::copy_range(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_copy_file_range_in>();
   Handle& target = HandleTable::get_handle(arguments.fh_out);
   const uint64_t total_size = std::min(arguments.len, kMaxCopySize);
+  const LocalChange change(*target.node, {arguments.off_out, total_size});
   const auto copy_part = [&](uint64_t offset) -> Result<size_t> {
     const auto buffer =
         call.request.reply_buffer.first(std::min(total_size - offset, kMaxPayloadSize));

@@ -124,6 +124,43 @@ TEST_P(MappingClaimTest, EveryIncrementUnderALockIsSavedOrRaisesSigbus) {
   EXPECT_EQ(read_range(files[1], 0, 1)[0], '.' + increment_count);
 }
 
+TEST_P(MappingClaimTest, HostsThatLockMapAndUnmapInTurnGetNoSigbus) {
+  if (!check_shared_mapping_support(first_)) return;
+  const std::array files = {open_file(first_ / "file", O_RDWR),
+                            open_file(second_ / "file", O_RDWR)};
+  for (size_t round = 0; round < 12; ++round) {
+    const FileDescriptor& file = files[round % 2];
+    set_lock(file, kLockKinds[round / 4], F_WRLCK);
+    {
+      const SharedMapping mapping(file, 4);
+      mapping.store_byte(0, static_cast<char>(mapping.load_byte(0) + 1));
+    }
+    set_lock(file, kLockKinds[round / 4], F_UNLCK);
+  }
+  EXPECT_EQ(read_range(files[0], 0, 1)[0], '.' + 12);
+}
+
+TEST_P(MappingClaimTest, DescriptorWithoutAMappingKeepsNoClaim) {
+  if (!check_shared_mapping_support(first_)) return;
+  const FileDescriptor idle_file = open_file(first_ / "file", O_RDWR);
+  EXPECT_EQ(try_mapped_store(first_ / "file", 0, 'a'), 0);
+  EXPECT_EQ(try_mapped_store(second_ / "file", 1, 'b'), 0);
+}
+
+// mmap() sends no request, so the daemon cannot tell whether `file` has a mapping. If it has one,
+// that can store into a page of the read-only mapping, again without a request.
+TEST_P(MappingClaimTest, ReadOnlyMappingNeedsTheClaimWhileItsHostHasAWritableDescriptor) {
+  if (!check_shared_mapping_support(first_)) return;
+  const SharedMapping claimer(open_file(first_ / "file", O_RDWR), 4);
+  claimer.load_byte(0);
+  FileDescriptor file = open_file(second_ / "file", O_RDWR);
+  const Mapping reader(open_file(second_ / "file", O_RDONLY), 4, PROT_READ, MAP_SHARED);
+  const auto try_load = [&] { return try_access([&] { EXPECT_EQ(*reader.get_data(), '.'); }); };
+  EXPECT_FALSE(try_load());
+  file.reset();
+  EXPECT_TRUE(wait_until(try_load));
+}
+
 POOLFS_INSTANTIATE_MOUNT_TEST(MappingClaimTest);
 
 class SqliteTest : public TwoMountTest {

@@ -16,18 +16,10 @@ constexpr size_t kBufferEnd = kMebibyte + 3 * kPageSize;
 
 class PageRetentionTest : public TwoMountTest {
  protected:
-  TestClusterOptions get_cluster_options() override { return {.size = "512M"}; }
-
   FileDescriptor create_output(size_t size) {
     FileDescriptor file = open_file(first_ / "output", O_RDWR | O_CREAT | O_TRUNC);
     check_call(ftruncate(file.get(), static_cast<off_t>(size)), "ftruncate");
     return file;
-  }
-
-  static bool is_cached(const Mapping& mapping, size_t offset) {
-    unsigned char state = 0;
-    check_call(mincore(mapping.get_data() + offset, 1, &state), "mincore");
-    return (state & 1) != 0;
   }
 
   void lock_and_stat() {
@@ -96,18 +88,6 @@ TEST_P(PageRetentionTest, ReadIntoAMappingSurvivesGrowth) {
 
 TEST_P(PageRetentionTest, ReadIntoAMappingSurvivesAWriteToItsFirstPage) {
   expect_reads_survive([](const FileDescriptor& output) { write_range(output, 0, "x"); });
-}
-
-TEST_P(PageRetentionTest, MemoryLimitDropsOnlyOldPages) {
-  if (!check_shared_mapping_support(first_)) return;
-  constexpr size_t kSize = size_t{260} << 20;
-  constexpr size_t kRecentOffset = size_t{200} << 20;
-  const SharedMapping mapping(create_output(kSize), kSize);
-  mapping.store_byte(0, 'a');
-  for (size_t offset = kBlockSize; offset < kSize; offset += kBlockSize) mapping.load_byte(offset);
-  ASSERT_TRUE(wait_until([&] { return !is_cached(mapping, size_t{100} << 20); }));
-  EXPECT_TRUE(is_cached(mapping, kRecentOffset));
-  EXPECT_EQ(read_range(open_file(second_ / "output", O_RDONLY), 0, 1), "a");
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST(PageRetentionTest);

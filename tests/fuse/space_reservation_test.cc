@@ -227,6 +227,7 @@ TEST_P(MappedSpaceTest, HolesThatAnotherHostPunchesIntoFaultedPagesLoseNoStore) 
                       FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kFileSize),
             0);
   fill_pool();
+  open_file(first_ / "file", O_RDONLY);  // Drops the outdated pages.
   store_to_pages(mapping, 1);
 }
 

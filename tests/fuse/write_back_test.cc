@@ -1,4 +1,6 @@
 // What the write-back of a shared mapping saves, and when.
+#include <gmock/gmock.h>
+
 #include <atomic>
 #include <thread>
 
@@ -7,6 +9,8 @@
 
 namespace poolfs::test {
 namespace {
+
+using testing::AnyOf;
 
 constexpr std::array<timespec, 2> kExplicitTimes{{{1000, 0}, {2000, 0}}};
 
@@ -22,13 +26,13 @@ class WriteBackTest : public TwoMountTest {
   }
 
   // Returns the content that the second host reads after msync().
-  std::string sync_and_read() {
-    EXPECT_EQ(mapping_->try_sync(), 0);
+  std::string sync_and_read(const testing::Matcher<int>& expected_errno = 0) {
+    EXPECT_THAT(mapping_->try_sync(), expected_errno);
     return read_file(second_ / "file");
   }
 
   // One thread stores to byte 0 and has it saved, while pwrite() through `mount` changes byte 1.
-  void expect_no_undone_write(const Path& mount) {
+  void expect_no_undone_write(const Path& mount, const testing::Matcher<int>& expected_errno) {
     const FileDescriptor writer = open_file(mount / "file", O_WRONLY);
     const FileDescriptor reader = open_file(second_ / "file", O_RDONLY);
     std::atomic<int> store_count = 0;
@@ -36,7 +40,7 @@ class WriteBackTest : public TwoMountTest {
     std::jthread storer([&](const std::stop_token& stop_token) {
       for (; !stop_token.stop_requested(); ++store_count) {
         EXPECT_EQ(mapping_->try_store(0, ++stored_value), 0);
-        EXPECT_EQ(mapping_->try_sync(), 0);
+        EXPECT_THAT(mapping_->try_sync(), expected_errno);
       }
     });
     int undone_count = 0;
@@ -76,11 +80,11 @@ class WriteBackTest : public TwoMountTest {
 };
 
 TEST_P(WriteBackTest, ConcurrentWriteOfTheSameHostToThePageIsKept) {
-  if (map_file()) expect_no_undone_write(first_);
+  if (map_file()) expect_no_undone_write(first_, 0);
 }
 
 TEST_P(WriteBackTest, ConcurrentWriteOfAnotherHostToThePageIsKept) {
-  if (map_file()) expect_no_undone_write(second_);
+  if (map_file()) expect_no_undone_write(second_, AnyOf(0, EIO));
 }
 
 TEST_P(WriteBackTest, StoresDuringACopyIntoThePageAreKept) {
@@ -110,7 +114,20 @@ TEST_P(WriteBackTest, WriteOfAnotherHostBetweenStoredBytesIsKept) {
   mapping_->store_byte(0, 'a');
   mapping_->store_byte(2, 'c');
   write_range(open_file(second_ / "file", O_WRONLY), 1, "b");
-  EXPECT_EQ(sync_and_read(), "abc.");
+  EXPECT_EQ(sync_and_read(AnyOf(0, EIO)), "abc.");
+}
+
+// The periodic update may drop the outdated page before the store.
+TEST_P(WriteBackTest, StoreOfTheCachedValueOverAnotherHostsWriteIsSavedOrReported) {
+  if (!map_file()) return;
+  ASSERT_EQ(mapping_->load_byte(0), '.');
+  write_range(open_file(second_ / "file", O_WRONLY), 0, "b");
+  mapping_->store_byte(0, '.');
+  const int error = mapping_->try_sync();
+  EXPECT_EQ(read_file(second_ / "file"), error == EIO ? "b..." : "....");
+  get_status(file_);
+  mapping_->store_byte(0, '.');
+  EXPECT_EQ(sync_and_read(), "....");
 }
 
 TEST_P(WriteBackTest, AppendOfAnotherHostBeyondTheMappedLengthIsKept) {
@@ -161,7 +178,7 @@ TEST_P(WriteBackTest, SavedStoreIsNotRepeatedOverALaterWrite) {
   EXPECT_EQ(sync_and_read(), "a...");
   write_range(open_file(second_ / "file", O_WRONLY), 0, "A");
   mapping_->store_byte(1, 'b');
-  EXPECT_EQ(sync_and_read(), "Ab..");
+  EXPECT_EQ(sync_and_read(AnyOf(0, EIO)), "Ab..");
 }
 
 TEST_P(WriteBackTest, StoreAfterAnExtensionOfTheLastPageIsSaved) {

@@ -35,6 +35,10 @@ bool VisibilityModel::ByteRange::overlaps_any(const std::vector<ByteRange>& othe
   return std::ranges::any_of(others, [&](const ByteRange& other) { return overlaps(other); });
 }
 
+VisibilityModel::ByteRange VisibilityModel::ByteRange::align_to_pages() const {
+  return {start - start % kPageSize, end == kNoEnd ? end : round_up(end, kPageSize)};
+}
+
 VisibilityModel::Access VisibilityModel::get_access(const Operation& operation, uint64_t size) {
   const ByteRange range{operation.offset, operation.offset + operation.length};
   if (is_append(operation)) return {{size, kNoEnd}, true, operation.kind == kAppendAndTell};
@@ -48,9 +52,7 @@ VisibilityModel::Access VisibilityModel::get_access(const Operation& operation, 
     case kStore:
       if (is_shared_store(operation)) return {range, true, true};
       // A private store copies whole pages.
-      return {{range.start - range.start % kPageSize, divide_up(range.end, kPageSize) * kPageSize},
-              false,
-              true};
+      return {range.align_to_pages(), false, true};
     case kWrite:
     case kWriteThrough:
     case kCopyRange:
@@ -282,12 +284,14 @@ void VisibilityModel::prepare_access(const Operation& operation, ino_t inode,
                                      const Access& access) {
   const size_t host_index = operation.host_index;
   const FileState& file = files_[inode];
+  const ByteRange pages = access.range.align_to_pages();
   if (host_indices_[file.storing_handle_index] != host_index &&
-      access.range.overlaps_any(file.unsaved_ranges)) {
+      (access.is_change ? pages : access.range).overlaps_any(file.unsaved_ranges)) {
     save_stores(inode, operation.seed / 24);
   }
   if (operation.kind == kLoad || operation.kind == kStore) prepare_fault(inode, host_index);
-  if (access.uses_cache && access.range.overlaps_any(file.outdated_ranges[host_index])) {
+  if (access.uses_cache && (is_shared_store(operation) ? pages : access.range)
+                               .overlaps_any(file.outdated_ranges[host_index])) {
     const std::vector<size_t> indices = list_handles(inode, host_index);
     const uint64_t seed = operation.seed / 96;
     run_on_handle(std::array{kReopen, kGetHandleAttributes, kLock}[seed % 3],

@@ -6,6 +6,7 @@
 // 3. The kernel's cached size and pages follow another host's change after open, fstat or taking a
 //    lock. Mappings, asynchronous reads, copies and the offset after an append use them.
 // 4. An io_uring write at an outdated end of the file may fail once with EAGAIN.
+// 5. The write-back of a page that another host has changed since its fault fails with EIO.
 //
 // A call is added only if the operation uses the very bytes that the rule concerns, and is chosen
 // at random among those that the rule names. The model reads its facts from tmpfs, because a system
@@ -42,6 +43,7 @@ class VisibilityModel {
       return std::max(start, other.start) < std::min(end, other.end);
     }
     bool overlaps_any(const std::vector<ByteRange>& others) const;
+    ByteRange align_to_pages() const;
   };
 
   // A change of the size counts as a change of all bytes from the smaller size on.

@@ -300,6 +300,28 @@ TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackIsSaved) {
   EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'a');
 }
 
+TEST_P(TimedOutMountTest, EveryCloseOfTheWriterReportsLostStoresUntilFsyncHas) {
+  if (!check_shared_mapping_support(mount_point_)) return;
+  const Path path = mount_point_ / "file";
+  write_file(path, "old");
+  const FileDescriptor file = open_file(path, O_RDWR);
+  const auto close_duplicate = [&] { return get_call_errno(close(dup(file.get()))); };
+  {
+    const SharedMapping mapping(file, 3);
+    mapping.load_byte(0);
+    proxy_->set_link_state(LinkState::kResetting);
+    mapping.store_byte(0, 'x');
+    EXPECT_EQ(close_duplicate(), EIO);
+  }
+  proxy_->set_link_state(LinkState::kConnected);
+  EXPECT_TRUE(wait_until([&] { return try_stat(path) == 0; }));
+  EXPECT_EQ(read_file(path), "old");
+  EXPECT_EQ(get_call_errno(close(open_file(path, O_RDWR).release())), 0);
+  EXPECT_EQ(close_duplicate(), EIO);
+  EXPECT_EQ(get_call_errno(fsync(file.get())), EIO);
+  EXPECT_EQ(close_duplicate(), 0);
+}
+
 TEST_P(TimedOutMountTest, CloseOfADuplicateReleasesALockThatTimedOut) {
   const FileDescriptor file = open_file(mount_point_ / "file", O_RDWR | O_CREAT);
   const TestHost other_host = join_mapped_host();

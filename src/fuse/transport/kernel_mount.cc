@@ -12,34 +12,37 @@
 
 #include <array>
 #include <cstring>
+#include <set>
 #include <vector>
 
 #include "common/child_process.h"
 #include "fuse/transport/caller_inspection.h"
+#include "fuse/transport/protocol.h"
 
 namespace poolfs::fuse {
 namespace {
 
 constexpr const char* kFileSystemType = "fuse.poolfs";
 
-// Returns st_dev without a request to any daemon, or 0.
+// Returns st_dev without a request to any daemon, or 0 unless `path` is the root of a pool.
 dev_t read_device_number(const std::filesystem::path& path) {
   struct statx status {};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return 0;
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
+  return status.stx_ino == FUSE_ROOT_ID ? makedev(status.stx_dev_major, status.stx_dev_minor) : 0;
 }
 
-bool is_poolfs_mounted(const std::filesystem::path& mount_point) {
+std::set<std::filesystem::path> list_poolfs_mounts() {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
                                                     endmntent);
-  bool is_mounted = false;
+  std::set<std::filesystem::path> mount_points;
   mntent entry{};
   std::vector<char> line(size_t{8} * PATH_MAX);
   while (table && getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size()))) {
     // The last entry for a directory covers the earlier ones.
-    if (mount_point == entry.mnt_dir) is_mounted = strcmp(entry.mnt_type, kFileSystemType) == 0;
+    mount_points.erase(entry.mnt_dir);
+    if (strcmp(entry.mnt_type, kFileSystemType) == 0) mount_points.insert(entry.mnt_dir);
   }
-  return is_mounted;
+  return mount_points;
 }
 
 // A request gets ECONNABORTED or ECANCELED while the kernel is still tearing the connection down.
@@ -141,7 +144,7 @@ Result<void> detach_mount(const std::filesystem::path& mount_point,
 Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& mount_point,
                                                   const KernelMountOptions& options) {
   std::filesystem::path path = TRY(resolve_directory(mount_point));
-  while (is_poolfs_mounted(path)) {
+  while (list_poolfs_mounts().contains(path)) {
     if (!is_daemon_gone(path)) {
       return make_error(EBUSY, "{} is already a poolfs mount; unmount it first", path.native());
     }
@@ -149,6 +152,15 @@ Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& m
     spdlog::info("removed the stale mount on {:?}", path.native());
   }
   return path;
+}
+
+Result<std::filesystem::path> find_mount_point(const std::filesystem::path& original_path,
+                                               dev_t device_number) {
+  if (read_device_number(original_path) == device_number) return original_path;
+  for (const std::filesystem::path& path : list_poolfs_mounts()) {
+    if (read_device_number(path) == device_number) return path;
+  }
+  return make_error(EXDEV, "no path leads to the mount that was on {}", original_path.native());
 }
 
 Result<std::unique_ptr<KernelMount>> KernelMount::create(const std::filesystem::path& mount_point,
@@ -172,9 +184,10 @@ void KernelMount::unmount() {
   // After an unmount by someone else, a later mount may have been given the same device number.
   pollfd connection{.fd = device_.get(), .events = 0, .revents = 0};
   const bool is_connected = poll(&connection, 1, 0) == 0;
-  if (device_number == 0 || !is_connected || read_device_number(mount_point_) != device_number)
-    return;
-  if (auto detached = detach_mount(mount_point_, options_); !detached) {
+  if (device_number == 0 || !is_connected) return;
+  const Result<std::filesystem::path> path = find_mount_point(mount_point_, device_number);
+  if (!path) return;
+  if (auto detached = detach_mount(*path, options_); !detached) {
     spdlog::error(describe_error(detached.error()));
   }
 }

@@ -35,6 +35,10 @@ Result<void> detach_mount(const std::filesystem::path& mount_point,
 Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& mount_point,
                                                   const KernelMountOptions& options);
 
+// Returns a current path of a mount's root, which may have been moved from `original_path`.
+Result<std::filesystem::path> find_mount_point(const std::filesystem::path& original_path,
+                                               dev_t device_number);
+
 // A fuse.poolfs entry of the mount table, nodev and nosuid, with its /dev/fuse descriptor.
 class KernelMount {
  public:
@@ -49,7 +53,7 @@ class KernelMount {
   const std::filesystem::path& get_mount_point() const { return mount_point_; }
   dev_t get_device_number() const { return device_number_; }
   const KernelMountOptions& get_options() const { return options_; }
-  // Also works while files are open. Does nothing if `mount_point` no longer leads to this mount.
+  // Also works while files are open. Does nothing if no path leads to this mount.
   void unmount();
 
  private:

@@ -17,7 +17,9 @@ constexpr std::chrono::milliseconds kNodeNameTimeout{100};
 // Longer than any name in a pool, so that it hides none.
 const std::string kNodeNamePrefix(NAME_MAX, '.');
 
-std::string make_node_name(uint64_t node_id) { return kNodeNamePrefix + std::to_string(node_id); }
+std::string make_node_path(uint64_t node_id) {
+  return fmt::format("{0}{1}/{0}{2}", kNodeNamePrefix, MountClient::kNodeDirectoryId, node_id);
+}
 
 // Sends no GETATTR, and so shows what the kernel caches.
 Result<struct statx> get_cached_status(int directory, const std::string& name) {
@@ -43,9 +45,13 @@ Result<FileDescriptor> MountClient::State::open_child(int directory,
   return make_error(EXDEV, "{} no longer leads to this mount", name);
 }
 
+Result<FileDescriptor> MountClient::State::open_root() const {
+  if (private_root >= 0) return FileDescriptor(dup(private_root));
+  return open_child(AT_FDCWD, TRY(find_mount_point(mount_point, device_number)));
+}
+
 Result<FileDescriptor> MountClient::State::open_path(const DirectoryPath& path) const {
-  FileDescriptor directory = private_root >= 0 ? FileDescriptor(dup(private_root))
-                                               : TRY(open_child(AT_FDCWD, mount_point));
+  FileDescriptor directory = TRY(open_root());
   for (const std::string& name : path) directory = TRY(open_child(directory.get(), name));
   return directory;
 }
@@ -77,7 +83,7 @@ Result<uint64_t> MountClient::look_up_node(IsolatedThread& thread,
   const auto size = std::make_shared<uint64_t>();
   const auto task = [state, node_id, size]() -> Result<void> {
     const FileDescriptor root = TRY(state->open_path({}));
-    *size = TRY(get_cached_status(root.get(), make_node_name(node_id))).stx_size;
+    *size = TRY(get_cached_status(root.get(), make_node_path(node_id))).stx_size;
     return {};
   };
   TRY(thread.run_task(task, stop_token, timeout));
@@ -142,7 +148,7 @@ Result<void> MountClient::State::use_file(uint64_t node_id,
     if (!descriptors.contains(node_id)) {
       clone_mount();
       const FileDescriptor root = TRY(open_path({}));
-      const int file = openat(root.get(), make_node_name(node_id).c_str(), O_RDONLY | O_NONBLOCK);
+      const int file = openat(root.get(), make_node_path(node_id).c_str(), O_RDONLY | O_NONBLOCK);
       if (file < 0) return make_error(errno);
       descriptors[node_id] = file;
     }
@@ -153,22 +159,39 @@ Result<void> MountClient::State::use_file(uint64_t node_id,
   return result;
 }
 
-Result<void> MountClient::write_back_file(uint64_t node_id, const std::stop_token& stop_token,
-                                          std::optional<std::chrono::milliseconds> timeout) {
-  const auto sync_file = [](int file) -> Result<void> {
-    if (fdatasync(file) != 0) return make_error(errno);
+// fdatasync() would send a request for each clean file too.
+Result<void> MountClient::write_back_files(std::vector<uint64_t> node_ids,
+                                           const std::stop_token& stop_token,
+                                           std::optional<std::chrono::milliseconds> timeout) {
+  const auto write_back_file = [](int file) -> Result<void> {
+    // Before Linux 6.16, only the second call waits for the WRITEs: fuse_direct_io() takes 0 bytes
+    // at offset 0 for the whole file.
+    char byte = 0;
+    if (sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0 ||
+        pread(file, &byte, 0, 0) != 0) {
+      return make_error(errno);
+    }
     return {};
   };
-  return write_back_thread_.run_task(
-      [=, state = write_back_state_] { return state->use_file(node_id, sync_file); }, stop_token,
-      timeout);
+  const auto task = [=, node_ids = std::move(node_ids), state = write_back_state_] {
+    for (const uint64_t node_id : node_ids) {
+      Result<void> result = state->use_file(node_id, write_back_file);
+      // A file that has been freed needs no write-back.
+      if (!result && result.error().code != ESTALE) return result;
+    }
+    return Result<void>();
+  };
+  return write_back_thread_.run_task(task, stop_token, timeout);
 }
 
 Result<std::vector<std::byte>> MountClient::read_cached_pages(uint64_t node_id, uint64_t offset,
-                                                              size_t size,
+                                                              size_t size, bool should_evict,
                                                               const std::stop_token& stop_token) {
   const auto content = std::make_shared<std::vector<std::byte>>(size);
-  const auto read_file = [content, offset](int file) -> Result<void> {
+  const auto read_file = [=](int file) -> Result<void> {
+    if (should_evict) {
+      posix_fadvise(file, static_cast<off_t>(offset), std::ssize(*content), POSIX_FADV_DONTNEED);
+    }
     const ssize_t count = pread(file, content->data(), content->size(), static_cast<off_t>(offset));
     // Depending on its version, the kernel reports a failed READ with its errno or with EIO.
     if (count < 0 && errno != ENODATA && errno != EIO) return make_error(errno);

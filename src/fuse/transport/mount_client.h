@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "fuse/node_id.h"
 #include "fuse/transport/isolated_thread.h"
 #include "fuse/transport/kernel_mount.h"
 
@@ -14,10 +15,14 @@ namespace poolfs::fuse {
 using DirectoryPath = std::vector<std::string>;
 
 // Makes system calls on the daemon's own mount, for the kernel state that no notification can
-// change. A call fails if the mount point no longer leads to the mount. It also fails after 2 s,
+// change. A call fails if no path leads to the root of the mount. It also fails after 2 s,
 // since the request that waits for it may hold a kernel lock that it needs. Thread-safe.
 class MountClient {
  public:
+  // The hidden directory in which the calls look up nodes. No program can hold its lock, which a
+  // rename in the root directory does while it waits for a call.
+  static constexpr uint64_t kNodeDirectoryId = kAliasBit;
+
   explicit MountClient(const KernelMount& mount);
 
   // `thread_id` is from the header of a request.
@@ -26,6 +31,11 @@ class MountClient {
            thread_id == page_thread_.get_thread_id();
   }
   bool is_refresh_thread(uint32_t thread_id) const { return thread_id == thread_.get_thread_id(); }
+  // The reply to an OPEN of one of the threads. It must drop no page.
+  uint32_t get_open_flags(uint32_t thread_id) const {
+    return FOPEN_KEEP_CACHE | FOPEN_NOFLUSH |
+           (thread_id == write_back_thread_.get_thread_id() ? FOPEN_DIRECT_IO : 0);
+  }
 
   // Has the kernel look up the node, and returns the size that the kernel then caches.
   Result<uint64_t> refresh_size(uint64_t node_id, const std::stop_token& stop_token);
@@ -41,13 +51,15 @@ class MountClient {
   Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
   Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);
 
-  // Writes back the dirty pages of a regular file, and drops none. It needs the kernel's locks of
-  // the file and the root directory, and may keep a descriptor until close_file().
-  Result<void> write_back_file(uint64_t node_id, const std::stop_token& stop_token,
-                               std::optional<std::chrono::milliseconds> timeout);
+  // Writes back the dirty pages of regular files, and drops none. Before Linux 6.16, it needs the
+  // kernel's lock of each dirty file. It may keep their descriptors until close_file().
+  Result<void> write_back_files(std::vector<uint64_t> node_ids, const std::stop_token& stop_token,
+                                std::optional<std::chrono::milliseconds> timeout);
   // Reads through the page cache, up to the first page whose READ fails. It may keep a descriptor
   // too. It needs no lock of the file, nor after cache_node_name() that of the root directory.
+  // `should_evict` first drops the pages that are neither mapped, pinned nor dirty.
   Result<std::vector<std::byte>> read_cached_pages(uint64_t node_id, uint64_t offset, size_t size,
+                                                   bool should_evict,
                                                    const std::stop_token& stop_token);
   // Returns the size that the kernel caches.
   Result<uint64_t> cache_node_name(uint64_t node_id, const std::stop_token& stop_token);
@@ -59,6 +71,7 @@ class MountClient {
   // it.
   struct State {
     Result<FileDescriptor> open_child(int directory, const std::string& name) const;
+    Result<FileDescriptor> open_root() const;
     Result<FileDescriptor> open_path(const DirectoryPath& path) const;
     // Sets `private_root` if the daemon may, which only root does.
     void clone_mount();
