@@ -23,17 +23,36 @@ struct MountArguments {
   std::string metrics_address;
   fuse::KernelMountOptions mount_options;
   http::Options http_options;
+  http::Options read_only_http_options;
   bool is_foreground = false;
 };
 
-Result<std::optional<http::Listener>> open_http_listener(const MountArguments& arguments,
-                                                         const std::filesystem::path& mount_point) {
-  http::Options options = arguments.http_options;
-  if (options.listen_address.empty()) return std::nullopt;
-  options.mount_point = mount_point;
-  options.should_allow_other = arguments.mount_options.should_allow_other;
-  options.is_read_only |= arguments.mount_options.is_read_only;
-  return TRY(http::Listener::open(std::move(options)));
+Result<std::vector<http::Listener>> open_http_listeners(const MountArguments& arguments,
+                                                        const std::filesystem::path& mount_point) {
+  std::array all_options = {arguments.http_options, arguments.read_only_http_options};
+  all_options.back().is_read_only = true;
+  all_options.back().token_option = "--http-read-only-token-file";
+  // Both listeners together must leave hazard slots to the mount.
+  all_options.back().max_connection_count /= 2;
+  std::vector<http::Listener> listeners;
+  for (http::Options& options : all_options) {
+    if (options.listen_address.empty()) continue;
+    options.remote_user = arguments.http_options.remote_user;
+    options.mount_point = mount_point;
+    options.should_allow_other = arguments.mount_options.should_allow_other;
+    options.is_read_only |= arguments.mount_options.is_read_only;
+    listeners.push_back(TRY(http::Listener::open(std::move(options))));
+  }
+  if (listeners.empty() && !arguments.http_options.remote_user.empty()) {
+    return make_error(EINVAL, "--http-user requires --http-listen or --http-read-only-listen");
+  }
+  if (listeners.size() == 2 &&
+      listeners[0].access_control.admits_changes_from(listeners[1].access_control)) {
+    return make_error(EINVAL,
+                      "the clients of --http-read-only-listen could write through --http-listen; "
+                      "set --http-token-file to a token that they do not have");
+  }
+  return listeners;
 }
 
 // Serves the mount until it ends. Calls `on_ready` once programs can use it.
@@ -44,7 +63,7 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
   options.source =
       location.starts_with(kTcpScheme) ? location : std::filesystem::absolute(location).native();
   const auto mount_point = TRY(fuse::prepare_mount_point(arguments.mount_point, options));
-  auto http_listener = TRY(open_http_listener(arguments, mount_point));
+  auto http_listeners = TRY(open_http_listeners(arguments, mount_point));
   http::Statistics http_statistics;
   // Each step of the startup may wait for a memory server.
   auto join_watcher = fuse::watch_termination_signals([&] {
@@ -77,12 +96,12 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
   const std::string& transport = session->get_transport_description();
   // The transport comes first, since the pool keeps only the start of a long description.
   TRY(file_system->set_description(fmt::format("{} on {}", transport, mount_point.native())));
-  std::unique_ptr<http::Server> http_server;
-  if (http_listener) {
-    http_server =
-        TRY(http::Server::start(std::move(*http_listener), *file_system, http_statistics));
-    monitor->add_metric_sources(http_statistics.make_metric_sources());
+  std::vector<std::unique_ptr<http::Server>> http_servers(http_listeners.size());
+  for (size_t index = 0; index < http_servers.size(); ++index) {
+    http_servers[index] =
+        TRY(http::Server::start(std::move(http_listeners[index]), *file_system, http_statistics));
   }
+  if (!http_servers.empty()) monitor->add_metric_sources(http_statistics.make_metric_sources());
   spdlog::info("mounted {:?} on {:?} as host {}, over {}", location, mount_point.native(),
                file_system->get_host_index(), transport);
   startup_watcher = {};
@@ -151,7 +170,7 @@ Result<int> run_mount_in_background(MountArguments& arguments) {
   });
 }
 
-void add_http_options(CLI::App& command, http::Options& options) {
+void add_http_options(CLI::App& command, http::Options& options, http::Options& read_only_options) {
   CLI::Option* listen =
       command
           .add_option("--http-listen", options.listen_address,
@@ -168,12 +187,22 @@ void add_http_options(CLI::App& command, http::Options& options) {
       .add_option("--http-user", options.remote_user,
                   "The user that HTTP clients on other machines act as (default: the daemon's, "
                   "or nobody if that is root). A local client always acts as its own user")
-      ->type_name("USER")
-      ->needs(listen);
+      ->type_name("USER");
   command
       .add_flag("--http-read-only", options.is_read_only,
                 "Refuse every change over HTTP. Hits still count as use")
       ->needs(listen);
+  CLI::Option* read_only_listen =
+      command
+          .add_option("--http-read-only-listen", read_only_options.listen_address,
+                      "A further HTTP address, for untrusted jobs, that refuses every change. "
+                      "--http-listen then needs a token")
+          ->type_name("HOST:PORT");
+  command
+      .add_option("--http-read-only-token-file", read_only_options.token_file,
+                  "Like --http-token-file, for --http-read-only-listen")
+      ->type_name("FILE")
+      ->needs(read_only_listen);
 }
 
 void define_mount(CLI::App& program) {
@@ -206,7 +235,7 @@ void define_mount(CLI::App& program) {
       ->check(CLI::IsMember(fuse::get_transport_choices()))
       ->capture_default_str();
   add_reconnect_timeout_option(command, arguments->pool.options);
-  add_http_options(command, arguments->http_options);
+  add_http_options(command, arguments->http_options, arguments->read_only_http_options);
   add_metrics_option(command, arguments->metrics_address);
   set_action(command, [arguments] {
     return arguments->is_foreground ? run_mount(*arguments, [] { return Result<void>(); })

@@ -40,8 +40,8 @@ Result<AccessControl> AccessControl::create(const Options& options, const Socket
   if (!options.token_file.empty()) {
     control.token_key_ = TRY(load_token_key(options.token_file));
   } else if (!address.is_loopback()) {
-    return make_error(EACCES, "{} is not a loopback address; set --http-token-file",
-                      options.listen_address);
+    return make_error(EACCES, "{} is not a loopback address; set {}", options.listen_address,
+                      options.token_option);
   }
   return control;
 }
@@ -61,7 +61,8 @@ Result<void> AccessControl::check_request(MHD_Connection* connection, Method met
 Result<void> AccessControl::check_token(MHD_Connection* connection) const {
   const TokenKey key = derive_token_key(get_offered_token(connection));
   if (sodium_memcmp(key.data(), token_key_->data(), key.size()) == 0) return {};
-  return make_error(ENOKEY, "send the content of --http-token-file as Bearer token or as password");
+  return make_error(ENOKEY, "send the content of {} as Bearer token or as password",
+                    options_.token_option);
 }
 
 // A page whose own domain resolves to loopback (DNS rebinding) sends neither of the browser's

@@ -13,6 +13,11 @@ class AccessControl {
   // Fails if `options` give no safe way to serve `address`.
   static Result<AccessControl> create(const Options& options, const SocketAddress& address);
 
+  bool is_read_only() const { return options_.is_read_only; }
+  // True if what `other` requires of a client also lets it make changes here.
+  bool admits_changes_from(const AccessControl& other) const {
+    return !is_read_only() && (!token_key_ || token_key_ == other.token_key_);
+  }
   Result<void> check_request(MHD_Connection* connection, Method method) const;
   // A client on this machine acts as the user of its socket, even if it has the token.
   Result<Caller> identify_peer(int socket) const;

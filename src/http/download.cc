@@ -24,12 +24,28 @@ ssize_t read_download(void* download, uint64_t offset, char* buffer, size_t size
 
 void delete_download(void* download) { delete static_cast<Download*>(download); }
 
-Result<ObjectReader> open_object(const Request& request, Method method) {
-  const auto cache = find_bazel_cache(request.path, kActionDirectory);
-  auto object = TRY(ObjectReader::open(request, request.path.format_text(),
-                                       method == Method::kGet || cache ? kMaxAtomicWriteSize : 0));
-  if (cache) TRY(use_output_blobs(request, *cache, object));
+// `action_cache` is set if `path` names one of its action results.
+Result<ObjectReader> open_path(const Request& request, Method method, const std::string& path,
+                               const std::optional<BazelCache>& action_cache) {
+  auto object = TRY(ObjectReader::open(
+      request, path, method == Method::kGet || action_cache ? kMaxAtomicWriteSize : 0));
+  if (action_cache) TRY(use_output_blobs(request, *action_cache, object));
   return object;
+}
+
+// Bazel gets no hit from a --disk_cache that it cannot write, so a read-only listener serves that
+// layout too. Other listeners save a miss this second round trip.
+Result<ObjectReader> open_object(const Request& request, Method method) {
+  const ObjectPath& path = request.path;
+  const auto action_cache = find_bazel_cache(path, kActionDirectory);
+  auto object = open_path(request, method, path.format_text(), action_cache);
+  if (object || object.error().code != ENOENT || !request.is_listener_read_only) return object;
+  auto cache = action_cache ? action_cache : find_bazel_cache(path, kBlobDirectory);
+  if (!cache || std::exchange(cache->has_disk_layout, true)) return object;
+  return open_path(
+      request, method,
+      cache->format_path(action_cache ? kActionDirectory : kBlobDirectory, path.get_name()),
+      action_cache ? cache : std::nullopt);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ namespace poolfs::http {
 struct Options {
   std::string listen_address{};  // HOST:PORT. Port 0 selects a free one.
   std::filesystem::path token_file{};
+  const char* token_option = "--http-token-file";  // For messages.
   // What a client on another machine acts as. Empty: this process's user, or nobody for root.
   std::string remote_user{};
   bool is_read_only = false;

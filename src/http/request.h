@@ -41,6 +41,7 @@ struct Request {
   ObjectPath path;
   AdmissionQueue& queue;  // Each call of `file_system` needs one of its slots.
   PublishCondition condition;
+  bool is_listener_read_only = false;
 };
 
 struct Response {

@@ -65,7 +65,8 @@ Result<std::unique_ptr<Server>> Server::start(Listener listener, FileSystem& fil
       MHD_OPTION_END);
   // clang-format on
   if (server->daemon_ == nullptr) return make_system_error("cannot serve " + listener.url);
-  spdlog::info("serving cache trees on {}", listener.url);
+  spdlog::info("serving cache trees on {}{}", listener.url,
+               listener.access_control.is_read_only() ? " (read-only)" : "");
   return server;
 }
 
@@ -130,9 +131,12 @@ Result<Request> Server::admit_request(MHD_Connection* connection, Method method,
   }
   connections_.record_admission(handle);
   ObjectPath path = TRY(ObjectPath::parse(target));
-  return Request{file_system_, *handle->caller, std::move(path),
+  return Request{file_system_,
+                 *handle->caller,
+                 std::move(path),
                  is_change(method) ? change_queue_ : read_queue_,
-                 TRY(parse_preconditions(connection, is_change(method)))};
+                 TRY(parse_preconditions(connection, is_change(method))),
+                 access_control_.is_read_only()};
 }
 
 }  // namespace poolfs::http

@@ -112,6 +112,22 @@ TEST_F(HttpBazelTest, ServesOtherContentUnderTheNameOfAnActionResult) {
   }
 }
 
+TEST_F(HttpBazelTest, ReadOnlyListenerServesADiskCache) {
+  const auto get_disk_path = [](const char* kind, const std::string& digest) {
+    return fmt::format("cache/{}/{}/{}", kind, digest.substr(0, 2), digest);
+  };
+  const std::string action_digest = "ac" + std::string(62, '0');
+  const std::string blob_path = get_disk_path("cas", compute_sha256("blob"));
+  const std::string result = encode_field(2, encode_file("blob"));
+  ASSERT_EQ(send_request("PUT /" + get_disk_path("ac", action_digest), result).status, 201);
+  ASSERT_EQ(send_request("PUT /" + blob_path, "blob").status, 201);
+  start_http_server({.is_read_only = true});
+  EXPECT_EQ(send_request("GET /cache/ac/" + action_digest).body, result);
+  EXPECT_EQ(send_request("GET /" + get_blob_path("blob")).body, "blob");
+  REQUIRE(other_.unlink(blob_path));
+  EXPECT_EQ(send_request("GET /cache/ac/" + action_digest).status, 404);
+}
+
 TEST_F(HttpBazelTest, AcceptsEachHashFunction) {
   // The published SHA-1, SHA-256, BLAKE3, SHA-384 and SHA-512 digests of "abc".
   for (const std::string digest :

@@ -28,9 +28,9 @@ class HttpMountTest : public MountTest {
   }
 
   // Returns the URL of the listener.
-  std::string start_daemon(const std::string& option) {
+  std::string start_daemon(const auto&... options) {
     daemon_ = spawn_poolfs({"mount", cluster_->get_pool_location(), directory_.get_path(),
-                            "--foreground", "--http-listen", "localhost:0", option});
+                            "--foreground", "--http-listen", "localhost:0", options...});
     wait_for_log("(mounted)");
     return wait_for_log("serving cache trees on (\\S+)");
   }
@@ -64,6 +64,37 @@ TEST_P(HttpMountTest, ReadOnlyMountRecordsUse) {
   for (const char* method : methods) {
     EXPECT_TRUE(wait_until([&] { return get_state(method).last_use_time > min_time; })) << method;
   }
+}
+
+TEST_P(HttpMountTest, ClientsOfTheReadOnlyAddressCannotWrite) {
+  const TemporaryDirectory tokens;
+  const std::string write_path = tokens.get_path() / "write";
+  const std::string read_path = tokens.get_path() / "read";
+  write_file(write_path, "write-0123456789");
+  write_file(read_path, "read-01234567890");
+  for (const char* options : {"", R"(--http-token-file "$4" --http-read-only-token-file "$4")"}) {
+    const ProcessResult result = run_shell(
+        fmt::format(
+            R"("$1" mount "$2" "$3" --http-listen localhost:0 --http-read-only-listen localhost:0 {})",
+            options),
+        {get_poolfs_binary(), cluster_->get_pool_location(), directory_.get_path(), read_path});
+    ASSERT_THAT(result.standard_error, HasSubstr("could write through --http-listen"));
+  }
+  HttpClient client(start_daemon("--http-token-file", write_path,
+                                 "--http-read-only-listen=localhost:0",
+                                 "--http-read-only-token-file", read_path));
+  HttpClient reader(wait_for_log(R"((\S+) \(read-only\))"));
+  const char* read_token = "Authorization: Bearer read-01234567890\r\n";
+  EXPECT_EQ(client
+                .execute_request("PUT /cache/object", "content",
+                                 "Authorization: Bearer write-0123456789\r\n")
+                .status,
+            201);
+  EXPECT_EQ(client.execute_request("PUT /cache/object", "x", read_token).status, 401);
+  EXPECT_EQ(reader.execute_request("PUT /cache/object", "x", read_token).status, 403);
+  EXPECT_THAT(reader.execute_request("GET /cache/object").body,
+              HasSubstr("--http-read-only-token-file"));
+  EXPECT_EQ(reader.execute_request("GET /cache/object", "", read_token).body, "content");
 }
 
 TEST_P(HttpMountTest, PutLeavesNothingWhenTheDaemonEnds) {
