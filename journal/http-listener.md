@@ -76,3 +76,19 @@ The kernel reports a socket's user, but neither its process nor its groups.
 
 A process can have further groups, and a mode such as 0604 denies a group what it grants others. So for these callers the "other" bits grant only
 what the "group" bits grant too. The token does not change a local client's user: it would otherwise make every build user root in the cache trees.
+
+The first version took a client as remote if it found no owner of its socket. The lookup missed a half-closed socket, and one that is bound to a device,
+so any local user with the token could act as the daemon. Now the route table alone says whether a client is local, and a local client without an owner is refused.
+Trying to `bind` to the client's address would be simpler, but with `ip_nonlocal_bind` it succeeds for every address. A dump of all sockets would find a
+bound one too, but walks the whole hash table, so a failed lookup is repeated for each interface.
+
+## A large GET
+
+It read the first MiB by name, and then opened the inode in a second transaction. If the name was replaced and the inode freed in between, it gave 404.
+A retry would also be correct, but can repeat for ever. Now the transaction that finds the name sets the hazard slot, and no `GET` maps ESTALE to 404.
+
+## Framing
+
+libmicrohttpd 0.9.75 uses the first of two `Content-Length` headers, accepts a space before the colon, and appends a folded line to the header's *name*.
+Looking for known prefixes in names is not exact, since `Content-: 5` followed by ` Length` becomes a valid header. A folded header is the only one whose name the library has
+copied to an address after its value, so the listener tests that. `AmbiguousFramingEndsTheConnection` fails if another version changes this.

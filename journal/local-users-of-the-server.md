@@ -15,6 +15,6 @@ Without a token, any local user could connect to the loopback port and read or w
 | **Ask the kernel for the owner of the peer's socket** | Chosen: no set-up |
 
 One `sock_diag` request finds the socket by its four-tuple. It needs the `tcp_diag` module, so `/proc/net/tcp` is the
-fallback. Both keep an entry for a socket that its process has closed, and that entry can name root, so only an
-established socket with an inode counts. The server admits root, the owner and its own user. It ignores the group
+fallback. Both keep an entry for a socket that its process has closed, and that entry can name root, so only a
+connected socket with an inode counts. The server admits root, the owner and its own user. It ignores the group
 and other bits, because a directory or an ACL can deny what they grant. The lookup runs once for each connection.

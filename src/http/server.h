@@ -23,7 +23,7 @@ class Server {
   // The requests that use the pool at one time. The queues are separate, so that no hit waits
   // behind a burst of uploads. See journal/http-admission.md.
   static constexpr size_t kReadSlotCount = 64;
-  static constexpr size_t kChangeSlotCount = 16;
+  static constexpr size_t kChangeSlotCount = 32;
 
   // `file_system` and `statistics` must outlive the server. Logs the URL.
   static Result<std::unique_ptr<Server>> start(Listener listener, FileSystem& file_system,
