@@ -18,20 +18,21 @@ void break_lock(Experiment& experiment, uint32_t counter) {
   Session holder = experiment.open_session(0);
   Session waiter = experiment.open_session(1);
   Recorder recorder = experiment.open_fault_recorder();
+  std::future<void> increment;
   holder.set_call_hook([&](EventKind kind, const std::function<void()>& call) {
     if (kind == EventKind::kIncrement) {
       experiment.record_fault(recorder, EventKind::kPause, 0, [&](const auto& wait_for_survivors) {
         experiment.get_cluster().pause_host(0);
         wait_for_survivors();
-        auto increment = std::async(std::launch::async, [&] { waiter.increment_counter(counter); });
+        increment = std::async(std::launch::async, [&] { waiter.increment_counter(counter); });
         increment.wait_for(kMaxPause);
         experiment.get_cluster().resume_host(0);
-        increment.get();
       });
     }
     call();
   });
   holder.increment_counter(counter);
+  if (increment.valid()) increment.get();
 }
 
 std::string increment_during_faults(Experiment& experiment) {
