@@ -54,6 +54,8 @@ dirtying needs. Nothing tells the daemon of a pin: the page's WRITE looks like t
 | Fail the write-back of a page that is dirty but unchanged | Not built. A `memset` of zeros looks the same |
 | Keep the written pages in a pipe, and report one that changes after its removal | Not built. Nothing shows when a pin has ended, so it needs a timeout; the program loads old bytes before any report; and before Linux 6.16 the page can be gone when its WRITE arrives |
 
+That store could follow the return of the call. [Inspecting a caller](caller-inspection.md) has the correction, and the current costs.
+
 While a process has a claimed file mapped, its `pread` of 4 KiB takes about 25 µs instead of 13. Reading 32 MiB into a mapping and
 saving it took 194 to 340 ms instead of 166 to 203 (mapped pool, load average 50). Other processes pay one read of their
 `/proc/PID/maps` after each fault on a claimed file, and nothing while no file is claimed.

@@ -185,7 +185,7 @@ bool is_thread_checking_permission(uint32_t thread_id) {
 
 Result<bool> has_position_submission(uint32_t thread_id, uint32_t stat_inode_number,
                                      uint64_t offset) {
-  return run_inspection(kIntentTimeout, [=] {
+  return run_inspection(kAddressSpaceTimeout, [=] {
     std::set<int> descriptors;
     for (const io_uring_sqe& entry : read_ring_transfers(thread_id)) {
       if (entry.off == UINT64_MAX && (entry.flags & IOSQE_FIXED_FILE) == 0)

@@ -9,8 +9,6 @@
 namespace poolfs::fuse {
 namespace {
 
-// munmap() holds the caller's mmap_lock for a whole write-back, which must not fail its reads.
-constexpr std::chrono::seconds kTimeout{30};
 constexpr int kMaxStoreAttemptCount = 10'000;
 constexpr size_t kPageSize = 4096;
 
@@ -37,13 +35,14 @@ std::vector<BufferPart> clip_parts(const std::vector<BufferPart>& parts, uint64_
   return clipped;
 }
 
-// Returns no parts if `read` is outside `call`.
+// Returns no parts if `read` is outside `call`, or that has returned.
 std::vector<BufferPart> find_mapped_parts(const ReadOrigin& origin, const MappedReads::Read& read,
                                           const ReadCall& call, const MappingScan& scan) {
   if (read.offset < call.file_offset) return {};
   const std::vector<BufferPart> buffers = read_buffer_parts(origin.thread_id, call);
   if (buffers.empty() || read.offset + read.requested_size > buffers.back().end_offset) return {};
-  Result<Mappings> mappings = scan ? scan->wait_for_result(kTimeout) : make_error(EAGAIN);
+  Result<Mappings> mappings =
+      scan ? scan->wait_for_result(kAddressSpaceTimeout) : make_error(EAGAIN);
   if (!mappings ||
       !std::ranges::all_of(*mappings, std::bind_front(is_mapping_unchanged, origin.thread_id))) {
     mappings = read_shared_mappings(origin.thread_id, origin.device_number);
@@ -58,6 +57,7 @@ std::vector<BufferPart> find_mapped_parts(const ReadOrigin& origin, const Mapped
       if (first < end) parts.push_back({first, offset, offset + end - first});
     }
   }
+  if (!parts.empty() && !is_call_in_progress(origin.thread_id, call)) return {};
   return parts;
 }
 
@@ -97,7 +97,7 @@ struct BufferUpdate {
   int apply_update() const {
     if (is_too_short ||
         !std::ranges::all_of(stored_parts, std::bind_front(&BufferUpdate::has_data, this))) {
-      return find_read_call(origin) == call ? EAGAIN : 0;
+      return is_call_in_progress(origin.thread_id, call) ? EAGAIN : 0;
     }
     return std::ranges::all_of(new_parts, std::bind_front(&BufferUpdate::store_part, this))
                ? 0
@@ -123,7 +123,8 @@ Result<void> run_update(BufferUpdate update, std::span<const std::byte> data,
   update.data.assign(data.begin(), data.end());
   update.source = source;
   const Result<int> code = run_inspection(
-      kTimeout, [update = std::move(update)] { return update.apply_update(); }, stop_token);
+      kAddressSpaceTimeout, [update = std::move(update)] { return update.apply_update(); },
+      stop_token);
   // No store may follow the reply. One that is blocked now fails as soon as it continues.
   if (!code) mprotect(source->get_bytes().data(), kMaxPayloadSize, PROT_NONE);
   if (TRY(code) != 0) return make_error(*code);
@@ -237,7 +238,8 @@ Result<void> MappedReads::store_data(const Read& read, std::span<const std::byte
   };
   request.prepare_wait();
   const std::stop_token stop_token = request.session_stop_source->get_token();
-  const Result<MappedCall> mapped = run_inspection(kTimeout, find_mapped_call, stop_token);
+  const Result<MappedCall> mapped =
+      run_inspection(kAddressSpaceTimeout, find_mapped_call, stop_token);
   if (!mapped) thread->end_latest_call();
   if (TRY(mapped).parts.empty()) return {};
   return thread->update_buffer(origin, read, *mapped, data, stop_token);

@@ -67,12 +67,14 @@ std::optional<ReadCall> find_read_call(const ReadOrigin& origin,
   const std::optional<uint64_t> read_count = count_finished_reads(thread_id);
   const std::optional<SystemCall> call = read_system_call(thread_id, kMaxRunTime, should_retry);
   const std::optional<uint64_t> offset = call ? find_file_offset(origin, *call) : std::nullopt;
-  if (!read_count || !offset || !may_wait_for_reply(thread_id) ||
-      read_system_call(thread_id, kMaxRunTime, should_retry) != call ||
-      count_finished_reads(thread_id) != read_count) {
-    return std::nullopt;
-  }
+  if (!read_count || !offset) return std::nullopt;
   return ReadCall{*call, *read_count, *offset};
+}
+
+bool is_call_in_progress(uint32_t thread_id, const ReadCall& call) {
+  return may_wait_for_reply(thread_id) &&
+         read_system_call(thread_id, kMaxRunTime) == call.system_call &&
+         count_finished_reads(thread_id) == call.sequence_number;
 }
 
 std::vector<BufferPart> read_buffer_parts(uint32_t thread_id, const ReadCall& call) {

@@ -120,6 +120,15 @@ TEST_P(CachedSizeTest, TransferAtTheCurrentOffsetAdvancesItOrTheNextOneFails) {
   });
 }
 
+TEST_P(CachedSizeTest, IoUringRereadsAfterASeekExactlyIfTheKernelAdvancesTheOffset) {
+  const FileDescriptor file = open_log("log", 0);
+  std::string buffer(2, '.');
+  ASSERT_EQ(read_through(IoInterface::kIoUring, file, -1, buffer), 2);
+  const bool has_advanced = lseek(file.get(), 0, SEEK_CUR) == 2;
+  check_call(lseek(file.get(), 0, SEEK_SET), "lseek");
+  EXPECT_EQ(read_through(IoInterface::kIoUring, file, -1, buffer), has_advanced ? 2 : -ESPIPE);
+}
+
 TEST_P(CachedSizeTest, TruncationToTheOutdatedSizeTakesEffect) {
   const FileDescriptor file = open_log("log", 0);
   append_remotely("log");

@@ -17,6 +17,8 @@ namespace {
 
 constexpr std::chrono::seconds kTimeout{10};
 constexpr std::chrono::milliseconds kPollInterval{1};
+// The FUSE version of Linux 6.14. That of 6.13 equals that of 6.12.
+constexpr uint32_t kFirstAsynchronousMinorVersion = 42;
 // No inode has the number 0, and the handler ignores the FORGET of a sealed node.
 constexpr uint64_t kProbeNodeId = kSealedBit;
 
@@ -62,14 +64,16 @@ bool has_asynchronous_requests(uint32_t open_flags) {
   return is_asynchronous_by_default || (open_flags & O_DIRECT) != 0;
 }
 
-void AsyncProbe::run_probe(const std::filesystem::path& mount_point) {
+void AsyncProbe::run_probe(const std::filesystem::path& mount_point,
+                           uint32_t kernel_minor_version) {
   const auto read_file = [thread_id = thread_id_, path = mount_point / "probe"] {
     *thread_id = gettid();
     const bool has_read = read_two_parts(path);
     *thread_id = kNoThreadId;
     return has_read;
   };
-  if (run_inspection(kTimeout, read_file).value_or(false)) {
+  if (kernel_minor_version < kFirstAsynchronousMinorVersion &&
+      run_inspection(kTimeout, read_file).value_or(false)) {
     is_asynchronous_by_default = read_count_ != 1;
   }
   has_finished_ = true;

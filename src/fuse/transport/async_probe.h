@@ -19,7 +19,7 @@ class AsyncProbe final : public RequestHandler {
   explicit AsyncProbe(RequestHandler& handler) : handler_(handler) {}
 
   // The mount must be serving requests through this handler.
-  void run_probe(const std::filesystem::path& mount_point);
+  void run_probe(const std::filesystem::path& mount_point, uint32_t kernel_minor_version);
 
   Reply handle_request(Request& request) override;
   bool can_block(uint32_t opcode) const override { return handler_.can_block(opcode); }

@@ -14,6 +14,9 @@
 
 namespace poolfs::fuse {
 
+// munmap() holds mmap_lock for a whole write-back, which must not fail the process's other calls.
+inline constexpr std::chrono::seconds kAddressSpaceTimeout{30};
+
 // Fails if /proc is of another PID namespace, in which a request's thread ID names another process.
 Result<void> prepare_caller_inspection();
 
