@@ -14,6 +14,7 @@ namespace poolfs::test {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
 // Reads the start of a file in `part_count` concurrent requests.
 class AsynchronousReads {
@@ -82,7 +83,7 @@ TEST_P(CallerInspectionTest, AsynchronousReadDoesNotOverwriteAReturnedBuffer) {
     const FileDescriptor input = open_file(first_ / "input", O_RDONLY);
     constexpr size_t kOffset = kMebibyte - 2 * kPageSize;
     int overwritten_count = 0;
-    for (int round = 0; round < 40; ++round) {
+    for (const auto end_time = Clock::now() + 1s; Clock::now() < end_time;) {
       reads.submit_reads();
       check_call(pread(input.get(), mapping.get_data(), kMebibyte, 0), "pread");
       mapping.store_byte(kOffset, 's');
@@ -101,13 +102,11 @@ TEST_P(CallerInspectionTest, AsynchronousReadsDoNotWaitForMunmap) {
   create_files(kPageCount * kPageSize);
   ForkedProcess process([&] {
     const FileDescriptor output = open_file(first_ / "output", O_RDWR);
-    std::atomic<int> batch_count = 0;
     const std::jthread reader([&](const std::stop_token& stop_token) {
       AsynchronousReads reads(first_ / "input", kPageCount, kPageSize);
       while (!stop_token.stop_requested()) {
         reads.submit_reads();
         reads.wait_for_reads();
-        ++batch_count;
       }
     });
     const std::jthread allocator([](const std::stop_token& stop_token) {
@@ -115,7 +114,7 @@ TEST_P(CallerInspectionTest, AsynchronousReadsDoNotWaitForMunmap) {
         const Mapping memory({}, kPageSize, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
       }
     });
-    for (int round = 0; round < 200 || batch_count < 50; ++round)
+    for (const auto end_time = Clock::now() + 3s; Clock::now() < end_time;)
       ++*SharedMapping(output, kPageSize).get_data();
     return 0;
   });
