@@ -133,16 +133,18 @@ Result<void> ReplicaService::check_peer(const ReplicaStatus& status,
 }
 
 Result<void> ReplicaService::check_configured_peer(const ReplicaStatus& status,
-                                                   std::span<const Peer> peers) const {
+                                                   std::span<const Peer> peers) {
   Result<void> result = server_->get_replica()->get_link_result(options_.peer_address);
   const int code = result ? 0 : result.error().code;
+  was_peer_absent_ |= code == ECONNREFUSED || code == ETIMEDOUT || code == EHOSTUNREACH;
   if (code != EACCES && code != EPROTO && code != EPROTONOSUPPORT) {
     const auto peer = std::ranges::find(peers, options_.peer_address, &Peer::address);
     result = peer == peers.end() ? Result<void>() : check_peer(status, *peer->status);
   }
   if (result) return {};
-  return make_error(result.error().code, "{}: peer {}: {}", options_.path.string(),
-                    options_.peer_address, result.error().message);
+  // Of two servers that disagree, only the later one exits.
+  return make_error(was_peer_absent_ ? EAGAIN : result.error().code, "{}: peer {}: {}",
+                    options_.path.string(), options_.peer_address, result.error().message);
 }
 
 Result<void> ReplicaService::prepare_file(const Peer& peer) {
@@ -193,7 +195,7 @@ Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> 
       });
       const Result<void> result = service.maintain_replica();
       delay = result ? kMaintenancePeriod : kWarningPeriod;
-      if (!result && has_had_role) {
+      if (!result && (has_had_role || result.error().code == EAGAIN)) {
         spdlog::error("{}", describe_error(result.error()));
       } else if (!result && stop_source.request_stop()) {
         first_failure = result;

@@ -34,8 +34,7 @@ class ReplicaService {
 
  private:
   Result<void> check_peer(const ReplicaStatus& status, const ReplicaStatusFields& peer) const;
-  Result<void> check_configured_peer(const ReplicaStatus& status,
-                                     std::span<const Peer> peers) const;
+  Result<void> check_configured_peer(const ReplicaStatus& status, std::span<const Peer> peers);
   Result<void> prepare_file(const Peer& peer);
   Result<void> create_member();
   void report_wait(const ReplicaStatus& status, std::span<const Peer> peers);
@@ -45,6 +44,7 @@ class ReplicaService {
   std::mutex mutex_;  // Guards changes of `server_`.
   std::unique_ptr<MemoryServer> server_;
   bool had_file_ = false;  // At the latest restart_server().
+  bool was_peer_absent_ = false;
   std::string creation_obstacle_;
   // Of report_wait().
   uint64_t waiting_state_id_ = 0;

@@ -51,7 +51,9 @@ TEST_F(ReplicaCommandTest, WrongPeerIsNamed) {
   expect_refusal({"serve", first_.path, "--peer", own_address}, "--arbiter");
   expect_refusal({"serve", first_.path, "--machines", own_address + "," + own_address}, "needs 3");
 
-  start_machine(second_);
+  second_.server.start_process({"serve", second_.path, "--listen", second_.port.get_address(),
+                                "--peer", own_address, "--arbiter", arbiter_port_.get_address()});
+  second_.server.wait_for_message("Connection refused");
   std::vector<std::string> arguments = make_arguments(second_.port.get_address());
   arguments.insert(arguments.end(), {"--token-file", directory_.get_path() / "token"});
   write_file(arguments.back(), "0123456789abcdef");
