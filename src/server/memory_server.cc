@@ -67,6 +67,7 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start_replica(
   configuration.options.process_id = context.process->arbiter.get_run_id();
   auto use_mark = server->pool_ ? TRY(UseMark::acquire(*server->pool_, true)) : nullptr;
   context.replica = std::make_unique<ReplicaDriver>(configuration, key, std::move(use_mark));
+  context.replica->start_timer();
   TRY(server->start_threads(options));
   return server;
 }

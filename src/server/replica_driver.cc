@@ -36,8 +36,16 @@ ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const To
     : configuration_(configuration),
       key_(key),
       use_mark_(std::move(use_mark)),
-      replica_(configuration.options, configuration.file, *this),
-      timer_(std::bind_front(&ReplicaDriver::run_timer, this)) {}
+      replica_(configuration.options, configuration.file, *this) {}
+
+void ReplicaDriver::start_timer() {
+  timer_ = std::jthread(std::bind_front(&ReplicaDriver::run_timer, this));
+}
+
+void ReplicaDriver::visit_replica(const std::function<void(Replica&)>& visit) {
+  const Lock lock(*this);
+  visit(replica_);
+}
 
 void ReplicaDriver::close_links() {
   timer_ = {};
@@ -51,9 +59,10 @@ void ReplicaDriver::run_timer(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "replica-timer");
   do {
     std::vector<std::shared_ptr<PeerLink>> finished_links;
-    const Lock lock(*this);
-    replica_.handle_tick();
-    finished_links = take_finished_links();
+    visit_replica([&](Replica& replica) {
+      replica.handle_tick();
+      finished_links = take_finished_links();
+    });
   } while (sleep_unless_stopped(kTickPeriod, stop_token));
 }
 

@@ -1,4 +1,5 @@
 // Runs a Replica with real sockets, threads and a timer, all under one mutex. Thread-safe.
+// The simulator overrides the environment's functions, and starts no timer.
 #pragma once
 
 #include <map>
@@ -21,7 +22,7 @@ struct ReplicaConfiguration {
 // Makes a session's event loop call it again. Runs on any thread, under the driver's mutex.
 using Waker = std::function<void()>;
 
-class ReplicaDriver final : private ReplicaEnvironment {
+class ReplicaDriver : private ReplicaEnvironment {
  public:
   struct Admission {
     uint64_t run_id = 0;
@@ -34,6 +35,7 @@ class ReplicaDriver final : private ReplicaEnvironment {
                 std::shared_ptr<UseMark> use_mark);
   ~ReplicaDriver() override { close_links(); }
 
+  void start_timer();
   // Sends nothing from now on. A server that stops calls this before it closes its sessions.
   // Otherwise it would claim the ticket of its closed log, and might win.
   void close_links();
@@ -61,6 +63,10 @@ class ReplicaDriver final : private ReplicaEnvironment {
   // `waker` runs once for each BackupAnswer::kApplied that the subscriber is due.
   void add_subscriber(uint64_t subscriber_id, const Waker& waker);
   void remove_waker(const Waker& waker);
+
+ protected:
+  // Runs one step of the Replica.
+  void visit_replica(const std::function<void(Replica&)>& visit);
 
  private:
   class Lock;
