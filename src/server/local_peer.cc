@@ -13,6 +13,8 @@
 #include <array>
 #include <cstring>
 #include <fstream>
+#include <memory>
+#include <optional>
 #include <span>
 #include <sstream>
 

@@ -1,4 +1,5 @@
 // The entries of a Bazel cache.
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include "http/digest_verifier.h"
