@@ -17,7 +17,7 @@ bool wait_for_result(const std::shared_future<Result<void>>& result,
 }  // namespace
 
 Result<void> ClosingTasks::run_task(const std::function<Result<void>()>& task) {
-  if (!file_system_.is_remote() || !tasks_.reserve_threads(1)) return task();
+  if (!tasks_.reserve_threads(1)) return task();
   const auto packaged_task = std::make_shared<std::packaged_task<Result<void>()>>(
       // The result must not keep the task's handle open.
       [function = task]() mutable { return std::exchange(function, {})(); });

@@ -31,6 +31,11 @@ PrepareWait make_uninterruptible_wait(const Request& request) {
   };
 }
 
+// For another thread than that of `request`, which it may outlast.
+PrepareWait make_deferred_wait(const Request& request) {
+  return [token = request.session_stop_source->get_token()] { return token; };
+}
+
 }  // namespace
 
 Reply PoolHandler::find_conflicting_lock(const Call& call) {
@@ -77,9 +82,7 @@ Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
 
 void PoolHandler::defer_lock_request(Request& request, uint64_t handle_id, const FileLock& lock) {
   request.start_deferred_wait = [=, this, &request](const SendReply& send_reply) {
-    const PrepareWait prepare_wait = [token = request.session_stop_source->get_token()] {
-      return token;
-    };
+    const PrepareWait prepare_wait = make_deferred_wait(request);
     lock_waiters_.add_waiter(
         HandleTable::get_handle(handle_id).file, lock, request.stop_token,
         [=, this, abort_token = request.abort_token](const Result<void>& result) {
@@ -124,16 +127,19 @@ Reply PoolHandler::flush_file(const Call& call) {
   const bool has_record_locks = lock_owners_.remove_owner(call.node.inode, arguments.lock_owner);
   const Result<void> write_back = handle.is_read_write ? handle.check_write_back() : Result<void>();
   if (!has_record_locks && !handle.has_set_lock) return make_empty_reply(write_back);
-  const Result<void> saving = file_cache_.save_all_stores(make_uninterruptible_wait(call.request));
-  if (has_record_locks) {
-    TRY(handle.file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
-                             false));
-  }
-  const Result<void> result =
-      closing_tasks_.run_task([this, caller, owner = handle.shared_from_this()] {
-        return mark_locks_closing(*owner, caller);
-      });
-  TRY(result ? saving : result);
+  const auto release_locks = [=, this, owner = handle.shared_from_this()](
+                                 const PrepareWait& prepare_wait) -> Result<void> {
+    Result<void> saving = file_cache_.save_all_stores(prepare_wait);
+    if (has_record_locks) {
+      TRY(owner->file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
+                               false));
+    }
+    TRY(mark_locks_closing(*owner, caller));
+    return saving;
+  };
+  TRY(has_record_locks || !is_remote_ ? release_locks(make_uninterruptible_wait(call.request))
+                                      : closing_tasks_.run_task(std::bind_front(
+                                            release_locks, make_deferred_wait(call.request))));
   return make_empty_reply(write_back);
 }
 

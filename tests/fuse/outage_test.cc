@@ -232,6 +232,10 @@ TEST_P(OutageTest, CallsBehindTheDirectoryLockShareOneTimeout) {
 // The child closes the inherited descriptor, which releases no lock.
 TEST_P(OutageTest, LockHolderStartsPrograms) {
   start_with_timeout("never");
+  // Closing a lock file also saves the stores of the mount's mappings.
+  write_file(mount_ / "mapped", "x");
+  const Mapping mapping(open_file(mount_ / "mapped", O_RDWR), 1, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(mapping.get_content(), "x");
   for (const LockKind kind : {LockKind::kFlock, LockKind::kOpenFileDescription}) {
     SCOPED_TRACE(get_lock_name(kind));
     const auto try_lock = [&](const Path& mount) {
