@@ -105,7 +105,8 @@ void Workload::populate_pool(Client& client, size_t file_count) {
                         {.kind = kCreateCacheTree, .inode = entry.outcome.attributes.inode});
     }
     if (uses_cache_trees_ && uses_paths_ && entry.outcome.error == 0 &&
-        entry.operation.inode == kRootInode && random_.is_one_in(2) &&
+        entry.operation.inode == kRootInode &&
+        (random_.is_one_in(2) || std::ranges::count(weighted_kinds_, kUnpin) > 0) &&
         execute_operation(client, {.kind = kPin, .inode = kRootInode}).outcome.error == 0) {
       pinned_directories_.push_back(entry.outcome.attributes.inode);
       execute_operation(client, {.kind = kPin, .inode = pinned_directories_.back()});
