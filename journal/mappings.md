@@ -28,7 +28,7 @@ read while the file is open `O_RDWR` as written.
 | Refuse `MAP_SHARED` | Breaks mold and SQLite on one host |
 | A claim at the first fault, held as a third kind of file lock (chosen) | The second host gets SIGBUS before it confirms anything. Leases, recovery and `fsck` needed no change |
 
-The claim ends with the last RELEASE, which arrives after `close` has returned. So a fault waits up to 2 s for it.
+The claim ends [when no page is mapped](mapping-costs.md), or with the last RELEASE, which arrives after `close` has returned. So a fault waits up to 2 s for it.
 The price is a false conflict: a load through an `O_RDWR` descriptor also claims, and also needs space, so it can raise SIGBUS on a
 full pool. The faulting process's `/proc/PID/maps` would show a read-only mapping, but the page then stays in the cache, where
 another process can store into it without a request. An error was preferred to a lost store.
@@ -41,7 +41,7 @@ changes the size. A page of zeros needs no copy, which is the whole output of a 
 Wrong guesses:
 
 - **The copy can go when the page is invalidated.** Before Linux 6.16 an invalidation does not wait for a write-back that has
-  started. The late WRITE then had no copy, and undid another host's write on 6.12. Copies now go only at the memory limit.
+  started. The late WRITE then had no copy, and undid another host's write on 6.12. Copies now go only when a READ shows that the page is gone.
 - **Only the locked file needs saving at an unlock.** A lock file usually protects other files, so every mapped file of the mount is saved.
 - **An invalidation is a harmless way to start write-back.** It loses a concurrent `read` into the mapping: see
   [the waits of the daemon](daemon-self-waits.md).
@@ -77,3 +77,16 @@ the reservation. Batches at the server, for 1,000 faults of one page each:
 | A page with data | 5.1 each | 2.1 |
 | A hole | 6.7 | 3.7 |
 | 100 times: another host writes a byte, `fstat`, loads from 1 MiB | 47, and 15 once [only the changed page is dropped](pinned-pages.md) | 9 |
+
+### Reservations that failed
+
+At 72d6f97, three things took away the spare blocks that a reserved write needs.
+
+| Cause | Now |
+|---|---|
+| They lie beyond the size, so a truncation freed them | Only a truncation to 0 does. Another one trims them to what the unwritten blocks need |
+| Each write borrows up to 10, so 32 threads found none: 427 to 452 of 2,048 writes failed | A write that finds too few retries, until no write to the file has succeeded for 2 s: 0 failed |
+| A write outside the reservation used them up | It gets ENOSPC |
+
+A mutex for each file would have covered only one host, and a lock in the pool needs a record, which a full pool may lack.
+**Open.** The blocks that a host has borrowed when it dies return to the pool, not to the file.

@@ -61,5 +61,5 @@ saving it took 194 to 340 ms instead of 166 to 203 (mapped pool, load average 50
 `/proc/PID/maps` after each fault on a claimed file, and nothing while no file is claimed.
 
 **Open.** The daemon does not learn the buffer of an AIO or io_uring read, of a direct read from another mount, or of a process that is 32-bit or
-that it may not trace. Such a read still loses a page, without an error, to a concurrent `mmap` or `truncate`, to a write to that page,
-and to the memory limit. The fix belongs in the kernel: `fuse_file_mmap` and `fuse_do_setattr` should skip pinned pages, as `invalidate_mapping_pages` does.
+that it may not trace. Such a read still loses a page, without an error, to a concurrent `mmap` or `truncate`, and to a write to that page.
+The fix belongs in the kernel: `fuse_file_mmap` and `fuse_do_setattr` should skip pinned pages, as `invalidate_mapping_pages` does.

@@ -20,13 +20,14 @@ void FileCache::add_handle(FileNode& file, bool is_read_write) {
   if (is_read_write) ++file.read_write_handle_count;
   if (!file.was_paged) return;
   const std::scoped_lock lock(mutex_);
-  paged_files_.insert(file.shared_from_this());
+  add_paged_file(file);
 }
 
 void FileCache::remove_handle(FileNode& file, bool is_read_write) {
   if (--file.handle_count == 0 && file.was_paged) {
     const std::scoped_lock lock(mutex_);
     if (file.handle_count == 0) paged_files_.erase(file.shared_from_this());
+    paged_file_list_.reset();
   }
   if (!is_read_write || --file.read_write_handle_count > 0) return;
   const std::scoped_lock lock(file.mapping_mutex);
@@ -76,7 +77,7 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     const std::scoped_lock lock(mutex_);
     if (!file.was_paged) file.invalidation_count = std::make_shared<std::atomic<uint32_t>>();
     file.was_paged = true;
-    paged_files_.insert(file.shared_from_this());
+    add_paged_file(file);
   }
   const Caller caller{.stop_token = prepare_wait()};
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
@@ -96,11 +97,11 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     if (!writer && writer.error().code == EPERM) return read_without_copy();
     if (writer) writer->track_content_version(file.content_version);
     file.mapping = std::make_unique<WritableMapping>(TRY(std::move(writer)));
+    file.unlock_count = 0;
     file.has_mapping = true;
     if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;
   }
   file.fault_index = ++fault_count_;
-  file.unlock_count = 0;
   const uint64_t visible_size = file.copy_size().get_upper_bound();
   const size_t size = TRY(file.mapping->read_pages(caller, offset, buffer, visible_size));
   if (offset + size > visible_size) file.content_version = kUnknownVersion;
@@ -164,21 +165,26 @@ Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attri
   return synchronize_pages(file, attributes, prepare_wait);
 }
 
-std::vector<std::shared_ptr<FileNode>> FileCache::copy_paged_files() {
+void FileCache::add_paged_file(FileNode& file) {
+  if (paged_files_.insert(file.shared_from_this()).second) paged_file_list_.reset();
+}
+
+std::shared_ptr<const FileCache::FileList> FileCache::list_paged_files() {
   const std::scoped_lock lock(mutex_);
-  return {paged_files_.begin(), paged_files_.end()};
+  if (!paged_file_list_) {
+    paged_file_list_ = std::make_shared<FileList>(paged_files_.begin(), paged_files_.end());
+  }
+  return paged_file_list_;
 }
 
 Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
-  std::vector<std::shared_ptr<FileNode>> files = copy_paged_files();
-  std::erase_if(files, [](const auto& file) { return !file->has_pages(); });
-  std::vector<ContentState> states;
-  states.reserve(files.size());
-  for (const auto& file : files) states.push_back(file->copy_content_state());
+  const auto files = list_paged_files();
+  std::vector<ContentState> states(files->size());
+  std::ranges::transform(*files, states.begin(), &FileNode::copy_content_state);
   TRY(file_system_.update_content_states({}, states));
-  for (size_t index = 0; index < files.size(); ++index) {
-    const auto& file = files[index];
-    if (file->record_content_state(states[index])) continue;
+  for (size_t index = 0; index < files->size(); ++index) {
+    const auto& file = (*files)[index];
+    if (file->record_content_state(states[index]) || !file->has_pages()) continue;
     // A file that has been freed or is damaged fails its own requests.
     const Result<Attributes> attributes = file_system_.get_attributes({}, file->inode);
     if (attributes) TRY(synchronize_file(*file, *attributes, prepare_wait));

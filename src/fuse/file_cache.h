@@ -79,7 +79,11 @@ class FileCache {
   Result<void> refresh_size(FileNode& file, const PrepareWait& prepare_wait);
 
  private:
-  std::vector<std::shared_ptr<FileNode>> copy_paged_files();
+  using FileList = std::vector<std::shared_ptr<FileNode>>;
+
+  // Needs `mutex_`.
+  void add_paged_file(FileNode& file);
+  std::shared_ptr<const FileList> list_paged_files();
   // Needs the file's `mapping_mutex`.
   void end_mapping(FileNode& file);
   Result<std::vector<std::byte>> read_cached_pages(FileNode& file, ByteRange range,
@@ -103,6 +107,7 @@ class FileCache {
   std::atomic<uint32_t> evicting_release_count_ = 0;
   std::mutex mutex_;
   std::unordered_set<std::shared_ptr<FileNode>> paged_files_;  // Open, and read into pages.
+  std::shared_ptr<const FileList> paged_file_list_;            // A copy of it, or null.
 };
 
 }  // namespace poolfs::fuse

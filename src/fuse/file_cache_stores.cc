@@ -7,8 +7,8 @@ namespace poolfs::fuse {
 namespace {
 
 // The eviction of a page that is still mapped waits for every CPU (lru_add_drain_all). So only the
-// first unlocks after a fault attempt it, for the files with the latest faults.
-constexpr uint64_t kMaxEvictingUnlockCount = 4;
+// first unlocks of a mapping attempt it, for the files with the latest faults.
+constexpr uint64_t kMaxEvictingUnlockCount = 2;
 constexpr size_t kMaxEvictedFileCount = 4;
 
 }  // namespace
@@ -101,14 +101,18 @@ void FileCache::write_back_stores(FileNode& file, const PrepareWait& prepare_wai
 
 Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
   if (!has_mappings()) return {};
-  std::vector<std::shared_ptr<FileNode>> files = copy_paged_files();
-  std::erase_if(files, [](const auto& file) { return !file->has_mapping; });
+  const auto paged_files = list_paged_files();
+  std::vector<FileNode*> files;
   std::vector<uint64_t> node_ids;
-  std::ranges::transform(files, std::back_inserter(node_ids), &FileNode::node_id);
+  for (const auto& file : *paged_files) {
+    if (!file->has_mapping) continue;
+    files.push_back(file.get());
+    node_ids.push_back(file->node_id);
+  }
   const bool is_written =
       client_.write_back_files(std::move(node_ids), prepare_wait(), {}).has_value();
   for (const auto& file : files) close_if_unmapped(*file);
-  std::map<uint64_t, FileNode*> recent_files;  // By `fault_index`.
+  std::vector<std::pair<uint64_t, FileNode*>> latest_faults;
   for (const auto& file : files) {
     // After a failed write-back the page is clean, but still has the stores.
     if (const uint32_t error_count = file->write_back_error_count;
@@ -116,11 +120,13 @@ Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
       TRY(save_stores(*file, prepare_wait));
       file->retried_error_count = error_count;
     }
-    recent_files.emplace(file->fault_index, file.get());
-    if (recent_files.size() > kMaxEvictedFileCount) recent_files.erase(recent_files.begin());
+    latest_faults.emplace_back(file->fault_index, file);
   }
-  // The lock's next holder may map them.
-  for (const auto& [fault_index, file] : recent_files) {
+  // The lock's next holder may map these files.
+  std::vector<std::pair<uint64_t, FileNode*>> selected(
+      std::min(files.size(), kMaxEvictedFileCount));
+  std::ranges::partial_sort_copy(latest_faults, selected, std::greater());
+  for (const auto& [fault_index, file] : selected) {
     if (++file->unlock_count <= kMaxEvictingUnlockCount) {
       std::ignore = end_unused_mapping(*file, prepare_wait);
     }

@@ -119,7 +119,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::unique_ptr<WritableMapping> mapping;
   std::atomic<bool> has_mapping = false;
   bool was_mapped = false;  // It has had a `mapping` since it last had no O_RDWR handle.
-  // The mount's fault count at the latest READ into `mapping`, and the unlocks since.
+  // The mount's fault count at the latest READ into `mapping`, and the unlocks since the first.
   std::atomic<uint64_t> fault_index = 0;
   std::atomic<uint64_t> unlock_count = 0;
   // Another host has changed the content version, as it does while it waits for the claim.

@@ -7,6 +7,7 @@
 #include <sys/sysmacros.h>
 
 #include <charconv>
+#include <fstream>
 
 namespace poolfs::fuse {
 namespace {
@@ -19,6 +20,13 @@ const std::string kNodeNamePrefix(NAME_MAX, '.');
 
 std::string make_node_path(uint64_t node_id) {
   return fmt::format("{0}{1}/{0}{2}", kNodeNamePrefix, MountClient::kNodeDirectoryId, node_id);
+}
+
+// Before Linux 6.16, a write-back ends once the page has been copied, before its WRITE does.
+bool may_copy_written_pages() {
+  std::string statistics;
+  std::getline(std::ifstream("/proc/vmstat"), statistics, '\0');
+  return statistics.empty() || statistics.find("nr_writeback_temp") != std::string::npos;
 }
 
 // Sends no GETATTR, and so shows what the kernel caches.
@@ -66,7 +74,8 @@ void MountClient::State::clone_mount() {
 }
 
 void MountClient::State::close_descriptor(uint64_t key) {
-  if (const auto descriptor = descriptors.extract(key)) close(descriptor.mapped());
+  if (descriptors.contains(key)) close(descriptors[key]);
+  descriptors.erase(key);
   if (descriptors.empty() && private_root >= 0) close(std::exchange(private_root, -1));
 }
 
@@ -163,12 +172,12 @@ Result<void> MountClient::State::use_file(uint64_t node_id,
 Result<void> MountClient::write_back_files(std::vector<uint64_t> node_ids,
                                            const std::stop_token& stop_token,
                                            std::optional<std::chrono::milliseconds> timeout) {
+  static const bool kNeedsDirectRead = may_copy_written_pages();
   const auto write_back_file = [](int file) -> Result<void> {
-    // Before Linux 6.16, only the second call waits for the WRITEs: fuse_direct_io() takes 0 bytes
-    // at offset 0 for the whole file.
+    // fuse_direct_io() waits for the WRITEs of its range, and takes this one for the whole file.
     char byte = 0;
     if (sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0 ||
-        pread(file, &byte, 0, 0) != 0) {
+        (kNeedsDirectRead && pread(file, &byte, 0, 0) != 0)) {
       return make_error(errno);
     }
     return {};

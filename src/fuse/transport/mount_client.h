@@ -1,7 +1,7 @@
 #pragma once
 
 #include <atomic>
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <string>
 #include <vector>
 
@@ -81,7 +81,7 @@ class MountClient {
 
     const std::filesystem::path mount_point;
     const dev_t device_number;
-    std::map<uint64_t, int> descriptors{};
+    boost::container::flat_map<uint64_t, int> descriptors{};
     // The root of a detached copy of the mount, or -1. A descriptor in it does not make `umount`
     // fail, but delays the daemon's end, so the copy ends with the last of `descriptors`.
     int private_root = -1;
