@@ -72,14 +72,17 @@ class Farm(contextlib.ExitStack):
         self.callback(process.terminate)
         return process
 
-    def start_proxy(self) -> tuple[str, str]:
-        """Returns the address of the proxy, and that of its server."""
+    def reserve_port(self) -> int:
         reservation = self.enter_context(socket.socket())
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
+        return int(reservation.getsockname()[1])
+
+    def start_proxy(self) -> tuple[str, str]:
+        """Returns the address of the proxy, and that of its server."""
         listener = self.enter_context(socket.create_server(("127.0.0.1", 0)))
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        port = reservation.getsockname()[1]
+        port = self.reserve_port()
         delay = self.options.round_trip_ms / 2000
         proxy = multiprocessing.Process(
             target=lambda: asyncio.run(serve_proxy(listener, port, delay)))
@@ -107,14 +110,15 @@ class Farm(contextlib.ExitStack):
         wait_until(lambda: '"is_redundant":false' not in self.run_command("status", url, "--json"))
         return url
 
-    def mount_cache(self, url: str, name: str) -> Path:
+    def mount_cache(self, url: str, name: str) -> str:
+        address = f"127.0.0.1:{self.reserve_port()}"
         mount_point = self.directory / name
         mount_point.mkdir()
-        self.start_daemon("mount", url, mount_point, "--foreground")
+        self.start_daemon("mount", url, mount_point, "--foreground", "--http-listen", address)
         wait_until(lambda: os.path.ismount(mount_point))
         if not (mount_point / "cache").exists():
             self.run_command("cache", "create", mount_point / "cache")
-        return mount_point / "cache"
+        return f"http://{address}/cache" if self.options.http else f"{mount_point}/cache"
 
     def measure_latency(self, replica_count: int) -> str:
         url = self.start_servers(replica_count)
@@ -122,7 +126,7 @@ class Farm(contextlib.ExitStack):
         load = ["bench", *caches, "--mix=publish=20,hit=50,miss=30", "--sizes=small", "--keep",
                 "--shared-names=64", "--hot-directories=16", "--clients=4", "--json"]
         self.run_command(*load, "--setup-only")
-        self.run_command("pin", "--recursive", caches[0])
+        self.run_command("pin", "--recursive", self.directory / "host0/cache")
         if self.options.failover:
             signal.signal(signal.SIGALRM, lambda *_: self.servers[0].send_signal(signal.SIGSTOP))
             signal.alarm(self.options.seconds // 2)
@@ -141,6 +145,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--failover", action="store_true", help="pause the primary of member 0")
+    parser.add_argument("--http", action="store_true", help="use the HTTP listeners of the mounts")
     options = parser.parse_args()
     cases = [(poolfs, 2) for poolfs in options.poolfs]
     if not options.failover:

@@ -80,7 +80,7 @@ Result<void> create_further_member(const MemberAddresses& first_member, uint32_t
   const auto pool = RemotePool::open_url(format_member_url(first_member), key,
                                          {.reconnect_timeout = std::chrono::seconds(2)});
   if (!pool) return obstacle;
-  MemberConnection connection(**pool, 0, 0);
+  MemberConnection connection(**pool, 0);
   Word witness;
   if (!connection.ensure_connected({}) ||
       !connection.load_words(get_witness_address(member_index), {&witness, 1}, {})) {

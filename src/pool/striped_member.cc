@@ -69,28 +69,95 @@ Result<void> MemberConnection::load_words(PoolOffset address, std::span<Word> wo
   return {};
 }
 
-Result<void> MemberConnection::verify_witness(MemberConnection& subject,
-                                              const std::stop_token& stop_token) {
-  const PoolOffset address = get_witness_address(subject.index_);
-  while (true) {
-    // The witness is loaded first, because a later value could exceed the loaded history.
-    Word witness;
-    TRY(load_words(address, {&witness, 1}, stop_token));
+namespace {
+
+// Verifies all members in parallel, since a failover waits for this.
+class WitnessVerifier {
+ public:
+  WitnessVerifier(std::span<MemberConnection> members, const std::stop_token& stop_token)
+      : members_(members), stop_token_(stop_token), states_(members.size()) {}
+
+  // Returns false if a witness changed meanwhile.
+  Result<bool> try_verification() {
+    // The witnesses are loaded first, because a later value could exceed the loaded history.
+    TRY(load_arrays(get_witness_address(0), &MemberState::witnesses));
+    TRY(load_arrays(kBatchHistoryOffset, &MemberState::runs));
+    for (uint32_t index = 1; index < members_.size(); ++index) {
+      TRY(check_witness(0, index));
+      TRY(check_witness(index, 0));
+    }
+    TRY(execute_batches());
+    const auto has_verified_run = [](const PoolOperation& swap) {
+      return swap.observed == swap.expected || swap.observed.tag == swap.desired.tag;
+    };
+    return std::ranges::all_of(states_, [&](const MemberState& state) {
+      return std::ranges::all_of(state.batch, has_verified_run);
+    });
+  }
+
+ private:
+  struct MemberState {
+    std::array<Word, kMaxMemberCount> witnesses;
     std::array<Word, kBatchHistoryRunCount> runs;
-    TRY(subject.load_words(kBatchHistoryOffset, runs, stop_token));
+    std::vector<PoolOperation> batch;
+  };
+
+  Result<void> load_arrays(PoolOffset address, auto array) {
+    for (MemberState& state : states_)
+      state.batch = {PoolOperation::make_load(address, state.*array)};
+    TRY(execute_batches());
+    for (MemberState& state : states_) state.batch.clear();
+    return {};
+  }
+
+  // Finishes every started batch, also after an error.
+  Result<void> execute_batches() {
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (!states_[index].batch.empty())
+        members_[index].start_batch(states_[index].batch, stop_token_);
+    }
+    Result<size_t> first_failure;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (states_[index].batch.empty()) continue;
+      Result<size_t> result = members_[index].finish_batch(states_[index].batch, stop_token_);
+      if (first_failure) first_failure = std::move(result);
+    }
+    return first_failure.map([](size_t) {});
+  }
+
+  // Adds a CAS to the holder's batch if the subject has a new run.
+  Result<void> check_witness(uint32_t holder_index, uint32_t subject_index) {
+    MemberConnection& subject = members_[subject_index];
+    const Word& witness = states_[holder_index].witnesses.at(subject_index);
+    const auto& runs = states_[subject_index].runs;
     const auto* run = std::ranges::find(runs, witness.tag, &Word::tag);
     if (witness.tag != 0 && (run == runs.end() || run->value < witness.value)) {
       return make_error(ESTALE,
                         "{}: member {} is an older copy or was created again: it lacks batch {}, "
                         "on which member {} ({}) depends; serve its latest file, or run `poolfs "
                         "fsck --accept --force` on the file of every member",
-                        subject.pool_.get_location(), subject.index_, witness.value, index_,
-                        pool_.get_location());
+                        subject.get_location(), subject_index, witness.value, holder_index,
+                        members_[holder_index].get_location());
     }
-    if (witness.tag == subject.run_id_) return {};
-    auto swap = PoolOperation::make_cas(address, witness, TRY(subject.get_latest_word()), true);
-    if (TRY(execute_batch({&swap, 1}, stop_token)) == 1) return {};
+    if (witness.tag == subject.get_run_id()) return {};
+    states_[holder_index].batch.push_back(PoolOperation::make_cas(
+        get_witness_address(subject_index), witness, TRY(subject.get_latest_word())));
+    return {};
   }
+
+  const std::span<MemberConnection> members_;
+  const std::stop_token& stop_token_;
+  std::vector<MemberState> states_;
+};
+
+}  // namespace
+
+Result<void> verify_all_witnesses(std::span<MemberConnection> members,
+                                  const std::stop_token& stop_token) {
+  WitnessVerifier verifier(members, stop_token);
+  while (!TRY(verifier.try_verification())) {
+  }
+  return {};
 }
 
 Result<void> clear_witnesses(const PoolMemory& member) {

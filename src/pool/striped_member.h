@@ -8,7 +8,7 @@
 // Invariants:
 // 1. A batch raises the witness before it stores anything that depends on the subject: a commit
 //    depends on its data, and data depends on the batch that allocated its blocks.
-// 2. The run ID of a witness changes only by the CAS of verify_witness(), after the subject's
+// 2. The run ID of a witness changes only by the CAS of verify_all_witnesses(), after the subject's
 // history
 //    was found to contain the witness.
 // 3. Raising fails if the run ID differs. So a commit that was delayed past a restart of the
@@ -27,9 +27,10 @@ constexpr PoolOffset get_witness_address(uint32_t subject_index) {
 // Forwards to a connection, and remembers whether that needs reconnect().
 class MemberConnection {
  public:
-  MemberConnection(Pool& pool, uint32_t member_index, uint64_t incarnation)
-      : pool_(pool), index_(member_index), connection_(pool.create_connection(incarnation)) {}
+  MemberConnection(Pool& pool, uint64_t incarnation)
+      : pool_(pool), connection_(pool.create_connection(incarnation)) {}
 
+  const std::string& get_location() const { return pool_.get_location(); }
   // The run of the member's server at the latest ensure_connected().
   uint64_t get_run_id() const { return run_id_; }
   // Returns the word {position, run ID} of the latest batch whose result this process has received.
@@ -50,18 +51,18 @@ class MemberConnection {
   void require_reconnection() { is_connected_ = false; }
   Result<void> ensure_connected(const std::stop_token& stop_token);
 
-  // Fails with ESTALE unless `subject` has every batch on which this member depends.
-  Result<void> verify_witness(MemberConnection& subject, const std::stop_token& stop_token);
-
  private:
   Result<size_t> check_result(Result<size_t> result);
 
   Pool& pool_;
-  uint32_t index_;
   std::unique_ptr<PoolConnection> connection_;
   uint64_t run_id_ = 0;
   bool is_connected_ = false;
 };
+
+// Fails with ESTALE unless each member has every batch on which another depends.
+Result<void> verify_all_witnesses(std::span<MemberConnection> members,
+                                  const std::stop_token& stop_token);
 
 // Makes `member` accept the other members in any state. No server may be running.
 Result<void> clear_witnesses(const PoolMemory& member);

@@ -62,7 +62,7 @@ class StripedPool::Connection final : public PoolConnection {
  public:
   Connection(StripedPool& pool, uint64_t incarnation) : pool_(pool), step_(pool.geometry_) {
     for (const auto& member : pool.members_) {
-      members_.emplace_back(*member, members_.size(), incarnation);
+      members_.emplace_back(*member, incarnation);
     }
   }
 
@@ -108,10 +108,7 @@ class StripedPool::Connection final : public PoolConnection {
     std::vector<uint64_t> run_ids(members_.size());
     std::ranges::transform(members_, run_ids.begin(), &MemberConnection::get_run_id);
     if (const std::scoped_lock lock(pool_.mutex_); run_ids == pool_.verified_run_ids_) return {};
-    for (MemberConnection& member : std::span(members_).subspan(1)) {
-      TRY(members_[0].verify_witness(member, stop_token));
-      TRY(member.verify_witness(members_[0], stop_token));
-    }
+    TRY(verify_all_witnesses(members_, stop_token));
     const std::scoped_lock lock(pool_.mutex_);
     pool_.verified_run_ids_ = std::move(run_ids);
     return {};
