@@ -1,5 +1,7 @@
 # The channel between a process and its daemon
 
+Changes and threads are [no longer served](read-only-channel.md). This entry describes 72d6f97.
+
 ## Problem
 
 A hit takes 4 µs in the library and 100 µs through the mount. Every user who may not open the pool, every remote host, and

@@ -1,5 +1,7 @@
 # Intercepting a program's calls
 
+Changes and threads are [no longer served](read-only-channel.md). This entry describes 72d6f97.
+
 ## Problem
 
 A hit takes 4 µs in the library and 100 µs through the mount. `poolfs run` must serve unmodified programs without FUSE, but a

@@ -85,8 +85,9 @@ class File {
   void save_access_times(const Caller& caller);
 
   // Saves a remote host the round trip of closing. Other hosts then see the file as open until this
-  // host's next heartbeat, and cannot free it before.
-  void defer_release();
+  // host's next heartbeat, and cannot free it before. So this has no effect if the initial size or
+  // `current_size` exceeds 1 MiB.
+  void defer_release(uint64_t current_size = 0);
 
   // Acquires, converts or releases a lock that excludes across hosts. With `should_wait` it waits
   // behind the holders and earlier waiters; without, a conflicting lock gives EAGAIN. Closing

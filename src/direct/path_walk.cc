@@ -1,5 +1,6 @@
 #include "direct/path_walk.h"
 
+#include "common/sticky_directory.h"
 #include "common/text.h"
 
 namespace poolfs::direct {
@@ -42,9 +43,9 @@ Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, Inod
     }
     const Attributes& parent =
         resolved.steps.size() == 1 ? resolved.directory : *resolved.steps.end()[-2].attributes;
-    const bool is_protected = (parent.mode & S_ISVTX) != 0 && attributes.uid != caller.uid &&
-                              attributes.uid != parent.uid;
-    if (is_protected || request.declines_links != 0) break;
+    if (find_sticky_protection_level(parent, attributes.uid, caller.uid) ||
+        request.declines_links != 0)
+      break;
     const std::string link_target = TRY(file_system.read_symlink(caller, attributes.inode));
     if (link_target.empty() || link_target.front() == '/') break;
     path.replace(name_offset, step.name.size(), link_target);

@@ -1,22 +1,15 @@
 #include "direct/sandbox_check.h"
 
-#include <fmt/core.h>
-#include <unistd.h>
-
-#include <fstream>
 #include <set>
 
 #include "common/mount_info.h"
+#include "fuse/transport/caller_inspection.h"
 #include "fuse/transport/thread_status.h"
 
 namespace poolfs::direct {
 namespace {
 
-std::string read_thread_file(uint32_t thread_id, const char* name) {
-  std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{}/{}", thread_id, name)), text, '\0');
-  return text;
-}
+constexpr std::chrono::seconds kMountTableTimeout{1};
 
 bool shows_whole_file_system(std::string_view mount_table, dev_t device) {
   std::set<long> mount_ids;
@@ -37,9 +30,10 @@ bool shows_whole_file_system(std::string_view mount_table, dev_t device) {
 
 // In a user namespace of its own, a process can use chroot() to shorten its mount table.
 bool is_thread_sandboxed(uint32_t thread_id, dev_t device) {
-  return fuse::has_no_new_privileges(thread_id) ||
-         read_thread_file(thread_id, "uid_map") != read_thread_file(getpid(), "uid_map") ||
-         !shows_whole_file_system(read_thread_file(thread_id, "mountinfo"), device);
+  if (fuse::has_no_new_privileges(thread_id) || !fuse::has_daemon_uid_map(thread_id)) return true;
+  const Result<std::string> mount_table = fuse::run_inspection(
+      kMountTableTimeout, [thread_id] { return fuse::read_mount_table(thread_id); });
+  return !mount_table || !shows_whole_file_system(*mount_table, device);
 }
 
 }  // namespace poolfs::direct

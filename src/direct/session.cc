@@ -105,10 +105,7 @@ Result<int64_t> Session::run_handle_call(const Call& call) {
   if (operation == Operation::kPrepareReopen) return file->reopen_secret = generate_secret();
   const bool was_busy = file->is_busy.exchange(true);
   if (operation == Operation::kClose) {
-    // A larger file's space may be needed elsewhere before the next heartbeat.
-    if (!was_busy && file->file->get_initial_attributes().size <= kMaxDataSize) {
-      file->file->defer_release();
-    }
+    if (!was_busy) file->file->defer_release();
     return 0;
   }
   if (was_busy) return decline_call();

@@ -85,7 +85,12 @@ Result<Inode> load_mutable_file(Context& context, OpenFile& file) {
   return inode;
 }
 
-void File::defer_release() { state_->is_release_deferred = state_->volume.is_remote(); }
+void File::defer_release(uint64_t current_size) {
+  // A larger file's space may be needed elsewhere before the next heartbeat.
+  constexpr uint64_t kMaxDeferredSize = uint64_t{1} << 20;
+  state_->is_release_deferred = state_->volume.is_remote() &&
+                                std::max(state_->attributes.size, current_size) <= kMaxDeferredSize;
+}
 
 OpenFile::~OpenFile() {
   read_ahead.reset();

@@ -1,4 +1,5 @@
 // The operations that look up a whole path in one transaction.
+#include "common/text.h"
 #include "fs/file_data.h"
 #include "fs/last_use.h"
 #include "fs/lookup.h"
@@ -13,18 +14,6 @@ constexpr size_t kMaxNamesPerTransaction = 256;
 // The search of a snapshot is linear, so larger groups take more CPU time than they save.
 constexpr size_t kFilesPerLookup = 128;
 static_assert(2 * kFilesPerLookup < kMaxTransactionWords);
-
-// Removes the first name from `path`, and the slashes around it.
-std::string_view take_name(std::string_view& path) {
-  const auto skip_slashes = [&] {
-    path.remove_prefix(std::min(path.find_first_not_of('/'), path.size()));
-  };
-  skip_slashes();
-  const std::string_view name = path.substr(0, path.find('/'));
-  path.remove_prefix(name.size());
-  skip_slashes();
-  return name;
-}
 
 Result<void> check_name_count(std::string_view path) {
   size_t name_count = 0;

@@ -1,5 +1,7 @@
 #include "fs/permissions.h"
 
+#include "common/sticky_directory.h"
+
 namespace poolfs {
 namespace {
 
@@ -71,13 +73,10 @@ Result<void> check_may_link(const Caller& caller, const Inode& inode) {
 
 Result<void> check_may_open_with_create(const Caller& caller, const Inode& directory,
                                         const Inode& inode) {
-  const uint32_t mode = directory.record.mode;
-  if ((mode & S_ISVTX) == 0 || (mode & (S_IWGRP | S_IWOTH)) == 0 || !S_ISREG(inode.record.mode) ||
-      inode.record.uid == directory.record.uid || inode.record.uid == caller.uid) {
-    return {};
-  }
-  const int min_level = (mode & S_IWOTH) != 0 ? 1 : 2;
-  if (get_protection_level(caller, Protection::kRegularFiles) >= min_level)
+  const auto min_level =
+      find_sticky_protection_level(directory.record, inode.record.uid, caller.uid);
+  if (min_level && S_ISREG(inode.record.mode) &&
+      get_protection_level(caller, Protection::kRegularFiles) >= *min_level)
     return make_error(EACCES);
   return {};
 }

@@ -12,9 +12,6 @@ namespace {
 // The kernel marks an open by execve() with the bit that kOpenForExecution has.
 constexpr uint32_t kOpenFlagMask = O_ACCMODE | O_TRUNC | O_NOATIME | FileSystem::kOpenForExecution;
 
-// A larger file's space may be needed elsewhere before the next heartbeat.
-constexpr uint64_t kMaxDeferredReleaseSize = uint64_t{1} << 20;
-
 // An O_RDWR open that has preceded the rename may still be in progress. It raises the count and
 // then loads `is_immutable`, so at least one of the two sees the other.
 bool enable_immutable_pages(FileNode& node, const File& file) {
@@ -160,9 +157,7 @@ Reply PoolHandler::release_handle(const Call& call) {
   lock_owners_.remove_handle(call.node.inode, handle_id);
   const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
   if (handle->node) file_cache_.release_handle(*handle, call.request.prepare_wait);
-  const uint64_t size = handle->node ? handle->node->copy_size().get_upper_bound()
-                                     : handle->file.get_initial_attributes().size;
-  if (size <= kMaxDeferredReleaseSize) handle->file.defer_release();
+  handle->file.defer_release(handle->node ? handle->node->copy_size().get_upper_bound() : 0);
   if (handle->has_directory_lock) {
     directory_locks_.remove_handle(call.request.header.nodeid, call.request.prepare_wait);
   }

@@ -1,6 +1,7 @@
 // LOOKUP, and the choice of the node that stands for a file in the kernel.
 #include <fcntl.h>
 
+#include "common/sticky_directory.h"
 #include "fuse/caller_intent.h"
 #include "fuse/pool_handler.h"
 #include "fuse/protections.h"
@@ -197,11 +198,8 @@ Result<void> PoolHandler::check_planted_file(const Call& call, const char* prote
   if (owner == call.caller.uid) return {};
   const Attributes parent =
       TRY(file_system_.get_attributes(call.caller, nodes_.get_info(parent_id).inode));
-  if ((parent.mode & S_ISVTX) == 0 || (parent.mode & (S_IWGRP | S_IWOTH)) == 0 ||
-      parent.uid == owner)
-    return {};
-  const int min_level = (parent.mode & S_IWOTH) != 0 ? 1 : 2;
-  if (read_protection_level(protection_name) >= min_level) return make_error(EACCES);
+  const auto min_level = find_sticky_protection_level(parent, owner, call.caller.uid);
+  if (min_level && read_protection_level(protection_name) >= *min_level) return make_error(EACCES);
   return {};
 }
 

@@ -4,6 +4,8 @@
 
 #include <climits>
 
+#include "common/text.h"
+
 namespace poolfs::http {
 
 Result<ObjectPath> ObjectPath::parse(std::string_view target) {
@@ -11,17 +13,15 @@ Result<ObjectPath> ObjectPath::parse(std::string_view target) {
   if (target.size() >= PATH_MAX) return make_error(ENAMETOOLONG);
   ObjectPath path;
   // Splitting precedes decoding, so that %2F separates nothing.
-  for (size_t start = 1; start < target.size();) {
-    const size_t end = std::min(target.find('/', start), target.size());
-    std::string component(target.substr(start, end - start));
-    start = end + 1;
+  for (auto name = take_name(target); !name.empty(); name = take_name(target)) {
+    std::string component(name);
     component.resize(MHD_http_unescape(component.data()));
     if (component == "." || component == ".." ||
         component.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
       return make_error(EINVAL, "no path component may be . or .., or contain %2F or %00");
     }
     if (component.size() > NAME_MAX) return make_error(ENAMETOOLONG);
-    if (!component.empty()) path.components_.push_back(std::move(component));
+    path.components_.push_back(std::move(component));
   }
   if (path.components_.size() > kMaxDepth) return make_error(ENAMETOOLONG);
   return path;

@@ -15,11 +15,15 @@
 namespace poolfs::fuse {
 namespace {
 
+std::string read_thread_file(uint32_t thread_id, std::string_view name) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", thread_id, name)), text, '\0');
+  return text;
+}
+
 class ThreadStatus {
  public:
-  explicit ThreadStatus(uint32_t thread_id) {
-    std::getline(std::ifstream(fmt::format("/proc/{}/status", thread_id)), text_, '\0');
-  }
+  explicit ThreadStatus(uint32_t thread_id) : text_(read_thread_file(thread_id, "status")) {}
 
   // The kernel escapes newlines in the thread's name, so a name cannot imitate a field.
   std::istringstream read_field(std::string_view label) const {
@@ -83,6 +87,14 @@ bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
 
 bool has_no_new_privileges(uint32_t thread_id) {
   return ThreadStatus(thread_id).read_number("NoNewPrivs", std::dec) != 0;
+}
+
+bool has_daemon_uid_map(uint32_t thread_id) {
+  return read_thread_file(thread_id, "uid_map") == read_thread_file(getpid(), "uid_map");
+}
+
+std::string read_mount_table(uint32_t thread_id) {
+  return read_thread_file(thread_id, "mountinfo");
 }
 
 bool has_pending_signal(uint32_t thread_id) {

@@ -25,6 +25,9 @@ bool has_supplementary_group(uint32_t thread_id, uint32_t gid);
 // PR_SET_NO_NEW_PRIVS, which an unprivileged process needs for Landlock and seccomp.
 bool has_no_new_privileges(uint32_t thread_id);
 
+// False in a user namespace that maps user IDs differently from the daemon's.
+bool has_daemon_uid_map(uint32_t thread_id);
+
 // True if a signal is pending that this thread, and no other, will take.
 bool has_pending_signal(uint32_t thread_id);
 
@@ -39,6 +42,8 @@ ExitCause read_exit_cause(uint32_t thread_id);
 
 // Returns one line for each frame. Empty without CAP_SYS_ADMIN.
 std::string read_kernel_stack(uint32_t thread_id);
+// The content of /proc/PID/mountinfo.
+std::string read_mount_table(uint32_t thread_id);
 
 bool read_thread_memory(uint32_t thread_id, uint64_t address, std::span<std::byte> output);
 // Fails for a page that the thread itself could not write.

@@ -130,6 +130,7 @@ void enter_landlock_domain(uint64_t denied_access) {
 
 // Root needs no no_new_privs.
 SCENARIO(landlock) {
+  PRINT(chmod(get_path("."), 0777));
   for (const uint64_t access : {LANDLOCK_ACCESS_FS_READ_FILE, LANDLOCK_ACCESS_FS_REMOVE_FILE}) {
     for (const uid_t uid : {1234, 0}) {
       run_in_child([&] {
