@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
 """Usage: compare_run.py POOLFS [ROW...]
 
-Measures one round of `poolfs run` against tmpfs and the plain mount, in random order. Needs root.
+Measures `poolfs run` against tmpfs and the plain mount, alternating between them. Needs root.
 """
 import os
-import random
 import statistics
 import subprocess
 import sys

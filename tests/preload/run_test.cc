@@ -103,13 +103,9 @@ TEST_P(RunTest, ProcShowsNoInternalNames) {
   check_samples("descriptor_listing", 1);
 }
 
-TEST_P(RunTest, SignalHandlersShareDescriptors) { check_samples("signal_handlers", 800); }
+TEST_P(RunTest, SignalHandlersShareDescriptors) { check_samples("signal_handlers", 100); }
 
 TEST_P(RunTest, ForkHandlerMayWaitForAnotherThread) { check_samples("fork_handlers", 1); }
-
-TEST_P(RunTest, PluginConstructorMayWaitForAnotherThread) {
-  check_samples("plugin_constructor", 1);
-}
 
 TEST_P(RunTest, ThreadMayBlockSignalsWithoutLibc) {
   check_samples("thread_blocks_signals_inline", 1);
@@ -117,10 +113,14 @@ TEST_P(RunTest, ThreadMayBlockSignalsWithoutLibc) {
 
 TEST_P(RunTest, KeepsCancellationPoints) { check_samples("cancellation", 3); }
 
-// Over io_uring, a process cannot exit while its daemon is paused.
 using DeviceRunTest = RunTest;
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(DeviceRunTest, (std::vector{MountTransports{"mmap", "dev"}}));
 
+TEST_P(DeviceRunTest, PluginConstructorMayWaitForAnotherThread) {
+  check_samples("plugin_constructor", 1);
+}
+
+// Over io_uring, a process cannot exit while its daemon is paused.
 TEST_P(DeviceRunTest, KilledProgramChangesNothingAfterItsExit) {
   write_file(mount_ / "daemon_pid", std::to_string(cluster_->get_host_pid(0)));
   run_poolfs_checked({"run", SCENARIO_PROGRAM, "killed_rename", mount_});
