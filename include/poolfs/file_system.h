@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "poolfs/cache_status.h"
 #include "poolfs/directory_snapshot.h"
 #include "poolfs/open_pool.h"
 #include "poolfs/result.h"
@@ -284,12 +285,15 @@ class FileSystem {
   // Moving a directory other than a tree's root into or out of a tree gives EXDEV.
   Result<void> create_cache_tree(const Caller& caller, InodeNumber directory,
                                  const CacheTreeOptions& options = {});
+  Result<std::vector<CacheTreeStatus>> get_cache_trees(const Caller& caller);
+  // Returns true if `tree` has a budget. Fails with EFBIG if a file of `size` bytes would.
+  Result<bool> can_evict_for_file(const Caller& caller, uint16_t tree, uint64_t size);
 
   Result<SpaceUsage> get_space_usage(const Caller& caller);
   // Frees every orphan that no host has open, without a grace period, and returns this host's
   // reservations.
   Result<void> reclaim_space(ReclaimScope scope = ReclaimScope::kEverything);
-  // One round of heartbeat, expiry, recovery of dead hosts and reclamation.
+  // One round of heartbeat, expiry, recovery of dead hosts, reclamation and eviction.
   Result<void> run_maintenance();
 
   // The pool time, which all timestamps come from.

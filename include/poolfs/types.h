@@ -128,6 +128,8 @@ enum class RenameMode { kReplace, kNoReplace, kExchange };
 struct CacheTreeOptions {
   // Declares every file below the directory a cache entry, whatever its name.
   bool is_independent = false;
+  // Sets the tree's budget in bytes: the hosts then evict its entries. 0 removes the budget.
+  std::optional<uint64_t> max_size{};
 };
 
 // The state of a file that a conditional unlink requires.

@@ -40,12 +40,11 @@ void parse_min_free(const std::string& text, prune::PruneOptions& options) {
     options.min_free_bytes = *size;
     return;
   }
-  double percent = -1;
-  const char* end = std::from_chars(text.data(), &text.back(), percent).ptr;
-  if (end != &text.back() || !(percent >= 0 && percent < 100)) {
+  const double fraction = parse_percentage(text).value_or(1);
+  if (fraction >= 1) {
     throw CLI::ValidationError("--min-free", text + " is not a percentage from 0 to below 100");
   }
-  options.min_free_fraction = percent / 100;
+  options.min_free_fraction = fraction;
 }
 
 class PruneCommand {

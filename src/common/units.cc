@@ -49,6 +49,14 @@ Result<uint64_t> parse_size(std::string_view text) {
   return parse_quantity(text, factors, "a size, such as 4096, 512M or 1.5GiB");
 }
 
+Result<double> parse_percentage(std::string_view text) {
+  double percent = -1;
+  const char* const end = text.data() + text.size();
+  const std::string_view suffix(std::from_chars(text.data(), end, percent).ptr, end);
+  if ((suffix == "%" || suffix == " %") && percent >= 0 && percent <= 100) return percent / 100;
+  return make_error(EINVAL, "{} is not a percentage from 0 to 100", text);
+}
+
 Result<uint64_t> parse_count(std::string_view text) {
   const bool is_fraction = text.find('.') != std::string_view::npos && !has_unit(text);
   if (is_fraction) return make_error(EINVAL, "'{}' is not an integer", text);

@@ -16,6 +16,9 @@ bool has_unit(std::string_view text);
 // Accepts "4096", "8G", "8g", "8 GiB" and "1.5GB". Every unit is a power of 1024.
 Result<uint64_t> parse_size(std::string_view text);
 
+// Accepts "0%" to "100%", also with decimals, and returns a value from 0 to 1.
+Result<double> parse_percentage(std::string_view text);
+
 // Accepts "48", "048", "10k" and "1.5M". Every unit is a power of 1000.
 Result<uint64_t> parse_count(std::string_view text);
 

@@ -239,7 +239,7 @@ struct CacheTreeRecord {
   std::array<uint8_t, 2> unused{};
   uint32_t reserved_checksum = 0;
   InodeNumber root{};
-  uint64_t reserved_budget = 0;
+  uint64_t max_block_count = 0;  // The budget, or 0.
 };
 static_assert(sizeof(CacheTreeRecord) == kKeyNameOffset && offsetof(CacheTreeRecord, root) == 16);
 

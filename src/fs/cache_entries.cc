@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "common/timestamp.h"
+
 namespace poolfs {
 namespace {
 
@@ -131,6 +133,19 @@ CacheEntryKind classify_cache_entry(const FileLocation& location) {
   return location.is_directory_independent || location.is_published || is_write_once_entry(location)
              ? kWriteOnce
              : kNone;
+}
+
+Timestamp discard_future_time(Timestamp time, Timestamp now) {
+  // Far more than the pool times of two hosts differ by.
+  constexpr Timestamp kMaxClockError = 60 * kNanosecondsPerSecond;
+  return time > now + kMaxClockError ? 0 : time;
+}
+
+Timestamp estimate_last_use(const UseTimes& times, Timestamp now) {
+  // Format 1 had no last-use time. No user can set the change time, so it bounds the other two.
+  const Timestamp estimate =
+      std::min(std::max(times.access_time, times.modify_time), times.change_time);
+  return discard_future_time(times.last_use_time != 0 ? times.last_use_time : estimate, now);
 }
 
 }  // namespace poolfs

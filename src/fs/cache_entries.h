@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "poolfs/types.h"
+
 namespace poolfs {
 
 // Each field follows from a name record and three inode records: those of the file, of its
@@ -27,5 +29,17 @@ enum class CacheEntryKind : uint8_t {
 };
 
 CacheEntryKind classify_cache_entry(const FileLocation& location);
+
+struct UseTimes {
+  Timestamp access_time = 0;
+  Timestamp modify_time = 0;
+  Timestamp change_time = 0;
+  Timestamp last_use_time = 0;
+};
+
+// A time in the future is from before the pool time stepped back, so it counts as the oldest: 0.
+Timestamp discard_future_time(Timestamp time, Timestamp now);
+// Returns the time by which entries are evicted.
+Timestamp estimate_last_use(const UseTimes& times, Timestamp now);
 
 }  // namespace poolfs

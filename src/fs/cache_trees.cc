@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "fs/eviction/budget.h"
+#include "fs/eviction/tree_records.h"
 #include "fs/permissions.h"
 
 namespace poolfs {
@@ -11,10 +13,6 @@ namespace {
 bool is_tree_root(const Inode& inode, const Inode& parent) {
   const uint16_t tree = inode.record.cache_tree;
   return inode.is_directory() && tree != 0 && tree != parent.record.cache_tree;
-}
-
-Result<TableEntry> find_tree_entry(Context& context, uint16_t tree) {
-  return find_entry(context.txn, {RecordKind::kCacheTree, InodeNumber{tree}});
 }
 
 std::string_view get_short_name(const DirectoryLabel& label) {
@@ -27,9 +25,9 @@ bool needs_change(const Attributes& directory, const CacheTreeOptions& options) 
 
 Result<void> check_may_add_directory(const Caller& caller, const Attributes& directory,
                                      const CacheTreeOptions& options) {
-  if (!needs_change(directory, options) || is_superuser(caller) || caller.uid == directory.uid) {
-    return {};
-  }
+  // A budget lets the hosts remove files from every directory of the tree.
+  const bool is_affected = needs_change(directory, options) || options.max_size;
+  if (!is_affected || is_superuser(caller) || caller.uid == directory.uid) return {};
   return make_error(EPERM);
 }
 
@@ -63,13 +61,14 @@ Result<bool> try_create_root(Context& context, InodeNumber number,
   }
   Transaction& txn = context.txn;
   const PoolOffset cursor = context.layout.get_cache_tree_word();
-  const auto tree = static_cast<uint16_t>(TRY(txn.load(cursor)) % kMaxCacheTreeCount + 1);
-  TRY(txn.store(cursor, tree));
-  TableEntry entry = TRY(find_tree_entry(context, tree));
-  if (entry.is_present) return false;
-  const auto bytes = txn.build_record({get_bytes(CacheTreeRecord{.index = tree, .root = number})});
-  TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, Priority::kNormal)),
-                  bytes));
+  const uint64_t tried_count = TRY(txn.load(cursor));
+  const auto tree = static_cast<uint16_t>(tried_count % kMaxCacheTreeCount + 1);
+  TRY(txn.store(cursor, tried_count + 1));
+  if (TRY(load_tree_record(txn, tree))) return false;
+  CacheTree new_tree{{.index = tree, .root = number}, {}};
+  postpone_recount(new_tree.state);
+  TRY(store_tree_record(context, new_tree.record));
+  TRY(store_tree_state(context, new_tree));
   TRY(store_directory_tree(context, directory, tree, options));
   return true;
 }
@@ -132,17 +131,21 @@ Result<void> walk_directories(FileSystem& file_system, const Caller& caller, Ino
 
 }  // namespace
 
-Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
-                                             const Inode& directory, std::string_view name) {
-  const DirectoryLabel label = directory.record.get_label();
-  const DirectoryLabel parent_label =
-      TRY(load_unsettled_inode(context, directory.record.parent)).record.get_label();
+CacheEntryKind get_cache_entry_kind(const InodeRecord& file, const InodeRecord& directory,
+                                    const DirectoryLabel& parent_label, std::string_view name) {
+  const DirectoryLabel label = directory.get_label();
   return classify_cache_entry({.parent_name = get_short_name(parent_label),
                                .directory_name = get_short_name(label),
                                .file_name = name,
-                               .file_mode = file.record.mode,
-                               .is_directory_independent = directory.record.is_independent(),
-                               .is_published = file.record.parent == directory.record.number});
+                               .file_mode = file.mode,
+                               .is_directory_independent = directory.is_independent(),
+                               .is_published = file.parent == directory.number});
+}
+
+Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
+                                             const Inode& directory, std::string_view name) {
+  const Inode parent = TRY(load_unsettled_inode(context, directory.record.parent));
+  return get_cache_entry_kind(file.record, directory.record, parent.record.get_label(), name);
 }
 
 Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_parent,
@@ -187,19 +190,18 @@ void mark_published_file(Inode& file, const Inode& directory) {
 
 Result<void> release_cache_tree(Context& context, const Inode& inode, const Inode& parent) {
   if (!is_tree_root(inode, parent)) return {};
-  TableEntry entry = TRY(find_tree_entry(context, inode.record.cache_tree));
-  if (!entry.is_present) {
-    return make_error(EIO, "cache tree {} has no record", inode.record.cache_tree);
-  }
-  TRY(context.txn.list(context.layout.get_cache_tree_word()));
-  TRY(context.get_allocator().free_record(entry.reference));
-  return remove_entry(context.txn, entry);
+  return remove_tree_records(context, inode.record.cache_tree);
 }
 
 Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber directory,
                                            const CacheTreeOptions& options) {
   if (volume_->is_read_only()) return make_error(EROFS);
   // No step can be undone, so a refusal should precede the first.
+  if (options.max_size) {
+    if (*options.max_size != 0) TRY(check_budget(*options.max_size));
+    TRY(volume_->run(caller, Access::kRead,
+                     [&](Context& context) { return check_may_have_budget(context, directory); }));
+  }
   if (!is_superuser(caller)) {
     TRY(walk_directories(*this, caller, directory,
                          [&](InodeNumber number, std::string_view) -> Result<Attributes> {
@@ -213,13 +215,14 @@ Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber dir
   TRY(create_root(*volume_, caller, directory, options));
   // get_attributes() finishes the restamping. A concurrent mkdir then has committed, and is in the
   // listing, or it starts again and inherits the index.
-  return walk_directories(*this, caller, directory,
-                          [&](InodeNumber number, std::string_view name) -> Result<Attributes> {
-                            TRY(volume_->run(caller, Access::kWrite, [&](Context& context) {
-                              return inherit_tree(context, number, name, options);
-                            }));
-                            return get_attributes(caller, number);
-                          });
+  TRY(walk_directories(*this, caller, directory,
+                       [&](InodeNumber number, std::string_view name) -> Result<Attributes> {
+                         TRY(volume_->run(caller, Access::kWrite, [&](Context& context) {
+                           return inherit_tree(context, number, name, options);
+                         }));
+                         return get_attributes(caller, number);
+                       }));
+  return update_tree_records(*volume_, caller, directory, options.max_size);
 }
 
 }  // namespace poolfs

@@ -17,6 +17,8 @@
 
 namespace poolfs {
 
+CacheEntryKind get_cache_entry_kind(const InodeRecord& file, const InodeRecord& directory,
+                                    const DirectoryLabel& parent_label, std::string_view name);
 // Classifies `file` under `name` in `directory`. Loads one record, that of the directory's parent.
 Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
                                              const Inode& directory, std::string_view name);

@@ -108,7 +108,7 @@ Result<void> CheckPass::account_entry(SlotIndex slot, uint64_t value,
   }
   TRY(ledger_.claim_record(reference, &HeapAccount::live));
   if (key.kind == RecordKind::kName) return account_name(TRY(decode_name(record)), reference);
-  if (key.kind == RecordKind::kCacheTree) {
+  if (key.kind == RecordKind::kCacheTree && key.name.empty()) {
     const CacheTreeRecord tree = TRY(decode_cache_tree(record));
     cache_tree_roots_[tree.index] = tree.root;
   }

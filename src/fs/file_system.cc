@@ -1,4 +1,5 @@
 // The members of FileSystem that are not operations on files.
+#include "fs/eviction/evictor.h"
 #include "fs/reclaim.h"
 #include "fs/space_usage.h"
 
@@ -28,7 +29,8 @@ Result<void> FileSystem::run_maintenance() {
   TRY(volume_->send_heartbeat({}));
   TRY(volume_->watch_hosts({}));
   TRY(volume_->exchange_time({}, false));
-  return volume_->run_reclaimer({});
+  TRY(volume_->run_reclaimer({}));
+  return volume_->get_evictor().run_rounds({}, /*is_scheduled=*/false);
 }
 
 void FileSystem::begin_leave() { volume_->begin_leave(); }

@@ -1,5 +1,6 @@
 #include "fs/inode.h"
 
+#include "fs/eviction/budget.h"
 #include "fs/last_use.h"
 
 namespace poolfs {
@@ -51,7 +52,8 @@ Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry) 
   return Inode{.record = decoded.record,
                .root = decoded.root,
                .entry = entry,
-               .has_reclaim_bit = decoded.record.needs_reclamation()};
+               .has_reclaim_bit = decoded.record.needs_reclamation(),
+               .stored_usage = StoredUsage::make(decoded.record)};
 }
 
 Result<Inode> load_unsettled_inode(Context& context, InodeNumber number) {
@@ -68,6 +70,7 @@ Result<Inode> load_unsettled_inode(Context& context, InodeNumber number) {
   const bool is_pinned_by_image = inode && inode->is_pinned_by_image;
   inode = decode_inode_entry(context.layout, entry);
   if (!inode) return inode;
+  if (context.cache_tree == 0) context.cache_tree = inode->record.cache_tree;
   inode->is_pinned_by_image = is_pinned_by_image;
   if (inode->record.has_flag(kDeleting) || inode->record.has_flag(kDeleted)) {
     return make_error(ESTALE);
@@ -118,6 +121,7 @@ void prefetch_next_inode(Context& context) {
 
 Result<void> store_inode(Context& context, Inode& inode) {
   Allocator& allocator = context.get_allocator();
+  TRY(count_usage_change(context, inode));
   const bool is_new = !inode.is_in_overlay();
   const size_t size = sizeof(InodeRecord) + inode.root.size_bytes();
   Priority priority = Priority::kNormal;

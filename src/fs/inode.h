@@ -19,6 +19,7 @@ struct Inode {
   bool is_sealed = false;
   bool is_pinned_by_image = false;  // It is a sealed subtree's top or ancestor.
   bool has_reclaim_bit = false;
+  StoredUsage stored_usage{};
   InodeTimes initial_times{};  // Until the inode is in the overlay and has a line.
 
   bool is_directory() const { return S_ISDIR(record.mode); }

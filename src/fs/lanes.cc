@@ -93,6 +93,17 @@ Result<void> store_lanes(Context& context, const Inode& directory,
   return txn.store(address, kHasRecord | reference.get_value());
 }
 
+Result<void> prefetch_usable_lanes(Context& context, const Inode& directory) {
+  const auto lanes = TRY(load_lanes(context, directory));
+  const auto host = static_cast<uint32_t>(context.host.get_index());
+  for (size_t index = 0; index < lanes.size(); ++index) {
+    if (lanes[index].owner != host % kMaxLaneCount + 1 && index != host % lanes.size()) continue;
+    context.txn.prefetch(get_lane_word(context.layout, lanes[index].line, kLaneVersionWord),
+                         kWordsPerLine);
+  }
+  return {};
+}
+
 Result<Lane> enter_lane(Context& context, Inode& directory) {
   Transaction& txn = context.txn;
   if (!directory.is_in_overlay()) TRY(store_inode(context, directory));

@@ -25,6 +25,8 @@ Result<std::span<const LaneTableEntry>> load_lanes(Context& context, const Inode
 Result<void> store_lanes(Context& context, const Inode& directory,
                          std::span<const LaneTableEntry> lanes, Priority priority);
 
+// Announces the words of the lanes that enter_lane() may choose.
+Result<void> prefetch_usable_lanes(Context& context, const Inode& directory);
 // Starts a change of `directory`'s entries, once per attempt. Copies it up if need be.
 Result<Lane> enter_lane(Context& context, Inode& directory);
 Result<void> add_to_counts(Context& context, const Lane& lane, int entry_count,

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/interruptible_sleep.h"
+#include "fs/eviction/evictor.h"
 #include "fs/last_use.h"
 #include "fs/reclaim.h"
 #include "fs/retained_names.h"
@@ -13,6 +14,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kReclaimInterval{100};
+constexpr milliseconds kEvictionInterval{50};
 // Lets an open or stat that follows a lookup on another host find the inode.
 constexpr milliseconds kGracePeriod{400};
 constexpr milliseconds kSweepInterval{1000};
@@ -69,6 +71,11 @@ void Volume::start_threads() {
   const auto get_reclaim_interval = [] { return kReclaimInterval; };
   threads_.push_back(start_periodic_thread("reclaimer", get_reclaim_interval,
                                            std::bind_front(&Volume::run_reclaimer, this)));
+  const auto get_eviction_interval = [] { return kEvictionInterval; };
+  const auto run_evictor = [this](const std::stop_token& stop_token) {
+    return evictor_->run_rounds(stop_token, /*is_scheduled=*/true);
+  };
+  threads_.push_back(start_periodic_thread("evictor", get_eviction_interval, run_evictor));
   const auto get_time_until_tick = [this] {
     return ClockSynchronizer::get_time_until_tick(clock_, get_environment().generate_random());
   };

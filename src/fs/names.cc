@@ -84,6 +84,7 @@ Result<Name> find_name(Context& context, const Inode& directory, std::string_vie
   Name name;
   name.directory = directory.record.number;
   name.text = text;
+  name.cache_tree = directory.record.cache_tree;
   // A directory is copied up with its first overlay entry, but a change needs the guard.
   if (directory.is_in_overlay() || (context.txn.get_worker() && !directory.is_sealed)) {
     name.entry = TRY(find_entry(context.txn, {RecordKind::kName, name.directory, text}, lookahead));
@@ -110,6 +111,10 @@ Result<Inode> load_named_inode(Context& context, const Name& name) {
             : inode.error().code == ESTALE) {
     return make_error(EIO, "an entry of directory {} refers to the invalid inode {}",
                       to_integer(name.directory), to_integer(name.inode));
+  }
+  // A file that is older than its tree has no index, but a recount has included it.
+  if (inode && inode->record.cache_tree == 0 && inode->record.link_count == 1) {
+    inode->stored_usage.tree = name.cache_tree;
   }
   return inode;
 }

@@ -12,7 +12,8 @@ struct Name {
   InodeNumber inode = kNoInode;
   uint32_t type = 0;  // The S_IFMT bits.
   uint32_t serial_number = 0;
-  SlotIndex inode_slot{};  // Only for writing the record: see kInodeSlotHintOffset.
+  uint16_t cache_tree = 0;  // Of `directory`.
+  SlotIndex inode_slot{};   // Only for writing the record: see kInodeSlotHintOffset.
   TableEntry entry;
   ListingPosition listing_position;  // If `entry` is present.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "fs/eviction/evictor.h"
 #include "fs/reclaim.h"
 #include "fs/retained_names.h"
 #include "host/retire_ring.h"
@@ -12,15 +13,17 @@ namespace {
 
 // Each step takes twice as many orphans as the previous one. Smaller steps fragment the data heap.
 constexpr size_t kFirstStepSize = 96;
+constexpr size_t kFirstEvictionStepSize = 32;
 
 // Each retry_*() returns true once the operation has its result.
 class SpaceSearch {
  public:
   SpaceSearch(Volume& volume, const std::stop_token& stop_token, const WorkerLease& writer,
-              const std::function<bool()>& retry_operation)
+              uint16_t cache_tree, const std::function<bool()>& retry_operation)
       : volume_(volume),
         stop_token_(stop_token),
         writer_(writer),
+        cache_tree_(cache_tree),
         retry_operation_(retry_operation) {}
 
   Result<void> run_search() {
@@ -48,8 +51,9 @@ class SpaceSearch {
   Result<bool> retry_with_each_source() {
     if ((TRY(return_reservations(volume_, stop_token_, exhausted_heaps_)) && retry_operation()) ||
         TRY(retry_with_orphans(volume_.get_orphans().copy_slots())) ||
+        TRY(retry_with_eviction(EvictionScope::kUnprotectedTrees)) ||
         TRY(retry_with_all_orphans()) || TRY(retry_with_retained_names()) ||
-        TRY(retry_with_retired_records())) {
+        TRY(retry_with_retired_records()) || TRY(retry_with_eviction(EvictionScope::kOwnTree))) {
       return true;
     }
     // Other reclaimers may have freed the orphans that this one did not find.
@@ -81,6 +85,16 @@ class SpaceSearch {
     return false;
   }
 
+  Result<bool> retry_with_eviction(EvictionScope scope) {
+    Evictor& evictor = volume_.get_evictor();
+    for (size_t step_size = kFirstEvictionStepSize; TRY(evictor.evict_for_operation(
+             stop_token_, writer_, cache_tree_, scope, exhausted_heaps_[Heap::kData], step_size));
+         step_size = std::min(2 * step_size, kSlotsPerHazardScan)) {
+      if (retry_operation()) return true;
+    }
+    return false;
+  }
+
   Result<bool> retry_with_retained_names() {
     return TRY(release_retained_names(volume_, stop_token_, writer_, exhausted_heaps_)) &&
            retry_operation();
@@ -104,6 +118,7 @@ class SpaceSearch {
   Volume& volume_;
   const std::stop_token& stop_token_;
   const WorkerLease& writer_;
+  const uint16_t cache_tree_;
   const std::function<bool()>& retry_operation_;
   Allocator& allocator_ = *writer_.worker.allocator;
   HeapSet exhausted_heaps_ = allocator_.get_exhausted_heaps();  // In any attempt of the operation.
@@ -114,9 +129,9 @@ class SpaceSearch {
 }  // namespace
 
 Result<void> search_for_space(Volume& volume, const std::stop_token& stop_token,
-                              const WorkerLease& writer,
+                              const WorkerLease& writer, uint16_t cache_tree,
                               const std::function<bool()>& retry_operation) {
-  return SpaceSearch(volume, stop_token, writer, retry_operation).run_search();
+  return SpaceSearch(volume, stop_token, writer, cache_tree, retry_operation).run_search();
 }
 
 }  // namespace poolfs

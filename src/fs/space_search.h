@@ -15,9 +15,9 @@ namespace poolfs {
 class Volume;
 
 // Ends when `retry_operation` returns true, which means any result but ENOSPC, or when nothing is
-// left to free.
+// left to free. `cache_tree` is that of the operation, or 0.
 Result<void> search_for_space(Volume& volume, const std::stop_token& stop_token,
-                              const WorkerLease& writer,
+                              const WorkerLease& writer, uint16_t cache_tree,
                               const std::function<bool()>& retry_operation);
 
 }  // namespace poolfs

@@ -5,6 +5,7 @@
 
 #include "common/abortable_wait.h"
 #include "common/interruptible_sleep.h"
+#include "fs/eviction/evictor.h"
 #include "fs/file_data.h"
 #include "fs/lanes.h"
 #include "fs/last_use.h"
@@ -23,7 +24,8 @@ Volume::Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& 
     : attachment_(std::move(attachment)),
       options_(options),
       workers_(get_layout(), get_environment()),
-      hazards_(get_layout().get_geometry().hazard_slots_per_host) {}
+      hazards_(get_layout().get_geometry().hazard_slots_per_host),
+      evictor_(std::make_unique<Evictor>(*this)) {}
 
 Result<std::unique_ptr<Volume>> Volume::join(std::unique_ptr<Attachment> attachment,
                                              const FileSystemOptions& options) {
@@ -128,6 +130,9 @@ Result<void> Volume::leave() {
   save_overdue_accesses(*this, {}, {});
   if (const auto result = reclaim_own_orphans(*this, {}, {}); !result) {
     spdlog::warn("cannot reclaim orphans: {}", describe_error(result.error()));
+  }
+  if (const auto result = evictor_->report_final_usage(); !result) {
+    spdlog::warn("cannot report the usage of cache trees: {}", describe_error(result.error()));
   }
   return incarnations_.back().host->leave();
 }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "fs/content_cache.h"
+#include "fs/eviction/tree_counters.h"
 #include "fs/orphan_queue.h"
 #include "fs/pending_accesses.h"
 #include "fs/pin.h"
@@ -19,6 +20,8 @@
 #include "poolfs/file_system.h"
 
 namespace poolfs {
+
+class Evictor;
 
 enum class Access {
   kRead,        // Escalates to kCoordinate if it needs to commit.
@@ -54,6 +57,8 @@ struct Context {
   std::optional<Timestamp> time{};
   Preparation preparation{};
   std::optional<SlotIndex> slot_to_reclaim{};
+  UsageChanges usage_changes{};
+  uint16_t cache_tree = 0;  // Of the first loaded inode that is in one.
 
   Allocator& get_allocator() const { return *worker.allocator; }
   const ImageReader& get_image() const;
@@ -93,6 +98,8 @@ class Volume {
   OrphanQueue& get_orphans() { return orphans_; }
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
   SnapshotCache& get_snapshot_cache() { return snapshot_cache_; }
+  TreeCounters& get_tree_counters() { return tree_counters_; }
+  Evictor& get_evictor() { return *evictor_; }
   WorkerPool& get_workers() { return workers_; }
   HostIndex get_host_index();
   uint32_t generate_handle_number() { return ++handle_count_; }
@@ -198,6 +205,8 @@ class Volume {
       -> decltype(body(std::declval<Context&>())) {
     Worker& worker = lease.worker;
     std::optional<SlotIndex> slot_to_reclaim;
+    UsageChanges usage_changes;
+    uint16_t cache_tree = 0;
     RetryLimiter::Permit retry_permit;
     const auto run_attempt = [&]() -> decltype(body(std::declval<Context&>())) {
       if (worker.txn.get_conflict_count() >= RetryLimiter::kMinConflictCount && worker.allocator &&
@@ -211,9 +220,11 @@ class Volume {
                       get_layout(),
                       caller,
                       access == Access::kReclaim ? Priority::kEmergency : Priority::kNormal};
-      // The second word is the RetentionRequest.
-      if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 2);
+      // The RetentionRequest and the cache tree word follow.
+      if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 3);
       auto result = body(context);
+      usage_changes = context.usage_changes;
+      cache_tree = context.cache_tree;
       preparation = context.preparation;
       slot_to_reclaim = context.slot_to_reclaim;
       return result;
@@ -222,11 +233,12 @@ class Volume {
     auto result = worker.allocator->run(run_attempt);
     const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
     if (lacks_space() && access != Access::kReclaim) [[unlikely]] {
-      TRY(search_for_space(*this, caller.stop_token, lease, [&] {
+      TRY(search_for_space(*this, caller.stop_token, lease, cache_tree, [&] {
         result = worker.allocator->run(run_attempt);
         return !lacks_space();
       }));
     }
+    if (result) tree_counters_.apply_changes(usage_changes, [this] { return clock_.get_time(); });
     if (result && slot_to_reclaim) orphans_.push(*slot_to_reclaim);
     return result;
   }
@@ -256,6 +268,8 @@ class Volume {
   PendingAccesses pending_accesses_;
   SnapshotCache snapshot_cache_;
   UnpinCounter unpin_counter_;
+  TreeCounters tree_counters_;
+  std::unique_ptr<Evictor> evictor_;
   std::atomic<uint32_t> handle_count_ = 0;
   std::atomic<uint64_t> reclaimed_inode_count_ = 0;
   DeferredCalls deferred_transactions_{get_environment()};

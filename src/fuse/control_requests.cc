@@ -31,7 +31,11 @@ Result<EntryState> load_entry_state(FileSystem& file_system, const Caller& calle
 }
 
 Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNumber directory,
-                         unsigned request, const ControlArguments& arguments) {
+                         unsigned request, const BudgetArguments& all_arguments) {
+  const auto& [arguments, max_size, is_independent] = all_arguments;
+  if (request == kCreateBudgetTreeIoctl) {
+    return file_system.create_cache_tree(caller, directory, {is_independent != 0, max_size});
+  }
   if (request == kConditionalUnlinkIoctl) {
     return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
   }
@@ -51,7 +55,8 @@ Reply PoolHandler::run_ioctl(const Call& call) {
   const auto header = call.request.take_arguments<fuse_ioctl_in>();
   if ((header.flags & FUSE_IOCTL_DIR) == 0) return make_error(ENOTTY);
   const InodeNumber directory = call.node.inode;
-  const auto arguments = call.request.take_value<ControlArguments>();
+  const auto all_arguments = call.request.take_value<BudgetArguments>();
+  const ControlArguments& arguments = all_arguments.control;
   // The parent may be outside the caller's bind mount or root directory.
   if (get_name(arguments) == "..") return make_error(EINVAL);
   switch (header.cmd) {
@@ -64,6 +69,7 @@ Reply PoolHandler::run_ioctl(const Call& call) {
           TRY(load_entry_state(file_system_, call.caller, directory, get_name(arguments))));
     case kPinIoctl:
     case kUnpinIoctl:
+    case kCreateBudgetTreeIoctl:
     case kCreateCacheTreeIoctl:
     case kCreateIndependentCacheTreeIoctl:
     case kConditionalUnlinkIoctl:
@@ -79,7 +85,7 @@ Reply PoolHandler::run_ioctl(const Call& call) {
       }
       TRY(header.cmd == kUnpinIoctl
               ? unpin_directory(call, get_name(arguments))
-              : change_pool(file_system_, call.caller, directory, header.cmd, arguments));
+              : change_pool(file_system_, call.caller, directory, header.cmd, all_arguments));
       return call.request.write_reply(fuse_ioctl_out{});
     default:
       return make_error(ENOTTY);

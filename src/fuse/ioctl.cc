@@ -35,6 +35,11 @@ Result<void> DirectoryControl::unpin_directory(std::string_view name) {
 }
 
 Result<void> DirectoryControl::create_cache_tree(const CacheTreeOptions& options) {
+  if (options.max_size) {
+    BudgetArguments arguments{.max_size = *options.max_size,
+                              .is_independent = options.is_independent ? 1U : 0U};
+    return send_request(kCreateBudgetTreeIoctl, &arguments, arguments.control.write_token);
+  }
   return send_request(
       options.is_independent ? kCreateIndependentCacheTreeIoctl : kCreateCacheTreeIoctl, {});
 }
@@ -51,7 +56,8 @@ Result<void> DirectoryControl::reclaim_space(ReclaimScope scope) {
 }
 
 // The daemon keeps a bounded number of tokens, so a registered one may be displaced.
-Result<void> DirectoryControl::send_request(unsigned request, ControlArguments arguments) {
+Result<void> DirectoryControl::send_request(unsigned request, void* arguments,
+                                            uint64_t& token_field) {
   while (true) {
     if (write_token_ == 0) {
       const uint64_t token = get_system_environment().generate_random();
@@ -60,8 +66,8 @@ Result<void> DirectoryControl::send_request(unsigned request, ControlArguments a
       }
       write_token_ = token;
     }
-    arguments.write_token = write_token_;
-    if (::ioctl(directory_fd_, request, &arguments) == 0) return {};
+    token_field = write_token_;
+    if (::ioctl(directory_fd_, request, arguments) == 0) return {};
     if (errno != ENOKEY) return make_error(errno);
     write_token_ = 0;
   }

@@ -23,6 +23,12 @@ struct ControlArguments {
   std::array<char, kMaxNameLength + 1> name{};  // NUL-terminated.
 };
 
+struct BudgetArguments {
+  ControlArguments control{};
+  uint64_t max_size = 0;
+  uint64_t is_independent = 0;
+};
+
 // Fields of Attributes, and the pool time after they were loaded.
 struct EntryState {
   InodeNumber inode{};
@@ -62,6 +68,7 @@ inline constexpr unsigned kReclaimIoctl = _IOW(kIoctlType, 9, ControlArguments);
 inline constexpr unsigned kReclaimOrphansIoctl = _IOW(kIoctlType, 10, ControlArguments);
 inline constexpr unsigned kCreateCacheTreeIoctl = _IOW(kIoctlType, 11, ControlArguments);
 inline constexpr unsigned kCreateIndependentCacheTreeIoctl = _IOW(kIoctlType, 17, ControlArguments);
+inline constexpr unsigned kCreateBudgetTreeIoctl = _IOW(kIoctlType, 24, BudgetArguments);
 inline constexpr unsigned kUnpinIoctl = _IOW(kIoctlType, 12, ControlArguments);
 
 // FileSystem::get_space_usage() for the pool that holds `directory_fd`.
@@ -87,7 +94,11 @@ class DirectoryControl {
   Result<void> reclaim_space(ReclaimScope scope = ReclaimScope::kEverything);
 
  private:
-  Result<void> send_request(unsigned request, ControlArguments arguments);
+  Result<void> send_request(unsigned request, ControlArguments arguments) {
+    return send_request(request, &arguments, arguments.write_token);
+  }
+  // `token_field` is within `*arguments`.
+  Result<void> send_request(unsigned request, void* arguments, uint64_t& token_field);
 
   int directory_fd_;
   uint64_t write_token_ = 0;

@@ -72,7 +72,11 @@ Result<void> Upload::check_space(uint64_t size) {
   if (!max_size_) {
     TRY(finish_write());
     const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
-    max_size_ = written_size_ + TRY(load_free_size(request_));
+    const uint16_t tree =
+        TRY(request_.find_location(request_.path.get_parent_depth())).directory.cache_tree;
+    max_size_ = TRY(request_.file_system.can_evict_for_file(request_.caller, tree, size))
+                    ? kMaxFileSize
+                    : written_size_ + TRY(load_free_size(request_));
     if (size > *max_size_) {
       TRY(request_.file_system.reclaim_space(ReclaimScope::kOrphans));
       max_size_ = written_size_ + TRY(load_free_size(request_));

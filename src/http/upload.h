@@ -21,6 +21,7 @@ class Upload {
 
   // Fails with ENOSPC if an object of `size` bytes needs more than the pool had free when the
   // upload became large. Otherwise `prune` would make room for it until the cache is empty.
+  // A tree with a budget makes room, and has its own limit for a file (EFBIG).
   Result<void> check_space(uint64_t size);
   Result<void> append_data(std::span<const std::byte> data);
   Result<void> publish_object();

@@ -23,14 +23,6 @@ namespace poolfs::prune {
 namespace {
 
 constexpr size_t kFilesPerTask = 512;
-// Far more than the pool times of two hosts differ by.
-constexpr Timestamp kMaxClockError = 60 * kNanosecondsPerSecond;
-
-// A time in the future is from before the pool time stepped back, so it counts as the oldest.
-Timestamp discard_future_time(Timestamp time, const fuse::EntryState& state) {
-  return time > state.pool_time + kMaxClockError ? 0 : time;
-}
-
 // Removal by another host gives ESTALE as well as ENOENT.
 tl::unexpected<Error> make_lookup_error(int code) {
   const bool is_gone = code == ESTALE || code == ENOTDIR || code == ELOOP || code == EXDEV;
@@ -59,11 +51,9 @@ void assign_state(CacheFile& file, const fuse::EntryState& state) {
                 .modify_time = state.modify_time,
                 .change_time = state.change_time,
                 .max_last_use_time = state.last_use_time};
-  // Format 1 had no last-use time. No user can set the change time, so it bounds the other two.
-  const Timestamp estimate =
-      std::min(std::max(state.access_time, state.modify_time), state.change_time);
-  file.last_use_time =
-      discard_future_time(state.last_use_time != 0 ? state.last_use_time : estimate, state);
+  file.last_use_time = estimate_last_use(
+      {state.access_time, state.modify_time, state.change_time, state.last_use_time},
+      state.pool_time);
   file.block_count = state.block_count;
   file.link_count = state.link_count;
   file.is_published = state.is_published;
@@ -278,7 +268,7 @@ Result<fuse::EntryState> read_entry_state(int directory_fd, std::string_view nam
 
 Timestamp get_directory_time(const fuse::EntryState& state) {
   return discard_future_time(std::max<Timestamp>(std::min(state.modify_time, state.change_time), 0),
-                             state);
+                             state.pool_time);
 }
 
 bool is_local_error(const Error& error) {

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "poolfs/types.h"
+
+namespace poolfs {
+
+// Events in a cache tree. docs/monitoring.md defines them.
+enum CacheCounter : uint8_t {
+  kCacheHits,
+  kCacheMisses,
+  kCacheHitBytes,
+  kCacheStores,
+  kCacheStoredBytes,
+  kCacheEvictions,
+  kCacheEvictedBytes,
+  kCacheEvictionAge,  // The sum of the milliseconds from the last use to the eviction.
+  kCacheCounterCount,
+};
+using CacheCounts = std::array<uint64_t, kCacheCounterCount>;
+
+// The totals that all hosts have reported. They lack the latest seconds.
+struct CacheTreeStatus {
+  uint16_t index = 0;  // Attributes::cache_tree.
+  InodeNumber root{};
+  uint64_t max_size = 0;  // 0 if the tree has no budget.
+  uint64_t size = 0;      // In bytes, of whole blocks.
+  uint64_t file_count = 0;
+  CacheCounts counts{};
+};
+
+}  // namespace poolfs

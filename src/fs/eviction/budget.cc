@@ -1,0 +1,108 @@
+#include "fs/eviction/budget.h"
+
+#include "common/units.h"
+#include "fs/eviction/evictor.h"
+#include "fs/eviction/pressure.h"
+
+namespace poolfs {
+namespace {
+
+// A file of one atomic write is within any limit, so a publish loads nothing for the check.
+constexpr uint64_t kUncheckedBlockCount = kMaxAtomicWriteSize / kBlockSize;
+
+// Returns the blocks that one file may have. It is exact only if it is below `block_count`.
+Result<uint64_t> load_max_file_blocks(Context& context, uint16_t tree, uint64_t block_count) {
+  const auto record = TRY(load_tree_record(context.txn, tree));
+  if (!record || record->max_block_count == 0) return UINT64_MAX;
+  uint64_t limit = std::min(record->max_block_count, context.layout.get_unit_count(Heap::kData));
+  if (std::cmp_greater(block_count, context.volume.get_evictor().get_max_block_count() / 2)) {
+    const PressureWords words = TRY(load_pressure_words(context.worker.channel));
+    limit = std::min<uint64_t>(limit, words.get_limit().block_count);
+  }
+  return limit / 2;
+}
+
+// Returns false if `tree` has no budget.
+Result<bool> check_file_blocks(Context& context, uint16_t tree, uint64_t block_count) {
+  const uint64_t max_block_count =
+      std::max(TRY(load_max_file_blocks(context, tree, block_count)), kUncheckedBlockCount);
+  if (block_count <= max_block_count) return max_block_count != UINT64_MAX;
+  return make_error(EFBIG, "a file may have at most {}, which is half of its cache tree's limit",
+                    format_size(max_block_count * kBlockSize));
+}
+
+}  // namespace
+
+Result<void> count_usage_change(Context& context, Inode& inode) {
+  const InodeRecord& record = inode.record;
+  const StoredUsage old_usage = std::exchange(inode.stored_usage, StoredUsage::make(record));
+  const TreeUsage usage = inode.stored_usage.get_tree_usage();
+  if (old_usage.tree == record.cache_tree) {
+    context.usage_changes.add_change(record.cache_tree, usage - old_usage.get_tree_usage());
+  } else {
+    context.usage_changes.add_change(old_usage.tree, TreeUsage{} - old_usage.get_tree_usage());
+    context.usage_changes.add_change(record.cache_tree, usage);
+  }
+  const bool has_grown =
+      record.block_count > old_usage.block_count || record.cache_tree != old_usage.tree;
+  if (record.block_count > kUncheckedBlockCount && record.cache_tree != 0 && has_grown &&
+      (usage.file_count > 0 || record.is_unnamed())) {
+    TRY(check_file_blocks(context, record.cache_tree, record.block_count));
+  }
+  return {};
+}
+
+Result<void> check_budget(uint64_t max_size) {
+  constexpr uint64_t kMinSize = 2 * kUncheckedBlockCount * kBlockSize;
+  if (max_size >= kMinSize) return {};
+  return make_error(EINVAL, "the budget is {}, but must be at least {}", format_size(max_size),
+                    format_size(kMinSize));
+}
+
+Result<void> check_may_have_budget(Context& context, InodeNumber directory) {
+  const InodeRecord record = TRY(load_directory(context, directory)).record;
+  const uint16_t parent_tree = TRY(load_inode(context, record.parent)).record.cache_tree;
+  if (directory == kRootInode || parent_tree == 0 ||
+      (record.cache_tree != 0 && record.cache_tree != parent_tree)) {
+    return {};
+  }
+  return make_error(EINVAL, "only the root of a cache tree can have a budget");
+}
+
+Result<void> update_tree_records(Volume& volume, const Caller& caller, InodeNumber directory,
+                                 std::optional<uint64_t> max_size) {
+  const auto load_index = [directory](Context& context) -> Result<uint16_t> {
+    return TRY(load_directory(context, directory)).record.cache_tree;
+  };
+  const uint16_t tree = TRY(volume.run(caller, Access::kRead, load_index));
+  TRY(volume.get_evictor().recount_tree(caller.stop_token, tree));
+  if (!max_size) return {};
+  TRY(volume.run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+    auto record = TRY(load_tree_record(context.txn, tree));
+    if (!record || record->root != directory) return make_error(ENOENT);
+    record->max_block_count = *max_size / kBlockSize;
+    // load_cache_trees() ends at this word's value, which earlier versions let wrap around.
+    const PoolOffset cursor = context.layout.get_cache_tree_word();
+    if (const uint64_t value = TRY(context.txn.load(cursor)); value < tree) {
+      TRY(context.txn.store(cursor, value + kMaxCacheTreeCount));
+    }
+    return store_tree_record(context, *record);
+  }));
+  volume.get_tree_counters().mark_changed();
+  return {};
+}
+
+Result<bool> FileSystem::can_evict_for_file(const Caller& caller, uint16_t tree, uint64_t size) {
+  return volume_->run(caller, Access::kRead, [&](Context& context) {
+    return check_file_blocks(context, tree, size / kBlockSize);
+  });
+}
+
+Result<std::vector<CacheTreeStatus>> FileSystem::get_cache_trees(const Caller& caller) {
+  const auto trees = TRY(volume_->get_evictor().load_trees(caller.stop_token));
+  std::vector<CacheTreeStatus> statuses(trees.size());
+  std::ranges::transform(trees, statuses.begin(), &CacheTree::get_status);
+  return statuses;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "fs/eviction/tree_walker.h"
+#include "host/worker_pool.h"
+
+namespace poolfs {
+
+// Removes each of `candidates` that no host had open during the call, and that at the commit is
+// still a cache entry of `tree` with the same last use. Frees the files into the reservation of
+// `writer`, and returns the usage of the removed names.
+Result<TreeUsage> evict_entries(Volume& volume, const std::stop_token& stop_token,
+                                const WorkerLease& writer, uint16_t tree,
+                                std::span<const EvictionCandidate> candidates);
+
+// Puts the candidates of one listing page together, so that they share a transaction.
+void sort_by_location(std::span<EvictionCandidate> candidates);
+
+}  // namespace poolfs

@@ -1,0 +1,215 @@
+// When a host runs a round, and what it reports.
+#include "fs/eviction/evictor.h"
+
+#include "fs/eviction/pressure.h"
+#include "fs/volume.h"
+
+namespace poolfs {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::nanoseconds;
+
+constexpr nanoseconds kRoundIntervalPerHost = 25ms;
+constexpr nanoseconds kMinIntervalWithoutBudgets = 1s;
+// For an excess that consists of open files, or of files that are no cache entries.
+constexpr nanoseconds kRetryInterval = 2s;
+constexpr nanoseconds kHostCountInterval = 10s;
+// load_heap_usage() loads a line of each worker.
+constexpr nanoseconds kPollIntervalPerWorker = 250us;
+constexpr nanoseconds kMinPollInterval = 50ms;
+constexpr nanoseconds kRecountTimePerCall = 100ms;
+// All hosts together leave about this fraction of a limit unreported, at most.
+constexpr int64_t kUnreportedDivisor = 16;
+// Beyond their own writes, all hosts together take at most this fraction of a tree as debt.
+constexpr int64_t kDebtDivisor = 32;
+constexpr uint32_t kMaxReportConflicts = 4;
+constexpr size_t kRemoteThreadCount = 8;
+
+TreeUsage divide_usage(const TreeUsage& usage, int64_t divisor) {
+  return {usage.block_count / divisor + 1, usage.file_count / divisor + 1};
+}
+
+}  // namespace
+
+Result<std::vector<CacheTree>> Evictor::load_trees(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  TreeIndexCache cache = index_cache_;
+  lock.unlock();
+  auto trees = TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const auto& lease) {
+    return load_cache_trees(lease.worker.txn, cache);
+  }));
+  lock.lock();
+  if (cache.word != index_cache_.word) idle_walkers_.clear();
+  index_cache_ = std::move(cache);
+  return trees;
+}
+
+TreeUsage Evictor::get_known_usage(const CacheTree& tree) {
+  const TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
+  const TreeUsage unreported_usage = entry.get_usage();
+  return tree.state.add_unreported_usage(unreported_usage, entry.change_time,
+                                         volume_.get_clock().get_time());
+}
+
+Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
+                                              const CacheTree& tree, const TreeUsage& limit,
+                                              bool may_start_recount) {
+  TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
+  const CacheCounts counts = entry.get_counts();
+  CacheCounts& reported_counts = reported_counts_[tree.get_index()];
+  if (entry.get_usage() == TreeUsage{} && counts == reported_counts &&
+      !(tree.state.usage - limit).has_positive_count()) {
+    return Report{};
+  }
+  const TreeUsage own_usage = entry.take_usage();
+  const Timestamp change_time = entry.change_time;
+  const TreeUsage own_growth = own_usage.clamp_counts({}, kUnlimitedUsage);
+  const auto store_report = [&](Context& context) -> Result<Report> {
+    if (context.txn.get_conflict_count() > kMaxReportConflicts) return make_error(EAGAIN);
+    auto current = TRY(load_cache_tree(context.txn, tree.get_index()));
+    if (!current) return Report{};
+    CacheUsageRecord& state = current->state;
+    const TreeUsage total = state.add_unreported_usage(own_usage, change_time, context.get_time());
+    const TreeUsage max_debt = own_growth + divide_usage(total.clamp_counts({}, kUnlimitedUsage),
+                                                         kDebtDivisor * host_count_);
+    Report report{.debt = (total - limit).clamp_counts({}, max_debt)};
+    state.usage = total - report.debt;
+    report.has_more_excess = (state.usage - limit).has_positive_count();
+    for (size_t index = 0; index < counts.size(); ++index) {
+      state.counts[index] += counts[index] - reported_counts[index];
+    }
+    report.starts_recount =
+        may_start_recount && state.counts[kCacheEvictions] >= state.recount_threshold;
+    if (report.starts_recount) postpone_recount(state);
+    TRY(store_tree_state(context, *current));
+    return report;
+  };
+  auto report = volume_.run({.stop_token = stop_token}, Access::kReclaim, store_report);
+  if (!report) entry.add_usage(own_usage);
+  if (!report && (report.error().code == EAGAIN || report.error().code == ENOSPC)) {
+    volume_.get_tree_counters().mark_changed();
+    return Report{.debt = (get_known_usage(tree) - limit).clamp_counts({}, own_growth)};
+  }
+  if (!report) return report;
+  if (report->debt.has_positive_count()) entry.change_time = volume_.get_clock().get_time();
+  entry.add_usage(report->debt);
+  reported_counts = counts;
+  return report;
+}
+
+Result<void> Evictor::report_final_usage() {
+  if (!volume_.get_tree_counters().has_entries()) return {};
+  const auto trees = TRY(load_trees({}));
+  for (const CacheTree& tree : trees) {
+    TRY(report_usage({}, tree, kUnlimitedUsage, /*may_start_recount=*/false));
+  }
+  return {};
+}
+
+bool Evictor::is_round_due() {
+  TreeCounters& counters = volume_.get_tree_counters();
+  const nanoseconds now = volume_.get_environment().get_monotonic_time();
+  if (retry_time_ && now >= *retry_time_) return true;
+  if (!counters.has_changes()) return false;
+  return now >= next_round_time_ ||
+         std::ranges::any_of(max_unreported_usages_, [&](const auto& maximum) {
+           const auto& [index, usage] = maximum;
+           return (counters.get_entry(index).get_usage() - usage).has_positive_count();
+         });
+}
+
+Result<void> Evictor::schedule_next_round(const std::stop_token& stop_token, bool has_budgets) {
+  Environment& environment = volume_.get_environment();
+  const nanoseconds now = environment.get_monotonic_time();
+  if (now >= next_host_count_time_) {
+    const auto hosts = TRY(volume_.run_with_channel(stop_token, load_host_table));
+    const auto get_state = [](const HostWords& host) { return host.get_record().state; };
+    host_count_ = std::max<int64_t>(std::ranges::count(hosts, HostState::kLive, get_state), 1);
+    next_host_count_time_ = now + kHostCountInterval;
+  }
+  const nanoseconds interval = std::max(kRoundIntervalPerHost * host_count_,
+                                        has_budgets ? nanoseconds() : kMinIntervalWithoutBudgets);
+  // Hosts that have started together must not report together.
+  next_round_time_ =
+      now + interval / 2 + nanoseconds(environment.generate_random() % interval.count());
+  return {};
+}
+
+Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_scheduled) {
+  const Layout& layout = volume_.get_layout();
+  const nanoseconds now = volume_.get_environment().get_monotonic_time();
+  volume_.get_tree_counters().clear_changed();
+  retry_time_ = now + kRetryInterval;
+  const auto trees = TRY(load_trees(stop_token));
+  std::vector<TreeUsage> usages;
+  for (const CacheTree& tree : trees) {
+    if (tree.has_budget() && !volume_.is_read_only()) usages.push_back(get_known_usage(tree));
+  }
+  if (is_scheduled) TRY(schedule_next_round(stop_token, !usages.empty()));
+  TreeUsage pressure_limit = kUnlimitedUsage;
+  if (!usages.empty()) {
+    const nanoseconds max_age =
+        std::max(kPollIntervalPerWorker * layout.get_worker_count(), kMinPollInterval);
+    pressure_limit = TRY(volume_.run_with_channel(stop_token, [&](Channel& channel) {
+      return refresh_pressure_limit(channel, usages, volume_.get_clock().get_time(),
+                                    is_scheduled ? max_age : nanoseconds());
+    }));
+  }
+  max_block_count_ = pressure_limit.block_count;
+
+  bool has_evicted = false;
+  std::optional<uint16_t> recount_index;
+  std::optional<nanoseconds> retry_time;
+  max_unreported_usages_.clear();
+  const TreeUsage half_pool = compute_protected_usage(layout, 1);
+  for (const CacheTree& tree : trees) {
+    const TreeUsage limit = usages.empty() ? kUnlimitedUsage : tree.get_limit(pressure_limit);
+    if (tree.has_budget()) {
+      max_unreported_usages_.emplace_back(
+          tree.get_index(), divide_usage(limit.clamp_counts({}, half_pool + half_pool),
+                                         kUnreportedDivisor * host_count_));
+    }
+    const Report report = TRY(report_usage(stop_token, tree, limit, !recount_ && !recount_index));
+    if (report.starts_recount) recount_index = tree.get_index();
+    if (!report.debt.has_positive_count()) continue;
+    const size_t thread_count = is_scheduled && volume_.is_remote() ? kRemoteThreadCount : 1;
+    const bool has_progress = TRY(evict_debt(stop_token, tree, limit, report.debt, thread_count));
+    has_evicted |= has_progress;
+    if (has_progress && report.has_more_excess) retry_time = now;
+    if (!retry_time) retry_time = std::max(now + kRetryInterval, next_round_time_);
+  }
+  retry_time_ = retry_time;
+  if (recount_index) recount_ = TRY(start_recount(stop_token, *recount_index));
+  return has_evicted;
+}
+
+Result<void> Evictor::run_rounds(const std::stop_token& stop_token, bool is_scheduled) {
+  if (is_running_.exchange(true)) return {};
+  const SlotLock lock(&is_running_);
+  const auto needs_round = [&] {
+    return is_scheduled ? is_round_due() : retry_time_ || volume_.get_tree_counters().has_changes();
+  };
+  while (needs_round() && !stop_token.stop_requested()) {
+    if (!TRY(run_round(stop_token, is_scheduled))) break;
+    // A host that evicts without a pause must still finish its recount.
+    TRY(continue_recount(stop_token));
+  }
+  return continue_recount(stop_token);
+}
+
+Result<void> Evictor::continue_recount(const std::stop_token& stop_token) {
+  if (!recount_) return {};
+  Environment& environment = volume_.get_environment();
+  const nanoseconds deadline = environment.get_monotonic_time() + kRecountTimePerCall;
+  // An error has lost a part of the walk, and so ends the recount.
+  Recount recount = *std::exchange(recount_, std::nullopt);
+  while (!TRY(advance_recount(stop_token, recount))) {
+    if (environment.get_monotonic_time() < deadline) continue;
+    recount_ = std::move(recount);
+    break;
+  }
+  return {};
+}
+
+}  // namespace poolfs

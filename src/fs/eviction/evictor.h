@@ -1,0 +1,100 @@
+// Keeps each cache tree within its limit: its budget, or the pressure limit if that is lower. See
+// journal/automatic-eviction.md.
+//
+// Invariants:
+// 1. A tree's usage is that of its CacheUsageRecord plus the unreported usage of all hosts. A host
+//    that dies loses its part, until a *recount* replaces the record's usage by that of a walk.
+// 2. A host that has changed files runs a *round*: it reports its usage, but keeps what exceeds the
+//    limit as its *debt*, and evicts that much. So no two hosts evict for the same excess, the work
+//    is divided as the writes are, and an idle host sends nothing.
+// 3. The interval of the rounds grows with the number of hosts, so the pool sees a constant rate.
+// 4. A host holds nothing that another could wait for. A paused one only delays its own debt.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "fs/eviction/tree_counters.h"
+#include "fs/eviction/tree_records.h"
+#include "fs/eviction/tree_walker.h"
+#include "host/worker_pool.h"
+
+namespace poolfs {
+
+// The trees that an operation may evict from before it reports ENOSPC.
+enum class EvictionScope {
+  kUnprotectedTrees,  // The largest, if it exceeds compute_protected_usage().
+  kOwnTree,           // That of the operation, and then any that is more than twice as large.
+};
+
+// Thread-safe.
+class Evictor {
+ public:
+  explicit Evictor(Volume& volume) : volume_(volume) {}
+
+  // Runs rounds until one evicts nothing. If `is_scheduled`, it runs only those that are due, and
+  // may start threads. Does nothing while another thread is in it.
+  Result<void> run_rounds(const std::stop_token& stop_token, bool is_scheduled);
+  // Reports all usage, and takes no debt.
+  Result<void> report_final_usage();
+  // Walks the whole tree, and stores its usage.
+  Result<void> recount_tree(const std::stop_token& stop_token, uint16_t index);
+  // For an operation in `own_tree` that has found `writer` out of space: evicts up to `file_count`
+  // entries into its reservation. Returns false if there are none.
+  Result<bool> evict_for_operation(const std::stop_token& stop_token, const WorkerLease& writer,
+                                   uint16_t own_tree, EvictionScope scope, bool lacks_blocks,
+                                   size_t file_count);
+  Result<std::vector<CacheTree>> load_trees(const std::stop_token& stop_token);
+  // The pressure limit of the latest round.
+  int64_t get_max_block_count() const { return max_block_count_; }
+
+ private:
+  struct Recount {
+    uint16_t index = 0;
+    TreeWalker walker;
+    TreeUsage initial_usage;  // Of the record.
+    TreeUsage counted_usage{};
+  };
+  struct Report {
+    TreeUsage debt;
+    bool has_more_excess = false;
+    bool starts_recount = false;
+  };
+
+  bool is_round_due();
+  Result<void> schedule_next_round(const std::stop_token& stop_token, bool has_budgets);
+  // Returns true if it has evicted an entry.
+  Result<bool> run_round(const std::stop_token& stop_token, bool is_scheduled);
+  TreeUsage get_known_usage(const CacheTree& tree);
+  Result<Report> report_usage(const std::stop_token& stop_token, const CacheTree& tree,
+                              const TreeUsage& limit, bool may_start_recount);
+  Result<bool> evict_debt(const std::stop_token& stop_token, const CacheTree& tree,
+                          const TreeUsage& limit, TreeUsage debt, size_t thread_count);
+  Result<TreeSample> take_sample(Worker& worker, const CacheTree& tree, size_t eviction_count);
+  Result<Recount> start_recount(const std::stop_token& stop_token, uint16_t index);
+  Result<void> continue_recount(const std::stop_token& stop_token);
+  // Returns true once it has stored the result.
+  Result<bool> advance_recount(const std::stop_token& stop_token, Recount& recount);
+  Result<void> store_counted_usage(const std::stop_token& stop_token, uint16_t index,
+                                   const TreeUsage& counted_usage,
+                                   const std::optional<TreeUsage>& initial_usage);
+
+  Volume& volume_;
+  std::atomic<int64_t> max_block_count_ = kUnlimitedUsage.block_count;
+
+  std::mutex mutex_;  // Guards the next two members, and is never held during a batch.
+  TreeIndexCache index_cache_;
+  std::map<InodeNumber, TreeWalker> idle_walkers_;  // By root.
+
+  std::atomic<bool> is_running_ = false;  // Guards the remaining members.
+  std::chrono::nanoseconds next_round_time_{};
+  std::optional<std::chrono::nanoseconds> retry_time_;  // Set while a tree exceeds its limit.
+  std::chrono::nanoseconds next_host_count_time_{};
+  int64_t host_count_ = 1;
+  // For each tree with a budget, the unreported usage that starts a round before its time.
+  std::vector<std::pair<uint16_t, TreeUsage>> max_unreported_usages_;
+  std::map<uint16_t, CacheCounts> reported_counts_;
+  std::optional<Recount> recount_;
+};
+
+}  // namespace poolfs

@@ -1,0 +1,61 @@
+// Corrects the usage in a tree's record by a walk of the whole tree.
+#include "fs/eviction/evictor.h"
+#include "fs/volume.h"
+
+namespace poolfs {
+
+Result<Evictor::Recount> Evictor::start_recount(const std::stop_token& stop_token, uint16_t index) {
+  return volume_.run_with_worker(
+      WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) -> Result<Recount> {
+        Transaction& txn = lease.worker.txn;
+        const CacheTree tree = TRY(run_transaction(txn, [&] {
+                                 return load_cache_tree(txn, index);
+                               })).value_or(CacheTree{});
+        Recount recount{index, TreeWalker(volume_, tree.record), get_known_usage(tree)};
+        TRY(recount.walker.restart_walk(lease.worker));
+        return recount;
+      });
+}
+
+Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount& recount) {
+  if (stop_token.stop_requested()) return make_error(EINTR);
+  const TreeUsage usage =
+      TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) {
+        return recount.walker.count_next_files(lease.worker);
+      }));
+  recount.counted_usage = recount.counted_usage + usage;
+  if (!recount.walker.is_finished()) return false;
+  TRY(store_counted_usage(stop_token, recount.index, recount.counted_usage, recount.initial_usage));
+  return true;
+}
+
+// The walk has seen any part of the changes since `initial_usage`. So the usage moves only as far
+// as those cannot explain the difference.
+Result<void> Evictor::store_counted_usage(const std::stop_token& stop_token, uint16_t index,
+                                          const TreeUsage& counted_usage,
+                                          const std::optional<TreeUsage>& initial_usage) {
+  const auto store_usage = [&](Context& context) -> Result<void> {
+    auto tree = TRY(load_cache_tree(context.txn, index));
+    if (!tree) return {};
+    const TreeUsage usage = get_known_usage(*tree);
+    const TreeUsage growth = usage - initial_usage.value_or(usage);
+    tree->state.usage = usage.clamp_counts(counted_usage, counted_usage + growth);
+    tree->state.recount_time = context.get_time();
+    postpone_recount(tree->state);
+    return store_tree_state(context, *tree);
+  };
+  TRY(volume_.run({.stop_token = stop_token}, Access::kCoordinate, store_usage));
+  volume_.get_tree_counters().get_entry(index).take_usage();
+  volume_.get_tree_counters().mark_changed();
+  return {};
+}
+
+Result<void> Evictor::recount_tree(const std::stop_token& stop_token, uint16_t index) {
+  Recount recount = TRY(start_recount(stop_token, index));
+  for (bool is_finished = false; !is_finished;) {
+    is_finished = TRY(advance_recount(stop_token, recount));
+  }
+  return {};
+}
+
+}  // namespace poolfs

@@ -1,0 +1,21 @@
+// The *pressure limit*: one bound on the usage of every tree with a budget, which keeps a tenth of
+// each heap free. Since it is the same for all trees, the largest lose entries first.
+#pragma once
+
+#include "fs/eviction/tree_records.h"
+
+namespace poolfs {
+
+// The pressure limit never shrinks a tree below this: an equal part of half the pool.
+TreeUsage compute_protected_usage(const Layout& layout, size_t tree_count);
+
+// `trees` has the usage of each tree with a budget, and is not empty.
+TreeUsage compute_pressure_limit(const PerHeap<Usage>& heaps, std::span<const TreeUsage> trees);
+
+Result<PressureWords> load_pressure_words(Channel& channel);
+// Returns the limit in the pool. If that is older than `max_age` at the pool time `now`, one of the
+// calling hosts computes it anew, and the others go on with the old one.
+Result<TreeUsage> refresh_pressure_limit(Channel& channel, std::span<const TreeUsage> trees,
+                                         Timestamp now, std::chrono::nanoseconds max_age);
+
+}  // namespace poolfs

@@ -1,0 +1,103 @@
+// What one host has done in each cache tree. Operations add to it in memory, and the Evictor
+// reports it to the pool.
+#pragma once
+
+#include <atomic>
+
+#include "format/cache_usage.h"
+#include "pool/pool_memory.h"
+
+namespace poolfs {
+
+// The changes of one attempt. A rename concerns two trees; a recount corrects any further one.
+class UsageChanges {
+ public:
+  struct Change {
+    uint16_t tree = 0;
+    TreeUsage usage;
+  };
+
+  void add_change(uint16_t tree, const TreeUsage& usage) {
+    for (Change& change : changes_) {
+      if (change.tree != tree && change.usage != TreeUsage{}) continue;
+      change = {tree, change.usage + usage};
+      return;
+    }
+  }
+  std::span<const Change> get_changes() const { return changes_; }
+
+ private:
+  std::array<Change, 2> changes_;
+};
+
+// Thread-safe.
+class TreeCounters {
+ public:
+  struct alignas(kCacheLineSize) Entry {
+    void add_usage(const TreeUsage& usage) {
+      if (usage.block_count != 0) block_count += usage.block_count;
+      if (usage.file_count != 0) file_count += usage.file_count;
+    }
+    TreeUsage take_usage() { return {block_count.exchange(0), file_count.exchange(0)}; }
+    TreeUsage get_usage() const { return {block_count, file_count}; }
+    CacheCounts get_counts() const {
+      CacheCounts values{};
+      std::ranges::copy(counts, values.begin());
+      return values;
+    }
+
+    // The usage that the tree's CacheUsageRecord lacks.
+    std::atomic<int64_t> block_count = 0;
+    std::atomic<int64_t> file_count = 0;
+    std::atomic<Timestamp> change_time = 0;
+    std::array<std::atomic<uint64_t>, kCacheCounterCount> counts{};  // Since this host joined.
+  };
+
+  TreeCounters() = default;
+  TreeCounters(const TreeCounters&) = delete;
+  TreeCounters& operator=(const TreeCounters&) = delete;
+  ~TreeCounters() {
+    for (const auto& chunk : chunks_) delete chunk.load();
+  }
+
+  // Tree 0 stands for all files outside cache trees.
+  Entry& get_entry(uint16_t tree) {
+    std::atomic<Chunk*>& slot = chunks_[tree / kChunkSize];
+    Chunk* chunk = slot.load();
+    if (chunk == nullptr) [[unlikely]] {
+      auto new_chunk = std::make_unique<Chunk>();
+      if (slot.compare_exchange_strong(chunk, new_chunk.get())) chunk = new_chunk.release();
+    }
+    return (*chunk)[tree % kChunkSize];
+  }
+
+  // For an attempt that has committed.
+  void apply_changes(const UsageChanges& changes, const auto& get_pool_time) {
+    for (const auto& [tree, usage] : changes.get_changes()) {
+      if (usage == TreeUsage{}) continue;
+      mark_changed();
+      if (tree == 0) continue;
+      Entry& entry = get_entry(tree);
+      entry.change_time.store(get_pool_time(), std::memory_order_relaxed);
+      entry.add_usage(usage);
+    }
+  }
+
+  void mark_changed() {
+    if (!has_changes_) has_changes_ = true;
+  }
+  void clear_changed() { has_changes_ = false; }
+  bool has_entries() const {
+    return std::ranges::any_of(chunks_, [](const auto& chunk) { return chunk != nullptr; });
+  }
+  bool has_changes() const { return has_changes_; }
+
+ private:
+  static constexpr size_t kChunkSize = 256;
+  using Chunk = std::array<Entry, kChunkSize>;
+
+  std::atomic<bool> has_changes_ = false;
+  std::array<std::atomic<Chunk*>, (kMaxCacheTreeCount + 1) / kChunkSize> chunks_{};
+};
+
+}  // namespace poolfs

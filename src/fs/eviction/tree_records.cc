@@ -1,0 +1,118 @@
+#include "fs/eviction/tree_records.h"
+
+#include <numeric>
+
+#include "fs/volume.h"
+
+namespace poolfs {
+namespace {
+
+constexpr size_t kTreesPerTransaction = 32;
+constexpr int64_t kTurnoversPerRecount = 4;
+constexpr int64_t kMinFilesPerTurnover = 1024;
+
+EntryKey make_key(uint64_t tree, std::string_view name = {}) {
+  return {RecordKind::kCacheTree, InodeNumber{tree}, name};
+}
+
+// Returns true if it has inserted the record.
+Result<bool> store_record(Context& context, std::span<const std::byte> record) {
+  Allocator& allocator = context.get_allocator();
+  const auto bytes = context.txn.build_record({record});
+  TableEntry entry = TRY(find_entry(context.txn, TRY(decode_key(bytes))));
+  const bool is_new = !entry.is_present;
+  if (!is_new) TRY(allocator.free_record(entry.reference));
+  const RecordReference reference =
+      TRY(allocator.write_record(bytes, is_new ? Priority::kNormal : Priority::kEmergency));
+  TRY(store_entry(context.txn, entry, reference, bytes));
+  return is_new;
+}
+
+Result<void> fetch_tree_records(Transaction& txn, std::span<const uint16_t> indices) {
+  std::vector<EntryKey> keys;
+  for (const uint16_t index : indices) {
+    keys.insert(keys.end(), {make_key(index), make_key(index, CacheUsageRecord::kName)});
+  }
+  return fetch_entries(txn, keys);
+}
+
+}  // namespace
+
+Result<std::optional<CacheTreeRecord>> load_tree_record(Transaction& txn, uint16_t tree) {
+  const TableEntry entry = TRY(find_entry(txn, make_key(tree)));
+  if (!entry.is_present) return std::nullopt;
+  return TRY(decode_cache_tree(entry.record));
+}
+
+Result<std::optional<CacheTree>> load_cache_tree(Transaction& txn, uint16_t tree) {
+  const auto record = TRY(load_tree_record(txn, tree));
+  if (!record) return std::nullopt;
+  const TableEntry entry = TRY(find_entry(txn, make_key(tree, CacheUsageRecord::kName)));
+  if (!entry.is_present || entry.record.size() < sizeof(CacheUsageRecord)) {
+    return CacheTree{*record, {}};
+  }
+  CacheUsageRecord state = view_as_array<CacheUsageRecord>(entry.record).front();
+  state.usage = state.usage.clamp_counts(TreeUsage{} - kUnlimitedUsage, kUnlimitedUsage);
+  return CacheTree{*record, state};
+}
+
+Result<std::vector<CacheTree>> load_cache_trees(Transaction& txn, TreeIndexCache& cache) {
+  const Word word = TRY(load_word(txn.get_channel(), txn.get_layout().get_cache_tree_word()));
+  std::vector<uint16_t> indices = cache.indices;
+  if (word != cache.word) {
+    indices.resize(std::min<uint64_t>(word.value, kMaxCacheTreeCount));
+    std::iota(indices.begin(), indices.end(), 1);
+  }
+  std::vector<CacheTree> trees;
+  for (std::span<const uint16_t> remainder = indices; !remainder.empty();) {
+    const size_t loaded_count = trees.size();
+    remainder = remainder.subspan(TRY(run_transaction(txn, [&]() -> Result<size_t> {
+      const size_t count = txn.get_conflict_count() < 2 ? kTreesPerTransaction : 1;
+      const auto group = remainder.first(std::min(remainder.size(), count));
+      if (txn.get_channel().is_remote()) TRY(fetch_tree_records(txn, group));
+      trees.resize(loaded_count);
+      for (const uint16_t index : group) {
+        if (const auto tree = TRY(load_cache_tree(txn, index))) trees.push_back(*tree);
+      }
+      return group.size();
+    })));
+  }
+  cache = {word, std::vector<uint16_t>(trees.size())};
+  std::ranges::transform(trees, cache.indices.begin(), &CacheTree::get_index);
+  return trees;
+}
+
+Result<void> store_tree_record(Context& context, const CacheTreeRecord& record) {
+  TRY(store_record(context, get_bytes(record)));
+  return {};
+}
+
+Result<void> store_tree_state(Context& context, const CacheTree& tree) {
+  CacheUsageRecord state = tree.state;
+  state.header.index = tree.record.index;
+  state.header.root = tree.record.root;
+  if (!TRY(store_record(context, get_bytes(state)))) return {};
+  // R2: the tree must still exist at the commit.
+  return context.txn.list(context.layout.get_cache_tree_word());
+}
+
+Result<void> remove_tree_records(Context& context, uint16_t tree) {
+  for (const std::string_view name : {std::string_view(), CacheUsageRecord::kName}) {
+    TableEntry entry = TRY(find_entry(context.txn, make_key(tree, name)));
+    if (!entry.is_present && name.empty()) {
+      return make_error(EIO, "cache tree {} has no record", tree);
+    }
+    if (!entry.is_present) continue;
+    TRY(context.get_allocator().free_record(entry.reference));
+    TRY(remove_entry(context.txn, entry));
+  }
+  return context.txn.list(context.layout.get_cache_tree_word());
+}
+
+void postpone_recount(CacheUsageRecord& state) {
+  state.recount_threshold =
+      state.counts[kCacheEvictions] +
+      kTurnoversPerRecount * std::max(state.usage.file_count, kMinFilesPerTurnover);
+}
+
+}  // namespace poolfs

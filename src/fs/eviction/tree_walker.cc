@@ -1,0 +1,338 @@
+#include "fs/eviction/tree_walker.h"
+
+#include "fs/cache_trees.h"
+#include "fs/listing_pages.h"
+
+namespace poolfs {
+namespace {
+
+// An older walk lacks too many of the pages that the tree has gained since.
+constexpr std::chrono::seconds kMaxWalkAge{20};
+// A new walk spreads its sample over this many steps, so that it does not favor shallow files.
+constexpr size_t kInitialStepCount = 8;
+constexpr size_t kMaxStepCount = 64;
+constexpr size_t kMinNodesPerStep = 32;
+constexpr size_t kNodesPerCountStep = 512;
+constexpr size_t kNamesPerLeaf = 12;
+// Bounds the cost of a sample in a tree with few cache entries.
+constexpr size_t kMaxNamesPerCandidate = 16;
+constexpr size_t kLookupsPerBatch = 64;
+
+// A batch of reads and loads that owns their outputs.
+class ReadBatch {
+ public:
+  template <typename Value>
+  const Value& add_read(PoolOffset offset) {
+    return view_as_array<Value>(add_bytes(offset, sizeof(Value))).front();
+  }
+  std::span<const std::byte> add_bytes(PoolOffset offset, size_t size) {
+    const std::span output(static_cast<std::byte*>(arena_.allocate(size, alignof(Word))), size);
+    operations_.push_back(PoolOperation::make_read(offset, output));
+    return output;
+  }
+  // A word that is not clean holds its old or its new value, and either will do.
+  std::span<const Word> add_words(PoolOffset address, size_t count = 1) {
+    const std::span output(static_cast<Word*>(arena_.allocate(count * kWordSize, alignof(Word))),
+                           count);
+    operations_.push_back(PoolOperation::make_load(address, output));
+    return output;
+  }
+  // The outputs of earlier batches stay valid.
+  Result<void> execute_batch(Channel& channel) {
+    auto operations = std::exchange(operations_, {});
+    return operations.empty() ? Result<void>() : channel.execute_reads(operations);
+  }
+
+ private:
+  std::pmr::monotonic_buffer_resource arena_;
+  std::vector<PoolOperation> operations_;
+};
+
+template <typename Node>
+std::vector<Node> take_random_nodes(Channel& channel, std::vector<Node>& nodes, size_t count) {
+  std::vector<Node> selection;
+  for (; selection.size() < count && !nodes.empty(); nodes.pop_back()) {
+    std::swap(nodes[channel.generate_random() % nodes.size()], nodes.back());
+    selection.push_back(std::move(nodes.back()));
+  }
+  return selection;
+}
+
+struct LocatedInode {
+  InodeRecord record;  // Zeroed if there is none.
+  SlotIndex slot{};
+};
+
+Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
+                                              std::span<const InodeNumber> numbers) {
+  std::vector<LocatedInode> inodes;
+  while (inodes.size() < numbers.size()) {
+    std::vector<EntryKey> keys;
+    for (const InodeNumber number : numbers.subspan(inodes.size())) {
+      keys.push_back({RecordKind::kInode, number});
+      if (keys.size() == kLookupsPerBatch) break;
+    }
+    const size_t found_count = inodes.size();
+    TRY(run_transaction(txn, [&]() -> Result<void> {
+      if (txn.get_conflict_count() > 0) keys.resize(divide_up(keys.size(), 2));
+      if (txn.get_channel().is_remote()) TRY(fetch_entries(txn, keys));
+      inodes.resize(found_count);
+      for (const EntryKey& key : keys) {
+        const TableEntry entry = TRY(find_entry(txn, key));
+        LocatedInode& inode = inodes.emplace_back();
+        if (!entry.is_present) continue;
+        if (const auto decoded = decode_inode(txn.get_layout(), entry.record)) {
+          inode = {decoded->record, entry.slot};
+        }
+      }
+      return {};
+    }));
+  }
+  return inodes;
+}
+
+}  // namespace
+
+struct TreeWalker::Child {
+  const Directory* directory = nullptr;
+  DecodedName name;
+  LocatedInode inode;
+};
+
+void TreeWalker::add_page(const Page& page) {
+  if (page.height > 0 && page.index < volume_->get_layout().get_unit_count(Heap::kPage)) {
+    (page.height == 1 ? leaves_ : index_pages_).push_back(page);
+  }
+}
+
+// The root of another tree may have been moved into this one.
+void TreeWalker::add_directory(const InodeRecord& record, const InodeRecord& parent) {
+  if (S_ISDIR(record.mode) && record.cache_tree == tree_.index &&
+      visited_inodes_.insert(record.number).second) {
+    directories_.push_back(std::make_shared<Directory>(record, parent.get_label()));
+  }
+}
+
+Result<void> TreeWalker::restart_walk(Worker& worker) {
+  *this = TreeWalker(*volume_, tree_);
+  start_time_ = volume_->get_environment().get_monotonic_time();
+  const InodeRecord root = TRY(find_inodes(worker.txn, {&tree_.root, 1})).front().record;
+  add_directory(root, TRY(find_inodes(worker.txn, {&root.parent, 1})).front().record);
+  return {};
+}
+
+// Their names are in no listing page.
+Result<void> TreeWalker::add_base_subdirectories(Worker& worker, const InodeRecord& directory) {
+  const ImageInode base = TRY(volume_->read_base_inode(worker.channel, directory.number));
+  if (base.attributes.link_count <= 2) return {};
+  std::vector<InodeNumber> numbers;
+  const auto entries = TRY(volume_->get_image().list_entries(worker.channel, base));
+  for (const DirectoryEntry& entry : entries) {
+    if (S_ISDIR(entry.type)) numbers.push_back(entry.inode);
+  }
+  const auto inodes = TRY(find_inodes(worker.txn, numbers));
+  for (const LocatedInode& inode : inodes) {
+    if (inode.record.parent == directory.number) add_directory(inode.record, directory);
+  }
+  return {};
+}
+
+Result<void> TreeWalker::expand_directories(Worker& worker, size_t count) {
+  const Layout& layout = volume_->get_layout();
+  ReadBatch batch;
+  std::vector<std::pair<DirectoryPointer, const Word*>> words;
+  for (const auto& directory : take_random_nodes(worker.channel, directories_, count)) {
+    const InodeRecord& record = directory->record;
+    if (is_base_inode(record.number)) TRY(add_base_subdirectories(worker, record));
+    const PoolOffset line = layout.get_unit(Heap::kLine, record.line);
+    words.emplace_back(directory, batch.add_words(get_word_address(line, kLaneTableWord)).data());
+  }
+  TRY(batch.execute_batch(worker.channel));
+
+  std::vector<std::pair<DirectoryPointer, std::span<const std::byte>>> tables;
+  for (const auto& [directory, word] : std::exchange(words, {})) {
+    const RecordReference reference(word->value);
+    if (const auto offset = reference.locate(layout); offset && word->value != 0) {
+      tables.emplace_back(directory, batch.add_bytes(*offset, reference.get_size()));
+    }
+  }
+  TRY(batch.execute_batch(worker.channel));
+
+  for (const auto& [directory, table] : tables) {
+    for (const LaneTableEntry& lane :
+         decode_lane_table(layout, table).value_or(std::span<const LaneTableEntry>())) {
+      words.emplace_back(directory,
+                         batch.add_words(get_lane_word(layout, lane.line, kLaneRootWord)).data());
+    }
+  }
+  TRY(batch.execute_batch(worker.channel));
+  for (const auto& [directory, word] : words) {
+    const auto root = LaneRoot::decode(word->value);
+    add_page({directory, root.page, root.height});
+  }
+  return {};
+}
+
+Result<void> TreeWalker::expand_pages(Worker& worker, size_t index_page_count, size_t leaf_count,
+                                      TreeSample& sample) {
+  const Layout& layout = volume_->get_layout();
+  std::vector<Page> pages = take_random_nodes(worker.channel, index_pages_, index_page_count);
+  std::ranges::move(take_random_nodes(worker.channel, leaves_, leaf_count),
+                    std::back_inserter(pages));
+  ReadBatch batch;
+  std::vector<std::span<const Word>> slots(pages.size());
+  std::ranges::transform(pages, slots.begin(), [&](const Page& page) {
+    return batch.add_words(get_page_slot(layout.get_unit(Heap::kPage, page.index), 0),
+                           PageHeader::kSlotCount);
+  });
+  TRY(batch.execute_batch(worker.channel));
+
+  std::vector<std::tuple<const Directory*, std::span<const std::byte>, const uint32_t*>> names;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    const Page& page = pages[index];
+    for (const Word& slot : slots[index]) {
+      if (page.height > 1) add_page({page.directory, slot.value ^ kHasPage, page.height - 1});
+      if (page.height > 1 || (slot.value & kHasRecord) == 0) continue;
+      const RecordReference reference(slot.value);
+      const auto offset = reference.locate(layout);
+      if (!offset) continue;
+      const bool has_hint = reference.get_size() <= kInodeSlotHintOffset;
+      names.emplace_back(
+          page.directory.get(), batch.add_bytes(*offset, reference.get_size()),
+          has_hint ? &batch.add_read<uint32_t>(*offset + kInodeSlotHintOffset) : nullptr);
+    }
+  }
+  TRY(batch.execute_batch(worker.channel));
+
+  std::vector<Child> children;
+  for (const auto& [directory, bytes, slot_hint] : names) {
+    const auto name = decode_name(bytes);
+    if (!name || name->record.parent != directory->record.number) continue;
+    if (name->record.inode == kNoInode) continue;
+    const bool is_hint_valid = slot_hint != nullptr && *slot_hint < layout.get_table_word_count();
+    children.push_back({directory, *name, {{}, SlotIndex{is_hint_valid ? *slot_hint : 0}}});
+  }
+  TRY(load_inodes(worker, children));
+  return visit_children(worker, children, sample);
+}
+
+// Follows the slot hints, and looks up the inodes whose hint is wrong.
+Result<void> TreeWalker::load_inodes(Worker& worker, std::span<Child> children) {
+  const Layout& layout = worker.channel.get_layout();
+  ReadBatch batch;
+  std::vector<const Word*> slots(children.size());
+  std::ranges::transform(children, slots.begin(), [&](const Child& child) {
+    return batch.add_words(layout.get_slot(child.inode.slot)).data();
+  });
+  TRY(batch.execute_batch(worker.channel));
+
+  std::vector<const InodeRecord*> records(children.size());
+  std::ranges::transform(slots, records.begin(), [&](const Word* slot) {
+    const auto offset = RecordReference(slot->value).locate(layout);
+    return offset && slot->value != 0 ? &batch.add_read<InodeRecord>(*offset) : nullptr;
+  });
+  TRY(batch.execute_batch(worker.channel));
+
+  std::vector<Child*> missed_children;
+  std::vector<InodeNumber> missed_numbers;
+  for (size_t index = 0; index < children.size(); ++index) {
+    Child& child = children[index];
+    const InodeRecord* record = records[index];
+    if (record != nullptr && record->kind == RecordKind::kInode &&
+        record->number == child.name.record.inode &&
+        record->line < layout.get_unit_count(Heap::kLine)) {
+      child.inode.record = *record;
+    } else {
+      missed_children.push_back(&child);
+      missed_numbers.push_back(child.name.record.inode);
+    }
+  }
+  const auto inodes = TRY(find_inodes(worker.txn, missed_numbers));
+  for (size_t index = 0; index < inodes.size(); ++index) {
+    missed_children[index]->inode = inodes[index];
+  }
+  return {};
+}
+
+Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> children,
+                                        TreeSample& sample) {
+  ReadBatch batch;
+  std::vector<std::pair<const Child*, std::span<const Word>>> lines;
+  sample.name_count += children.size();
+  for (const Child& child : children) {
+    const InodeRecord& record = child.inode.record;
+    const Directory& directory = *child.directory;
+    add_directory(record, directory.record);
+    const TreeUsage usage = StoredUsage::make(record).get_tree_usage();
+    if (usage.file_count == 0) continue;
+    if (record.link_count == 1 || visited_inodes_.insert(record.number).second) {
+      sample.usage = sample.usage + usage;
+    }
+    if (get_cache_entry_kind(record, directory.record, directory.parent_label, child.name.name) !=
+        CacheEntryKind::kNone) {
+      const PoolOffset line = volume_->get_layout().get_unit(Heap::kLine, record.line);
+      lines.emplace_back(&child, batch.add_words(line, kWordsPerLine));
+    }
+  }
+  TRY(batch.execute_batch(worker.channel));
+
+  const Timestamp now = volume_->get_clock().get_time();
+  for (const auto& [child, line] : lines) {
+    const auto get_time = [&](InodeWord word) { return static_cast<Timestamp>(line[word].value); };
+    sample.candidates.push_back(
+        {.directory = child->directory->record.number,
+         .parent = child->directory->record.parent,
+         .name = std::string(child->name.name),
+         .inode = child->inode.record.number,
+         .inode_slot = child->inode.slot,
+         .listing_page = child->name.record.listing_page,
+         .block_count = child->inode.record.block_count,
+         .last_use_time = estimate_last_use({get_time(kAccessTimeWord), get_time(kModifyTimeWord),
+                                             get_time(kChangeTimeWord), get_time(kLastUseWord)},
+                                            now),
+         .last_use_value = line[kLastUseWord].value});
+  }
+  return {};
+}
+
+Result<TreeUsage> TreeWalker::count_next_files(Worker& worker) {
+  const bool needs_leaves = leaves_.size() < kNodesPerCountStep;
+  if (needs_leaves && index_pages_.empty()) TRY(expand_directories(worker, kNodesPerCountStep));
+  TreeSample sample;
+  TRY(expand_pages(worker, needs_leaves ? kNodesPerCountStep : 0, kNodesPerCountStep, sample));
+  return sample.usage;
+}
+
+Result<TreeSample> TreeWalker::take_sample(Worker& worker, size_t candidate_count) {
+  TreeSample sample;
+  auto& candidates = sample.candidates;
+  const bool is_stale = volume_->get_environment().get_monotonic_time() - start_time_ > kMaxWalkAge;
+  const size_t leaf_count = divide_up(candidate_count, kNamesPerLeaf);
+  bool has_restarted = false;
+  for (size_t step = 0; step < kMaxStepCount && candidates.size() < candidate_count &&
+                        sample.name_count < kMaxNamesPerCandidate * candidate_count;
+       ++step) {
+    if (has_restarted && is_finished()) break;
+    if (!has_restarted && (is_stale || is_finished())) {
+      TRY(restart_walk(worker));
+      has_restarted = true;
+      sample.usage = {};
+      step = 0;
+    }
+    TRY(expand_directories(worker, std::max(leaf_count, kMinNodesPerStep)));
+    const bool is_initial = has_restarted && step < kInitialStepCount && has_unexpanded_nodes();
+    const size_t missing_leaf_count = divide_up(candidate_count - candidates.size(), kNamesPerLeaf);
+    const size_t min_leaf_count = divide_up(leaf_count, kInitialStepCount);
+    TRY(expand_pages(worker, std::max(leaf_count / 4, kMinNodesPerStep),
+                     is_initial ? min_leaf_count : missing_leaf_count + min_leaf_count, sample));
+  }
+  sample.is_complete = has_restarted && is_finished();
+  const auto get_order = [](const EvictionCandidate& candidate) {
+    return std::tie(candidate.last_use_time, candidate.inode, candidate.directory, candidate.name);
+  };
+  std::ranges::sort(candidates, {}, get_order);
+  candidates.erase(std::ranges::unique(candidates, {}, get_order).begin(), candidates.end());
+  return sample;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,82 @@
+// Visits the files of a cache tree in random order, a few listing pages at a time. A step takes the
+// same number of batches whatever its size, and the table's size does not matter.
+//
+// Nothing is validated, so a walk never retries and delays no writer. Under concurrent changes it
+// may miss or repeat a file, or describe one wrongly. Its results only select candidates and
+// estimate sizes.
+#pragma once
+
+#include <unordered_set>
+
+#include "format/cache_usage.h"
+#include "host/worker.h"
+
+namespace poolfs {
+
+class Volume;
+
+struct EvictionCandidate {
+  InodeNumber directory{};
+  InodeNumber parent{};  // Of `directory`.
+  std::string name;
+  InodeNumber inode{};
+  SlotIndex inode_slot{};
+  uint32_t listing_page = 0;
+  uint32_t block_count = 0;
+  Timestamp last_use_time = 0;
+  uint64_t last_use_value = 0;  // Of kLastUseWord.
+};
+
+struct TreeSample {
+  std::vector<EvictionCandidate> candidates;  // The cache entries among the files.
+  TreeUsage usage;                            // Of all files.
+  uint64_t name_count = 0;
+  bool is_complete = false;  // It covers the whole tree.
+};
+
+class TreeWalker {
+ public:
+  TreeWalker(Volume& volume, const CacheTreeRecord& tree) : volume_(&volume), tree_(tree) {}
+
+  InodeNumber get_root() const { return tree_.root; }
+  bool is_finished() const { return !has_unexpanded_nodes() && leaves_.empty(); }
+  Result<void> restart_walk(Worker& worker);
+  // Returns the usage of the next files. Leaves come first, so that few references become stale.
+  Result<TreeUsage> count_next_files(Worker& worker);
+  // Returns about `candidate_count` candidates, least recently used first. Continues the walk of
+  // the previous call, and restarts it when needed.
+  Result<TreeSample> take_sample(Worker& worker, size_t candidate_count);
+
+ private:
+  struct Directory {
+    InodeRecord record;
+    DirectoryLabel parent_label;
+  };
+  using DirectoryPointer = std::shared_ptr<const Directory>;
+  struct Page {
+    DirectoryPointer directory;
+    uint64_t index = 0;
+    uint32_t height = 0;
+  };
+  struct Child;
+
+  bool has_unexpanded_nodes() const { return !directories_.empty() || !index_pages_.empty(); }
+  void add_page(const Page& page);
+  void add_directory(const InodeRecord& record, const InodeRecord& parent);
+  Result<void> add_base_subdirectories(Worker& worker, const InodeRecord& directory);
+  Result<void> expand_directories(Worker& worker, size_t count);
+  Result<void> expand_pages(Worker& worker, size_t index_page_count, size_t leaf_count,
+                            TreeSample& sample);
+  static Result<void> load_inodes(Worker& worker, std::span<Child> children);
+  Result<void> visit_children(Worker& worker, std::span<Child> children, TreeSample& sample);
+
+  Volume* volume_;
+  CacheTreeRecord tree_;
+  std::chrono::nanoseconds start_time_{};
+  std::vector<DirectoryPointer> directories_;
+  std::vector<Page> index_pages_;
+  std::vector<Page> leaves_;
+  std::unordered_set<InodeNumber> visited_inodes_;  // Directories and files with several links.
+};
+
+}  // namespace poolfs

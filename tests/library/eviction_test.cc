@@ -1,0 +1,248 @@
+#include <thread>
+
+#include "fs/eviction/pressure.h"
+#include "support/library_fixture.h"
+
+namespace poolfs::test {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+constexpr uint64_t kMiB = 1 << 20;
+constexpr size_t kEntrySize = 64 << 10;
+constexpr uint64_t kPoolSize = 64 * kMiB;
+
+class EvictionTest : public LibraryTest {
+ protected:
+  void create_tree(const std::string& path, std::optional<uint64_t> max_size,
+                   bool is_independent = true) {
+    if (!pool_) create_pool({.size = kPoolSize});
+    REQUIRE(first_.create_cache_tree(path, {is_independent, max_size}));
+  }
+  // The names sort in the order of their creation.
+  std::string generate_name() { return fmt::format("{:06}", entry_count_++); }
+  void publish_entries(const TestHost& host, const std::string& path, size_t count,
+                       size_t size = kEntrySize) {
+    const InodeNumber directory = REQUIRE(host.find_inode(path));
+    const std::vector<std::byte> content(size);
+    for (size_t index = 0; index < count; ++index) {
+      REQUIRE(host->publish_file({}, directory, generate_name(), 0644, content));
+    }
+  }
+  void run_maintenance() {
+    REQUIRE(first_->run_maintenance());
+    REQUIRE(second_->run_maintenance());
+  }
+  size_t count_names(const std::string& path) { return REQUIRE(first_.list_names(path)).size(); }
+  CacheTreeStatus get_status() { return REQUIRE(second_->get_cache_trees({})).at(0); }
+
+  std::atomic<size_t> entry_count_ = 0;
+};
+INSTANTIATE_FOR_BACKENDS(EvictionTest);
+
+TEST_P(EvictionTest, SmallTreeLosesItsLeastRecentlyUsedClosedEntries) {
+  create_tree("cache", 2 * kMiB);
+  publish_entries(first_, "cache", 40);
+  const File open_file = REQUIRE(second_.open("cache/000001", O_RDONLY | O_NOATIME));
+  REQUIRE(first_.set_attributes("cache/000000", {.modify_time = 1}));
+  run_maintenance();
+
+  const auto names = REQUIRE(second_.list_names("cache"));
+  ASSERT_EQ(names.size(), 32);
+  EXPECT_THAT(std::vector(names.begin(), names.begin() + 3),
+              testing::ElementsAre("000000", "000001", "000010"));
+  const CacheTreeStatus status = get_status();
+  EXPECT_EQ(status.size, 2 * kMiB);
+  EXPECT_EQ(status.file_count, 32);
+  EXPECT_EQ(status.counts[kCacheEvictions], 8);
+  EXPECT_EQ(status.counts[kCacheEvictedBytes], 8 * kEntrySize);
+}
+
+TEST_P(EvictionTest, LargeTreeKeepsItsBudgetAndItsRecentEntries) {
+  constexpr size_t kDirectoryCount = 20;
+  constexpr size_t kMaxEntryCount = 4096;
+  create_tree("cache", kMaxEntryCount * kBlockSize);
+  const TestHost publisher = pool_->join_mapped_host();
+  const auto get_path = [](size_t index) {
+    return fmt::format("cache/{}", index % kDirectoryCount);
+  };
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    REQUIRE(first_.make_directory(get_path(index)));
+  }
+  for (size_t index = 0; index < 600; ++index) {
+    publish_entries(index < 400 ? publisher : first_, get_path(index), 10, 1);
+    if (index == 399) REQUIRE(publisher->run_maintenance());
+    if (index % 20 == 19) run_maintenance();
+  }
+  std::vector<std::string> names;
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    std::ranges::copy(REQUIRE(second_.list_names(get_path(index))), std::back_inserter(names));
+  }
+  EXPECT_EQ(names.size(), kMaxEntryCount);
+  EXPECT_EQ(std::ranges::count_if(names, [](const auto& name) { return name >= "005000"; }), 1000);
+}
+
+TEST_P(EvictionTest, OnlyCacheEntriesOfTheTreeAreEvicted) {
+  create_tree("cache", 2 * kMiB, /*is_independent=*/false);
+  create_tree("inner", std::nullopt);
+  publish_entries(first_, "inner", 40);
+  REQUIRE(first_.rename("inner", "cache/inner"));
+  for (const char* path : {"outside", "cache/a", "cache/b", "cache/c"}) {
+    REQUIRE(first_.write_file(path, std::string(kMiB, 'x')));
+  }
+  publish_entries(first_, "cache", 8);
+  run_maintenance();
+  EXPECT_THAT(REQUIRE(second_.list_names("cache")), testing::ElementsAre("a", "b", "c", "inner"));
+  EXPECT_EQ(count_names("cache/inner"), 40);
+  EXPECT_OK(second_.get_attributes("outside"));
+}
+
+TEST_P(EvictionTest, BudgetCoversOlderFilesAndCanBeChanged) {
+  create_pool({.size = kPoolSize, .populate_base = [](const std::filesystem::path& base) {
+                 std::filesystem::create_directories(base / "cache/base");
+               }});
+  // A name this long has no room for the slot hint of its inode.
+  const auto get_path = [](int index) { return fmt::format("cache/base/{:0200}", index); };
+  for (int index = 0; index < 100; ++index) {
+    REQUIRE(second_.write_file(get_path(index), std::string(kEntrySize, 'x')));
+  }
+  for (const uint64_t max_size : {4 * kMiB, 2 * kMiB}) {
+    create_tree("cache", max_size);
+    run_maintenance();
+    EXPECT_EQ(count_names("cache/base"), max_size / kEntrySize);
+  }
+  REQUIRE(first_.unlink(get_path(99)));
+  run_maintenance();
+  EXPECT_EQ(get_status().file_count, 31);
+
+  create_tree("cache", std::nullopt);
+  EXPECT_EQ(get_status().max_size, 2 * kMiB);
+  create_tree("cache", 0);
+  publish_entries(first_, "cache/base", 40);
+  run_maintenance();
+  EXPECT_EQ(count_names("cache/base"), 71);
+}
+
+TEST_P(EvictionTest, OnlyTheOwnerOfAWholeTreeSetsItsBudget) {
+  create_pool();
+  REQUIRE(first_.set_attributes("", {.mode = 0777}));
+  const TestHost owner = first_.switch_user(1000, 1000);
+  const CacheTreeOptions options{.max_size = 2 * kMiB};
+  ASSERT_OK(owner.create_cache_tree("cache", options));
+  EXPECT_ERRNO(first_.switch_user(1001, 1000).create_cache_tree("cache", options), EPERM);
+  EXPECT_ERRNO(owner.create_cache_tree("cache", {.max_size = kMiB}), EINVAL);
+  EXPECT_ERRNO(owner.create_cache_tree("cache/inner", options), EINVAL);
+  REQUIRE(first_.make_directory("cache/foreign"));
+  EXPECT_ERRNO(owner.create_cache_tree("cache", options), EPERM);
+}
+
+TEST_P(EvictionTest, PressureKeepsATenthOfTheBlocksFree) {
+  create_tree("cache", kPoolSize);
+  publish_entries(first_, "cache", kPoolSize / kEntrySize);
+  run_maintenance();
+  const Usage blocks = REQUIRE(first_->get_space_usage({})).data_blocks;
+  EXPECT_THAT(100 * blocks.used / blocks.capacity, AllOf(Ge(87), Le(90)));
+}
+
+TEST_P(EvictionTest, PressureKeepsATenthOfTheRecordsFree) {
+  create_pool({.size = kPoolSize, .format = {.max_entries = 2048}});
+  create_tree("cache", kPoolSize);
+  publish_entries(first_, "cache", 2000, 0);
+  run_maintenance();
+  const Usage records = REQUIRE(first_->get_space_usage({})).records;
+  EXPECT_THAT(100 * records.used / records.capacity, AllOf(Ge(87), Le(90)));
+}
+
+// No maintenance runs, so each write that finds the pool full has to evict.
+TEST_P(EvictionTest, FloodGetsNoErrorAndLeavesOtherTreeComplete) {
+  create_tree("team", 16 * kMiB);
+  create_tree("flood", kPoolSize);
+  publish_entries(second_, "team", 326, 32 << 10);
+  run_maintenance();
+  {
+    const std::jthread thread([&] { publish_entries(second_, "flood", kPoolSize / kEntrySize); });
+    publish_entries(first_, "flood", kPoolSize / kEntrySize);
+  }
+  run_maintenance();
+  EXPECT_EQ(count_names("team"), 326);
+}
+
+TEST_P(EvictionTest, NewTreeGetsItsShareFromTheLargest) {
+  create_tree("large", kPoolSize);
+  create_tree("new", 16 * kMiB);
+  publish_entries(first_, "large", kPoolSize / kEntrySize);
+  run_maintenance();
+  publish_entries(second_, "new", 256);
+  run_maintenance();
+  EXPECT_EQ(count_names("new"), 256);
+}
+
+TEST_P(EvictionTest, TreeWithoutBudgetFillsThePoolButEmptiesNoOtherTree) {
+  create_tree("team", kPoolSize);
+  create_tree("flood", std::nullopt);
+  publish_entries(second_, "team", 326);
+  size_t flood_count = 0;
+  Result<void> result;
+  for (; result; ++flood_count) {
+    if (flood_count % 16 == 0) run_maintenance();
+    result = first_.write_file("flood/" + generate_name(), std::string(kEntrySize, 'x'));
+  }
+  EXPECT_ERRNO(result, ENOSPC);
+  run_maintenance();
+  EXPECT_EQ(count_names("flood"), flood_count);
+  EXPECT_EQ(count_names("team"), 326);
+}
+
+TEST_P(EvictionTest, OversizedFileTakesAtMostHalfOfTheTree) {
+  create_tree("cache", 8 * kMiB);
+  publish_entries(first_, "cache", 128);
+  File file = REQUIRE(second_.open("cache/large", O_WRONLY | O_CREAT));
+  const std::string part(kMiB, 'x');
+  for (int index = 0; index < 4; ++index) REQUIRE(append_string(file, part));
+  EXPECT_ERRNO(append_string(file, part), EFBIG);
+  run_maintenance();
+  EXPECT_EQ(count_names("cache"), 64 + 1);
+}
+
+TEST_P(EvictionTest, UnreportedRemovalsCauseNoEvictionInASmallTree) {
+  create_tree("cache", 2 * kMiB);
+  publish_entries(first_, "cache", 32);
+  run_maintenance();
+  REQUIRE(first_.clear_directory("cache"));
+  publish_entries(second_, "cache", 20);
+  REQUIRE(second_->run_maintenance());
+  EXPECT_EQ(count_names("cache"), 20);
+  EXPECT_EQ(get_status().file_count, 20);
+}
+
+TEST_P(EvictionTest, RecountFindsTheFilesOfAHostThatNeverReports) {
+  create_tree("cache", 2 * kMiB);
+  REQUIRE(second_.write_file("cache/open", std::string(kMiB, 'x')));
+  const File file = REQUIRE(second_.open("cache/open", O_RDONLY));
+  publish_entries(pool_->join_mapped_host(), "cache", 5000, 1);
+  for (int index = 0; index < 3; ++index) REQUIRE(first_->run_maintenance());
+  EXPECT_EQ(count_names("cache"), 256 + 1);
+  EXPECT_EQ(get_status().size, 2 * kMiB);
+  EXPECT_EQ(get_status().file_count, 256 + 1);
+}
+
+TEST(PressureLimitTest, TakesTheDeficitFromTheLargestTrees) {
+  const auto compute_limit = [](uint64_t used_count, const std::vector<TreeUsage>& trees) {
+    PerHeap<Usage> heaps;
+    heaps.values.fill({1000, 0});
+    heaps[Heap::kData].used = used_count;
+    return compute_pressure_limit(heaps, trees).block_count;
+  };
+  EXPECT_EQ(compute_limit(800, {{800}}), kUnlimitedUsage.block_count);
+  EXPECT_EQ(compute_limit(880, {{800}}), 820);
+  EXPECT_EQ(compute_limit(1000, {{100}, {900}}), 800);
+  EXPECT_EQ(compute_limit(1000, {{100}, {440}, {460}}), 400);
+  EXPECT_EQ(compute_limit(1000, {{100}, {300}}), 250) << "half the pool is protected";
+  EXPECT_EQ(compute_limit(1000, {{100}}), 100);
+  EXPECT_EQ(compute_limit(960, {{0}}), 20);
+}
+
+}  // namespace
+}  // namespace poolfs::test
