@@ -29,6 +29,10 @@ Result<void> check_latest(const MemberReport& member, const ReplicaReport& lates
       return make_error(ENODATA, "the file of {} is {}", address,
                         get_file_state_name(status->record.state));
     }
+    if (address != latest.address && status->role != ReplicaRole::kUnassigned) {
+      return make_error(EBUSY, "{} can still win its ticket until its server is restarted",
+                        address);
+    }
     if (address != latest.address && latest.status->record.term == 0) {
       return make_error(ENODATA, "neither file has been a replica, so they cannot be compared");
     }
@@ -101,8 +105,8 @@ std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKe
   return members;
 }
 
-Result<std::string> promote_replica(const MemberReport& member, const TokenKey& key,
-                                    bool is_forced) {
+Result<std::pair<std::string, Promotion>> plan_promotion(const MemberReport& member,
+                                                         bool is_forced) {
   const ReplicaReport& latest = *std::ranges::max_element(member.replicas, {}, compute_rank);
   if (!latest.status || !latest.status->record.is_complete()) {
     return make_error(ENODATA,
@@ -121,10 +125,16 @@ Result<std::string> promote_replica(const MemberReport& member, const TokenKey& 
                       "{}; if no other copy is running or later, --force promotes {}",
                       check.error().message, latest.address);
   }
-  ControlClient client(latest.address, key);
+  return std::pair(latest.address, promotion);
+}
+
+Result<std::string> promote_replica(const MemberReport& member, const TokenKey& key,
+                                    bool is_forced) {
+  const auto [address, promotion] = TRY(plan_promotion(member, is_forced));
+  ControlClient client(address, key);
   const Frame reply = TRY(client.exchange_frames(make_frame(FrameType::kPromotion, promotion)));
-  if (TRY(decode_status(reply)).is_serving()) return latest.address;
-  return make_error(EAGAIN, "{} has a primary, or has just changed its role", latest.address);
+  if (TRY(decode_status(reply)).is_serving()) return address;
+  return make_error(EAGAIN, "{} has a primary, or has just changed its role", address);
 }
 
 }  // namespace poolfs

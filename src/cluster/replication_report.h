@@ -29,8 +29,11 @@ struct MemberReport {
 MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKey& key);
 std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKey& key);
 
-// Makes the replica with the latest complete file the primary, and returns its address. Unless
-// `is_forced`, fails if a file that cannot be compared may be later.
+// Returns the address of the replica with the latest complete file, and the request that promotes
+// it. Unless `is_forced`, fails if another replica may be later, or may yet become the primary.
+Result<std::pair<std::string, Promotion>> plan_promotion(const MemberReport& member,
+                                                         bool is_forced);
+// Sends that request, and returns the address.
 Result<std::string> promote_replica(const MemberReport& member, const TokenKey& key,
                                     bool is_forced);
 

@@ -76,7 +76,7 @@ TEST_F(FailoverTest, PrimaryThatNoHostReachesHandsOverWithoutACopy) {
   primary.host_link.set_partition(true, true);
   workload_->wait_for_progress();
   primary.server.wait_for_message("hosts reach only its backup");
-  primary.server.wait_for_message("copied 0 bytes");
+  primary.server.wait_for_message("is now backup: it has handed over");
   primary.host_link.set_partition(false, false);
   kill_and_restart(find_primary());
 }

@@ -9,8 +9,8 @@ void Replica::handle_status_as_target(const ReplicaStatusFields& peer) {
   } else if (role_ == ReplicaRole::kBackup && peer.is_newcomer()) {
     // The newcomer names this replica as its peer, and therefore replaces the primary.
     request_handover(HandoverReason::kMove);
-  } else if (role_ == ReplicaRole::kCandidate && peer.is_claiming != 0 &&
-             peer.record.log_id == record_.log_id &&
+  } else if (tickets_.is_claiming() && peer.is_claiming != 0 &&
+             peer.record.log_id == record_.log_id + (role_ == ReplicaRole::kSuspended ? 1 : 0) &&
              tick_count_ - state_.start_tick > options_.timeout_tick_count / 4) {
     set_role(ReplicaRole::kUnassigned, "it withdraws in favor of its primary");  // Rule 8.
   }
@@ -38,15 +38,20 @@ Result<ByteBuffer> Replica::receive_log(uint64_t& log_id, std::span<const std::b
 
 Result<uint64_t> Replica::accept_log(const Frame& record) {
   const auto begin = TRY(decode_message<LogBegin>(FrameType::kLogBegin, record));
+  const bool is_handover = begin.needs_copy == 0;
   if (begin.target_state_id != state_id_ || begin.identity != file_.identity || begin.log_id == 0 ||
-      !get_status().can_accept_log()) {
+      !get_status().can_accept_log() || (is_handover && tickets_.is_claiming())) {
     return make_error(ECANCELED, "the log is obsolete");
   }
   TRY(ensure_file_marked());
-  store_record({FileState::kIncomplete, begin.term, begin.log_id, begin.target_replica_id,
-                begin.primary_replica_id});
-  set_role(ReplicaRole::kJoining, "it catches up with the primary");
-  receiver_ = std::make_unique<LogReceiver>(options_, file_, environment_, begin.needs_copy != 0);
+  store_record({is_handover ? FileState::kBackup : FileState::kIncomplete, begin.term, begin.log_id,
+                begin.target_replica_id, begin.primary_replica_id});
+  if (is_handover) {
+    set_role(ReplicaRole::kBackup, "it has handed over");
+  } else {
+    set_role(ReplicaRole::kJoining, "it catches up with the primary");
+  }
+  receiver_ = std::make_unique<LogReceiver>(options_, file_, environment_, !is_handover);
   return begin.log_id;
 }
 
@@ -57,10 +62,24 @@ Result<void> Replica::apply_record(const Frame& record) {
   if (end.suspended_state_id == 0) {
     set_role(ReplicaRole::kUnassigned, "a new replica has replaced it, and it can be stopped");
   } else {
-    close_received_log("the primary hands over");
-    state_.suspended_state_id = end.suspended_state_id;
+    accept_handover(end.suspended_state_id);
   }
   return {};
+}
+
+// Both files are equal, and both replicas have the ticket, so they only exchange their roles.
+void Replica::accept_handover(uint64_t suspended_state_id) {
+  for (Peer& peer : peers_.list_responsive_peers()) {
+    if (peer.status->record.replica_id != record_.partner_id) continue;
+    set_role(ReplicaRole::kPrimary, "the primary hands over");
+    if (!begin_run()) return;
+    peer.status->state_id = suspended_state_id;
+    ++record_.term;
+    run_->begin_join(open_log(peer.address, *peer.status, record_.log_id + 1, false));
+    adopt_join_target();
+    return run_->backup_log_->append_ticket(tickets_.get_latest_ticket(), record_.term);
+  }
+  close_received_log("the primary hands over, and does not answer");
 }
 
 Result<void> Replica::accept_ticket(const Frame& record) {
@@ -76,7 +95,7 @@ Result<void> Replica::accept_ticket(const Frame& record) {
   store_record(record_);
   set_role(ReplicaRole::kBackup,
            fmt::format("it has caught up, and copied {} bytes", receiver_->get_copied_bytes()));
-  if (options_.prefers_primary_role && receiver_->has_compared_chunks()) {
+  if (options_.prefers_primary_role) {
     state_.handover_reason = HandoverReason::kMove;
     state_.handover_expiry_tick = tick_count_ + options_.get_long_timeout();
   }
@@ -92,6 +111,8 @@ void Replica::close_received_log(std::string_view cause) {
 
 void Replica::handle_closed_log(uint64_t log_id) {
   if (is_receiving(log_id)) close_received_log("the primary closed the log");
+  // A backup that withdraws closes its log, and its status then ends the move.
+  if (state_.is_retiring_backup) return poll_servers();
   close_sent_log(log_id, "closed the log");
 }
 

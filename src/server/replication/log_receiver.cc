@@ -9,7 +9,6 @@ LogReceiver::LogReceiver(const ReplicaOptions& options, const ReplicaFile& file,
     : memory_(file.memory),
       chunks_(file, options.chunk_size),
       environment_(environment),
-      needs_copy_(needs_copy),
       hash_count_(needs_copy ? 0 : chunks_.get_chunk_count()),
       synchronized_bytes_(needs_copy ? 0 : memory_.get_size()) {}
 

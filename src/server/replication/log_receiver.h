@@ -13,7 +13,6 @@ class LogReceiver {
   LogReceiver(const ReplicaOptions& options, const ReplicaFile& file,
               ReplicaEnvironment& environment, bool needs_copy);
 
-  bool has_compared_chunks() const { return needs_copy_; }
   bool is_copy_complete() const { return synchronized_bytes_ == memory_.get_size(); }
   uint64_t get_synchronized_bytes() const { return synchronized_bytes_; }
   uint64_t get_copied_bytes() const { return copied_bytes_; }
@@ -31,7 +30,6 @@ class LogReceiver {
   const PoolMemory& memory_;
   const ChunkedFile chunks_;
   ReplicaEnvironment& environment_;
-  const bool needs_copy_;
   uint64_t applied_size_ = 0;
   uint64_t hash_count_;
   std::deque<uint64_t> missing_chunks_;

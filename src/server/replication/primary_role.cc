@@ -15,11 +15,9 @@ void Replica::handle_primary_tick() {
   if (!run_->history_.is_intact()) return discard_file();
   for (LogSender* log : {run_->backup_log_.get(), run_->join_log_.get()}) {
     if (log == nullptr) continue;
-    if (!log->handle_tick()) {
-      close_sent_log(log->get_log_id(), "does not answer");
-    } else if (tick_count_ % options_.poll_tick_count == 0) {
-      log->append_heartbeat();
-    }
+    // Closing one log may close the other, or end the run.
+    if (!log->handle_tick()) return close_sent_log(log->get_log_id(), "does not answer");
+    if (tick_count_ % options_.poll_tick_count == 0) log->append_heartbeat();
   }
 }
 
@@ -31,26 +29,35 @@ void Replica::handle_status_as_primary(const std::string& address,
     if (log == run_->backup_log_.get()) consider_handover(peer);
     return;
   }
+  if (peer.role == ReplicaRole::kUnassigned && run_->backup_log_ &&
+      peer.record.log_id == run_->backup_log_->get_log_id()) {
+    // The backup has withdrawn. A join would erase the proof of that, which is the log's ID.
+    if (run_->has_two_backups_) return adopt_join_target();
+    return close_sent_log(peer.record.log_id, "has withdrawn");
+  }
   const bool can_join =
       is_sole() ? peer.can_accept_log() : run_->backup_log_ != nullptr && peer.is_newcomer();
-  if (can_join && !run_->join_log_) begin_join(address, peer, true);
+  // Only a forced promotion can have made this replica the primary of an older history.
+  const bool has_later_history = peer.record.is_complete() && peer.record.term > record_.term;
+  if (can_join && !has_later_history && !run_->join_log_) {
+    run_->begin_join(open_log(address, peer, environment_.generate_id(), true));
+  }
 }
 
-void Replica::begin_join(const std::string& address, const ReplicaStatusFields& target,
-                         bool needs_copy) {
-  // Only a forced promotion can have made this replica the primary of an older history.
-  if (target.record.is_complete() && target.record.term > record_.term) return;
+std::unique_ptr<LogSender> Replica::open_log(const std::string& address,
+                                             const ReplicaStatusFields& target, uint64_t log_id,
+                                             bool needs_copy) {
   const uint64_t target_id = target.record.replica_id;
   const bool has_own_id = target_id != 0 && target_id != record_.replica_id;
-  const LogBegin begin{.log_id = environment_.generate_id(),
+  const LogBegin begin{.log_id = log_id,
                        .target_state_id = target.state_id,
                        .target_replica_id = has_own_id ? target_id : environment_.generate_id(),
                        .primary_replica_id = record_.replica_id,
                        .identity = file_.identity,
                        .term = record_.term,
                        .needs_copy = needs_copy};
-  run_->begin_join(std::make_unique<LogSender>(
-      options_, file_, environment_.open_log(address, begin.log_id), begin, target.process_id));
+  return std::make_unique<LogSender>(options_, file_, environment_.open_log(address, log_id), begin,
+                                     target.process_id);
 }
 
 bool Replica::continue_join() { return has_join() && run_->join_log_->continue_copy(); }
@@ -59,39 +66,61 @@ Region Replica::get_next_join_region() const {
   return has_join() ? run_->join_log_->get_next_hashed_region() : Region();
 }
 
-// Ends a join whose copy is complete, or replaces the arbiter (rules 7, 10, 18 and 19).
+// Ends a join whose copy is complete, or replaces the arbiter (rules 7, 10 and 18).
 void Replica::update_ticket() {
-  auto& backup_log = run_->backup_log_;
-  auto& join_log = run_->join_log_;
-  if (tickets_.is_claiming() || state_.is_retiring_backup) return;
-  if (join_log && join_log->is_copy_complete() &&
-      tickets_.has_arbiter(join_log->get_target_process_id())) {
-    if (backup_log) {
-      // The backup withdraws and closes its log. This replica is sole before the next ticket.
-      state_.is_retiring_backup = true;
-      return backup_log->append_end({});
-    }
-    backup_log = std::move(join_log);
-    run_->is_sole_ = false;
-    store_record({FileState::kPaired, record_.term, backup_log->get_log_id(), record_.replica_id,
-                  backup_log->get_target_replica_id()});
-    record_host_contact();
-    environment_.report_event("has a backup now");
-  }
-  if (backup_log && !tickets_.has_valid_ticket() &&
+  const auto& backup_log = run_->backup_log_;
+  const auto& join_log = run_->join_log_;
+  const auto can_end_join = [&] {
+    return join_log && join_log->is_copy_complete() &&
+           tickets_.has_arbiter(join_log->get_target_process_id());
+  };
+  if (tickets_.is_claiming()) return;
+  if (is_sole() && can_end_join()) adopt_join_target();
+  if (backup_log && !run_->has_two_backups_ && !tickets_.has_valid_ticket() &&
       tickets_.has_arbiter(backup_log->get_target_process_id())) {
     backup_log->append_ticket(tickets_.add_ticket(), record_.term);
   }
+  if (run_->has_two_backups_ || can_end_join()) continue_move();
+}
+
+// Rule 19: the target gets the backup's ticket before the backup withdraws, so that this replica is
+// never sole.
+void Replica::continue_move() {
+  const Ticket& ticket = tickets_.get_latest_ticket();
+  if (run_->backup_log_->get_acknowledged_ticket() != ticket.id) return;
+  if (!std::exchange(run_->has_two_backups_, true)) {
+    // The record names neither log, because one withdrawal leaves two holders of the ticket.
+    record_.log_id = environment_.generate_id();
+    ++record_.term;
+    store_record(record_);
+    run_->join_log_->append_ticket(ticket, record_.term);
+  } else if (run_->join_log_->get_acknowledged_ticket() == ticket.id &&
+             !std::exchange(state_.is_retiring_backup, true)) {
+    run_->backup_log_->append_end({});
+  }
+}
+
+// No other replica than the target may hold one of this replica's tickets.
+void Replica::adopt_join_target() {
+  run_->backup_log_ = std::move(run_->join_log_);
+  run_->is_sole_ = run_->has_two_backups_ = state_.is_retiring_backup = false;
+  store_record({FileState::kPaired, record_.term, run_->backup_log_->get_log_id(),
+                record_.replica_id, run_->backup_log_->get_target_replica_id()});
+  run_->release_replies();
+  record_host_contact();
+  environment_.report_event("has a backup now");
 }
 
 Result<void> Replica::handle_acknowledgement(uint64_t log_id, const Frame& frame) {
   LogSender* log = find_log(log_id);
+  if (state_.ended_stream) return {};  // An error would close it before the handover has arrived.
   if (log == nullptr) return make_error(ECANCELED);
   TRY(log->handle_acknowledgement(frame));
   if (is_sole() && record_.partner_id != log->get_target_replica_id()) {
     record_.partner_id = log->get_target_replica_id();
     store_record(record_);
   }
+  run_->awaits_partner_ = false;
   tickets_.discard_tickets_before(log->get_acknowledged_ticket());
   run_->release_replies();
   update_ticket();
@@ -101,18 +130,21 @@ Result<void> Replica::handle_acknowledgement(uint64_t log_id, const Frame& frame
 void Replica::close_sent_log(uint64_t log_id, std::string_view cause) {
   const LogSender* log = find_log(log_id);
   if (log == nullptr) return;
-  if (log == run_->join_log_.get()) {
+  if (run_->awaits_partner_) {
+    set_role(ReplicaRole::kUnassigned, fmt::format("its partner {}", cause));
+  } else if (log == run_->join_log_.get() && !run_->has_two_backups_) {
     environment_.report_event(fmt::format("ends a join, whose target {}", cause));
     run_->join_log_.reset();
     run_->release_replies();
   } else {
     environment_.report_event(fmt::format("claims the ticket, since its backup {}", cause));
     run_->backup_log_.reset();
+    if (std::exchange(run_->has_two_backups_, false)) run_->join_log_.reset();
     tickets_.begin_claims();
   }
 }
 
-// Rule 17. The backup must still win the ticket, and this replica only delays its own claim.
+// Rule 17. Both replicas keep the ticket, and this one claims it if no log arrives in time.
 void Replica::consider_handover(const ReplicaStatusFields& backup) {
   const bool is_move = backup.handover_reason == HandoverReason::kMove;
   if (backup.handover_reason == HandoverReason::kNone) record_host_contact();
@@ -120,7 +152,7 @@ void Replica::consider_handover(const ReplicaStatusFields& backup) {
                           ? !run_->join_log_
                           : tick_count_ - state_.contact_tick > options_.timeout_tick_count * 3 / 4;
   if (!is_due || backup.has_valid_ticket == 0 || !tickets_.has_valid_ticket() ||
-      state_.is_retiring_backup) {
+      run_->has_two_backups_) {
     return;
   }
   const std::unique_ptr<LogSender> log = std::move(run_->backup_log_);

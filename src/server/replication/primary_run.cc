@@ -40,7 +40,7 @@ Result<ReplyPlan> PrimaryRun::finish_batch(std::span<const PoolOperation> operat
                                            const BackupRoute& route) {
   TRY(collect_effects(operations));
   const uint64_t position = history_.get_position();
-  if (backup_log_ && route.log_id == backup_log_->get_log_id()) {
+  if (backup_log_ && !has_two_backups_ && route.log_id == backup_log_->get_log_id()) {
     if (std::ranges::none_of(operations, &PoolOperation::can_write) &&
         !has_read_unacknowledged_bytes(operations)) {
       return ReplyPlan{FrameType::kCleanResult, backup_log_->get_acknowledged_point().position};
@@ -112,12 +112,16 @@ void PrimaryRun::begin_join(std::unique_ptr<LogSender> log) {
 }
 
 void PrimaryRun::release_replies() {
+  if (awaits_partner_) return;
   const LogSender* awaited_log = is_sole_ ? join_log_.get() : backup_log_.get();
   if (is_sole_ && (!join_log_ || join_log_->get_backlog_size() <= options_.max_backlog_size)) {
     released_sequence_ = sequence_;
   } else if (awaited_log != nullptr) {
-    released_sequence_ =
-        std::max(released_sequence_, awaited_log->get_acknowledged_point().sequence);
+    uint64_t sequence = awaited_log->get_acknowledged_point().sequence;
+    if (has_two_backups_) {
+      sequence = std::min(sequence, join_log_->get_acknowledged_point().sequence);
+    }
+    released_sequence_ = std::max(released_sequence_, sequence);
   }
 }
 

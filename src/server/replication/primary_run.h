@@ -32,7 +32,7 @@ class PrimaryRun {
   Result<ReplyPlan> finish_batch(std::span<const PoolOperation> operations,
                                  const BackupRoute& route = {});
   // Returns the required sequence of a welcome, or of the confirmation of a revocation.
-  uint64_t append_barrier() { return is_sole_ ? 0 : append_effects({}, 0); }
+  uint64_t append_barrier() { return is_sole_ && !awaits_partner_ ? 0 : append_effects({}, 0); }
 
  private:
   friend class Replica;
@@ -50,8 +50,13 @@ class PrimaryRun {
   const PoolMemory& memory_;
   BatchHistory history_;
   bool is_sole_ = true;
+  // After a restart, replies wait until the partner's file has the new term. Until then, a copy of
+  // this file from before the restart could serve as well (rule 14).
+  bool awaits_partner_ = false;
   std::unique_ptr<LogSender> backup_log_;  // Has carried a ticket. Null while sole or claiming.
   std::unique_ptr<LogSender> join_log_;
+  // At the end of a move, `join_log_` has carried the ticket too, and replies wait for both logs.
+  bool has_two_backups_ = false;
   uint64_t sequence_ = 0;
   uint64_t released_sequence_ = 0;
   // The sequence of the latest logged write to each block. Distant blocks share an element.

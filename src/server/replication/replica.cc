@@ -5,6 +5,8 @@ namespace {
 
 // A promoted file outranks every term that an unreachable replica can have reached alone.
 constexpr uint32_t kPromotionTermIncrement = 1 << 12;
+// A sole file also outranks a partner whose term an unfinished handover or move has raised by 1.
+constexpr uint32_t kSoleTermIncrement = 2;
 
 ReplicaRecord load_record(const ReplicaFile& file) {
   if (file.memory.get_size() != 0) return load_replica_record(file.memory);
@@ -36,6 +38,7 @@ ReplicaStatus Replica::get_status() const {
     status.synchronized_bytes = receiver_->get_synchronized_bytes();
     status.copied_bytes = receiver_->get_copied_bytes();
   }
+  if (!run_) status.peer_addresses = relayed_addresses_;
   for (const Peer& peer : peers_.list_responsive_peers()) {
     if (check_same_member(file_.identity, *peer.status)) {
       status.peer_addresses.push_back(peer.address);
@@ -75,27 +78,23 @@ void Replica::become_sole(std::string_view cause, uint32_t min_term) {
     return environment_.report_event("cannot become primary: " + describe_error(result.error()));
   }
   if (role_ != ReplicaRole::kUnassigned) ++failover_count_;
-  const uint64_t suspended_state_id = state_.suspended_state_id;
   const LogSender* join_log = run_ ? run_->join_log_.get() : nullptr;
   store_record(
       {.state = FileState::kSole,
-       .term = std::max(record_.term + 1, min_term),
+       .term = std::max(record_.term + kSoleTermIncrement, min_term),
        .replica_id = record_.replica_id != 0 ? record_.replica_id : environment_.generate_id(),
        .partner_id = join_log != nullptr ? join_log->get_target_replica_id() : record_.partner_id});
   tickets_.clear_tickets();
   set_role(ReplicaRole::kPrimary, fmt::format("{}; it has the only copy", cause));
-  if (!run_) {
-    run_ = std::make_unique<PrimaryRun>(options_, file_.memory);
-    if (!run_->history_.begin_run(file_.memory, environment_.generate_id())) return discard_file();
-  }
+  if (!run_ && !begin_run()) return;
   run_->is_sole_ = true;
   run_->release_replies();
-  // After a handover the files are still equal, since this run has executed nothing.
-  for (Peer& peer : peers_.list_responsive_peers()) {
-    if (suspended_state_id == 0 || peer.status->record.replica_id != record_.partner_id) continue;
-    peer.status->state_id = suspended_state_id;
-    return begin_join(peer.address, *peer.status, false);
-  }
+}
+
+bool Replica::begin_run() {
+  run_ = std::make_unique<PrimaryRun>(options_, file_.memory);
+  if (!run_->history_.begin_run(file_.memory, environment_.generate_id())) discard_file();
+  return run_ != nullptr;
 }
 
 void Replica::handle_tick() {
@@ -106,7 +105,7 @@ void Replica::handle_tick() {
   } else if (receiver_ && tick_count_ - state_.contact_tick > options_.timeout_tick_count) {
     close_received_log("the primary does not answer");
   } else if (role_ == ReplicaRole::kSuspended && !tickets_.is_claiming() &&
-             tick_count_ - state_.start_tick > options_.get_long_timeout()) {
+             tick_count_ - state_.start_tick > options_.timeout_tick_count) {
     tickets_.begin_claims();  // Rule 17: the backup may have failed during the handover.
   }
   if (should_poll) poll_servers();
@@ -178,14 +177,19 @@ Result<void> Replica::handle_reply(const std::string& address, const Frame& repl
   return {};
 }
 
-void Replica::handle_status(const std::string& address, const ReplicaStatusFields& peer) {
+void Replica::handle_status(const std::string& address, const ReplicaStatus& peer) {
   peers_.record_status(address, peer);
   if (peer.request_id != state_id_ || peer.process_id == options_.process_id || !has_file() ||
       !check_same_member(file_.identity, peer)) {
     return;
   }
+  if (peer.role == ReplicaRole::kPrimary) relayed_addresses_ = peer.peer_addresses;
   if (may_serve_without(peer)) {
+    const bool is_resuming = role_ == ReplicaRole::kUnassigned;
     become_sole(fmt::format("{} has no role, and no later history", address));
+    if (!run_) return;
+    handle_status_as_primary(address, peer);
+    run_->awaits_partner_ = is_resuming && has_join();
   } else if (run_) {
     handle_status_as_primary(address, peer);
   } else {
@@ -206,15 +210,17 @@ bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
         (record_.partner_id == 0 && peer.is_newcomer());
     const bool is_older = peer.record.term < record_.term ||
                           (peer.record.term == record_.term && !peer.record.is_complete());
-    return is_unassigned && is_partner && is_older && peer.role != ReplicaRole::kBackup &&
-           (peer.role != ReplicaRole::kPrimary || peer.is_claiming != 0);
+    return is_unassigned && is_partner && is_older &&
+           (peer.can_accept_log() || peer.record.state == FileState::kAbsent);
   }
-  // A partner that had become sole would have cleared the log's ID. Of two replicas without
-  // tickets, only the former primary proceeds.
-  const bool is_waiting =
-      tickets_.is_claiming() || (is_unassigned && record_.state == FileState::kPaired);
-  return is_waiting && peer.role == ReplicaRole::kUnassigned &&
-         peer.record.replica_id == record_.partner_id && peer.record.log_id == record_.log_id;
+  // A partner that had become sole would have cleared the log's ID, which a handover raises by 1.
+  // Of two replicas without tickets, only the latest primary proceeds.
+  const bool was_primary = record_.state == FileState::kPaired && peer.record.term <= record_.term;
+  const bool has_same_log =
+      std::max(peer.record.log_id, record_.log_id) - std::min(peer.record.log_id, record_.log_id) <=
+      1;
+  return (tickets_.is_claiming() || (is_unassigned && was_primary)) && has_same_log &&
+         peer.role == ReplicaRole::kUnassigned && peer.record.replica_id == record_.partner_id;
 }
 
 }  // namespace poolfs

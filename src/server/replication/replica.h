@@ -3,8 +3,11 @@
 //
 //   kUnassigned --log--> kJoining --ticket--> kBackup --log closed--> kCandidate --won--> kPrimary
 //
+// In a handover, the primary goes through kSuspended to kBackup, and its backup becomes kPrimary.
+//
 // Invariants:
-// 1. A primary releases a reply only if it is sole, or its backup has acknowledged it.
+// 1. A primary releases a reply only if it is sole, or every other holder of its ticket has
+//    acknowledged it.
 // 2. A replica becomes sole only if it has every released reply's effects, and its partner can
 //    never become sole: it has won every ticket, or the partner has given up its own.
 // 3. `state_id_` is new after each change of the role. A reply or a log that names an older one
@@ -68,18 +71,23 @@ class Replica {
   Result<void> ensure_file_marked();
   void set_role(ReplicaRole role, std::string_view cause);
   void become_sole(std::string_view cause, uint32_t min_term = 0);
+  // Returns false if it has discarded the file.
+  bool begin_run();
   void poll_servers();
   Result<ByteBuffer> handle_status_request(const Frame& frame);
   void handle_promotion(const Promotion& promotion);
-  void handle_status(const std::string& address, const ReplicaStatusFields& peer);
+  void handle_status(const std::string& address, const ReplicaStatus& peer);
   bool may_serve_without(const ReplicaStatusFields& peer) const;
 
   // primary_role.cc.
   LogSender* find_log(uint64_t log_id) const;
   void handle_primary_tick();
   void handle_status_as_primary(const std::string& address, const ReplicaStatusFields& peer);
-  void begin_join(const std::string& address, const ReplicaStatusFields& target, bool needs_copy);
+  std::unique_ptr<LogSender> open_log(const std::string& address, const ReplicaStatusFields& target,
+                                      uint64_t log_id, bool needs_copy);
   void update_ticket();
+  void continue_move();
+  void adopt_join_target();
   void close_sent_log(uint64_t log_id, std::string_view cause);
   void consider_handover(const ReplicaStatusFields& backup);
 
@@ -90,6 +98,7 @@ class Replica {
   Result<uint64_t> accept_log(const Frame& record);
   Result<void> apply_record(const Frame& record);
   Result<void> accept_ticket(const Frame& record);
+  void accept_handover(uint64_t suspended_state_id);
   void close_received_log(std::string_view cause);
 
   const ReplicaOptions options_;
@@ -97,6 +106,8 @@ class Replica {
   ReplicaEnvironment& environment_;
   ReplicaRecord record_;
   PeerTable peers_{options_};
+  // What the primary last announced. Hosts that cannot reach it learn its other peers from here.
+  std::vector<std::string> relayed_addresses_;
   TicketHolder tickets_{options_, environment_};
 
   ReplicaRole role_ = ReplicaRole::kUnassigned;
@@ -115,8 +126,6 @@ class Replica {
     // Of a backup: the reason stands until this tick.
     HandoverReason handover_reason = HandoverReason::kNone;
     uint64_t handover_expiry_tick = 0;
-    // Of a candidate in a handover: while the primary has this state, both files are equal.
-    uint64_t suspended_state_id = 0;
     // Of a primary in a move: it has asked its backup to withdraw.
     bool is_retiring_backup = false;
     // Of a suspended primary: stays open until the last record has arrived.

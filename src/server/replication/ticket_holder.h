@@ -11,6 +11,7 @@ class TicketHolder {
       : options_(options), environment_(environment) {}
 
   bool is_empty() const { return tickets_.empty(); }
+  const Ticket& get_latest_ticket() const { return tickets_.back(); }
   bool is_claiming() const { return claimant_id_ != 0; }
   bool has_lost() const { return has_lost_; }
   // True if the arbiter answers, and has not restarted since the latest ticket (rule 18).
