@@ -1,0 +1,168 @@
+#include "replication_simulation/simulator/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/replication_report.h"
+
+namespace poolfs::replication_simulation {
+namespace {
+
+constexpr Duration kRedundancyTimeout = 10s;
+
+auto get_protocol_state(const ReplicaStatus& status) {
+  return std::tuple(status.state_id, status.record.state, status.record.log_id,
+                    status.record.partner_id, status.handover_reason, status.is_claiming,
+                    status.has_valid_ticket, status.backup_log_id, status.join_log_id,
+                    status.synchronized_bytes == status.identity.file_size);
+}
+
+}  // namespace
+
+Cluster::Cluster(uint64_t seed, ClusterOptions options, TraceWriter write_trace)
+    : options_(std::move(options)), network_(seed, std::move(write_trace)) {
+  spdlog::set_level(spdlog::level::off);
+  while (arbiter_addresses_.size() < options_.arbiter_count) {
+    arbiter_addresses_.push_back(fmt::format("arbiter{}", arbiter_addresses_.size()));
+    add_machine(arbiter_addresses_.back(), "");
+  }
+  const std::vector<std::string> addresses = {"server0", "server1"};
+  add_machine(addresses[0], addresses[1]).format_file();
+  add_machine(addresses[1], addresses[0]);
+  for (auto& [address, machine] : machines_) machine.start_process();
+  for (const HostOptions& host : options_.hosts) {
+    hosts_.emplace_back(network_, machines_, workload_, addresses, host);
+  }
+}
+
+Cluster::~Cluster() {
+  for (auto& [address, machine] : machines_) machine.stop_process();
+}
+
+ServerMachine& Cluster::add_machine(const std::string& address, const std::string& peer_address) {
+  MachineOptions options{options_.replica, arbiter_addresses_, options_.layout.get_file_size()};
+  options.replica.own_address = address;
+  options.replica.peer_address = peer_address;
+  options.replica.prefers_primary_role = options_.has_preferred_primary && address != "server1";
+  return machines_.try_emplace(address, network_, machines_, options).first->second;
+}
+
+ServerMachine& Cluster::add_replica(const std::string& peer_address) {
+  const size_t index = machines_.size() - arbiter_addresses_.size();
+  ServerMachine& machine = add_machine(fmt::format("server{}", index), peer_address);
+  machine.start_process();
+  return machine;
+}
+
+void Cluster::inspect_replicas() {
+  step_count_ = 0;
+  bool has_changed = false;
+  for (const auto& [address, machine] : machines_) {
+    step_count_ += machine.get_step_count();
+    if (!machine.has_replica()) continue;
+    if (!machine.is_running()) {
+      has_changed |= statuses_.erase(address) != 0;
+      continue;
+    }
+    const uint64_t step_count = machine.get_step_count();
+    if (std::exchange(inspected_step_counts_[&machine], step_count) != step_count) {
+      ReplicaStatus& status = statuses_[address];
+      const ReplicaStatus previous = std::exchange(status, *machine.get_status());
+      has_changed |= get_protocol_state(status) != get_protocol_state(previous);
+      if (previous.backup_log_id != 0 && status.has_valid_ticket > previous.has_valid_ticket) {
+        network_.count_event("ticket is valid again");
+      }
+      if (status.backup_log_id != 0 && status.backup_log_id != status.record.log_id &&
+          move_log_ids_.insert(status.record.log_id).second) {
+        network_.count_event("has two backups");
+      }
+    }
+  }
+  if (!has_changed) return;
+  transition_steps_.push_back(step_count_);
+  const auto is_sole = [](const auto& entry) {
+    const ReplicaStatus& status = entry.second;
+    return status.role == ReplicaRole::kPrimary && status.record.state == FileState::kSole;
+  };
+  if (std::ranges::count_if(statuses_, is_sole) > 1) {
+    network_.record_check(make_error(EIO, "two primaries are sole"));
+  }
+}
+
+std::optional<RedundantPair> Cluster::find_redundant_pair() {
+  MemberReport report;
+  for (const auto& [address, status] : statuses_) report.replicas.push_back({address, status});
+  if (!report.is_redundant()) return std::nullopt;
+  RedundantPair pair;
+  for (const auto& [address, status] : report.replicas) {
+    if (&*status == report.find_primary()) pair.primary = &machines_.at(address);
+    if (&*status == report.find_backup()) pair.backup = &machines_.at(address);
+  }
+  return pair;
+}
+
+bool Cluster::has_unfinished_move() const {
+  return std::ranges::any_of(statuses_, [this](const auto& entry) {
+    return move_log_ids_.contains(entry.second.record.log_id);
+  });
+}
+
+bool Cluster::has_primary() const {
+  return std::ranges::any_of(statuses_,
+                             [](const auto& entry) { return entry.second.is_serving(); });
+}
+
+Result<void> Cluster::run_until(const std::function<bool()>& is_done, Duration timeout,
+                                std::string_view description) {
+  const Duration deadline = network_.get_time() + timeout;
+  for (inspect_replicas(); network_.get_check_result() && !is_done(); inspect_replicas()) {
+    if (network_.get_time() > deadline) {
+      network_.record_check(
+          make_error(ETIMEDOUT, "waited {} ms for {}", timeout / 1ms, description));
+    }
+    network_.run_event();
+  }
+  return network_.get_check_result();
+}
+
+Result<void> Cluster::run_for(Duration duration) {
+  const Duration end_time = network_.get_time() + duration;
+  return run_until([&] { return network_.get_time() >= end_time; }, duration, "the clock");
+}
+
+Result<void> Cluster::wait_for_service(Duration timeout) {
+  const auto has_succeeded = [start_time = network_.get_time()](const Host& host) {
+    return host.get_last_success_time() > start_time;
+  };
+  return run_until([&] { return std::ranges::all_of(hosts_, has_succeeded); }, timeout,
+                   "a successful call of every host");
+}
+
+Result<RedundantPair> Cluster::wait_for_redundancy() {
+  std::optional<RedundantPair> pair;
+  size_t transition_count = SIZE_MAX;
+  const auto is_redundant = [&] {
+    if (std::exchange(transition_count, transition_steps_.size()) != transition_steps_.size()) {
+      pair = find_redundant_pair();
+    }
+    return pair.has_value();
+  };
+  TRY(run_until(is_redundant, kRedundancyTimeout, "redundancy"));
+  return *pair;
+}
+
+Result<void> Cluster::check_equal_files() {
+  for (Host& host : hosts_) host.get_node().is_paused = true;
+  const auto are_files_equal = [&]() -> Result<bool> {
+    TRY(run_for(10ms));
+    const RedundantPair pair = TRY(wait_for_redundancy());
+    return TRY(pair.primary->copy_shared_content()) == TRY(pair.backup->copy_shared_content());
+  };
+  for (const Duration deadline = network_.get_time() + 2s; !TRY(are_files_equal());) {
+    if (network_.get_time() > deadline) return make_error(EIO, "the idle replicas' files differ");
+  }
+  for (Host& host : hosts_) host.get_node().is_paused = false;
+  network_.retry_blocked_events();
+  return {};
+}
+
+}  // namespace poolfs::replication_simulation

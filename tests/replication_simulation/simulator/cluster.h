@@ -1,0 +1,76 @@
+// One replicated member with its arbiters and hosts, and the checks that involve several machines.
+#pragma once
+
+#include "replication_simulation/simulator/host.h"
+
+namespace poolfs::replication_simulation {
+
+struct ClusterOptions {
+  RegisterLayout layout{};
+  // The addresses and the preference for a role are set for each machine.
+  ReplicaOptions replica{
+      .own_address = "", .peer_address = "", .chunk_size = 512, .max_sent_chunk_count = 2};
+  bool has_preferred_primary = false;
+  size_t arbiter_count = 1;
+  std::vector<HostOptions> hosts{{40ms, false}, {40ms, true}, {150ms, true}};
+};
+
+// The roles in a member that `poolfs status` would report as redundant.
+struct RedundantPair {
+  ServerMachine* primary = nullptr;
+  ServerMachine* backup = nullptr;
+};
+
+class Cluster {
+ public:
+  // Starts server0 with a new pool, server1 without a file, the arbiters and the hosts.
+  Cluster(uint64_t seed, ClusterOptions options, TraceWriter write_trace);
+  ~Cluster();
+
+  Network& get_network() { return network_; }
+  ServerMachines& get_machines() { return machines_; }
+  std::list<Host>& get_hosts() { return hosts_; }
+  // No fault cuts this node off.
+  const Node& get_operator_node() const { return operator_node_; }
+  // Starts a machine without a file.
+  ServerMachine& add_replica(const std::string& peer_address);
+
+  // A step is one event that a server process handles.
+  uint64_t get_step_count() const { return step_count_; }
+  // The steps that have changed a replica's role, record, claim, ticket or logs.
+  const std::vector<uint64_t>& get_transition_steps() const { return transition_steps_; }
+  std::optional<RedundantPair> find_redundant_pair();
+  bool has_primary() const;
+  // True if a replica's file is from the end of a move, when three replicas had the ticket.
+  bool has_unfinished_move() const;
+
+  // Each of these runs events, and fails as soon as any check has failed.
+  Result<void> run_until(const std::function<bool()>& is_done, Duration timeout,
+                         std::string_view description);
+  Result<void> run_for(Duration duration);
+  // Until every host has completed a call that it sends from now on.
+  Result<void> wait_for_service(Duration timeout);
+  Result<RedundantPair> wait_for_redundancy();
+  // Pauses the hosts until the log is applied, and compares the files.
+  Result<void> check_equal_files();
+
+ private:
+  ServerMachine& add_machine(const std::string& address, const std::string& peer_address);
+  void inspect_replicas();
+
+  const ClusterOptions options_;
+  const Node operator_node_{"operator"};
+  Network network_;
+  std::vector<std::string> arbiter_addresses_;
+  ServerMachines machines_;
+  Workload workload_{options_.layout};
+  std::list<Host> hosts_;
+
+  uint64_t step_count_ = 0;
+  std::map<const ServerMachine*, uint64_t> inspected_step_counts_;
+  std::map<std::string, ReplicaStatus> statuses_;  // Of the running replicas.
+  std::vector<uint64_t> transition_steps_;
+  std::set<uint64_t> move_log_ids_;  // From the records of primaries that had two backups.
+};
+
+}  // namespace poolfs::replication_simulation

@@ -1,0 +1,62 @@
+#include "replication_simulation/simulator/register_batch.h"
+
+#include "pool/batch_codec.h"
+
+namespace poolfs::replication_simulation {
+namespace {
+
+constexpr uint64_t kHeaderSize = 4096;
+enum WordIndex : size_t { kHead, kHeadCopy, kRaisedVersion, kPayload };
+
+}  // namespace
+
+PoolOffset RegisterLayout::get_offset(size_t register_index) const {
+  return PoolOffset{kHeaderSize + register_index * (kPayload * sizeof(Word) + payload_size)};
+}
+
+RegisterBatch::RegisterBatch(const RegisterLayout& layout, size_t register_index,
+                             const Word& expected, const Word& desired)
+    : words_(kPayload + layout.payload_size / sizeof(Word), desired) {
+  const auto get_address = [&](size_t word_index) {
+    return layout.get_offset(register_index) + word_index * sizeof(Word);
+  };
+  const std::span words(words_);
+  if (desired.value == 0) {
+    const size_t loaded_count = words.size() / 2;
+    operations_ = {PoolOperation::make_load(get_address(kHead), words.first(loaded_count)),
+                   PoolOperation::make_read(get_address(loaded_count),
+                                            std::as_writable_bytes(words.subspan(loaded_count)))};
+  } else {
+    operations_ = {
+        PoolOperation::make_cas(get_address(kHead), expected, desired, true),
+        PoolOperation::make_write(get_address(kPayload), std::as_bytes(words.subspan(kPayload))),
+        PoolOperation::make_store(get_address(kHeadCopy), desired),
+        PoolOperation::make_raise(get_address(kRaisedVersion), {.value = desired.value})};
+  }
+}
+
+Result<ByteBuffer> RegisterBatch::encode_request(const BackupRoute* route) const {
+  ByteBuffer request;
+  TRY(encode_batch(operations_, request, route));
+  const size_t bulk_size = get_bulk_size(operations_, PoolOperation::Kind::kWrite);
+  append_to_buffer(request, std::as_bytes(std::span(words_)).last(bulk_size));
+  return request;
+}
+
+Result<uint64_t> RegisterBatch::decode_result(Frame frame) {
+  frame.type = FrameType::kBatchResult;
+  return decode_batch_result(frame, operations_);
+}
+
+Result<Word> RegisterBatch::get_observed_head() const {
+  if (is_write()) return operations_.front().observed;
+  const Word& head = words_[kHead];
+  for (size_t index = 0; index < words_.size(); ++index) {
+    if (words_[index] == (index == kRaisedVersion ? Word{.value = head.value} : head)) continue;
+    return make_error(EIO, "word {} of a register with version {} is from another write", index,
+                      head.value);
+  }
+  return head;
+}
+
+}  // namespace poolfs::replication_simulation

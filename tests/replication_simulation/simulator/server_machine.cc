@@ -1,0 +1,209 @@
+#include "replication_simulation/simulator/server_machine.h"
+
+#include "replication_simulation/simulator/simulated_driver.h"
+#include "server/session.h"
+
+namespace poolfs::replication_simulation {
+namespace {
+
+// Longer than the hosts' poll period, as for a pool of a real size.
+constexpr Duration kFirstAllocationTime = 400ms;
+constexpr size_t kUseMarkIndex = to_integer(kUseMarkOffset) / sizeof(Word);
+
+std::vector<Region> list_local_regions(uint64_t file_size) {
+  return {{kUseMarkOffset, to_integer(kBatchHistoryOffset) - to_integer(kUseMarkOffset)},
+          {PoolOffset{file_size - sizeof(Word)}, sizeof(Word)}};
+}
+
+}  // namespace
+
+struct ServerMachine::Connection {
+  std::shared_ptr<Socket> socket;
+  std::optional<Session> host_session;
+  std::optional<ControlSession> control_session;
+
+  Result<void> transfer_bytes() {
+    if (host_session) return host_session->transfer_bytes(*socket);
+    ByteBuffer output;
+    control_session->append_due_answers(output);
+    Result<void> result = control_session->receive_frames(*socket, output);
+    if (!output.empty()) socket->send_all(output);
+    return result;
+  }
+};
+
+struct ServerMachine::Process {
+  Process(const PoolMemory& memory, std::shared_ptr<ServerProcess> shared_state)
+      : context{.memory = memory, .key = {}, .process = std::move(shared_state)} {}
+
+  SimulatedDriver& get_driver() { return static_cast<SimulatedDriver&>(*context.replica); }
+
+  ServerContext context;
+  std::list<Connection> connections;
+};
+
+ServerMachine::ServerMachine(Network& network, ServerMachines& machines, MachineOptions options)
+    : network_(network),
+      machines_(machines),
+      options_(std::move(options)),
+      node_{options_.replica.own_address},
+      local_word_{network.generate_id(), network.generate_id()},
+      remaining_allocation_time_(network.get_time() == 0s ? 0s : kFirstAllocationTime) {}
+
+ServerMachine::~ServerMachine() = default;
+
+std::optional<ReplicaStatus> ServerMachine::get_status() const {
+  if (!process_ || !has_replica()) return std::nullopt;
+  return process_->get_driver().get_status();
+}
+
+void ServerMachine::start_process() {
+  if (process_) return;
+  network_.write_trace(node_.name, "starts");
+  if (is_file_damaged_) file_.clear();
+  start_server(
+      std::shared_ptr<ServerProcess>(new ServerProcess{{}, {}, Arbiter(network_.generate_id())}));
+}
+
+void ServerMachine::start_server(std::shared_ptr<ServerProcess> shared_state) {
+  process_ = std::make_shared<Process>(get_memory(), std::move(shared_state));
+  ++step_count_;
+  if (!has_replica()) return;
+  ReplicaConfiguration configuration{
+      .name = node_.name,
+      .options = options_.replica,
+      .file = {.memory = get_memory(),
+               .is_damaged = is_file_damaged_,
+               .local_regions = list_local_regions(options_.file_size)},
+      .mark_file_replicated = [] { return Result<void>(); }};
+  configuration.options.process_id = process_->context.process->arbiter.get_run_id();
+  if (!file_.empty() || is_file_damaged_) {
+    configuration.file.identity = {.pool_id = 1, .file_size = options_.file_size};
+  }
+  process_->context.replica =
+      std::make_unique<SimulatedDriver>(configuration, network_, machines_, node_, step_count_);
+  process_->get_driver().set_arbiters(options_.arbiter_addresses);
+  network_.start_timer(node_, process_, network_.choose_duration(1ms), [this] { handle_tick(); });
+}
+
+// Destroying a session has effects that a killed process must not have.
+void ServerMachine::stop_process() {
+  if (process_ && has_replica()) process_->get_driver().disable_output();
+  process_.reset();
+}
+
+void ServerMachine::close_connections() {
+  if (process_ && !node_.is_paused) process_->connections.clear();
+}
+
+void ServerMachine::handle_tick() {
+  network_.start_timer(node_, process_, kTickPeriod + network_.choose_duration(2ms),
+                       [this] { handle_tick(); });
+  process_->get_driver().run_step(&Replica::handle_tick);
+  if (file_.empty() || is_file_damaged_) maintain_file();
+}
+
+// Like ReplicaService::maintain_replica(). The restarted server keeps its arbiter.
+void ServerMachine::maintain_file() {
+  const auto has_role = [](const Peer& peer) {
+    return peer.status->role == ReplicaRole::kPrimary || peer.status->role == ReplicaRole::kBackup;
+  };
+  if (std::ranges::none_of(process_->get_driver().list_responsive_peers(), has_role)) return;
+  remaining_allocation_time_ -= kTickPeriod;
+  if (remaining_allocation_time_ > 0s) return;
+  const std::shared_ptr<ServerProcess> shared_state = process_->context.process;
+  const bool has_stale_bytes = is_file_damaged_;
+  stop_process();
+  format_file();
+  for (size_t index = 0; has_stale_bytes && index < file_.size() - 1; ++index) {
+    if (index != kUseMarkIndex) file_[index].value = network_.generate_id();
+  }
+  store_replica_record(get_memory(),
+                       {.state = FileState::kIncomplete, .replica_id = network_.generate_id()});
+  network_.write_trace(node_.name, "has prepared an incomplete file");
+  start_server(shared_state);
+}
+
+void ServerMachine::format_file() {
+  replace_file(FileContent(options_.file_size / sizeof(Word)));
+  file_[kUseMarkIndex] = file_.back() = local_word_;
+}
+
+void ServerMachine::replace_file(FileContent content, bool is_damaged) {
+  file_ = std::move(content);
+  is_file_damaged_ = is_damaged;
+}
+
+void ServerMachine::overwrite_file() {
+  if (file_.empty() || !process_ || node_.is_paused) return;
+  std::ranges::fill(file_, Word{});
+  is_file_damaged_ = true;
+  process_->get_driver().run_step(&Replica::discard_file);
+}
+
+Result<FileContent> ServerMachine::copy_shared_content() const {
+  if (file_[kUseMarkIndex] != local_word_ || file_.back() != local_word_) {
+    return make_error(EIO, "the use mark or the trailer of {} was overwritten", node_.name);
+  }
+  FileContent content = file_;
+  for (const Region& region : list_local_regions(options_.file_size)) {
+    std::fill_n(&content[to_integer(region.offset) / sizeof(Word)], region.size / sizeof(Word),
+                Word{});
+  }
+  return content;
+}
+
+std::shared_ptr<Socket> ServerMachine::accept_connection(const Node& client, uint64_t control_id) {
+  auto client_socket = std::make_shared<Socket>(network_, client, node_);
+  network_.send_reliably(client, node_, [this, control_id, socket = client_socket->create_peer()] {
+    if (process_) add_connection(socket, control_id);
+  });
+  return client_socket;
+}
+
+void ServerMachine::add_connection(const std::shared_ptr<Socket>& socket, uint64_t control_id) {
+  ServerContext& context = process_->context;
+  const auto connection = process_->connections.emplace(process_->connections.end());
+  connection->socket = socket;
+  const Waker waker = [socket = socket.get()] { socket->schedule_handler(); };
+  if (control_id != 0) {
+    connection->control_session.emplace(*context.process, context.replica.get(), control_id, waker);
+  } else {
+    const auto close_later = [this, connection] {
+      network_.start_timer(node_, connection->socket, network_.choose_duration(1ms),
+                           [this, connection] { process_->connections.erase(connection); });
+    };
+    connection->host_session.emplace(context, close_later, Result<void>(), waker);
+  }
+  socket->set_handler([this, connection] {
+    ++step_count_;
+    const Result<void> result = connection->transfer_bytes();
+    if (result) return;
+    if (result.error().code == EPROTO) network_.record_check(result);
+    process_->connections.erase(connection);
+  });
+  socket->schedule_handler();
+}
+
+void ServerMachine::receive_request(const Node& client, std::weak_ptr<void> owner,
+                                    ByteBuffer request, ReplyHandler handle_reply) {
+  auto deliver_request = [this, &client, owner = std::move(owner), request = std::move(request),
+                          handle_reply = std::move(handle_reply)] {
+    network_.send_datagram(node_, client, [=, reply = handle_request(parse_frame(request))] {
+      if (!owner.expired()) handle_reply(reply.map(parse_frame));
+    });
+  };
+  network_.send_datagram(client, node_, std::move(deliver_request));
+}
+
+Result<ByteBuffer> ServerMachine::handle_request(const Frame& request) {
+  if (!process_) return make_error(ECONNREFUSED);
+  ++step_count_;
+  Result<ByteBuffer> reply = request.type == FrameType::kArbiterRequest
+                                 ? process_->context.process->arbiter.handle_request(request)
+                                 : process_->get_driver().handle_request(request);
+  if (!reply) network_.record_check(tl::make_unexpected(reply.error()));
+  return reply;
+}
+
+}  // namespace poolfs::replication_simulation

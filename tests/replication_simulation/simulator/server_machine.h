@@ -1,0 +1,89 @@
+// A machine with a pool file and a server process. The process has the real Session,
+// ControlSession, ReplicaDriver, Replica and Arbiter. This class takes the place of their sockets
+// and threads, and of ReplicaService.
+#pragma once
+
+#include <list>
+
+#include "pool/handshake.h"
+#include "replication_simulation/simulator/socket.h"
+#include "server/replication/replica_environment.h"
+
+namespace poolfs {
+struct ServerProcess;
+}
+
+namespace poolfs::replication_simulation {
+
+class ServerMachine;
+using ServerMachines = std::map<std::string, ServerMachine>;  // By address.
+using FileContent = std::vector<Word>;                        // Empty if absent or damaged.
+// Receives an error if the machine has no process, and is never called if a message is lost.
+using ReplyHandler = std::function<void(const Result<Frame>&)>;
+
+struct MachineOptions {
+  ReplicaOptions replica;  // Without a peer address, the machine is only an arbiter.
+  std::vector<std::string> arbiter_addresses{};
+  uint64_t file_size = 0;
+};
+
+class ServerMachine {
+ public:
+  ServerMachine(Network& network, ServerMachines& machines, MachineOptions options);
+  ~ServerMachine();
+
+  Node& get_node() { return node_; }
+  const std::string& get_address() const { return node_.name; }
+  bool has_replica() const { return !options_.replica.peer_address.empty(); }
+  bool is_running() const { return process_ != nullptr; }
+  // Empty unless a replica is running.
+  std::optional<ReplicaStatus> get_status() const;
+  // Counts the events that its processes have handled.
+  uint64_t get_step_count() const { return step_count_; }
+
+  void start_process();
+  // Like SIGKILL.
+  void stop_process();
+  void close_connections();
+
+  bool has_intact_file() const { return !file_.empty() && !is_file_damaged_; }
+  const FileContent& get_file() const { return file_; }
+  // Returns the file with zeros in its local regions. Fails if a peer has changed those.
+  Result<FileContent> copy_shared_content() const;
+  // These require that no process runs.
+  void format_file();
+  void replace_file(FileContent content, bool is_damaged = false);
+  // Overwrites the file, which the use mark of a running process detects.
+  void overwrite_file();
+
+  // A control connection skips the handshake, and has the ID `control_id`. 0 selects a host
+  // session.
+  std::shared_ptr<Socket> accept_connection(const Node& client, uint64_t control_id = 0);
+  // `handle_reply` is not called after `owner` has expired.
+  void receive_request(const Node& client, std::weak_ptr<void> owner, ByteBuffer request,
+                       ReplyHandler handle_reply);
+
+ private:
+  struct Connection;
+  struct Process;
+
+  PoolMemory get_memory() { return {std::as_writable_bytes(std::span(file_)), false}; }
+  void start_server(std::shared_ptr<ServerProcess> shared_state);
+  void handle_tick();
+  void maintain_file();
+  void add_connection(const std::shared_ptr<Socket>& socket, uint64_t control_id);
+  Result<ByteBuffer> handle_request(const Frame& request);
+
+  Network& network_;
+  ServerMachines& machines_;
+  const MachineOptions options_;
+  Node node_;
+  FileContent file_;
+  bool is_file_damaged_ = false;
+  const Word local_word_;               // The content of the file's use mark and trailer.
+  Duration remaining_allocation_time_;  // Of the first file of a machine with a new address.
+  uint64_t step_count_ = 0;
+  std::shared_ptr<Process> process_;
+};
+
+}  // namespace poolfs::replication_simulation

@@ -1,0 +1,202 @@
+#include "replication_simulation/simulator/sweep.h"
+
+#include <set>
+
+#include "replication_simulation/simulator/recovery_checks.h"
+
+namespace poolfs::replication_simulation {
+namespace {
+
+// At the start of a scenario, server0 is the primary and server1 its backup.
+struct Scenario {
+  std::string name;
+  Duration duration;
+  std::string final_event;
+  std::vector<std::pair<std::string, std::string>> faults{};  // The machine and the kind of each.
+  bool is_repaired_at_once = false;
+  // If not empty, server2 starts with this peer, and thereby replaces the other replica.
+  std::string retained_machine{};
+  bool has_preferred_primary = false;
+  size_t arbiter_count = 1;
+};
+
+const std::vector<Scenario>& get_scenarios() {
+  static const std::vector<Scenario> scenarios = {
+      {"steady", 150ms, "confirmed"},
+      {"primary_failover", 600ms, "won the ticket", {{"server0", "crash"}}},
+      {"backup_failover", 600ms, "won the ticket", {{"server1", "pause"}}},
+      {"partition", 600ms, "won the ticket", {{"server0", "cut-replicas"}}},
+      {"withdrawal",
+       300ms,
+       "it withdraws",
+       {{"arbiter0", "kill"}, {"server1", "close-connections"}}},
+      {"catch_up", 300ms, "it has caught up", {{"server1", "power-loss"}}, true},
+      {"catch_up_and_handover", 400ms, "it has handed over", {{"server0", "kill"}}, true, "", true},
+      {"handover", 700ms, "it has handed over", {{"server0", "cut-hosts"}}},
+      {"restart",
+       250ms,
+       "it has caught up",
+       {{"server0", "kill"}, {"server1", "kill"}, {"arbiter0", "kill"}},
+       true},
+      {"arbiter_replacement",
+       1100ms,
+       "ticket is valid again",
+       {{"arbiter0", "cut-outbound"}},
+       false,
+       "",
+       false,
+       2},
+      {"backup_move", 800ms, "a new replica has replaced it", {}, false, "server0"},
+      {"primary_move", 1200ms, "a new replica has replaced it", {}, false, "server1", true},
+  };
+  return scenarios;
+}
+
+class ScenarioRun {
+ public:
+  ScenarioRun(const std::string& name, uint64_t seed, TraceWriter write_trace)
+      : scenario_(*std::ranges::find(get_scenarios(), name, &Scenario::name)),
+        cluster_(seed,
+                 {.has_preferred_primary = scenario_.has_preferred_primary,
+                  .arbiter_count = scenario_.arbiter_count},
+                 std::move(write_trace)) {}
+
+  Result<std::vector<SweepCase>> list_cases(uint64_t seed, bool has_all_steps) {
+    TRY(begin_scenario());
+    const EventCounts initial_counts = cluster_.get_network().get_event_counts();
+    TRY(cluster_.run_for(scenario_.duration));
+    TRY(check_scenario_events(initial_counts));
+    std::set<uint64_t> steps{start_step_};
+    for (uint64_t step = start_step_; step <= cluster_.get_step_count(); ++step) {
+      const auto& transitions = cluster_.get_transition_steps();
+      const auto next_transition = std::ranges::lower_bound(transitions, step);
+      if (has_all_steps || (next_transition != transitions.end() && *next_transition <= step + 1)) {
+        steps.insert(step);
+      }
+    }
+    std::vector<SweepCase> cases;
+    for (const uint64_t step : steps) {
+      for (const auto& [address, machine] : cluster_.get_machines()) {
+        for (const FaultKind& kind : list_fault_kinds()) {
+          if (!machine.has_replica() && !is_distinct_for_arbiter(kind)) continue;
+          for (const bool is_brief : {false, true}) {
+            cases.push_back(
+                {scenario_.name, seed, step - start_step_, address, kind.name, is_brief});
+          }
+        }
+      }
+    }
+    return cases;
+  }
+
+  Result<EventCounts> run_case(const SweepCase& sweep_case) {
+    Network& network = cluster_.get_network();
+    TRY(begin_scenario());
+    const uint64_t step = start_step_ + sweep_case.step_index;
+    TRY(cluster_.run_until([&] { return cluster_.get_step_count() >= step; }, 10s, "the step"));
+    inject_fault(sweep_case.machine, sweep_case.fault);
+    const bool is_single_fault = faults_.size() == 1;
+    if (sweep_case.is_brief) {
+      TRY(cluster_.run_for(network.choose_duration(5ms)));
+      faults_.back().repair_machine();
+    }
+    const Duration repair_time = network.get_time() + kLongFaultDuration;
+    if (is_single_fault) TRY(cluster_.wait_for_service(kMaxFailoverTime));
+    if (!sweep_case.is_brief || (!is_single_fault && !scenario_.is_repaired_at_once)) {
+      TRY(cluster_.run_for(repair_time - network.get_time()));
+    }
+    if (is_single_fault) TRY(cluster_.wait_for_service(kMaxFailoverTime));
+    for (Fault& fault : faults_) fault.repair_machine();
+    if (!is_single_fault && has_lost_file_) {
+      TRY(check_safety_after_file_loss(cluster_));
+    } else {
+      TRY(check_final_failover(cluster_));
+    }
+    return network.get_event_counts();
+  }
+
+ private:
+  // An arbiter has no file and no connection, and exchanges messages only with replicas.
+  static bool is_distinct_for_arbiter(const FaultKind& kind) {
+    const uint8_t nodes = kind.blocked_receivers | kind.blocked_senders;
+    return kind.file == FileFault::kNone && kind.process != ProcessFault::kCloseConnections &&
+           (nodes == 0 || nodes == kAllNodes);
+  }
+
+  // Without a further fault, a scenario reaches its final event, and a move makes no primary sole.
+  Result<void> check_scenario_events(EventCounts initial_counts) {
+    bool has_final_event = false;
+    for (const auto& [name, count] : cluster_.get_network().get_event_counts()) {
+      if (count == initial_counts[name]) continue;
+      has_final_event |= name.find(scenario_.final_event) != std::string::npos;
+      if (scenario_.faults.empty() && name.ends_with("it has the only copy")) {
+        return make_error(EIO, "scenario {} has the event '{}'", scenario_.name, name);
+      }
+    }
+    if (has_final_event) return {};
+    return make_error(EIO, "scenario {} lacks the event '{}'", scenario_.name,
+                      scenario_.final_event);
+  }
+
+  void inject_fault(const std::string& address, std::string_view kind_name) {
+    const FaultKind& kind = get_fault_kind(kind_name);
+    has_lost_file_ |= kind.file != FileFault::kNone;
+    ServerMachine& machine = cluster_.get_machines().at(address);
+    faults_.emplace_back(cluster_, kind, machine, old_files_[address]);
+    if (!machine.is_running() && machine.has_intact_file())
+      old_files_[address] = machine.get_file();
+  }
+
+  // The old files are copied during a restart of both servers, and calls follow.
+  Result<void> begin_scenario() {
+    const RedundantPair pair = TRY(cluster_.wait_for_redundancy());
+    for (ServerMachine* machine : {pair.primary, pair.backup}) {
+      machine->stop_process();
+      old_files_[machine->get_address()] = machine->get_file();
+      machine->start_process();
+    }
+    TRY(cluster_.wait_for_redundancy());
+    TRY(cluster_.wait_for_service(kMaxFailoverTime));
+
+    start_step_ = cluster_.get_step_count();
+    for (const auto& [address, kind_name] : scenario_.faults) inject_fault(address, kind_name);
+    for (Fault& fault : faults_) {
+      if (scenario_.is_repaired_at_once) fault.repair_machine();
+    }
+    if (!scenario_.retained_machine.empty()) cluster_.add_replica(scenario_.retained_machine);
+    return {};
+  }
+
+  const Scenario& scenario_;
+  Cluster cluster_;
+  uint64_t start_step_ = 0;
+  std::map<std::string, FileContent> old_files_;  // By address.
+  std::list<Fault> faults_;
+  bool has_lost_file_ = false;
+};
+
+}  // namespace
+
+std::vector<std::string> list_scenarios() {
+  std::vector<std::string> names;
+  for (const Scenario& scenario : get_scenarios()) names.push_back(scenario.name);
+  return names;
+}
+
+Result<std::vector<SweepCase>> list_sweep_cases(const std::string& scenario, uint64_t seed,
+                                                bool has_all_steps) {
+  return ScenarioRun(scenario, seed, {}).list_cases(seed, has_all_steps);
+}
+
+Result<EventCounts> run_sweep_case(const SweepCase& sweep_case, TraceWriter write_trace) {
+  return ScenarioRun(sweep_case.scenario, sweep_case.seed, std::move(write_trace))
+      .run_case(sweep_case);
+}
+
+std::string format_sweep_case(const SweepCase& sweep_case) {
+  return fmt::format("{}/{}/{}/{}/{}/{}", sweep_case.scenario, sweep_case.seed,
+                     sweep_case.step_index, sweep_case.machine, sweep_case.fault,
+                     sweep_case.is_brief ? "brief" : "long");
+}
+
+}  // namespace poolfs::replication_simulation
