@@ -17,6 +17,7 @@ void Replica::handle_status_as_target(const ReplicaStatusFields& peer) {
 }
 
 void Replica::request_handover(HandoverReason reason) {
+  if (get_status().handover_reason == HandoverReason::kMove) return;  // That needs no condition.
   state_.handover_reason = reason;
   state_.handover_expiry_tick = tick_count_ + options_.timeout_tick_count / 2;
 }
