@@ -184,8 +184,8 @@ std::vector<std::string> list_scenarios() {
 }
 
 Result<std::vector<SweepCase>> list_sweep_cases(const std::string& scenario, uint64_t seed,
-                                                bool has_all_steps) {
-  return ScenarioRun(scenario, seed, {}).list_cases(seed, has_all_steps);
+                                                bool has_all_steps, TraceWriter write_trace) {
+  return ScenarioRun(scenario, seed, std::move(write_trace)).list_cases(seed, has_all_steps);
 }
 
 Result<EventCounts> run_sweep_case(const SweepCase& sweep_case, TraceWriter write_trace) {

@@ -17,7 +17,7 @@ struct SweepCase {
 std::vector<std::string> list_scenarios();
 // With `has_all_steps` false, only the steps before and after each transition of a replica.
 Result<std::vector<SweepCase>> list_sweep_cases(const std::string& scenario, uint64_t seed,
-                                                bool has_all_steps);
+                                                bool has_all_steps, TraceWriter write_trace = {});
 Result<EventCounts> run_sweep_case(const SweepCase& sweep_case, TraceWriter write_trace = {});
 // Returns "SCENARIO/SEED/STEP/MACHINE/FAULT/{brief,long}".
 std::string format_sweep_case(const SweepCase& sweep_case);

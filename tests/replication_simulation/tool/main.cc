@@ -21,6 +21,8 @@ struct Arguments {
   bool should_trace = false;
 };
 
+void print_line(std::string_view line) { fmt::print("{}\n", line); }
+
 Result<std::vector<SweepCase>> select_sweep_cases(const Arguments& arguments) {
   const auto is_selected = [&](const SweepCase& sweep_case) {
     return fnmatch(arguments.sweep_pattern.c_str(), format_sweep_case(sweep_case).c_str(), 0) == 0;
@@ -28,9 +30,12 @@ Result<std::vector<SweepCase>> select_sweep_cases(const Arguments& arguments) {
   std::vector<SweepCase> cases;
   for (uint64_t index = 0; index < arguments.seed_count; ++index) {
     for (const std::string& scenario : list_scenarios()) {
-      std::ranges::copy_if(
-          TRY(list_sweep_cases(scenario, arguments.first_seed + index, arguments.has_all_steps)),
-          std::back_inserter(cases), is_selected);
+      const uint64_t seed = arguments.first_seed + index;
+      const auto all_cases = list_sweep_cases(scenario, seed, arguments.has_all_steps);
+      // The scenario has failed without a further fault.
+      if (!all_cases && arguments.should_trace)
+        TRY(list_sweep_cases(scenario, seed, false, print_line));
+      std::ranges::copy_if(TRY(all_cases), std::back_inserter(cases), is_selected);
     }
   }
   if (cases.empty()) {
@@ -46,7 +51,7 @@ Result<uint64_t> run_simulations(const Arguments& arguments) {
   if (!arguments.sweep_pattern.empty()) cases = TRY(select_sweep_cases(arguments));
   const uint64_t run_count = cases.empty() ? arguments.seed_count : cases.size();
   TraceWriter write_trace;
-  if (arguments.should_trace) write_trace = [](auto line) { fmt::print("{}\n", line); };
+  if (arguments.should_trace) write_trace = print_line;
 
   std::atomic<uint64_t> next_index = 0;
   std::mutex mutex;
