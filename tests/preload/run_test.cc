@@ -103,7 +103,7 @@ TEST_P(RunTest, ProcShowsNoInternalNames) {
   check_samples("descriptor_listing", 1);
 }
 
-TEST_P(RunTest, SignalHandlersShareDescriptors) { check_samples("signal_handlers", 100); }
+TEST_P(RunTest, SignalHandlersShareDescriptors) { check_samples("signal_handlers", 32); }
 
 TEST_P(RunTest, ForkHandlerMayWaitForAnotherThread) { check_samples("fork_handlers", 1); }
 

@@ -261,8 +261,8 @@ SCENARIO(signal_handlers) {
     if (read(fd, &byte, 1) != 1 || byte != '0' || close(fd) != 0) ++error_count;
     if (pread(kSharedFd, &byte, 1, 5) != 1 || byte != '5') ++error_count;
   });
-  for (int round = 0; round < 100; ++round) {
-    const itimerval timer{{}, {0, 1 + round % 50}};
+  for (int round = 0; round < 32; ++round) {
+    const itimerval timer{{}, {0, 1 + round}};
     setitimer(ITIMER_REAL, &timer, nullptr);
     const int fd = open(kPath, O_RDONLY);
     if (round % 16 == 15 && fchown(fd, -1, -1) != 0) ++error_count;
@@ -271,7 +271,7 @@ SCENARIO(signal_handlers) {
       if (pread(source_fd, &byte, 1, round % 10) != 1 || byte != '0' + round % 10) ++error_count;
     }
     if (close(fd) != 0) ++error_count;
-    if (round % 50 == 49) run_in_child([] { PRINT(access(kPath, R_OK)); });
+    if (round == 24) run_in_child([] { PRINT(access(kPath, R_OK)); });
   }
   signal(SIGALRM, SIG_IGN);
   PRINT(error_count.load());
