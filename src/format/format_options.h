@@ -27,6 +27,8 @@ struct FormatOptions {
   uint64_t data_block_count = 0;
   // The blocks of one bitmap word, so that a write of 1 MiB reaches up to 8 members.
   uint32_t stripe_size = 128 << 10;
+  // From this member count on, member 0 holds no file data, which would delay every operation.
+  uint32_t min_count_for_metadata_member = 5;
 };
 
 }  // namespace poolfs

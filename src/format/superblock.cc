@@ -38,12 +38,14 @@ Result<Superblock> plan_superblock(uint64_t pool_size, const FormatOptions& opti
   geometry.hash_seed = hash_seed;
   Superblock superblock = encode_superblock(geometry);
   if (options.member_count == 1) return superblock;
-  superblock.features |= kStripingFeature;
+  const bool has_metadata_member = options.member_count >= options.min_count_for_metadata_member;
+  superblock.features |= kStripingFeature | (has_metadata_member ? kMetadataMemberFeature : 0);
   const Layout layout = TRY(superblock.compute_layout());
   superblock.label.geometry = {.pool_id = hash_seed,
                                .region = layout.get_data_heap(),
                                .stripe_size = options.stripe_size,
-                               .member_count = options.member_count};
+                               .member_count = static_cast<uint16_t>(options.member_count),
+                               .first_data_member = has_metadata_member};
   TRY(check_label(superblock, layout));
   return make_member_superblock(superblock, 0);
 }

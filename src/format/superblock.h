@@ -13,8 +13,10 @@ inline constexpr std::array<char, 8> kMagic = {'p', 'o', 'o', 'l', 'f', 's', '\r
 inline constexpr uint64_t kStripingFeature = 1;
 // Set in the file of a replica, so that no older program uses it without the other copy.
 inline constexpr uint64_t kReplicationFeature = 2;
+inline constexpr uint64_t kMetadataMemberFeature = 4;  // Member 0 holds no stripes.
 // The bits of Superblock::features that this program implements.
-inline constexpr uint64_t kSupportedFeatures = kStripingFeature | kReplicationFeature;
+inline constexpr uint64_t kSupportedFeatures =
+    kStripingFeature | kReplicationFeature | kMetadataMemberFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };

@@ -9,8 +9,9 @@ bool StripeGeometry::is_valid() const {
   const auto is_page_count = [](uint64_t size) {
     return size != 0 && size <= kMaxSize && size % kMemberHeaderSize == 0;
   };
-  return member_count >= 2 && member_count <= kMaxMemberCount && is_page_count(stripe_size) &&
-         is_page_count(to_integer(region.offset)) && is_page_count(region.size);
+  return member_count >= 2 && member_count <= kMaxMemberCount && first_data_member <= 1 &&
+         is_page_count(stripe_size) && is_page_count(to_integer(region.offset)) &&
+         is_page_count(region.size);
 }
 
 uint64_t StripeGeometry::get_member_size(uint32_t member_index) const {
@@ -20,8 +21,9 @@ uint64_t StripeGeometry::get_member_size(uint32_t member_index) const {
 }
 
 Region StripeGeometry::get_member_stripes(uint32_t member_index) const {
+  if (member_index < first_data_member) return {region.offset, 0};
   return {member_index == 0 ? region.offset : PoolOffset{kMemberHeaderSize},
-          divide_up(region.size, uint64_t{stripe_size} * member_count) * stripe_size};
+          divide_up(region.size, uint64_t{stripe_size} * get_data_member_count()) * stripe_size};
 }
 
 StripePiece StripeGeometry::locate_offset(PoolOffset offset) const {
@@ -30,8 +32,9 @@ StripePiece StripeGeometry::locate_offset(PoolOffset offset) const {
   const uint64_t region_offset = to_integer(offset) - to_integer(region.offset);
   const uint64_t stripe_index = region_offset / stripe_size;
   const uint64_t stripe_offset = region_offset % stripe_size;
-  const auto member_index = static_cast<uint32_t>(stripe_index % member_count);
-  const uint64_t row_index = stripe_index / member_count;
+  const auto member_index =
+      static_cast<uint32_t>(first_data_member + stripe_index % get_data_member_count());
+  const uint64_t row_index = stripe_index / get_data_member_count();
   const Region stripes = get_member_stripes(member_index);
   return {.member_index = member_index,
           .region = {stripes.offset + row_index * stripe_size + stripe_offset,

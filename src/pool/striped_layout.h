@@ -1,8 +1,8 @@
-// Where the bytes of a striped pool are. Its last region is divided into stripes, which the members
-// hold in rotation. Member 0 also holds everything before that region, at unchanged offsets:
+// Where the bytes of a striped pool are. Its last region is divided into stripes, which the data
+// members hold in rotation. Member 0 holds everything before that region, at unchanged offsets:
 //
-//   member 0:      superblock page | rest of the unstriped bytes | stripes | version words |
-//   trailer other members: superblock page | stripes | version words | trailer
+//   member 0:  superblock page | other unstriped bytes | stripes, if any | version words | trailer
+//   others:    superblock page | stripes | version words | trailer
 #pragma once
 
 #include "pool/pool.h"
@@ -25,12 +25,14 @@ struct StripeGeometry {
   uint64_t pool_id = 0;
   Region region;  // The logical offsets that are striped.
   uint32_t stripe_size = 0;
-  uint32_t member_count = 0;
+  uint16_t member_count = 0;
+  uint16_t first_data_member = 0;  // 1 if member 0 holds no stripes.
 
   bool operator==(const StripeGeometry&) const = default;
   // The other functions require this.
   bool is_valid() const;
 
+  uint32_t get_data_member_count() const { return member_count - first_data_member; }
   uint64_t get_pool_size() const { return to_integer(region.offset) + region.size; }
   uint64_t get_member_size(uint32_t member_index) const;
   // The bytes of a member that hold its stripes.

@@ -27,13 +27,15 @@ SimulatedServer::SimulatedServer(Simulator& simulator, uint32_t member_index)
 
 PoolOffset SimulatedServer::translate_offset(PoolOffset offset) const {
   const Region stripes = geometry_.get_member_stripes(member_index_);
-  const PoolOffset header = geometry_.region.offset + geometry_.member_count * stripes.size +
+  const PoolOffset header = geometry_.region.offset +
+                            geometry_.member_count * geometry_.get_member_stripes(1).size +
                             member_index_ * get_unstriped_size(geometry_);
   if (offset < stripes.offset) return member_index_ == 0 ? offset : header + to_integer(offset);
   const uint64_t distance = to_integer(offset) - to_integer(stripes.offset);
   if (distance >= stripes.size) return header + kMemberHeaderSize + (distance - stripes.size);
   const uint64_t stripe_index =
-      distance / geometry_.stripe_size * geometry_.member_count + member_index_;
+      distance / geometry_.stripe_size * geometry_.get_data_member_count() + member_index_ -
+      geometry_.first_data_member;
   return geometry_.region.offset + stripe_index * geometry_.stripe_size +
          distance % geometry_.stripe_size;
 }
