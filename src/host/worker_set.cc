@@ -11,7 +11,7 @@
 namespace poolfs {
 namespace {
 
-constexpr size_t kCandidatesPerBatch = 256;
+constexpr size_t kCandidatesPerBatch = 32;
 
 WorkerIndex get_index(const Worker& writer) { return writer.txn.get_worker().value_or(kNoWorker); }
 
@@ -90,7 +90,8 @@ Result<std::optional<Error>> WorkerSet::take_over_writers(Channel& channel) {
   return first_damage;
 }
 
-// Hosts join in the first free record, so the last ones lend first.
+// Hosts join in the first free record, so the last ones lend first. Each host starts at another
+// candidate, because a lost race for a worker costs three round trips.
 Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(Channel& channel) const {
   const Layout& layout = attachment_.layout;
   std::vector<WorkerIndex> candidates;
@@ -104,9 +105,14 @@ Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(Channel& channel) co
   };
   const auto hosts = TRY(load_host_table(channel));
   add_record(host_);
+  const size_t own_count = candidates.size();
   for (uint32_t index = hosts.size(); index-- > 0;) {
     if (hosts[index].get_record().state == HostState::kFree) add_record(HostIndex{index});
   }
+  const auto foreign = std::span(candidates).subspan(own_count);
+  const size_t start = static_cast<uint32_t>(host_) * kCandidatesPerBatch;
+  if (foreign.size() > kCandidatesPerBatch)
+    std::ranges::rotate(foreign, foreign.begin() + start % foreign.size());
   return candidates;
 }
 
