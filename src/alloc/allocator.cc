@@ -9,7 +9,6 @@
 namespace poolfs {
 namespace {
 
-constexpr PerHeap<uint32_t> kMaxBatchSizes = {{256, 1024, 128, 8}};
 // All reservations together normally hold at most this fraction of a heap.
 constexpr uint64_t kReservedFraction = 32;
 // In addition, a worker that is extending a large file holds at most this fraction.
@@ -26,6 +25,7 @@ Allocator::Allocator(Transaction& txn)
         layout_.get_unit_count(heap) / (layout_.get_worker_count() * kReservedFraction) + 1,
         kMaxBatchSizes[heap]);
   }
+  min_batch_sizes_ = batch_sizes_;
 }
 
 Result<void> Allocator::load_reservation() {
@@ -172,12 +172,27 @@ uint32_t Allocator::find_slot(Heap heap) {
   return slot;
 }
 
+void Allocator::select_best_fit(Heap heap, uint32_t count) {
+  const auto current_units = Reservation::decode(values_[find_slot(heap)]);
+  if (static_cast<uint32_t>(std::popcount(current_units.mask)) >= count) return;
+  uint32_t best_cost = UINT32_MAX;
+  for (uint32_t slot = 0; slot < slot_limit_; ++slot) {
+    const auto units = Reservation::decode(values_[slot]);
+    const uint32_t size = std::popcount(units.mask);
+    const uint32_t cost = size >= count ? size : 2 * kUnitsPerBitmapWord + 1 - size;
+    if (size == 0 || units.heap != heap || cost >= best_cost) continue;
+    best_cost = cost;
+    current_slots_[heap] = slot;
+  }
+}
+
 UnitRange Allocator::take_range(Heap heap, uint32_t max_count) {
   const uint32_t slot = find_slot(heap);
   auto units = Reservation::decode(values_[slot]);
   const int first_bit = std::countr_zero(units.mask);
   const auto count = std::min<uint32_t>(std::countr_one(units.mask >> first_bit), max_count);
   units.mask &= ~(make_mask(count) << first_bit);
+  allocated_counts_[heap] += count;
   set_slot(slot, units.encode());
   return {uint64_t{units.bitmap_index} * kUnitsPerBitmapWord + first_bit, count};
 }

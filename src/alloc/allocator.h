@@ -21,6 +21,8 @@ enum class Priority {
   kEmergency,  // For a transaction that frees at least as many units as it allocates.
 };
 
+inline constexpr PerHeap<uint32_t> kMaxBatchSizes = {{256, 1024, 128, 8}};
+
 using HeapSet = PerHeap<bool>;
 inline constexpr HeapSet kAllHeaps = {{true, true, true, true}};
 
@@ -67,6 +69,9 @@ class Allocator {
   void expect_units(Heap heap, uint64_t count);
   // Like require() with Priority::kNormal, but returns false in place of ENOSPC.
   Result<bool> try_require(Heap heap, uint32_t count);
+  // Makes take_range() start in the smallest slot that has `count` units, or else in the largest. A
+  // slot's blocks are on one member of a striped pool. Each attempt makes the same choice.
+  void select_best_fit(Heap heap, uint32_t count);
   // Allocates between 1 and `max_count` consecutive units, after require().
   UnitRange take_range(Heap heap, uint32_t max_count);
   Result<uint64_t> allocate_unit(Heap heap, Priority priority);
@@ -86,6 +91,9 @@ class Allocator {
   size_t get_freed_slot_count() const { return freed_.size(); }
   uint64_t count_freed_units(Heap heap) const;
 
+  // Called periodically on a remote host, where a refill or a return would add two round trips to
+  // an operation. Does both in advance, and sizes the reservation by the recent allocations.
+  Result<void> adjust_reservation();
   // Fills the emergency reserve of a new pool's worker.
   Result<void> fill_emergency_reserve();
   // The heaps that could not supply the latest run().
@@ -123,7 +131,7 @@ class Allocator {
   Result<uint32_t> add_units(const Reservation& units);
   uint32_t find_slot(Heap heap);
 
-  bool has_surplus() const;
+  bool has_surplus(uint32_t slot_margin = 0) const;
   Result<void> refill(Heap heap, uint32_t missing_count);
   Result<void> take_from_bitmap(Heap heap, uint32_t required_count, uint64_t word_count);
   Result<void> return_units(const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps);
@@ -134,7 +142,9 @@ class Allocator {
   Transaction& txn_;
   const Layout& layout_;
   const WorkerIndex worker_;
+  PerHeap<uint32_t> min_batch_sizes_;
   PerHeap<uint32_t> batch_sizes_;
+  PerHeap<uint32_t> allocated_counts_;  // Since adjust_reservation().
   PerHeap<uint32_t> expected_counts_;
 
   // The reservation words as they are in the pool, and their values within the current attempt.

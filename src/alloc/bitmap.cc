@@ -11,7 +11,9 @@ namespace {
 // With these limits, a transaction always finds the reservation slots that it needs.
 constexpr uint32_t kMaxUsedSlots = 96;
 constexpr uint32_t kMaxUsedSlotsAfterBatch = 64;
-constexpr uint32_t kMaxKeptSlotsPerHeap = 12;
+constexpr PerHeap<uint32_t> kMaxKeptSlots = {{12, 32, 6, 4}};
+// adjust_reservation() returns slots this many before an operation would have to.
+constexpr uint32_t kBackgroundSlotMargin = 16;
 constexpr size_t kMaxReturnedSlots = 128;
 
 constexpr uint64_t kProbeWordCount = 64;
@@ -132,8 +134,31 @@ Result<void> Allocator::fill_emergency_reserve() {
   return {};
 }
 
-bool Allocator::has_surplus() const {
-  return used_slot_count_ > kMaxUsedSlots || std::ranges::any_of(kHeaps, [this](Heap heap) {
+// A batch lasts for about four calls. It is at most the share of a whole host, whose other workers
+// are mostly idle.
+Result<void> Allocator::adjust_reservation() {
+  const PerHeap<uint32_t> allocated_counts = std::exchange(allocated_counts_, {});
+  if (txn_.has_abandoned_commit()) return {};
+  for (const Heap heap : kHeaps) {
+    const uint32_t min_size = min_batch_sizes_[heap];
+    const uint32_t factor = is_nearly_full_[heap] ? 1 : layout_.get_geometry().workers_per_host;
+    batch_sizes_[heap] =
+        std::clamp(std::max(4 * allocated_counts[heap], batch_sizes_[heap] * 15 / 16), min_size,
+                   std::min(factor * min_size, kMaxBatchSizes[heap]));
+  }
+  if (has_surplus(kBackgroundSlotMargin)) TRY(return_units(batch_sizes_, kAllHeaps));
+  for (const Heap heap : kHeaps) {
+    if (allocated_counts[heap] > 0 && !is_nearly_full_[heap] &&
+        2 * count_available_units(heap) < batch_sizes_[heap]) {
+      TRY(refill(heap, 1));
+    }
+  }
+  return {};
+}
+
+bool Allocator::has_surplus(uint32_t slot_margin) const {
+  return used_slot_count_ + slot_margin > kMaxUsedSlots ||
+         std::ranges::any_of(kHeaps, [this](Heap heap) {
            return held_counts_[heap] >
                   kEmergencyUnitCounts[heap] + 3 * batch_sizes_[heap] + expected_counts_[heap];
          });
@@ -153,7 +178,7 @@ std::vector<std::pair<uint32_t, uint32_t>> Allocator::select_surplus(
   PerHeap<uint32_t> slot_counts;
   for (auto& [slot, mask] : slots) {
     const Heap heap = Reservation::decode(values_[slot]).heap;
-    if (slot_counts[heap]++ >= kMaxKeptSlotsPerHeap) continue;
+    if (slot_counts[heap]++ >= kMaxKeptSlots[heap]) continue;
     const uint32_t kept_mask =
         select_low_bits(mask, kEmergencyUnitCounts[heap] + kept_counts[heap] - unit_counts[heap]);
     unit_counts[heap] += std::popcount(kept_mask);

@@ -37,6 +37,13 @@ class ExclusiveSection {
   bool is_entered_;
 };
 
+// The recovery of a fenced incarnation takes over its workers.
+Result<void> translate_worker_result(const Result<void>& result,
+                                     const std::stop_token& stop_token) {
+  if (result || result.error().code == kFenced) return {};
+  return translate_error(result.error(), stop_token);
+}
+
 std::jthread start_periodic_thread(const char* name,
                                    std::function<std::chrono::nanoseconds()> get_interval,
                                    std::function<Result<void>(const std::stop_token&)> task) {
@@ -150,6 +157,8 @@ Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
     }
   }
   TRY(finish_deferred_work(stop_token));
+  if (is_remote())
+    TRY(translate_worker_result(workers_.adjust_reservations(stop_token), stop_token));
   save_overdue_accesses(*this, stop_token);
   TRY(reclaim_own_orphans(*this, stop_token, kGracePeriod));
   const auto now = get_environment().get_monotonic_time();
@@ -158,9 +167,7 @@ Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
   snapshot_cache_.drop_idle_snapshots();
   TRY(advance_sweep(*this, stop_token, sweep_));
   TRY(release_expired_names(*this, stop_token));
-  auto result = workers_.release_idle_workers(stop_token);
-  if (result || result.error().code == kFenced) return {};
-  return translate_error(result.error(), stop_token);
+  return translate_worker_result(workers_.release_idle_workers(stop_token), stop_token);
 }
 
 }  // namespace poolfs

@@ -113,6 +113,15 @@ void WorkerPool::set_latest_host(Host& host) {
   host_ = &host;
 }
 
+Result<void> WorkerPool::adjust_reservations(const std::stop_token& stop_token) {
+  for (size_t index = 0; index < writer_locks_.size(); ++index) {
+    if (const auto lease = try_borrow_worker(index, stop_token)) {
+      TRY(lease->worker.allocator->adjust_reservation());
+    }
+  }
+  return {};
+}
+
 Result<void> WorkerPool::release_idle_workers(const std::stop_token& stop_token) {
   {
     const WorkerLease reader = borrow_reader(stop_token);

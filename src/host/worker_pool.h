@@ -42,6 +42,8 @@ class WorkerPool {
   Result<WorkerLease> borrow_worker(WorkerKind kind, const std::stop_token& stop_token);
   // Returns the writer in slot `index`, unless the slot is in use or empty.
   std::optional<WorkerLease> try_borrow_worker(size_t index, const std::stop_token& stop_token);
+  // Calls Allocator::adjust_reservation() for each writer that is not in use.
+  Result<void> adjust_reservations(const std::stop_token& stop_token);
   // One sweep. Returns the space of writers that have not committed since the previous one, and
   // removes readers and borrowed writers after ten idle sweeps.
   Result<void> release_idle_workers(const std::stop_token& stop_token);
