@@ -35,6 +35,8 @@ struct FileSystemOptions {
   // For a host that relies on Attributes::is_pinned after the call, as a mount does. If it is
   // fenced, and another host then unpins any directory, all its later calls fail with EIO.
   bool caches_pinned_names = false;
+  // Bounds the copies of immutable files on a host that uses a memory server.
+  size_t content_cache_size = size_t{32} << 20;
 };
 
 // What a publish requires of its name at the commit. It fails with ECANCELED otherwise.
@@ -201,7 +203,7 @@ class FileSystem {
   // more for each further name that it has not seen recently.
   Result<ResolvedPaths> resolve_paths(const Caller& caller, const PathQuery& query);
   // Finds the regular file at `path`, from the root, and reads the start of its content, at one
-  // instant. Counts as a read. `buffer` has at most kMaxAtomicWriteSize bytes. Fails with EXDEV if
+  // instant. Counts as a read. `buffer` has at most kMaxWholeFileSize bytes. Fails with EXDEV if
   // `requires_cache_tree` and the file's directory is in none, with ELOOP for a symbolic link, and
   // with EISDIR or ENXIO for another type. If the file exceeds `buffer`, the same step opens it
   // into `opened_file`.
@@ -235,11 +237,17 @@ class FileSystem {
   // Like O_TMPFILE with O_RDWR. Unless File::publish() names the file, it is freed once the handle
   // has closed or this host has expired.
   Result<File> create_unnamed_file(const Caller& caller, InodeNumber directory, uint32_t mode);
-  // Creates a file with `content`, of at most kMaxAtomicWriteSize bytes, and publishes it, all in
+  // Creates a file with `content`, of at most kMaxWholeFileSize bytes, and publishes it, all in
   // one atomic step.
   Result<InodeNumber> publish_file(const Caller& caller, InodeNumber parent, std::string_view name,
                                    uint32_t mode, std::span<const std::byte> content,
                                    PublishCondition condition = {});
+  // The same for a `path` below `start`. Its directory must be in a cache tree (EXDEV), and gives
+  // the file its read and write bits. Returns inode 0 if a concurrent call has already replaced
+  // the file.
+  Result<InodeNumber> publish_entry(const Caller& caller, InodeNumber start, std::string_view path,
+                                    std::span<const std::byte> content,
+                                    PublishCondition condition = {});
 
   Result<Attributes> make_directory(const Caller& caller, InodeNumber parent, std::string_view name,
                                     uint32_t mode);

@@ -30,6 +30,8 @@ inline constexpr uint32_t kFirstOverlaySerialNumber = uint32_t{1} << 30;
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
 inline constexpr size_t kMaxAtomicWriteSize = size_t{1} << 20;
+// The limit of the calls that publish or read a whole file in one step.
+inline constexpr size_t kMaxWholeFileSize = size_t{2} << 20;
 // Of a directory that is pinned, or that a directory is moved into.
 inline constexpr size_t kMaxAncestorCount = 2048;
 inline constexpr uint32_t kMaxLinkCount = (uint32_t{1} << 31) - 1;

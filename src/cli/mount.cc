@@ -20,6 +20,7 @@ struct MountArguments {
   PoolArguments pool;
   std::string mount_point;
   std::string transport = "auto";
+  uint64_t content_cache_size = uint64_t{512} << 20;
   std::string metrics_address;
   fuse::KernelMountOptions mount_options;
   http::Options http_options;
@@ -72,7 +73,9 @@ Result<int> run_mount(MountArguments& arguments, const std::function<Result<void
   });
   const auto file_system =
       TRY(FileSystem::join(TRY(open_pool(location, arguments.pool.options)),
-                           {.is_read_only = options.is_read_only, .caches_pinned_names = true}));
+                           {.is_read_only = options.is_read_only,
+                            .caches_pinned_names = true,
+                            .content_cache_size = arguments.content_cache_size}));
   join_watcher = {};
   auto startup_watcher = fuse::watch_termination_signals([&] { file_system->begin_leave(); });
   const Attributes root = TRY(file_system->get_attributes({}, kRootInode));
@@ -227,6 +230,9 @@ void define_mount(CLI::App& program) {
       ->group("");
   command.add_flag("--read-only", arguments->mount_options.is_read_only,
                    "Refuse every change with EROFS");
+  add_size_option(command, "--content-cache", arguments->content_cache_size,
+                  "Memory for copies of cache entries from a memory server, rounded down to a "
+                  "power of two, and at least 32M");
   command
       .add_option(
           "--fuse-transport", arguments->transport,

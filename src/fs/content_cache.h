@@ -17,6 +17,11 @@ class ContentCache {
  public:
   static constexpr size_t kMaxFileSize = (size_t{1} << 20) - sizeof(InodeNumber);
 
+  // Uses the largest power of two up to `size`, and at least 32 MiB.
+  explicit ContentCache(size_t size)
+      : entries_per_shard_(
+            std::max(std::bit_floor(size / kShardCount / kMeanEntrySize), kMinEntriesPerShard)) {}
+
   // Copies the bytes from `offset` on, and returns their count. Returns nothing without an entry.
   std::optional<size_t> read_content(InodeNumber inode, uint64_t offset,
                                      std::span<std::byte> output) {
@@ -33,12 +38,13 @@ class ContentCache {
   void insert_content(InodeNumber inode, std::span<const std::byte> content) {
     Shard& shard = get_shard(inode);
     const std::scoped_lock lock(shard.mutex);
-    if (!shard.log) shard.log.emplace(kEntriesPerShard, kMeanEntrySize);
+    if (!shard.log) shard.log.emplace(entries_per_shard_, kMeanEntrySize);
     copy_bytes(content, shard.log->allocate_value(get_bytes(inode), content.size()));
   }
 
  private:
-  static constexpr size_t kEntriesPerShard = 4096;
+  static constexpr size_t kShardCount = 4;
+  static constexpr size_t kMinEntriesPerShard = 4096;
   static constexpr size_t kMeanEntrySize = 2048;
 
   struct Shard {
@@ -50,7 +56,8 @@ class ContentCache {
     return shards_[(static_cast<uint64_t>(inode) * 0x9e3779b97f4a7c15 >> 32) % shards_.size()];
   }
 
-  std::array<Shard, 4> shards_;
+  const size_t entries_per_shard_;
+  std::array<Shard, kShardCount> shards_;
 };
 
 }  // namespace poolfs

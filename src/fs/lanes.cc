@@ -7,6 +7,10 @@
 namespace poolfs {
 namespace {
 
+// A host adds a further lane of its own only to a directory that has room left for other hosts.
+constexpr size_t kMaxLanesPerHost = 8;
+constexpr size_t kMaxLaneCountForExtraLane = kMaxLaneCount * 7 / 8;
+
 Result<ImageInode> read_base_directory(Context& context, const Inode& directory) {
   if (is_base_inode(directory.record.number)) {
     return context.volume.read_base_inode(context.worker.channel, directory.record.number);
@@ -14,8 +18,17 @@ Result<ImageInode> read_base_directory(Context& context, const Inode& directory)
   return ImageInode{.attributes = {.link_count = 2}};
 }
 
-Result<bool> should_add_lane(Context& context, size_t lane_count) {
+// A remote commit takes a round trip, during which another one on the same lane would fail.
+bool try_lock_lane(Context& context, uint32_t line) {
+  SlotLock& lock = context.shard_locks[context.shard_locks[0] ? 1 : 0];
+  lock = context.volume.get_shard_state(line).try_lock();
+  return lock != nullptr;
+}
+
+Result<bool> should_add_lane(Context& context, size_t lane_count, size_t own_lane_count) {
   if (lane_count == 0) return true;
+  if (own_lane_count >= (lane_count < kMaxLaneCountForExtraLane ? kMaxLanesPerHost : 1))
+    return false;
   if (context.txn.get_conflict_count() == 0 || lane_count == kMaxLaneCount) return false;
   Allocator& allocator = context.get_allocator();
   const Heap record_heap = Allocator::get_record_heap((lane_count + 1) * sizeof(LaneTableEntry));
@@ -36,21 +49,25 @@ Result<std::pair<uint32_t, uint32_t>> choose_lane(Context& context, const Inode&
   const auto lanes = TRY(load_lanes(context, directory));
   const auto host = static_cast<uint32_t>(context.host.get_index());
   const uint32_t owner = host % kMaxLaneCount + 1;
-  uint32_t index = std::ranges::find(lanes, owner, &LaneTableEntry::owner) - lanes.begin();
-  if (index < lanes.size()) {
-    hint = {table_word, table_address, index, lanes[index].line};
-  } else if (TRY(should_add_lane(context, lanes.size()))) {
-    const uint32_t line =
-        TRY(context.get_allocator().allocate_unit(Heap::kLine, Priority::kNormal));
-    txn.refresh(get_lane_word(context.layout, line, kLaneVersionWord), kWordsPerLine);
-    std::pmr::vector<LaneTableEntry> new_lanes(lanes.begin(), lanes.end(), txn.get_arena());
-    new_lanes.push_back({line, owner});
-    TRY(store_lanes(context, directory, new_lanes, Priority::kNormal));
-    return std::pair(index, line);
-  } else {
-    index = host % lanes.size();
+  size_t own_lane_count = 0;
+  uint32_t shared_index = lanes.empty() ? 0 : host % lanes.size();
+  for (uint32_t index = 0; index < lanes.size(); ++index) {
+    if (lanes[index].owner != owner) continue;
+    if (!context.volume.is_remote()) hint = {table_word, table_address, index, lanes[index].line};
+    if (!context.volume.is_remote() || try_lock_lane(context, lanes[index].line)) {
+      return std::pair(index, lanes[index].line);
+    }
+    if (context.worker.channel.generate_random() % ++own_lane_count == 0) shared_index = index;
   }
-  return std::pair(index, lanes[index].line);
+  if (!TRY(should_add_lane(context, lanes.size(), own_lane_count))) {
+    return std::pair(shared_index, lanes[shared_index].line);
+  }
+  const uint32_t line = TRY(context.get_allocator().allocate_unit(Heap::kLine, Priority::kNormal));
+  txn.refresh(get_lane_word(context.layout, line, kLaneVersionWord), kWordsPerLine);
+  std::pmr::vector<LaneTableEntry> new_lanes(lanes.begin(), lanes.end(), txn.get_arena());
+  new_lanes.push_back({line, owner});
+  TRY(store_lanes(context, directory, new_lanes, Priority::kNormal));
+  return std::pair(static_cast<uint32_t>(lanes.size()), line);
 }
 
 // Returns the lanes, after starting to load them.

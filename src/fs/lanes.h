@@ -4,6 +4,7 @@
 // if it adds a lane. Listing all of those therefore fails every change that is in flight.
 //
 // A host shares an existing lane until it meets a conflict, so only a contended directory has many.
+// A remote host adds further lanes if its own commits conflict.
 #pragma once
 
 #include "fs/inode.h"

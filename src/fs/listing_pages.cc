@@ -64,10 +64,53 @@ Result<void> store_root(Context& context, const PageHeader& root_header, uint32_
   return context.txn.store(TRY(locate_root_word(context.layout, root_header)), root.encode());
 }
 
-// Marks the first free slot below `page` as used, and updates the masks on the way back.
-Result<ListingPosition> insert_below(Context& context, Page& page, uint32_t height) {
-  if (page.is_full()) return make_error(EIO, "listing page {} is unexpectedly full", page.index);
-  const uint32_t slot = std::countr_one(page.header.full_mask);
+// The slots below one slot of a page at `height`.
+uint64_t count_slots_below(uint32_t height) {
+  uint64_t count = 1;
+  for (; height > 1; --height) count *= PageHeader::kSlotCount;
+  return count;
+}
+
+// Returns an index from which insert_below() finds a free slot, or nothing if all slots below
+// `page` from `min_index` on are used.
+Result<std::optional<uint64_t>> find_free_index(Context& context, const Page& page, uint32_t height,
+                                                uint64_t min_index) {
+  const uint64_t stride = count_slots_below(height);
+  for (uint64_t slot = min_index / stride; slot < PageHeader::kSlotCount; ++slot) {
+    if ((page.header.full_mask >> slot & 1) != 0) continue;
+    const uint64_t first_index = slot * stride;
+    if (height == 1 || min_index < first_index) return first_index;
+    // The page of `min_index` was freed, so a new page would probably be short-lived too.
+    if ((page.header.used_mask >> slot & 1) == 0) return 0;
+    const auto index = TRY(find_free_index(context, TRY(load_child(context, page, slot)),
+                                           height - 1, min_index - first_index));
+    if (index) return first_index + *index;
+  }
+  return std::nullopt;
+}
+
+// Lets the commit fetch the leaf that follows the one in `slot` of `parent`.
+void refresh_next_leaf(Context& context, const Page& parent, uint32_t slot) {
+  const uint32_t next_slot = std::countr_one(parent.header.full_mask | make_mask(slot + 1));
+  if ((parent.header.used_mask >> next_slot & 1) == 0) return;
+  const auto word =
+      find_recent_word(context.worker.channel, get_page_slot(parent.address, next_slot));
+  if (!word) return;
+  if (const auto leaf = locate_unit(context.layout, Heap::kPage, word->value ^ kHasPage)) {
+    context.txn.refresh(*leaf, kWordsPerPage);
+  }
+}
+
+// Marks a free slot below `page` as used, and updates the masks on the way back. `index` is 0 or a
+// result of find_free_index(), and receives the index of that slot.
+Result<ListingPosition> insert_below(Context& context, Page& page, uint32_t height,
+                                     uint64_t& index) {
+  const uint64_t stride = count_slots_below(height);
+  const uint32_t slot = std::countr_one(page.header.full_mask | make_mask(index / stride));
+  if (slot >= PageHeader::kSlotCount) {
+    return make_error(EIO, "listing page {} is unexpectedly full", page.index);
+  }
+  index %= stride;
   const uint32_t bit = 1U << slot;
   const PageHeader old_header = page.header;
   ListingPosition position{page.index, slot};
@@ -79,23 +122,33 @@ Result<ListingPosition> insert_below(Context& context, Page& page, uint32_t heig
                       : allocate_page(context, {.parent_slot = slot, .parent = page.index}));
     if (!has_child)
       TRY(context.txn.store(get_page_slot(page.address, slot), kHasPage | child.index));
-    position = TRY(insert_below(context, child, height - 1));
+    position = TRY(insert_below(context, child, height - 1, index));
     is_slot_full = child.is_full();
+    if (is_slot_full && height == 2 && context.volume.is_remote())
+      refresh_next_leaf(context, page, slot);
   }
+  index += slot * stride;
   page.header.used_mask |= bit;
   page.header.full_mask |= is_slot_full ? bit : 0;
   if (page.header.encode() != old_header.encode()) TRY(store_header(context, page));
   return position;
 }
 
-// `root_header` is the header of an empty root page of the tree.
-Result<ListingPosition> allocate_slot(Context& context, const PageHeader& root_header) {
+// `root_header` is the header of an empty root page of the tree. The search starts at `index`,
+// wraps around, and leaves the slot's index there.
+Result<ListingPosition> allocate_slot(Context& context, const PageHeader& root_header,
+                                      uint64_t& index) {
   const LaneRoot root = TRY(load_root(context, root_header));
   std::optional<Page> old_root;
   if (root.height > 0) {
     old_root = TRY(load_page(context, root.page));
-    if (!old_root->is_full()) return insert_below(context, *old_root, root.height);
+    if (!old_root->is_full()) {
+      if (index != 0)
+        index = TRY(find_free_index(context, *old_root, root.height, index)).value_or(0);
+      return insert_below(context, *old_root, root.height, index);
+    }
   }
+  index = 0;
   Page page = TRY(allocate_page(context, root_header));
   if (old_root) {
     old_root->header = {PageHeader::kAllSlots, PageHeader::kAllSlots, 0, page.index};
@@ -104,18 +157,30 @@ Result<ListingPosition> allocate_slot(Context& context, const PageHeader& root_h
     page.header.used_mask = page.header.full_mask = 1;
   }
   TRY(store_root(context, root_header, page.index, root.height + 1));
-  return insert_below(context, page, root.height + 1);
+  return insert_below(context, page, root.height + 1, index);
 }
 
 }  // namespace
 
+// The first free slot is usually one that another host has just freed, in a page for which a remote
+// host has no valid hint. So such a host continues after its previous slot, while pages are free.
 Result<ListingPosition> allocate_listing_slot(Context& context, const Lane& lane) {
-  return allocate_slot(context, {.parent = lane.line, .is_root = true});
+  const PageHeader root_header{.parent = lane.line, .is_root = true};
+  uint64_t index = 0;
+  if (!context.volume.is_remote() || context.get_allocator().get_exhausted_heaps()[Heap::kPage]) {
+    return allocate_slot(context, root_header, index);
+  }
+  std::atomic<uint32_t>& cursor = context.volume.get_shard_state(lane.line).listing_cursor;
+  index = cursor;
+  const ListingPosition position = TRY(allocate_slot(context, root_header, index));
+  cursor = static_cast<uint32_t>(index);
+  return position;
 }
 
 Result<ListingPosition> allocate_retention_slot(Context& context) {
-  return allocate_slot(context,
-                       make_retention_root_header(get_stamp_worker(context.txn.get_stamp())));
+  uint64_t index = 0;
+  return allocate_slot(
+      context, make_retention_root_header(get_stamp_worker(context.txn.get_stamp())), index);
 }
 
 Result<void> store_listing_slot(Context& context, ListingPosition position,

@@ -4,7 +4,7 @@
 // 1. A record keeps its page and slot, and a page keeps its parent, except that a root gains one.
 // 2. A page with no used slot is freed in the same transaction, with all its words 0.
 // 3. A bit of `full_mask` is set exactly while nothing can be inserted below that slot, so an
-//    insertion descends to the first free slot and the pages stay dense.
+//    insertion descends directly to a free slot. The tree grows only when it is full.
 #pragma once
 
 #include "fs/lanes.h"

@@ -10,6 +10,7 @@
 #include "fs/pending_accesses.h"
 #include "fs/pin.h"
 #include "fs/read_ahead.h"
+#include "fs/shard_states.h"
 #include "fs/snapshot_cache.h"
 #include "fs/space_search.h"
 #include "host/hazards.h"
@@ -59,6 +60,7 @@ struct Context {
   std::optional<SlotIndex> slot_to_reclaim{};
   UsageChanges usage_changes{};
   uint16_t cache_tree = 0;  // Of the first loaded inode that is in one.
+  std::array<SlotLock, 2> shard_locks{};  // Held until the commit has ended.
 
   Allocator& get_allocator() const { return *worker.allocator; }
   const ImageReader& get_image() const;
@@ -97,6 +99,7 @@ class Volume {
   UnpinCounter& get_unpin_counter() { return unpin_counter_; }
   OrphanQueue& get_orphans() { return orphans_; }
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
+  ShardState& get_shard_state(uint32_t line) { return shard_states_.get_state(line); }
   SnapshotCache& get_snapshot_cache() { return snapshot_cache_; }
   TreeCounters& get_tree_counters() { return tree_counters_; }
   Evictor& get_evictor() { return *evictor_; }
@@ -208,7 +211,9 @@ class Volume {
     UsageChanges usage_changes;
     uint16_t cache_tree = 0;
     RetryLimiter::Permit retry_permit;
+    std::array<SlotLock, 2> shard_locks;
     const auto run_attempt = [&]() -> decltype(body(std::declval<Context&>())) {
+      shard_locks = {};
       if (worker.txn.get_conflict_count() >= RetryLimiter::kMinConflictCount && worker.allocator &&
           !retry_permit) [[unlikely]] {
         retry_permit = retry_limiter_.acquire_permit(get_environment(), caller.stop_token);
@@ -227,6 +232,7 @@ class Volume {
       cache_tree = context.cache_tree;
       preparation = context.preparation;
       slot_to_reclaim = context.slot_to_reclaim;
+      if (result) shard_locks = std::move(context.shard_locks);
       return result;
     };
     if (!worker.allocator) return run_transaction(worker.txn, run_attempt);
@@ -262,10 +268,11 @@ class Volume {
   WorkerPool workers_;
   RetryLimiter retry_limiter_;
   HazardTable hazards_;
-  ContentCache content_cache_;
+  ContentCache content_cache_{options_.content_cache_size};
   ReadAhead::Budget read_ahead_budget_{options_.read_ahead_size / ReadAhead::kChunkSize};
   OrphanQueue orphans_;
   PendingAccesses pending_accesses_;
+  ShardStates shard_states_;
   SnapshotCache snapshot_cache_;
   UnpinCounter unpin_counter_;
   TreeCounters tree_counters_;

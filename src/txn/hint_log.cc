@@ -19,7 +19,7 @@ uint16_t get_hash_tag(uint64_t hash) { return static_cast<uint16_t>(hash >> 48);
 std::optional<std::span<const std::byte>> HintLog::find_value(std::span<const std::byte> key) {
   Entry* entry = find_entry(key, hash_bytes(key));
   if (entry == nullptr) return std::nullopt;
-  if (get_age(*entry) > log_.size() / 2) {
+  if (get_age(*entry) > log_size_ / 2) {
     const std::byte* source = get_key(*entry);
     assign_position(*entry);
     std::memmove(get_key(*entry), source, entry->key_size + entry->value_size);
@@ -32,7 +32,7 @@ std::span<std::byte> HintLog::allocate_value(std::span<const std::byte> key, siz
   Entry* entry = find_entry(key, hash);
   if (entry == nullptr) {
     entry = &*std::ranges::min_element(sets_[hash & (sets_.size() - 1)], {}, &Entry::position);
-  } else if (entry->value_size == size && get_age(*entry) <= log_.size() / 2) {
+  } else if (entry->value_size == size && get_age(*entry) <= log_size_ / 2) {
     return get_value(*entry);
   }
   *entry = {.hash_tag = get_hash_tag(hash),
@@ -50,7 +50,7 @@ void HintLog::erase_key(std::span<const std::byte> key) {
 HintLog::Entry* HintLog::find_entry(std::span<const std::byte> key, uint64_t hash) {
   for (Entry& entry : sets_[hash & (sets_.size() - 1)]) {
     if (entry.hash_tag == get_hash_tag(hash) && entry.key_size == key.size() &&
-        get_age(entry) <= log_.size() && std::memcmp(get_key(entry), key.data(), key.size()) == 0) {
+        get_age(entry) <= log_size_ && std::memcmp(get_key(entry), key.data(), key.size()) == 0) {
       return &entry;
     }
   }
@@ -60,7 +60,7 @@ HintLog::Entry* HintLog::find_entry(std::span<const std::byte> key, uint64_t has
 // An entry is contiguous, so it skips the end of the log if it does not fit there.
 void HintLog::assign_position(Entry& entry) {
   const size_t size = entry.key_size + entry.value_size;
-  const size_t remaining_size = log_.size() - (end_position_ & (log_.size() - 1));
+  const size_t remaining_size = log_size_ - (end_position_ & (log_size_ - 1));
   entry.position = end_position_ + (size > remaining_size ? remaining_size : 0);
   end_position_ = entry.position + size;
 }

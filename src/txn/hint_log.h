@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -16,7 +17,9 @@ class HintLog {
   // `entry_count` is a power of two, and at least 4. The log has `mean_entry_size` bytes for each,
   // a power of two. No entry may be larger than an eighth of the log.
   HintLog(size_t entry_count, size_t mean_entry_size)
-      : sets_(entry_count / kWayCount), log_(entry_count * mean_entry_size) {}
+      : sets_(entry_count / kWayCount),
+        log_size_(entry_count * mean_entry_size),
+        log_(std::make_unique_for_overwrite<std::byte[]>(log_size_)) {}
 
   // The spans are valid until the next call.
   std::optional<std::span<const std::byte>> find_value(std::span<const std::byte> key);
@@ -36,7 +39,7 @@ class HintLog {
   };
 
   uint64_t get_age(const Entry& entry) const { return end_position_ - entry.position; }
-  std::byte* get_key(const Entry& entry) { return &log_[entry.position & (log_.size() - 1)]; }
+  std::byte* get_key(const Entry& entry) { return &log_[entry.position & (log_size_ - 1)]; }
   std::span<std::byte> get_value(const Entry& entry) {
     return {get_key(entry) + entry.key_size, entry.value_size};
   }
@@ -44,9 +47,10 @@ class HintLog {
   void assign_position(Entry& entry);
 
   std::vector<std::array<Entry, kWayCount>> sets_;
-  std::vector<std::byte> log_;
+  size_t log_size_;
+  std::unique_ptr<std::byte[]> log_;  // Takes memory only as it is written.
   // Never wraps. An entry whose age exceeds the log's size is overwritten, as is position 0.
-  uint64_t end_position_ = 2 * log_.size();
+  uint64_t end_position_ = 2 * log_size_;
 };
 
 }  // namespace poolfs
