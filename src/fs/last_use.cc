@@ -14,8 +14,8 @@ constexpr Timestamp kMaxAccessTimeAge = 86'400 * kNanosecondsPerSecond;
 // A file that changes this often has its last-use time stored by those changes. Giving up
 // precedes an announcement, so a reader delays no writer.
 constexpr uint32_t kMaxConflictCount = 3;
-constexpr size_t kAccessesPerCommit = 32;
-constexpr uint32_t kMaxGroupConflictCount = 2;
+constexpr size_t kAccessesPerCommit = 64;
+constexpr uint32_t kMaxGroupConflictCount = 3;
 
 bool has_last_use(const Inode& inode) { return inode.is_in_overlay() && !inode.is_directory(); }
 
@@ -49,6 +49,7 @@ void add_pending_access(Context& context, const Inode& inode, const auto& update
   const Timestamp now = context.get_time();
   context.volume.get_pending_accesses().update_entry(inode.record.number, [&](auto& access) {
     if (access.creation_time == 0) access.creation_time = now;
+    access.slot = inode.entry.slot;
     access.line = get_inode_word(context.layout, inode, kAccessTimeWord);
     access.use_time = now;
     update(access);
@@ -92,19 +93,50 @@ Result<void> store_access(Context& context, InodeNumber number, const PendingAcc
   return store_use(context, TRY(load_inode(context, number)), access);
 }
 
+using AccessGroup = std::vector<std::pair<InodeNumber, PendingAccess>>;
+
+// A popular file needs no store, and stays out of the read set, where it would cause conflicts.
+Result<void> store_access_group(Context& context, AccessGroup group) {
+  Transaction& txn = context.txn;
+  if (txn.get_conflict_count() >= kMaxGroupConflictCount) return make_error(EAGAIN);
+  for (const auto& [number, access] : group) {
+    txn.refresh(context.layout.get_slot(access.slot));
+    txn.refresh(access.line, kWordsPerLine);
+  }
+  TRY(txn.peek(group.front().second.line));
+  std::erase_if(group, [&](const auto& entry) {
+    return !may_need_commit(context.worker.channel, entry.second);
+  });
+  std::vector<Transaction::GuardedRecord> records;
+  for (const auto& [number, access] : group) {
+    const PoolOffset slot = context.layout.get_slot(access.slot);
+    if (const uint64_t value = TRY(txn.load(slot)))
+      records.push_back({slot, RecordReference(value)});
+  }
+  TRY(txn.fetch_records(records));
+  for (const auto& [number, access] : group) {
+    const TableEntry entry = TRY(load_entry_at(txn, access.slot));
+    if (!entry.is_present || TRY(decode_key(entry.record)) != EntryKey{RecordKind::kInode, number})
+      continue;
+    const Inode inode = TRY(decode_inode_entry(context.layout, entry));
+    if (inode.record.has_flag(kDeleting) || inode.record.has_flag(kDeleted)) continue;
+    TRY(store_use(context, inode, access));
+  }
+  return {};
+}
+
 // Saves the entries in one transaction, and keeps them after an error or repeated conflicts.
 void save_access_group(Volume& volume, const std::stop_token& stop_token,
                        std::span<const InodeNumber> inodes) {
-  std::vector<std::pair<InodeNumber, PendingAccess>> accesses;
+  AccessGroup accesses;
   for (const InodeNumber inode : inodes) {
     if (const auto access = volume.get_pending_accesses().find_entry(inode)) {
       accesses.emplace_back(inode, *access);
     }
   }
-  const auto store_accesses = [&](Context& context) -> Result<void> {
-    if (context.txn.get_conflict_count() >= kMaxGroupConflictCount) return make_error(EAGAIN);
-    for (const auto& [inode, access] : accesses) TRY(store_access(context, inode, access));
-    return {};
+  if (accesses.empty()) return;
+  const auto store_accesses = [&](Context& context) {
+    return store_access_group(context, accesses);
   };
   if (!volume.run({.stop_token = stop_token}, Access::kCoordinate, store_accesses)) return;
   for (const auto& [inode, access] : accesses)

@@ -14,6 +14,7 @@
 namespace poolfs {
 
 struct PendingAccess {
+  SlotIndex slot{};
   PoolOffset line{};            // The inode's words.
   Timestamp creation_time = 0;  // Of this entry.
   Timestamp use_time = 0;       // Of the latest open or read.
