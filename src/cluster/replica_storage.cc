@@ -74,7 +74,7 @@ MemberIdentity make_member_identity(const Superblock& superblock, uint64_t file_
   return {.pool_id = superblock.geometry.hash_seed,
           .file_size = file_size,
           .member_index = superblock.label.member_index,
-          .member_count = std::max(superblock.label.geometry.member_count, 1U)};
+          .member_count = std::max<uint32_t>(superblock.label.geometry.member_count, 1)};
 }
 
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {

@@ -71,7 +71,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
       if (position >= kMaxFileSize) return make_error(EFBIG);
       const auto part = data.subspan(start, std::min<uint64_t>(size, kMaxFileSize - position));
       blocks = get_block_range(position, position + part.size());
-      TRY(write_data(context, inode, position, part));
+      TRY(write_data(context, inode, position, part, DataLifetime::kOperation));
       change = TRY(store_changed_inode(context, inode));
       return part.size();
     };

@@ -29,31 +29,39 @@ Result<void> read_block_prefix(Context& context, const Inode& inode, uint64_t bl
 }
 
 // Returns the new content of `block` up to `new_size`, with the part of `data` at `offset` that
-// falls into it.
+// falls into it. That is the part itself, if it covers the content.
 Result<std::span<const std::byte>> merge_block(Context& context, const Inode& inode, uint64_t block,
                                                uint64_t new_size, uint64_t offset,
                                                std::span<const std::byte> data) {
   const uint64_t block_start = block * kBlockSize;
-  const auto bytes = context.txn.allocate_bytes(std::min(kBlockSize, new_size - block_start));
+  const uint64_t size = std::min(kBlockSize, new_size - block_start);
   const uint64_t start = std::max(offset, block_start);
   const auto part = data.subspan(start - offset,
                                  std::min(offset + data.size(), block_start + kBlockSize) - start);
-  if (part.size() < bytes.size()) {
-    zero_bytes(bytes);
-    TRY(read_block_prefix(context, inode, block, bytes));
-  }
+  if (part.size() == size) return part;
+  const auto bytes = context.txn.allocate_bytes(size);
+  zero_bytes(bytes);
+  TRY(read_block_prefix(context, inode, block, bytes));
   copy_bytes(part, bytes.subspan(start - block_start));
   return bytes;
 }
 
 // Replaces the blocks that `data` touches. inode.record.size still bounds their old content.
 Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uint64_t offset,
-                          std::span<const std::byte> data) {
+                          std::span<const std::byte> data,
+                          DataLifetime lifetime = DataLifetime::kAttempt) {
   Allocator& allocator = context.get_allocator();
+  const auto stage_bytes = [&](PoolOffset target, std::span<const std::byte> bytes) {
+    const bool is_in_data = std::less_equal()(data.data(), bytes.data()) &&
+                            std::less()(bytes.data(), data.data() + data.size());
+    is_in_data&& lifetime == DataLifetime::kOperation ? context.txn.stage_data(target, bytes)
+                                                      : context.txn.stage_write(target, bytes);
+  };
   const uint64_t end = offset + data.size();
   const BlockRange range = get_block_range(offset, end);
   const BlockRange whole_blocks{divide_up(offset, kBlockSize), end / kBlockSize};
   TRY(allocator.require(Heap::kData, range.end - range.first, Priority::kNormal));
+  if (context.volume.is_remote()) allocator.select_best_fit(Heap::kData, range.end - range.first);
 
   ExtentVector extents(context.txn.get_arena());
   for (uint64_t block = range.first; block < range.end;) {
@@ -62,11 +70,10 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
         allocator.take_range(Heap::kData, is_whole ? whole_blocks.end - block : 1);
     const PoolOffset target = context.layout.get_unit(Heap::kData, units.first_unit);
     if (is_whole) {
-      context.txn.stage_write(target,
-                              data.subspan(block * kBlockSize - offset, units.count * kBlockSize));
+      stage_bytes(target, data.subspan(block * kBlockSize - offset, units.count * kBlockSize));
     } else {
       const auto bytes = TRY(merge_block(context, inode, block, new_size, offset, data));
-      context.txn.stage_write(target, bytes);
+      stage_bytes(target, bytes);
       // The next write probably continues in this block.
       if (inode.is_in_overlay()) {
         context.txn.add_copy_hint(get_inode_slot(context.layout, inode), target, bytes);
@@ -199,7 +206,7 @@ Result<size_t> read_cacheable_data(Context& context, const Inode& inode,
 }
 
 Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
-                        std::span<const std::byte> data) {
+                        std::span<const std::byte> data, DataLifetime lifetime) {
   if (offset > kMaxFileSize - data.size()) return make_error(EFBIG);
   const uint64_t new_size = std::max<uint64_t>(inode.record.size, offset + data.size());
   if (new_size > inode.record.size) TRY(prepare_growth(context, inode, new_size, offset));
@@ -208,7 +215,7 @@ Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
       context.worker.channel.is_remote()) {
     context.get_allocator().expect_units(Heap::kData, offset / kBlockSize);
   }
-  TRY(write_blocks(context, inode, new_size, offset, data));
+  TRY(write_blocks(context, inode, new_size, offset, data, lifetime));
   inode.record.size = new_size;
   return {};
 }

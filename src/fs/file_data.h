@@ -17,9 +17,13 @@ bool is_content_cacheable(const Context& context, const Inode& inode);
 // Like read_data(), for such an inode. Adds it to the cache.
 Result<size_t> read_cacheable_data(Context& context, const Inode& inode,
                                    std::span<std::byte> output);
-// `data` has 1 to kMaxAtomicWriteSize bytes, and must outlive the attempt.
+// How long the bytes of a write stay unchanged.
+enum class DataLifetime { kAttempt, kOperation };
+// `data` has 1 to kMaxAtomicWriteSize bytes, or to kMaxWholeFileSize in a new file. After a write
+// with kOperation, the attempt must not access those blocks again.
 Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
-                        std::span<const std::byte> data);
+                        std::span<const std::byte> data,
+                        DataLifetime lifetime = DataLifetime::kAttempt);
 Result<void> resize_data(Context& context, Inode& inode, uint64_t size);
 // Zeroes the bytes from `offset` up to `end`, as far as one transaction can. Returns where to
 // continue.

@@ -112,6 +112,14 @@ Inode create_inode(Context& context, uint32_t mode, uint32_t gid) {
           .initial_times = {time, time, time}};
 }
 
+void prefetch_new_inode(Context& context, const Inode& inode) {
+  for (const uint64_t bucket : {inode.entry.hash.home_bucket, inode.entry.hash.second_bucket}) {
+    context.txn.prefetch(context.layout.get_bucket(bucket), kWordsPerBucket);
+  }
+  if (const auto line = context.get_allocator().peek_unit(Heap::kLine))
+    context.txn.prefetch(context.layout.get_unit(Heap::kLine, *line), kWordsPerLine);
+}
+
 void prefetch_next_inode(Context& context) {
   if (const auto number = context.worker.next_inode_number)
     prefetch_unique_entry(context.txn, {RecordKind::kInode, *number});

@@ -36,6 +36,8 @@ Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry);
 
 // Returns an inode with one link that store_inode() will insert.
 Inode create_inode(Context& context, uint32_t mode, uint32_t gid);
+// Announces the words that store_inode() will load for `inode`, which is from create_inode().
+void prefetch_new_inode(Context& context, const Inode& inode);
 // Lets this attempt's commit fetch the words that the worker's next creation will list.
 void prefetch_next_inode(Context& context);
 // Writes a new record. For a base inode this is the copy-up.

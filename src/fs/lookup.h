@@ -6,6 +6,9 @@ namespace poolfs {
 
 // `text` may be "." or "..".
 Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view text);
+// Returns the directory of the last name of `path`, and that name. It is empty for `start` itself.
+Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::string_view path,
+                                                       InodeNumber start = kRootInode);
 // The attributes that cost no further pool access.
 Result<Attributes> get_lookup_attributes(Context& context, const Inode& inode);
 // The times do not join the read set, so the touches of a hot file repeat no lookup.

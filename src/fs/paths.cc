@@ -73,8 +73,12 @@ class PathResolver {
   Result<Inode> find_child(const Inode& directory, std::string_view text, bool is_last) {
     if (is_dot_or_dot_dot(text)) return look_up_inode(context_, directory.record.number, text);
     const bool is_removal = is_last && query_.purpose == PathPurpose::kRemove;
-    const Name name = TRY(find_name(context_, directory, text,
-                                    is_removal ? Lookahead::kRemoval : Lookahead::kMetadata));
+    // An open needs a batch after the scan, and several paths would each need a scan.
+    const bool ignores_hints =
+        is_last && query_.paths.size() == 1 && query_.purpose != PathPurpose::kRead;
+    const Lookahead lookahead = ignores_hints ? Lookahead::kLastName : Lookahead::kMetadata;
+    const Name name =
+        TRY(find_name(context_, directory, text, is_removal ? Lookahead::kRemoval : lookahead));
     const Inode inode = TRY(load_named_inode(context_, name));
     if (is_removal) refresh_link_drop(context_, name, inode);
     return inode;
@@ -117,18 +121,6 @@ class PathResolver {
   ResolvedPaths result_;
 };
 
-// Returns the directory that has the last name of `path`, and that name, which is empty for the
-// root.
-Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::string_view path) {
-  Inode inode = TRY(load_inode(context, kRootInode));
-  std::string_view text = take_name(path);
-  for (; !path.empty(); text = take_name(path)) {
-    inode = TRY(look_up_inode(context, inode.record.number, text));
-    if (!inode.is_directory()) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENOTDIR);
-  }
-  return std::pair(inode, text);
-}
-
 // Fetches the last name of each of `paths`, and its inode, in one round trip.
 Result<void> fetch_last_names(Context& context, std::span<const std::string> paths) {
   std::pmr::vector<EntryKey> keys(context.txn.get_arena());
@@ -154,6 +146,18 @@ Result<Inode> find_regular_file(Context& context, std::string_view path, bool re
 }
 
 }  // namespace
+
+Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::string_view path,
+                                                       InodeNumber start) {
+  TRY(check_name_count(path));
+  Inode inode = TRY(load_directory(context, start));
+  std::string_view text = take_name(path);
+  for (; !path.empty(); text = take_name(path)) {
+    inode = TRY(look_up_inode(context, inode.record.number, text));
+    if (!inode.is_directory()) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENOTDIR);
+  }
+  return std::pair(inode, text);
+}
 
 Result<ResolvedPaths> FileSystem::resolve_paths(const Caller& caller, const PathQuery& query) {
   for (const std::string& path : query.paths) TRY(check_name_count(path));
@@ -194,10 +198,9 @@ Result<Attributes> FileSystem::lookup_path(const Caller& caller, std::string_vie
 Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view path,
                                           std::span<std::byte> buffer, bool requires_cache_tree,
                                           std::optional<File>* opened_file) {
-  TRY(check_name_count(path));
-  if (buffer.size() > kMaxAtomicWriteSize) {
+  if (buffer.size() > kMaxWholeFileSize) {
     return make_error(EINVAL, "the buffer has {} bytes, and the limit is {}", buffer.size(),
-                      kMaxAtomicWriteSize);
+                      kMaxWholeFileSize);
   }
   std::unique_ptr<OpenFile> file;
   const auto read_content = [&](Context& context) -> Result<FileContent> {
@@ -226,7 +229,6 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
 
 Result<std::vector<uint64_t>> FileSystem::use_files(const Caller& caller,
                                                     std::span<const std::string> paths) {
-  for (const std::string& path : paths) TRY(check_name_count(path));
   std::vector<uint64_t> sizes;
   for (size_t start = 0; start < paths.size();) {
     const auto group = paths.subspan(start, std::min(paths.size() - start, kFilesPerLookup));

@@ -5,41 +5,63 @@
 #include "fs/create.h"
 #include "fs/file_data.h"
 #include "fs/last_use.h"
+#include "fs/lookup.h"
+#include "fs/overwrite_detector.h"
 #include "fs/permissions.h"
+#include "host/retire_ring.h"
 
 namespace poolfs {
 namespace {
 
-// Does what a rename does to its target. `store_file` receives the directory, and returns the
-// stored inode that gets the name.
-template <typename StoreFile>
-Result<InodeNumber> publish_inode(Volume& volume, const Caller& caller, InodeNumber parent,
-                                  std::string_view text, PublishCondition condition,
-                                  const StoreFile& store_file) {
+// The name that a publication binds, and the file that it replaces.
+struct Target {
+  Name name;
+  std::optional<Inode> replaced{};
+};
+
+Result<Target> find_target(Context& context, const Inode& directory, std::string_view text,
+                           PublishCondition condition) {
   if (is_dot_or_dot_dot(text)) return make_error(EISDIR);
-  return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
-    prefetch_creation(context, parent, text);
-    Inode directory = TRY(load_directory(context, parent));
-    Name name = TRY(find_name(context, directory, text));
-    TRY(check_may_create(caller, directory));
-    std::optional<Inode> replaced;
-    if (name.exists()) {
-      TRY(prefetch_name_change(context, name));
-      replaced = TRY(load_named_inode(context, name));
-      TRY(check_may_remove(caller, directory, *replaced));
-      if (replaced->is_directory()) return make_error(EISDIR);
-      prefetch_link_drop(context, name, *replaced);
-    }
-    if (!(name.exists() ? condition.allows_existing : condition.allows_missing)) {
-      return make_error(ECANCELED);
-    }
-    const Inode inode = TRY(store_file(context, directory));
-    const Lane lane = TRY(enter_lane(context, directory));
-    if (replaced) TRY(drop_link(context, *replaced));
-    TRY(bind_name(context, lane, name, inode));
-    prefetch_next_inode(context);
-    return inode.record.number;
-  });
+  TRY(prefetch_ring(context.txn));
+  Target target{TRY(find_name(context, directory, text, Lookahead::kRemoval))};
+  TRY(check_may_create(context.caller, directory));
+  if (target.name.exists()) {
+    target.replaced = TRY(load_named_inode(context, target.name));
+    TRY(check_may_remove(context.caller, directory, *target.replaced));
+    if (target.replaced->is_directory()) return make_error(EISDIR);
+    // See OverwriteDetector.
+    if (!condition.allows_missing) TRY(invalidate_guard(context.txn, target.name.entry));
+  }
+  if (!(target.replaced ? condition.allows_existing : condition.allows_missing)) {
+    return make_error(ECANCELED);
+  }
+  return target;
+}
+
+// Does what a rename does to its target.
+Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode) {
+  mark_published_file(inode, directory);
+  TRY(store_inode(context, inode));
+  const Lane lane = TRY(enter_lane(context, directory));
+  if (target.replaced) TRY(drop_link(context, *target.replaced));
+  TRY(bind_name(context, lane, target.name, inode));
+  prefetch_next_inode(context);
+  return inode.record.number;
+}
+
+// The content is staged first, so that a remote host sends it beside the lookup of the name.
+Result<InodeNumber> publish_content(Context& context, Inode& directory, std::string_view text,
+                                    uint32_t mode, std::span<const std::byte> content,
+                                    PublishCondition condition, OverwriteDetector* detector) {
+  Inode inode = TRY(make_child_inode(context, directory, S_IFREG | (mode & ALLPERMS)));
+  if (!content.empty()) TRY(write_data(context, inode, 0, content, DataLifetime::kOperation));
+  prefetch_new_inode(context, inode);
+  Target target = TRY(find_target(context, directory, text, condition));
+  if (detector != nullptr && target.replaced &&
+      TRY(detector->is_overwritten(context, directory, target.name))) {
+    return make_error(EALREADY);  // A success would commit the allocations.
+  }
+  return bind_target(context, directory, target, inode);
 }
 
 }  // namespace
@@ -48,15 +70,30 @@ Result<InodeNumber> FileSystem::publish_file(const Caller& caller, InodeNumber p
                                              std::string_view name, uint32_t mode,
                                              std::span<const std::byte> content,
                                              PublishCondition condition) {
-  if (content.size() > kMaxAtomicWriteSize) return make_error(EFBIG);
-  const auto store_file = [&](Context& context, const Inode& directory) -> Result<Inode> {
-    Inode inode = TRY(make_child_inode(context, directory, S_IFREG | (mode & ALLPERMS)));
-    if (!content.empty()) TRY(write_data(context, inode, 0, content));
-    mark_published_file(inode, directory);
-    TRY(store_inode(context, inode));
-    return inode;
-  };
-  return publish_inode(*volume_, caller, parent, name, condition, store_file);
+  if (content.size() > kMaxWholeFileSize) return make_error(EFBIG);
+  return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    prefetch_creation(context, parent, name);
+    Inode directory = TRY(load_directory(context, parent));
+    return publish_content(context, directory, name, mode, content, condition, nullptr);
+  });
+}
+
+Result<InodeNumber> FileSystem::publish_entry(const Caller& caller, InodeNumber start,
+                                              std::string_view path,
+                                              std::span<const std::byte> content,
+                                              PublishCondition condition) {
+  if (content.size() > kMaxWholeFileSize) return make_error(EFBIG);
+  OverwriteDetector detector;
+  const bool may_skip_commit = condition.allows_missing && volume_->is_remote();
+  auto result = volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    auto [directory, name] = TRY(find_parent(context, path, start));
+    if (name.empty() || path.ends_with('/')) return make_error(EISDIR);
+    if (directory.record.cache_tree == 0) return make_error(EXDEV);
+    prefetch_creation(context, directory.record.number, name);
+    return publish_content(context, directory, name, directory.record.mode & DEFFILEMODE, content,
+                           condition, may_skip_commit ? &detector : nullptr);
+  });
+  return !result && result.error().code == EALREADY ? kNoInode : result;
 }
 
 // R9: the hazard slot is set before the commit, so a reclaimer that finds the orphan finds the
@@ -81,19 +118,18 @@ Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber d
 // Storing the record lists the orphan's slot, which fails a reclaimer that has loaded it.
 Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std::string_view name,
                                   PublishCondition condition) {
-  const auto store_file = [&](Context& context, const Inode& directory) -> Result<Inode> {
+  return state_->volume.run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    Inode directory = TRY(load_directory(context, parent));
+    Target target = TRY(find_target(context, directory, name, condition));
     Inode inode = TRY(load_open_file(context, *state_));
     if (!inode.record.is_unnamed()) return make_error(EINVAL, "the file has had a name");
     prefetch_times(context, inode);
     inode.record.link_count = 1;
     inode.record.set_flag(kUnnamed, false);
-    mark_published_file(inode, directory);
-    TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));
     TRY(store_last_use(context, inode));
-    return inode;
-  };
-  return publish_inode(state_->volume, caller, parent, name, condition, store_file);
+    return bind_target(context, directory, target, inode);
+  });
 }
 
 }  // namespace poolfs

@@ -97,6 +97,9 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
                                : TRY(enter_lane(context, target.directory));
   TRY(move_inode(context, source_inode, target));
   if (target.inode && mode == RenameMode::kExchange) {
+    // See OverwriteDetector.
+    for (const Side* side : {&source, &target})
+      TRY(invalidate_guard(context.txn, side->name.entry));
     TRY(move_inode(context, *target.inode, source));
     TRY(bind_name(context, target_lane, target.name, source_inode));
     return bind_name(context, source_lane, source.name, *target.inode);

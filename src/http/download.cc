@@ -28,7 +28,7 @@ void delete_download(void* download) { delete static_cast<Download*>(download); 
 Result<ObjectReader> open_path(const Request& request, Method method, const std::string& path,
                                const std::optional<BazelCache>& action_cache) {
   auto object = TRY(ObjectReader::open(
-      request, path, method == Method::kGet || action_cache ? kMaxAtomicWriteSize : 0));
+      request, path, method == Method::kGet || action_cache ? kMaxWholeFileSize : 0));
   if (action_cache) TRY(use_output_blobs(request, *action_cache, object));
   return object;
 }

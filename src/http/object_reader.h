@@ -13,7 +13,7 @@ class ObjectReader {
   // Reads up to `prefix_size` bytes, and records the use. Gives ENOENT for any other inode. With a
   // `prefix_size` of 0, only get_size() may be called.
   static Result<ObjectReader> open(const Request& request, std::string_view path,
-                                   size_t prefix_size = kMaxAtomicWriteSize);
+                                   size_t prefix_size = kMaxWholeFileSize);
 
   uint64_t get_size() const { return content_.attributes.size; }
   std::span<std::byte> get_prefix() const { return {prefix_.get(), content_.read_size}; }

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "http/bazel_path.h"
+#include "http/object_reader.h"
 
 namespace poolfs::http {
 namespace {
@@ -90,11 +91,11 @@ Result<void> Upload::check_space(uint64_t size) {
 Result<void> Upload::append_data(std::span<const std::byte> data) {
   TRY(check_space(written_size_ + buffer_.size() + data.size()));
   while (!data.empty()) {
-    if (buffer_.size() == kMaxAtomicWriteSize) {
+    if (buffer_.size() == kMaxWholeFileSize) {
       TRY(start_write());
       if (verifier_) verifier_->add_data(write_buffer_);
     }
-    const auto part = data.first(std::min(data.size(), kMaxAtomicWriteSize - buffer_.size()));
+    const auto part = data.first(std::min(data.size(), kMaxWholeFileSize - buffer_.size()));
     buffer_.insert(buffer_.end(), part.begin(), part.end());
     data = data.subspan(part.size());
   }
@@ -119,9 +120,11 @@ Result<void> Upload::start_write() {
   // The default policy defers the write to finish_write() if no thread can be started.
   write_ = std::async([this]() -> Result<void> {
     const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
-    // An append of up to kMaxAtomicWriteSize bytes is short only at kMaxFileSize.
-    if (TRY(file_->append(request_.caller, write_buffer_)) == write_buffer_.size()) return {};
-    return make_error(EFBIG);
+    // After a short append, the next one reports the cause.
+    for (std::span<const std::byte> remainder = write_buffer_; !remainder.empty();) {
+      remainder = remainder.subspan(TRY(file_->append(request_.caller, remainder)));
+    }
+    return {};
   });
   return {};
 }
@@ -131,6 +134,12 @@ Result<void> Upload::publish_object() {
   if (file_) TRY(start_write());
   TRY(finish_write());
   const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
+  if (!file_) {
+    const auto result = request_.file_system.publish_entry(
+        request_.caller, kRootInode, request_.path.format_text(), buffer_, request_.condition);
+    if (result || !is_missing_object(result.error())) return result.map([](InodeNumber) {});
+  }
+  // This creates the missing directories, or finds out why the path is invalid.
   const std::string_view name = request_.path.get_name();
   TRY(retry_directory_races([&]() -> Result<InodeNumber> {
     const Attributes parent = TRY(try_make_directories(request_, request_.path.get_parent_depth()));

@@ -34,7 +34,7 @@ class Upload {
   std::optional<DigestVerifier> verifier_;
   std::optional<uint64_t> max_size_;
   uint64_t written_size_ = 0;            // With `write_buffer_`.
-  std::vector<std::byte> buffer_;        // At most kMaxAtomicWriteSize bytes, which follow `file_`.
+  std::vector<std::byte> buffer_;        // At most kMaxWholeFileSize bytes, which follow `file_`.
   std::vector<std::byte> write_buffer_;  // Of `write_`.
   std::optional<File> file_;             // Unnamed. A body that fits into `buffer_` needs none.
   // Runs while the next buffer is received. Its destructor waits, so it is the last member.

@@ -112,7 +112,8 @@ void add_key_slot_hint(Transaction& txn, const KeyHash& hash, uint32_t position,
 Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
                                  RecordKind kind, const KeyHash& hash, Lookahead lookahead) {
   // An inode's home guard also validates reads of its data.
-  if (kind == RecordKind::kInode) txn.refresh(bucket_loads[0].offset);
+  if (kind == RecordKind::kInode || lookahead == Lookahead::kRemoval)
+    txn.refresh(bucket_loads[0].offset);
   Snapshot& snapshot = txn.begin_snapshot();
   const auto name_record =
       add_lookup(snapshot, txn.get_layout(), bucket_loads, kind, hash, lookahead);

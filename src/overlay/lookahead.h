@@ -9,8 +9,11 @@ namespace poolfs {
 
 enum class Lookahead : uint8_t {
   kMetadata,  // The record, the inode that it names, and that inode's line.
-  kContent,   // Also the first blocks of that inode.
-  kRemoval,   // Also the name's listing page, and the inode's word of the reclaim bitmap.
+  // From here on, the hints of a regular file's name are ignored. Another host may have replaced
+  // it, and the scan takes no more round trips than the validation of a hint.
+  kLastName,
+  kContent,  // Also the first blocks of the inode.
+  kRemoval,  // Also the name's guard and listing page, and the inode's word of the reclaim bitmap.
 };
 
 // Runs `bucket_loads`, which are those of the probe positions 0 and 1 of `hash`.

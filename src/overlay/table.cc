@@ -1,5 +1,7 @@
 #include "overlay/table.h"
 
+#include <sys/stat.h>
+
 #include <bit>
 
 namespace poolfs {
@@ -183,6 +185,15 @@ Result<void> claim_slot(Transaction& txn, TableEntry& entry) {
   return {};
 }
 
+bool should_use_slot_hint(Transaction& txn, SlotIndex slot, Lookahead lookahead) {
+  const PoolOffset address = txn.get_layout().get_slot(slot);
+  if (!txn.get_channel().is_remote() || txn.is_in_read_set(address)) return true;
+  const auto hint = txn.find_record_hint(address);
+  if (!hint || lookahead < Lookahead::kLastName) return hint.has_value();
+  const auto name = decode_name(hint->bytes);
+  return name && !S_ISREG(uint32_t{name->record.type} << kTypeShift);
+}
+
 std::string encode_hint_key(const EntryKey& key) {
   return fmt::format("{} {} {}", static_cast<int>(key.kind), to_integer(key.owner), key.name);
 }
@@ -228,7 +239,7 @@ Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key, Lookahead l
   TableEntry entry = make_unique_entry(txn.get_layout(), key);
   entry.is_guarded = true;
   const auto hinted_slot = channel.get_attachment().slot_hints.find(entry.hash.hint_hash);
-  if (hinted_slot && txn.has_record_hint(txn.get_layout().get_slot(*hinted_slot)) &&
+  if (hinted_slot && should_use_slot_hint(txn, *hinted_slot, lookahead) &&
       TRY(match_slot(txn, key, *hinted_slot, entry))) {
     return entry;
   }
@@ -271,6 +282,14 @@ Result<TableEntry> load_entry_at(Transaction& txn, SlotIndex slot) {
 Result<void> list_entry(Transaction& txn, const TableEntry& entry) {
   return txn.list(entry.is_present ? txn.get_layout().get_slot(entry.slot)
                                    : get_guard(txn, entry.hash));
+}
+
+Result<Word> load_guard(Transaction& txn, const TableEntry& entry) {
+  return txn.load_original(get_guard(txn, entry.hash));
+}
+
+Result<void> invalidate_guard(Transaction& txn, const TableEntry& entry) {
+  return txn.list(get_guard(txn, entry.hash));
 }
 
 Result<void> store_entry(Transaction& txn, TableEntry& entry, RecordReference reference,

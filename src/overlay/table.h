@@ -38,6 +38,9 @@ Result<TableEntry> load_entry_at(Transaction& txn, SlotIndex slot);
 
 // Lists the word that any change of the entry lists: its slot, or its guard if it is absent.
 Result<void> list_entry(Transaction& txn, const TableEntry& entry);
+// The home guard changes with every insertion of the key, and with invalidate_guard().
+Result<Word> load_guard(Transaction& txn, const TableEntry& entry);
+Result<void> invalidate_guard(Transaction& txn, const TableEntry& entry);
 // Inserts or replaces the entry. The caller has staged `record`, and frees the previous one.
 // Fails with ENOSPC if the key has no free slot.
 Result<void> store_entry(Transaction& txn, TableEntry& entry, RecordReference reference,

@@ -10,6 +10,9 @@
 //    kStore, kCas and kRaise. Reads, loads and comparisons still run.
 // 5. A backend never executes an operation twice.
 // 6. A backend may skip any dependent operation, so a caller uses them only to save round trips.
+// 7. The `desired` word of a kCompare may hold a result of get_version(), after which the word was
+//    seen with its expected value. A batch of only reads and such comparisons may then take effect
+//    at that earlier instant, if the backend can prove that no byte was reused since.
 #pragma once
 
 #include <cstddef>
@@ -188,6 +191,9 @@ class PoolConnection {
 
   // Returns the mapping, through which a load needs no batch, or null if there is none.
   virtual const PoolMemory* get_memory() const { return nullptr; }
+
+  // Identifies a state of the pool that precedes every later batch. Zero if there is no such proof.
+  virtual Word get_version() const { return {}; }
 
   // Returns the index of the first kCompare or required kCas that failed, or batch.size().
   // Errors:

@@ -1,5 +1,6 @@
 #include "pool/striped_pool.h"
 
+#include <map>
 #include <mutex>
 
 #include "pool/dependent_read.h"
@@ -66,10 +67,15 @@ class StripedPool::Connection final : public PoolConnection {
     }
   }
 
+  Word get_version() const override {
+    const HistoryPoint point = pool_.members_[0]->get_latest_point();
+    return {point.position, point.run_id};
+  }
+
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
     if (!is_connected_) return make_error(ECONNRESET);
-    Result<size_t> result = TRY(has_striped_access(batch))
+    Result<size_t> result = TRY(has_striped_access(batch)) || !pending_witnesses_.empty()
                                 ? execute_steps(batch, stop_token)
                                 : members_[0].execute_batch(batch, stop_token);
     is_connected_ = result || result.error().code == E2BIG;
@@ -79,6 +85,7 @@ class StripedPool::Connection final : public PoolConnection {
 
   Result<void> reconnect(const std::stop_token& stop_token) override {
     is_connected_ = false;
+    pending_witnesses_.clear();
     Result<void> result;
     do {
       for (MemberConnection& member : members_) TRY(member.ensure_connected(stop_token));
@@ -136,17 +143,21 @@ class StripedPool::Connection final : public PoolConnection {
   // Returns the result of member 0.
   Result<size_t> execute_step(const std::stop_token& stop_token) {
     start_transfers(stop_token);
+    Result<size_t> result = step_.get_batch(0).size();
+    if (step_.is_concurrent() && !step_.is_prevalidated()) {
+      result = members_[0].execute_batch(step_.get_batch(0), stop_token);
+    }
+    TRY(finish_transfers(stop_token));
+    if (step_.is_prevalidated()) {
+      for (PoolOperation& comparison : step_.get_batch(0))
+        comparison.observed = comparison.expected;
+    }
     if (step_.is_concurrent()) {
-      Result<size_t> result = members_[0].execute_batch(step_.get_batch(0), stop_token);
-      TRY(finish_transfers(stop_token));
       if (!result || !step_.has_newer_stripe()) return result;
       step_.remove_executed_writes();
-    } else {
-      TRY(finish_transfers(stop_token));
     }
-    for (uint32_t index = 1; index < members_.size(); ++index) {
-      if (!step_.has_write(index)) continue;
-      step_.prepend_witness(index, TRY(members_[index].get_latest_word()));
+    for (const auto& [index, witness] : std::exchange(pending_witnesses_, {})) {
+      step_.prepend_witness(index, witness);
     }
     if (step_.get_batch(0).empty()) return 0;
     return members_[0].execute_batch(step_.get_batch(0), stop_token);
@@ -163,18 +174,30 @@ class StripedPool::Connection final : public PoolConnection {
   Result<void> finish_transfers(const std::stop_token& stop_token) {
     Result<void> first_failure;
     for (uint32_t index = 1; index < members_.size(); ++index) {
-      const auto batch = step_.get_batch(index);
-      if (batch.empty()) continue;
-      Result<size_t> result = members_[index].finish_batch(batch, stop_token);
-      if (result && *result < batch.size()) result = report_refused_witness();
-      if (!result && first_failure) first_failure = tl::make_unexpected(result.error());
+      if (step_.get_batch(index).empty()) continue;
+      Result<void> result = finish_transfer(index, stop_token);
+      if (first_failure) first_failure = std::move(result);
     }
     return first_failure;
+  }
+
+  Result<void> finish_transfer(uint32_t index, const std::stop_token& stop_token) {
+    const auto batch = step_.get_batch(index);
+    if (TRY(members_[index].finish_batch(batch, stop_token)) < batch.size()) {
+      return report_refused_witness();
+    }
+    if (step_.has_write(index)) {
+      const Word witness = TRY(members_[index].get_latest_word());
+      pending_witnesses_[index] = witness;
+    }
+    return {};
   }
 
   StripedPool& pool_;
   std::vector<MemberConnection> members_;
   StripedStep step_;
+  // By member. Member 0 must raise these before a commit can refer to the written bytes.
+  std::map<uint32_t, Word> pending_witnesses_;
   bool is_connected_ = false;
 };
 

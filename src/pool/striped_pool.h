@@ -5,7 +5,8 @@
 // 1. It allows only kRead and kWrite, and the accesses to different members are not ordered.
 // 2. A kWrite may run before earlier loads, comparisons and fences, and although one of them fails.
 //    No caller depends on that order: it may pause after a comparison, so it must own the bytes
-//    that it writes anyway. A kWrite never passes a kStore or kCas, in either direction.
+//    that it writes anyway. A kWrite never passes a kStore or kCas, in either direction. After
+//    reconnect(), no commit may refer to the bytes of an earlier batch: their member may lack them.
 // 3. A kRead may run after later operations, unless they change a word. It never
 //    returns the bytes of a writer that had seen a later state of member 0 than they did.
 //

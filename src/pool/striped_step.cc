@@ -28,6 +28,7 @@ void StripedStep::assign_operations(std::span<const PoolOperation> batch, BatchC
   for (MemberBatch& member : members_) {
     member.batch.clear();
     member.has_write = false;
+    member.witness = version;
   }
   origin_indices_.clear();
   read_pieces_.clear();
@@ -35,6 +36,7 @@ void StripedStep::assign_operations(std::span<const PoolOperation> batch, BatchC
   version_ = version;
   operation_count_ = byte_count_ = 0;
   has_read_barrier_ = has_write_barrier_ = false;
+  const bool is_first_step = cursor.operation_index == 0 && cursor.byte_index == 0;
 
   while (cursor.operation_index < batch.size()) {
     const PoolOperation& operation = batch[cursor.operation_index];
@@ -49,16 +51,31 @@ void StripedStep::assign_operations(std::span<const PoolOperation> batch, BatchC
     ++cursor.operation_index;
     cursor.byte_index = 0;
   }
-  if (!read_pieces_.empty() && can_run_concurrently()) append_version_loads();
+  is_concurrent_ = can_run_concurrently();
+  is_prevalidated_ = is_concurrent_ && !read_pieces_.empty() && is_first_step &&
+                     cursor.operation_index == batch.size() && has_only_prevalidated_comparisons();
+  if (is_prevalidated_) version_ = members_[0].batch.front().desired;
+  if (is_concurrent_) append_version_loads();
 }
 
-// Member 0 may have to repeat its comparisons, so no change may depend on them.
 bool StripedStep::can_run_concurrently() const {
   const std::vector<PoolOperation>& batch = members_[0].batch;
-  return !batch.empty() && !has_write_barrier_ &&
+  if (batch.empty() || has_write_barrier_) return false;
+  if (std::ranges::any_of(std::span(members_).subspan(1), &MemberBatch::has_write)) {
+    return read_pieces_.empty();
+  }
+  // Member 0 may have to repeat its comparisons, so no change may depend on them.
+  return !read_pieces_.empty() &&
          std::none_of(std::ranges::find(batch, kCompare, &PoolOperation::kind), batch.end(),
-                      changes_pool) &&
-         std::ranges::none_of(std::span(members_).subspan(1), &MemberBatch::has_write);
+                      changes_pool);
+}
+
+bool StripedStep::has_only_prevalidated_comparisons() const {
+  const Word version = members_[0].batch.front().desired;
+  return version.tag == version_.tag &&
+         std::ranges::all_of(members_[0].batch, [&](const PoolOperation& operation) {
+           return operation.kind == kCompare && operation.desired == version;
+         });
 }
 
 // The fences keep the distances of dependent operations.
@@ -100,7 +117,7 @@ bool StripedStep::try_add_piece(const PoolOperation& operation, BatchCursor& cur
   if (!has_room(part.length)) return false;
   if (piece.member_index != 0 && is_write) {
     if (has_write_barrier_) return false;
-    auto& [batch, has_write] = members_[piece.member_index];
+    auto& [batch, has_write, witness] = members_[piece.member_index];
     if (!has_write) batch.push_back(PoolOperation::make_raise(get_witness_address(0), version_));
     batch.push_back(PoolOperation::make_raise(piece.version_word, {.value = version_.value}));
   } else if (piece.member_index != 0) {
@@ -118,11 +135,20 @@ void StripedStep::append_version_loads() {
     members_[read_pieces_[index].member_index].batch.push_back(
         PoolOperation::make_load(read_pieces_[index].version_word, {&stripe_versions_[index], 1}));
   }
+  // A restart of member 0 on an older copy lowers its positions, and this step may not ask it. A
+  // writer in a later run has changed the run ID of the witness.
+  for (MemberBatch& member : std::span(members_).subspan(1)) {
+    if (!is_prevalidated_ || member.batch.empty()) continue;
+    member.batch.push_back(PoolOperation::make_load(get_witness_address(0), {&member.witness, 1}));
+  }
 }
 
 bool StripedStep::has_newer_stripe() const {
   return std::ranges::any_of(stripe_versions_,
-                             [this](const Word& word) { return word.value > version_.value; });
+                             [this](const Word& word) { return word.value > version_.value; }) ||
+         std::ranges::any_of(members_, [this](const MemberBatch& member) {
+           return member.witness.tag != version_.tag;
+         });
 }
 
 void StripedStep::prepend_witness(uint32_t member_index, const Word& witness) {

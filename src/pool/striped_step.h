@@ -31,9 +31,12 @@ class StripedStep {
 
   std::span<PoolOperation> get_batch(uint32_t member_index) { return members_[member_index].batch; }
   bool has_write(uint32_t member_index) const { return members_[member_index].has_write; }
-  // True if the other members only read, and member 0 changes no word. Member 0 then need not wait
-  // for the others, unless has_newer_stripe() afterwards.
-  bool is_concurrent() const { return !stripe_versions_.empty(); }
+  // True if member 0 changes no word, and so need not wait for the other members. After reads, it
+  // must run again if has_newer_stripe().
+  bool is_concurrent() const { return is_concurrent_; }
+  // True if member 0 has only the comparisons of invariant 7 in pool.h. It then needs to run only
+  // if has_newer_stripe().
+  bool is_prevalidated() const { return is_prevalidated_; }
   bool has_newer_stripe() const;
   // Prepares the batch of member 0 to run a second time.
   void remove_executed_writes();
@@ -47,6 +50,7 @@ class StripedStep {
   struct MemberBatch {
     std::vector<PoolOperation> batch;
     bool has_write = false;
+    Word witness;  // Of member 0, after the reads of a prevalidated step.
   };
 
   bool has_room(uint32_t length) const;
@@ -54,6 +58,7 @@ class StripedStep {
   // Adds the part of `operation` that is in one stripe. Returns false if that needs a new step.
   bool try_add_piece(const PoolOperation& operation, BatchCursor& cursor);
   bool can_run_concurrently() const;
+  bool has_only_prevalidated_comparisons() const;
   void append_version_loads();
 
   const StripeGeometry& geometry_;
@@ -65,6 +70,8 @@ class StripedStep {
   Word version_;
   size_t operation_count_ = 0;
   size_t byte_count_ = 0;
+  bool is_concurrent_ = false;
+  bool is_prevalidated_ = false;
   // Whether member 0 has an operation that a read, or a write, must not pass.
   bool has_read_barrier_ = false;
   bool has_write_barrier_ = false;

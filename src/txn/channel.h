@@ -74,6 +74,7 @@ class Channel final : public PoolReader {
   const Layout& get_layout() const { return attachment_.layout; }
   bool is_remote() const { return attachment_.hints != nullptr; }
   uint64_t generate_random();
+  Word get_version() const { return connection_->get_version(); }
   // Null unless the pool is mapped.
   const PoolMemory* get_memory() const { return memory_; }
 

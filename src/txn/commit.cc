@@ -82,8 +82,10 @@ size_t Transaction::append_commit(auto& batch) {
   }
   batch_.clear();
   append_prefetches();
+  data_writes_.append_writes(batch_, channel_);
   const size_t comparison_end = append_commit(batch_);
   const size_t failed_index = TRY(channel_.execute_writes(batch_));
+  data_writes_.record_sent_writes();
   update_hints();
   return get_progress(failed_index, comparison_end, batch_.size());
 }

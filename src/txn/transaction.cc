@@ -19,6 +19,7 @@ void Transaction::begin_attempt() {
   access_hashes_ = {};
   accesses_.clear();
   staged_writes_.clear();
+  data_writes_.begin_attempt();
   prefetches_.clear();
   snapshot_.clear_results();
   staged_copies_.clear();
@@ -63,7 +64,7 @@ Snapshot& Transaction::begin_snapshot() {
 
 Result<void> Transaction::fetch_snapshot() {
   snapshot_.build_batch(batch_);
-  return finish_read_batch(true);
+  return finish_read_batch(ReadBatch::kSnapshot);
 }
 
 Result<Word> Transaction::resolve(PoolOffset address, const Word& word) {
@@ -161,17 +162,27 @@ void Transaction::update_hints() {
 }
 
 // Sends `batch_`, which includes the prefetches, followed by a comparison of the whole read set.
-Result<void> Transaction::finish_read_batch(bool has_snapshot) {
+Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   has_failed_comparisons_ = false;
   const bool stores_hazard = needs_hazard_store();
+  const bool writes_data = data_writes_.append_writes(batch_, channel_);
   append_hazard(batch_);
+  const size_t first_comparison = batch_.size();
   append_comparisons(batch_, true);
+  if (kind == ReadBatch::kGuardedReads && is_validated_) {
+    for (PoolOperation& comparison : std::span(batch_).subspan(first_comparison)) {
+      comparison.desired = validation_version_;
+    }
+  } else if (hints_ != nullptr) {
+    validation_version_ = channel_.get_version();
+  }
   snapshot_.clear_results();
   if (stores_hazard) stored_hazard_ = {};
-  const size_t failed_index =
-      TRY(stores_hazard ? channel_.execute_writes(batch_) : channel_.execute(batch_));
+  const size_t failed_index = TRY(stores_hazard || writes_data ? channel_.execute_writes(batch_)
+                                                               : channel_.execute(batch_));
   if (stores_hazard) stored_hazard_ = staged_hazard_;
-  if (has_snapshot) snapshot_.collect_results(batch_, *hints_);
+  if (writes_data) data_writes_.record_sent_writes();
+  if (kind == ReadBatch::kSnapshot) snapshot_.collect_results(batch_, *hints_);
   update_hints();
   is_validated_ = failed_index == batch_.size();
   if (!is_validated_) return make_error(kConflict);
@@ -203,7 +214,7 @@ Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
     }
     if (batch_.empty()) return {};
     append_prefetches();
-    return finish_read_batch();
+    return finish_read_batch(ReadBatch::kGuardedReads);
   }
   batch_.assign(reads.begin(), reads.end());
   if (!find_access(guard)->is_compared) return finish_read_batch();
@@ -229,12 +240,11 @@ std::optional<CopyHint> Transaction::find_copy_hint(PoolOffset guard, const Word
   return hint;
 }
 
-bool Transaction::find_record_hint(PoolOffset slot) {
-  if (find_access(slot) != nullptr) return true;
+std::optional<CopyHint> Transaction::find_record_hint(PoolOffset slot) {
   const auto word = hints_->words.find(slot);
-  if (!word) return false;
+  if (!word) return std::nullopt;
   const auto offset = RecordReference(word->value).locate(get_layout());
-  return offset && find_copy_hint(slot, *word, *offset);
+  return offset ? find_copy_hint(slot, *word, *offset) : std::nullopt;
 }
 
 Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, PoolOffset offset,

@@ -8,13 +8,14 @@
 //    bounds-check what it loads, and must terminate.
 // 3. Only listed words are known to be unchanged at the commit CAS. Whatever else must still hold
 //    then needs a listed word that covers it (R2).
-// 4. Staged bytes are written only at the commit, to memory that the worker owns.
+// 4. Staged bytes go to memory that the worker owns, and only the commit makes them reachable.
 #pragma once
 
 #include <algorithm>
 #include <memory_resource>
 
 #include "txn/announcement.h"
+#include "txn/data_writes.h"
 #include "txn/protocol.h"
 #include "txn/snapshot.h"
 
@@ -74,6 +75,7 @@ class Transaction {
   // result holds at an instant during that scan, and needs no further validation.
   Result<void> observe_guard(PoolOffset address, const Word& word);
   size_t get_read_set_size() const { return accesses_.size(); }
+  bool is_in_read_set(PoolOffset address) { return find_access(address) != nullptr; }
   bool is_listed(PoolOffset address) {
     const Access* access = find_access(address);
     return access != nullptr && access->is_listed;
@@ -135,8 +137,8 @@ class Transaction {
   // Lets a remote host copy `records` in one round trip, for later calls of copy_record().
   Result<void> fetch_records(std::span<const GuardedRecord> records);
 
-  // False if copying the record of `slot` would take a remote host a round trip.
-  bool has_record_hint(PoolOffset slot) { return hints_ == nullptr || find_record_hint(slot); }
+  // Returns the record that a remote host last saw in `slot`.
+  std::optional<CopyHint> find_record_hint(PoolOffset slot);
   // For a remote host. The caller adds steps to the snapshot, and then fetches it. Until the next
   // batch, an attempt that uses only its words and bytes needs no further validation.
   Snapshot& begin_snapshot();
@@ -144,6 +146,11 @@ class Transaction {
 
   // `bytes` must outlive the attempt.
   void stage_write(PoolOffset offset, std::span<const std::byte> bytes);
+  // The same for `bytes` that stay unchanged until run_transaction returns. A remote host sends
+  // them with its next batch, and only once.
+  void stage_data(PoolOffset offset, std::span<const std::byte> bytes) {
+    hints_ != nullptr ? data_writes_.add_write(offset, bytes) : stage_write(offset, bytes);
+  }
   // Remembers that the staged `bytes` will be reachable from the listed word `guard`.
   void add_copy_hint(PoolOffset guard, PoolOffset offset, std::span<const std::byte> bytes);
   // R9: stores `inode` in a hazard slot and fences, before the read set is validated.
@@ -158,6 +165,7 @@ class Transaction {
     conflict_count_ = 0;
     has_failed_comparisons_ = false;
     stored_hazard_ = {};
+    data_writes_.begin_operation();
   }
   void end_operation() {
     if (announcement_.is_published()) announcement_.withdraw_words();
@@ -226,7 +234,6 @@ class Transaction {
   }
   Result<Access*> fetch_access(PoolOffset address);
   Result<Word> fetch_remote_word(PoolOffset address);
-  bool find_record_hint(PoolOffset slot);
   // Returns a copy that is valid while `guard` holds `guard_word`.
   std::optional<CopyHint> find_copy_hint(PoolOffset guard, const Word& guard_word,
                                          PoolOffset offset) const;
@@ -251,7 +258,8 @@ class Transaction {
   bool needs_hazard_store() const {
     return staged_hazard_ != Hazard{} && staged_hazard_ != stored_hazard_;
   }
-  Result<void> finish_read_batch(bool has_snapshot = false);
+  enum class ReadBatch { kLoads, kSnapshot, kGuardedReads };
+  Result<void> finish_read_batch(ReadBatch kind = ReadBatch::kLoads);
   Result<void> resolve_commit(bool is_connection_broken);
   void abandon_commit();
   void update_hints_after_commit();
@@ -269,11 +277,13 @@ class Transaction {
   bool has_failed_comparisons_ = false;  // `batch_` is a commit that ended at them.
   bool has_abandoned_commit_ = false;
   bool is_validated_ = true;
+  Word validation_version_;  // Precedes the batch that last set `is_validated_`.
   std::array<uint8_t, 1 << kAccessHashBits> access_hashes_{};
   std::vector<Access> accesses_;
   std::vector<DescriptorEntry> entries_;
   std::vector<PoolOperation> batch_;
   std::vector<StagedWrite> staged_writes_;
+  DataWrites data_writes_;
   std::vector<PoolOperation> prefetches_;
   std::vector<StagedCopy> staged_copies_;
   std::optional<PoolOperation> final_load_;

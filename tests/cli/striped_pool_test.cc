@@ -38,6 +38,17 @@ TEST_P(StripedClusterTest, DataSurvivesARestartOfEachServerAndOfTheCluster) {
   EXPECT_TRUE(read_file(cluster.get_mount(0) / "file") == content);
 }
 
+TEST_P(StripedClusterTest, MemberZeroOfFiveHoldsNoFileData) {
+  const TestCluster& cluster = start_cluster({.server_count = 5});
+  const std::string content(3'000'000, 'x');
+  write_file(cluster.get_mount(0) / "file", content);
+  EXPECT_TRUE(read_file(cluster.get_mount(1) / "file") == content);
+  for (const std::string_view name : {"pool", "pool1", "pool2", "pool3", "pool4"}) {
+    const size_t offset = read_file(cluster.get_directory() / name).find(content.substr(0, 4096));
+    EXPECT_EQ(offset == std::string::npos, name == "pool") << name;
+  }
+}
+
 TEST_P(StripedClusterTest, FenceRevokesTheHostOnEveryServer) {
   const TestCluster& cluster = start_cluster({.host_count = 1, .server_count = kServerCount});
   cluster.pause_host(0);

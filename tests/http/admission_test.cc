@@ -42,7 +42,7 @@ class HttpBurstTest : public HttpTest {
 };
 
 TEST_F(HttpBurstTest, StalledUploadsHoldNoSlot) {
-  auto clients = start_uploads(http::Server::kChangeSlotCount + 1, kMaxAtomicWriteSize + 2);
+  auto clients = start_uploads(http::Server::kChangeSlotCount + 1, kMaxWholeFileSize + 2);
   EXPECT_EQ(send_request("PUT /cache/object", "content").status, 201);
   for (HttpClient& client : clients) client.send_bytes("x");
   for (HttpClient& client : clients) EXPECT_EQ(client.receive_headers().status, 201);

@@ -15,7 +15,7 @@ constexpr const char* kIfPresent = "If-Match: *\r\n";
 constexpr const char* kIfTagged = "If-Match: \"tag\"\r\n";
 
 TEST_F(HttpTest, PutObeysPreconditions) {
-  for (const size_t size : {size_t{3}, kMaxAtomicWriteSize + 1}) {
+  for (const size_t size : {size_t{3}, kMaxWholeFileSize + 1}) {
     const auto put_object = [&](char byte, const char* header) {
       return send_request("PUT /cache/object", std::string(size, byte), header).status;
     };

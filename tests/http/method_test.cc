@@ -16,7 +16,8 @@ constexpr size_t kMebibyte = size_t{1} << 20;
 
 TEST_F(HttpTest, StoresAndServesObjectsOfEachSizeOnOneConnection) {
   HttpClient client(url_);
-  for (const size_t size : {size_t{0}, size_t{1}, kMebibyte, kMebibyte + 1, 3 * kMebibyte}) {
+  for (const size_t size :
+       {size_t{0}, size_t{1}, kMaxWholeFileSize, kMaxWholeFileSize + 1, 3 * kMaxWholeFileSize}) {
     const std::string content = generate_content(size, size);
     ASSERT_EQ(client.execute_request("PUT /cache/a//b/x%20y+z?query", content).status, 201);
     EXPECT_TRUE(REQUIRE(other_.read_file("cache/a/b/x y+z")) == content) << size;
@@ -106,12 +107,12 @@ TEST_F(HttpTest, RefusesWhatItCannotDoExactly) {
 
 TEST_F(HttpTest, InterruptedPutLeavesNothing) {
   const uint64_t inode_count = REQUIRE(check_pool(memory_)).inode_count;
-  for (const size_t size : {size_t{10}, 2 * kMebibyte}) {
+  for (const size_t size : {size_t{10}, 2 * kMaxWholeFileSize}) {
     for (const bool is_chunked : {false, true}) {
       const uint64_t expected_bytes = statistics_.received_bytes + size;
       HttpClient client(url_);
       client.send_headers("PUT /cache/new/object", is_chunked ? "Transfer-Encoding: chunked\r\n"
-                                                              : "Content-Length: 3000000\r\n");
+                                                              : "Content-Length: 6000000\r\n");
       const std::string data(size, 'x');
       client.send_bytes(is_chunked ? fmt::format("{:x}\r\n{}\r\n", size, data) : data);
       ASSERT_TRUE(wait_until([&] { return statistics_.received_bytes == expected_bytes; }));
@@ -131,8 +132,9 @@ class HttpExpiryTest : public HttpTest {
 TEST_F(HttpExpiryTest, PutOfAnExpiredHostIsUnavailable) {
   const uint64_t inode_count = REQUIRE(check_pool(memory_)).inode_count;
   HttpClient client(url_);
-  client.send_headers("PUT /cache/object", fmt::format("Content-Length: {}\r\n", kMebibyte + 2));
-  client.send_bytes(std::string(kMebibyte + 1, 'x'));
+  client.send_headers("PUT /cache/object",
+                      fmt::format("Content-Length: {}\r\n", kMaxWholeFileSize + 2));
+  client.send_bytes(std::string(kMaxWholeFileSize + 1, 'x'));
   ASSERT_TRUE(wait_until([&] { return REQUIRE(check_pool(memory_)).inode_count > inode_count; }));
   ASSERT_TRUE(wait_until([&] {
     REQUIRE(other_->run_maintenance());
@@ -192,7 +194,7 @@ TEST_F(HttpTest, LargeGetFindsANameThatIsOnlyReplaced) {
   host_ = join_host(proxy.get_url());
   start_http_server({});
   proxy.set_delay(std::chrono::milliseconds(30));
-  const std::string content(kMebibyte + 1, 'x');
+  const std::string content(kMaxWholeFileSize + 1, 'x');
   REQUIRE(other_.write_file("cache/object", content));
   for (uint64_t batch_count = 1; batch_count <= 5; ++batch_count) {
     REQUIRE(other_.write_file("cache/new", content));

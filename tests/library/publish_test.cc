@@ -25,7 +25,7 @@ class PublishTest : public LibraryTest {
 INSTANTIATE_FOR_BACKENDS(PublishTest);
 
 TEST_P(PublishTest, ReplacesFileInOneCommit) {
-  for (const size_t size : {size_t{0}, size_t{5000}, kMaxAtomicWriteSize}) {
+  for (const size_t size : {size_t{0}, size_t{5000}, kMaxWholeFileSize}) {
     const std::string content = generate_content(size, size);
     const InodeNumber inode = REQUIRE(publish_string(first_, cache_, "object", content));
     const Attributes attributes = REQUIRE(second_.get_attributes("cache/object"));
@@ -45,7 +45,7 @@ TEST_P(PublishTest, ChecksTargetAsRenameDoes) {
   EXPECT_ERRNO(publish_string(user, kRootInode, "object", "x"), EACCES);
   EXPECT_ERRNO(user->create_unnamed_file(user.get_caller(), kRootInode, 0644), EACCES);
   EXPECT_ERRNO(publish_string(first_, kRootInode, "cache", "x"), EISDIR);
-  EXPECT_ERRNO(publish_string(first_, cache_, "large", std::string(kMaxAtomicWriteSize + 1, 'x')),
+  EXPECT_ERRNO(publish_string(first_, cache_, "large", std::string(kMaxWholeFileSize + 1, 'x')),
                EFBIG);
 }
 

@@ -90,6 +90,27 @@ TEST(StripedRaceTest, ReadAndReuseOfItsBlocks) {
   explore_pause_points(prepare_read, [](Scenario&) {});
 }
 
+// The victim reads the content without asking member 0 again.
+TEST(StripedRaceTest, FirstReadAndReuseOfItsBlocks) {
+  const auto prepare_single_block_read = [](Scenario& scenario) {
+    Operation publication = make_object_publication(scenario);
+    publication.payload.length = kBlockSize;
+    for (const char* name : {"n0", "n1"}) {
+      publication.name = name;
+      scenario.execute_checked(scenario.survivor, publication);
+    }
+    scenario.execute_checked(scenario.victim, make_operation(kGetAttributes, kRootInode));
+    return [&scenario] {
+      for (const char* name : {"n0", "n1"}) {
+        scenario.victim.execute(make_path_operation(kReadPath, {"n6", "n2", name}));
+      }
+    };
+  };
+  explore_pause_points(prepare_single_block_read, [](Scenario& scenario) {
+    remove_tree(scenario.cluster, scenario.survivor, scenario.empty_directory);
+  });
+}
+
 TEST(StripedRaceTest, WriteOfAKilledHost) {
   explore_pause_points(prepare_write, [](Scenario& scenario) {
     scenario.cluster.crash_host(scenario.victim_host, CrashKind::kKill);

@@ -115,12 +115,15 @@ Result<void> Client::call_file_system(const Caller& caller, const HistoryEntry& 
       keep_handle(entry.id, TRY(file_system.create_unnamed_file(caller, inode, operation.mode)),
                   outcome);
       return {};
-    case kPublishFile:
-      outcome.attributes = {
-          .inode = TRY(file_system.publish_file(caller, inode, name, operation.mode,
-                                                get_payload_bytes(operation.payload))),
-          .mode = S_IFREG};
+    case kPublishFile: {
+      const auto content = get_payload_bytes(operation.payload);
+      const InodeNumber file =
+          TRY(operation.is_cache_entry
+                  ? file_system.publish_entry(caller, inode, name, content)
+                  : file_system.publish_file(caller, inode, name, operation.mode, content));
+      if (file != InodeNumber{}) outcome.attributes = {.inode = file, .mode = S_IFREG};
       return {};
+    }
     case kCreateCacheTree:
       return file_system.create_cache_tree(caller, inode, {.is_independent = true});
     case kStatPath:

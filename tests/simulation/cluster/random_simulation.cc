@@ -37,6 +37,7 @@ Result<Statistics> run_random_simulation(uint64_t seed,
   }
   if (options.simulator.is_remote && seed % 3 == 0) {
     options.format.member_count = random.choose_value({2, 3, 4});
+    options.format.min_count_for_metadata_member = 4;
     options.format.stripe_size = kBlockSize * random.choose_value({1, 1, 3});
   }
   Cluster cluster(std::move(options));

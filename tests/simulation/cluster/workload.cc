@@ -198,7 +198,10 @@ Operation Workload::generate_operation(OperationKind kind) {
                                             O_RDWR | O_CREAT | O_EXCL, O_RDWR | O_CREAT | O_TRUNC});
   }
   if (kind == kCreateUnnamedFile) operation.flags = O_RDWR;
-  if (kind == kPublishFile) operation.payload = generate_payload();
+  if (kind == kPublishFile) {
+    operation.payload = generate_payload();
+    operation.is_cache_entry = random_.is_one_in(2);
+  }
   if (kind == kOpenAt || kind == kMakeDirectory || kind == kCreateUnnamedFile ||
       kind == kPublishFile) {
     operation.mode = generate_mode(kind == kMakeDirectory);

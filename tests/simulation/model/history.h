@@ -81,6 +81,7 @@ struct Operation {
   LockType lock_type = LockType::kUnlock;
   // For kCreateCacheTree: each parent and name below `inode` that may refer to a directory.
   std::vector<std::pair<InodeNumber, std::string>> subdirectories{};
+  bool is_cache_entry = false;       // kPublishFile calls publish_entry().
   bool is_release_deferred = false;  // For kClose.
   bool is_page_fault = false;        // Makes a kRead use read_mapped_range().
   // After this delay, a stop is requested through the caller's token.

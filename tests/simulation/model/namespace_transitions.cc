@@ -292,9 +292,13 @@ void apply_publish_handle(Transition& transition, ModelInode& inode, ModelInode&
 
 void apply_publish_file(Transition& transition, ModelInode& parent) {
   const Operation& operation = transition.operation;
+  transition.require(!operation.is_cache_entry || parent.attributes.cache_tree != 0, EXDEV);
   if (!begin_publication(transition, parent, operation.name)) return;
-  ModelInode& inode = add_inode(transition, parent, S_IFREG | operation.mode);
+  const uint32_t mode =
+      operation.is_cache_entry ? parent.attributes.mode & DEFFILEMODE : operation.mode;
+  ModelInode& inode = add_inode(transition, parent, S_IFREG | mode);
   add_moved_name(transition, parent, operation.name, inode);
+  if (operation.is_cache_entry && transition.outcome.attributes.inode == InodeNumber{}) return;
   transition.expect_inode_number(inode, transition.outcome.attributes.inode);
 }
 
