@@ -88,5 +88,8 @@ At 72d6f97, three things took away the spare blocks that a reserved write needs.
 | Each write borrows up to 10, so 32 threads found none: 427 to 452 of 2,048 writes failed | A write that finds too few retries, until no write to the file has succeeded for 2 s: 0 failed |
 | A write outside the reservation used them up | It gets ENOSPC |
 
+The retry alone failed 5 of 32 runs. The inferred cause: a loan that emptied an extent node gave that block to the pool, and the split at another loan's return took
+a spare block. A loan now returns up to 8 blocks more than it has borrowed, and 0 of 51 runs failed.
+
 A mutex for each file would have covered only one host, and a lock in the pool needs a record, which a full pool may lack.
 **Open.** The blocks that a host has borrowed when it dies return to the pool, not to the file.

@@ -121,7 +121,16 @@ class BlockLoan {
 
   ~BlockLoan() {
     std::ranges::sort(borrowed_ranges_, {}, &BlockRange::first);
-    for (const BlockRange range : borrowed_ranges_) std::ignore = return_blocks(range);
+    // The loan may have freed extent nodes, which the return of another loan needs again.
+    uint64_t spare_count = borrowed_ranges_.empty() ? 0 : kNodeBlockCount;
+    for (const BlockRange range : borrowed_ranges_) {
+      if (range.first >= kSpareBlocks.first) {
+        spare_count += range.end - range.first;
+      } else {
+        std::ignore = return_blocks(range, range.end - range.first);
+      }
+    }
+    std::ignore = return_blocks(kSpareBlocks, spare_count);
     writer_.worker.allocator->set_keeps_surplus(false);
   }
 
@@ -142,15 +151,17 @@ class BlockLoan {
 
  private:
   // Blocks that have been written meanwhile are no holes, and are skipped.
-  Result<void> return_blocks(BlockRange range) {
+  Result<void> return_blocks(BlockRange range, uint64_t max_count) {
     const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
       const uint64_t count = context.get_allocator().count_available_units(Heap::kData);
       if (count == 0) return BlockRange{range.end, range.end};
       Inode inode = TRY(load_unsettled_inode(context, file_.get_inode_number()));
-      return reserve_first_hole(context, inode, range, count);
+      return reserve_first_hole(context, inode, range, std::min(count, max_count));
     };
-    while (range.first < range.end) {
-      range.first = TRY(file_.volume.run_reclamation(writer_, {}, reserve_next_hole)).end;
+    while (range.first < range.end && max_count > 0) {
+      const BlockRange returned = TRY(file_.volume.run_reclamation(writer_, {}, reserve_next_hole));
+      max_count -= returned.end - returned.first;
+      range.first = returned.end;
     }
     return {};
   }
