@@ -16,6 +16,7 @@ namespace poolfs {
 
 class Environment;
 class Volume;
+struct JoinedVolume;
 struct OpenFile;
 
 struct FileSystemOptions {
@@ -316,9 +317,10 @@ class FileSystem {
   Result<void> set_description(std::string_view description);
 
  private:
-  explicit FileSystem(std::unique_ptr<Volume> volume);
+  explicit FileSystem(std::unique_ptr<JoinedVolume> joined);
 
-  std::unique_ptr<Volume> volume_;
+  std::unique_ptr<JoinedVolume> joined_;
+  Volume* volume_;
 };
 
 }  // namespace poolfs

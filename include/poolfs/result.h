@@ -1,9 +1,12 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <tl/expected.hpp>
 
 namespace poolfs {
+
+enum class RetryReason : uint8_t;
 
 struct Error {
   int code = 0;         // An errno value.
@@ -11,6 +14,8 @@ struct Error {
   // With EIO: the timeout or an AbortScope has ended a wait for the memory server. A change of the
   // call takes effect whole or not at all, and before any later call of this host reaches the pool.
   bool is_outage = false;
+  RetryReason
+      retry_reason{};  // Internal to the library. It is 0 in every error that a call returns.
 };
 
 template <typename T>

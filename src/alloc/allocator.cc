@@ -73,7 +73,7 @@ Result<void> Allocator::begin_attempt() {
                           &Word::value)) {
     // The words are damaged. The host joins again, and the recovery of this record reports them.
     txn_.get_channel().get_attachment().is_fenced = true;
-    return make_error(kFenced);
+    return request_retry(RetryReason::kFenced);
   }
   std::ranges::copy(words, words_.begin());
   needs_reload_ = false;
@@ -149,7 +149,7 @@ Result<void> Allocator::require(Heap heap, uint32_t count, Priority priority) {
   }
   shortage_heap_ = heap;
   shortage_count_ = required_count - held_counts_[heap];
-  return make_error(kShortage);
+  return request_retry(RetryReason::kReservationEmpty);
 }
 
 void Allocator::expect_units(Heap heap, uint64_t count) {

@@ -50,7 +50,7 @@ class Allocator {
     expected_counts_ = {};
     while (true) {
       auto result = run_with_reservation(body);
-      if (result || result.error().code != kShortage) return result;
+      if (get_retry_reason(result) != RetryReason::kReservationEmpty) return result;
       TRY(refill(shortage_heap_, shortage_count_));
     }
   }

@@ -1,18 +1,10 @@
-// How calls end during an outage of the memory server, and what they leave for its return.
+// What calls leave for the end of an outage of the memory server.
 #include <spdlog/spdlog.h>
 
 #include "common/abortable_wait.h"
 #include "fs/volume.h"
 
 namespace poolfs {
-
-tl::unexpected<Error> translate_error(const Error& error, const std::stop_token& stop_token) {
-  const bool is_aborted = error.code == EINTR && !stop_token.stop_requested();
-  if (!is_aborted && error.code != kUnreachable) return tl::make_unexpected(error);
-  return tl::make_unexpected(Error{.code = EIO,
-                                   .message = is_aborted ? "the call was aborted" : error.message,
-                                   .is_outage = true});
-}
 
 void Volume::defer_transaction(const std::string& description,
                                std::function<Result<void>(Context&)> body) {

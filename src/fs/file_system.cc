@@ -1,5 +1,5 @@
 // The members of FileSystem that are not operations on files.
-#include "fs/eviction/evictor.h"
+#include "fs/joined_volume.h"
 #include "fs/reclaim.h"
 #include "fs/space_usage.h"
 
@@ -9,11 +9,12 @@ Result<std::unique_ptr<FileSystem>> FileSystem::join(std::shared_ptr<Pool> pool,
                                                      const FileSystemOptions& options) {
   Environment& environment =
       options.environment != nullptr ? *options.environment : get_system_environment();
-  auto volume = TRY(Volume::join(TRY(attach_pool(std::move(pool), environment)), options));
-  return std::unique_ptr<FileSystem>(new FileSystem(std::move(volume)));
+  auto joined = TRY(JoinedVolume::join(TRY(attach_pool(std::move(pool), environment)), options));
+  return std::unique_ptr<FileSystem>(new FileSystem(std::move(joined)));
 }
 
-FileSystem::FileSystem(std::unique_ptr<Volume> volume) : volume_(std::move(volume)) {}
+FileSystem::FileSystem(std::unique_ptr<JoinedVolume> joined)
+    : joined_(std::move(joined)), volume_(&joined_->volume) {}
 FileSystem::~FileSystem() = default;
 
 Result<SpaceUsage> FileSystem::get_space_usage(const Caller& caller) {
@@ -25,32 +26,35 @@ Result<void> FileSystem::reclaim_space(ReclaimScope scope) {
   return result ? result : translate_error(result.error(), {});
 }
 
-Result<void> FileSystem::run_maintenance() {
-  TRY(volume_->send_heartbeat({}));
-  TRY(volume_->watch_hosts({}));
-  TRY(volume_->exchange_time({}, false));
-  TRY(volume_->run_reclaimer({}));
-  return volume_->get_evictor().run_rounds({}, /*is_scheduled=*/false);
-}
+Result<void> FileSystem::run_maintenance() { return joined_->maintenance.run_all_tasks(); }
 
-void FileSystem::begin_leave() { volume_->begin_leave(); }
+void FileSystem::begin_leave() { volume_->get_membership().begin_leave(); }
 
 Timestamp FileSystem::get_time() const { return volume_->get_clock().get_time(); }
 
-uint64_t FileSystem::get_counter(Counter counter) const { return volume_->get_counter(counter); }
+uint64_t FileSystem::get_counter(Counter counter) const {
+  if (counter == Counter::kReclaimedInodes) return volume_->get_reclaimed_inode_count();
+  return volume_->get_membership().get_counter(counter);
+}
 
 uint32_t FileSystem::get_host_index() const {
-  return static_cast<uint32_t>(volume_->get_host_index());
+  return static_cast<uint32_t>(volume_->get_membership().get_host_index());
 }
 
 bool FileSystem::is_remote() const { return volume_->is_remote(); }
 
 std::vector<ServerStatus> FileSystem::get_server_statuses() const {
-  return volume_->get_server_statuses();
+  return volume_->get_membership().get_attachment().pool->get_server_statuses();
 }
 
 Result<void> FileSystem::set_description(std::string_view description) {
-  return volume_->set_description(description);
+  Membership& membership = volume_->get_membership();
+  membership.set_description(description);
+  Result<void> result = membership.write_description({});
+  if (result || !result.error().is_outage || membership.is_leaving()) return result;
+  // A mount calls this when programs already use it, so an outage must not end the mount.
+  volume_->defer_cleanup(std::bind_front(&Membership::write_description, &membership));
+  return {};
 }
 
 }  // namespace poolfs

@@ -1,5 +1,6 @@
 #include "fs/format_pool.h"
 
+#include "fs/joined_volume.h"
 #include "fs/lanes.h"
 
 namespace poolfs {
@@ -23,10 +24,10 @@ Result<void> clear_region(Channel& channel, Region region) {
 // Gives the root its first lane, so that a pool whose files have been removed is as it was when
 // new.
 Result<void> initialize_root(const Attachment& attachment) {
-  const auto volume = TRY(Volume::join(
+  const auto joined = TRY(JoinedVolume::join(
       std::make_unique<Attachment>(attachment.pool, attachment.layout, attachment.environment),
       {.has_maintenance_thread = false, .environment = &attachment.environment}));
-  return volume->run({}, Access::kWrite, [](Context& context) -> Result<void> {
+  return joined->volume.run({}, Access::kWrite, [](Context& context) -> Result<void> {
     Inode root = TRY(load_directory(context, kRootInode));
     if (root.is_sealed) return {};
     const Lane lane = TRY(enter_lane(context, root));

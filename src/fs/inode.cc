@@ -98,9 +98,9 @@ Inode create_inode(Context& context, uint32_t mode, uint32_t gid) {
   // The number is a stamp after that of the worker's previous creation, and not after this
   // attempt's. So it is unique, and is known early enough to prefetch its buckets.
   const uint64_t stamp_number = kOverlayInodeBit | static_cast<uint64_t>(context.txn.get_stamp());
-  const InodeNumber number =
-      std::exchange(context.worker.next_inode_number, InodeNumber{stamp_number + 1})
-          .value_or(InodeNumber{stamp_number});
+  const InodeNumber number = std::exchange(get_worker_state(context.worker).next_inode_number,
+                                           InodeNumber{stamp_number + 1})
+                                 .value_or(InodeNumber{stamp_number});
   const Timestamp time = context.get_time();
   return {.record = {.number = number,
                      .mode = static_cast<uint16_t>(mode),
@@ -121,7 +121,7 @@ void prefetch_new_inode(Context& context, const Inode& inode) {
 }
 
 void prefetch_next_inode(Context& context) {
-  if (const auto number = context.worker.next_inode_number)
+  if (const auto number = get_worker_state(context.worker).next_inode_number)
     prefetch_unique_entry(context.txn, {RecordKind::kInode, *number});
   if (const auto line = context.get_allocator().peek_unit(Heap::kLine))
     context.txn.refresh(context.layout.get_unit(Heap::kLine, *line), kWordsPerLine);

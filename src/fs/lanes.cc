@@ -41,7 +41,7 @@ Result<std::pair<uint32_t, uint32_t>> choose_lane(Context& context, const Inode&
   const PoolOffset table_address = get_inode_word(context.layout, directory, kLaneTableWord);
   const Word table_word = TRY(txn.load_original(table_address));
   // The hint saves copying and searching a table that grows with the number of hosts.
-  auto& hints = context.worker.lane_hints;
+  auto& hints = get_worker_state(context.worker).lane_hints;
   LaneHint& hint = hints[directory.record.line % hints.size()];
   if (hint.table_address == table_address && hint.table_word == table_word)
     return std::pair(hint.index, hint.line);

@@ -67,7 +67,7 @@ Result<std::vector<LaneWords>> collect_lanes(Context& context,
       TRY(context.txn.resolve(get_address(index, word), words[index][word]));
     }
   }
-  return make_error(kConflict);
+  return request_retry(RetryReason::kConflict);
 }
 
 }  // namespace

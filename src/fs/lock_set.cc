@@ -77,7 +77,7 @@ Result<void> revive_expired_host(Context& context) {
   TRY(change_host_state(context.txn.get_channel(), index, word, HostState::kLive));
   // Validation replaces a remote host's hint of `word`, which the next attempt would load again.
   TRY(context.txn.validate());
-  return make_error(kConflict);
+  return request_retry(RetryReason::kConflict);
 }
 
 }  // namespace

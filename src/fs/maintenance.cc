@@ -1,4 +1,5 @@
-// A host's periodic work. The heartbeat has its own thread, so that no other work can delay it.
+#include "fs/maintenance.h"
+
 #include <spdlog/spdlog.h>
 
 #include "common/interruptible_sleep.h"
@@ -40,7 +41,7 @@ class ExclusiveSection {
 // The recovery of a fenced incarnation takes over its workers.
 Result<void> translate_worker_result(const Result<void>& result,
                                      const std::stop_token& stop_token) {
-  if (result || result.error().code == kFenced) return {};
+  if (result || get_retry_reason(result) == RetryReason::kFenced) return {};
   return translate_error(result.error(), stop_token);
 }
 
@@ -66,25 +67,28 @@ std::jthread start_periodic_thread(const char* name,
 
 }  // namespace
 
-void Volume::start_threads() {
-  const auto get_heartbeat_interval = [this] { return Monitor::get_poll_interval(get_layout()); };
+void Maintenance::start_threads() {
+  const auto get_heartbeat_interval = [this] {
+    return Monitor::get_poll_interval(volume_.get_layout());
+  };
   threads_.push_back(start_periodic_thread("heartbeat", get_heartbeat_interval,
-                                           std::bind_front(&Volume::send_heartbeat, this)));
+                                           std::bind_front(&Maintenance::send_heartbeat, this)));
   const auto get_watch_interval = [this] {
-    return Monitor::get_watch_interval(get_layout(), is_remote());
+    return Monitor::get_watch_interval(volume_.get_layout(), volume_.is_remote());
   };
   threads_.push_back(start_periodic_thread("monitor", get_watch_interval,
-                                           std::bind_front(&Volume::watch_hosts, this)));
+                                           std::bind_front(&Maintenance::watch_hosts, this)));
   const auto get_reclaim_interval = [] { return kReclaimInterval; };
   threads_.push_back(start_periodic_thread("reclaimer", get_reclaim_interval,
-                                           std::bind_front(&Volume::run_reclaimer, this)));
+                                           std::bind_front(&Maintenance::run_reclaimer, this)));
   const auto get_eviction_interval = [] { return kEvictionInterval; };
   const auto run_evictor = [this](const std::stop_token& stop_token) {
-    return evictor_->run_rounds(stop_token, /*is_scheduled=*/true);
+    return volume_.get_evictor().run_rounds(stop_token, /*is_scheduled=*/true);
   };
   threads_.push_back(start_periodic_thread("evictor", get_eviction_interval, run_evictor));
   const auto get_time_until_tick = [this] {
-    return ClockSynchronizer::get_time_until_tick(clock_, get_environment().generate_random());
+    return ClockSynchronizer::get_time_until_tick(volume_.get_clock(),
+                                                  volume_.get_environment().generate_random());
   };
   // The first call precedes the first tick, and start_clock() has just done its work.
   const auto run_tick = [this, is_first = true](const auto& stop_token) mutable {
@@ -93,53 +97,59 @@ void Volume::start_threads() {
   threads_.push_back(start_periodic_thread("clock", get_time_until_tick, run_tick));
 }
 
-Result<void> Volume::start_clock() {
-  TRY(run_with_channel({}, [this](Channel& channel) {
-    return ClockSynchronizer(clock_, channel).start_clock(options_.has_maintenance_thread);
+Result<void> Maintenance::start_tasks(bool has_threads) {
+  TRY(volume_.run_with_channel({}, [&](Channel& channel) {
+    return ClockSynchronizer(volume_.get_clock(), channel).start_clock(has_threads);
   }));
-  return send_heartbeat({});
+  TRY(send_heartbeat({}));
+  if (has_threads) start_threads();
+  return {};
 }
 
-Result<void> Volume::exchange_time(const std::stop_token& stop_token, bool can_wait) {
-  return run_with_channel(stop_token, [&](Channel& channel) {
-    return ClockSynchronizer(clock_, channel).exchange_time(can_wait);
+Result<void> Maintenance::run_all_tasks() {
+  TRY(send_heartbeat({}));
+  TRY(watch_hosts({}));
+  TRY(exchange_time({}, false));
+  TRY(run_reclaimer({}));
+  return volume_.get_evictor().run_rounds({}, /*is_scheduled=*/false);
+}
+
+Result<void> Maintenance::finish_work() {
+  TRY(volume_.finish_deferred_work({}));
+  save_overdue_accesses(volume_, {}, {});
+  if (const auto result = reclaim_own_orphans(volume_, {}, {}); !result) {
+    spdlog::warn("cannot reclaim orphans: {}", describe_error(result.error()));
+  }
+  if (const auto result = volume_.get_evictor().report_final_usage(); !result) {
+    spdlog::warn("cannot report the usage of cache trees: {}", describe_error(result.error()));
+  }
+  return {};
+}
+
+Result<void> Maintenance::send_heartbeat(const std::stop_token& stop_token) {
+  const ExclusiveSection section(is_sending_heartbeat_);
+  return section.is_entered() ? membership_.send_heartbeat(stop_token) : Result<void>();
+}
+
+Result<void> Maintenance::exchange_time(const std::stop_token& stop_token, bool can_wait) {
+  return volume_.run_with_channel(stop_token, [&](Channel& channel) {
+    return ClockSynchronizer(volume_.get_clock(), channel).exchange_time(can_wait);
   });
 }
 
-Result<void> Volume::send_heartbeat(const std::stop_token& stop_token) {
-  const ExclusiveSection section(is_sending_heartbeat_);
-  if (!section.is_entered()) return {};
-  destroy_fenced_incarnation();
-  std::unique_lock lock(mutex_);
-  Incarnation& incarnation = incarnations_.back();
-  lock.unlock();
-
-  Channel& channel = incarnation.host->get_monitor_channel();
-  channel.exchange_stop_token(&stop_token);
-  auto result = incarnation.heartbeat_sender.send_heartbeat(hazards_);
-  if (result && incarnation.heartbeat_sender.take_expiry()) {
-    spdlog::warn("this host had expired, and is live again");
-    are_open_inodes_unprotected_ = true;
-  }
-  channel.exchange_stop_token(nullptr);
-  const Attachment& attachment = channel.get_attachment();
-  if (attachment.is_fenced) return rejoin(attachment.incarnation, stop_token);
-  return result ? result : translate_error(result.error(), stop_token);
-}
-
-Result<void> Volume::watch_hosts(const std::stop_token& stop_token) {
+Result<void> Maintenance::watch_hosts(const std::stop_token& stop_token) {
   const ExclusiveSection section(is_monitoring_);
   if (!section.is_entered()) return {};
-  return run_with_channel(stop_token,
-                          [this](Channel& channel) { return monitor_.watch_hosts(channel); });
+  return volume_.run_with_channel(
+      stop_token, [this](Channel& channel) { return monitor_.watch_hosts(channel); });
 }
 
 // R9: a reclaimer may have scanned while it could not see this host's hazard slots.
-Result<void> Volume::protect_open_inodes(const std::stop_token& stop_token) {
+Result<void> Maintenance::protect_open_inodes(const std::stop_token& stop_token) {
   const Caller caller{.stop_token = stop_token};
-  for (const InodeNumber number : hazards_.copy_slots()) {
+  for (const InodeNumber number : volume_.get_hazards().copy_slots()) {
     if (number == kNoInode) continue;
-    auto result = run(caller, Access::kRead, [&](Context& context) -> Result<void> {
+    auto result = volume_.run(caller, Access::kRead, [&](Context& context) -> Result<void> {
       return restamp_orphan(context, TRY(load_inode(context, number)));
     });
     if (!result && result.error().code != ESTALE) return result;
@@ -147,27 +157,28 @@ Result<void> Volume::protect_open_inodes(const std::stop_token& stop_token) {
   return {};
 }
 
-Result<void> Volume::run_reclaimer(const std::stop_token& stop_token) {
+Result<void> Maintenance::run_reclaimer(const std::stop_token& stop_token) {
   const ExclusiveSection section(is_reclaiming_);
   if (!section.is_entered()) return {};
-  if (are_open_inodes_unprotected_.exchange(false)) {
+  if (membership_.get_unprotected_flag().exchange(false)) {
     if (auto result = protect_open_inodes(stop_token); !result) {
-      are_open_inodes_unprotected_ = true;
+      membership_.get_unprotected_flag() = true;
       return result;
     }
   }
-  TRY(finish_deferred_work(stop_token));
-  if (is_remote())
-    TRY(translate_worker_result(workers_.adjust_reservations(stop_token), stop_token));
-  save_overdue_accesses(*this, stop_token);
-  TRY(reclaim_own_orphans(*this, stop_token, kGracePeriod));
-  const auto now = get_environment().get_monotonic_time();
+  TRY(volume_.finish_deferred_work(stop_token));
+  if (volume_.is_remote())
+    TRY(translate_worker_result(volume_.get_workers().adjust_reservations(stop_token), stop_token));
+  save_overdue_accesses(volume_, stop_token);
+  TRY(reclaim_own_orphans(volume_, stop_token, kGracePeriod));
+  const auto now = volume_.get_environment().get_monotonic_time();
   if (now < next_sweep_time_) return {};
   next_sweep_time_ = now + kSweepInterval;
-  snapshot_cache_.drop_idle_snapshots();
-  TRY(advance_sweep(*this, stop_token, sweep_));
-  TRY(release_expired_names(*this, stop_token));
-  return translate_worker_result(workers_.release_idle_workers(stop_token), stop_token);
+  volume_.get_snapshot_cache().drop_idle_snapshots();
+  TRY(advance_sweep(volume_, stop_token, sweep_));
+  TRY(release_expired_names(volume_, stop_token));
+  return translate_worker_result(volume_.get_workers().release_idle_workers(stop_token),
+                                 stop_token);
 }
 
 }  // namespace poolfs

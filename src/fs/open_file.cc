@@ -67,7 +67,7 @@ Result<void> OpenFile::protect_inode(Context& context, const Inode& inode) {
   TRY(context.host.raise_hazard_count(context.worker.channel, hazard_slot->index));
   context.txn.stage_hazard(
       context.layout.get_hazard_slot(context.host.get_index(), hazard_slot->index),
-      inode.record.number);
+      to_integer(inode.record.number));
   return {};
 }
 

@@ -144,7 +144,8 @@ Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_t
     auto outcomes = writer ? reclaim_on_worker(*writer)
                            : volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token,
                                                     reclaim_on_worker);
-    if (!outcomes && (outcomes.error().code == EINTR || outcomes.error().code == kFenced)) {
+    if (!outcomes &&
+        (outcomes.error().code == EINTR || get_retry_reason(outcomes) == RetryReason::kFenced)) {
       return tl::make_unexpected(outcomes.error());
     }
     if (!outcomes && std::exchange(group_size, 1) > 1) continue;
@@ -239,7 +240,8 @@ Result<bool> return_reservations(Volume& volume, const std::stop_token& stop_tok
     has_returned = true;
     auto result = lease->worker.allocator->return_reservation(heaps);
     // The recovery of a fenced incarnation returns its reservations.
-    if (!result && result.error().code != kFenced) return tl::make_unexpected(result.error());
+    if (!result && get_retry_reason(result) != RetryReason::kFenced)
+      return tl::make_unexpected(result.error());
   }
   return has_returned;
 }

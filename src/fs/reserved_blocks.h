@@ -72,7 +72,7 @@ Result<size_t> run_write(OpenFile& file, const Caller& caller, const Body& body)
     });
     if (size || size.error().code != ENOSPC || !has_reserve) return size;
     size = write_into_reserved_blocks(file, caller, blocks, body);
-    if (size || size.error().code != kNeedsPreparation) return size;
+    if (get_retry_reason(size) != RetryReason::kNeedsPreparation) return size;
   }
 }
 

@@ -40,7 +40,7 @@ Result<void> catch_up_with_request(Context& context, const Word& request_word) {
   const WorkerIndex worker = get_stamp_worker(txn.get_stamp());
   const PoolOffset ring_word = context.layout.get_ring_word(worker);
   const RingState ring = TRY(decode_ring_state(context.layout, TRY(txn.load(ring_word))));
-  RetentionBounds& bounds = context.worker.retention_bounds;
+  RetentionBounds& bounds = get_worker_state(context.worker).retention_bounds;
   if (bounds.request_word != request_word) bounds = {request_word, ring.head};
   if (bounds.ring_head != ring.head) return {};
 
@@ -57,7 +57,7 @@ Result<void> catch_up_with_request(Context& context, const Word& request_word) {
 // True if the record of `name` was born after the cut of each listing that has made a request. This
 // limits the copies per request to about the size of the directory, however fast it changes.
 Result<bool> is_born_after_cuts(Context& context, const Name& name) {
-  RetentionBounds& bounds = context.worker.retention_bounds;
+  RetentionBounds& bounds = get_worker_state(context.worker).retention_bounds;
   if (!bounds.lane_versions.contains(name.directory)) {
     std::vector<uint64_t> versions;
     const Inode directory = TRY(load_unsettled_inode(context, name.directory));

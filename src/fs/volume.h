@@ -1,21 +1,18 @@
-// The state behind a FileSystem, and the loop that runs its operations.
+// The loop that runs the operations of a FileSystem, and the host-local state that they share.
 #pragma once
 
 #include <set>
-#include <thread>
 
 #include "fs/content_cache.h"
 #include "fs/eviction/tree_counters.h"
+#include "fs/membership.h"
 #include "fs/orphan_queue.h"
 #include "fs/pending_accesses.h"
 #include "fs/pin.h"
 #include "fs/read_ahead.h"
 #include "fs/shard_states.h"
 #include "fs/snapshot_cache.h"
-#include "fs/space_search.h"
-#include "host/hazards.h"
-#include "host/heartbeat_sender.h"
-#include "host/monitor.h"
+#include "fs/worker_state.h"
 #include "host/retry_limiter.h"
 #include "image/image_reader.h"
 #include "poolfs/file_system.h"
@@ -40,12 +37,6 @@ struct Preparation {
 };
 inline constexpr int kNeedsPreparation = EINPROGRESS;
 
-// True if the call ended while it waited, so that a later one can succeed.
-inline bool is_temporary(const Error& error) { return error.code == EINTR || error.is_outage; }
-
-// Reports the end of a wait as an outage, unless `stop_token` has caused it.
-tl::unexpected<Error> translate_error(const Error& error, const std::stop_token& stop_token);
-
 // One attempt of one operation.
 struct Context {
   Volume& volume;
@@ -59,7 +50,7 @@ struct Context {
   Preparation preparation{};
   std::optional<SlotIndex> slot_to_reclaim{};
   UsageChanges usage_changes{};
-  uint16_t cache_tree = 0;  // Of the first loaded inode that is in one.
+  uint16_t cache_tree = 0;                // Of the first loaded inode that is in one.
   std::array<SlotLock, 2> shard_locks{};  // Held until the commit has ended.
 
   Allocator& get_allocator() const { return *worker.allocator; }
@@ -70,30 +61,37 @@ struct Context {
   void observe_change_time(Timestamp change_time);
   tl::unexpected<Error> request_preparation(Preparation::Kind kind, InodeNumber inode = {}) {
     preparation = {kind, inode};
-    return make_error(kNeedsPreparation);
+    return request_retry(RetryReason::kNeedsPreparation);
   }
 };
 
 class Volume {
  public:
-  static Result<std::unique_ptr<Volume>> join(std::unique_ptr<Attachment> attachment,
-                                              const FileSystemOptions& options);
-  Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& options);
+  // Frees space until `retry_operation` returns true. It runs transactions on the Volume itself.
+  using SpaceSearchFunction = Result<void>(Volume& volume, const std::stop_token& stop_token,
+                                           const WorkerLease& writer, uint16_t cache_tree,
+                                           const std::function<bool()>& retry_operation);
+
+  Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& options,
+         SpaceSearchFunction* search_for_space);
   Volume(const Volume&) = delete;
   Volume& operator=(const Volume&) = delete;
   ~Volume();
 
-  const Layout& get_layout() const { return attachment_->layout; }
-  Environment& get_environment() const { return attachment_->environment; }
-  bool is_remote() const { return attachment_->pool->is_remote(); }
+  Result<void> join_pool();
+
+  Membership& get_membership() { return membership_; }
+  const Layout& get_layout() const { return membership_.get_attachment().layout; }
+  Environment& get_environment() const { return membership_.get_attachment().environment; }
+  bool is_remote() const { return membership_.get_attachment().pool->is_remote(); }
   bool is_read_only() const { return options_.is_read_only; }
   bool updates_access_time() const { return options_.updates_access_time && !is_read_only(); }
   const ImageReader& get_image() const { return *image_; }
   Result<ImageInode> read_base_inode(Channel& channel, InodeNumber number) const {
     return number == kRootInode ? base_root_ : image_->read_inode(channel, number);
   }
-  PoolClock& get_clock() { return clock_; }
-  HazardTable& get_hazards() { return hazards_; }
+  PoolClock& get_clock() { return membership_.get_clock(); }
+  HazardTable& get_hazards() { return membership_.get_hazards(); }
   ContentCache& get_content_cache() { return content_cache_; }
   ReadAhead::Budget& get_read_ahead_budget() { return read_ahead_budget_; }
   UnpinCounter& get_unpin_counter() { return unpin_counter_; }
@@ -103,36 +101,13 @@ class Volume {
   SnapshotCache& get_snapshot_cache() { return snapshot_cache_; }
   TreeCounters& get_tree_counters() { return tree_counters_; }
   Evictor& get_evictor() { return *evictor_; }
-  WorkerPool& get_workers() { return workers_; }
-  HostIndex get_host_index();
+  WorkerPool& get_workers() { return membership_.get_workers(); }
   uint32_t generate_handle_number() { return ++handle_count_; }
-  uint64_t get_counter(Counter counter);
+  uint64_t get_reclaimed_inode_count() const { return reclaimed_inode_count_; }
   void add_reclaimed_inodes(uint64_t count) { reclaimed_inode_count_ += count; }
 
-  // Calls `function` with a worker. If this host turns out to be fenced before anything of the call
-  // is in flight, it joins anew and repeats the call.
-  template <typename Function>
-  auto run_with_worker(WorkerKind kind, const std::stop_token& stop_token, Function&& function)
-      -> decltype(function(std::declval<WorkerLease&>())) {
-    while (true) {
-      uint64_t fenced_incarnation = 0;
-      {
-        const Result<WorkerLease> borrowed = workers_.borrow_worker(kind, stop_token);
-        if (!borrowed) return translate_error(borrowed.error(), stop_token);
-        const WorkerLease& lease = *borrowed;
-        if (!lease.worker.channel.has_original_pool()) [[unlikely]] {
-          return attachment_->identity->get_error();
-        }
-        auto result = function(lease);
-        if (result) return result;
-        const int code = result.error().code;
-        if (code == kUnreachable || code == EINTR)
-          return translate_error(result.error(), stop_token);
-        if (code != kFenced) return result;
-        fenced_incarnation = lease.host.get_attachment().incarnation;
-      }
-      TRY(rejoin(fenced_incarnation, stop_token));
-    }
+  auto run_with_worker(WorkerKind kind, const std::stop_token& stop_token, auto&& function) {
+    return membership_.run_with_worker(kind, stop_token, function);
   }
 
   // Like run_with_worker(), for a `function` that commits nothing.
@@ -157,7 +132,7 @@ class Volume {
       auto result = run_with_worker(kind, caller.stop_token, [&](const WorkerLease& lease) {
         return run_on_worker(lease, caller, access, preparation, body);
       });
-      if (result || result.error().code != kNeedsPreparation) return result;
+      if (get_retry_reason(result) != RetryReason::kNeedsPreparation) return result;
       TRY(prepare(caller, preparation, access));
     }
   }
@@ -179,28 +154,10 @@ class Volume {
     deferred_cleanups_.add_task(std::move(task));
   }
 
-  std::vector<ServerStatus> get_server_statuses() const {
-    return attachment_->pool->get_server_statuses();
-  }
-  Result<void> set_description(std::string_view description);
-  void begin_leave();
-  // Each does nothing while another thread is in it.
-  Result<void> send_heartbeat(const std::stop_token& stop_token);
-  Result<void> watch_hosts(const std::stop_token& stop_token);
-  Result<void> run_reclaimer(const std::stop_token& stop_token);
-  Result<void> exchange_time(const std::stop_token& stop_token, bool can_wait);
+  Result<void> finish_deferred_work(const std::stop_token& stop_token);
 
  private:
   using DeferredCalls = DeferredTasks<const std::stop_token&>;
-
-  struct Incarnation {
-    Incarnation(std::unique_ptr<Host> joined_host, PoolClock& clock)
-        : host(std::move(joined_host)), heartbeat_sender(*host, clock) {}
-
-    std::unique_ptr<Host> host;
-    HeartbeatSender heartbeat_sender;
-    size_t next_worker_index = 0;  // Lower ones were seen free after a later incarnation began.
-  };
 
   template <typename Body>
   auto run_on_worker(const WorkerLease& lease, const Caller& caller, Access access,
@@ -239,35 +196,26 @@ class Volume {
     auto result = worker.allocator->run(run_attempt);
     const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
     if (lacks_space() && access != Access::kReclaim) [[unlikely]] {
-      TRY(search_for_space(*this, caller.stop_token, lease, cache_tree, [&] {
+      TRY(search_for_space_(*this, caller.stop_token, lease, cache_tree, [&] {
         result = worker.allocator->run(run_attempt);
         return !lacks_space();
       }));
     }
-    if (result) tree_counters_.apply_changes(usage_changes, [this] { return clock_.get_time(); });
+    if (result)
+      tree_counters_.apply_changes(usage_changes, [this] { return get_clock().get_time(); });
     if (result && slot_to_reclaim) orphans_.push(*slot_to_reclaim);
     return result;
   }
 
   static Result<void> run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token);
-  Result<void> finish_deferred_work(const std::stop_token& stop_token);
   Result<void> prepare(const Caller& caller, const Preparation& preparation, Access& access);
-  Result<void> add_incarnation(const std::stop_token& stop_token);
-  Result<void> rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token);
-  void destroy_fenced_incarnation();
-  Result<void> protect_open_inodes(const std::stop_token& stop_token);
-  Result<void> start_clock();
-  void start_threads();
-  Result<void> leave();
 
-  const std::unique_ptr<Attachment> attachment_;  // Belongs to no host.
   const FileSystemOptions options_;
+  SpaceSearchFunction* const search_for_space_;
+  Membership membership_;
   std::unique_ptr<ImageReader> image_;
   ImageInode base_root_;  // Every path starts here.
-  PoolClock clock_{get_environment()};
-  WorkerPool workers_;
   RetryLimiter retry_limiter_;
-  HazardTable hazards_;
   ContentCache content_cache_{options_.content_cache_size};
   ReadAhead::Budget read_ahead_budget_{options_.read_ahead_size / ReadAhead::kChunkSize};
   OrphanQueue orphans_;
@@ -282,24 +230,8 @@ class Volume {
   DeferredCalls deferred_transactions_{get_environment()};
   DeferredCalls deferred_cleanups_{get_environment()};
 
-  std::mutex mutex_;  // Guards the next four members.
+  std::mutex mutex_;  // Guards `deferred_descriptions_`.
   std::set<std::string> deferred_descriptions_;
-  // All but the last are fenced. Only send_heartbeat() removes them.
-  std::deque<Incarnation> incarnations_;
-  std::array<uint64_t, kCounterCount> fenced_counts_{};  // Of the removed incarnations.
-  std::string description_;
-  std::atomic<bool> is_joining_ = false;
-  std::atomic<bool> is_leaving_ = false;
-  std::atomic<bool> are_open_inodes_unprotected_ = false;
-
-  std::atomic<bool> is_sending_heartbeat_ = false;
-  std::atomic<bool> is_monitoring_ = false;
-  Monitor monitor_{*attachment_, clock_};
-  std::atomic<bool> is_reclaiming_ = false;
-  std::chrono::nanoseconds next_sweep_time_{};
-  OrphanSweep sweep_;
-  std::vector<std::jthread> threads_;
-  std::jthread leave_timer_;
 };
 
 inline const ImageReader& Context::get_image() const { return volume.get_image(); }

@@ -44,7 +44,7 @@ Result<Word> ClockSynchronizer::load_clock_word() {
       PoolOperation::make_load(layout.get_host_word(*attachment.host), {&record, 1})};
   TRY(channel_.execute_reads(loads));
   if (!attachment.confirm_membership(record)) {
-    return make_error(kFenced, "this host has been fenced");
+    return request_retry(RetryReason::kFenced, "this host has been fenced");
   }
   const auto published = ClockWord::decode(word.value);
   published.generation == clock_.get_word().generation ? clock_.catch_up(published)

@@ -12,7 +12,7 @@ Result<HazardSlot*> HazardTable::acquire_slot() {
     return slot;
   }
   if (slots_.size() == capacity_) {
-    if (clearing_count_ > 0) return make_error(kConflict);
+    if (clearing_count_ > 0) return request_retry(RetryReason::kConflict);
     return make_error(ENFILE, "this host has {} files open, which is the pool's limit", capacity_);
   }
   slots_.emplace_back();

@@ -19,7 +19,7 @@ Result<void> HeartbeatSender::renew_lease(Channel& channel, HazardTable& hazards
   while (true) {
     const Word word = TRY(load_word(channel, layout.get_host_word(host_.get_index())));
     if (!host_.get_attachment().confirm_membership(word)) {
-      return make_error(kFenced, "this host has been fenced");
+      return request_retry(RetryReason::kFenced, "this host has been fenced");
     }
     if (HostRecord::decode(word.value).state == HostState::kLive) break;
     was_expired_ = true;

@@ -183,13 +183,13 @@ Result<void> Host::leave() {
   while (result) {
     result = [&]() -> Result<void> {
       const Word word = TRY(load_word(monitor_channel_, address));
-      if (!attachment_.confirm_membership(word)) return make_error(kFenced);
+      if (!attachment_.confirm_membership(word)) return request_retry(RetryReason::kFenced);
       TRY(swap_word(monitor_channel_, address, word, 0));
       return {};
     }();
   }
   // A host that has left cannot tell that from having been fenced.
-  return result.error().code == kFenced ? Result<void>() : result;
+  return get_retry_reason(result) == RetryReason::kFenced ? Result<void>() : result;
 }
 
 uint64_t Host::get_counter(Counter counter) const {

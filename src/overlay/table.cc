@@ -174,7 +174,8 @@ Result<void> claim_slot(Transaction& txn, TableEntry& entry) {
   }
   if (TRY(txn.load(layout.get_slot(entry.slot))) != 0) {
     TRY(find_free_slot(txn, entry));
-    if (TRY(txn.load(layout.get_slot(entry.slot))) != 0) return make_error(kConflict);
+    if (TRY(txn.load(layout.get_slot(entry.slot))) != 0)
+      return request_retry(RetryReason::kConflict);
   }
   const bool is_overflow = entry.position >= kFirstOverflowPosition;
   if (entry.is_guarded || is_overflow) {

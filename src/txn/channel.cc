@@ -17,7 +17,7 @@ class SuperblockReader final : public PoolReader {
     while (true) {
       auto result = connection_->execute({&read, 1}, {});
       if (result) return {};
-      if (result.error().code != kBroken) return tl::make_unexpected(result.error());
+      if (result.error().code != ECONNRESET) return tl::make_unexpected(result.error());
       TRY(connection_->reconnect({}));
     }
   }
@@ -26,7 +26,9 @@ class SuperblockReader final : public PoolReader {
   std::unique_ptr<PoolConnection> connection_;
 };
 
-bool is_broken(const Result<size_t>& result) { return !result && result.error().code == kBroken; }
+bool is_broken(const Result<size_t>& result) {
+  return get_retry_reason(result) == RetryReason::kConnectionBroken;
+}
 
 // A small table has few keys to remember. A mapped host keeps its hints within the L1 cache.
 size_t choose_slot_hint_count(const Pool& pool, const Layout& layout) {
@@ -113,7 +115,7 @@ auto Channel::run_wait(const std::stop_token* stop_token, const auto& wait) {
   const std::stop_callback on_thread_abort(AbortScope::get_current_token(), end_wait);
   auto result = wait(wait_source_.get_token());
   if (!result && result.error().code == EINTR && !caller_token.stop_requested()) {
-    result = make_error(kUnreachable, "{}: the wait for the memory server was aborted",
+    result = make_error(ETIMEDOUT, "{}: the wait for the memory server was aborted",
                         attachment_.pool->get_location());
   }
   return result;
@@ -128,6 +130,9 @@ Result<size_t> Channel::send_batch(std::span<PoolOperation> batch,
   if (!result) [[unlikely]] {
     is_connected_ = false;
     add_count(Counter::kReconnects);
+    if (result.error().code == ECONNRESET) {
+      return request_retry(RetryReason::kConnectionBroken, std::move(result.error().message));
+    }
   }
   return result;
 }
@@ -163,7 +168,8 @@ Result<void> Channel::ensure_connected(const std::stop_token* stop_token) {
     attachment_.confirm_membership(word);
   }
   if (!has_original_pool()) return identity_.get_error();
-  if (attachment_.is_fenced) return make_error(kFenced, "this host has been fenced");
+  if (attachment_.is_fenced)
+    return request_retry(RetryReason::kFenced, "this host has been fenced");
   return {};
 }
 
@@ -208,10 +214,10 @@ Result<size_t> Channel::execute_writes(std::span<PoolOperation> batch) {
       is_broken(result) ? ensure_connected(nullptr) : tl::make_unexpected(result.error());
   if (reconnection) return result;
   if (is_remote()) abandon_connection();
-  const bool is_unreachable = reconnection.error().code == kUnreachable;
+  const bool is_unreachable = reconnection.error().code == ETIMEDOUT;
   // No other cause is temporary, so nothing may use this incarnation again.
   if (!is_unreachable) attachment_.is_fenced = true;
-  return make_error(is_unreachable ? kUnreachable : EIO,
+  return make_error(is_unreachable ? ETIMEDOUT : EIO,
                     "the outcome of a write is unknown, since this host lost its access: {}",
                     describe_error(reconnection.error()));
 }

@@ -7,6 +7,8 @@
 //    write is abandoned. No channel of the process, in any incarnation, starts another batch before
 //    the write is settled: it can no longer run, and its transaction has left no mark. Otherwise
 //    the network or a helper could commit it after a later call.
+//
+// ETIMEDOUT means that the timeout or an abort has ended a wait for the server.
 #pragma once
 
 #include <random>
@@ -17,16 +19,9 @@
 #include "pool/pool_memory.h"
 #include "txn/hint_cache.h"
 #include "txn/pool_identity.h"
+#include "txn/retry_reason.h"
 
 namespace poolfs {
-
-// Error codes that never leave the library.
-inline constexpr int kConflict = ERESTART;       // Run the transaction again.
-inline constexpr int kShortage = ENOBUFS;        // Refill the reservation, and run it again.
-inline constexpr int kBroken = ECONNRESET;       // Any prefix of the batch ran.
-inline constexpr int kFenced = ENOTRECOVERABLE;  // This incarnation has lost its host record.
-// The timeout or an abort has ended a wait for the server. A FileSystem reports it as EIO.
-inline constexpr int kUnreachable = ETIMEDOUT;
 
 class Channel;
 
@@ -105,10 +100,10 @@ class Channel final : public PoolReader {
   // True also after an abort.
   bool is_stop_requested() const;
 
-  // For a batch without kWrite and kStore. May fail with kBroken.
+  // For a batch without kWrite and kStore. May fail with kConnectionBroken.
   Result<size_t> execute(std::span<PoolOperation> batch);
-  // Fails with kBroken only once no operation of `batch` can still run. After kUnreachable or
-  // EIO, any prefix may run until the batch is settled.
+  // Fails with kConnectionBroken only once no operation of `batch` can still run. After ETIMEDOUT
+  // or EIO, any prefix may run until the batch is settled.
   Result<size_t> execute_writes(std::span<PoolOperation> batch);
   // For any number of reads and loads. Waits through broken connections.
   Result<void> execute_reads(std::span<PoolOperation> batch);
@@ -129,7 +124,7 @@ class Channel final : public PoolReader {
   }
 
  private:
-  // In these, `*stop_token` ends a wait with EINTR, and an abort with kUnreachable. It may be null.
+  // In these, `*stop_token` ends a wait with EINTR, and an abort with ETIMEDOUT. It may be null.
   auto run_wait(const std::stop_token* stop_token, const auto& wait);
   Result<void> ensure_connected(const std::stop_token* stop_token);
   Result<void> reconnect(PoolConnection& connection, const std::stop_token* stop_token);

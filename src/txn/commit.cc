@@ -27,8 +27,8 @@ void Transaction::add_copy_hint(PoolOffset guard, PoolOffset offset,
   if (hints_ != nullptr) staged_copies_.push_back({guard, offset, bytes});
 }
 
-void Transaction::stage_hazard(PoolOffset hazard_slot, InodeNumber inode) {
-  staged_hazard_ = {hazard_slot, inode};
+void Transaction::stage_hazard(PoolOffset hazard_slot, uint64_t value) {
+  staged_hazard_ = {hazard_slot, value};
 }
 
 std::optional<Word> Transaction::find_compared_word(PoolOffset address) const {
@@ -113,11 +113,12 @@ Result<void> Transaction::commit() {
   has_failed_comparisons_ = hints_ != nullptr && progress == CommitProgress::kComparisonFailed;
   stored_hazard_ = progress ? staged_hazard_ : Hazard{};
   if (progress) {
-    if (*progress == CommitProgress::kComparisonFailed) return make_error(kConflict);
+    if (*progress == CommitProgress::kComparisonFailed)
+      return request_retry(RetryReason::kConflict);
     if (entries_.empty()) return {};
-  } else if (progress.error().code != kBroken || entries_.empty()) {
+  } else if (get_retry_reason(progress) != RetryReason::kConnectionBroken || entries_.empty()) {
     const int code = progress.error().code;
-    if (!entries_.empty() && (code == kUnreachable || code == EIO)) abandon_commit();
+    if (!entries_.empty() && (code == ETIMEDOUT || code == EIO)) abandon_commit();
     return tl::make_unexpected(std::move(progress.error()));
   }
   if (progress != CommitProgress::kCompleted) {
@@ -127,9 +128,9 @@ Result<void> Transaction::commit() {
     const std::stop_token* stop_token = channel_.exchange_stop_token(nullptr);
     auto outcome = resolve_commit(!progress);
     channel_.exchange_stop_token(stop_token);
-    if (!outcome && outcome.error().code != kConflict) {
+    if (!outcome && get_retry_reason(outcome) != RetryReason::kConflict) {
       abandon_commit();
-      if (outcome.error().code == kUnreachable) return outcome;
+      if (outcome.error().code == ETIMEDOUT) return outcome;
       channel_.get_attachment().is_fenced = true;
       return make_error(EIO, "the outcome of a commit is unknown: {}",
                         describe_error(outcome.error()));
@@ -153,7 +154,7 @@ Result<void> Transaction::resolve_commit(bool is_connection_broken) {
   if (is_connection_broken) {
     // R11: the status word follows the payload, so the payload is complete if the stamp is there.
     if (poolfs::get_stamp(TRY(load_word(channel_, status_address))) != stamp) {
-      return make_error(kConflict);
+      return request_retry(RetryReason::kConflict);
     }
     auto write = PoolOperation::make_write(get_layout().get_descriptor(get_stamp_worker(stamp)),
                                            std::as_bytes(std::span(entries_)));
@@ -167,7 +168,7 @@ Result<void> Transaction::resolve_commit(bool is_connection_broken) {
   for (const DescriptorEntry& entry : entries_) {
     if (hints_ != nullptr) hints_->words.erase(entry.address);
   }
-  return make_error(kConflict);
+  return request_retry(RetryReason::kConflict);
 }
 
 void Transaction::update_hints_after_commit() {

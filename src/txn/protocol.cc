@@ -19,7 +19,7 @@ Result<Word> load_raw_word(Channel& channel, PoolOffset address) {
   return word;
 }
 
-// Fails with kBroken if the connection broke. Running it again is safe by invariant 1.
+// Fails with kConnectionBroken if the connection broke. Running it again is safe by invariant 1.
 Result<void> drive_once(Channel& channel, Stamp stamp, std::span<const DescriptorEntry> entries) {
   std::vector<PoolOperation> batch;
   for (size_t index = 0; index < entries.size(); ++index) {
@@ -78,7 +78,7 @@ Result<void> drive_transaction(Channel& channel, Stamp stamp,
                                std::span<const DescriptorEntry> entries) {
   while (true) {
     auto result = drive_once(channel, stamp, entries);
-    if (result || result.error().code != kBroken) return result;
+    if (get_retry_reason(result) != RetryReason::kConnectionBroken) return result;
   }
 }
 
@@ -140,7 +140,7 @@ Result<bool> swap_word(Channel& channel, PoolOffset address, Word expected, uint
   auto swap =
       PoolOperation::make_cas(address, expected, make_word(value, stamp, WordState::kClean), true);
   auto result = channel.execute({&swap, 1});
-  if (!result && result.error().code == kBroken) return false;
+  if (get_retry_reason(result) == RetryReason::kConnectionBroken) return false;
   return TRY(std::move(result)) == 1;
 }
 

@@ -116,7 +116,7 @@ Result<void> Transaction::observe_guard(PoolOffset address, const Word& word) {
   if (access == nullptr) {
     add_access(address, word);
   } else if (access->original != word) {
-    return make_error(kConflict);
+    return request_retry(RetryReason::kConflict);
   }
   return {};
 }
@@ -185,7 +185,7 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   if (kind == ReadBatch::kSnapshot) snapshot_.collect_results(batch_, *hints_);
   update_hints();
   is_validated_ = failed_index == batch_.size();
-  if (!is_validated_) return make_error(kConflict);
+  if (!is_validated_) return request_retry(RetryReason::kConflict);
   return {};
 }
 
@@ -219,7 +219,7 @@ Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
   batch_.assign(reads.begin(), reads.end());
   if (!find_access(guard)->is_compared) return finish_read_batch();
   batch_.push_back(PoolOperation::make_compare(guard, guard_word));
-  if (TRY(channel_.execute(batch_)) != batch_.size()) return make_error(kConflict);
+  if (TRY(channel_.execute(batch_)) != batch_.size()) return request_retry(RetryReason::kConflict);
   if (accesses_.size() == 1) is_validated_ = true;
   return {};
 }

@@ -3,7 +3,7 @@
 // Invariants:
 // 1. Every word that the body uses joins the read set. No result, not even an error, leaves
 //    run_transaction unless all of them held their values at one instant (R3). The exceptions are
-//    EINTR and kShortage, which say nothing about the pool.
+//    EINTR and kReservationEmpty, which say nothing about the pool.
 // 2. Before that the body may see a mixture of states, and on a remote host stale hints. It must
 //    bounds-check what it loads, and must terminate.
 // 3. Only listed words are known to be unchanged at the commit CAS. Whatever else must still hold
@@ -153,8 +153,8 @@ class Transaction {
   }
   // Remembers that the staged `bytes` will be reachable from the listed word `guard`.
   void add_copy_hint(PoolOffset guard, PoolOffset offset, std::span<const std::byte> bytes);
-  // R9: stores `inode` in a hazard slot and fences, before the read set is validated.
-  void stage_hazard(PoolOffset hazard_slot, InodeNumber inode);
+  // R9: stores `value` in a hazard slot and fences, before the read set is validated.
+  void stage_hazard(PoolOffset hazard_slot, uint64_t value);
 
   // The steps of run_transaction.
   void begin_attempt();
@@ -199,7 +199,7 @@ class Transaction {
 
   struct Hazard {
     PoolOffset slot{};
-    InodeNumber inode{};
+    uint64_t value = 0;
 
     bool operator==(const Hazard&) const = default;
   };
@@ -252,7 +252,7 @@ class Transaction {
   void append_hazard(auto& batch) const {
     if (!needs_hazard_store()) return;
     batch.push_back(
-        PoolOperation::make_write(staged_hazard_.slot, get_bytes(staged_hazard_.inode)));
+        PoolOperation::make_write(staged_hazard_.slot, get_bytes(staged_hazard_.value)));
     batch.push_back(PoolOperation::make_fence());
   }
   bool needs_hazard_store() const {
@@ -295,7 +295,8 @@ class Transaction {
 };
 
 inline bool is_retryable(const Error& error) {
-  return error.code == kConflict || error.code == kBroken;
+  return error.retry_reason == RetryReason::kConflict ||
+         error.retry_reason == RetryReason::kConnectionBroken;
 }
 
 // Runs `body` until an attempt is free of conflicts. If the body succeeds, its stores commit
@@ -308,7 +309,8 @@ auto run_transaction(Transaction& txn, Body&& body) -> decltype(body()) {
     txn.begin_attempt();
     auto result = body();
     if (!result && is_retryable(result.error())) continue;
-    if (!result && (result.error().code == EINTR || result.error().code == kShortage)) {
+    if (!result && (result.error().code == EINTR ||
+                    get_retry_reason(result) == RetryReason::kReservationEmpty)) {
       return result;
     }
     auto outcome = result ? txn.commit() : txn.validate();

@@ -1,0 +1,29 @@
+// Why an attempt has ended without a result. Each reason is handled by one loop, from the
+// innermost:
+#pragma once
+
+#include "common/result.h"
+
+namespace poolfs {
+
+enum class RetryReason : uint8_t {
+  kNone,
+  kConflict,          // run_transaction(): a word of the read set has changed.
+  kConnectionBroken,  // run_transaction(): any prefix of the batch has run.
+  kReservationEmpty,  // Allocator::run() refills the reservation.
+  kFenced,            // Membership::run_with_worker() joins as a new incarnation.
+  kNeedsPreparation,  // Volume::run() first does what the attempt has requested.
+};
+
+// Only `retry_reason` tells these errors apart, so no errno of a system call is taken for one.
+inline tl::unexpected<Error> request_retry(RetryReason reason, std::string message = {}) {
+  return tl::unexpected<Error>(
+      Error{.code = ERESTART, .message = std::move(message), .retry_reason = reason});
+}
+
+template <typename T>
+RetryReason get_retry_reason(const Result<T>& result) {
+  return result ? RetryReason::kNone : result.error().retry_reason;
+}
+
+}  // namespace poolfs
