@@ -216,9 +216,8 @@ bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
   // A partner that had become sole would have cleared the log's ID, which a handover raises by 1.
   // Of two replicas without tickets, only the latest primary proceeds.
   const bool was_primary = record_.state == FileState::kPaired && peer.record.term <= record_.term;
-  const bool has_same_log =
-      std::max(peer.record.log_id, record_.log_id) - std::min(peer.record.log_id, record_.log_id) <=
-      1;
+  const auto [earlier_log_id, later_log_id] = std::minmax(peer.record.log_id, record_.log_id);
+  const bool has_same_log = later_log_id - earlier_log_id <= 1;
   return (tickets_.is_claiming() || (is_unassigned && was_primary)) && has_same_log &&
          peer.role == ReplicaRole::kUnassigned && peer.record.replica_id == record_.partner_id;
 }
