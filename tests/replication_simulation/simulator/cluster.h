@@ -12,7 +12,7 @@ struct ClusterOptions {
       .own_address = "", .peer_address = "", .chunk_size = 512, .max_sent_chunk_count = 2};
   bool has_preferred_primary = false;
   size_t arbiter_count = 1;
-  std::vector<HostOptions> hosts{{40ms, false}, {40ms, true}, {150ms, true}};
+  std::vector<HostOptions> hosts{{40ms, false}, {40ms, true}, {60ms, true, true}};
 };
 
 // The roles in a member that `poolfs status` would report as redundant.

@@ -20,6 +20,8 @@ struct HostOptions {
   // With this, the backup confirms the results (rule 16). Otherwise the primary holds them (rule
   // 2).
   bool uses_backup = false;
+  // Only reads register 0, and so notices late that its primary has been replaced.
+  bool is_read_only = false;
 };
 
 class Host {

@@ -24,6 +24,7 @@ ClusterOptions choose_options(uint64_t seed) {
   for (HostOptions& host : options.hosts) {
     host = {random.choose_value<Duration>({10ms, 40ms, 150ms}), !random.is_one_in(3)};
   }
+  options.hosts.back().is_read_only = random.is_one_in(2);
   return options;
 }
 

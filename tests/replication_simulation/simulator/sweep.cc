@@ -26,6 +26,7 @@ const std::vector<Scenario>& get_scenarios() {
       {"primary_failover", 600ms, "won the ticket", {{"server0", "crash"}}},
       {"backup_failover", 600ms, "won the ticket", {{"server1", "pause"}}},
       {"partition", 600ms, "won the ticket", {{"server0", "cut-replicas"}}},
+      {"obsolete_primary", 500ms, "won the ticket", {{"server0", "cut-replicas"}, {"server1", "close-connections"}}},
       {"withdrawal",
        300ms,
        "it withdraws",
@@ -147,14 +148,16 @@ class ScenarioRun {
       old_files_[address] = machine.get_file();
   }
 
-  // The old files are copied during a restart of both servers, and calls follow.
+  // The old files are those of a backup and of a sole primary, and calls follow them.
   Result<void> begin_scenario() {
     const RedundantPair pair = TRY(cluster_.wait_for_redundancy());
-    for (ServerMachine* machine : {pair.primary, pair.backup}) {
+    for (ServerMachine* machine : {pair.backup, pair.primary}) {
       machine->stop_process();
       old_files_[machine->get_address()] = machine->get_file();
-      machine->start_process();
+      TRY(cluster_.run_for(20ms));
     }
+    pair.primary->start_process();
+    pair.backup->start_process();
     TRY(cluster_.wait_for_redundancy());
     TRY(cluster_.wait_for_service(kMaxFailoverTime));
 

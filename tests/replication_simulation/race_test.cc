@@ -1,0 +1,64 @@
+// Sequences that neither a sweep nor a few hundred seeds reach.
+#include <gtest/gtest.h>
+
+#include "replication_simulation/simulator/recovery_checks.h"
+
+namespace poolfs::replication_simulation {
+namespace {
+
+class ReplicaRaceTest : public testing::Test {
+ protected:
+  void SetUp() override { expect_success(cluster_.wait_for_redundancy().map([](auto) {})); }
+
+  static void expect_success(const Result<void>& result) {
+    EXPECT_TRUE(result) << describe_error(result.error());
+  }
+
+  Fault inject_fault(std::string_view kind_name, ServerMachine& machine,
+                     const FileContent& old_file = {}) {
+    return {cluster_, get_fault_kind(kind_name), machine, old_file};
+  }
+
+  void wait_for_role(ServerMachine& machine, ReplicaRole role) {
+    expect_success(cluster_.run_until([&] { return machine.get_status()->role == role; }, 2s,
+                                      get_role_name(role)));
+  }
+
+  Cluster cluster_{0, {}, {}};
+  ServerMachine& primary_ = cluster_.get_machines().at("server0");
+  ServerMachine& backup_ = cluster_.get_machines().at("server1");
+};
+
+TEST_F(ReplicaRaceTest, RestartedPrimaryConfirmsNothingThatItsOldFileCouldUndo) {
+  primary_.stop_process();
+  const FileContent old_file = primary_.get_file();
+  inject_fault("kill", backup_).repair_machine();
+  primary_.start_process();
+  wait_for_role(primary_, ReplicaRole::kPrimary);
+  Fault crash = inject_fault("crash", backup_);
+  expect_success(cluster_.run_for(kLongFaultDuration));
+  inject_fault("old-file", primary_, old_file).repair_machine();
+  crash.repair_machine();
+  expect_success(check_final_failover(cluster_));
+}
+
+TEST_F(ReplicaRaceTest, TargetOfAMoveLacksNoConfirmedWriteOnceItHasTheTicket) {
+  ServerMachine& target = cluster_.add_replica("server0");
+  wait_for_role(target, ReplicaRole::kBackup);
+  inject_fault("cut-replicas", target);
+  expect_success(cluster_.run_for(300ms));
+  inject_fault("close-connections", target);
+  wait_for_role(target, ReplicaRole::kPrimary);
+  inject_fault("destroy", primary_);
+  expect_success(cluster_.wait_for_service(kMaxFailoverTime));
+}
+
+TEST_F(ReplicaRaceTest, IdleMemberKeepsItsRoles) {
+  for (Host& host : cluster_.get_hosts()) host.get_node().is_paused = true;
+  const uint64_t state_id = primary_.get_status()->state_id;
+  expect_success(cluster_.run_for(10s));
+  EXPECT_EQ(primary_.get_status()->state_id, state_id);
+}
+
+}  // namespace
+}  // namespace poolfs::replication_simulation
