@@ -1,8 +1,11 @@
 // One failure of a server or a link, under load.
 
+#include <future>
+
 #include "pair_fixture.h"
 #include "pool/backup_sockets.h"
 #include "pool/batch_codec.h"
+#include "pool/remote_pool.h"
 
 namespace poolfs::test {
 namespace {
@@ -45,6 +48,25 @@ TEST_F(FailoverTest, KilledPrimaryOrBackupLosesNothing) {
 TEST_F(FailoverTest, PausedPrimaryOrBackupBlocksNobody) {
   pause_and_resume(find_primary());
   pause_and_resume(get_partner(find_primary()));
+}
+
+TEST_F(FailoverTest, HostLeavesAPausedPrimaryWithoutItsStallTimeout) {
+  const Machine& primary = find_primary();
+  const auto pool = REQUIRE(RemotePool::open_url(url_, {.stall_timeout = std::chrono::hours(1)}));
+  const std::unique_ptr<PoolConnection> connection = pool->create_connection(0);
+  ASSERT_OK(connection->reconnect({}));
+  primary.server.send_signal(SIGSTOP);
+  std::stop_source stop_source;
+  auto reconnection = std::async(std::launch::async, [&, stop_token = stop_source.get_token()] {
+    Word word;
+    auto load = PoolOperation::make_load({}, {&word, 1});
+    while (connection->execute({&load, 1}, stop_token)) std::this_thread::yield();
+    return connection->reconnect(stop_token);
+  });
+  reconnection.wait_for(kCommandTimeout);
+  stop_source.request_stop();
+  EXPECT_OK(reconnection.get());
+  primary.server.send_signal(SIGCONT);
 }
 
 TEST_F(FailoverTest, PartitionBetweenTheReplicasLeavesOnePrimary) {

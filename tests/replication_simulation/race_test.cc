@@ -8,7 +8,9 @@ namespace {
 
 class ReplicaRaceTest : public testing::Test {
  protected:
-  void SetUp() override { expect_success(cluster_.wait_for_redundancy().map([](auto) {})); }
+  void SetUp() override {
+    expect_success(cluster_.wait_for_redundancy().map([](auto) {}));
+  }
 
   static void expect_success(const Result<void>& result) {
     EXPECT_TRUE(result) << describe_error(result.error());
@@ -47,10 +49,23 @@ TEST_F(ReplicaRaceTest, TargetOfAMoveLacksNoConfirmedWriteOnceItHasTheTicket) {
   wait_for_role(target, ReplicaRole::kBackup);
   inject_fault("cut-replicas", target);
   expect_success(cluster_.run_for(300ms));
-  inject_fault("close-connections", target);
+  inject_fault("close-log", target);
   wait_for_role(target, ReplicaRole::kPrimary);
   inject_fault("destroy", primary_);
   expect_success(cluster_.wait_for_service(kMaxFailoverTime));
+}
+
+// The read-only host keeps both of its connections, while the other hosts write to the new primary.
+TEST_F(ReplicaRaceTest, BackupThatTookOverConfirmsNoReadOfItsFormerPrimary) {
+  for (int round = 0; round < 50; ++round) {
+    expect_success(cluster_.run_for(2 * kSlowPollPeriod));
+    const std::optional<RedundantPair> pair = cluster_.find_redundant_pair();
+    ASSERT_TRUE(pair && !HasFailure());
+    Fault partition = inject_fault("cut-replicas", *pair->primary);
+    inject_fault("close-log", *pair->backup);
+    expect_success(cluster_.run_for(kSlowPollPeriod + round * 5ms));
+    partition.repair_machine();
+  }
 }
 
 TEST_F(ReplicaRaceTest, IdleMemberKeepsItsRoles) {

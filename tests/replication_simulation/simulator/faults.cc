@@ -10,7 +10,7 @@ constexpr auto kFaultKinds = std::to_array<FaultKind>({
     // No peer is told that its connections have ended.
     {"crash", kKill, FileFault::kNone, kAllNodes, kAllNodes},
     {"pause", kPause},
-    {"close-connections", kCloseConnections},
+    {"close-log", kCloseLog},
     {"cut-all", kNone, FileFault::kNone, kAllNodes, kAllNodes},
     {"cut-outbound", kNone, FileFault::kNone, kAllNodes, 0},
     {"cut-inbound", kNone, FileFault::kNone, 0, kAllNodes},
@@ -56,7 +56,7 @@ Fault::Fault(Cluster& cluster, const FaultKind& kind, ServerMachine& machine,
 
   if (kind.process == kKill) machine.stop_process();
   if (kind.process == kPause) node.is_paused = true;
-  if (kind.process == kCloseConnections) machine.close_connections();
+  if (kind.process == kCloseLog) machine.close_received_logs();
   if (kind.file == FileFault::kOld) machine.replace_file(old_file);
   if (kind.file == FileFault::kEmpty) machine.replace_file({});
   if (kind.file == FileFault::kDamaged) machine.replace_file({}, true);

@@ -5,7 +5,7 @@
 
 namespace poolfs::replication_simulation {
 
-enum class ProcessFault : uint8_t { kNone, kKill, kPause, kCloseConnections };
+enum class ProcessFault : uint8_t { kNone, kKill, kPause, kCloseLog };
 enum class FileFault : uint8_t { kNone, kOld, kEmpty, kDamaged, kOverwritten };
 
 // Sets of the other nodes.

@@ -62,7 +62,8 @@ Result<void> Host::begin_call(bool may_revoke) {
   locator_.begin_wait();
   revoked_group_.reset();
   const size_t victim_index = random.generate_below(workload_.epochs.size());
-  if (may_revoke && !options_.is_read_only && victim_index != index_ && random.is_one_in(kRevocationPeriod)) {
+  if (may_revoke && !options_.is_read_only && victim_index != index_ &&
+      random.is_one_in(kRevocationPeriod)) {
     // RemotePool::revoke_incarnation() opens a connection for this purpose.
     revoked_group_ = {victim_index + 1, workload_.epochs[victim_index]};
     socket_.reset();
@@ -77,7 +78,8 @@ Result<void> Host::begin_call(bool may_revoke) {
 
 Result<void> Host::send_batch() {
   Random& random = network_.get_random();
-  const size_t register_index = options_.is_read_only ? 0 : random.generate_below(workload_.layout.register_count);
+  const size_t register_index =
+      options_.is_read_only ? 0 : random.generate_below(workload_.layout.register_count);
   std::optional<Word> expected;
   if (!options_.is_read_only && random.is_one_in(2)) {
     expected = random.is_one_in(8) ? Word{} : workload_.checker.get_latest_head(register_index);

@@ -5,7 +5,6 @@ namespace {
 
 constexpr Duration kStallTimeout = 100ms;
 constexpr Duration kFastPollPeriod = 50ms;
-constexpr Duration kSlowPollPeriod = 250ms;
 constexpr Duration kStatusTimeout = 1s;
 
 }  // namespace

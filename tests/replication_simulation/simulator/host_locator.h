@@ -5,6 +5,8 @@
 
 namespace poolfs::replication_simulation {
 
+inline constexpr Duration kSlowPollPeriod = 250ms;
+
 class HostLocator {
  public:
   // `on_new_primary` runs whenever get_primary() has changed.

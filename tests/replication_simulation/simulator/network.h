@@ -4,6 +4,8 @@
 #include <chrono>
 #include <functional>
 #include <map>
+#include <memory>
+#include <vector>
 
 #include "common/result.h"
 #include "simulation/backend/random.h"

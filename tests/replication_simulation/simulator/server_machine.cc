@@ -19,6 +19,7 @@ std::vector<Region> list_local_regions(uint64_t file_size) {
 
 struct ServerMachine::Connection {
   std::shared_ptr<Socket> socket;
+  bool is_log = false;
   std::optional<Session> host_session;
   std::optional<ControlSession> control_session;
 
@@ -92,8 +93,9 @@ void ServerMachine::stop_process() {
   process_.reset();
 }
 
-void ServerMachine::close_connections() {
-  if (process_ && !node_.is_paused) process_->connections.clear();
+void ServerMachine::close_received_logs() {
+  if (process_ && !node_.is_paused)
+    process_->connections.remove_if(std::mem_fn(&Connection::is_log));
 }
 
 void ServerMachine::handle_tick() {
@@ -155,16 +157,19 @@ Result<FileContent> ServerMachine::copy_shared_content() const {
 
 std::shared_ptr<Socket> ServerMachine::accept_connection(const Node& client, uint64_t control_id) {
   auto client_socket = std::make_shared<Socket>(network_, client, node_);
-  network_.send_reliably(client, node_, [this, control_id, socket = client_socket->create_peer()] {
-    if (process_) add_connection(socket, control_id);
-  });
+  network_.send_reliably(client, node_,
+                         [this, &client, control_id, socket = client_socket->create_peer()] {
+                           if (process_) add_connection(client, socket, control_id);
+                         });
   return client_socket;
 }
 
-void ServerMachine::add_connection(const std::shared_ptr<Socket>& socket, uint64_t control_id) {
+void ServerMachine::add_connection(const Node& client, const std::shared_ptr<Socket>& socket,
+                                   uint64_t control_id) {
   ServerContext& context = process_->context;
   const auto connection = process_->connections.emplace(process_->connections.end());
   connection->socket = socket;
+  connection->is_log = machines_.contains(client.name);
   const Waker waker = [socket = socket.get()] { socket->schedule_handler(); };
   if (control_id != 0) {
     connection->control_session.emplace(*context.process, context.replica.get(), control_id, waker);

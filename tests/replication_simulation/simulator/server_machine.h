@@ -44,7 +44,7 @@ class ServerMachine {
   void start_process();
   // Like SIGKILL.
   void stop_process();
-  void close_connections();
+  void close_received_logs();
 
   bool has_intact_file() const { return !file_.empty() && !is_file_damaged_; }
   const FileContent& get_file() const { return file_; }
@@ -71,7 +71,8 @@ class ServerMachine {
   void start_server(std::shared_ptr<ServerProcess> shared_state);
   void handle_tick();
   void maintain_file();
-  void add_connection(const std::shared_ptr<Socket>& socket, uint64_t control_id);
+  void add_connection(const Node& client, const std::shared_ptr<Socket>& socket,
+                      uint64_t control_id);
   Result<ByteBuffer> handle_request(const Frame& request);
 
   Network& network_;

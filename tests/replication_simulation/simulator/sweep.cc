@@ -1,7 +1,5 @@
 #include "replication_simulation/simulator/sweep.h"
 
-#include <set>
-
 #include "replication_simulation/simulator/recovery_checks.h"
 
 namespace poolfs::replication_simulation {
@@ -22,15 +20,15 @@ struct Scenario {
 
 const std::vector<Scenario>& get_scenarios() {
   static const std::vector<Scenario> scenarios = {
-      {"steady", 150ms, "confirmed"},
+      {"steady", 150ms, "write is confirmed by the backup"},
       {"primary_failover", 600ms, "won the ticket", {{"server0", "crash"}}},
       {"backup_failover", 600ms, "won the ticket", {{"server1", "pause"}}},
       {"partition", 600ms, "won the ticket", {{"server0", "cut-replicas"}}},
-      {"obsolete_primary", 500ms, "won the ticket", {{"server0", "cut-replicas"}, {"server1", "close-connections"}}},
-      {"withdrawal",
-       300ms,
-       "it withdraws",
-       {{"arbiter0", "kill"}, {"server1", "close-connections"}}},
+      {"obsolete_primary",
+       500ms,
+       "won the ticket",
+       {{"server0", "cut-replicas"}, {"server1", "close-log"}}},
+      {"withdrawal", 300ms, "it withdraws", {{"arbiter0", "kill"}, {"server1", "close-log"}}},
       {"catch_up", 300ms, "it has caught up", {{"server1", "power-loss"}}, true},
       {"catch_up_and_handover", 400ms, "it has handed over", {{"server0", "kill"}}, true, "", true},
       {"handover", 700ms, "it has handed over", {{"server0", "cut-hosts"}}},
@@ -67,12 +65,14 @@ class ScenarioRun {
     const EventCounts initial_counts = cluster_.get_network().get_event_counts();
     TRY(cluster_.run_for(scenario_.duration));
     TRY(check_scenario_events(initial_counts));
-    std::set<uint64_t> steps{start_step_};
+    const std::vector<uint64_t>& transitions = cluster_.get_transition_steps();
+    const uint64_t step_period = has_all_steps ? 1 : scenario_.name == "steady" ? 5 : UINT64_MAX;
+    std::vector<uint64_t> steps;
     for (uint64_t step = start_step_; step <= cluster_.get_step_count(); ++step) {
-      const auto& transitions = cluster_.get_transition_steps();
-      const auto next_transition = std::ranges::lower_bound(transitions, step);
-      if (has_all_steps || (next_transition != transitions.end() && *next_transition <= step + 1)) {
-        steps.insert(step);
+      if ((step - start_step_) % step_period == 0 ||
+          std::ranges::binary_search(transitions, step) ||
+          std::ranges::binary_search(transitions, step + 1)) {
+        steps.push_back(step);
       }
     }
     std::vector<SweepCase> cases;
@@ -117,10 +117,10 @@ class ScenarioRun {
   }
 
  private:
-  // An arbiter has no file and no connection, and exchanges messages only with replicas.
+  // An arbiter has no file and no log, and exchanges messages only with replicas.
   static bool is_distinct_for_arbiter(const FaultKind& kind) {
     const uint8_t nodes = kind.blocked_receivers | kind.blocked_senders;
-    return kind.file == FileFault::kNone && kind.process != ProcessFault::kCloseConnections &&
+    return kind.file == FileFault::kNone && kind.process != ProcessFault::kCloseLog &&
            (nodes == 0 || nodes == kAllNodes);
   }
 
@@ -159,7 +159,7 @@ class ScenarioRun {
     pair.primary->start_process();
     pair.backup->start_process();
     TRY(cluster_.wait_for_redundancy());
-    TRY(cluster_.wait_for_service(kMaxFailoverTime));
+    TRY(cluster_.run_for(kSlowPollPeriod));  // Until the hosts know the backup.
 
     start_step_ = cluster_.get_step_count();
     for (const auto& [address, kind_name] : scenario_.faults) inject_fault(address, kind_name);

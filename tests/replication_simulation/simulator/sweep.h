@@ -15,7 +15,8 @@ struct SweepCase {
 };
 
 std::vector<std::string> list_scenarios();
-// With `has_all_steps` false, only the steps before and after each transition of a replica.
+// With `has_all_steps` false, only the steps before and after each transition of a replica,
+// and every fifth of the scenario "steady", which has no transition.
 Result<std::vector<SweepCase>> list_sweep_cases(const std::string& scenario, uint64_t seed,
                                                 bool has_all_steps, TraceWriter write_trace = {});
 Result<EventCounts> run_sweep_case(const SweepCase& sweep_case, TraceWriter write_trace = {});
