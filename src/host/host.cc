@@ -15,6 +15,8 @@ constexpr uint32_t kMinHazardCount = 16;
 // A record that another host is recovering looks live, and is free soon afterwards.
 constexpr std::chrono::milliseconds kRecordWait{100};
 constexpr int kMaxRecordWaitCount = 50;
+// Set in each incarnation of a version with name leases, and in no other.
+constexpr uint64_t kNameLeaseVersionBit = 1;
 
 // Declares dead every host whose process on this machine is gone.
 Result<void> declare_gone_hosts(Channel& channel) {
@@ -28,6 +30,19 @@ Result<void> declare_gone_hosts(Channel& channel) {
     }
   }
   return {};
+}
+
+// Such a host caches names that this one would rename, and removes pins that this one relies on.
+Result<void> check_host_versions(const Channel& channel, std::span<const HostWords> hosts) {
+  const auto older_host = std::ranges::find_if(hosts, [](const HostWords& words) {
+    const HostRecord record = words.get_record();
+    return record.is_joined() && (record.incarnation & kNameLeaseVersionBit) != 0;
+  });
+  if (older_host == hosts.end()) return {};
+  return make_error(EBUSY,
+                    "{}: host {} runs an older version of poolfs, which cannot share a pool with "
+                    "this one; unmount it, or fence it if it is gone",
+                    channel.get_attachment().pool->get_location(), older_host - hosts.begin());
 }
 
 // Prefers a dead record, whose space is otherwise unavailable.
@@ -60,7 +75,8 @@ Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, con
                                           std::string_view description) {
   Environment& environment = channel.get_attachment().environment;
   const uint64_t incarnation =
-      extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 1;
+      (extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 2) &
+      ~kNameLeaseVersionBit;
   // The lock precedes the claim, so that a crash at any later point leaves evidence.
   auto liveness_lock = TRY(environment.acquire_liveness_lock(incarnation));
   const PoolOffset address = channel.get_layout().get_host_word(index);
@@ -98,6 +114,7 @@ Result<std::unique_ptr<Host>> Host::join(Channel& channel) {
     const auto hosts = TRY(load_host_table(channel));
     // Any later mkfs restamps the records, which fails the claim.
     TRY(channel.verify_pool_identity());
+    TRY(check_host_versions(channel, hosts));
     for (uint32_t index = 0; index < hosts.size(); ++index) {
       if (hosts[index].get_record().state != kInvalidHostState || is_damaged[index]) continue;
       is_damaged[index] = true;

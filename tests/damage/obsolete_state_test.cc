@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "damage/sample_pool.h"
+#include "fs/admin.h"
 #include "pool_editor.h"
 #include "support/manual_environment.h"
 #include "support/result_assertions.h"
@@ -28,6 +29,25 @@ TEST(ObsoleteStateTest, NameLeaseFlagAndWordAreIgnored) {
   EXPECT_OK(host.rename("files", "renamed"));
   EXPECT_EQ(REQUIRE(host.read_file("renamed/small")), "small");
   EXPECT_THAT(REQUIRE(check_pool(pool)).errors, testing::IsEmpty());
+}
+
+TEST(ObsoleteStateTest, JoinIsRefusedUntilAHostWithNameLeasesIsFenced) {
+  for (const HostState state : {HostState::kLive, HostState::kExpired}) {
+    const auto pool = std::make_shared<BufferPool>(make_sample_pool());
+    ManualEnvironment environment;
+    environment.skip_sleeps();
+    const auto join_pool = [&] { return FileSystem::join(pool, environment.make_host_options()); };
+    const uint32_t index = REQUIRE(join_pool())->get_host_index();
+    const PoolEditor editor(*pool);
+    editor.get_value(editor.get_layout().get_host_word(HostIndex{index})) =
+        HostRecord{.state = state, .incarnation = 7}.encode();
+    const auto refusal = join_pool();
+    ASSERT_ERRNO(refusal, EBUSY);
+    EXPECT_THAT(refusal.error().message,
+                testing::HasSubstr(fmt::format("host {} runs an older version", index)));
+    ASSERT_OK(fence_host(pool, index, environment));
+    EXPECT_OK(join_pool());
+  }
 }
 
 }  // namespace
