@@ -31,6 +31,7 @@ Reply PoolHandler::get_attributes(const Call& call) {
   if (should_reuse_pins) {
     const std::optional<Attributes> pinned = directories_.find_pinned_attributes(node_id);
     if (pinned && is_thread_checking_permission(call.request.header.pid)) {
+      TRY(repair_path(call));  // A rename may have preceded the pin.
       return call.request.write_reply(encode_attributes(*pinned));
     }
   }

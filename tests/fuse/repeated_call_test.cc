@@ -187,6 +187,20 @@ TEST_P(RepeatedCallTest, StatOfAPinnedDirectoryIsCurrentWithKernelPermissions) {
   }
 }
 
+// The first fstat() counts as part of the lookup, so it finds the pin and repairs no path.
+TEST_P(RepeatedCallTest, DotDotFollowsADirectoryThatWasMovedAndPinned) {
+  create_tree(true);
+  EXPECT_EQ(run_in_process([&] {
+              const FileDescriptor directory = open_file(local_ / "a/b", O_PATH);
+              rename(remote_ / "a/b", remote_ / "moved");
+              run_poolfs_checked({"pin", remote_ / "moved"});
+              struct stat status {};
+              check_call(fstat(directory.get(), &status), "fstat");
+              return get_call_errno(fstatat(directory.get(), "../moved", &status, 0));
+            }),
+            0);
+}
+
 TEST_P(RepeatedCallTest, OldSizeDoesNotUndoALocalWrite) {
   create_tree();
   const Path path = local_ / "a/b/file";
