@@ -51,7 +51,9 @@ No field tells a synchronous READ from an asynchronous one.
 In a stress test, one thread overlapped AIO with a `pread` into a mapping, another called `mmap`, and another host rewrote the input in a loop.
 72d6f97 gave 110 wrong results in about 600 rounds. Four runs now gave none in 1,498 rounds; 324 `pread` calls and 40 AIO reads got an error, since the two READs had different data.
 
-Two limits remain. A thread that uses 20 ms of CPU time without sleeping counts as not waiting for the READ. A kernel without
+Two limits remain. A thread that uses 20 ms of CPU time without sleeping counts as not waiting for the READ: `/proc` shows nothing of a
+running thread, and one that polls for an asynchronous read never sleeps. A synchronous reader sleeps within microseconds, but a pause of its
+virtual CPU is charged to it. So each poll counts at most 5 ms, and a wrong result needs four such pauses and a concurrent `mmap`. A kernel without
 `CONFIG_TASK_IO_ACCOUNTING` has no `syscr`, and its callers count as untraceable.
 
 ## Which kernels send asynchronous requests

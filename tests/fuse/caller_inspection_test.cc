@@ -3,11 +3,13 @@
 
 #include <gmock/gmock.h>
 #include <linux/aio_abi.h>
+#include <sys/mount.h>
 #include <sys/syscall.h>
 
 #include <csignal>
 
 #include "fixtures.h"
+#include "fuse/transport/thread_status.h"
 #include "support/shared_mapping.h"
 
 namespace poolfs::test {
@@ -210,6 +212,29 @@ TEST(InspectionTest, BlockedInspectionTimesOutAndDelaysNoOther) {
   EXPECT_EQ(fuse::run_inspection(60s, [] { return 1; }).value(), 1);
   release.set_value(2);
   EXPECT_EQ(blocked.wait_for_result(60s).value(), 2);
+}
+
+// Linux charges a pause of a virtual CPU to the thread that was about to sleep on it. Files on a
+// tmpfs stand in for that thread's directory in /proc.
+TEST(InspectionTest, OneJumpOfTheRunTimeDoesNotEndTheWaitForASystemCall) {
+  const pid_t thread_id = getpid();
+  const Path directory = fmt::format("/proc/{}", thread_id);
+  int poll_count = 0;
+  const auto advance_thread = [&] {
+    write_file(directory / "schedstat", "5000000000");
+    if (++poll_count == 2) write_file(directory / "syscall", "17 0 0 0 0 0 0 0x7f0000000000 0");
+    return true;
+  };
+  EXPECT_EQ(run_in_process([&] {
+              check_call(unshare(CLONE_NEWNS), "unshare");
+              check_call(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "mount");
+              check_call(mount("tmpfs", directory.c_str(), "tmpfs", 0, nullptr), "mount");
+              write_file(directory / "syscall", "running");
+              write_file(directory / "schedstat", "0");
+              const auto call = fuse::read_system_call(thread_id, 20ms, advance_thread);
+              return call ? call->number : 0;
+            }),
+            17);
 }
 
 }  // namespace

@@ -195,7 +195,10 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id,
                                            std::chrono::nanoseconds max_run_time,
                                            const std::function<bool()>& should_retry) {
   using namespace std::chrono_literals;
-  std::optional<std::chrono::nanoseconds> first_run_time;
+  // A pause of a virtual CPU is charged to its thread, as one increase of any size.
+  constexpr int kMinIncreaseCount = 4;
+  std::optional<std::chrono::nanoseconds> previous_run_time;
+  std::chrono::nanoseconds counted_run_time{};
   std::string text;
   for (auto delay = 50us;; delay = std::min(2 * delay, 5000us)) {
     if (!std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread_id)), text))
@@ -203,9 +206,10 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id,
     if (text != "running") break;
     // A request can arrive before its thread has gone to sleep.
     const std::chrono::nanoseconds run_time = read_run_time(thread_id);
-    if (!first_run_time) first_run_time = run_time;
-    if (run_time - *first_run_time >= max_run_time || (should_retry && !should_retry()))
-      return std::nullopt;
+    counted_run_time +=
+        std::min(run_time - previous_run_time.value_or(run_time), max_run_time / kMinIncreaseCount);
+    previous_run_time = run_time;
+    if (counted_run_time >= max_run_time || (should_retry && !should_retry())) return std::nullopt;
     std::this_thread::sleep_for(delay);
   }
   char* position = text.data();
