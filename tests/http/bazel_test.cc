@@ -148,7 +148,7 @@ TEST_F(HttpBazelTest, AcceptsEachHashFunction) {
 }
 
 TEST_F(HttpBazelTest, ChecksTheDigestOfEachSize) {
-  for (const size_t size : {0, 1 << 20, (2 << 20) + 1}) {
+  for (const size_t size : {size_t{0}, kMaxWholeFileSize, 2 * kMaxWholeFileSize + 1}) {
     const std::string blob = generate_content(size, size);
     for (const std::string& digest : {compute_sha256(blob), compute_blake3(blob)}) {
       EXPECT_EQ(send_request("PUT /cache/cas/" + digest, blob + 'x').status, 400) << size;

@@ -219,8 +219,8 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
       fetch_object(index);
     };
     const uint64_t first_fetch_count = count_median_round_trips(fetch_new_object);
-    // A replaced name has an outdated hint. The kernel also looks it up twice.
-    EXPECT_LE(count_median_round_trips(fetch_new_object), first_fetch_count + 2);
+    // The kernel looks a replaced name up twice. Its outdated hint must cost nothing more.
+    EXPECT_LE(count_median_round_trips(fetch_new_object), first_fetch_count + 1);
     const uint64_t repeated_fetch_count = count_median_round_trips(fetch_object);
     const auto count_exists = [&](const char* prefix, bool is_expected) {
       return count_median_round_trips(
