@@ -31,7 +31,8 @@ constexpr Word make_word(uint64_t value, Stamp stamp, WordState state) {
   return {value, static_cast<uint64_t>(stamp) << 2 | static_cast<uint64_t>(state)};
 }
 constexpr Stamp get_stamp(const Word& word) { return Stamp{word.tag >> 2}; }
-constexpr bool is_clean(const Word& word) { return (word.tag & 3) == 0; }
+inline constexpr uint64_t kWordStateMask = 3;
+constexpr bool is_clean(const Word& word) { return (word.tag & kWordStateMask) == 0; }
 
 // A status word has the stamp of its worker's latest transaction, and the value {done: 1, count:
 // 32}.

@@ -107,9 +107,11 @@ Result<File> FileSystem::open_at(const Caller& caller, InodeNumber parent, std::
       prefetch_entry(context.txn, {RecordKind::kName, parent, text});
     }
     Inode directory = TRY(load_directory(context, parent));
-    Name name = TRY(find_name(context, directory, text));
+    const bool is_exclusive = may_create && (flags & O_EXCL) != 0;
+    Name name = TRY(find_name(context, directory, text,
+                              is_exclusive ? Lookahead::kInsertion : Lookahead::kMetadata));
     if (name.exists() || !may_create) {
-      if (may_create && (flags & O_EXCL) != 0) return make_error(EEXIST);
+      if (is_exclusive) return make_error(EEXIST);
       return open_child(context, *file, directory, TRY(load_named_inode(context, name)));
     }
     TRY(require_write_access(context));

@@ -131,7 +131,8 @@ Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
       other_directory = TRY(load_directory(context, target_parent));
     Inode& target_directory = other_directory ? *other_directory : source_directory;
     Side source{source_directory, TRY(find_name(context, source_directory, source_name))};
-    Side target{target_directory, TRY(find_name(context, target_directory, target_name))};
+    Side target{target_directory,
+                TRY(find_name(context, target_directory, target_name, Lookahead::kInsertion))};
     return rename_entry(context, source, target, mode);
   });
 }

@@ -64,7 +64,7 @@ std::optional<Source> add_lookup(Snapshot& snapshot, const Layout& layout,
   std::optional<Source> name_record;
   if (kind == RecordKind::kName) {
     name_record = snapshot.add_record(slot, Heap::kRecord, true);
-    if (lookahead == Lookahead::kRemoval) add_removal_words(snapshot, layout, *name_record);
+    if (lookahead >= Lookahead::kRemoval) add_removal_words(snapshot, layout, *name_record);
     slot = snapshot.add_dependent_words(*name_record,
                                         select_index(kInodeSlotHintOffset, 32, kWordSize),
                                         layout.get_slot(SlotIndex{0}), 1);
@@ -112,7 +112,7 @@ void add_key_slot_hint(Transaction& txn, const KeyHash& hash, uint32_t position,
 Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
                                  RecordKind kind, const KeyHash& hash, Lookahead lookahead) {
   // An inode's home guard also validates reads of its data.
-  if (kind == RecordKind::kInode || lookahead == Lookahead::kRemoval)
+  if (kind == RecordKind::kInode || lookahead >= Lookahead::kRemoval)
     txn.refresh(bucket_loads[0].offset);
   Snapshot& snapshot = txn.begin_snapshot();
   const auto name_record =

@@ -14,6 +14,9 @@ enum class Lookahead : uint8_t {
   kLastName,
   kContent,  // Also the first blocks of the inode.
   kRemoval,  // Also the name's guard and listing page, and the inode's word of the reclaim bitmap.
+  // For a name that is probably absent, and will be inserted. The commit checks that. After a wrong
+  // guess, this is kRemoval.
+  kInsertion,
 };
 
 // Runs `bucket_loads`, which are those of the probe positions 0 and 1 of `hash`.

@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "txn/recent_word.h"
+
 namespace poolfs {
 namespace {
 
@@ -150,25 +152,72 @@ Result<void> find_free_slot(Transaction& txn, TableEntry& entry) {
   return {};
 }
 
-// Does nothing unless every word of both candidate buckets has a hint.
-void choose_hinted_slot(Transaction& txn, TableEntry& entry) {
+// Returns nothing unless every slot of both candidate buckets has a hint.
+std::optional<std::array<Bucket, 2>> find_hinted_buckets(Transaction& txn, const KeyHash& hash) {
   HintCache* hints = txn.get_channel().get_attachment().hints.get();
-  if (hints == nullptr) return;
+  if (hints == nullptr) return std::nullopt;
   std::array<Bucket, 2> buckets;
   for (uint32_t position = 0; position < buckets.size(); ++position) {
-    const PoolOffset address = prepare_load(txn, entry.hash, position, buckets[position]).offset;
+    const PoolOffset address = prepare_load(txn, hash, position, buckets[position]).offset;
     for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
       const auto word = hints->words.find(get_word_address(address, index));
-      if (!word) return;
+      if (!word) return std::nullopt;
       buckets[position].words[index] = *word;
     }
   }
-  choose_free_slot(txn, buckets, entry);
+  return buckets;
+}
+
+bool has_fingerprint(const Bucket& bucket, const KeyHash& hash) {
+  return std::ranges::any_of(std::span(bucket.words).subspan(1), [&](const Word& word) {
+    return get_slot_tag(word.value) == make_slot_tag(hash.fingerprint, bucket.position);
+  });
+}
+
+// R5 without a round trip: the next batch gives the guard a known stamp, and then scans both
+// buckets on the server. The free slot is a guess. If that fails, the same batch has fetched the
+// buckets for a second attempt. Returns false if the caller must scan.
+bool assume_absence(Transaction& txn, TableEntry& entry) {
+  if (!txn.get_channel().is_remote() || txn.get_conflict_count() > 1) return false;
+  const Layout& layout = txn.get_layout();
+  if (const auto buckets = find_hinted_buckets(txn, entry.hash)) {
+    if (has_fingerprint(buckets->front(), entry.hash) ||
+        has_fingerprint(buckets->back(), entry.hash))
+      return false;
+    choose_free_slot(txn, *buckets, entry);
+  } else {
+    const uint64_t choice = txn.get_channel().generate_random() % (2 * kSlotsPerBucket);
+    entry.position = choice % 2;
+    entry.slot =
+        SlotIndex{entry.hash.get_bucket(layout.get_geometry(), entry.position) * kWordsPerBucket +
+                  1 + choice / 2};
+  }
+  const PoolOffset guard = get_guard(txn, entry.hash);
+  if (entry.slot == SlotIndex{0} || txn.is_in_read_set(guard) ||
+      txn.is_in_read_set(layout.get_slot(entry.slot)) ||
+      find_recent_word(txn.get_channel(), guard).value_or(Word{}).value != 0) {
+    return false;
+  }
+  txn.assume_value(guard, 0);  // No key of this home is at an overflow position.
+  for (const uint32_t position : {0, 1}) {
+    const PoolOffset bucket =
+        layout.get_bucket(entry.hash.get_bucket(layout.get_geometry(), position));
+    txn.assume_no_match({bucket + kWordSize, kSlotsPerBucket * kWordSize},
+                        make_slot_tag(entry.hash.fingerprint, position)
+                            << RecordReference::kBitCount,
+                        ~make_mask(RecordReference::kBitCount));
+    txn.refresh(bucket, kWordsPerBucket);
+  }
+  txn.assume_value(layout.get_slot(entry.slot), 0);
+  return true;
 }
 
 Result<void> claim_slot(Transaction& txn, TableEntry& entry) {
   const Layout& layout = txn.get_layout();
-  if (!entry.is_guarded) choose_hinted_slot(txn, entry);
+  if (!entry.is_guarded) {
+    if (const auto buckets = find_hinted_buckets(txn, entry.hash))
+      choose_free_slot(txn, *buckets, entry);
+  }
   if (entry.slot == SlotIndex{0} || txn.is_listed(layout.get_slot(entry.slot))) {
     TRY(find_free_slot(txn, entry));
   }
@@ -193,6 +242,15 @@ bool should_use_slot_hint(Transaction& txn, SlotIndex slot, Lookahead lookahead)
   if (!hint || lookahead < Lookahead::kLastName) return hint.has_value();
   const auto name = decode_name(hint->bytes);
   return name && !S_ISREG(uint32_t{name->record.type} << kTypeShift);
+}
+
+// A failed insertion also leaves a slot hint.
+bool is_probably_absent(Transaction& txn, std::optional<SlotIndex> hinted_slot,
+                        const KeyHash& hash) {
+  if (!hinted_slot) return true;
+  const auto word = find_recent_word(txn.get_channel(), txn.get_layout().get_slot(*hinted_slot));
+  return word &&
+         (word->value == 0 || get_slot_tag(word->value) / kProbePositionCount != hash.fingerprint);
 }
 
 std::string encode_hint_key(const EntryKey& key) {
@@ -245,6 +303,9 @@ Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key, Lookahead l
     return entry;
   }
   if (TRY(match_absence_hint(txn, key, entry))) return entry;
+  if (lookahead == Lookahead::kInsertion && is_probably_absent(txn, hinted_slot, entry.hash) &&
+      assume_absence(txn, entry))
+    return entry;
 
   const size_t read_set_size = txn.get_read_set_size();
   channel.add_count(Counter::kTableLookups);

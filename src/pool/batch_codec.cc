@@ -18,15 +18,18 @@ enum class Observation : uint8_t { kExpected, kOtherWord };
 
 bool has_length(Kind kind) {
   return kind == Kind::kRead || kind == Kind::kWrite || kind == Kind::kLoad ||
-         kind >= Kind::kDependentRead;
+         (kind >= Kind::kDependentRead && kind != Kind::kRetag);
 }
 bool has_inline_output(const PoolOperation& operation) {
   return (operation.kind == Kind::kRead || operation.kind == Kind::kLoad) && !is_bulk(operation);
 }
 bool has_expected(Kind kind) {
-  return kind == Kind::kCas || kind == Kind::kCompare || kind == Kind::kRaise;
+  return kind == Kind::kCas || kind == Kind::kCompare || kind == Kind::kRaise ||
+         kind >= Kind::kRetag;
 }
-bool has_desired(Kind kind) { return kind == Kind::kCas || kind == Kind::kStore; }
+bool has_desired(Kind kind) {
+  return kind == Kind::kCas || kind == Kind::kStore || kind >= Kind::kRetag;
+}
 bool has_required_flag(Kind kind) { return kind == Kind::kCas || kind == Kind::kFence; }
 
 void encode_operation(const PoolOperation& operation, FrameWriter& writer) {
@@ -50,7 +53,7 @@ Result<void> decode_operation(FrameReader& reader, PoolOperation& operation) {
   const auto kind = static_cast<Kind>(opcode & ~kRequiredFlag);
   operation.kind = kind;
   operation.is_required = (opcode & kRequiredFlag) != 0;
-  if (kind > Kind::kDependentLoad || kind == Kind::kPrefetch ||
+  if (kind > Kind::kScan || kind == Kind::kPrefetch ||
       (operation.is_required && !has_required_flag(kind))) {
     return make_error(EPROTO, "unknown opcode {}", opcode);
   }

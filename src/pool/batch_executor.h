@@ -36,6 +36,27 @@ inline Word raise_word(std::byte* target, const Word& minimum) {
   return swap.observed;
 }
 
+// These two return `operation.expected` on success, and another word on failure.
+inline Word retag_word(std::byte* target, const PoolOperation& operation) {
+  auto swap = PoolOperation::make_cas({}, {}, operation.desired);
+  load_atomic_word(target, &swap.expected);
+  const bool is_swapped = swap.expected.value == operation.expected.value &&
+                          (swap.expected.tag & operation.expected.tag) == 0 &&
+                          compare_and_swap_word(target, swap);
+  return is_swapped ? operation.expected : Word{~operation.expected.value, 0};
+}
+inline Word scan_words(const std::byte* words, const PoolOperation& operation) {
+  for (size_t position = 0; position < operation.length; position += sizeof(Word)) {
+    Word word;
+    load_atomic_word(words + position, &word);
+    if ((word.value & operation.desired.value) == operation.expected.value ||
+        (word.tag & operation.desired.tag) != 0) {
+      return {~operation.expected.value, 0};
+    }
+  }
+  return operation.expected;
+}
+
 inline void write_back_lines(const std::byte* base, uint64_t offset, uint64_t length) {
   for (uint64_t line = offset & ~(kCacheLineSize - 1); line < offset + length;
        line += kCacheLineSize) {
@@ -45,12 +66,13 @@ inline void write_back_lines(const std::byte* base, uint64_t offset, uint64_t le
 }
 
 inline uint64_t get_access_length(const PoolOperation& operation) {
-  const bool has_length = operation.kind <= PoolOperation::Kind::kLoad;
+  const bool has_length =
+      operation.kind <= PoolOperation::Kind::kLoad || operation.kind == PoolOperation::Kind::kScan;
   return has_length ? operation.length : sizeof(Word);
 }
 
 inline bool is_access_valid(const PoolOperation& operation, uint64_t pool_size) {
-  if (operation.kind >= PoolOperation::Kind::kFence) return true;
+  if (!operation.has_fixed_range()) return true;
   const uint64_t offset = to_integer(operation.offset);
   const uint64_t length = get_access_length(operation);
   const uint64_t alignment_mask =
@@ -91,7 +113,7 @@ class BatchExecutor {
 
   bool has_failed() const { return failed_index_ != SIZE_MAX; }
 
-  // Returns false if `operation` is a kCompare, a kRaise or a required kCas that failed.
+  // Returns false if `operation` has failed, and is not an optional kCas.
   [[gnu::always_inline]] bool access_memory(PoolOperation& operation) const {
     const uint64_t offset = to_integer(operation.offset);
     switch (operation.kind) {
@@ -130,6 +152,14 @@ class BatchExecutor {
         if (has_failed()) return true;
         operation.observed = raise_word(base_ + offset, operation.expected);
         if (has_write_back_) write_back_lines(base_, offset, sizeof(Word));
+        return operation.observed == operation.expected;
+      case Kind::kRetag:
+        if (has_failed()) return true;
+        operation.observed = retag_word(base_ + offset, operation);
+        if (has_write_back_) write_back_lines(base_, offset, sizeof(Word));
+        return operation.observed == operation.expected;
+      case Kind::kScan:
+        operation.observed = scan_words(base_ + offset, operation);
         return operation.observed == operation.expected;
       case Kind::kFence:
         // A locked instruction orders like `mfence` for write-back memory, and is faster.

@@ -13,7 +13,7 @@
 
 namespace poolfs {
 
-inline constexpr uint64_t kProtocolVersion = 2;
+inline constexpr uint64_t kProtocolVersion = 3;
 
 using TokenKey = std::array<uint8_t, 32>;
 using Nonce = std::array<uint8_t, 32>;

@@ -6,8 +6,8 @@
 //    and may tear.
 // 3. Memory order is x86-TSO or stronger: only a store followed by a load may be reordered, and
 //    kFence and kCas prevent that.
-// 4. After a kCompare, a kRaise or a required kCas fails, the rest of the batch skips kWrite,
-//    kStore, kCas and kRaise. Reads, loads and comparisons still run.
+// 4. After a required kCas or any other operation fails, the rest of the batch skips those that
+//    can_write(). Reads, loads, comparisons and scans still run.
 // 5. A backend never executes an operation twice.
 // 6. A backend may skip any dependent operation, so a caller uses them only to save round trips.
 // 7. The `desired` word of a kCompare may hold a result of get_version(), after which the word was
@@ -104,6 +104,11 @@ struct PoolOperation {
     // Like kRead and kLoad, with a Dependency. get_resolved_range() gives what they accessed.
     kDependentRead,
     kDependentLoad,
+    // A required kCas that accepts any tag in which the bits of `expected.tag` are 0.
+    kRetag,
+    // Loads `length` / 16 words in ascending order. Fails if one has a bit of `desired.tag` in its
+    // tag, or `expected.value` in the bits `desired.value` of its value.
+    kScan,
   };
 
   Kind kind = Kind::kFence;
@@ -116,10 +121,12 @@ struct PoolOperation {
   Word desired{};
   Word observed{};  // Unspecified for a skipped kCas.
 
-  bool is_dependent() const { return kind >= Kind::kDependentRead; }
+  bool is_dependent() const { return kind == Kind::kDependentRead || kind == Kind::kDependentLoad; }
+  // True if it accesses the pool at `offset`.
+  bool has_fixed_range() const { return kind < Kind::kFence || kind >= Kind::kRetag; }
   bool can_write() const {
     return kind == Kind::kWrite || kind == Kind::kStore || kind == Kind::kCas ||
-           kind == Kind::kRaise;
+           kind == Kind::kRaise || kind == Kind::kRetag;
   }
   // Of a dependent operation that has run. Empty if it was skipped.
   Region get_resolved_range() const { return {PoolOffset{observed.value}, observed.tag}; }
@@ -168,6 +175,19 @@ struct PoolOperation {
   }
   static PoolOperation make_raise(PoolOffset offset, Word minimum) {
     return {.kind = Kind::kRaise, .offset = offset, .expected = minimum};
+  }
+  static PoolOperation make_retag(PoolOffset offset, Word desired, uint64_t forbidden_tag_bits) {
+    return {.kind = Kind::kRetag,
+            .offset = offset,
+            .expected = {desired.value, forbidden_tag_bits},
+            .desired = desired};
+  }
+  static PoolOperation make_scan(Region words, uint64_t forbidden_value, Word masks) {
+    return {.kind = Kind::kScan,
+            .length = static_cast<uint32_t>(words.size),
+            .offset = words.offset,
+            .expected = {forbidden_value, 0},
+            .desired = masks};
   }
   static PoolOperation make_fence() { return {}; }
   static PoolOperation make_prefetch(PoolOffset offset, uint32_t length) {

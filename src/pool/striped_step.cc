@@ -9,17 +9,13 @@ namespace {
 using enum PoolOperation::Kind;
 
 bool changes_word(const PoolOperation& operation) {
-  return operation.kind == kStore || operation.kind == kCas || operation.kind == kRaise;
-}
-
-bool changes_pool(const PoolOperation& operation) {
-  return operation.kind == kWrite || changes_word(operation);
+  return operation.can_write() && operation.kind != kWrite;
 }
 
 }  // namespace
 
 bool StripedStep::is_striped(const PoolOperation& operation) const {
-  return operation.kind < kFence &&
+  return operation.has_fixed_range() &&
          operation.offset + get_access_length(operation) > geometry_.region.offset;
 }
 
@@ -40,7 +36,7 @@ void StripedStep::assign_operations(std::span<const PoolOperation> batch, BatchC
 
   while (cursor.operation_index < batch.size()) {
     const PoolOperation& operation = batch[cursor.operation_index];
-    const bool is_skipped = cursor.failed_index < batch.size() && changes_pool(operation);
+    const bool is_skipped = cursor.failed_index < batch.size() && operation.can_write();
     if (!is_skipped && !is_striped(operation)) {
       if (!has_room(operation.length)) break;
       add_operation(0, operation, cursor.operation_index);
@@ -66,8 +62,8 @@ bool StripedStep::can_run_concurrently() const {
   }
   // Member 0 may have to repeat its comparisons, so no change may depend on them.
   return !read_pieces_.empty() &&
-         std::none_of(std::ranges::find(batch, kCompare, &PoolOperation::kind), batch.end(),
-                      changes_pool);
+         std::ranges::none_of(std::ranges::find(batch, kCompare, &PoolOperation::kind), batch.end(),
+                              &PoolOperation::can_write);
 }
 
 bool StripedStep::has_only_prevalidated_comparisons() const {
@@ -80,7 +76,8 @@ bool StripedStep::has_only_prevalidated_comparisons() const {
 
 // The fences keep the distances of dependent operations.
 void StripedStep::remove_executed_writes() {
-  std::ranges::replace_if(members_[0].batch, changes_pool, PoolOperation::make_fence());
+  std::ranges::replace_if(members_[0].batch, &PoolOperation::can_write,
+                          PoolOperation::make_fence());
 }
 
 // Each operation may bring a second one for its stripe's version word, and each member a witness.
@@ -94,7 +91,7 @@ void StripedStep::add_operation(uint32_t member_index, const PoolOperation& oper
                                 size_t origin_index) {
   MemberBatch& member = members_[member_index];
   member.batch.push_back(operation);
-  member.has_write |= changes_pool(operation);
+  member.has_write |= operation.can_write();
   ++operation_count_;
   byte_count_ += operation.length;
   if (member_index != 0) return;

@@ -80,7 +80,7 @@ size_t Transaction::append_commit(auto& batch) {
     }
     return get_progress(executor.get_failed_index(), comparison_end, executor.size());
   }
-  batch_.clear();
+  batch_ = assumptions_;
   append_prefetches();
   data_writes_.append_writes(batch_, channel_);
   const size_t comparison_end = append_commit(batch_);

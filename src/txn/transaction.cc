@@ -20,6 +20,7 @@ void Transaction::begin_attempt() {
   accesses_.clear();
   staged_writes_.clear();
   data_writes_.begin_attempt();
+  assumptions_.clear();
   prefetches_.clear();
   snapshot_.clear_results();
   staged_copies_.clear();
@@ -121,6 +122,20 @@ Result<void> Transaction::observe_guard(PoolOffset address, const Word& word) {
   return {};
 }
 
+void Transaction::assume_value(PoolOffset address, uint64_t value) {
+  const Stamp stamp =
+      make_stamp(kNoWorker, channel_.get_attachment().environment.generate_random());
+  const Word word = make_word(value, stamp, WordState::kClean);
+  assumptions_.push_back(PoolOperation::make_retag(address, word, kWordStateMask));
+  add_access(address, word);
+  is_validated_ = false;
+}
+
+void Transaction::assume_no_match(Region words, uint64_t value, uint64_t mask) {
+  assumptions_.push_back(PoolOperation::make_scan(words, value, {mask, kWordStateMask}));
+  is_validated_ = false;
+}
+
 std::span<Word> Transaction::allocate_words(size_t count) {
   return {reinterpret_cast<Word*>(allocate_bytes(count * kWordSize).data()), count};
 }
@@ -165,6 +180,9 @@ void Transaction::update_hints() {
 Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   has_failed_comparisons_ = false;
   const bool stores_hazard = needs_hazard_store();
+  const size_t assumption_count = assumptions_.size();
+  batch_.insert(batch_.begin(), assumptions_.begin(), assumptions_.end());
+  assumptions_.clear();
   const bool writes_data = data_writes_.append_writes(batch_, channel_);
   append_hazard(batch_);
   const size_t first_comparison = batch_.size();
@@ -182,7 +200,8 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
                                                                : channel_.execute(batch_));
   if (stores_hazard) stored_hazard_ = staged_hazard_;
   if (writes_data) data_writes_.record_sent_writes();
-  if (kind == ReadBatch::kSnapshot) snapshot_.collect_results(batch_, *hints_);
+  if (kind == ReadBatch::kSnapshot)
+    snapshot_.collect_results(std::span(batch_).subspan(assumption_count), *hints_);
   update_hints();
   is_validated_ = failed_index == batch_.size();
   if (!is_validated_) return request_retry(RetryReason::kConflict);

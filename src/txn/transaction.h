@@ -85,6 +85,14 @@ class Transaction {
     if (hints_ != nullptr) hints_->words.insert(address, word);
   }
 
+  // These let a remote host commit without first loading a word. Its next batch checks them in this
+  // order, and the attempt has a conflict if one is wrong.
+  // Adds a word with `value` to the read set. The batch gives it a stamp that this host has chosen,
+  // which like a rollback only makes others reload.
+  void assume_value(PoolOffset address, uint64_t value);
+  // Each word of `words` is clean, and has other bits than `value` under `mask`.
+  void assume_no_match(Region words, uint64_t value, uint64_t mask);
+
   // Announces that words will be loaded. A remote host fetches those that it has no hint for with
   // its next batch.
   void prefetch(PoolOffset address, uint32_t word_count = 1);
@@ -284,6 +292,7 @@ class Transaction {
   std::vector<PoolOperation> batch_;
   std::vector<StagedWrite> staged_writes_;
   DataWrites data_writes_;
+  std::vector<PoolOperation> assumptions_;
   std::vector<PoolOperation> prefetches_;
   std::vector<StagedCopy> staged_copies_;
   std::optional<PoolOperation> final_load_;

@@ -57,6 +57,34 @@ class PoolContractTest : public testing::TestWithParam<std::string> {
   std::unique_ptr<PoolConnection> connection_;
 };
 
+TEST_P(PoolContractTest, RetagRequiresTheValueAndNoForbiddenTagBit) {
+  REQUIRE(execute_one(Operation::make_store(kFirst, kWordB)));
+  const Word desired{kWordB.value, 100};
+  EXPECT_EQ(REQUIRE(execute_one(Operation::make_retag(kFirst, {kWordB.value + 1, 100}, 1))), 0);
+  EXPECT_EQ(REQUIRE(execute_one(Operation::make_retag(kFirst, desired, 2))), 0);
+  EXPECT_EQ(load_word(kFirst), kWordB);
+  EXPECT_EQ(REQUIRE(execute_one(Operation::make_retag(kFirst, desired, 1))), 1);
+  EXPECT_EQ(load_word(kFirst), desired);
+}
+
+TEST_P(PoolContractTest, ScanThatFindsAValueOrATagBitSkipsLaterChanges) {
+  REQUIRE(execute_one(Operation::make_store(kFirst + 2 * sizeof(Word), kWordB)));
+  const auto scan_and_store = [&](uint64_t word_count, uint64_t value, uint64_t tag_mask) {
+    std::array batch = {
+        Operation::make_scan({kFirst, word_count * sizeof(Word)}, value, {7, tag_mask}),
+        Operation::make_store(kSecond, kWordA)};
+    return REQUIRE(connection_->execute(batch, {}));
+  };
+  EXPECT_EQ(scan_and_store(3, kWordB.value & 7, 0), 0);
+  EXPECT_EQ(scan_and_store(3, 5, 2), 0);
+  EXPECT_EQ(load_word(kSecond), Word{});
+  EXPECT_EQ(scan_and_store(2, kWordB.value & 7, 2), 2);
+  EXPECT_EQ(scan_and_store(3, 5, 1), 2);
+  EXPECT_EQ(load_word(kSecond), kWordA);
+  EXPECT_ERRNO(execute_one(Operation::make_scan({PoolOffset{kPoolSize - 16}, 32}, 1, {1, 0})),
+               EFAULT);
+}
+
 TEST_P(PoolContractTest, DependentReadsFollowAChainOfPointers) {
   // The second word has the key 7 in its low byte, and refers to word 3 after kSecond. That word
   // refers to 5 bytes at offset 9000.

@@ -204,6 +204,16 @@ TEST_F(RoundTripTest, CreateUnlinkAndRename) {
   }
 }
 
+TEST_F(RoundTripTest, CreateAndRenameWithoutALookup) {
+  std::optional<File> file;
+  expect_round_trips(
+      "exclusive create", 1, [&](auto&) { file.reset(); },
+      [&](auto& name) { file = create_file(name); }, kRefillExcess);
+  expect_round_trips(
+      "rename to a new name", 1, [&](auto& name) { create_file(name + ".tmp"); },
+      [&](auto& name) { REQUIRE(host_->rename({}, parent_, name + ".tmp", parent_, name)); }, 0.25);
+}
+
 TEST_F(RoundTripTest, WholePaths) {
   REQUIRE(host_->create_cache_tree({}, parent_, {.is_independent = true}));
   for (const char* path : {"d/a", "d/a/b", "d/a/b/c"}) REQUIRE(host_.make_directory(path));

@@ -64,7 +64,7 @@ Result<void> PrimaryRun::collect_effects(std::span<const PoolOperation> operatio
     if (operation.kind == Kind::kWrite) {
       effects_.push_back(
           {operation.offset, {static_cast<const std::byte*>(operation.input), operation.length}});
-    } else if (operation.kind == Kind::kStore ||
+    } else if (operation.kind == Kind::kStore || operation.kind == Kind::kRetag ||
                (operation.kind == Kind::kCas && operation.observed == operation.expected)) {
       effects_.push_back({operation.offset, get_bytes(operation.desired)});
     } else if (operation.kind == Kind::kRaise) {

@@ -109,6 +109,22 @@ bool BatchRunner::apply_fragment(PoolOperation& operation, uint32_t byte_index, 
       process_.drain_store_buffer();
       operation.observed = raise_word(address, operation.expected);
       return operation.observed == operation.expected;
+    case Kind::kRetag: {
+      process_.drain_store_buffer();
+      Word old_word;
+      std::memcpy(&old_word, address, length);
+      operation.observed = retag_word(address, operation);
+      if (operation.observed != operation.expected) return false;
+      if (simulator_.cas_observer_) simulator_.cas_observer_(offset, old_word, operation.desired);
+      return true;
+    }
+    case Kind::kScan: {
+      PoolOperation fragment = operation;
+      fragment.length = length;
+      const Word outcome = scan_words(address, fragment);
+      if (byte_index == 0 || outcome != operation.expected) operation.observed = outcome;
+      return outcome == operation.expected;
+    }
     default:
       process_.drain_store_buffer();
       return true;
@@ -145,6 +161,11 @@ void BatchRunner::trace_fragment(const PoolOperation& operation, uint32_t byte_i
     case Kind::kRaise:
       return simulator_.trace_event("  raise   {} to {}{}", location,
                                     format_word(operation.expected), outcome);
+    case Kind::kRetag:
+      return simulator_.trace_event("  retag   {} = {}{}", location, format_word(operation.desired),
+                                    outcome);
+    case Kind::kScan:
+      return simulator_.trace_event("  scan    {}{}", location, outcome);
     default:
       return simulator_.trace_event("  fence");
   }

@@ -15,7 +15,7 @@ class Simulator;
 
 constexpr bool is_mutation(PoolOperation::Kind kind) {
   using enum PoolOperation::Kind;
-  return kind == kWrite || kind == kStore || kind == kCas || kind == kRaise;
+  return kind == kWrite || kind == kStore || kind == kCas || kind == kRaise || kind == kRetag;
 }
 
 enum class CrashKind : uint8_t {
