@@ -26,7 +26,13 @@ class ReplicaRaceTest : public testing::Test {
                                       get_role_name(role)));
   }
 
-  Cluster cluster_{0, {}, {}};
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.replica.max_backlog_size = 1;
+    return options;
+  }
+
+  Cluster cluster_{0, make_options(), {}};
   ServerMachine& primary_ = cluster_.get_machines().at("server0");
   ServerMachine& backup_ = cluster_.get_machines().at("server1");
 };
@@ -42,6 +48,32 @@ TEST_F(ReplicaRaceTest, RestartedPrimaryConfirmsNothingThatItsOldFileCouldUndo) 
   inject_fault("old-file", primary_, old_file).repair_machine();
   crash.repair_machine();
   expect_success(check_final_failover(cluster_));
+}
+
+TEST_F(ReplicaRaceTest, FailedResumptionsKeepTheBatchHistory) {
+  expect_success(cluster_.wait_for_service(kMaxFailoverTime));
+  inject_fault("kill", primary_).repair_machine();
+  inject_fault("kill", backup_).repair_machine();
+  for (size_t count = 0; count < kBatchHistoryRunCount; ++count) {
+    wait_for_role(primary_, ReplicaRole::kPrimary);
+    inject_fault("kill", backup_).repair_machine();
+    wait_for_role(primary_, ReplicaRole::kUnassigned);
+  }
+  expect_success(check_final_failover(cluster_));
+}
+
+TEST_F(ReplicaRaceTest, SlowTargetOfAMoveBoundsItsBacklog) {
+  ServerMachine& target = cluster_.add_replica("server0");
+  wait_for_role(target, ReplicaRole::kJoining);
+  Fault pause = inject_fault("pause", target);
+  expect_success(cluster_.run_for(100ms));
+  const Duration backlog_time = cluster_.get_network().get_time();
+  expect_success(cluster_.run_for(200ms));
+  for (const Host& host : cluster_.get_hosts()) {
+    EXPECT_LT(host.get_last_success_time(), backlog_time);
+  }
+  pause.repair_machine();
+  wait_for_role(target, ReplicaRole::kBackup);
 }
 
 TEST_F(ReplicaRaceTest, TargetOfAMoveLacksNoConfirmedWriteOnceItHasTheTicket) {

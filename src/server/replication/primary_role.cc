@@ -131,6 +131,7 @@ void Replica::close_sent_log(uint64_t log_id, std::string_view cause) {
   const LogSender* log = find_log(log_id);
   if (log == nullptr) return;
   if (run_->awaits_partner_) {
+    run_->erase_run();
     set_role(ReplicaRole::kUnassigned, fmt::format("its partner {}", cause));
   } else if (log == run_->join_log_.get() && !run_->has_two_backups_) {
     environment_.report_event(fmt::format("ends a join, whose target {}", cause));

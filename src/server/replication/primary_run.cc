@@ -40,7 +40,7 @@ Result<ReplyPlan> PrimaryRun::finish_batch(std::span<const PoolOperation> operat
                                            const BackupRoute& route) {
   TRY(collect_effects(operations));
   const uint64_t position = history_.get_position();
-  if (backup_log_ && !has_two_backups_ && route.log_id == backup_log_->get_log_id()) {
+  if (backup_log_ && !waits_for_join() && route.log_id == backup_log_->get_log_id()) {
     if (std::ranges::none_of(operations, &PoolOperation::can_write) &&
         !has_read_unacknowledged_bytes(operations)) {
       return ReplyPlan{FrameType::kCleanResult, backup_log_->get_acknowledged_point().position};
@@ -111,18 +111,20 @@ void PrimaryRun::begin_join(std::unique_ptr<LogSender> log) {
   append_effects(effects_, 0);
 }
 
+bool PrimaryRun::waits_for_join() const {
+  return has_two_backups_ ||
+         (join_log_ && join_log_->get_backlog_size() > options_.max_backlog_size);
+}
+
 void PrimaryRun::release_replies() {
-  if (awaits_partner_) return;
-  const LogSender* awaited_log = is_sole_ ? join_log_.get() : backup_log_.get();
-  if (is_sole_ && (!join_log_ || join_log_->get_backlog_size() <= options_.max_backlog_size)) {
-    released_sequence_ = sequence_;
-  } else if (awaited_log != nullptr) {
-    uint64_t sequence = awaited_log->get_acknowledged_point().sequence;
-    if (has_two_backups_) {
-      sequence = std::min(sequence, join_log_->get_acknowledged_point().sequence);
-    }
-    released_sequence_ = std::max(released_sequence_, sequence);
-  }
+  if (awaits_partner_ || (!is_sole_ && !backup_log_)) return;
+  uint64_t sequence = is_sole_ ? sequence_ : backup_log_->get_acknowledged_point().sequence;
+  if (waits_for_join()) sequence = std::min(sequence, join_log_->get_acknowledged_point().sequence);
+  released_sequence_ = std::max(released_sequence_, sequence);
+}
+
+void PrimaryRun::erase_run() {
+  BatchExecutor(memory_).push_back(PoolOperation::make_store(history_.get_run_address(), {}));
 }
 
 }  // namespace poolfs

@@ -38,7 +38,10 @@ class PrimaryRun {
   friend class Replica;
 
   void begin_join(std::unique_ptr<LogSender> log);
+  bool waits_for_join() const;
   void release_replies();
+  // For a run that has welcomed no host. The next run then reuses its word in the history.
+  void erase_run();
 
   Result<void> collect_effects(std::span<const PoolOperation> operations);
   void add_word_effect(PoolOffset address);

@@ -23,7 +23,7 @@ struct ReplicaOptions {
   // A join keeps at most this many chunks unacknowledged, which bounds the queue that it adds to
   // the network.
   uint64_t max_sent_chunk_count = 8;
-  // A sole primary holds the replies to writes while its join's log is this far behind.
+  // A primary holds the replies to writes while its join's log is this far behind.
   uint64_t max_backlog_size = uint64_t{32} << 20;
 
   // For events that delay no host, or that follow another timeout.
