@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <unordered_map>
 
+#include "daemon/daemon_process.h"
 #include "fuse/reply_encoding.h"
 #include "fuse/transport/session.h"
 
@@ -122,7 +123,8 @@ Result<void> serve_floor(const std::string& mount_point, TransportChoice choice,
   const auto mount = TRY(KernelMount::create(path, options));
   FloorHandler handler(is_pinned);
   const auto session = TRY(Session::start(*mount, handler, choice));
-  return session->wait_for_end();
+  session->wait_for_end(TRY(open_termination_event()).get());
+  return {};
 }
 
 int run_program(int argument_count, char** arguments) {

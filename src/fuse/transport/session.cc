@@ -1,15 +1,9 @@
 #include "fuse/transport/session.h"
 
-#include <dlfcn.h>
-#include <malloc.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
-#include <sys/signalfd.h>
 
-#include <csignal>
-
-#include "common/descriptor_limit.h"
 #include "common/interruptible_sleep.h"
 
 namespace poolfs::fuse {
@@ -21,8 +15,6 @@ constexpr const char* kUringParameterPath = "/sys/module/fuse/parameters/enable_
 constexpr std::chrono::milliseconds kTickInterval{250};
 // Read-ahead, write-back, asynchronous I/O and RELEASE. On a remote host, each takes a thread.
 constexpr uint16_t kMaxBackgroundRequestCount = 16;
-// By default each thread gets an arena of its own, which keeps the memory of its busiest moment.
-constexpr int kMaxMallocArenaCount = 4;
 
 // Symbolic links can be cached because an inode's target never changes. Nothing here lets the
 // kernel cache mutable state (R12). Without FUSE_ASYNC_DIO, io_uring continues a short read at its
@@ -32,13 +24,6 @@ constexpr uint64_t kRequestedFlags =
     FUSE_ATOMIC_O_TRUNC | FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS |
     FUSE_HAS_IOCTL_DIR | FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
     FUSE_EXPLICIT_INVAL_DATA | kInitDirectIoAllowMmap;
-
-sigset_t get_termination_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
-  return signals;
-}
 
 fuse_init_out make_init_reply(const fuse_init_in& offer, uint64_t flags) {
   fuse_init_out reply{};
@@ -70,30 +55,6 @@ std::string describe_uring_requirement(const std::filesystem::path& parameter_pa
   return fmt::format("run `echo Y | sudo tee {}` and mount again", parameter_path.native());
 }
 
-void prepare_daemon_process() {
-  // The daemon's calls on its own mount must reach the kernel. This disables `poolfs run`'s
-  // library.
-  std::ignore = dlsym(RTLD_NEXT, "open");
-  const sigset_t signals = get_termination_signals();
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  mallopt(M_ARENA_MAX, kMaxMallocArenaCount);
-  // The default limit suffices unless there are hundreds of threads.
-  if (const Result<void> result = raise_descriptor_limit(); !result) {
-    spdlog::warn("{}", describe_error(result.error()));
-  }
-}
-
-std::jthread watch_termination_signals(std::function<void()> action) {
-  return std::jthread([action = std::move(action)](const std::stop_token& stop_token) {
-    const sigset_t signals = get_termination_signals();
-    for (sigset_t pending; sleep_unless_stopped(std::chrono::seconds(1), stop_token);) {
-      sigpending(&pending);
-      sigandset(&pending, &pending, &signals);
-      if (sigisemptyset(&pending) == 0) return action();
-    }
-  });
-}
-
 Result<std::unique_ptr<Session>> Session::start(KernelMount& mount, RequestHandler& handler,
                                                 TransportChoice choice) {
   std::unique_ptr<Session> session(new Session(mount, handler));
@@ -116,17 +77,12 @@ Result<std::unique_ptr<Session>> Session::start(KernelMount& mount, RequestHandl
   return session;
 }
 
-Result<void> Session::wait_for_end() {
-  const sigset_t signals = get_termination_signals();
-  const FileDescriptor signal_event(signalfd(-1, &signals, SFD_CLOEXEC));
-  if (!signal_event.is_valid()) return make_system_error("signalfd");
-  std::array<pollfd, 2> events{
-      {{signal_event.get(), POLLIN, 0}, {disconnect_event_.get(), POLLIN, 0}}};
+void Session::wait_for_end(int stop_event) {
+  std::array<pollfd, 2> events{{{stop_event, POLLIN, 0}, {disconnect_event_.get(), POLLIN, 0}}};
   while (poll(events.data(), events.size(), kTickInterval.count()) <= 0) {
     if (uring_transport_) uring_transport_->advance_tick();
     device_transport_->advance_tick();
   }
-  return {};
 }
 
 Result<void> Session::negotiate_features(TransportChoice choice) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <thread>
 
@@ -18,13 +17,6 @@ std::map<std::string, TransportChoice> get_transport_choices();
 // fuse.enable_uring.
 std::string describe_uring_requirement(const std::filesystem::path& parameter_path);
 
-// Lets Session::wait_for_end() receive SIGTERM, SIGINT and SIGHUP, and adapts the process to many
-// threads, each with an io_uring descriptor. Call before starting any thread.
-void prepare_daemon_process();
-// For the waits before Session::wait_for_end(). The thread calls `action` within a second of a
-// termination signal, which stays pending.
-std::jthread watch_termination_signals(std::function<void()> action);
-
 // Serves one kernel mount. Destruction unmounts it and ends the requests in flight.
 class Session {
  public:
@@ -37,9 +29,9 @@ class Session {
 
   // Names the transport, and says how to enable a faster one if there is one.
   const std::string& get_transport_description() const { return transport_description_; }
-  // Returns when the file system is unmounted or the process receives a termination signal.
+  // Returns when the file system is unmounted or the descriptor `stop_event` is readable.
   // Only while this runs are buffers trimmed.
-  Result<void> wait_for_end();
+  void wait_for_end(int stop_event);
 
  private:
   Session(KernelMount& mount, RequestHandler& handler) : mount_(mount), probe_(handler) {}

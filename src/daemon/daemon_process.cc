@@ -1,0 +1,59 @@
+#include "daemon/daemon_process.h"
+
+#include <dlfcn.h>
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "common/descriptor_limit.h"
+#include "common/interruptible_sleep.h"
+
+namespace poolfs {
+namespace {
+
+// By default each thread gets an arena of its own, which keeps the memory of its busiest moment.
+constexpr int kMaxMallocArenaCount = 4;
+
+sigset_t get_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+  return signals;
+}
+
+}  // namespace
+
+void prepare_daemon_process() {
+  // The daemon's calls on its own mount must reach the kernel. This disables `poolfs run`'s
+  // library.
+  std::ignore = dlsym(RTLD_NEXT, "open");
+  const sigset_t signals = get_termination_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  mallopt(M_ARENA_MAX, kMaxMallocArenaCount);
+  // The default limit suffices unless there are hundreds of threads.
+  if (const Result<void> result = raise_descriptor_limit(); !result) {
+    spdlog::warn("{}", describe_error(result.error()));
+  }
+}
+
+std::jthread watch_termination_signals(std::function<void()> action) {
+  return std::jthread([action = std::move(action)](const std::stop_token& stop_token) {
+    const sigset_t signals = get_termination_signals();
+    for (sigset_t pending; sleep_unless_stopped(std::chrono::seconds(1), stop_token);) {
+      sigpending(&pending);
+      sigandset(&pending, &pending, &signals);
+      if (sigisemptyset(&pending) == 0) return action();
+    }
+  });
+}
+
+Result<FileDescriptor> open_termination_event() {
+  const sigset_t signals = get_termination_signals();
+  FileDescriptor event(signalfd(-1, &signals, SFD_CLOEXEC));
+  if (!event.is_valid()) return make_system_error("signalfd");
+  return event;
+}
+
+}  // namespace poolfs

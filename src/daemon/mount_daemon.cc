@@ -1,0 +1,116 @@
+#include "daemon/mount_daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "daemon/daemon_process.h"
+#include "pool/socket_address.h"
+
+namespace poolfs {
+namespace {
+
+Result<std::vector<http::Listener>> open_http_listeners(const MountDaemonOptions& daemon_options,
+                                                        const std::filesystem::path& mount_point) {
+  std::array all_options = {daemon_options.http_options, daemon_options.read_only_http_options};
+  all_options.back().is_read_only = true;
+  all_options.back().token_option = "--http-read-only-token-file";
+  // Both listeners together must leave hazard slots to the mount.
+  all_options.back().max_connection_count /= 2;
+  std::vector<http::Listener> listeners;
+  for (http::Options& options : all_options) {
+    if (options.listen_address.empty()) continue;
+    options.remote_user = daemon_options.http_options.remote_user;
+    options.mount_point = mount_point;
+    options.should_allow_other = daemon_options.mount_options.should_allow_other;
+    options.is_read_only |= daemon_options.mount_options.is_read_only;
+    listeners.push_back(TRY(http::Listener::open(std::move(options))));
+  }
+  if (listeners.empty() && !daemon_options.http_options.remote_user.empty()) {
+    return make_error(EINVAL, "--http-user requires --http-listen or --http-read-only-listen");
+  }
+  if (listeners.size() == 2 &&
+      listeners[0].access_control.admits_changes_from(listeners[1].access_control)) {
+    return make_error(EINVAL,
+                      "the clients of --http-read-only-listen could write through --http-listen; "
+                      "set --http-token-file to a token that they do not have");
+  }
+  return listeners;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<MountDaemon>> MountDaemon::start(const std::string& pool_location,
+                                                        const PoolOptions& pool_options,
+                                                        MountDaemonOptions options) {
+  prepare_daemon_process();
+  options.mount_options.source = pool_location.starts_with(kTcpScheme)
+                                     ? pool_location
+                                     : std::filesystem::absolute(pool_location).native();
+  std::unique_ptr<MountDaemon> daemon(new MountDaemon(std::move(options)));
+  TRY(daemon->start_components(pool_location, pool_options));
+  return daemon;
+}
+
+Result<void> MountDaemon::wait_for_end() {
+  const FileDescriptor termination_event = TRY(open_termination_event());
+  session_->wait_for_end(termination_event.get());
+  spdlog::info("unmounting {:?}", mount_point_.native());
+  file_system_->begin_leave();
+  return {};
+}
+
+Result<void> MountDaemon::start_components(const std::string& pool_location,
+                                           const PoolOptions& pool_options) {
+  mount_point_ = TRY(fuse::prepare_mount_point(options_.mount_point, options_.mount_options));
+  auto http_listeners = TRY(open_http_listeners(options_, mount_point_));
+  // Each step of the startup may wait for a memory server.
+  auto join_watcher = watch_termination_signals([&] {
+    spdlog::error("a signal ended the wait to join {:?}", pool_location);
+    _exit(EXIT_FAILURE);
+  });
+  file_system_ = TRY(FileSystem::join(TRY(open_pool(pool_location, pool_options)),
+                                      {.is_read_only = options_.mount_options.is_read_only,
+                                       .caches_pinned_names = true,
+                                       .content_cache_size = options_.content_cache_size}));
+  join_watcher = {};
+  const auto startup_watcher = watch_termination_signals([this] { file_system_->begin_leave(); });
+  const Attributes root = TRY(file_system_->get_attributes({}, kRootInode));
+  monitor_ = TRY(MountMonitor::start(*file_system_, latencies_, options_.metrics_address));
+  TRY(start_fuse_session(root));
+  const std::string& transport = session_->get_transport_description();
+  // The transport comes first, since the pool keeps only the start of a long description.
+  TRY(file_system_->set_description(fmt::format("{} on {}", transport, mount_point_.native())));
+  TRY(start_http_servers(std::move(http_listeners)));
+  spdlog::info("mounted {:?} on {:?} as host {}, over {}", pool_location, mount_point_.native(),
+               file_system_->get_host_index(), transport);
+  return {};
+}
+
+// A request passes through the handlers in the reverse order of their construction.
+Result<void> MountDaemon::start_fuse_session(const Attributes& root) {
+  const fuse::KernelMountOptions& mount_options = options_.mount_options;
+  mount_ = TRY(fuse::KernelMount::create(mount_point_, mount_options));
+  pool_handler_.emplace(*file_system_, root, *mount_);
+  run_service_.emplace(
+      *file_system_, *pool_handler_,
+      direct::MountProperties{mount_->get_device_number(), mount_options.should_allow_other,
+                              mount_options.has_kernel_permissions()});
+  count_export_.emplace(*monitor_, [this] { return run_service_->get_call_counts(); });
+  fuse::RequestHandler* handler =
+      &bypass_handler_.emplace(*file_system_, *pool_handler_, *run_service_);
+  if (!options_.metrics_address.empty()) {
+    handler = &timed_handler_.emplace(*handler, latencies_, monitor_->get_timed_out_count());
+  }
+  session_ = TRY(fuse::Session::start(*mount_, *handler, options_.transport));
+  return {};
+}
+
+Result<void> MountDaemon::start_http_servers(std::vector<http::Listener> listeners) {
+  for (http::Listener& listener : listeners) {
+    http_servers_.push_back(
+        TRY(http::Server::start(std::move(listener), *file_system_, http_statistics_)));
+  }
+  if (!http_servers_.empty()) monitor_->add_metric_sources(http_statistics_.make_metric_sources());
+  return {};
+}
+
+}  // namespace poolfs

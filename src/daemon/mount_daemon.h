@@ -1,0 +1,61 @@
+// The process behind `poolfs mount`: one host of a pool, and the front ends that serve it.
+#pragma once
+
+#include <optional>
+
+#include "direct/control_service.h"
+#include "fuse/bypass_handler.h"
+#include "fuse/pool_handler.h"
+#include "fuse/timed_handler.h"
+#include "fuse/transport/session.h"
+#include "http/server.h"
+#include "metrics/mount_monitor.h"
+
+namespace poolfs {
+
+struct MountDaemonOptions {
+  std::string mount_point;
+  fuse::KernelMountOptions mount_options;
+  fuse::TransportChoice transport = fuse::TransportChoice::kAutomatic;
+  uint64_t content_cache_size = uint64_t{512} << 20;
+  // An empty address turns each of these off.
+  std::string metrics_address;
+  http::Options http_options;
+  http::Options read_only_http_options;
+};
+
+class MountDaemon {
+ public:
+  // Returns once programs can use the mount. Call before starting any thread.
+  static Result<std::unique_ptr<MountDaemon>> start(const std::string& pool_location,
+                                                    const PoolOptions& pool_options,
+                                                    MountDaemonOptions options);
+
+  // Returns after an unmount or a termination signal. Destruction then leaves the pool.
+  Result<void> wait_for_end();
+
+ private:
+  explicit MountDaemon(MountDaemonOptions options) : options_(std::move(options)) {}
+
+  Result<void> start_components(const std::string& pool_location, const PoolOptions& pool_options);
+  Result<void> start_fuse_session(const Attributes& root);
+  Result<void> start_http_servers(std::vector<http::Listener> listeners);
+
+  MountDaemonOptions options_;
+  std::filesystem::path mount_point_;
+  // In the order of startup. Each may refer to earlier ones, and so ends before them.
+  http::Statistics http_statistics_;
+  std::unique_ptr<FileSystem> file_system_;
+  LatencyHistograms latencies_{fuse::get_opcode_names()};
+  std::unique_ptr<MountMonitor> monitor_;
+  std::unique_ptr<fuse::KernelMount> mount_;
+  std::optional<fuse::PoolHandler> pool_handler_;
+  std::optional<direct::ControlService> run_service_;
+  std::optional<direct::CountExport> count_export_;
+  std::optional<fuse::BypassHandler> bypass_handler_;
+  std::optional<fuse::TimedHandler> timed_handler_;
+  std::unique_ptr<fuse::Session> session_;
+  std::vector<std::unique_ptr<http::Server>> http_servers_;
+};
+
+}  // namespace poolfs
