@@ -14,7 +14,7 @@ struct MountProperties {
 // Implements the names of client/control_name.h for the sessions of one mount.
 class ControlService final : public BypassService {
  public:
-  ControlService(FileSystem& file_system, fuse::KernelFiles& kernel, const MountProperties& mount)
+  ControlService(FileSystem& file_system, KernelFiles& kernel, const MountProperties& mount)
       : mount_(mount), server_(file_system, kernel, mount.should_allow_other) {}
 
   Result<ControlNode> look_up_control_name(const Requester& requester, InodeNumber directory,

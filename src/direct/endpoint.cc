@@ -19,8 +19,8 @@ Caller add_stop_token(Caller caller, const std::stop_source& stop_source) {
 
 }  // namespace
 
-Endpoint::Endpoint(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller,
-                   UserResources& user, FileDescriptor socket, uint64_t session_id)
+Endpoint::Endpoint(FileSystem& file_system, KernelFiles& kernel, Caller caller, UserResources& user,
+                   FileDescriptor socket, uint64_t session_id)
     : user_(user),
       session_charge_(user.quotas.sessions),
       socket_(std::move(socket)),

@@ -14,14 +14,14 @@ struct UserResources {
   UserQuotas quotas;
   size_t connected_count = 0;          // Of sessions. The Server's mutex guards it.
   std::atomic<size_t> task_count = 0;  // Queued or running.
-  fuse::TaskRunner threads{"direct", kMaxThreadCount};
+  TaskRunner threads{"direct", kMaxThreadCount};
 };
 
 // The daemon's end of a session: its socket and its shared memory. Thread-safe.
 class Endpoint {
  public:
   // `caller` is the identity that the kernel reports for `socket`.
-  Endpoint(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller, UserResources& user,
+  Endpoint(FileSystem& file_system, KernelFiles& kernel, Caller caller, UserResources& user,
            FileDescriptor socket, uint64_t session_id);
   ~Endpoint();
 

@@ -10,7 +10,7 @@ namespace poolfs::direct {
 // state. Each path starts at `directory`.
 class Executor {
  public:
-  Executor(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller)
+  Executor(FileSystem& file_system, KernelFiles& kernel, Caller caller)
       : file_system_(file_system), kernel_(kernel), caller_(std::move(caller)) {}
 
   const Caller& get_caller() const { return caller_; }
@@ -27,7 +27,7 @@ class Executor {
                                  PathPurpose purpose) const;
 
   FileSystem& file_system_;
-  fuse::KernelFiles& kernel_;
+  KernelFiles& kernel_;
   const Caller caller_;
 };
 

@@ -30,9 +30,9 @@ bool shows_whole_file_system(std::string_view mount_table, dev_t device) {
 
 // In a user namespace of its own, a process can use chroot() to shorten its mount table.
 bool is_thread_sandboxed(uint32_t thread_id, dev_t device) {
-  if (fuse::has_no_new_privileges(thread_id) || !fuse::has_daemon_uid_map(thread_id)) return true;
-  const Result<std::string> mount_table = fuse::run_inspection(
-      kMountTableTimeout, [thread_id] { return fuse::read_mount_table(thread_id); });
+  if (has_no_new_privileges(thread_id) || !has_daemon_uid_map(thread_id)) return true;
+  const Result<std::string> mount_table =
+      run_inspection(kMountTableTimeout, [thread_id] { return read_mount_table(thread_id); });
   return !mount_table || !shows_whole_file_system(*mount_table, device);
 }
 

@@ -39,7 +39,7 @@ void post_task(std::shared_ptr<Endpoint> endpoint, std::function<void(Endpoint&)
 
 }  // namespace
 
-Server::Server(FileSystem& file_system, fuse::KernelFiles& kernel, bool should_allow_other)
+Server::Server(FileSystem& file_system, KernelFiles& kernel, bool should_allow_other)
     : file_system_(file_system), kernel_(kernel), should_allow_other_(should_allow_other) {
   sched_getaffinity(0, sizeof(cpus_), &cpus_);
 }

@@ -10,7 +10,7 @@ namespace poolfs::direct {
 // before the first process asks for its address. Thread-safe.
 class Server {
  public:
-  Server(FileSystem& file_system, fuse::KernelFiles& kernel, bool should_allow_other);
+  Server(FileSystem& file_system, KernelFiles& kernel, bool should_allow_other);
   ~Server();
 
   // Starts listening, unless it does already. Returns the argument of make_socket_address().
@@ -28,7 +28,7 @@ class Server {
   void remove_session(Endpoint& endpoint);
 
   FileSystem& file_system_;
-  fuse::KernelFiles& kernel_;
+  KernelFiles& kernel_;
   const bool should_allow_other_;
   cpu_set_t cpus_{};  // Of the daemon. The caller of start_listening() may be bound to one.
 
@@ -40,7 +40,7 @@ class Server {
   std::unordered_map<uint64_t, std::shared_ptr<Endpoint>> endpoints_;
   uint64_t last_session_id_ = 0;
   CallCounts removed_counts_;
-  fuse::ThreadGroup threads_;
+  ThreadGroup threads_;
 };
 
 }  // namespace poolfs::direct

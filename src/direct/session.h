@@ -28,7 +28,7 @@ struct SessionFile {
 // serve_request() must not overlap.
 class Session {
  public:
-  Session(FileSystem& file_system, fuse::KernelFiles& kernel, Caller caller, UserQuotas& quotas)
+  Session(FileSystem& file_system, KernelFiles& kernel, Caller caller, UserQuotas& quotas)
       : executor_(file_system, kernel, std::move(caller)),
         quotas_(quotas),
         directories_(file_system),

@@ -11,11 +11,6 @@ int get_protection_level(const Caller& caller, Protection protection) {
 
 }  // namespace
 
-bool is_in_group(const Caller& caller, uint32_t gid) {
-  return is_superuser(caller) || caller.gid == gid ||
-         (caller.has_supplementary_group && caller.has_supplementary_group(gid));
-}
-
 Result<void> check_not_sealed(const Inode& inode) {
   if (inode.is_sealed) return make_error(EROFS);
   return {};
@@ -31,18 +26,8 @@ Result<void> check_permission(const Caller& caller, const Inode& inode, int mask
   if ((mask & W_OK) != 0 && (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode))) {
     TRY(check_not_sealed(inode));
   }
-  const auto grants = [mode, mask](int shift) { return (mask & ~(mode >> shift)) == 0; };
-  bool is_granted = false;
-  if (is_superuser(caller)) {
-    is_granted = (mask & X_OK) == 0 || S_ISDIR(mode) || (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-  } else if (caller.uid == inode.record.uid) {
-    is_granted = grants(6);
-  } else if (grants(3)) {
-    is_granted = grants(0) || is_in_group(caller, inode.record.gid);
-  } else {
-    is_granted = grants(0) && !caller.has_unknown_groups && !is_in_group(caller, inode.record.gid);
-  }
-  if (!is_granted) return make_error(EACCES);
+  if (!is_access_permitted(caller, mode, inode.record.uid, inode.record.gid, mask))
+    return make_error(EACCES);
   return {};
 }
 

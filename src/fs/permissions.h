@@ -3,16 +3,14 @@
 
 #include <unistd.h>
 
+#include "common/caller.h"
 #include "fs/inode.h"
 
 namespace poolfs {
 
-inline bool is_superuser(const Caller& caller) { return caller.uid == 0; }
 inline bool is_owner_or_superuser(const Caller& caller, const Inode& inode) {
   return is_superuser(caller) || caller.uid == inode.record.uid;
 }
-// True for the superuser too.
-bool is_in_group(const Caller& caller, uint32_t gid);
 
 // `mask` is a combination of R_OK, W_OK and X_OK. W_OK on a sealed inode gives EROFS.
 Result<void> check_permission(const Caller& caller, const Inode& inode, int mask);

@@ -16,7 +16,7 @@
 #include "fuse/transport/caller_inspection.h"
 #include "fuse/transport/thread_status.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 namespace {
 
 constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, Linux 6.9.
@@ -58,7 +58,7 @@ std::vector<io_uring_sqe> read_ring_transfers(uint32_t thread_id) {
   const std::set<uint8_t> opcodes = {IORING_OP_READ,  IORING_OP_READV,  IORING_OP_READ_FIXED,
                                      IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
   std::vector<io_uring_sqe> transfers;
-  for (const MemoryMapping& mapping : find_memory_mappings(thread_id, "anon_inode:[io_uring]")) {
+  for (const ProcessMapping& mapping : find_memory_mappings(thread_id, "anon_inode:[io_uring]")) {
     if (mapping.file_offset != IORING_OFF_SQES) continue;
     std::vector<io_uring_sqe> array((mapping.end - mapping.start) / sizeof(io_uring_sqe));
     if (!read_thread_memory(thread_id, mapping.start, std::as_writable_bytes(std::span(array))))
@@ -198,4 +198,4 @@ Result<bool> has_position_submission(uint32_t thread_id, uint32_t stat_inode_num
   });
 }
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

@@ -17,7 +17,7 @@
 
 #include "common/result.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 
 inline constexpr std::chrono::seconds kIntentTimeout{5};
 
@@ -46,4 +46,4 @@ bool is_thread_checking_permission(uint32_t thread_id);
 Result<bool> has_position_submission(uint32_t thread_id, uint32_t stat_inode_number,
                                      uint64_t offset);
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

@@ -2,7 +2,7 @@
 
 #include "poolfs/types.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 
 // What the kernel of a mount holds of regular files, for calls that bypass it. This base class is a
 // kernel that holds nothing. Thread-safe.
@@ -16,4 +16,4 @@ class KernelFiles {
   virtual bool has_record_lock(InodeNumber /*inode*/) { return false; }
 };
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

@@ -12,7 +12,7 @@ namespace {
 constexpr int kMaxStoreAttemptCount = 10'000;
 constexpr size_t kPageSize = 4096;
 
-using Mappings = std::vector<MemoryMapping>;
+using Mappings = std::vector<ProcessMapping>;
 using MappingScan = std::optional<Inspection<Mappings>>;
 
 struct MappedCall {
@@ -50,7 +50,7 @@ std::vector<BufferPart> find_mapped_parts(const ReadOrigin& origin, const Mapped
   std::vector<BufferPart> parts;
   for (const BufferPart& buffer : buffers) {
     const uint64_t end_address = buffer.address + buffer.end_offset - buffer.file_offset;
-    for (const MemoryMapping& mapping : *mappings) {
+    for (const ProcessMapping& mapping : *mappings) {
       const uint64_t first = std::max(buffer.address, mapping.start);
       const uint64_t end = std::min(end_address, mapping.end);
       const uint64_t offset = buffer.file_offset + first - buffer.address;

@@ -2,11 +2,11 @@
 // inode, and an ID never comes to mean another file, not even in an old file handle.
 #pragma once
 
+#include <linux/fuse.h>
 #include <sys/stat.h>
 
 #include <string_view>
 
-#include "fuse/transport/protocol.h"
 #include "poolfs/types.h"
 
 namespace poolfs::fuse {

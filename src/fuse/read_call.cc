@@ -9,7 +9,7 @@
 
 #include <fstream>
 
-namespace poolfs::fuse {
+namespace poolfs {
 namespace {
 
 // A thread that runs this long after its READ has not been waiting for the reply.
@@ -93,18 +93,18 @@ std::vector<BufferPart> read_buffer_parts(uint32_t thread_id, const ReadCall& ca
   return parts;
 }
 
-std::vector<MemoryMapping> read_shared_mappings(uint32_t thread_id, dev_t device_number) {
-  std::vector<MemoryMapping> mappings = find_memory_mappings(
+std::vector<ProcessMapping> read_shared_mappings(uint32_t thread_id, dev_t device_number) {
+  std::vector<ProcessMapping> mappings = find_memory_mappings(
       thread_id, fmt::format(" {:02x}:{:02x} ", major(device_number), minor(device_number)));
-  std::erase_if(mappings, std::not_fn(&MemoryMapping::is_shared));
+  std::erase_if(mappings, std::not_fn(&ProcessMapping::is_shared));
   return mappings;
 }
 
-bool is_mapping_unchanged(uint32_t thread_id, const MemoryMapping& mapping) {
+bool is_mapping_unchanged(uint32_t thread_id, const ProcessMapping& mapping) {
   const auto path =
       fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id, mapping.start, mapping.end);
   struct stat status {};
   return lstat(path.c_str(), &status) == 0;
 }
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

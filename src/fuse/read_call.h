@@ -6,7 +6,7 @@
 
 #include "fuse/transport/thread_status.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 
 struct ReadCall {
   SystemCall system_call;
@@ -41,7 +41,7 @@ struct BufferPart {
 std::vector<BufferPart> read_buffer_parts(uint32_t thread_id, const ReadCall& call);
 
 // Includes read-only mappings, which mprotect() can make writable without a request.
-std::vector<MemoryMapping> read_shared_mappings(uint32_t thread_id, dev_t device_number);
-bool is_mapping_unchanged(uint32_t thread_id, const MemoryMapping& mapping);
+std::vector<ProcessMapping> read_shared_mappings(uint32_t thread_id, dev_t device_number);
+bool is_mapping_unchanged(uint32_t thread_id, const ProcessMapping& mapping);
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

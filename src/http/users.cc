@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "common/caller.h"
-#include "fs/permissions.h"
 
 namespace poolfs::http {
 namespace {
@@ -55,10 +54,10 @@ Result<void> check_search_permission(const Caller& caller, const std::filesystem
       getxattr(directory.c_str(), "system.posix_acl_access", nullptr, 0) > 0) {
     return make_error(EACCES);
   }
-  Inode inode;
-  inode.record = {
-      .mode = static_cast<uint16_t>(status.st_mode), .uid = status.st_uid, .gid = status.st_gid};
-  return check_permission(caller, inode, X_OK);
+  if (!is_access_permitted(caller, status.st_mode, status.st_uid, status.st_gid, X_OK)) {
+    return make_error(EACCES);
+  }
+  return {};
 }
 
 }  // namespace

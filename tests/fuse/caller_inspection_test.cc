@@ -205,11 +205,11 @@ POOLFS_INSTANTIATE_MOUNT_TEST_ON(RemoteCallerInspectionTest, get_remote_transpor
 
 TEST(InspectionTest, BlockedInspectionTimesOutAndDelaysNoOther) {
   std::promise<int> release;
-  const auto blocked = fuse::Inspection<int>::start([value = release.get_future().share()] {
+  const auto blocked = Inspection<int>::start([value = release.get_future().share()] {
                          return value.get();
                        }).value();
   EXPECT_EQ(blocked.wait_for_result(20ms).error().code, EAGAIN);
-  EXPECT_EQ(fuse::run_inspection(60s, [] { return 1; }).value(), 1);
+  EXPECT_EQ(run_inspection(60s, [] { return 1; }).value(), 1);
   release.set_value(2);
   EXPECT_EQ(blocked.wait_for_result(60s).value(), 2);
 }

@@ -9,7 +9,7 @@
 #include "fuse/transport/isolated_thread.h"
 #include "fuse/transport/thread_status.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{10};
@@ -103,4 +103,4 @@ Result<void> InspectionTask::wait_until_finished(std::chrono::milliseconds timeo
   return {};
 }
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

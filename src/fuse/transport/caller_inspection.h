@@ -12,7 +12,7 @@
 
 #include "common/result.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 
 // munmap() holds mmap_lock for a whole write-back, which must not fail the process's other calls.
 inline constexpr std::chrono::seconds kAddressSpaceTimeout{30};
@@ -67,4 +67,4 @@ Result<T> run_inspection(std::chrono::milliseconds timeout, Function inspect,
   return TRY(Inspection<T>::start(std::move(inspect))).wait_for_result(timeout, stop_token);
 }
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

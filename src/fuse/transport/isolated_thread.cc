@@ -21,7 +21,7 @@ extern "C" const char* __tsan_default_suppressions() {
 }
 #endif
 
-namespace poolfs::fuse {
+namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kExhaustionPollInterval{100};
@@ -118,4 +118,4 @@ Result<void> IsolatedThread::run_task(Task task, const std::stop_token& stop_tok
   return queued->result.value_or(make_error(is_stopped_or_aborted(stop_token) ? EINTR : ETIMEDOUT));
 }
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

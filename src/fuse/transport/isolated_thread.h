@@ -8,7 +8,7 @@
 
 #include "common/result.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 
 // Runs, in order, system calls that wait for this daemon's own replies.
 //
@@ -41,4 +41,4 @@ class IsolatedThread {
   uint32_t thread_id_ = 0;
 };
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

@@ -1,6 +1,6 @@
 #include "fuse/transport/task_runner.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 namespace {
 
 constexpr std::chrono::seconds kIdleTimeout{1};
@@ -65,4 +65,4 @@ void TaskRunner::run_tasks() {
   --thread_count_;
 }
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

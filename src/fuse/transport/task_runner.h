@@ -4,7 +4,7 @@
 
 #include "fuse/transport/thread_group.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 
 // Starts tasks in order, on threads that it adds on demand and that end when idle. If it cannot add
 // a thread, a task waits for one of those that it has. Thread-safe.
@@ -40,4 +40,4 @@ class TaskRunner {
   ThreadGroup threads_;
 };
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

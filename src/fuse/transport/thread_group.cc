@@ -6,7 +6,7 @@
 #include <csignal>
 #include <system_error>
 
-namespace poolfs::fuse {
+namespace poolfs {
 namespace {
 
 // Ignored by default, and not used by anything else in the process.
@@ -81,4 +81,4 @@ void ThreadGroup::join_finished_thread() {
   if (finished_.joinable()) finished_.join();
 }
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

@@ -9,7 +9,7 @@
 
 #include "common/result.h"
 
-namespace poolfs::fuse {
+namespace poolfs {
 
 // Threads that start and end on demand. A new thread inherits its creator's CPU affinity.
 class ThreadGroup {
@@ -46,4 +46,4 @@ class ThreadGroup {
   std::thread finished_;  // Each thread that finishes joins the previous one.
 };
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

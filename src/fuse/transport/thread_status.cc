@@ -12,7 +12,7 @@
 #include <sstream>
 #include <thread>
 
-namespace poolfs::fuse {
+namespace poolfs {
 namespace {
 
 std::string read_thread_file(uint32_t thread_id, std::string_view name) {
@@ -176,12 +176,12 @@ std::optional<DescriptorStatus> read_descriptor_status(uint32_t thread_id, int d
   return status;
 }
 
-std::vector<MemoryMapping> find_memory_mappings(uint32_t thread_id, std::string_view text) {
-  std::vector<MemoryMapping> mappings;
+std::vector<ProcessMapping> find_memory_mappings(uint32_t thread_id, std::string_view text) {
+  std::vector<ProcessMapping> mappings;
   std::ifstream lines(fmt::format("/proc/{}/maps", thread_id));
   for (std::string line; std::getline(lines, line);) {
     if (line.find(text) == std::string::npos) continue;
-    MemoryMapping& mapping = mappings.emplace_back();
+    ProcessMapping& mapping = mappings.emplace_back();
     char separator = 0;
     std::string permissions;
     std::istringstream(line) >> std::hex >> mapping.start >> separator >> mapping.end >>
@@ -222,4 +222,4 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id,
   return call;
 }
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

@@ -12,7 +12,7 @@
 #include <string_view>
 #include <vector>
 
-namespace poolfs::fuse {
+namespace poolfs {
 
 // False if /proc numbers threads differently from the requests.
 bool is_proc_of_own_namespace();
@@ -58,7 +58,7 @@ struct DescriptorStatus {
 
 std::optional<DescriptorStatus> read_descriptor_status(uint32_t thread_id, int descriptor);
 
-struct MemoryMapping {
+struct ProcessMapping {
   uint64_t start = 0;
   uint64_t end = 0;
   uint64_t file_offset = 0;
@@ -66,7 +66,7 @@ struct MemoryMapping {
 };
 
 // Returns the mappings whose line in /proc/PID/maps contains `text`.
-std::vector<MemoryMapping> find_memory_mappings(uint32_t thread_id, std::string_view text);
+std::vector<ProcessMapping> find_memory_mappings(uint32_t thread_id, std::string_view text);
 
 struct SystemCall {
   int number = 0;
@@ -83,4 +83,4 @@ std::optional<SystemCall> read_system_call(
     uint32_t thread_id, std::chrono::nanoseconds max_run_time = std::chrono::seconds(1),
     const std::function<bool()>& should_retry = {});
 
-}  // namespace poolfs::fuse
+}  // namespace poolfs

@@ -102,7 +102,7 @@ class FuzzedMount {
   const std::shared_ptr<MappedPool> pool_ = MappedPool::create_anonymous(64 << 20).value();
   const std::unique_ptr<Slot> slot_ = std::make_unique<Slot>();
   std::unique_ptr<FileSystem> file_system_;
-  fuse::KernelFiles kernel_;
+  KernelFiles kernel_;
   InodeNumber start_directory_{};
   InodeNumber private_{};
   std::array<InodeNumber, 2> secret_inodes_{};
