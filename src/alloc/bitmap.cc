@@ -4,6 +4,7 @@
 
 #include "alloc/allocator.h"
 #include "txn/damaged_marks.h"
+#include "txn/worker_words.h"
 
 namespace poolfs {
 namespace {
@@ -34,17 +35,17 @@ uint32_t select_low_bits(uint32_t mask, uint32_t count) {
 
 Result<PerHeap<Usage>> load_heap_usage(Channel& channel) {
   const Layout& layout = channel.get_layout();
-  std::vector<PerHeap<Word>> words(layout.get_worker_count());
-  std::vector<PoolOperation> loads;
-  for (uint32_t worker = 0; worker < words.size(); ++worker) {
-    loads.push_back(PoolOperation::make_load(layout.get_usage_word(WorkerIndex{worker}, Heap{}),
-                                             words[worker].values));
-  }
+  std::vector<Word> words(layout.get_worker_count() * kHeaps.size());
+  auto loads = make_worker_loads(
+      words, [&](WorkerIndex worker) { return layout.get_usage_word(worker, Heap{}); },
+      kHeaps.size());
   TRY(load_batch_or_damage(channel, loads));
   PerHeap<Usage> usage;
   for (const Heap heap : kHeaps) {
     uint64_t sum = 0;
-    for (const PerHeap<Word>& worker_words : words) sum += worker_words[heap].value;
+    for (auto index = static_cast<size_t>(heap); index < words.size(); index += kHeaps.size()) {
+      sum += words[index].value;
+    }
     // The loads are not one snapshot.
     const auto capacity = static_cast<int64_t>(layout.get_unit_count(heap));
     usage[heap] = {layout.get_unit_count(heap), static_cast<uint64_t>(std::clamp<int64_t>(

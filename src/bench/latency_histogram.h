@@ -1,11 +1,12 @@
 #pragma once
 
-#include <array>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
 #include <vector>
+
+#include "common/histogram.h"
 
 namespace poolfs::bench {
 
@@ -30,11 +31,9 @@ class LatencyHistogram {
  private:
   uint64_t get_upper_bound(size_t index) const;
 
-  static constexpr unsigned kPrecisionBits = 6;
-  static constexpr unsigned kRangeBits = 42;  // 73 minutes.
-  static constexpr size_t kBucketCount = size_t{kRangeBits - kPrecisionBits + 1} << kPrecisionBits;
+  using Buckets = Histogram<6, 42>;  // Of nanoseconds, up to 73 minutes.
 
-  std::array<uint64_t, kBucketCount> buckets_{};
+  Buckets buckets_;
   uint64_t count_ = 0;
   uint64_t max_nanoseconds_ = 0;
 };

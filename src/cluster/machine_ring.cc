@@ -12,7 +12,7 @@ namespace poolfs {
 namespace {
 
 std::optional<SocketAddress> find_local_address(const std::string& address) {
-  const auto candidates = resolve_address(address.substr(0, address.rfind(':')) + ":0");
+  const auto candidates = resolve_address(replace_port(address, 0));
   for (const SocketAddress& candidate : candidates.value_or(std::vector<SocketAddress>())) {
     const FileDescriptor probe(socket(candidate.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
     if (bind(probe.get(), candidate.get_pointer(), candidate.size) == 0) return candidate;
@@ -44,7 +44,7 @@ std::string choose_listen_address(const std::string& address,
   if (std::ranges::all_of(members, is_local)) return address;
   const std::optional<SocketAddress> local = find_local_address(address);
   const bool is_ipv6 = local && local->storage.ss_family == AF_INET6;
-  return (is_ipv6 ? "[::]" : "0.0.0.0") + address.substr(address.rfind(':'));
+  return (is_ipv6 ? "[::]" : "0.0.0.0") + address.substr(remove_port(address).size());
 }
 
 // A machine that does not answer may have a pool, so all must answer.

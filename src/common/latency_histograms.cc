@@ -18,12 +18,12 @@ std::vector<LatencyHistograms::Snapshot> LatencyHistograms::take_snapshots() con
   std::vector<Snapshot> snapshots;
   for (size_t index = 0; index < operation_names_.size(); ++index) {
     Snapshot snapshot = {.operation = operation_names_[index]};
+    Buckets buckets;
     for (const Shard& shard : std::span(shards_).subspan(index * kShardCount, kShardCount)) {
       snapshot.sum += std::chrono::nanoseconds(shard.sum.load(std::memory_order_relaxed));
-      for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
-        snapshot.counts[bucket] += shard.counts[bucket].load(std::memory_order_relaxed);
-      }
+      buckets.merge_from(shard.buckets);
     }
+    snapshot.counts = buckets.get_counts();
     if (snapshot.sum.count() != 0) snapshots.push_back(std::move(snapshot));
   }
   return snapshots;

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <bit>
 #include <chrono>
 #include <string>
 #include <vector>
+
+#include "common/histogram.h"
 
 namespace poolfs {
 
@@ -15,7 +16,8 @@ namespace poolfs {
 class LatencyHistograms {
  public:
   // Bucket i counts latencies up to 2^i microseconds (17 s at most), and the last counts the rest.
-  static constexpr size_t kBucketCount = 26;
+  using Buckets = Histogram<0, 25>;
+  static constexpr size_t kBucketCount = Buckets::kBucketCount;
 
   struct Snapshot {
     std::string operation;
@@ -29,10 +31,8 @@ class LatencyHistograms {
   // `operation_index` must be an index of `operation_names`.
   void record_latency(size_t operation_index, std::chrono::nanoseconds latency) {
     const auto nanoseconds = static_cast<uint64_t>(std::max<int64_t>(latency.count(), 1));
-    const size_t bucket =
-        std::min<size_t>(std::bit_width((nanoseconds - 1) / 1000), kBucketCount - 1);
     Shard& shard = shards_[operation_index * kShardCount + get_thread_shard_index()];
-    shard.counts[bucket].fetch_add(1, std::memory_order_relaxed);
+    shard.buckets.add_value((nanoseconds - 1) / 1000);
     shard.sum.fetch_add(nanoseconds, std::memory_order_relaxed);
   }
 
@@ -44,7 +44,7 @@ class LatencyHistograms {
 
   struct alignas(64) Shard {
     std::atomic<uint64_t> sum = 0;
-    std::array<std::atomic<uint64_t>, kBucketCount> counts{};
+    Buckets buckets;
   };
 
   static size_t get_thread_shard_index();

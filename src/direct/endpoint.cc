@@ -27,10 +27,6 @@ Endpoint::Endpoint(FileSystem& file_system, KernelFiles& kernel, Caller caller, 
       token_{session_id, generate_secret()},
       session_(file_system, kernel, add_stop_token(std::move(caller), stop_source_), user.quotas) {}
 
-Endpoint::~Endpoint() {
-  if (slot_ != nullptr) munmap(slot_, sizeof(Slot));
-}
-
 // Without the seals, the process could truncate the file and so raise SIGBUS in the daemon.
 Result<FileDescriptor> Endpoint::create_memory(bool is_pool_remote) {
   if (!session_charge_.raise_to(1)) return make_error(EUSERS);
@@ -39,11 +35,11 @@ Result<FileDescriptor> Endpoint::create_memory(bool is_pool_remote) {
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
     return make_system_error("cannot create the memory of a session");
   }
-  void* address = mmap(nullptr, sizeof(Slot), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (address == MAP_FAILED) return make_system_error("cannot map the memory of a session");
-  slot_ = static_cast<Slot*>(address);
-  slot_->is_pool_remote = is_pool_remote;
-  slot_->thread_state = ThreadState::kAwake;
+  memory_ = TRY(MappedMemory::create(sizeof(Slot), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(),
+                                     "cannot map the memory of a session"));
+  Slot& slot = *memory_.get_address<Slot>();
+  slot.is_pool_remote = is_pool_remote;
+  slot.thread_state = ThreadState::kAwake;
   return file;
 }
 
@@ -53,7 +49,7 @@ void Endpoint::serve_slot() {
     if (has_thread_) return;
     has_thread_ = true;
   }
-  Slot& slot = *slot_;
+  Slot& slot = *memory_.get_address<Slot>();
   const AbortScope abort_scope(stop_source_.get_token());
   // A wake-up that precedes the wait only leaves that to its timeout.
   const std::stop_callback wake_thread(stop_source_.get_token(),
@@ -77,7 +73,7 @@ void Endpoint::serve_slot() {
 }
 
 bool Endpoint::wait_for_request(Spinner& spinner) {
-  Slot& slot = *slot_;
+  Slot& slot = *memory_.get_address<Slot>();
   const auto has_request = [&slot] { return slot.state == SlotState::kSubmitted; };
   if (spinner.spin_until(has_request, slot.client_cpu_id, kSpinCycleCount))
     return !stop_source_.stop_requested();

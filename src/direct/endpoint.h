@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/file_descriptor.h"
+#include "common/mapped_memory.h"
 #include "direct/client/control_name.h"
 #include "direct/session.h"
 #include "fuse/transport/task_runner.h"
@@ -23,7 +24,6 @@ class Endpoint {
   // `caller` is the identity that the kernel reports for `socket`.
   Endpoint(FileSystem& file_system, KernelFiles& kernel, Caller caller, UserResources& user,
            FileDescriptor socket, uint64_t session_id);
-  ~Endpoint();
 
   // Returns the file that the process must map. Fails with EUSERS beyond the user's quota.
   Result<FileDescriptor> create_memory(bool is_pool_remote);
@@ -46,7 +46,7 @@ class Endpoint {
   QuotaCharge session_charge_;
   const FileDescriptor socket_;
   const Token token_;
-  Slot* slot_ = nullptr;
+  MappedMemory memory_;  // Holds one Slot.
   std::stop_source stop_source_;
   Session session_;
   std::mutex mutex_;  // Guards `has_thread_`.

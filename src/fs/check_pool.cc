@@ -3,6 +3,7 @@
 #include "host/host_table.h"
 #include "host/worker_check.h"
 #include "poolfs/file_system.h"
+#include "txn/worker_words.h"
 
 namespace poolfs {
 namespace {
@@ -18,11 +19,8 @@ constexpr int kMaxPassCount = kIdleTimeout / kRetryDelay;
 Result<std::vector<Word>> load_status_words(Channel& channel) {
   const Layout& layout = channel.get_layout();
   std::vector<Word> words(layout.get_worker_count());
-  std::vector<PoolOperation> loads;
-  for (uint32_t worker = 0; worker < words.size(); ++worker) {
-    loads.push_back(
-        PoolOperation::make_load(layout.get_status_word(WorkerIndex{worker}), {&words[worker], 1}));
-  }
+  auto loads =
+      make_worker_loads(words, [&](WorkerIndex worker) { return layout.get_status_word(worker); });
   TRY(channel.execute_reads(loads));
   return words;
 }

@@ -3,6 +3,7 @@
 // A snapshot is complete in host memory before its first entry is returned. So a program may read
 // it as slowly as it likes, and needs nothing to stay in the pool.
 #include "common/abortable_wait.h"
+#include "common/exponential_backoff.h"
 #include "fs/snapshot_builder.h"
 #include "host/retire_ring.h"
 
@@ -41,11 +42,10 @@ class DirectoryLister {
     const ImageInode base = TRY(read_base_directory());
     const bool should_wait = cut.record_count + base.entry_count >= kMinEntryCountToWait;
     std::shared_ptr<void> update;
-    for (auto interval = kMinWaitInterval; should_wait && !update;
-         interval = std::min(2 * interval, kMaxWaitInterval)) {
+    for (ExponentialBackoff backoff(kMinWaitInterval, kMaxWaitInterval); should_wait && !update;) {
       update = cache.try_begin_update(directory_);
       if (!update && is_stopped_or_aborted(caller_.stop_token)) return make_error(EINTR);
-      if (!update) volume_.get_environment().sleep_for(interval);
+      if (!update) volume_.get_environment().sleep_for(backoff.take_delay());
       if (find_current_snapshot()) return snapshot;
     }
     if (!snapshot) {

@@ -3,6 +3,7 @@
 #include "fs/listing_scan.h"
 #include "fs/retained_names.h"
 #include "txn/damaged_marks.h"
+#include "txn/worker_words.h"
 
 namespace poolfs {
 namespace {
@@ -54,13 +55,10 @@ Result<std::vector<LaneRoot>> load_retention_roots(Channel& channel,
   const Layout& layout = channel.get_layout();
   std::vector<Word> words(host ? layout.get_geometry().workers_per_host
                                : layout.get_worker_count());
-  std::vector<PoolOperation> loads;
-  loads.reserve(words.size());
-  for (uint32_t index = 0; index < words.size(); ++index) {
-    const WorkerIndex worker = host ? layout.get_worker(*host, index) : WorkerIndex{index};
-    loads.push_back(
-        PoolOperation::make_load(layout.get_retention_root_word(worker), {&words[index], 1}));
-  }
+  auto loads = make_worker_loads(words, [&](WorkerIndex worker) {
+    return layout.get_retention_root_word(
+        host ? layout.get_worker(*host, static_cast<uint32_t>(worker)) : worker);
+  });
   // A word with a damaged mark counts as empty: no transaction can change it.
   TRY(load_batch_or_damage(channel, loads));
   std::vector<LaneRoot> roots;

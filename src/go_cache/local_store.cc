@@ -91,12 +91,10 @@ Result<std::unique_ptr<LocalStore>> LocalStore::open(const std::filesystem::path
   if (!file.is_valid()) return make_system_error(usage_path);
   errno = posix_fallocate(file.get(), 0, sizeof(uint64_t));
   if (errno != 0) return make_system_error(usage_path);
-  void* usage = mmap(nullptr, sizeof(uint64_t), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (usage == MAP_FAILED) return make_system_error(usage_path);
-  return std::unique_ptr<LocalStore>(new LocalStore(path, static_cast<uint64_t*>(usage)));
+  MappedMemory usage = TRY(MappedMemory::create(sizeof(uint64_t), PROT_READ | PROT_WRITE,
+                                                MAP_SHARED, file.get(), usage_path));
+  return std::unique_ptr<LocalStore>(new LocalStore(path, std::move(usage)));
 }
-
-LocalStore::~LocalStore() { munmap(usage_, sizeof(*usage_)); }
 
 std::string LocalStore::get_output_path(const Entry& entry) const {
   return fmt::format("{}/{}{}", directory_, format_hex(entry.output_id), kOutputSuffix);
@@ -155,7 +153,7 @@ Result<std::unique_ptr<LocalStore::PartialOutput>> LocalStore::create_output() {
 
 Result<void> LocalStore::add_entry(const Digest& action_id, const Entry& entry,
                                    PartialOutput& output) {
-  std::atomic_ref(*usage_) += get_allocated_size(output.size) + kBlockSize;
+  std::atomic_ref(*usage_.get_address<uint64_t>()) += get_allocated_size(output.size) + kBlockSize;
   const std::string output_path = get_output_path(entry);
   while (true) {
     if (renameat2(AT_FDCWD, output.path.c_str(), AT_FDCWD, output_path.c_str(), RENAME_NOREPLACE) ==
@@ -180,7 +178,7 @@ Result<void> LocalStore::add_entry(const Digest& action_id, const Entry& entry,
 }
 
 Result<void> LocalStore::trim_files(uint64_t max_size) {
-  const std::atomic_ref usage(*usage_);
+  const std::atomic_ref usage(*usage_.get_address<uint64_t>());
   if (usage <= max_size) return {};
   const FileDescriptor directory(::open(directory_.c_str(), O_RDONLY | O_CLOEXEC));
   TRY(lock_file(directory, LOCK_EX, directory_));

@@ -18,6 +18,7 @@
 #include <optional>
 
 #include "common/file_descriptor.h"
+#include "common/mapped_memory.h"
 #include "common/result.h"
 #include "go_cache/entry.h"
 
@@ -38,7 +39,6 @@ class LocalStore {
 
   // Creates `directory` if it is absent.
   static Result<std::unique_ptr<LocalStore>> open(const std::filesystem::path& directory);
-  ~LocalStore();
 
   // These two pin the entry's output.
   std::optional<Entry> find_entry(const Digest& action_id);
@@ -51,8 +51,8 @@ class LocalStore {
   Result<void> trim_files(uint64_t max_size);
 
  private:
-  LocalStore(std::string directory, uint64_t* usage)
-      : directory_(std::move(directory)), usage_(usage) {}
+  LocalStore(std::string directory, MappedMemory usage)
+      : directory_(std::move(directory)), usage_(std::move(usage)) {}
 
   std::string get_action_path(const Digest& action_id) const;
   // Fails with ENOENT if the output is absent.
@@ -60,7 +60,7 @@ class LocalStore {
   void add_pin(const Entry& entry, FileDescriptor file);
 
   const std::string directory_;
-  uint64_t* const usage_;  // A shared mapping of the file "usage".
+  const MappedMemory usage_;  // A shared mapping of the file "usage".
   std::mutex mutex_;
   std::map<Digest, FileDescriptor> pinned_outputs_;
 };

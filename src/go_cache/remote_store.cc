@@ -65,13 +65,11 @@ Result<void> RemoteStore::try_upload_entry(const Digest& action_id, const Entry&
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_valid()) return make_system_error(path);
   const size_t mapping_size = std::max<size_t>(entry.output_size, 1);
-  void* content = mmap(nullptr, mapping_size, PROT_READ, MAP_SHARED | MAP_POPULATE, file.get(), 0);
-  if (content == MAP_FAILED) return make_system_error(path);
-  Result<void> result = send_request("PUT", action_id,
-                                     {std::as_bytes(std::span(&entry, 1)),
-                                      {static_cast<const std::byte*>(content), entry.output_size}});
-  munmap(content, mapping_size);
-  return result;
+  const MappedMemory content = TRY(
+      MappedMemory::create(mapping_size, PROT_READ, MAP_SHARED | MAP_POPULATE, file.get(), path));
+  return send_request(
+      "PUT", action_id,
+      {std::as_bytes(std::span(&entry, 1)), content.get_bytes().first(entry.output_size)});
 }
 
 Result<void> RemoteStore::send_request(std::string_view method, const Digest& action_id,

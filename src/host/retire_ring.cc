@@ -1,6 +1,7 @@
 #include "host/retire_ring.h"
 
 #include "txn/damaged_marks.h"
+#include "txn/worker_words.h"
 
 namespace poolfs {
 namespace {
@@ -84,12 +85,8 @@ Result<uint64_t> release_ring(Worker& worker, WorkerIndex owner) {
 Result<std::vector<RingState>> load_ring_states(Channel& channel) {
   const Layout& layout = channel.get_layout();
   std::vector<Word> words(layout.get_worker_count());
-  std::vector<PoolOperation> loads;
-  loads.reserve(words.size());
-  for (uint32_t worker = 0; worker < words.size(); ++worker) {
-    loads.push_back(
-        PoolOperation::make_load(layout.get_ring_word(WorkerIndex{worker}), {&words[worker], 1}));
-  }
+  auto loads =
+      make_worker_loads(words, [&](WorkerIndex worker) { return layout.get_ring_word(worker); });
   TRY(load_batch_or_damage(channel, loads));
   std::vector<RingState> rings;
   rings.reserve(words.size());

@@ -10,12 +10,6 @@
 namespace poolfs::http {
 namespace {
 
-// Returns HOST of HOST[:PORT].
-std::string remove_port(std::string_view authority) {
-  return std::string(authority.ends_with(']') ? authority
-                                              : authority.substr(0, authority.rfind(':')));
-}
-
 // Returns the Bearer token, or the password of Basic authentication.
 std::string get_offered_token(MHD_Connection* connection) {
   constexpr std::string_view kScheme = "Bearer ";

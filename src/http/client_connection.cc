@@ -42,11 +42,8 @@ Result<Url> Url::parse(std::string_view text) {
       rest.find_first_of(" \t\r\n?#@") != std::string_view::npos) {
     return make_error(EINVAL, "'{}' is not a URL of the form http://HOST[:PORT][/PATH]", text);
   }
-  Url url{std::string(rest.substr(0, path_offset)), std::string(rest.substr(path_offset))};
-  if (url.authority.find(':') == std::string::npos || url.authority.ends_with(']')) {
-    url.authority += ":80";
-  }
-  return url;
+  return Url{add_default_port(rest.substr(0, path_offset), 80),
+             std::string(rest.substr(path_offset))};
 }
 
 ClientConnection::ClientConnection(Url url, ClientOptions options)

@@ -10,15 +10,15 @@ namespace poolfs {
 
 Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment) {
   size_t reserved_size = size + alignment;
-  void* address =
-      mmap(nullptr, reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (address == MAP_FAILED) return make_system_error(fmt::format("cannot map {} bytes", size));
-  MemoryMapping mapping({static_cast<std::byte*>(address), reserved_size});
+  const std::string error_context = fmt::format("cannot map {} bytes", size);
+  MemoryMapping mapping(TRY(MappedMemory::create(
+      reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, error_context)));
+  void* address = mapping.reservation_.get_address();
 
   std::align(alignment, size, address, reserved_size);
   if (mmap(address, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0) ==
       MAP_FAILED) {
-    return make_system_error(fmt::format("cannot map {} bytes", size));
+    return make_system_error(error_context);
   }
   mapping.bytes_ = {static_cast<std::byte*>(address), size};
   // A reader copies pool bytes while they may be reused, and validates them afterwards.
@@ -27,10 +27,6 @@ Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uin
   madvise(address, size, MADV_HUGEPAGE);
   madvise(address, size, MADV_DONTDUMP);
   return mapping;
-}
-
-MemoryMapping::~MemoryMapping() {
-  if (!reservation_.empty()) munmap(reservation_.data(), reservation_.size());
 }
 
 }  // namespace poolfs

@@ -5,7 +5,7 @@
 #include <span>
 #include <utility>
 
-#include "common/result.h"
+#include "common/mapped_memory.h"
 
 namespace poolfs {
 
@@ -17,17 +17,12 @@ class MemoryMapping {
   // Maps the first `size` bytes of `descriptor` at a multiple of `alignment`.
   static Result<MemoryMapping> map_file(int descriptor, uint64_t size, uint64_t alignment);
 
-  MemoryMapping(MemoryMapping&& other) noexcept
-      : reservation_(std::exchange(other.reservation_, {})), bytes_(other.bytes_) {}
-  MemoryMapping& operator=(MemoryMapping&&) = delete;
-  ~MemoryMapping();
-
   std::span<std::byte> get_bytes() const { return bytes_; }
 
  private:
-  explicit MemoryMapping(std::span<std::byte> reservation) : reservation_(reservation) {}
+  explicit MemoryMapping(MappedMemory reservation) : reservation_(std::move(reservation)) {}
 
-  std::span<std::byte> reservation_;  // `bytes_` and the inaccessible padding around it.
+  MappedMemory reservation_;  // `bytes_` and the inaccessible padding around it.
   std::span<std::byte> bytes_;
 };
 

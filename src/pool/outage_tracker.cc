@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/exponential_backoff.h"
+
 namespace poolfs {
 namespace {
 
@@ -80,7 +82,7 @@ Result<void> OutageTracker::wait_for_server(const std::stop_token& stop_token) {
 void OutageTracker::run_probes(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "server-probe");
   std::unique_lock lock(mutex_);
-  milliseconds delay = kMinProbeDelay;
+  ExponentialBackoff backoff(kMinProbeDelay, kMaxProbeDelay);
   while (state_changed_.wait(lock, stop_token, [this] { return has_outage(); })) {
     lock.unlock();
     const Result<void> result = probe_(stop_token);
@@ -88,15 +90,14 @@ void OutageTracker::run_probes(const std::stop_token& stop_token) {
     if (stop_token.stop_requested()) return;
     if (result) {
       end_outage();
-      delay = kMinProbeDelay;
+      backoff.reset_delay();
       continue;
     }
     if (std::exchange(cause_, result.error()).code != result.error().code) {
       spdlog::warn("{}; retrying", cause_.message);
     }
     update_timeout();
-    state_changed_.wait_for(lock, stop_token, delay, [] { return false; });
-    delay = std::min(2 * delay, kMaxProbeDelay);
+    state_changed_.wait_for(lock, stop_token, backoff.take_delay(), [] { return false; });
   }
 }
 

@@ -25,14 +25,13 @@ Result<std::vector<std::string>> split_addresses(const std::string& list, char s
 }
 
 Result<std::string> get_replica_address(const std::string& machine, uint32_t replica_index) {
-  const bool has_port = machine.find(':') != std::string::npos && !machine.ends_with(']');
-  const std::string address = has_port ? machine : fmt::format("{}:{}", machine, kDefaultPort);
+  const std::string address = add_default_port(machine, kDefaultPort);
   const uint16_t port = TRY(split_address(address)).port;
   if (port == 0 || port == UINT16_MAX) {
     return make_error(EINVAL, "{}: the port must be 1 to 65534, since the next is used too",
                       machine);
   }
-  return fmt::format("{}:{}", address.substr(0, address.rfind(':')), port + replica_index);
+  return replace_port(address, port + replica_index);
 }
 
 Result<PoolUrl> parse_members(const std::string& location) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/exponential_backoff.h"
 #include "common/interruptible_sleep.h"
 #include "pool/pool_url.h"
 #include "pool/socket_address.h"
@@ -152,12 +153,12 @@ Result<RunSocket> ServerConnector::connect_to(const std::string& address,
 
 Result<RunSocket> ServerConnector::wait_for_socket(ConnectionIdentity& identity,
                                                    const std::stop_token& stop_token) {
-  for (milliseconds delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (ExponentialBackoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
     TRY(outages_.wait_for_server(stop_token));
     identity.connection_id = generate_random_id();
     Result<RunSocket> socket = open_socket(identity, stop_token);
     if (socket || socket.error().code == ESTALE) return socket;
-    sleep_unless_stopped(delay, stop_token);
+    sleep_unless_stopped(backoff.take_delay(), stop_token);
   }
 }
 

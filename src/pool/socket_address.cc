@@ -11,22 +11,33 @@
 
 namespace poolfs {
 
+std::string remove_port(std::string_view address) {
+  return std::string(address.ends_with(']') ? address : address.substr(0, address.rfind(':')));
+}
+
+std::string replace_port(std::string_view address, uint16_t port) {
+  return fmt::format("{}:{}", remove_port(address), port);
+}
+
+std::string add_default_port(std::string_view address, uint16_t port) {
+  return remove_port(address) == address ? replace_port(address, port) : std::string(address);
+}
+
 Result<HostAndPort> split_address(std::string_view text) {
   if (text.starts_with(kTcpScheme)) text.remove_prefix(kTcpScheme.size());
   if (text.ends_with('/')) text.remove_suffix(1);
-  const size_t colon = text.rfind(':');
-  if (colon == std::string_view::npos || colon == 0 || text.ends_with(']')) {
+  std::string host = remove_port(text);
+  if (host.empty() || host == text) {
     return make_error(EINVAL, "the address must have the form HOST:PORT");
   }
-  std::string_view host = text.substr(0, colon);
+  const std::string_view digits = text.substr(host.size() + 1);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const std::string_view digits = text.substr(colon + 1);
   uint16_t port = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
   if (error != std::errc() || end != digits.end()) {
     return make_error(EINVAL, "port '{}' is not a number from 0 to 65535", digits);
   }
-  return HostAndPort{.host = std::string(host), .port = port};
+  return HostAndPort{.host = std::move(host), .port = port};
 }
 
 bool SocketAddress::is_loopback() const {

@@ -29,6 +29,11 @@ struct HostAndPort {
   uint16_t port = 0;
 };
 
+// For HOST[:PORT]. An IPv6 host keeps its brackets.
+std::string remove_port(std::string_view address);
+std::string replace_port(std::string_view address, uint16_t port);
+std::string add_default_port(std::string_view address, uint16_t port);
+
 // Both accept HOST:PORT and [IPV6]:PORT, also with the tcp:// scheme and a trailing slash.
 Result<HostAndPort> split_address(std::string_view text);
 // The result is never empty.

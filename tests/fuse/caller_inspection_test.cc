@@ -231,7 +231,7 @@ TEST(InspectionTest, OneJumpOfTheRunTimeDoesNotEndTheWaitForASystemCall) {
               check_call(mount("tmpfs", directory.c_str(), "tmpfs", 0, nullptr), "mount");
               write_file(directory / "syscall", "running");
               write_file(directory / "schedstat", "0");
-              const auto call = fuse::read_system_call(thread_id, 20ms, advance_thread);
+              const auto call = read_system_call(thread_id, 20ms, advance_thread);
               return call ? call->number : 0;
             }),
             17);

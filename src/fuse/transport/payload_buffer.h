@@ -3,11 +3,10 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <memory>
 #include <span>
 
 #include "common/bits.h"
-#include "common/result.h"
+#include "common/mapped_memory.h"
 
 namespace poolfs::fuse {
 
@@ -16,14 +15,14 @@ namespace poolfs::fuse {
 class PayloadBuffer {
  public:
   static Result<PayloadBuffer> allocate(size_t size) {
-    void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (address == MAP_FAILED) return make_system_error("cannot allocate FUSE request buffers");
-    madvise(address, size, MADV_NOHUGEPAGE);
-    return PayloadBuffer(static_cast<std::byte*>(address), size);
+    MappedMemory memory = TRY(MappedMemory::create(size, PROT_READ | PROT_WRITE,
+                                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1,
+                                                   "cannot allocate FUSE request buffers"));
+    madvise(memory.get_address(), size, MADV_NOHUGEPAGE);
+    return PayloadBuffer(std::move(memory));
   }
 
-  std::span<std::byte> get_bytes() const { return {bytes_.get(), bytes_.get_deleter().size}; }
+  std::span<std::byte> get_bytes() const { return memory_.get_bytes(); }
   // Discards the pages that lie wholly after the first `retained_size` bytes.
   void release_pages(size_t retained_size) const {
     const auto pages = get_bytes().subspan(round_up(retained_size, getpagesize()));
@@ -31,14 +30,9 @@ class PayloadBuffer {
   }
 
  private:
-  struct Unmapper {
-    size_t size;
-    void operator()(std::byte* address) const { munmap(address, size); }
-  };
+  explicit PayloadBuffer(MappedMemory memory) : memory_(std::move(memory)) {}
 
-  PayloadBuffer(std::byte* address, size_t size) : bytes_(address, Unmapper{size}) {}
-
-  std::unique_ptr<std::byte, Unmapper> bytes_;
+  MappedMemory memory_;
 };
 
 }  // namespace poolfs::fuse

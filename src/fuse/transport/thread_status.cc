@@ -12,6 +12,8 @@
 #include <sstream>
 #include <thread>
 
+#include "common/exponential_backoff.h"
+
 namespace poolfs {
 namespace {
 
@@ -200,7 +202,7 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id,
   std::optional<std::chrono::nanoseconds> previous_run_time;
   std::chrono::nanoseconds counted_run_time{};
   std::string text;
-  for (auto delay = 50us;; delay = std::min(2 * delay, 5000us)) {
+  for (ExponentialBackoff backoff(50us, 5000us);;) {
     if (!std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread_id)), text))
       return std::nullopt;
     if (text != "running") break;
@@ -210,7 +212,7 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id,
         std::min(run_time - previous_run_time.value_or(run_time), max_run_time / kMinIncreaseCount);
     previous_run_time = run_time;
     if (counted_run_time >= max_run_time || (should_retry && !should_retry())) return std::nullopt;
-    std::this_thread::sleep_for(delay);
+    std::this_thread::sleep_for(backoff.take_delay());
   }
   char* position = text.data();
   SystemCall call{.number = static_cast<int>(strtol(position, &position, 10))};

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include <memory>
+#include <span>
+
+#include "common/result.h"
+
+namespace poolfs {
+
+// Owns the result of one mmap().
+class MappedMemory {
+ public:
+  // Maps `descriptor` from offset 0. `error_context` starts the message of a failure.
+  static Result<MappedMemory> create(size_t size, int protection, int flags, int descriptor,
+                                     std::string_view error_context) {
+    void* address = mmap(nullptr, size, protection, flags, descriptor, 0);
+    if (address == MAP_FAILED) return make_system_error(error_context);
+    MappedMemory memory;
+    memory.address_ = {address, Unmapper{size}};
+    return memory;
+  }
+
+  template <typename T = void>
+  T* get_address() const {
+    return static_cast<T*>(address_.get());
+  }
+  std::span<std::byte> get_bytes() const {
+    return {get_address<std::byte>(), address_.get_deleter().size};
+  }
+
+ private:
+  struct Unmapper {
+    size_t size;
+    void operator()(void* address) const { munmap(address, size); }
+  };
+
+  std::unique_ptr<void, Unmapper> address_;
+};
+
+}  // namespace poolfs
