@@ -304,6 +304,25 @@ TEST_P(RaceTest, ReclamationAndRejoinAfterFencing) {
       revive_survivor);
 }
 
+// A fenced remote host joins in a new record during its next call. The final check finds a record
+// that an interrupt has left live without a host.
+TEST(RejoinTest, InterruptAtEveryAccessAbandonsNoRecord) {
+  uint64_t step_count = 0;
+  for (bool is_interrupted = true; is_interrupted; step_count += kSamplingPeriod) {
+    Scenario scenario(true);
+    scenario.cluster.get_simulator().set_clock_frozen(false);
+    scenario.cluster.fence_records(&scenario.victim_host.process, scenario.survivor_host.process);
+    Operation operation = make_operation(kGetAttributes, kRootInode);
+    operation.interrupt_delay = SchedulerOptions{}.step_duration * step_count;
+    scenario.victim_host.process.spawn_fiber(
+        [&] { is_interrupted = scenario.victim.execute(operation).outcome.error == EINTR; });
+    scenario.cluster.run_fibers();
+    const Result<Statistics> result = scenario.finish_scenario();
+    ASSERT_TRUE(result) << "after " << step_count << " steps: " << describe_error(result.error());
+  }
+  EXPECT_GT(step_count, 20U);
+}
+
 // A rollback restamps listing slots without changing their values.
 TEST_P(RaceTest, ListingAndRestamping) {
   explore_race(

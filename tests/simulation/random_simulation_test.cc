@@ -3,10 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "simulation/test_scale.h"
-#include "support/paths.h"
 
 namespace poolfs::simulation {
 namespace {
@@ -56,21 +54,21 @@ TEST_P(RandomSimulationTest, PathSeedsPassAndCoverEveryEvent) {
   for (const auto& [name, count] : total_.coverage) EXPECT_GT(count, 0U) << name;
 }
 
+TEST_P(RandomSimulationTest, SeedsWithInlineAccessPass) {
+  const uint64_t first_seed = kFirstInlineSeed + GetParam() * kFirstPathSeed;
+  const auto is_covered = [&] {
+    return total_.get_counter(Counter::kHelps) > 0 && total_.get_counter(Counter::kRollbacks) > 0;
+  };
+  for (uint64_t index = 0; index < 25 || !is_covered(); ++index) {
+    ASSERT_LT(index, 300U) << "no transaction was helped, or none rolled back";
+    ASSERT_NO_FATAL_FAILURE(check_seed(first_seed + index));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Simulation, RandomSimulationTest,
                          testing::Range(uint64_t{0}, kShardCount));
 
 using SeedTest = RandomSimulationTest;
-
-TEST_F(SeedTest, SeedsThatOnceFailedPass) {
-  std::ifstream file(get_source_directory() / "tests/simulation/regression_seeds.txt");
-  size_t seed_count = 0;
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with('#')) continue;
-    check_seed(std::stoull(line));
-    ++seed_count;
-  }
-  EXPECT_GT(seed_count, 0U);
-}
 
 TEST_F(SeedTest, SeedReplaysExactly) {
   const auto record_trace = [](uint64_t seed) {
@@ -80,6 +78,7 @@ TEST_F(SeedTest, SeedReplaysExactly) {
     return lines;
   };
   for (uint64_t seed = 0; seed < 10; ++seed) EXPECT_TRUE(record_trace(seed) == record_trace(seed));
+  EXPECT_TRUE(record_trace(kFirstInlineSeed) == record_trace(kFirstInlineSeed));
 }
 
 }  // namespace

@@ -76,6 +76,7 @@ class Process final : public Environment {
  private:
   friend class BatchRunner;
   friend class Simulator;
+  friend class TrappingView;
   class SimulatedLivenessLock;
 
   struct BufferedStore {

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "simulation/backend/batch_runner.h"
+#include "simulation/backend/trapping_view.h"
 
 namespace poolfs::simulation {
 namespace {
@@ -12,7 +13,7 @@ using Kind = PoolOperation::Kind;
 constexpr uint64_t kUnlimitedAccesses = std::numeric_limits<uint64_t>::max();
 constexpr uint64_t kMaxNetworkDelaySteps = 8192;
 
-Result<void> validate_batch(std::span<const PoolOperation> batch, uint64_t pool_size) {
+Result<void> check_batch(std::span<const PoolOperation> batch, uint64_t pool_size) {
   uint64_t byte_count = 0;
   for (const PoolOperation& operation : batch) {
     if (operation.kind == Kind::kPrefetch || operation.is_dependent()) continue;
@@ -56,13 +57,18 @@ class SimulatedConnection final : public PoolConnection {
  public:
   SimulatedConnection(Simulator& simulator, Process& process,
                       std::shared_ptr<ConnectionState> state)
-      : simulator_(simulator), process_(process), state_(std::move(state)) {}
+      : simulator_(simulator), process_(process), state_(std::move(state)) {
+    if (simulator.get_options().has_inline_access)
+      view_.emplace(simulator, process, state_->incarnation);
+  }
+
+  const PoolMemory* get_memory() const override { return view_ ? &view_->get_memory() : nullptr; }
 
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
     if (process_.has_crashed()) return report_crash();
     if (state_->is_broken) return make_error(ECONNRESET);
-    TRY(validate_batch(batch, simulator_.get_memory().size()));
+    TRY(check_batch(batch, simulator_.get_memory().size()));
 
     const SimulatorOptions& options = simulator_.get_options();
     const bool should_disconnect = options.is_remote &&
@@ -133,6 +139,7 @@ class SimulatedConnection final : public PoolConnection {
   Simulator& simulator_;
   Process& process_;
   std::shared_ptr<ConnectionState> state_;
+  std::optional<TrappingView> view_;
 };
 
 }  // namespace

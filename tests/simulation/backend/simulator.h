@@ -25,6 +25,9 @@ struct SimulatorOptions {
   uint64_t seed = 0;
   SchedulerOptions scheduler{};
   bool is_remote = false;
+  // A mapped pool offers its memory, as a real one does, so loads and commits bypass batches.
+  // Each such access costs two signals.
+  bool has_inline_access = false;
   // Zero unless the pool is striped. It is then remote, and `disconnect_period` also causes faults
   // of its servers.
   StripeGeometry stripes{};
@@ -88,6 +91,8 @@ class Simulator {
   std::span<SimulatedServer> get_servers() { return servers_; }
   // Counts the dependent operations that were not skipped.
   uint64_t get_dependent_read_count() const { return dependent_read_count_; }
+  // Counts the successful CASes outside a batch.
+  uint64_t get_inline_cas_count() const { return inline_cas_count_; }
   Scheduler& get_scheduler() { return scheduler_; }
   Random& get_random() { return random_; }
 
@@ -96,6 +101,7 @@ class Simulator {
   friend class Process;
   friend class SimulatedPool;
   friend class SimulatedServer;
+  friend class TrappingView;
 
   struct LivenessEvidence {
     const Process* owner = nullptr;
@@ -109,6 +115,7 @@ class Simulator {
   SimulatorOptions options_;
   Random random_;
   uint64_t dependent_read_count_ = 0;
+  uint64_t inline_cas_count_ = 0;
   CasObserver cas_observer_;
   StoreObserver store_observer_;
   std::map<uint64_t, LivenessEvidence> liveness_evidence_;

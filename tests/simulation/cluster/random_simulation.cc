@@ -11,7 +11,8 @@ Result<Statistics> run_random_simulation(uint64_t seed,
   Random random(~seed);
   ClusterOptions options{
       .simulator = {.seed = seed,
-                    .is_remote = random.is_one_in(3),
+                    .is_remote = random.is_one_in(3) && seed < kFirstInlineSeed,
+                    .has_inline_access = seed >= kFirstInlineSeed,
                     .disconnect_period = random.choose_value<uint64_t>({0, 30, 100, 400}),
                     .write_trace = std::move(write_trace)},
       .format = {.max_hosts = random.choose_value<uint32_t>({3, 4, 4, 5}),
@@ -60,6 +61,9 @@ Result<Statistics> run_random_simulation(uint64_t seed,
     run_concurrent_simulation(cluster, workload);
   } else {
     run_stepped_simulation(cluster, workload);
+  }
+  if (seed >= kFirstInlineSeed && cluster.get_simulator().get_inline_cas_count() == 0) {
+    return make_error(EINVAL, "no commit has bypassed the batches");
   }
   return finish_simulation(cluster);
 }
