@@ -115,6 +115,14 @@ std::optional<ProcessHandle> Daemon::find_process() const {
   return std::move(*process);
 }
 
+bool Daemon::is_active() const {
+  pid_t pid = 0;
+  std::ifstream(pid_path_) >> pid;
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), status);
+  return is_running() && status.find(") T ") == std::string::npos;
+}
+
 void Daemon::remove_pid_file() const { unlink(pid_path_.c_str()); }
 
 Result<void> stop_daemons(std::span<const Daemon> daemons, milliseconds grace_period) {

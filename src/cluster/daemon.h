@@ -31,6 +31,8 @@ class Daemon {
   // Empty unless the daemon is running or paused.
   std::optional<ProcessHandle> find_process() const;
   bool is_running() const { return find_process().has_value(); }
+  // Running, and not paused.
+  bool is_active() const;
   void remove_pid_file() const;
 
  private:

@@ -113,16 +113,10 @@ Result<void> ServerSet::start_server(Daemon& daemon, uint32_t index,
 
 // False also if a server is dead or paused, since redundancy may then never return.
 bool ServerSet::is_catching_up() const {
-  if (replica_count_ == 1 || !std::ranges::all_of(get_daemons(), &Daemon::is_running)) return false;
+  if (replica_count_ == 1 || !std::ranges::all_of(get_daemons(), &Daemon::is_active)) return false;
   std::this_thread::sleep_for(kStatusPollPeriod);
   const auto members = fetch_member_reports(*parse_pool_url(get_url()), derive_token_key(""));
-  const auto is_paused = [](const ReplicaReport& replica) {
-    return !replica.status && replica.status.error().code == ETIMEDOUT;
-  };
-  return !std::ranges::all_of(members, &MemberReport::is_redundant) &&
-         std::ranges::none_of(members, [&](const MemberReport& member) {
-           return std::ranges::any_of(member.replicas, is_paused);
-         });
+  return !std::ranges::all_of(members, &MemberReport::is_redundant);
 }
 
 }  // namespace poolfs

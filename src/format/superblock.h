@@ -21,8 +21,8 @@ inline constexpr uint64_t kSupportedFeatures =
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
 
-// At offset 0. Only an upgrade changes it. Every format version keeps `magic` and `format_version`
-// where they are.
+// At offset 0. Only an upgrade and kReplicationFeature change it. Every format version keeps
+// `magic` and `format_version` where they are.
 struct Superblock {
   std::array<char, 8> magic{};
   uint32_t format_version = 0;

@@ -229,6 +229,7 @@ std::unique_ptr<LogStream> ReplicaDriver::open_log(const std::string& address, u
 // Batches must not wait for the page faults of a join.
 void ReplicaDriver::prefault_join_region() {
   std::unique_lock lock(mutex_);
+  if (are_links_closed_) return;
   const std::span<std::byte> bytes =
       configuration_.file.memory.get_bytes(replica_.get_next_join_region());
   lock.unlock();

@@ -14,6 +14,7 @@ class FailoverTest : public PairFixture {
  protected:
   void SetUp() override {
     PairFixture::SetUp();
+    failover_timeout_ = kTestFailoverTimeout;
     start_pair();
     workload_.emplace(url_);
   }
@@ -134,7 +135,6 @@ using ObsoletePrimaryTest = PairFixture;
 
 // The primary never notices that its backup has taken over.
 TEST_F(ObsoletePrimaryTest, ConfirmsNothing) {
-  failover_timeout_ = std::chrono::hours(1);
   start_machine(first_);
   failover_timeout_ = kTestFailoverTimeout;
   start_machine(second_);

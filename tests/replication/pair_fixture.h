@@ -64,7 +64,7 @@ class PairFixture : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  std::chrono::seconds failover_timeout_ = kTestFailoverTimeout;
+  std::chrono::seconds failover_timeout_ = std::chrono::hours(1);  // A kill needs no timeout.
   ReservedPort arbiter_port_;
   TestServer arbiter_;
   Machine first_{directory_.get_path() / "first"};

@@ -56,6 +56,16 @@ class TwoFailuresTest : public PairFixture {
   }
 };
 
+TEST_F(TwoFailuresTest, CallsFailWithoutACopyAndResumeWithOne) {
+  const auto pool = REQUIRE(open_pool(url_, {.reconnect_timeout = std::chrono::seconds(4)}));
+  const TestHost host(REQUIRE(FileSystem::join(pool)));
+  REQUIRE(host.write_file("file", "content"));
+  for (Machine* machine : {&first_, &second_}) machine->server.stop_process(SIGKILL);
+  EXPECT_ERRNO(host.read_file("file"), EIO);
+  start_pair();
+  EXPECT_TRUE(wait_until([&] { return host.read_file("file").value_or("") == "content"; }));
+}
+
 TEST_F(TwoFailuresTest, SurvivorWithoutAnArbiterWaitsForTheOperator) {
   const uint64_t file_count = Workload(url_).finish_workload();
   Machine& primary = find_primary();

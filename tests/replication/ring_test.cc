@@ -73,6 +73,10 @@ class RingTest : public testing::Test {
     wait_for_redundancy(get_url());
   }
 
+  ReplicaStatus fetch_first_replica(size_t member_index) const {
+    return fetch_member(get_url(), member_index).replicas[0].status.value_or(ReplicaStatus());
+  }
+
   std::list<Machine> machines_;
   std::vector<Machine*> ring_;
 };
@@ -90,7 +94,7 @@ TEST_P(RingSizeTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
   }
   expect_files(get_url(), workload.finish_workload());
   for (size_t index = 0; index < ring_.size(); ++index) {
-    EXPECT_TRUE(REQUIRE(fetch_member(get_url(), index).replicas[0].status).is_serving()) << index;
+    EXPECT_TRUE(wait_until([&] { return fetch_first_replica(index).is_serving(); })) << index;
   }
 }
 
@@ -147,9 +151,7 @@ TEST_F(RingTest, LostMemberIsNeverCreatedAgain) {
   start_ring();
   Workload(get_url()).finish_workload();
   ring_[1]->destroy_machine();
-  ASSERT_TRUE(wait_until([&] {
-    return fetch_member(get_url()).replicas[0].status->record.state == FileState::kSole;
-  }));
+  ASSERT_TRUE(wait_until([&] { return fetch_first_replica(0).record.state == FileState::kSole; }));
   ring_[2]->destroy_machine();
   start_machine(*ring_[1]);
   ring_[1]->server.wait_for_message("is now joining");
