@@ -30,13 +30,21 @@ Result<std::filesystem::path> get_local_directory(const GoCacheArguments& argume
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
+// Each pinned output takes a descriptor. Once there are threads, each doubling of the descriptor
+// table waits for an RCU grace period.
+Result<void> reserve_descriptors() {
+  constexpr int kReservedCount = 16000;
+  TRY(raise_descriptor_limit());
+  const FileDescriptor highest_descriptor(fcntl(STDIN_FILENO, F_DUPFD, kReservedCount));
+  return {};
+}
+
 Result<int> run_go_cache(const GoCacheArguments& arguments) {
   http::Url url = TRY(http::Url::parse(arguments.url));
   if (arguments.timeout.count() == 0) return make_error(EINVAL, "--timeout must be positive");
   http::ClientOptions options{.timeout = arguments.timeout};
   if (!arguments.token_file.empty()) options.token = TRY(read_token(arguments.token_file));
-  // Each pinned output takes a descriptor.
-  TRY(raise_descriptor_limit());
+  TRY(reserve_descriptors());
   std::signal(SIGPIPE, SIG_IGN);
   std::ios::sync_with_stdio(false);
   std::cin.tie(nullptr);
