@@ -10,6 +10,8 @@
 
 namespace poolfs::go_cache {
 
+inline constexpr size_t kMaxSuccessorCount = 64;
+
 // No failure reaches the build: each kind is printed once. After an outage, or a request that timed
 // out, no further request is sent. Thread-safe.
 class RemoteStore {
@@ -25,14 +27,19 @@ class RemoteStore {
   // Records a use of the object for eviction, or uploads it if it is absent.
   void refresh_entry(const Digest& action_id, const Entry& entry);
 
+  // See downloader.h. An absent list is empty.
+  std::vector<Digest> download_successors(const Digest& action_id);
+  void upload_successors(const Digest& action_id, std::span<const Digest> successors);
+
  private:
   using Connection = http::ClientConnection;
 
   Result<Entry> try_download_entry(const Digest& action_id);
-  Result<void> try_upload_entry(const Digest& action_id, const Entry& entry);
-  Result<void> send_request(std::string_view method, const Digest& action_id,
+  void upload_object(const std::string& path, std::initializer_list<Connection::Bytes> body_parts);
+  Result<void> send_request(std::string_view method, const std::string& path,
                             std::initializer_list<Connection::Bytes> body_parts = {},
                             const Connection::BodyHandler& on_body = {});
+  // Ignores ENOENT.
   void report_failure(const Error& error);
 
   const http::Url url_;

@@ -3,13 +3,14 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "go_cache/downloader.h"
 #include "go_cache/protocol.h"
 
 namespace poolfs::go_cache {
 namespace {
 
 constexpr size_t kRequestThreadCount = 16;
-constexpr size_t kUploadThreadCount = 8;
+constexpr size_t kBackgroundThreadCount = 16;
 
 class Session {
  public:
@@ -17,19 +18,21 @@ class Session {
       : output_(output), local_store_(local_store), remote_store_(remote_store) {}
 
   Result<void> serve_requests(std::istream& input) {
-    send_response(kCapabilitiesResponse);
     std::optional<Request> request = TRY(read_request(input));
     for (; request && request->command != "close"; request = TRY(read_request(input))) {
       dispatch_request(std::move(*request));
     }
     request_threads_.join();
-    upload_threads_.join();
+    downloader_.cancel_prefetches();
+    downloader_.upload_successor_lists();
+    background_threads_.join();
     if (request) send_response(format_close_response(request->id));
     return {};
   }
 
  private:
   void dispatch_request(Request request) {
+    downloader_.record_use(request.action_id, request.command == "put");
     if (request.command == "get") return serve_get(request.id, request.action_id);
     post(request_threads_, [this, request = std::move(request)] {
       const Result<void> result =
@@ -43,14 +46,16 @@ class Session {
   void serve_get(int64_t id, const Digest& action_id) {
     if (const std::optional<Entry> entry = local_store_.find_entry(action_id)) {
       send_entry(id, *entry);
-      post(upload_threads_,
+      if (downloader_.has_requested(action_id)) return downloader_.prefetch_successors(action_id);
+      post(background_threads_,
            [this, action_id, entry = *entry] { remote_store_.refresh_entry(action_id, entry); });
       return;
     }
     post(request_threads_, [this, id, action_id] {
-      const std::optional<Entry> entry = remote_store_.download_entry(action_id);
+      const std::optional<Entry> entry = downloader_.download_entry(action_id);
       entry ? send_entry(id, *entry) : send_response(format_miss_response(id));
     });
+    downloader_.prefetch_successors(action_id);
   }
 
   Result<void> serve_put(const Request& request) {
@@ -62,7 +67,7 @@ class Session {
     TRY(output->append_bytes(std::as_bytes(std::span(body))));
     TRY(local_store_.add_entry(request.action_id, entry, *output));
     send_entry(request.id, entry);
-    post(upload_threads_, [this, action_id = request.action_id, entry] {
+    post(background_threads_, [this, action_id = request.action_id, entry] {
       remote_store_.upload_entry(action_id, entry);
     });
     return {};
@@ -81,8 +86,11 @@ class Session {
   std::ostream& output_;
   LocalStore& local_store_;
   RemoteStore& remote_store_;
-  // Go never waits for an upload. The request threads post to these, so they are destroyed first.
-  boost::asio::thread_pool upload_threads_{kUploadThreadCount};
+  Downloader downloader_{local_store_, remote_store_, [this](std::function<void()> task) {
+                           post(background_threads_, std::move(task));
+                         }};
+  // For uploads and prefetches. The request threads post to these, so they are destroyed first.
+  boost::asio::thread_pool background_threads_{kBackgroundThreadCount};
   boost::asio::thread_pool request_threads_{kRequestThreadCount};
 };
 
@@ -90,6 +98,8 @@ class Session {
 
 Result<void> serve_session(std::istream& input, std::ostream& output, LocalStore& local_store,
                            RemoteStore& remote_store) {
+  // Go continues while the threads start.
+  output << kCapabilitiesResponse << '\n' << std::flush;
   return Session(output, local_store, remote_store).serve_requests(input);
 }
 
