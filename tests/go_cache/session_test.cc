@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "go_cache/downloader.h"
 #include "http/http_fixture.h"
 
 namespace poolfs::test {
@@ -29,11 +30,12 @@ std::string format_put(size_t size = 5, const char* encoded_body = kEncodedHello
 
 class GoCacheTest : public HttpTest {
  protected:
+  http::Url get_cache_url() const { return REQUIRE(http::Url::parse(url_ + "/cache/go")); }
+
   // Runs one command with the local directory of `host_name`. Returns its last response.
   json run_session(const char* host_name, const std::string& requests) const {
     const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path() / host_name));
-    go_cache::RemoteStore remote_store(REQUIRE(http::Url::parse(url_ + "/cache/go")), options_,
-                                       *local_store);
+    go_cache::RemoteStore remote_store(get_cache_url(), options_, *local_store);
     std::istringstream input(requests);
     std::stringstream output;
     REQUIRE(go_cache::serve_session(input, output, *local_store, remote_store));
@@ -75,6 +77,18 @@ TEST_F(GoCacheTest, LocalHitRestoresAnEvictedObject) {
   EXPECT_EQ(get_output("reader"), "(miss)");
   EXPECT_EQ(get_output("writer"), "hello");
   EXPECT_EQ(get_output("reader"), "hello");
+}
+
+TEST_F(GoCacheTest, PrefetchesTheActionsThatTheWriterUsedNext) {
+  std::string successor_put = format_put();
+  successor_put.replace(successor_put.find("AAAA"), 4, "AQAA");
+  run_session("writer", format_put() + successor_put);
+
+  const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path() / "reader"));
+  go_cache::RemoteStore remote_store(get_cache_url(), options_, *local_store);
+  go_cache::Downloader downloader(*local_store, remote_store, [](const auto& task) { task(); });
+  downloader.prefetch_successors({0});
+  EXPECT_TRUE(local_store->find_entry({1}));
 }
 
 TEST_F(GoCacheTest, MalformedObjectIsAMiss) {
