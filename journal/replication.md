@@ -34,8 +34,7 @@ These were compared on paper. Only the first was built.
 - **A slow join delays writes instead of ending.** With an abort at a full buffer, a busy pool would never regain its second copy.
 - **Liveness has two paths.** An acknowledgement can wait behind megabytes, so a status poll on a second connection counts as well.
   Timeouts count ticks, so a process that was paused blames nobody.
-- **The protocol version stays 2.** A replica marks its epochs, and the hello's unused CPU field names the connection's purpose.
-  An unreplicated server therefore still works with hosts of the previous release.
+- **No new handshake.** A replica marks its epochs, and the hello's unused CPU field names the connection's purpose.
 - **Primaries return to their machines.** Replacing each of three machines would leave one with two primaries and one with none,
   and reads go only to primaries. A handover copies nothing, so replica 0 asks for one after its catch-up.
 

@@ -66,6 +66,13 @@ void print_member_table(std::span<const MemberReport> members) {
       "has no arbiter, so it cannot fail over"};
   for (size_t index = 0; index < members.size(); ++index) {
     if (members[index].is_redundant()) continue;
+    const auto has_answered = [](const ReplicaReport& replica) {
+      return replica.status.has_value();
+    };
+    if (std::ranges::none_of(members[index].replicas, has_answered)) {
+      fmt::print("warning: no replica of member {} answers\n", index);
+      continue;
+    }
     fmt::print("warning: member {} {}\n", index,
                kWarningsByCopyCount.at(members[index].get_copy_count()));
   }

@@ -62,6 +62,8 @@ TEST_F(TwoFailuresTest, CallsFailWithoutACopyAndResumeWithOne) {
   REQUIRE(host.write_file("file", "content"));
   for (Machine* machine : {&first_, &second_}) machine->server.stop_process(SIGKILL);
   EXPECT_ERRNO(host.read_file("file"), EIO);
+  EXPECT_THAT(run_poolfs({"status", url_}).standard_output,
+              HasSubstr("no replica of member 0 answers"));
   start_pair();
   EXPECT_TRUE(wait_until([&] { return host.read_file("file").value_or("") == "content"; }));
 }
