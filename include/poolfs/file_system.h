@@ -265,9 +265,11 @@ class FileSystem {
   Result<void> unlink(const Caller& caller, InodeNumber parent, std::string_view name,
                       const std::optional<UnlinkCondition>& condition = std::nullopt);
   Result<void> remove_directory(const Caller& caller, InodeNumber parent, std::string_view name);
+  // With a `condition`, fails with ESTALE unless that holds.
   Result<void> rename(const Caller& caller, InodeNumber source_parent, std::string_view source_name,
                       InodeNumber target_parent, std::string_view target_name,
-                      RenameMode mode = RenameMode::kReplace);
+                      RenameMode mode = RenameMode::kReplace,
+                      const RenameCondition& condition = {});
 
   // Returns the entries that `directory` had at one instant. Requires no permission: opening the
   // directory is the check. While an earlier snapshot exists, and for 10 s longer, this copies only

@@ -126,6 +126,9 @@ enum class ReclaimScope {
 };
 
 enum class RenameMode { kReplace, kNoReplace, kExchange };
+// Receives the inodes of a rename's source and target, or 0 for a missing one. It may be called
+// several times, also with outdated values.
+using RenameCondition = std::function<bool(InodeNumber source, InodeNumber target)>;
 
 struct CacheTreeOptions {
   // Declares every file below the directory a cache entry, whatever its name.

@@ -121,7 +121,8 @@ Result<uint64_t> FileSystem::get_directory_rename_version(const Caller& caller) 
 
 Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
                                 std::string_view source_name, InodeNumber target_parent,
-                                std::string_view target_name, RenameMode mode) {
+                                std::string_view target_name, RenameMode mode,
+                                const RenameCondition& condition) {
   if (is_dot_or_dot_dot(source_name) || is_dot_or_dot_dot(target_name)) return make_error(EBUSY);
   return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
     prefetch_entry(context.txn, {RecordKind::kName, target_parent, target_name});
@@ -133,6 +134,7 @@ Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
     Side source{source_directory, TRY(find_name(context, source_directory, source_name))};
     Side target{target_directory,
                 TRY(find_name(context, target_directory, target_name, Lookahead::kInsertion))};
+    if (condition && !condition(source.name.inode, target.name.inode)) return make_error(ESTALE);
     return rename_entry(context, source, target, mode);
   });
 }

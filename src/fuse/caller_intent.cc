@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "common/bits.h"
+#include "common/text.h"
 #include "fuse/transport/caller_inspection.h"
 #include "fuse/transport/thread_status.h"
 
@@ -110,14 +111,64 @@ std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags)
 }
 
 // Returns what `classify` makes of the thread's system call.
-template <typename Function>
-std::optional<bool> classify_system_call(uint32_t thread_id, Function classify) {
-  const auto inspect = [=]() -> std::optional<bool> {
+template <typename T = bool, typename Function>
+std::optional<T> classify_system_call(uint32_t thread_id, Function classify) {
+  const auto inspect = [=]() -> std::optional<T> {
     const std::optional<SystemCall> call = read_system_call(thread_id);
     if (!call) return std::nullopt;
     return classify(*call);
   };
   return run_inspection(kIntentTimeout, inspect).value_or(std::nullopt);
+}
+
+bool can_read_kernel_stacks() {
+  static const bool can_read = !read_kernel_stack(gettid()).empty();
+  return can_read;
+}
+
+using FunctionNames = std::initializer_list<std::string_view>;
+
+// True if `stack` shows that one of `callers` has called `callee` through `intermediates` alone,
+// and so not through a stacked file system. A line has the form "[<0>] name.isra.0+0x1f/0x80".
+bool has_call_chain(std::string_view stack, std::string_view callee, FunctionNames intermediates,
+                    FunctionNames callers) {
+  bool has_callee = false;
+  while (!stack.empty()) {
+    std::string_view line = take_field(stack, '\n');
+    take_field(line, ' ');
+    const std::string_view name = line.substr(0, line.find_first_of(".+"));
+    if (!has_callee) {
+      has_callee = name == callee;
+    } else if (name != callee && std::ranges::count(intermediates, name) == 0) {
+      return std::ranges::count(callers, name) != 0;
+    }
+  }
+  return false;
+}
+
+// Empty if the path is unreadable or has a trailing slash.
+std::string read_last_name(uint32_t thread_id, uint64_t path_address) {
+  const std::string path = read_thread_path(thread_id, path_address).value_or("");
+  return path.substr(path.rfind('/') + 1);
+}
+
+std::optional<RenameLookup> inspect_rename(uint32_t thread_id, const SystemCall& call) {
+  const bool has_directories =
+      call.number == SYS_renameat || (call.number == SYS_renameat2 && call.arguments[4] == 0);
+  if (call.may_be_32_bit || (call.number != SYS_rename && !has_directories)) return std::nullopt;
+  const std::string stack = read_kernel_stack(thread_id);
+  const auto is_called_by_rename = [&](std::string_view callee) {
+    return has_call_chain(stack, callee,
+                          {"d_revalidate", "lookup_dcache", "__lookup_hash", "lookup_one_qstr_excl",
+                           "lookup_one_qstr_excl_raw", "__start_renaming"},
+                          {"do_renameat2", "filename_renameat2"});
+  };
+  const bool has_cached_entry = is_called_by_rename("fuse_dentry_revalidate");
+  if (!has_cached_entry && !is_called_by_rename("fuse_lookup")) return std::nullopt;
+  std::string source = read_last_name(thread_id, call.arguments[has_directories ? 1 : 0]);
+  std::string target = read_last_name(thread_id, call.arguments[has_directories ? 3 : 1]);
+  if (source.empty() || target.empty() || source == target) return std::nullopt;
+  return RenameLookup{std::move(source), std::move(target), has_cached_entry};
 }
 
 bool is_io_uring_worker(uint32_t thread_id) {
@@ -175,12 +226,31 @@ std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_v
 }
 
 bool is_thread_checking_permission(uint32_t thread_id) {
-  static const bool can_read_stacks = !read_kernel_stack(gettid()).empty();
   // This runs once the thread sleeps. Its frames above the request then stay until the reply.
   const auto is_in_check = [=](const SystemCall&) {
     return read_kernel_stack(thread_id).find(" fuse_permission+") != std::string::npos;
   };
-  return can_read_stacks && classify_system_call(thread_id, is_in_check).value_or(false);
+  return can_read_kernel_stacks() && classify_system_call(thread_id, is_in_check).value_or(false);
+}
+
+bool is_thread_creating_exclusively(uint32_t thread_id) {
+  const auto is_in_create = [=](const SystemCall& call) {
+    if (call.may_be_32_bit || (call.number != SYS_open && call.number != SYS_openat)) return false;
+    const uint64_t flags = call.arguments[call.number == SYS_open ? 1 : 2];
+    return (flags & (O_CREAT | O_EXCL | O_DIRECTORY)) == (O_CREAT | O_EXCL) &&
+           (flags & O_ACCMODE) != O_RDONLY &&
+           has_call_chain(read_kernel_stack(thread_id), "fuse_atomic_open",
+                          {"atomic_open", "lookup_open", "open_last_lookups", "path_openat",
+                           "do_filp_open", "do_file_open"},
+                          {"do_sys_openat2"});
+  };
+  return can_read_kernel_stacks() && classify_system_call(thread_id, is_in_create).value_or(false);
+}
+
+std::optional<RenameLookup> read_rename_lookup(uint32_t thread_id) {
+  if (!can_read_kernel_stacks()) return std::nullopt;
+  return classify_system_call<RenameLookup>(
+      thread_id, [=](const SystemCall& call) { return inspect_rename(thread_id, call); });
 }
 
 Result<bool> has_position_submission(uint32_t thread_id, uint32_t stat_inode_number,

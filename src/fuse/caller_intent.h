@@ -13,6 +13,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "common/result.h"
@@ -40,6 +41,20 @@ std::optional<bool> is_thread_renaming(uint32_t thread_id);
 std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_view name);
 // A permission check sends the same GETATTR as stat(). False if the daemon cannot tell.
 bool is_thread_checking_permission(uint32_t thread_id);
+// True for the LOOKUP of the last name of an open() for writing with O_CREAT and O_EXCL, if the
+// kernel has no entry for it. False if the daemon cannot tell.
+bool is_thread_creating_exclusively(uint32_t thread_id);
+
+// The names are from the caller's memory, so it can falsify them.
+struct RenameLookup {
+  std::string source_name;
+  std::string target_name;
+  bool has_cached_entry = false;  // The LOOKUP revalidates an entry of the kernel.
+};
+
+// Has a result only for the LOOKUP of a last name of a rename() without flags or trailing slashes,
+// whose last names differ.
+std::optional<RenameLookup> read_rename_lookup(uint32_t thread_id);
 
 // True if a recent io_uring submission uses the position of a descriptor of that file, and the
 // position is `offset`.

@@ -57,6 +57,17 @@ std::optional<DirectoryTree::Link> DirectoryTree::rebind_name(const BindingKey& 
   return node->link;
 }
 
+bool DirectoryTree::has_entry(const BindingKey& key) {
+  const std::scoped_lock lock(mutex_);
+  return attached_.contains(key);
+}
+
+bool DirectoryTree::has_entry_named(std::string_view name) {
+  const std::scoped_lock lock(mutex_);
+  const auto position = attached_.lower_bound({0, name});
+  return position != attached_.end() && position->first.name == name;
+}
+
 void DirectoryTree::confirm_move(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
   if (Node* node = find_node(node_id)) node->is_move_confirmed = true;

@@ -53,6 +53,9 @@ class DirectoryTree {
                          Clock::time_point start_time, uint64_t refused_id);
   // Counts one lookup of the directory that the kernel has under `key`, if there is one.
   std::optional<Link> rebind_name(const BindingKey& key);
+  // Whether the kernel has a directory under `key`, or under `name` in any parent.
+  bool has_entry(const BindingKey& key);
+  bool has_entry_named(std::string_view name);
   void confirm_move(uint64_t node_id);
   // For a LOOKUP that found no directory.
   void unbind_name(const BindingKey& key);

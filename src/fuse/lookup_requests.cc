@@ -17,18 +17,6 @@ bool is_lookup_result(const Error& error) {
          error.code == ENAMETOOLONG || error.code == ENOTDIR;
 }
 
-void record_lookup(ThreadRecord& record, const BindingKey& key, InodeNumber inode,
-                   uint64_t node_id) {
-  if (key != record.latest.get_key()) std::swap(record.previous, record.latest);
-  if (!record.is_node_unused) record.previous.inode = {};
-  record.latest.parent_id = key.parent_id;
-  record.latest.name = key.name;
-  record.latest.inode = inode;
-  record.node_id = node_id;
-  record.is_node_unused = true;
-  record.deferred_error.reset();
-}
-
 }  // namespace
 
 Reply PoolHandler::look_up_name(const Call& call) {
@@ -37,10 +25,18 @@ Reply PoolHandler::look_up_name(const Call& call) {
       (is_own_request(call) && MountClient::parse_node_name(key.name) != 0)) {
     return look_up_node(call, key);
   }
+  const uint32_t thread_id = call.request.header.pid;
+  // The kernel repeats a call only once, and a presumption can need that repetition.
+  const bool may_presume = !call.deferred_error && !retry_guard_.is_retrying(thread_id);
+  const auto presumed_id =
+      is_remote_ ? shortcuts_.presume_node(call.request.header, key, may_presume) : std::nullopt;
+  if (presumed_id == 0) return reply_to_failed_lookup(call, key, make_error(ENOENT).value());
+  if (presumed_id) return call.request.write_reply(encode_entry(*presumed_id, {.mode = S_IFREG}));
   if (call.deferred_error) return reply_to_failed_lookup(call, key, *call.deferred_error);
   std::optional<Attributes> parent;
   const Result<Attributes> child = find_child(call, key, parent);
   if (!child) return reply_to_failed_lookup(call, key, child.error());
+  if (is_remote_) TRY(shortcuts_.check_found_child(thread_id, key, *child));
   const bool is_cacheable = TRY(is_name_cacheable(call, *child, parent));
   if (is_lost_rename(call, key, *child)) {
     const uint64_t alias_id = nodes_.generate_alias_id();
@@ -133,7 +129,7 @@ Reply PoolHandler::reply_to_failed_lookup(const Call& call, const BindingKey& ke
     return tl::make_unexpected(Error{ENOMEM, error.message, true});
   }
   threads_.access_record(call.request.header.pid, [&](ThreadRecord& record) {
-    record_lookup(record, key, link->inode, link->node_id);
+    record.record_lookup(key, link->inode, link->node_id);
     record.deferred_error = error;
   });
   std::ignore = invalidate_attributes(device_, link->node_id);
@@ -172,7 +168,7 @@ DirectoryTree::Binding PoolHandler::bind_node(const Call& call, const BindingKey
     add_lookup(call, binding.node_id, attributes);
   }
   threads_.access_record(thread_id, [&](ThreadRecord& record) {
-    record_lookup(record, key, attributes.inode, binding.node_id);
+    record.record_lookup(key, attributes.inode, binding.node_id);
     record.owner = attributes.uid;
     if (binding.is_move) record.moved_node_id = binding.node_id;
   });

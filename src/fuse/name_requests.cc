@@ -88,13 +88,14 @@ Result<void> PoolHandler::save_named_file(const Call& call, const BindingKey& ke
 
 Reply PoolHandler::rename_entry(const Call& call, uint64_t target_parent_id, uint32_t flags) {
   const RenameMode mode = TRY(decode_rename_mode(flags));
+  const RenameCondition condition = shortcuts_.make_rename_condition(call.request.header.pid);
   threads_.access_record(call.request.header.pid, [](ThreadRecord& record) { record = {}; });
   const BindingKey source = call.take_name();
   const BindingKey target{target_parent_id, call.request.take_name()};
   TRY(save_named_file(call, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(call, target));
   TRY(file_system_.rename(call.caller, call.node.inode, source.name,
-                          nodes_.get_info(target_parent_id).inode, target.name, mode));
+                          nodes_.get_info(target_parent_id).inode, target.name, mode, condition));
   directories_.move_name(source, target, mode);
   return 0;
 }

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <string_view>
+#include <tuple>
 
 #include "poolfs/types.h"
 
@@ -50,7 +51,11 @@ struct BindingKey {
   uint64_t parent_id = 0;
   std::string_view name;
 
-  auto operator<=>(const BindingKey&) const = default;
+  bool operator==(const BindingKey&) const = default;
+  // Equal names are adjacent.
+  auto operator<=>(const BindingKey& other) const {
+    return std::tie(name, parent_id) <=> std::tie(other.name, other.parent_id);
+  }
 };
 
 }  // namespace poolfs::fuse

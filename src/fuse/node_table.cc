@@ -44,6 +44,24 @@ std::shared_ptr<FileNode> NodeTable::add_lookup(uint64_t node_id, const Attribut
   return node.file;
 }
 
+bool NodeTable::add_second_lookup(uint64_t node_id) {
+  Shard& shard = get_shard(node_id);
+  const std::scoped_lock lock(shard.mutex);
+  const auto position = shard.nodes.find(node_id);
+  if (position == shard.nodes.end() || position->second.lookup_count != 1) return false;
+  ++position->second.lookup_count;
+  return true;
+}
+
+bool NodeTable::has_inode(InodeNumber inode) {
+  const auto has_node = [this](uint64_t node_id) {
+    Shard& shard = get_shard(node_id);
+    const std::scoped_lock lock(shard.mutex);
+    return shard.nodes.contains(node_id);
+  };
+  return has_node(static_cast<uint64_t>(inode)) || has_node(get_reader_alias_id(inode));
+}
+
 std::shared_ptr<FileNode> NodeTable::find_file(uint64_t node_id) {
   Shard& shard = get_shard(node_id);
   const std::scoped_lock lock(shard.mutex);

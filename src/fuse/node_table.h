@@ -33,6 +33,10 @@ class NodeTable {
 
   // Counts one lookup. Returns the state of a regular file, or null.
   std::shared_ptr<FileNode> add_lookup(uint64_t node_id, const Attributes& attributes);
+  // Counts one lookup and returns true, if the node has had exactly one.
+  bool add_second_lookup(uint64_t node_id);
+  // Whether a node of choose_file_id() exists for `inode`.
+  bool has_inode(InodeNumber inode);
   // Returns null unless the node is a regular file in this table.
   std::shared_ptr<FileNode> find_file(uint64_t node_id);
   // Returns true if that was the node's last lookup.

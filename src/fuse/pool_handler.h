@@ -9,6 +9,7 @@
 #include "fuse/kernel_files.h"
 #include "fuse/lock_owners.h"
 #include "fuse/lock_waiters.h"
+#include "fuse/lookup_shortcuts.h"
 #include "fuse/mapped_reads.h"
 #include "fuse/node_table.h"
 #include "fuse/retry_guard.h"
@@ -151,6 +152,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   NodeTable nodes_;
   DirectoryTree directories_{nodes_};
   ThreadTable threads_;
+  LookupShortcuts shortcuts_{nodes_, directories_, threads_, device_, has_kernel_permissions_};
   MountClient client_;
   FileCache file_cache_;
   MappedReads mapped_reads_;

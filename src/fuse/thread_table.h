@@ -19,6 +19,15 @@ struct FoundName {
   BindingKey get_key() const { return {parent_id, name}; }
 };
 
+// A rename whose source LookupShortcuts has confirmed without the pool.
+struct PresumedRename {
+  uint64_t parent_id = 0;  // Of the source.
+  InodeNumber source{};
+  std::string target_name;
+  int lookup_count = 0;           // Of the target.
+  bool is_target_absent = false;  // That was presumed too.
+};
+
 // What links the requests of one system call: the latest successful LOOKUP of its thread.
 struct ThreadRecord {
   // Returns the name that precedes a LOOKUP of `key`, unless a request has used it. The kernel
@@ -26,6 +35,17 @@ struct ThreadRecord {
   const FoundName* find_previous_name(const BindingKey& key) const {
     if (!is_node_unused) return nullptr;
     return key != latest.get_key() ? &latest : &previous;
+  }
+
+  void record_lookup(const BindingKey& key, InodeNumber inode, uint64_t found_id) {
+    if (key != latest.get_key()) std::swap(previous, latest);
+    if (!is_node_unused) previous.inode = {};
+    latest.parent_id = key.parent_id;
+    latest.name = key.name;
+    latest.inode = inode;
+    node_id = found_id;
+    is_node_unused = true;
+    deferred_error.reset();
   }
 
   FoundName latest;
@@ -37,6 +57,7 @@ struct ThreadRecord {
   std::optional<Error> deferred_error;
   // A directory that a LOOKUP found under a new parent, and that the thread has not used since.
   uint64_t moved_node_id = 0;
+  std::optional<PresumedRename> presumed_rename;
   int idle_tick_count = 0;
 };
 

@@ -200,7 +200,7 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
       return fmt::format("{}-{}", prefix, index);
     };
     const uint64_t publish_count = count_median_round_trips([&](int index) {
-      const fs::path temporary_path = cache / get_name("temporary", index);
+      const fs::path temporary_path = cache / get_name("tmp", index);
       FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644));
       EXPECT_EQ(write(file.get(), content.data(), content.size()), content.size());
       file.reset();
@@ -229,7 +229,7 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
     fmt::print("round trips, {}: publish {}, first fetch {}, repeated fetch {}\n", kind,
                publish_count, first_fetch_count, repeated_fetch_count);
     const uint64_t read_count = kind == "tree" ? 0 : 1;
-    EXPECT_LE(publish_count, 6 + check_count);
+    EXPECT_LE(publish_count, 3 + check_count);
     EXPECT_LE(first_fetch_count, 3 + read_count + check_count);
     EXPECT_LE(repeated_fetch_count, 3 + read_count + check_count);
     EXPECT_EQ(count_exists("missing", false), 1);
