@@ -16,7 +16,7 @@ constexpr uint64_t kMaxTrackedBlockCount = uint64_t{1} << 20;
 
 Region get_accessed_region(const PoolOperation& operation) {
   if (operation.is_dependent()) return operation.get_resolved_range();
-  if (operation.kind >= Kind::kFence) return {};
+  if (!operation.has_fixed_range()) return {};
   return {operation.offset, get_access_length(operation)};
 }
 
