@@ -41,6 +41,11 @@ Result<void> measure_costs(const Settings& settings);
 Result<void> measure_full_pool(const Settings& settings);
 // Listings of 100,000 entries, mapped and remote, also while mapped hosts rename them.
 Result<void> measure_listings(const Settings& settings);
+// The recount and the eviction of a mapped host in a cache tree of `file_count` empty files.
+Result<void> measure_eviction_scale(const Settings& settings, uint64_t file_count);
+// The cost and the accuracy of eviction while remote hosts publish into a tree of `file_count`
+// files.
+Result<void> measure_remote_eviction(const Settings& settings, uint64_t file_count);
 // Adds `file_count` files to the existing pool at `pool_path`, a tenth of them in /files/0, and
 // measures the latency of each operation there.
 Result<void> measure_capacity(const std::string& pool_path, uint64_t file_count);

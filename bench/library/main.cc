@@ -32,6 +32,10 @@ int run_program(int argument_count, char** arguments) {
       {"full", measure_full_pool},
       {"listing", measure_listings},
       {"memory", measure_memory},
+      {"eviction-scale",
+       [&](const Settings& settings) { return measure_eviction_scale(settings, file_count); }},
+      {"eviction",
+       [&](const Settings& settings) { return measure_remote_eviction(settings, file_count); }},
       {"capacity", [&](const Settings&) { return measure_capacity(pool_path, file_count); }}};
 
   Settings settings;
@@ -55,7 +59,7 @@ int run_program(int argument_count, char** arguments) {
       ->allow_extra_args(false)
       ->check(CLI::Range(1, 1024));
   program.add_option("--pool", pool_path, "For capacity: a new pool, which keeps the files");
-  program.add_option("--files", file_count, "For capacity: the number of files")
+  program.add_option("--files", file_count, "For capacity and eviction: the number of files")
       ->check(CLI::Range(10, 1'000'000'000))
       ->capture_default_str();
   CLI11_PARSE(program, argument_count, arguments);

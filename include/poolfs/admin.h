@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "poolfs/cache_status.h"
 #include "poolfs/open_pool.h"
 #include "poolfs/result.h"
 #include "poolfs/types.h"
@@ -43,7 +44,8 @@ struct PoolStatus {
   SpaceUsage space;
   // Element i counts the sampled home buckets for which a miss reads i + 2 buckets.
   std::vector<uint64_t> probe_length_histogram;
-  uint64_t orphan_count = 0;      // Removed inodes that are open or await reclamation.
+  uint64_t orphan_count = 0;  // Removed inodes that are open or await reclamation.
+  std::vector<CacheTreeStatus> cache_trees;
   std::vector<HostStatus> hosts;  // Without free host records.
 };
 

@@ -25,6 +25,7 @@ using CacheCounts = std::array<uint64_t, kCacheCounterCount>;
 struct CacheTreeStatus {
   uint16_t index = 0;  // Attributes::cache_tree.
   InodeNumber root{};
+  std::string label;      // The last 48 bytes of CacheTreeOptions::label.
   uint64_t max_size = 0;  // 0 if the tree has no budget.
   uint64_t size = 0;      // In bytes, of whole blocks.
   uint64_t file_count = 0;

@@ -62,6 +62,8 @@ struct Caller {
   // The caller may be in further groups, so a mode's "other" bits grant only what its "group" bits
   // grant too.
   bool has_unknown_groups = false;
+  // It looks up each name before it creates it, as the kernel does. That lookup is no cache miss.
+  bool looks_up_new_names = false;
 };
 
 struct Attributes {
@@ -135,6 +137,8 @@ struct CacheTreeOptions {
   bool is_independent = false;
   // Sets the tree's budget in bytes: the hosts then evict its entries. 0 removes the budget.
   std::optional<uint64_t> max_size{};
+  // What `status` calls the tree. Stored if the caller owns the directory, and that is the root.
+  std::string label{};
 };
 
 // The state of a file that a conditional unlink requires.

@@ -61,6 +61,7 @@ Result<void> create_cache_tree(const std::string& path, const CreateArguments& a
   std::error_code error;
   std::filesystem::create_directories(path, error);
   if (error) return make_error(error.value(), "cannot create {:?}: {}", path, error.message());
+  options.label = std::filesystem::canonical(path, error);
   const FileDescriptor directory = TRY(open_directory(path));
   const Result<void> result = fuse::DirectoryControl(directory.get()).create_cache_tree(options);
   if (result) return {};

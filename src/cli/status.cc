@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cli/cache_output.h"
 #include "cli/command.h"
 #include "cli/replication_output.h"
 #include "cli/report_output.h"
@@ -104,6 +105,7 @@ void print_json_status(const std::string& location, const PoolStatus& status,
          {"max", get_max_probe_length(status.probe_length_histogram)},
          {"histogram", status.probe_length_histogram}}},
        {"orphan_count", status.orphan_count},
+       {"cache_trees", make_cache_trees_json(status.cache_trees)},
        {"hosts", hosts}});
   if (!members.empty()) report["members"] = make_members_json(members);
   print_json_line(report);
@@ -156,7 +158,7 @@ void print_text_status(const std::string& location, const PoolStatus& status) {
 
 // Opens `pool` if it is null. Prints the replicas even if the pool is unreadable.
 Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
-                          std::shared_ptr<Pool>& pool) {
+                          std::shared_ptr<Pool>& pool, CacheTreeTable& tree_table) {
   const std::string& location = arguments.pool.location;
   std::vector<MemberReport> members;
   const bool is_remote = location.starts_with(kTcpScheme);
@@ -173,7 +175,10 @@ Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
   if (is_replicated) members = fetch_member_reports(TRY(parse_pool_url(location)), key);
   if (!arguments.is_json) {
     if (arguments.should_watch) std::fputs(isatty(STDOUT_FILENO) ? "\033[H\033[J" : "\n", stdout);
-    if (status) print_text_status(location, *status);
+    if (status) {
+      print_text_status(location, *status);
+      tree_table.print_trees(status->cache_trees);
+    }
     print_member_table(members);
   } else if (status) {
     print_json_status(location, *status, members);
@@ -189,8 +194,9 @@ Result<int> show_status(const StatusArguments& arguments) {
   const bool is_remote = arguments.pool.location.starts_with(kTcpScheme);
   const TokenKey key = TRY(load_token_key(is_remote ? arguments.pool.options.token_file : ""));
   std::shared_ptr<Pool> pool;
+  CacheTreeTable tree_table;
   while (true) {
-    TRY(print_status(arguments, key, pool));
+    TRY(print_status(arguments, key, pool, tree_table));
     if (std::fflush(stdout) != 0) return make_system_error("cannot write the status");
     if (!arguments.should_watch) return kExitSuccess;
     std::this_thread::sleep_for(arguments.interval);
@@ -199,8 +205,9 @@ Result<int> show_status(const StatusArguments& arguments) {
 
 void define_status(CLI::App& program) {
   auto arguments = std::make_shared<StatusArguments>();
-  CLI::App& command = add_command(program, "status", "Show the space and the hosts of a pool",
-                                  "poolfs status /dev/shm/pool --watch");
+  CLI::App& command =
+      add_command(program, "status", "Show the space, the hosts and the cache trees of a pool",
+                  "poolfs status /dev/shm/pool --watch");
   add_pool_arguments(command, arguments->pool);
   command.add_flag("--json", arguments->is_json, "Print one JSON object per line");
   CLI::Option* watch =

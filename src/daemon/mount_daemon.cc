@@ -78,7 +78,8 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   TRY(start_fuse_session(root));
   const std::string& transport = session_->get_transport_description();
   // The transport comes first, since the pool keeps only the start of a long description.
-  TRY(file_system_->set_description(fmt::format("{} on {}", transport, mount_point_.native())));
+  TRY(monitor_->set_description(
+      fmt::format("{} on {}, version {}", transport, mount_point_.native(), POOLFS_VERSION)));
   TRY(start_http_servers(std::move(http_listeners)));
   spdlog::info("mounted {:?} on {:?} as host {}, over {}", pool_location, mount_point_.native(),
                file_system_->get_host_index(), transport);
@@ -95,12 +96,10 @@ Result<void> MountDaemon::start_fuse_session(const Attributes& root) {
       direct::MountProperties{mount_->get_device_number(), mount_options.should_allow_other,
                               mount_options.has_kernel_permissions()});
   count_export_.emplace(*monitor_, [this] { return run_service_->get_call_counts(); });
-  fuse::RequestHandler* handler =
-      &bypass_handler_.emplace(*file_system_, *pool_handler_, *run_service_);
-  if (!options_.metrics_address.empty()) {
-    handler = &timed_handler_.emplace(*handler, latencies_, monitor_->get_timed_out_count());
-  }
-  session_ = TRY(fuse::Session::start(*mount_, *handler, options_.transport));
+  bypass_handler_.emplace(*file_system_, *pool_handler_, *run_service_);
+  timed_handler_.emplace(*bypass_handler_, options_.metrics_address.empty() ? nullptr : &latencies_,
+                         monitor_->get_error_counts());
+  session_ = TRY(fuse::Session::start(*mount_, *timed_handler_, options_.transport));
   return {};
 }
 

@@ -61,6 +61,7 @@ struct CacheUsageRecord {
   // The next recount is due when counts[kCacheEvictions] reaches this.
   uint64_t recount_threshold = 0;
   CacheCounts counts{};
+  std::array<char, 48> label{};  // Padded with NUL.
 
   // Returns the sum, unless a recount has followed `change_time`, the host's latest change. A
   // recount after `now` is from before the pool time stepped back.
@@ -69,8 +70,8 @@ struct CacheUsageRecord {
     return change_time < recount_time && recount_time <= now ? usage : usage + unreported_usage;
   }
 };
-static_assert(sizeof(CacheUsageRecord) == 144 && offsetof(CacheUsageRecord, usage) == 48 &&
-              offsetof(CacheUsageRecord, counts) == 80);
+static_assert(sizeof(CacheUsageRecord) == kSmallRecordSize &&
+              offsetof(CacheUsageRecord, usage) == 48 && offsetof(CacheUsageRecord, counts) == 80);
 
 // Two global words, which are swapped without a descriptor.
 struct PressureWords {

@@ -222,7 +222,7 @@ Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber dir
                          }));
                          return get_attributes(caller, number);
                        }));
-  return update_tree_records(*volume_, caller, directory, options.max_size);
+  return update_tree_records(*volume_, caller, directory, options);
 }
 
 }  // namespace poolfs

@@ -104,7 +104,10 @@ Result<Name> find_name(Context& context, const Inode& directory, std::string_vie
 }
 
 Result<Inode> load_named_inode(Context& context, const Name& name) {
-  if (!name.exists()) return make_error(ENOENT);
+  if (!name.exists()) {
+    context.cache_event = {name.cache_tree, CacheEvent::kMiss};
+    return make_error(ENOENT);
+  }
   auto inode = load_inode(context, name.inode);
   // Unless the pool is damaged, these errors fail validation.
   if (inode ? inode->record.is_orphan() || (inode->record.mode & S_IFMT) != name.type

@@ -69,6 +69,10 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
     refresh_times(context, inode);
     if (file.is_writable()) context.txn.prefetch(get_overwrite_guard(context.layout, inode));
   }
+  if (S_ISREG(inode.record.mode) && file.is_readable() && !file.is_writable() &&
+      !file.has_no_access_time) {
+    context.cache_event = CacheEvent::make(CacheEvent::kHit, inode.record);
+  }
   file.was_created = false;
   file.attributes = TRY(get_lookup_attributes(context, inode));
   TRY(file.protect_inode(context, inode));

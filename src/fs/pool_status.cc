@@ -4,6 +4,7 @@
 #include "format/clock_words.h"
 #include "format/records.h"
 #include "format/superblock.h"
+#include "fs/eviction/tree_records.h"
 #include "fs/reclaim.h"
 #include "fs/space_usage.h"
 #include "host/worker_ownership.h"
@@ -80,6 +81,13 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
   status.space = TRY(load_space_usage(channel));
   status.probe_length_histogram = TRY(sample_table(channel)).probe_length_histogram;
   status.orphan_count = TRY(count_orphans(channel));
+  TreeIndexCache index_cache;
+  const auto txn = std::make_unique<Transaction>(channel, std::nullopt);
+  // The hosts of a damaged pool must still be shown.
+  for (const CacheTree& tree :
+       load_cache_trees(*txn, index_cache).value_or(std::vector<CacheTree>())) {
+    status.cache_trees.push_back(tree.get_status());
+  }
 
   Word clock_word;
   auto load =

@@ -45,6 +45,7 @@ Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& targ
   const Lane lane = TRY(enter_lane(context, directory));
   if (target.replaced) TRY(drop_link(context, *target.replaced));
   TRY(bind_name(context, lane, target.name, inode));
+  context.cache_event = CacheEvent::make(CacheEvent::kStore, inode.record);
   prefetch_next_inode(context);
   return inode.record.number;
 }

@@ -90,6 +90,10 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
   source.freezes_new_inode =
       target.inode && mode == RenameMode::kExchange &&
       TRY(should_freeze_file(context, *target.inode, source.directory, source.name.text));
+  context.cache_event = {.tree = target.name.cache_tree,
+                         .kind = target.freezes_new_inode ? CacheEvent::kStore : CacheEvent::kNone,
+                         .cancels_miss = !target.inode && context.caller.looks_up_new_names,
+                         .size = source_inode.record.size};
 
   const Lane source_lane = TRY(enter_lane(context, source.directory));
   const Lane target_lane = &source.directory == &target.directory

@@ -50,6 +50,7 @@ struct Context {
   Preparation preparation{};
   std::optional<SlotIndex> slot_to_reclaim{};
   UsageChanges usage_changes{};
+  CacheEvent cache_event{};
   uint16_t cache_tree = 0;                // Of the first loaded inode that is in one.
   std::array<SlotLock, 2> shard_locks{};  // Held until the commit has ended.
 
@@ -166,6 +167,7 @@ class Volume {
     Worker& worker = lease.worker;
     std::optional<SlotIndex> slot_to_reclaim;
     UsageChanges usage_changes;
+    CacheEvent cache_event;
     uint16_t cache_tree = 0;
     RetryLimiter::Permit retry_permit;
     std::array<SlotLock, 2> shard_locks;
@@ -186,20 +188,24 @@ class Volume {
       if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 3);
       auto result = body(context);
       usage_changes = context.usage_changes;
+      cache_event = context.cache_event;
       cache_tree = context.cache_tree;
       preparation = context.preparation;
       slot_to_reclaim = context.slot_to_reclaim;
       if (result) shard_locks = std::move(context.shard_locks);
       return result;
     };
-    if (!worker.allocator) return run_transaction(worker.txn, run_attempt);
-    auto result = worker.allocator->run(run_attempt);
+    auto result = worker.allocator ? worker.allocator->run(run_attempt)
+                                   : run_transaction(worker.txn, run_attempt);
     const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
-    if (lacks_space() && access != Access::kReclaim) [[unlikely]] {
+    if (lacks_space() && worker.allocator && access != Access::kReclaim) [[unlikely]] {
       TRY(search_for_space_(*this, caller.stop_token, lease, cache_tree, [&] {
         result = worker.allocator->run(run_attempt);
         return !lacks_space();
       }));
+    }
+    if (result || (access == Access::kRead && result.error().code == ENOENT)) {
+      tree_counters_.count_event(cache_event);
     }
     if (result)
       tree_counters_.apply_changes(usage_changes, [this] { return get_clock().get_time(); });

@@ -34,14 +34,17 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
                          unsigned request, const BudgetArguments& all_arguments) {
   const auto& [arguments, max_size, is_independent] = all_arguments;
   if (request == kCreateBudgetTreeIoctl) {
-    return file_system.create_cache_tree(caller, directory, {is_independent != 0, max_size});
+    return file_system.create_cache_tree(
+        caller, directory, {is_independent != 0, max_size, std::string(get_name(arguments))});
   }
   if (request == kConditionalUnlinkIoctl) {
     return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
   }
   if (request == kCreateCacheTreeIoctl || request == kCreateIndependentCacheTreeIoctl) {
     return file_system.create_cache_tree(
-        caller, directory, {.is_independent = request == kCreateIndependentCacheTreeIoctl});
+        caller, directory,
+        {.is_independent = request == kCreateIndependentCacheTreeIoctl,
+         .label = std::string(get_name(arguments))});
   }
   if (request == kPinIoctl) return file_system.pin_directory(caller, directory);
   TRY(file_system.check_access(caller, directory, W_OK | X_OK));

@@ -35,13 +35,17 @@ Result<void> DirectoryControl::unpin_directory(std::string_view name) {
 }
 
 Result<void> DirectoryControl::create_cache_tree(const CacheTreeOptions& options) {
+  const std::string_view label = options.label;
+  const ControlArguments control = TRY(
+      make_arguments(label.substr(label.size() - std::min<size_t>(label.size(), kMaxNameLength))));
   if (options.max_size) {
-    BudgetArguments arguments{.max_size = *options.max_size,
+    BudgetArguments arguments{.control = control,
+                              .max_size = *options.max_size,
                               .is_independent = options.is_independent ? 1U : 0U};
     return send_request(kCreateBudgetTreeIoctl, &arguments, arguments.control.write_token);
   }
   return send_request(
-      options.is_independent ? kCreateIndependentCacheTreeIoctl : kCreateCacheTreeIoctl, {});
+      options.is_independent ? kCreateIndependentCacheTreeIoctl : kCreateCacheTreeIoctl, control);
 }
 
 Result<void> DirectoryControl::unlink_if_unchanged(std::string_view name,

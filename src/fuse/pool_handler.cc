@@ -37,7 +37,8 @@ Caller PoolHandler::make_caller(const Request& request) {
           .gid = request.header.gid,
           .has_supplementary_group = has_group,
           .stop_token = request.stop_token,
-          .get_protection_level = get_protection_level};
+          .get_protection_level = get_protection_level,
+          .looks_up_new_names = true};
 }
 
 bool PoolHandler::can_block(uint32_t opcode) const {

@@ -62,12 +62,15 @@ std::vector<std::string> get_opcode_names() {
 
 Reply TimedHandler::handle_request(Request& request) {
   const uint32_t opcode = request.header.opcode;
-  const auto start = std::chrono::steady_clock::now();
+  using Clock = std::chrono::steady_clock;
+  const bool is_timed =
+      latencies_ != nullptr && opcode < kOpcodeLimit && (kRecordedOpcodeMask >> opcode & 1) != 0;
+  const Clock::time_point start_time = is_timed ? Clock::now() : Clock::time_point();
   Reply reply = handler_.handle_request(request);
-  if (opcode < kOpcodeLimit && (kRecordedOpcodeMask >> opcode & 1) != 0) {
-    latencies_.record_latency(opcode, std::chrono::steady_clock::now() - start);
-  }
-  if (!reply && reply.error().is_outage && !request.stop_token.stop_requested()) ++timed_out_count_;
+  if (is_timed) latencies_->record_latency(opcode, Clock::now() - start_time);
+  if (reply) return reply;
+  errors_.count_error(reply.error().code);
+  if (reply.error().is_outage && !request.stop_token.stop_requested()) ++errors_.timed_out_count;
   return reply;
 }
 

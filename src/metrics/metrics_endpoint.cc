@@ -99,6 +99,8 @@ void MetricsEndpoint::add_sources(MetricSources sources) {
 
 std::string MetricsEndpoint::format_metrics() {
   std::vector<prometheus::MetricFamily> families;
+  add_sample(families, "poolfs_",
+             {"build_info", "The version of this process", 1, {{"version", POOLFS_VERSION}}});
   const std::lock_guard lock(mutex_);
   for (const auto& [prefix, latencies, collect_samples] : sources_) {
     if (latencies != nullptr) {

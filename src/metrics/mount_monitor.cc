@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/interruptible_sleep.h"
+#include "metrics/cache_metrics.h"
 #include "metrics/space_warnings.h"
 
 namespace poolfs {
@@ -14,6 +15,8 @@ constexpr std::chrono::seconds kMinRemoteSampleInterval{20};
 // On a large pool the interval grows, so that sampling takes at most 0.2% of the time.
 constexpr int kIntervalPerSampleDuration = 500;
 constexpr std::chrono::seconds kMaxSampleInterval{120};
+constexpr std::chrono::seconds kTreeSampleInterval{5};
+constexpr std::array kSeriousErrors = {EIO, ENOSPC, EFBIG, ENFILE};
 
 }  // namespace
 
@@ -29,6 +32,9 @@ Result<std::unique_ptr<MountMonitor>> MountMonitor::start(FileSystem& file_syste
     monitor->endpoint_ = TRY(MetricsEndpoint::start(metrics_address, std::move(sources)));
   }
   monitor->sampler_ = std::jthread(std::bind_front(&MountMonitor::sample_space, monitor.get()));
+  monitor->has_endpoint_ = !metrics_address.empty();
+  monitor->tree_sampler_ =
+      std::jthread(std::bind_front(&MountMonitor::sample_trees_and_errors, monitor.get()));
   return monitor;
 }
 
@@ -50,6 +56,44 @@ void MountMonitor::sample_space(const std::stop_token& stop_token) {
   }
 }
 
+Result<void> MountMonitor::set_description(const std::string& description) {
+  TRY(file_system_.set_description(description));
+  const std::lock_guard lock(mutex_);
+  description_ = description;
+  return {};
+}
+
+std::string MountMonitor::format_failures() const {
+  std::string text;
+  for (const int code : kSeriousErrors) {
+    if (const uint64_t count = errors_.counts[code]) {
+      text += fmt::format(", {}: {}", strerrorname_np(code), count);
+    }
+  }
+  uint64_t outage_count = 0;
+  for (const ServerStatus& server : file_system_.get_server_statuses()) {
+    outage_count += server.outage_count;
+  }
+  return outage_count == 0 ? text : fmt::format("{}, outages: {}", text, outage_count);
+}
+
+void MountMonitor::sample_trees_and_errors(const std::stop_token& stop_token) {
+  std::string stored_failures;
+  do {
+    auto trees = has_endpoint_ ? file_system_.get_cache_trees({.stop_token = stop_token})
+                               : std::vector<CacheTreeStatus>();
+    std::unique_lock lock(mutex_);
+    trees_ = std::move(trees).value_or(std::vector<CacheTreeStatus>());
+    const std::string description = description_;
+    lock.unlock();
+    const std::string failures = format_failures();
+    if (failures != stored_failures && !description.empty() && !stop_token.stop_requested() &&
+        file_system_.set_description(description + failures)) {
+      stored_failures = failures;
+    }
+  } while (sleep_unless_stopped(kTreeSampleInterval, stop_token));
+}
+
 std::vector<MetricSample> MountMonitor::collect_samples() {
   std::vector<MetricSample> samples;
   for (size_t index = 0; index < kCounterCount; ++index) {
@@ -60,7 +104,18 @@ std::vector<MetricSample> MountMonitor::collect_samples() {
   }
   samples.push_back({"host_index", "Index of this host in status", file_system_.get_host_index()});
   samples.push_back({"timed_out_requests_total", "Requests that failed after --reconnect-timeout",
-                     timed_out_count_});
+                     errors_.timed_out_count});
+  for (int code = 1; code < std::ssize(errors_.counts); ++code) {
+    const char* name = strerrorname_np(code);
+    // An alert sees the first error only if the series exists before it.
+    if (name != nullptr &&
+        (errors_.counts[code] > 0 || std::ranges::count(kSeriousErrors, code) > 0)) {
+      samples.push_back({"errors_total",
+                         "FUSE requests that failed, except with ENOENT",
+                         errors_.counts[code],
+                         {{"errno", name}}});
+    }
+  }
   for (const ServerStatus& server : file_system_.get_server_statuses()) {
     const std::map<std::string, std::string> labels = {{"server", server.url}};
     samples.push_back({"server_connected", "0 during an outage", server.is_connected, labels});
@@ -71,6 +126,7 @@ std::vector<MetricSample> MountMonitor::collect_samples() {
                        static_cast<uint64_t>(server.outage_duration.count()), labels, 1e-3});
   }
   const std::lock_guard lock(mutex_);
+  for (const CacheTreeStatus& tree : trees_) add_cache_samples(tree, samples);
   if (!space_) return samples;
   for (const SpaceResource& resource : kSpaceResources) {
     const Usage& usage = (*space_).*resource.usage;

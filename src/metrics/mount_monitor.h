@@ -4,6 +4,7 @@
 #include <optional>
 #include <thread>
 
+#include "common/error_counts.h"
 #include "metrics/metrics_endpoint.h"
 #include "poolfs/file_system.h"
 
@@ -22,19 +23,27 @@ class MountMonitor {
   void add_metric_sources(MetricSources sources) {
     if (endpoint_) endpoint_->add_sources(std::move(sources));
   }
-  std::atomic<uint64_t>& get_timed_out_count() { return timed_out_count_; }
+  ErrorCounts& get_error_counts() { return errors_; }
+  // Like FileSystem::set_description(). Each later sample appends the counts of serious errors.
+  Result<void> set_description(const std::string& description);
 
  private:
   explicit MountMonitor(FileSystem& file_system) : file_system_(file_system) {}
 
   void sample_space(const std::stop_token& stop_token);
+  void sample_trees_and_errors(const std::stop_token& stop_token);
+  std::string format_failures() const;
   std::vector<MetricSample> collect_samples();
 
   FileSystem& file_system_;
-  std::atomic<uint64_t> timed_out_count_ = 0;
-  std::mutex mutex_;
+  ErrorCounts errors_;
+  bool has_endpoint_ = false;
+  std::mutex mutex_;  // Guards the next three members.
+  std::string description_;
   std::optional<SpaceUsage> space_;
+  std::vector<CacheTreeStatus> trees_;
   std::jthread sampler_;
+  std::jthread tree_sampler_;
   std::unique_ptr<MetricsEndpoint> endpoint_;
 };
 

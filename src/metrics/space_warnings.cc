@@ -5,7 +5,7 @@
 namespace poolfs {
 namespace {
 
-// Above the 90% at which `prune --min-free 10%` keeps a healthy pool.
+// Above the 90% at which eviction keeps a healthy pool.
 constexpr std::array<double, 3> kThresholdPercents = {92, 96, 99};
 constexpr double kHysteresisPercent = 3;
 
@@ -21,9 +21,10 @@ std::vector<std::string> SpaceWarnings::update_usage(const SpaceUsage& space) {
     const size_t previous_count = count;
     while (count < kThresholdPercents.size() && percent >= kThresholdPercents[count]) ++count;
     if (count == previous_count) continue;
-    warnings.push_back(fmt::format(
-        "{} are {:.0f}% used ({} of {}); a full pool fails with ENOSPC, so run poolfs prune",
-        kSpaceResources[index].name, percent, usage.used, usage.capacity));
+    warnings.push_back(
+        fmt::format("{} are {:.0f}% used ({} of {}); a full pool fails with ENOSPC, so set a "
+                    "budget with poolfs cache create --max-size, or run poolfs prune",
+                    kSpaceResources[index].name, percent, usage.used, usage.capacity));
   }
   return warnings;
 }

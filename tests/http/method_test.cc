@@ -178,6 +178,18 @@ TEST_F(HttpTest, OversizedPutDoesNotProfitFromEviction) {
   EXPECT_EQ(client.receive_headers().status, 507);
 }
 
+TEST_F(HttpTest, LargePutEvictsUpToHalfOfABudget) {
+  REQUIRE(other_.create_cache_tree("cache", {.max_size = 64 * kMebibyte}));
+  HttpClient declared_client(url_);
+  declared_client.send_headers("PUT /cache/object",
+                               "Content-Length: 40000000\r\nExpect: 100-continue\r\n");
+  EXPECT_EQ(declared_client.receive_headers().status, 413);
+  const std::string content(16 * kMebibyte, 'x');
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_EQ(send_request(fmt::format("PUT /cache/{}", index), content).status, 201);
+  }
+}
+
 TEST_F(HttpTest, LargePutTakesTheSpaceOfDeletedObjects) {
   const std::string content(32 * kMebibyte, 'x');
   HttpClient client(url_);

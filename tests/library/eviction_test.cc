@@ -228,6 +228,23 @@ TEST_P(EvictionTest, RecountFindsTheFilesOfAHostThatNeverReports) {
   EXPECT_EQ(get_status().file_count, 256 + 1);
 }
 
+TEST_P(EvictionTest, CountsTheEventsOfAllHosts) {
+  create_tree("cache", std::nullopt);
+  publish_entries(first_, "cache", 2, 100);
+  REQUIRE(second_.write_file("cache/temporary", "content"));
+  REQUIRE(second_.rename("cache/temporary", "cache/entry"));
+  REQUIRE(first_.read_file("cache/entry"));
+  REQUIRE(first_.open("cache/entry", O_RDONLY | O_NOATIME));
+  std::array<std::byte, 1> buffer{};
+  REQUIRE(second_->read_file({}, "cache/000000", buffer));
+  EXPECT_ERRNO(second_->read_file({}, "cache/missing", buffer), ENOENT);
+  EXPECT_ERRNO(first_.open("cache/missing", O_RDONLY), ENOENT);
+  EXPECT_ERRNO(first_.unlink("cache/missing"), ENOENT);
+  EXPECT_ERRNO(first_.open("missing", O_RDONLY), ENOENT);
+  run_maintenance();
+  EXPECT_EQ(get_status().counts, (CacheCounts{2, 2, 107, 3, 207}));
+}
+
 TEST(PressureLimitTest, TakesTheDeficitFromTheLargestTrees) {
   const auto compute_limit = [](uint64_t used_count, const std::vector<TreeUsage>& trees) {
     PerHeap<Usage> heaps;

@@ -3,6 +3,7 @@
 #include "common/units.h"
 #include "fs/eviction/evictor.h"
 #include "fs/eviction/pressure.h"
+#include "fs/permissions.h"
 
 namespace poolfs {
 namespace {
@@ -29,6 +30,16 @@ Result<bool> check_file_blocks(Context& context, uint16_t tree, uint64_t block_c
   if (block_count <= max_block_count) return max_block_count != UINT64_MAX;
   return make_error(EFBIG, "a file may have at most {}, which is half of its cache tree's limit",
                     format_size(max_block_count * kBlockSize));
+}
+
+Result<void> store_label(Context& context, InodeNumber directory, std::string_view label) {
+  const InodeRecord root = TRY(load_directory(context, directory)).record;
+  auto tree = TRY(load_cache_tree(context.txn, root.cache_tree));
+  const bool is_owner = is_superuser(context.caller) || context.caller.uid == root.uid;
+  if (!tree || tree->record.root != directory || !is_owner) return {};
+  auto& output = tree->state.label = {};
+  label.copy(output.data(), output.size(), label.size() - std::min(label.size(), output.size()));
+  return store_tree_state(context, *tree);
 }
 
 }  // namespace
@@ -70,17 +81,22 @@ Result<void> check_may_have_budget(Context& context, InodeNumber directory) {
 }
 
 Result<void> update_tree_records(Volume& volume, const Caller& caller, InodeNumber directory,
-                                 std::optional<uint64_t> max_size) {
+                                 const CacheTreeOptions& options) {
   const auto load_index = [directory](Context& context) -> Result<uint16_t> {
     return TRY(load_directory(context, directory)).record.cache_tree;
   };
   const uint16_t tree = TRY(volume.run(caller, Access::kRead, load_index));
   TRY(volume.get_evictor().recount_tree(caller.stop_token, tree));
-  if (!max_size) return {};
+  if (!options.label.empty()) {
+    TRY(volume.run(caller, Access::kWrite, [&](Context& context) {
+      return store_label(context, directory, options.label);
+    }));
+  }
+  if (!options.max_size) return {};
   TRY(volume.run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
     auto record = TRY(load_tree_record(context.txn, tree));
     if (!record || record->root != directory) return make_error(ENOENT);
-    record->max_block_count = *max_size / kBlockSize;
+    record->max_block_count = *options.max_size / kBlockSize;
     // load_cache_trees() ends at this word's value, which earlier versions let wrap around.
     const PoolOffset cursor = context.layout.get_cache_tree_word();
     if (const uint64_t value = TRY(context.txn.load(cursor)); value < tree) {

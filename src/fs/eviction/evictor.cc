@@ -12,6 +12,7 @@ using std::chrono::nanoseconds;
 
 constexpr nanoseconds kRoundIntervalPerHost = 25ms;
 constexpr nanoseconds kMinIntervalWithoutBudgets = 1s;
+constexpr nanoseconds kEventReportDelay = 1s;  // For a host that only reads.
 // For an excess that consists of open files, or of files that are no cache entries.
 constexpr nanoseconds kRetryInterval = 2s;
 constexpr nanoseconds kHostCountInterval = 10s;
@@ -56,8 +57,11 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
                                               const CacheTree& tree, const TreeUsage& limit,
                                               bool may_start_recount) {
   TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
-  const CacheCounts counts = entry.get_counts();
+  CacheCounts counts = entry.get_counts();
   CacheCounts& reported_counts = reported_counts_[tree.get_index()];
+  // A reported miss may have been cancelled since, and the totals must not decrease.
+  counts[kCacheMisses] = std::max(static_cast<int64_t>(counts[kCacheMisses]),
+                                  static_cast<int64_t>(reported_counts[kCacheMisses]));
   if (entry.get_usage() == TreeUsage{} && counts == reported_counts &&
       !(tree.state.usage - limit).has_positive_count()) {
     return Report{};
@@ -111,7 +115,8 @@ bool Evictor::is_round_due() {
   TreeCounters& counters = volume_.get_tree_counters();
   const nanoseconds now = volume_.get_environment().get_monotonic_time();
   if (retry_time_ && now >= *retry_time_) return true;
-  if (!counters.has_changes()) return false;
+  if (!counters.has_changes())
+    return counters.has_events() && now >= next_round_time_ + kEventReportDelay;
   return now >= next_round_time_ ||
          std::ranges::any_of(max_unreported_usages_, [&](const auto& maximum) {
            const auto& [index, usage] = maximum;
@@ -188,7 +193,9 @@ Result<void> Evictor::run_rounds(const std::stop_token& stop_token, bool is_sche
   if (is_running_.exchange(true)) return {};
   const SlotLock lock(&is_running_);
   const auto needs_round = [&] {
-    return is_scheduled ? is_round_due() : retry_time_ || volume_.get_tree_counters().has_changes();
+    const TreeCounters& counters = volume_.get_tree_counters();
+    return is_scheduled ? is_round_due()
+                        : retry_time_ || counters.has_changes() || counters.has_events();
   };
   while (needs_round() && !stop_token.stop_requested()) {
     if (!TRY(run_round(stop_token, is_scheduled))) break;

@@ -9,6 +9,20 @@
 
 namespace poolfs {
 
+// What one attempt adds to the counts of `tree`, if it is the operation's last.
+struct CacheEvent {
+  enum Kind : uint8_t { kNone, kHit, kMiss, kStore };
+
+  uint16_t tree = 0;
+  Kind kind = kNone;
+  bool cancels_miss = false;  // It creates a name whose lookup has been counted.
+  uint64_t size = 0;
+
+  static CacheEvent make(Kind kind, const InodeRecord& file) {
+    return {.tree = file.cache_tree, .kind = kind, .size = file.size};
+  }
+};
+
 // The changes of one attempt. A rename concerns two trees; a recount corrects any further one.
 class UsageChanges {
  public:
@@ -83,10 +97,25 @@ class TreeCounters {
     }
   }
 
+  void count_event(const CacheEvent& event) {
+    if (event.tree == 0) return;
+    auto& counts = get_entry(event.tree).counts;
+    if (event.cancels_miss) --counts[kCacheMisses];
+    if (event.kind == CacheEvent::kMiss) {
+      ++counts[kCacheMisses];
+    } else if (event.kind != CacheEvent::kNone) {
+      const bool is_hit = event.kind == CacheEvent::kHit;
+      ++counts[is_hit ? kCacheHits : kCacheStores];
+      counts[is_hit ? kCacheHitBytes : kCacheStoredBytes] += event.size;
+    }
+    if (!has_events_) has_events_ = true;
+  }
+  bool has_events() const { return has_events_; }
+
   void mark_changed() {
     if (!has_changes_) has_changes_ = true;
   }
-  void clear_changed() { has_changes_ = false; }
+  void clear_changed() { has_changes_ = has_events_ = false; }
   bool has_entries() const {
     return std::ranges::any_of(chunks_, [](const auto& chunk) { return chunk != nullptr; });
   }
@@ -97,6 +126,7 @@ class TreeCounters {
   using Chunk = std::array<Entry, kChunkSize>;
 
   std::atomic<bool> has_changes_ = false;
+  std::atomic<bool> has_events_ = false;
   std::array<std::atomic<Chunk*>, (kMaxCacheTreeCount + 1) / kChunkSize> chunks_{};
 };
 

@@ -26,6 +26,7 @@ struct CacheTree {
     const TreeUsage usage = state.usage.clamp_counts({}, kUnlimitedUsage);
     return {.index = get_index(),
             .root = record.root,
+            .label = {state.label.begin(), std::ranges::find(state.label, '\0')},
             .max_size = record.max_block_count * kBlockSize,
             .size = static_cast<uint64_t>(usage.block_count) * kBlockSize,
             .file_count = static_cast<uint64_t>(usage.file_count),

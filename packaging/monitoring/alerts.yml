@@ -1,0 +1,53 @@
+# Prometheus alert rules. Scrape the mounts and servers of each pool as one job.
+groups:
+  - name: poolfs
+    rules:
+      - alert: PoolfsServerUnreachable
+        expr: count by (job, server) (poolfs_mount_server_connected == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} hosts cannot reach {{ $labels.server }}"
+      - alert: PoolfsNearlyFull
+        expr: max by (job, resource) (poolfs_mount_space_used / poolfs_mount_space_capacity) > 0.95
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.resource }} are {{ $value | humanizePercentage }} used"
+      - alert: PoolfsMountErrors
+        expr: sum by (job, errno) (rate(poolfs_mount_errors_total{errno=~"EIO|ENOSPC|EFBIG|ENFILE"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "System calls fail with {{ $labels.errno }}"
+      - alert: PoolfsHttpErrors
+        expr: sum by (job, code) (rate(poolfs_http_responses_total{code=~"413|500|503|507"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "HTTP requests fail with status {{ $labels.code }}"
+      - alert: PoolfsHostExpired
+        expr: sum by (job) (increase(poolfs_mount_expired_hosts_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A host stopped sending heartbeats; see poolfs status"
+      - alert: PoolfsLowHitRate
+        expr: >
+          max by (job, tree) (rate(poolfs_mount_cache_misses_total[30m]))
+          > 1 + 4 * max by (job, tree) (rate(poolfs_mount_cache_hits_total[30m]))
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: "Less than 20% of the lookups in cache tree {{ $labels.tree }} are hits"
+      - alert: PoolfsCacheTooSmall
+        expr: >
+          max by (job, tree) (rate(poolfs_mount_cache_eviction_age_seconds_total[30m]))
+          < 3600 * max by (job, tree) (rate(poolfs_mount_cache_evictions_total[30m]))
+        for: 30m
+        labels: {severity: info}
+        annotations:
+          summary: "Cache tree {{ $labels.tree }} loses entries within an hour of their last use"
+      - alert: PoolfsMixedVersions
+        expr: count by (job) (count by (job, version) (poolfs_build_info)) > 1
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value }} versions of poolfs are running"

@@ -1,0 +1,67 @@
+# For `promtool test rules`: each alert fires for its faulty series, and not for the healthy one.
+rule_files: [../../packaging/monitoring/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'poolfs_mount_server_connected{server="a"}', values: 0+0x120}
+      - {series: 'poolfs_mount_server_connected{server="b"}', values: 1+0x120}
+      - {series: 'poolfs_mount_space_used{resource="records"}', values: 96+0x120}
+      - {series: 'poolfs_mount_space_capacity{resource="records"}', values: 100+0x120}
+      - {series: 'poolfs_mount_space_used{resource="data_blocks"}', values: 91+0x120}
+      - {series: 'poolfs_mount_space_capacity{resource="data_blocks"}', values: 100+0x120}
+      - {series: 'poolfs_mount_errors_total{errno="EIO"}', values: 0+1x120}
+      - {series: 'poolfs_mount_errors_total{errno="EEXIST"}', values: 0+1x120}
+      - {series: 'poolfs_http_responses_total{code="507"}', values: 0+1x120}
+      - {series: 'poolfs_http_responses_total{code="404"}', values: 0+1x120}
+      - {series: 'poolfs_mount_expired_hosts_total', values: 0+1x120}
+      - {series: 'poolfs_build_info{version="1"}', values: 1+0x120}
+      - {series: 'poolfs_build_info{version="2"}', values: 1+0x120}
+      - {series: 'poolfs_mount_cache_hits_total{tree="1"}', values: 0+100x120}
+      - {series: 'poolfs_mount_cache_misses_total{tree="1"}', values: 0+1000x120}
+      - {series: 'poolfs_mount_cache_evictions_total{tree="1"}', values: 0+10x120}
+      - {series: 'poolfs_mount_cache_eviction_age_seconds_total{tree="1"}', values: 0+600x120}
+      - {series: 'poolfs_mount_cache_hits_total{tree="2"}', values: 0+1000x120}
+      - {series: 'poolfs_mount_cache_misses_total{tree="2"}', values: 0+1000x120}
+      - {series: 'poolfs_mount_cache_evictions_total{tree="2"}', values: 0+10x120}
+      - {series: 'poolfs_mount_cache_eviction_age_seconds_total{tree="2"}', values: 0+90000x120}
+    alert_rule_test:
+      - alertname: PoolfsServerUnreachable
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: critical, server: a}
+            exp_annotations: {summary: 1 hosts cannot reach a}
+      - alertname: PoolfsNearlyFull
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, resource: records}
+            exp_annotations: {summary: records are 96% used}
+      - alertname: PoolfsMountErrors
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, errno: EIO}
+            exp_annotations: {summary: System calls fail with EIO}
+      - alertname: PoolfsHttpErrors
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, code: "507"}
+            exp_annotations: {summary: HTTP requests fail with status 507}
+      - alertname: PoolfsHostExpired
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A host stopped sending heartbeats; see poolfs status}
+      - alertname: PoolfsLowHitRate
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: info, tree: "1"}
+            exp_annotations: {summary: Less than 20% of the lookups in cache tree 1 are hits}
+      - alertname: PoolfsCacheTooSmall
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: info, tree: "1"}
+            exp_annotations: {summary: Cache tree 1 loses entries within an hour of their last use}
+      - alertname: PoolfsMixedVersions
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: info}
+            exp_annotations: {summary: 2 versions of poolfs are running}
