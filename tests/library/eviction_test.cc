@@ -206,6 +206,18 @@ TEST_P(EvictionTest, OversizedFileTakesAtMostHalfOfTheTree) {
   EXPECT_EQ(count_names("cache"), 64 + 1);
 }
 
+TEST_P(EvictionTest, OversizedUploadLeavesATreeThatOtherFilesHaveShrunk) {
+  create_tree("cache", kPoolSize);
+  REQUIRE(first_.write_file("other", std::string(40 * kMiB, 'x')));
+  publish_entries(first_, "cache", 128);
+  REQUIRE(first_->run_maintenance());
+  File file = REQUIRE(second_->create_unnamed_file({}, REQUIRE(second_.find_inode("cache")), 0644));
+  Result<size_t> result;
+  while (result) result = append_string(file, std::string(kMiB, 'x'));
+  EXPECT_ERRNO(result, EFBIG);
+  EXPECT_GE(count_names("cache"), 64);
+}
+
 TEST_P(EvictionTest, UnreportedRemovalsCauseNoEvictionInASmallTree) {
   create_tree("cache", 2 * kMiB);
   publish_entries(first_, "cache", 32);

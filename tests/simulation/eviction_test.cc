@@ -10,7 +10,7 @@
 namespace poolfs::simulation {
 namespace {
 
-constexpr size_t kEntrySize = 8 * kBlockSize;
+constexpr size_t kEntrySize = 12 * kBlockSize;
 
 enum class Trigger : uint8_t { kMaintenance, kFullPool };
 enum class Fault : uint8_t { kCrash, kPause, kPauseUntilTreeIsRemoved, kOutage };
@@ -85,7 +85,7 @@ class EvictionScenario : public Scenario {
 
   // Each publish needs an eviction, whatever state the victim has left.
   Result<void> turn_over_tree() {
-    for (const char name : {'x', 'y', 'z'}) TRY(publish_entry(*survivor_host.file_system, name));
+    for (const char name : {'y', 'z'}) TRY(publish_entry(*survivor_host.file_system, name));
     return survivor_host.file_system->run_maintenance();
   }
 

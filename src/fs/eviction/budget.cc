@@ -28,6 +28,8 @@ Result<bool> check_file_blocks(Context& context, uint16_t tree, uint64_t block_c
   const uint64_t max_block_count =
       std::max(TRY(load_max_file_blocks(context, tree, block_count)), kUncheckedBlockCount);
   if (block_count <= max_block_count) return max_block_count != UINT64_MAX;
+  // The pressure limit may be out of date.
+  context.volume.get_tree_counters().mark_changed();
   return make_error(EFBIG, "a file may have at most {}, which is half of its cache tree's limit",
                     format_size(max_block_count * kBlockSize));
 }
@@ -56,6 +58,8 @@ Result<void> count_usage_change(Context& context, Inode& inode) {
   }
   const bool has_grown =
       record.block_count > old_usage.block_count || record.cache_tree != old_usage.tree;
+  // An upload counts for no tree yet, but takes space in the pool.
+  if (has_grown && record.is_unnamed()) context.volume.get_tree_counters().mark_changed();
   if (record.block_count > kUncheckedBlockCount && record.cache_tree != 0 && has_grown &&
       (usage.file_count > 0 || record.is_unnamed())) {
     TRY(check_file_blocks(context, record.cache_tree, record.block_count));

@@ -141,35 +141,46 @@ Result<void> Evictor::schedule_next_round(const std::stop_token& stop_token, boo
   return {};
 }
 
+Result<TreeUsage> Evictor::update_pressure_limit(const std::stop_token& stop_token,
+                                                 std::span<const CacheTree> trees,
+                                                 nanoseconds max_age) {
+  std::vector<TreeUsage> usages;
+  for (const CacheTree& tree : trees) {
+    if (tree.has_budget()) usages.push_back(get_known_usage(tree));
+  }
+  const TreeUsage limit = TRY(volume_.run_with_channel(stop_token, [&](Channel& channel) {
+    return refresh_pressure_limit(channel, usages, volume_.get_clock().get_time(), max_age);
+  }));
+  max_block_count_ = limit.block_count;
+  return limit;
+}
+
 Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_scheduled) {
   const Layout& layout = volume_.get_layout();
   const nanoseconds now = volume_.get_environment().get_monotonic_time();
+  const bool has_changes = volume_.get_tree_counters().has_changes();
   volume_.get_tree_counters().clear_changed();
   retry_time_ = now + kRetryInterval;
   const auto trees = TRY(load_trees(stop_token));
-  std::vector<TreeUsage> usages;
-  for (const CacheTree& tree : trees) {
-    if (tree.has_budget() && !volume_.is_read_only()) usages.push_back(get_known_usage(tree));
-  }
-  if (is_scheduled) TRY(schedule_next_round(stop_token, !usages.empty()));
-  TreeUsage pressure_limit = kUnlimitedUsage;
-  if (!usages.empty()) {
-    const nanoseconds max_age =
-        std::max(kPollIntervalPerWorker * layout.get_worker_count(), kMinPollInterval);
-    pressure_limit = TRY(volume_.run_with_channel(stop_token, [&](Channel& channel) {
-      return refresh_pressure_limit(channel, usages, volume_.get_clock().get_time(),
-                                    is_scheduled ? max_age : nanoseconds());
-    }));
-  }
-  max_block_count_ = pressure_limit.block_count;
+  const bool can_evict =
+      !volume_.is_read_only() && std::ranges::any_of(trees, &CacheTree::has_budget);
+  if (is_scheduled) TRY(schedule_next_round(stop_token, can_evict));
+  const nanoseconds poll_interval =
+      is_scheduled ? std::max(kPollIntervalPerWorker * layout.get_worker_count(), kMinPollInterval)
+                   : nanoseconds();
+  const TreeUsage pressure_limit =
+      can_evict ? TRY(update_pressure_limit(stop_token, trees, poll_interval)) : kUnlimitedUsage;
 
   bool has_evicted = false;
   std::optional<uint16_t> recount_index;
+  const nanoseconds later_time = std::max(now + poll_interval + kRetryInterval, next_round_time_);
   std::optional<nanoseconds> retry_time;
+  // The pressure limit may be older than this host's last change.
+  if (can_evict && has_changes) retry_time = later_time;
   max_unreported_usages_.clear();
   const TreeUsage half_pool = compute_protected_usage(layout, 1);
   for (const CacheTree& tree : trees) {
-    const TreeUsage limit = usages.empty() ? kUnlimitedUsage : tree.get_limit(pressure_limit);
+    const TreeUsage limit = can_evict ? tree.get_limit(pressure_limit) : kUnlimitedUsage;
     if (tree.has_budget()) {
       max_unreported_usages_.emplace_back(
           tree.get_index(), divide_usage(limit.clamp_counts({}, half_pool + half_pool),
@@ -182,7 +193,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     const bool has_progress = TRY(evict_debt(stop_token, tree, limit, report.debt, thread_count));
     has_evicted |= has_progress;
     if (has_progress && report.has_more_excess) retry_time = now;
-    if (!retry_time) retry_time = std::max(now + kRetryInterval, next_round_time_);
+    if (!retry_time) retry_time = later_time;
   }
   retry_time_ = retry_time;
   if (recount_index) recount_ = TRY(start_recount(stop_token, *recount_index));

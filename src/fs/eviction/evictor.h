@@ -66,6 +66,9 @@ class Evictor {
   // Returns true if it has evicted an entry.
   Result<bool> run_round(const std::stop_token& stop_token, bool is_scheduled);
   TreeUsage get_known_usage(const CacheTree& tree);
+  Result<TreeUsage> update_pressure_limit(const std::stop_token& stop_token,
+                                          std::span<const CacheTree> trees,
+                                          std::chrono::nanoseconds max_age);
   Result<Report> report_usage(const std::stop_token& stop_token, const CacheTree& tree,
                               const TreeUsage& limit, bool may_start_recount);
   Result<bool> evict_debt(const std::stop_token& stop_token, const CacheTree& tree,
@@ -88,7 +91,7 @@ class Evictor {
 
   std::atomic<bool> is_running_ = false;  // Guards the remaining members.
   std::chrono::nanoseconds next_round_time_{};
-  std::optional<std::chrono::nanoseconds> retry_time_;  // Set while a tree exceeds its limit.
+  std::optional<std::chrono::nanoseconds> retry_time_;  // Set while a tree may exceed its limit.
   std::chrono::nanoseconds next_host_count_time_{};
   int64_t host_count_ = 1;
   // For each tree with a budget, the unreported usage that starts a round before its time.

@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kCandidatesPerEviction = 6;
 constexpr size_t kMinEvictionsPerSample = 64;
 constexpr size_t kMaxEvictionsPerSample = 1024;
-constexpr size_t kEvictionsPerHazardScan = 128;
+constexpr size_t kEvictionsPerHazardScan = 64;
 // Other hosts may have taken all the oldest candidates of a sample.
 constexpr int kMaxFailedSampleCount = 3;
 
@@ -125,6 +125,10 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
   if (scope == EvictionScope::kOwnTree) {
     const auto tree = std::ranges::find(trees, own_tree, &CacheTree::get_index);
     if (tree == trees.end()) return false;
+    // Without a limit for its size, one file could displace all others.
+    if (max_block_count_ == kUnlimitedUsage.block_count) {
+      TRY(update_pressure_limit(stop_token, trees, /*max_age=*/{}));
+    }
     sources.push_back(&*tree);
     protected_size = 2 * get_known_usage(*tree).*count;
   }
