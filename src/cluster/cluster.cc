@@ -62,8 +62,7 @@ Result<Cluster> Cluster::start(const std::filesystem::path& directory,
   Cluster cluster(directory, options);
   const ServerCounts counts = TRY(initialize_pool(cluster));
   cluster.options_.has_server |= counts.member_count * counts.replica_count > 1;
-  std::vector<FileDescriptor> reservations;
-  if (cluster.options_.has_server) reservations = TRY(cluster.servers_.reserve_ports(counts));
+  if (cluster.options_.has_server) TRY(cluster.servers_.assign_addresses(counts));
   TRY(cluster.save_state());
   Result<void> result = cluster.servers_.restart_servers({}, {}, options.server_options);
   if (result) result = cluster.start_hosts(0, options.host_count);
@@ -85,7 +84,9 @@ Result<Cluster> Cluster::load(const std::filesystem::path& directory) {
       cluster.options_.server_options = state.value("server_options", std::vector<std::string>());
       auto ports = state.value("further_server_ports", std::vector<uint16_t>());
       ports.insert(ports.begin(), state.at("server_port").get<uint16_t>());
-      cluster.servers_ = ServerSet(cluster.directory_, ports, state.value("replica_count", 1U));
+      cluster.servers_ =
+          ServerSet(cluster.directory_, state.value("server_ip_address", "127.0.0.1"), ports,
+                    state.value("replica_count", 1U));
     }
     return cluster;
   } catch (const nlohmann::json::exception& error) {
@@ -103,6 +104,7 @@ Result<void> Cluster::save_state() const {
     state["server_options"] = options_.server_options;
     state["url"] = servers_.get_url();
     state["replica_count"] = servers_.get_replica_count();
+    state["server_ip_address"] = servers_.get_ip_address();
     state["server_port"] = ports.front();
     state["further_server_ports"] = std::vector(ports.begin() + 1, ports.end());
   }

@@ -2,6 +2,7 @@
 
 #include "cluster/machine_ring.h"
 #include "cluster/replication_report.h"
+#include "pool/handshake.h"
 
 namespace poolfs {
 namespace {
@@ -19,23 +20,26 @@ std::string get_server_name(uint32_t member_index, uint32_t replica_index) {
   return add_suffixes("server", member_index, replica_index);
 }
 
-ServerSet::ServerSet(std::filesystem::path directory, std::vector<uint16_t> ports,
-                     uint32_t replica_count)
+ServerSet::ServerSet(std::filesystem::path directory, std::string ip_address,
+                     std::vector<uint16_t> ports, uint32_t replica_count)
     : directory_(std::move(directory)),
+      ip_address_(std::move(ip_address)),
       ports_(std::move(ports)),
       replica_count_(std::clamp(replica_count, 1U, 2U)) {}
 
-Result<std::vector<FileDescriptor>> ServerSet::reserve_ports(const ServerCounts& counts) {
+Result<void> ServerSet::assign_addresses(const ServerCounts& counts) {
+  const auto generate_octet = [] { return 1 + generate_random_id() % 254; };
+  ip_address_ = fmt::format("127.{}.{}.{}", generate_octet(), generate_octet(), generate_octet());
   replica_count_ = counts.replica_count;
   const bool needs_arbiter = counts.member_count == 1 && replica_count_ > 1;
   ports_.resize(counts.member_count * replica_count_ + (needs_arbiter ? 1 : 0));
-  std::vector<FileDescriptor> sockets;
+  std::vector<FileDescriptor> sockets;  // Open until the end, so that the ports differ.
   for (uint16_t& port : ports_) {
-    SocketAddress address = TRY(resolve_address("127.0.0.1:0")).front();
+    SocketAddress address = TRY(resolve_address(ip_address_ + ":0")).front();
     sockets.push_back(TRY(bind_socket(address)));
     port = TRY(split_address(address.format_text())).port;
   }
-  return sockets;
+  return {};
 }
 
 std::filesystem::path ServerSet::get_pool_path(uint32_t member_index,
@@ -44,7 +48,7 @@ std::filesystem::path ServerSet::get_pool_path(uint32_t member_index,
 }
 
 std::string ServerSet::get_address(uint32_t index) const {
-  return fmt::format("127.0.0.1:{}", ports_[index]);
+  return fmt::format("{}:{}", ip_address_, ports_[index]);
 }
 
 std::string ServerSet::get_url() const {

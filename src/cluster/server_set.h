@@ -18,12 +18,14 @@ std::string get_server_name(uint32_t member_index, uint32_t replica_index = 0);
 class ServerSet {
  public:
   // `ports` has the replicas of member 0, then those of each further member, and then the arbiter.
-  explicit ServerSet(std::filesystem::path directory, std::vector<uint16_t> ports = {},
-                     uint32_t replica_count = 1);
+  explicit ServerSet(std::filesystem::path directory, std::string ip_address = {},
+                     std::vector<uint16_t> ports = {}, uint32_t replica_count = 1);
 
-  // The kernel gives the new ports to no other socket while the result exists.
-  Result<std::vector<FileDescriptor>> reserve_ports(const ServerCounts& counts);
+  // Selects a random loopback address, and free ports on it. On 127.0.0.1, the kernel could assign
+  // the port of a stopped server to any other socket.
+  Result<void> assign_addresses(const ServerCounts& counts);
 
+  const std::string& get_ip_address() const { return ip_address_; }
   const std::vector<uint16_t>& get_ports() const { return ports_; }
   uint32_t get_replica_count() const { return replica_count_; }
   std::filesystem::path get_pool_path(uint32_t member_index, uint32_t replica_index) const;
@@ -47,6 +49,7 @@ class ServerSet {
   bool is_catching_up() const;
 
   std::filesystem::path directory_;
+  std::string ip_address_;
   std::vector<uint16_t> ports_;
   uint32_t replica_count_;
 };

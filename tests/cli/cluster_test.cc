@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "pool/socket_address.h"
 #include "support/test_cluster.h"
 
 namespace poolfs {
@@ -89,6 +90,16 @@ TEST(Cluster, HostsContinueAfterAServerRestart) {
   cluster.restart_server();
   EXPECT_EQ(read_file(cluster.get_mount(1) / "file"), "content");
   cluster.kill_server();  // `down` must also work without it.
+}
+
+TEST(Cluster, ServerRestartsWhileItsPortIsInUseOnLocalhost) {
+  const TestCluster cluster({.pool = "tcp"}, {.host_count = 1});
+  const uint16_t port = split_address(cluster.get_pool_location()).value().port;
+  cluster.kill_server();
+  SocketAddress address = resolve_address(fmt::format("127.0.0.1:{}", port)).value().front();
+  const Result<FileDescriptor> listener = open_listener(address);
+  ASSERT_TRUE(listener || listener.error().code == EADDRINUSE);
+  EXPECT_NO_THROW(cluster.restart_server());
 }
 
 TEST(Cluster, FailedUpReportsTheCauseAndLeavesNothingRunning) {

@@ -14,7 +14,7 @@ class ServeCommandTest : public testing::Test {
  protected:
   void SetUp() override {
     REQUIRE(MappedPool::create_file(path_, 1 << 20));
-    start_server("127.0.0.1:0");
+    start_server(port_.get_address());
   }
 
   void start_server(const std::string& address) {
@@ -23,6 +23,7 @@ class ServeCommandTest : public testing::Test {
     url_ = wait_for_server_url(*server_);
   }
 
+  ReservedPort port_;
   TemporaryDirectory directory_;
   std::string path_ = directory_.get_path() / "pool";
   std::unique_ptr<ChildProcess> server_;
