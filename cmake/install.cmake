@@ -37,5 +37,5 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS fuse3)
 # Needed only to build against the library.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
-    "libexpected-dev, libfmt-dev, libsodium-dev, libspdlog-dev, libxxhash-dev, pkg-config")
+    "libexpected-dev, libfmt-dev, liblz4-dev, libsodium-dev, libspdlog-dev, libxxhash-dev, pkg-config")
 include(CPack)

@@ -7,7 +7,7 @@ target_compile_features(poolfs PUBLIC cxx_std_20)
 target_include_directories(poolfs PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                          $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
 target_link_libraries(poolfs PUBLIC fmt::fmt spdlog::spdlog tl::expected Threads::Threads
-                                    PkgConfig::sodium PkgConfig::xxhash)
+                                    PkgConfig::lz4 PkgConfig::sodium PkgConfig::xxhash)
 
 file(GLOB command_sources CONFIGURE_DEPENDS cli/*.cc)
 

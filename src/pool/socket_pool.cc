@@ -41,6 +41,8 @@ SocketPool::StartedRequest SocketPool::start_request(std::span<const PoolOperati
   std::optional<BackupSocket> backup = wait ? wait->take_backup_socket() : std::nullopt;
   const BackupRoute* route = backup ? &backup->get_route() : nullptr;
   Result<void> status = encode_batch(operations, socket.request, route).and_then([&] {
+    // Batches share a request only while the link has a queue.
+    if (std::ranges::any_of(operations, is_separator)) compress_frame(socket.request);
     socket.buffers.assign({{socket.request.data(), socket.request.size()}});
     append_bulk_buffers(operations, PoolOperation::Kind::kWrite, socket.buffers);
     return socket.connection.socket.send_buffers(socket.buffers, stop_token);

@@ -1,5 +1,7 @@
 #include "pool/wire_format.h"
 
+#include <lz4.h>
+
 #include <algorithm>
 #include <mutex>
 
@@ -12,6 +14,7 @@ constexpr size_t kBufferGrowthFactor = 8;
 constexpr size_t kMaxRetainedBufferSize = size_t{128} << 10;
 constexpr unsigned kVarintPayloadBits = 7;
 constexpr uint64_t kVarintContinuation = 0x80;
+constexpr uint8_t kCompressedFlag = 0x80;  // In the type byte.
 
 // The buffers of large frames, which all connections of the process reuse. Allocating one for each
 // frame fragments every malloc arena (journal/daemon-memory.md).
@@ -55,7 +58,7 @@ void prepare_growth(ByteBuffer& buffer, size_t size) {
   buffer.swap(large_buffer);
 }
 
-// `bytes` starts with a complete header.
+// `bytes` starts with the size of a body.
 Result<size_t> read_frame_size(std::span<const std::byte> bytes, size_t max_body_size) {
   const size_t body_size = TRY(FrameReader(bytes).read_value<uint32_t>());
   if (body_size <= max_body_size) return kFrameHeaderSize + body_size;
@@ -69,7 +72,36 @@ Frame split_frame(std::span<const std::byte> bytes, size_t frame_size) {
           .trailing_bytes = bytes.subspan(frame_size)};
 }
 
+Result<Frame> decompress_frame(const Frame& frame, size_t max_body_size, ByteBuffer& body) {
+  FrameReader reader(frame.body);
+  const size_t size =
+      TRY(read_frame_size(TRY(reader.read_bytes(sizeof(uint32_t))), max_body_size)) -
+      kFrameHeaderSize;
+  const std::span<const std::byte> block = reader.read_remainder();
+  resize_buffer(body, size);
+  if (LZ4_decompress_safe(reinterpret_cast<const char*>(block.data()),
+                          reinterpret_cast<char*>(body.data()), static_cast<int>(block.size()),
+                          static_cast<int>(size)) != static_cast<int>(size)) {
+    return make_error(EPROTO, "compressed frame does not expand to its size of {} bytes", size);
+  }
+  return Frame{static_cast<FrameType>(static_cast<uint8_t>(frame.type) ^ kCompressedFlag), body,
+               frame.trailing_bytes, frame.body.size()};
+}
+
 }  // namespace
+
+void compress_frame(ByteBuffer& buffer) {
+  const auto size = static_cast<int>(buffer.size() - kFrameHeaderSize);
+  const int capacity = LZ4_compressBound(size);
+  const auto block = std::make_unique_for_overwrite<char[]>(capacity);
+  const int block_size = LZ4_compress_default(
+      reinterpret_cast<const char*>(buffer.data()) + kFrameHeaderSize, block.get(), size, capacity);
+  FrameWriter writer(
+      buffer, static_cast<FrameType>(buffer[kFrameHeaderSize - 1] | std::byte{kCompressedFlag}));
+  writer.append_value<uint32_t>(size);
+  writer.append_bytes(std::as_bytes(std::span(block.get(), block_size)));
+  writer.finish_frame();
+}
 
 Result<std::optional<Frame>> take_frame(std::span<const std::byte>& bytes) {
   if (bytes.size() < kFrameHeaderSize) return std::nullopt;
@@ -169,12 +201,15 @@ Result<std::optional<Frame>> FrameAssembler::add_received_bytes(size_t size, siz
   if (received_size_ < kFrameHeaderSize) return std::nullopt;
   frame_size_ = TRY(read_frame_size(buffer_, max_body_size));
   if (received_size_ < frame_size_) return std::nullopt;
-  return split_frame(std::span(buffer_).first(received_size_), frame_size_);
+  const Frame frame = split_frame(std::span(buffer_).first(received_size_), frame_size_);
+  if ((static_cast<uint8_t>(frame.type) & kCompressedFlag) == 0) return frame;
+  return TRY(decompress_frame(frame, max_body_size, decompressed_body_));
 }
 
 void FrameAssembler::discard_frame() {
   received_size_ = 0;
   frame_size_ = 0;
+  release_buffer(decompressed_body_);
   if (buffer_.capacity() > kMaxRetainedBufferSize) release_buffer(buffer_);
 }
 

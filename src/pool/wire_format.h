@@ -51,13 +51,14 @@ enum class FrameType : uint8_t {
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.
 inline constexpr size_t kMaxHandshakeBodySize = 128;
-// An operation takes at most 43 bytes besides its data.
+// An operation takes at most 46 bytes besides its data.
 inline constexpr size_t kMaxFrameBodySize = kMaxBatchBytes + 48 * kMaxBatchOperations;
 
 struct Frame {
   FrameType type{};
   std::span<const std::byte> body;
   std::span<const std::byte> trailing_bytes{};  // Received after the frame.
+  size_t compressed_size = 0;                   // Of the body, or 0 if it was not compressed.
 };
 
 // A type whose bytes can be sent as they are. poolfs runs only on little-endian CPUs.
@@ -147,6 +148,9 @@ Result<T> decode_message(FrameType expected_type, const Frame& frame) {
   return message;
 }
 
+// Compresses the body of the frame in `buffer`. A FrameAssembler restores it.
+void compress_frame(ByteBuffer& buffer);
+
 // Removes the first frame from `bytes`, if it is complete. Fails with EPROTO for a body over
 // kMaxFrameBodySize.
 Result<std::optional<Frame>> take_frame(std::span<const std::byte>& bytes);
@@ -170,6 +174,7 @@ class FrameAssembler {
 
  private:
   ByteBuffer buffer_;
+  ByteBuffer decompressed_body_;
   size_t received_size_ = 0;
   size_t frame_size_ = 0;  // 0 until the header has arrived.
 };

@@ -21,7 +21,10 @@ Result<void> BatchExecution::decode_request(const PoolMemory& memory, const Fram
   buffers_output_ = false;
   bulk_reads_.clear();
   buffered_input_ = request.trailing_bytes;
-  request_size_ = kFrameHeaderSize + request.body.size() + bulk_input_size;
+  result_ = &result;
+  is_compressed_ = request.compressed_size != 0;
+  request_size_ = kFrameHeaderSize + bulk_input_size +
+                  (request.compressed_size != 0 ? request.compressed_size : request.body.size());
   reply_size_ = 0;
   for (const PoolOperation& operation : operations_) {
     if (operation.kind == Kind::kCas) memory.prefetch_for_cas(operation.offset);
@@ -113,8 +116,11 @@ Result<void> BatchExecution::send_bulk_data(PoolOperation& read, ByteStream& str
   return {};
 }
 
-void BatchExecution::finish_result(uint64_t history_position) {
-  reply_size_ += finish_batch_result(operations_, history_position, *result_writer_);
+void BatchExecution::finish_result(uint64_t history_position, FrameType type) {
+  finish_batch_result(operations_, history_position, *result_writer_);
+  (*result_)[kFrameHeaderSize - 1] = static_cast<std::byte>(type);
+  if (is_compressed_) compress_frame(*result_);
+  reply_size_ += result_->size();
   release_buffer(bulk_data_);
 }
 

@@ -27,7 +27,7 @@ class BatchExecution {
   // Returns false if it must be called again when more bytes have arrived. Appends the bulk bytes
   // that `stream` does not accept to `unsent_bytes`.
   Result<bool> execute_operations(ByteStream& stream, ByteBuffer& unsent_bytes);
-  void finish_result(uint64_t history_position);
+  void finish_result(uint64_t history_position, FrameType type = FrameType::kBatchResult);
 
   std::span<const PoolOperation> get_operations() const { return operations_; }
   // Both include the bulk data.
@@ -43,6 +43,8 @@ class BatchExecution {
   const PoolMemory* memory_ = nullptr;
   std::vector<PoolOperation> operations_;
   ByteBuffer dependent_outputs_;
+  ByteBuffer* result_ = nullptr;
+  bool is_compressed_ = false;  // The request was, and so is the result.
   std::optional<FrameWriter> result_writer_;
   std::optional<BatchExecutor> executor_;
   size_t batch_start_index_ = 0;

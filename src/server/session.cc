@@ -147,7 +147,8 @@ Result<void> Session::begin_batch(Frame frame) {
   if (frame.type == FrameType::kRoutedBatch) {
     FrameReader reader(frame.body);
     route_ = TRY(reader.read_value<BackupRoute>());
-    frame = {FrameType::kBatch, reader.read_remainder(), frame.trailing_bytes};
+    frame.type = FrameType::kBatch;
+    frame.body = reader.read_remainder();
   }
   execution_ = spare_execution ? std::move(spare_execution) : std::make_unique<BatchExecution>();
   return execution_->decode_request(context_.memory, frame, output_);
@@ -165,8 +166,7 @@ Result<bool> Session::execute_replicated_batch(ByteStream& stream) {
       TRY(context_.replica->execute_batch(run_id_, execution_->get_operations(), route_, [&] {
         return execution_->execute_operations(stream, bulk_output_).map([](bool) {});
       }));
-  execution_->finish_result(plan.position);
-  output_[kFrameHeaderSize - 1] = static_cast<std::byte>(plan.type);
+  execution_->finish_result(plan.position, plan.type);
   required_sequence_ = plan.required_sequence;
   return true;
 }
