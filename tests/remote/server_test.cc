@@ -59,9 +59,31 @@ ByteBuffer make_header(uint32_t body_size, FrameType type) {
   return header;
 }
 
+// Returns a valid request that claims `size` bytes after decompression.
+ByteBuffer make_compressed_request(uint32_t size) {
+  ByteBuffer request = make_request([](FrameWriter&) {});
+  compress_frame(request);
+  std::memcpy(&request[kFrameHeaderSize], &size, sizeof(size));
+  return request;
+}
+
 size_t get_heap_size() {
   const struct mallinfo2 usage = mallinfo2();
   return usage.uordblks + usage.hblkhd;
+}
+
+TEST_F(ServerTest, CompressedRequestGetsACompressedResult) {
+  ByteBuffer request = make_range_request(Operation::Kind::kLoad, 0, 4096);
+  ClientSocket client = connect_client();
+  const Frame plain_result = REQUIRE(client.exchange_frames(request, kMaxFrameBodySize, {}));
+  EXPECT_EQ(plain_result.compressed_size, 0);
+  const ByteBuffer expected_words(plain_result.body.begin(), plain_result.body.begin() + 4096);
+  compress_frame(request);
+  const Frame result = REQUIRE(client.exchange_frames(request, kMaxFrameBodySize, {}));
+  EXPECT_EQ(result.type, FrameType::kBatchResult);
+  EXPECT_TRUE(std::ranges::equal(result.body.first(4096), expected_words));
+  EXPECT_GT(result.compressed_size, 0);
+  EXPECT_LT(result.compressed_size, 200);
 }
 
 TEST_F(ServerTest, MalformedFrameClosesTheConnectionAndChangesNothing) {
@@ -74,6 +96,9 @@ TEST_F(ServerTest, MalformedFrameClosesTheConnectionAndChangesNothing) {
       {"second hello", make_request([](FrameWriter&) {}, FrameType::kHello)},
       {"long revocation", make_request([](FrameWriter&) {}, FrameType::kRevoke)},
       {"oversized frame", make_header(kMaxFrameBodySize + 1, FrameType::kBatch)},
+      {"decompressed size too small", make_compressed_request(1)},
+      {"decompressed size too large", make_compressed_request(1000)},
+      {"decompressed size over the limit", make_compressed_request(kMaxFrameBodySize + 1)},
       {"unknown opcode", make_request(append_byte(8))},
       {"required prefetch", make_request(append_byte(0x88))},
       {"truncated operation", make_request(append_byte(4))},
