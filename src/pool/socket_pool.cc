@@ -19,15 +19,24 @@ tl::unexpected<Error> make_epoch_error() {
 
 Result<uint64_t> SocketPool::reconnect(uint64_t failed_epoch, uint64_t broken_socket_id,
                                        const std::stop_token& stop_token) {
-  if (broken_socket_id == 0) {
-    const std::scoped_lock lock(mutex_);
-    if (is_healthy_ && epoch_ != failed_epoch) return epoch_;
-  }
+  if (const auto epoch = find_usable_epoch(failed_epoch, broken_socket_id)) return *epoch;
+  const SingleFlight::Attempt attempt = reconnection_.begin_or_await_attempt(stop_token);
+  if (const auto epoch = find_usable_epoch(failed_epoch, broken_socket_id)) return *epoch;
   ConnectionIdentity identity{.incarnation = incarnation_, .replaced_id = broken_socket_id};
   RunSocket connection = TRY(connector_.wait_for_socket(identity, stop_token));
   const uint64_t epoch = connection.epoch;
   release_socket(adopt_socket(std::move(connection), identity));
+  const std::scoped_lock lock(mutex_);
+  if (failed_epoch != 0 && failed_epoch != epoch) ended_epoch_ = failed_epoch;
   return epoch;
+}
+
+std::optional<uint64_t> SocketPool::find_usable_epoch(uint64_t failed_epoch,
+                                                      uint64_t broken_socket_id) {
+  const std::scoped_lock lock(mutex_);
+  const bool may_still_execute = broken_socket_id != 0 && failed_epoch != ended_epoch_;
+  if (may_still_execute || !is_healthy_ || epoch_ == failed_epoch) return std::nullopt;
+  return epoch_;
 }
 
 SocketPool::StartedRequest SocketPool::start_request(std::span<const PoolOperation> operations,
@@ -69,7 +78,7 @@ RequestOutcome SocketPool::finish_request(StartedRequest request,
   if (socket_id == 0) return {make_error(ECONNRESET, "{}", describe_error(result.error()))};
   connector_.record_failed_request(result.error());
   // After a partition, each idle socket could cost another stall timeout.
-  close_idle_sockets();
+  close_idle_sockets(request.lease.front().connection.epoch);
   return {make_error(ECONNRESET, "{}: {}", connector_.get_url(), describe_error(result.error())),
           socket_id};
 }
@@ -169,8 +178,9 @@ void SocketPool::release_socket(SocketLease lease) {
   }
 }
 
-void SocketPool::close_idle_sockets() {
+void SocketPool::close_idle_sockets(uint64_t epoch) {
   const std::scoped_lock lock(mutex_);
+  if (epoch != epoch_) return;
   is_healthy_ = false;
   idle_sockets_.clear();
 }

@@ -8,7 +8,8 @@
 //    revocation, without loading its host record first (R10).
 // 2. A socket returns to the pool only after the whole reply has arrived. After a failure, every
 //    PoolConnection with a batch in that request keeps the socket's ID, and its reconnect() has the
-//    server close that socket (R11).
+//    server close that socket (R11). That is unnecessary once a handshake that began after the
+//    socket's epoch was known has returned another epoch.
 #pragma once
 
 #include <chrono>
@@ -16,6 +17,7 @@
 #include <mutex>
 
 #include "pool/server_connector.h"
+#include "pool/single_flight.h"
 
 namespace poolfs {
 
@@ -61,12 +63,14 @@ class SocketPool {
                                 const std::stop_token& stop_token);
 
  private:
+  // Empty if reconnect() needs a handshake.
+  std::optional<uint64_t> find_usable_epoch(uint64_t failed_epoch, uint64_t broken_socket_id);
   Result<SocketLease> acquire_socket(uint64_t epoch, const std::stop_token& stop_token);
   // The lease is empty if no socket is idle.
   Result<SocketLease> take_idle_socket(uint64_t epoch);
   SocketLease adopt_socket(RunSocket connection, const ConnectionIdentity& identity);
   void release_socket(SocketLease lease);
-  void close_idle_sockets();
+  void close_idle_sockets(uint64_t epoch);
   Result<size_t> receive_result(StartedRequest& request, std::span<PoolOperation> operations,
                                 const std::stop_token& stop_token);
   static Result<void> confirm_result(StartedRequest& request, FrameType result_type,
@@ -74,9 +78,11 @@ class SocketPool {
 
   ServerConnector& connector_;
   const uint64_t incarnation_;
+  SingleFlight reconnection_{get_system_environment()};
 
   std::mutex mutex_;
   uint64_t epoch_ = 0;              // Of the latest handshake.
+  uint64_t ended_epoch_ = 0;        // No request of this epoch can take effect any more.
   bool is_healthy_ = false;         // No request has failed since that handshake.
   std::list<Socket> idle_sockets_;  // All of `epoch_`, the most recently used first.
 };

@@ -5,6 +5,7 @@
 
 #include "pool/dependent_read.h"
 #include "pool/pool_memory.h"
+#include "pool/single_flight.h"
 #include "pool/striped_member.h"
 #include "pool/striped_step.h"
 
@@ -26,8 +27,11 @@ void skip_striped_dependencies(std::span<PoolOperation> batch, uint64_t unstripe
 class StripedPool final : public Pool {
  public:
   StripedPool(std::string location, const StripeGeometry& geometry,
-              std::vector<std::shared_ptr<Pool>> members)
-      : location_(std::move(location)), geometry_(geometry), members_(std::move(members)) {}
+              std::vector<std::shared_ptr<Pool>> members, Environment& environment)
+      : location_(std::move(location)),
+        geometry_(geometry),
+        members_(std::move(members)),
+        verification_(environment) {}
 
   const std::string& get_location() const override { return location_; }
   uint64_t get_size() const override { return geometry_.get_pool_size(); }
@@ -54,6 +58,7 @@ class StripedPool final : public Pool {
   const std::string location_;
   const StripeGeometry geometry_;
   const std::vector<std::shared_ptr<Pool>> members_;
+  SingleFlight verification_;
   std::mutex mutex_;
   // The run of each member when a connection last verified the witnesses.
   std::vector<uint64_t> verified_run_ids_;
@@ -114,7 +119,13 @@ class StripedPool::Connection final : public PoolConnection {
   Result<void> verify_witnesses(const std::stop_token& stop_token) {
     std::vector<uint64_t> run_ids(members_.size());
     std::ranges::transform(members_, run_ids.begin(), &MemberConnection::get_run_id);
-    if (const std::scoped_lock lock(pool_.mutex_); run_ids == pool_.verified_run_ids_) return {};
+    const auto is_verified = [&] {
+      const std::scoped_lock lock(pool_.mutex_);
+      return run_ids == pool_.verified_run_ids_;
+    };
+    if (is_verified()) return {};
+    const SingleFlight::Attempt attempt = pool_.verification_.begin_or_await_attempt(stop_token);
+    if (is_verified()) return {};
     TRY(verify_all_witnesses(members_, stop_token));
     const std::scoped_lock lock(pool_.mutex_);
     pool_.verified_run_ids_ = std::move(run_ids);
@@ -210,14 +221,17 @@ std::unique_ptr<PoolConnection> StripedPool::create_connection(uint64_t incarnat
 Result<std::shared_ptr<Pool>> open_striped_pool(std::string location,
                                                 std::vector<std::shared_ptr<Pool>> members) {
   const StripeGeometry geometry = TRY(read_stripe_geometry(members));
-  auto pool = make_striped_pool(std::move(location), geometry, std::move(members));
+  auto pool = make_striped_pool(std::move(location), geometry, std::move(members),
+                                get_system_environment());
   TRY(pool->create_connection(0)->reconnect({}));
   return pool;
 }
 
 std::shared_ptr<Pool> make_striped_pool(std::string location, const StripeGeometry& geometry,
-                                        std::vector<std::shared_ptr<Pool>> members) {
-  return std::make_shared<StripedPool>(std::move(location), geometry, std::move(members));
+                                        std::vector<std::shared_ptr<Pool>> members,
+                                        Environment& environment) {
+  return std::make_shared<StripedPool>(std::move(location), geometry, std::move(members),
+                                       environment);
 }
 
 }  // namespace poolfs

@@ -21,6 +21,7 @@
 
 #include <vector>
 
+#include "common/environment.h"
 #include "pool/striped_layout.h"
 
 namespace poolfs {
@@ -31,6 +32,7 @@ Result<std::shared_ptr<Pool>> open_striped_pool(std::string location,
                                                 std::vector<std::shared_ptr<Pool>> members);
 // The same for a known `geometry`. Sends nothing.
 std::shared_ptr<Pool> make_striped_pool(std::string location, const StripeGeometry& geometry,
-                                        std::vector<std::shared_ptr<Pool>> members);
+                                        std::vector<std::shared_ptr<Pool>> members,
+                                        Environment& environment);
 
 }  // namespace poolfs

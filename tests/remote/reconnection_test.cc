@@ -2,6 +2,7 @@
 #include <future>
 
 #include "fault_proxy.h"
+#include "pool/single_flight.h"
 #include "raw_socket.h"
 #include "server_fixture.h"
 #include "support/commands.h"
@@ -70,6 +71,30 @@ TEST_F(ReconnectionTest, RestartedServerRefusesReplayedBytes) {
   EXPECT_FALSE(proxy_->deliver_delayed_bytes());
   EXPECT_FALSE(proxy_->replay_on_new_connection());
   EXPECT_TRUE(is_pool_zero());
+}
+
+TEST_F(ReconnectionTest, OneHandshakeEndsAllBrokenSocketsOfAnEarlierRun) {
+  std::array<std::unique_ptr<PoolConnection>, 8> connections;
+  for (auto& connection : connections) {
+    connection = open_connection(*pool_, kIncarnation);
+    proxy_->arm_fault({.kind = FaultKind::kCutRequest, .cut_index = 1});
+    ASSERT_ERRNO(store_value(*connection, 1), ECONNRESET);
+  }
+  restart_server();
+  for (const auto& connection : connections) {
+    REQUIRE(connection->reconnect({}));
+    REQUIRE(store_value(*connection, 2));
+  }
+  EXPECT_EQ(server_->get_statistics().connection_count, 1);
+}
+
+TEST(SingleFlightTest, BeginsOneAttemptAtATimeAndBoundsTheWait) {
+  SingleFlight flight(get_system_environment());
+  SingleFlight::Attempt attempt = flight.begin_or_await_attempt({});
+  EXPECT_NE(attempt, nullptr);
+  EXPECT_EQ(flight.begin_or_await_attempt({}), nullptr);
+  attempt.reset();
+  EXPECT_NE(flight.begin_or_await_attempt({}), nullptr);
 }
 
 TEST_F(ReconnectionTest, BatchIsNeverResent) {

@@ -95,7 +95,8 @@ std::shared_ptr<Pool> make_simulated_striped_pool(Simulator& simulator, Process&
   for (SimulatedServer& server : simulator.get_servers()) {
     members.push_back(std::make_shared<SimulatedMember>(simulator, process, server));
   }
-  return make_striped_pool("simulated pool", simulator.get_options().stripes, std::move(members));
+  return make_striped_pool("simulated pool", simulator.get_options().stripes, std::move(members),
+                           process);
 }
 
 }  // namespace poolfs::simulation
