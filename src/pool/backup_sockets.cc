@@ -74,6 +74,11 @@ void BackupSocketPool::select_log(uint64_t log_id) {
   }
 }
 
+bool BackupSocketPool::has_log() {
+  const std::scoped_lock lock(mutex_);
+  return log_id_ != 0;
+}
+
 bool BackupSocketPool::needs_socket() {
   const std::scoped_lock lock(mutex_);
   return log_id_ != 0 && sockets_.size() < kSpareSocketCount;

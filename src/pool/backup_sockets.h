@@ -40,6 +40,7 @@ class BackupSocketPool {
   void return_socket(BackupSocket socket);
   // Closes the sockets of other logs, and one that has long been idle. 0 means no backup.
   void select_log(uint64_t log_id);
+  bool has_log();
   bool needs_socket();
 
  private:

@@ -10,6 +10,8 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kStallTimeout{100};
 constexpr milliseconds kFastPollPeriod{20};
+// While there is no backup. A replacement is announced for longer before its peer may be stopped.
+constexpr milliseconds kDegradedPollPeriod{50};
 constexpr milliseconds kSlowPollPeriod{1000};
 // After the first primary has answered, the other listed addresses get this long to contradict it.
 constexpr milliseconds kFirstStatusTimeout{200};
@@ -121,6 +123,11 @@ bool ReplicaLocator::should_poll(const Server& server) const {
   return primary_ == nullptr || get_status(*primary_) == nullptr;
 }
 
+milliseconds ReplicaLocator::choose_poll_period() {
+  if (primary_ == nullptr || is_stalled()) return kFastPollPeriod;
+  return backup_sockets_.has_log() ? kSlowPollPeriod : kDegradedPollPeriod;
+}
+
 void ReplicaLocator::run_poller(Server& server, const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "replica-poll");
   ControlClient client(server.address, key_);
@@ -129,13 +136,12 @@ void ReplicaLocator::run_poller(Server& server, const std::stop_token& stop_toke
   const auto needs_socket = [&] { return backup_ == &server && backup_sockets_.needs_socket(); };
   while (!stop_token.stop_requested()) {
     std::unique_lock lock(mutex_);
-    const auto is_urgent = [this] { return primary_ == nullptr || is_stalled(); };
     if (poll_time != Clock::time_point()) {
-      work_added_.wait_for(lock, stop_token, is_urgent() ? kFastPollPeriod : kStallTimeout,
+      work_added_.wait_for(lock, stop_token, std::min(choose_poll_period(), kStallTimeout),
                            [&] { return search_count != search_count_ || needs_socket(); });
     }
     const bool is_due = std::exchange(search_count, search_count_) != search_count_ ||
-                        is_urgent() || Clock::now() - poll_time >= kSlowPollPeriod;
+                        Clock::now() - poll_time >= choose_poll_period();
     if (is_due) poll_time = Clock::now();
     const bool is_polled = is_due && should_poll(server);
     lock.unlock();

@@ -1,8 +1,8 @@
 // Finds the primary and the backup of a replicated member (rules 11 and 19 of docs/replication.md).
 //
 // A thread for each known address polls its status: slowly, in order to learn of new addresses, and
-// fast while calls make no progress. A wrong choice costs only time, because a replica that is no
-// longer the primary cannot get a reply confirmed.
+// fast while calls make no progress or there is no backup. A wrong choice costs only time, because
+// a replica that is no longer the primary cannot get a reply confirmed.
 #pragma once
 
 #include <condition_variable>
@@ -66,6 +66,7 @@ class ReplicaLocator {
   // These require `mutex_`.
   void add_server(const std::string& address, bool is_listed);
   bool should_poll(const Server& server) const;
+  std::chrono::milliseconds choose_poll_period();
   void select_roles(const Server& server);
   tl::unexpected<Error> describe_servers() const;
 
