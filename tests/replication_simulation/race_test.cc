@@ -107,5 +107,18 @@ TEST_F(ReplicaRaceTest, IdleMemberKeepsItsRoles) {
   EXPECT_EQ(primary_.get_status()->state_id, state_id);
 }
 
+// The old primary may retire before it has polled its successor in that role.
+TEST(ReplicaMoveTest, HostsThatReachOnlyTheReplacedMachineFindTheNewOne) {
+  const auto run_move = [](uint64_t seed) -> Result<void> {
+    Cluster cluster(seed, {.has_preferred_primary = true}, {});
+    const RedundantPair pair = TRY(cluster.wait_for_redundancy());
+    const Fault partition(cluster, get_fault_kind("cut-hosts"), *pair.backup);
+    cluster.add_replica(pair.backup->get_address());
+    TRY(cluster.run_for(1s));
+    return cluster.wait_for_service(kMaxFailoverTime);
+  };
+  for (uint64_t seed = 0; seed < 50; ++seed) EXPECT_TRUE(run_move(seed)) << seed;
+}
+
 }  // namespace
 }  // namespace poolfs::replication_simulation

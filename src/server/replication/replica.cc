@@ -183,7 +183,9 @@ void Replica::handle_status(const std::string& address, const ReplicaStatus& pee
       !check_same_member(file_.identity, peer)) {
     return;
   }
-  if (peer.role == ReplicaRole::kPrimary) relayed_addresses_ = peer.peer_addresses;
+  if (peer.role == ReplicaRole::kPrimary || (peer.role == ReplicaRole::kBackup && !receiver_)) {
+    relayed_addresses_ = peer.peer_addresses;
+  }
   if (may_serve_without(peer)) {
     const bool is_resuming = role_ == ReplicaRole::kUnassigned;
     become_sole(fmt::format("{} has no role, and no later history", address));

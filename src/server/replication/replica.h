@@ -106,7 +106,7 @@ class Replica {
   ReplicaEnvironment& environment_;
   ReplicaRecord record_;
   PeerTable peers_{options_};
-  // What the primary last announced. Hosts that cannot reach it learn its other peers from here.
+  // What the primary or its backup last announced, for the hosts that reach only this replica.
   std::vector<std::string> relayed_addresses_;
   TicketHolder tickets_{options_, environment_};
 
