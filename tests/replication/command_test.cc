@@ -66,8 +66,8 @@ TEST_F(ReplicaCommandTest, OnlyItsServerUsesAReplicaUntilItIsAccepted) {
   start_pair();
   const uint64_t file_count = Workload(url_).finish_workload();
   second_.server.stop_process(SIGTERM);
+  ASSERT_ERRNO(FileSystem::join(REQUIRE(open_pool(second_.path))), EINVAL);
   expect_refusal({"serve", second_.path, "--listen=127.0.0.1:0"}, "one copy of a replicated pool");
-  EXPECT_ERRNO(FileSystem::join(REQUIRE(open_pool(second_.path))), EINVAL);
   run_poolfs_checked({"fsck", "--accept", second_.path});
   expect_files(second_.path, file_count);
 }

@@ -64,7 +64,7 @@ TEST_F(FailoverTest, HostLeavesAPausedPrimaryWithoutItsStallTimeout) {
     while (connection->execute({&load, 1}, stop_token)) std::this_thread::yield();
     return connection->reconnect(stop_token);
   });
-  reconnection.wait_for(kCommandTimeout);
+  reconnection.wait_for(std::chrono::seconds(60));
   stop_source.request_stop();
   EXPECT_OK(reconnection.get());
   primary.server.send_signal(SIGCONT);

@@ -27,11 +27,16 @@ RegisterBatch::RegisterBatch(const RegisterLayout& layout, size_t register_index
                    PoolOperation::make_read(get_address(loaded_count),
                                             std::as_writable_bytes(words.subspan(loaded_count)))};
   } else {
+    const bool has_retag = desired.value % 2 != 0;
     operations_ = {
         PoolOperation::make_cas(get_address(kHead), expected, desired, true),
         PoolOperation::make_write(get_address(kPayload), std::as_bytes(words.subspan(kPayload))),
-        PoolOperation::make_store(get_address(kHeadCopy), desired),
+        PoolOperation::make_store(get_address(kHeadCopy),
+                                  {desired.value, has_retag ? 0 : desired.tag}),
         PoolOperation::make_raise(get_address(kRaisedVersion), {.value = desired.value})};
+    if (has_retag) {
+      operations_.push_back(PoolOperation::make_retag(get_address(kHeadCopy), desired, 0));
+    }
   }
 }
 
