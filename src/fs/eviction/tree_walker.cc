@@ -1,5 +1,7 @@
 #include "fs/eviction/tree_walker.h"
 
+#include <cmath>
+
 #include "fs/cache_trees.h"
 #include "fs/listing_pages.h"
 
@@ -16,6 +18,8 @@ constexpr size_t kNodesPerCountStep = 512;
 constexpr size_t kNamesPerLeaf = 12;
 // Bounds the cost of a sample in a tree with few cache entries.
 constexpr size_t kMaxNamesPerCandidate = 16;
+// A directory with fewer names for each subdirectory is read early, in order to find those.
+constexpr size_t kMaxNamesPerSubdirectory = 64;
 constexpr size_t kLookupsPerBatch = 64;
 
 // A batch of reads and loads that owns their outputs.
@@ -58,6 +62,18 @@ std::vector<Node> take_random_nodes(Channel& channel, std::vector<Node>& nodes, 
   return selection;
 }
 
+template <typename Page>
+Result<std::vector<std::span<const Word>>> load_page_slots(Channel& channel, ReadBatch& batch,
+                                                           const std::vector<Page>& pages) {
+  std::vector<std::span<const Word>> slots(pages.size());
+  std::ranges::transform(pages, slots.begin(), [&](const Page& page) {
+    const PoolOffset address = channel.get_layout().get_unit(Heap::kPage, page.index);
+    return batch.add_words(get_page_slot(address, 0), PageHeader::kSlotCount);
+  });
+  TRY(batch.execute_batch(channel));
+  return slots;
+}
+
 struct LocatedInode {
   InodeRecord record;  // Zeroed if there is none.
   SlotIndex slot{};
@@ -91,6 +107,19 @@ Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
   return inodes;
 }
 
+bool has_many_subdirectories(std::span<const std::span<const Word>> lanes) {
+  uint64_t counts = 0;
+  uint64_t subdirectory_count = 0;
+  for (const auto& lane : lanes) {
+    counts += lane.front().value;
+    subdirectory_count += LaneRoot::decode(lane.back().value).subdirectory_count;
+  }
+  subdirectory_count = extract_bits(subdirectory_count, 0, LaneRoot::kSubdirectoryBits);
+  return subdirectory_count > 0 &&
+         std::cmp_greater_equal(subdirectory_count * kMaxNamesPerSubdirectory,
+                                LaneCounts::decode(counts).record_count);
+}
+
 }  // namespace
 
 struct TreeWalker::Child {
@@ -99,10 +128,15 @@ struct TreeWalker::Child {
   LocatedInode inode;
 };
 
-void TreeWalker::add_page(const Page& page) {
-  if (page.height > 0 && page.index < volume_->get_layout().get_unit_count(Heap::kPage)) {
-    (page.height == 1 ? leaves_ : index_pages_).push_back(page);
+void TreeWalker::add_page(Channel& channel, PageQueue& queue, Page page, bool keeps_key) const {
+  if (page.height == 0 || page.index >= channel.get_layout().get_unit_count(Heap::kPage)) return;
+  if (!keeps_key && !is_depth_first_) {
+    // The minimum of n exponential variables is distributed as one of them, divided by n.
+    constexpr uint32_t kRange = 1U << 30;
+    const double uniform = static_cast<double>(channel.generate_random() % kRange + 1) / kRange;
+    page.key -= std::log(uniform) / std::pow(PageHeader::kSlotCount, page.height - 1);
   }
+  queue.push(std::move(page));
 }
 
 // The root of another tree may have been moved into this one.
@@ -158,41 +192,67 @@ Result<void> TreeWalker::expand_directories(Worker& worker, size_t count) {
   }
   TRY(batch.execute_batch(worker.channel));
 
-  for (const auto& [directory, table] : tables) {
-    for (const LaneTableEntry& lane :
-         decode_lane_table(layout, table).value_or(std::span<const LaneTableEntry>())) {
-      words.emplace_back(directory,
-                         batch.add_words(get_lane_word(layout, lane.line, kLaneRootWord)).data());
+  // For each lane, its kLaneEntryCountWord and its kLaneRootWord.
+  std::vector<std::vector<std::span<const Word>>> lanes(tables.size());
+  for (size_t index = 0; index < tables.size(); ++index) {
+    for (const LaneTableEntry& lane : decode_lane_table(layout, tables[index].second)
+                                          .value_or(std::span<const LaneTableEntry>())) {
+      lanes[index].push_back(
+          batch.add_words(get_lane_word(layout, lane.line, kLaneEntryCountWord), 2));
     }
   }
   TRY(batch.execute_batch(worker.channel));
-  for (const auto& [directory, word] : words) {
-    const auto root = LaneRoot::decode(word->value);
-    add_page({directory, root.page, root.height});
+  for (size_t index = 0; index < tables.size(); ++index) {
+    PageQueue& queue = has_many_subdirectories(lanes[index]) ? directory_pages_ : file_pages_;
+    for (const auto& lane : lanes[index]) {
+      const auto root = LaneRoot::decode(lane.back().value);
+      add_page(worker.channel, queue, {tables[index].first, root.page, root.height},
+               /*keeps_key=*/false);
+    }
   }
   return {};
 }
 
-Result<void> TreeWalker::expand_pages(Worker& worker, size_t index_page_count, size_t leaf_count,
-                                      TreeSample& sample) {
+// Expands index pages until the `count` pages with the lowest keys are leaves.
+Result<std::vector<TreeWalker::Page>> TreeWalker::take_leaves(Channel& channel, PageQueue& queue,
+                                                              size_t count) {
+  while (true) {
+    std::vector<Page> leaves;
+    std::vector<Page> pages;
+    for (; leaves.size() + pages.size() < count && !queue.empty(); queue.pop()) {
+      (queue.top().height == 1 ? leaves : pages).push_back(queue.top());
+    }
+    if (pages.empty()) return leaves;
+    for (Page& leaf : leaves) queue.push(std::move(leaf));
+    ReadBatch batch;
+    const auto slots = TRY(load_page_slots(channel, batch, pages));
+    for (size_t index = 0; index < pages.size(); ++index) {
+      const Page& page = pages[index];
+      const Word& min_key_slot = slots[index][channel.generate_random() % PageHeader::kSlotCount];
+      for (const Word& slot : slots[index]) {
+        add_page(channel, queue, {page.directory, slot.value ^ kHasPage, page.height - 1, page.key},
+                 /*keeps_key=*/&slot == &min_key_slot);
+      }
+    }
+  }
+}
+
+Result<void> TreeWalker::visit_leaves(Worker& worker, size_t directory_leaf_count,
+                                      size_t file_leaf_count, TreeSample& sample) {
   const Layout& layout = volume_->get_layout();
-  std::vector<Page> pages = take_random_nodes(worker.channel, index_pages_, index_page_count);
-  std::ranges::move(take_random_nodes(worker.channel, leaves_, leaf_count),
-                    std::back_inserter(pages));
+  std::vector<Page> pages = TRY(take_leaves(worker.channel, file_pages_, file_leaf_count));
+  if (directories_.size() < directory_leaf_count) {
+    std::ranges::move(TRY(take_leaves(worker.channel, directory_pages_, directory_leaf_count)),
+                      std::back_inserter(pages));
+  }
   ReadBatch batch;
-  std::vector<std::span<const Word>> slots(pages.size());
-  std::ranges::transform(pages, slots.begin(), [&](const Page& page) {
-    return batch.add_words(get_page_slot(layout.get_unit(Heap::kPage, page.index), 0),
-                           PageHeader::kSlotCount);
-  });
-  TRY(batch.execute_batch(worker.channel));
+  const auto slots = TRY(load_page_slots(worker.channel, batch, pages));
 
   std::vector<std::tuple<const Directory*, std::span<const std::byte>, const uint32_t*>> names;
   for (size_t index = 0; index < pages.size(); ++index) {
     const Page& page = pages[index];
     for (const Word& slot : slots[index]) {
-      if (page.height > 1) add_page({page.directory, slot.value ^ kHasPage, page.height - 1});
-      if (page.height > 1 || (slot.value & kHasRecord) == 0) continue;
+      if ((slot.value & kHasRecord) == 0) continue;
       const RecordReference reference(slot.value);
       const auto offset = reference.locate(layout);
       if (!offset) continue;
@@ -296,10 +356,10 @@ Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> childre
 }
 
 Result<TreeUsage> TreeWalker::count_next_files(Worker& worker) {
-  const bool needs_leaves = leaves_.size() < kNodesPerCountStep;
-  if (needs_leaves && index_pages_.empty()) TRY(expand_directories(worker, kNodesPerCountStep));
+  is_depth_first_ = true;
+  if (file_pages_.size() < kNodesPerCountStep) TRY(expand_directories(worker, kNodesPerCountStep));
   TreeSample sample;
-  TRY(expand_pages(worker, needs_leaves ? kNodesPerCountStep : 0, kNodesPerCountStep, sample));
+  TRY(visit_leaves(worker, kNodesPerCountStep, kNodesPerCountStep, sample));
   return sample.usage;
 }
 
@@ -320,10 +380,11 @@ Result<TreeSample> TreeWalker::take_sample(Worker& worker, size_t candidate_coun
       step = 0;
     }
     TRY(expand_directories(worker, std::max(leaf_count, kMinNodesPerStep)));
-    const bool is_initial = has_restarted && step < kInitialStepCount && has_unexpanded_nodes();
+    const bool is_initial =
+        has_restarted && step < kInitialStepCount && has_unvisited_directories();
     const size_t missing_leaf_count = divide_up(candidate_count - candidates.size(), kNamesPerLeaf);
     const size_t min_leaf_count = divide_up(leaf_count, kInitialStepCount);
-    TRY(expand_pages(worker, std::max(leaf_count / 4, kMinNodesPerStep),
+    TRY(visit_leaves(worker, std::max(leaf_count / 4, kMinNodesPerStep),
                      is_initial ? min_leaf_count : missing_leaf_count + min_leaf_count, sample));
   }
   sample.is_complete = has_restarted && is_finished();

@@ -6,6 +6,7 @@
 // estimate sizes.
 #pragma once
 
+#include <queue>
 #include <unordered_set>
 
 #include "format/cache_usage.h"
@@ -39,9 +40,9 @@ class TreeWalker {
   TreeWalker(Volume& volume, const CacheTreeRecord& tree) : volume_(&volume), tree_(tree) {}
 
   InodeNumber get_root() const { return tree_.root; }
-  bool is_finished() const { return !has_unexpanded_nodes() && leaves_.empty(); }
+  bool is_finished() const { return !has_unvisited_directories() && file_pages_.empty(); }
   Result<void> restart_walk(Worker& worker);
-  // Returns the usage of the next files. Leaves come first, so that few references become stale.
+  // Returns the usage of the next files. Walks depth first, so that few references become stale.
   Result<TreeUsage> count_next_files(Worker& worker);
   // Returns about `candidate_count` candidates, least recently used first. Continues the walk of
   // the previous call, and restarts it when needed.
@@ -57,15 +58,27 @@ class TreeWalker {
     DirectoryPointer directory;
     uint64_t index = 0;
     uint32_t height = 0;
+    // Leaves are visited by ascending random keys. This is the minimum of those below the page, so
+    // each leaf is equally likely to be next, however unbalanced the directories and shards are.
+    double key = 0;
+
+    bool operator>(const Page& other) const {
+      return std::tie(key, height) > std::tie(other.key, other.height);
+    }
   };
+  using PageQueue = std::priority_queue<Page, std::vector<Page>, std::greater<>>;
   struct Child;
 
-  bool has_unexpanded_nodes() const { return !directories_.empty() || !index_pages_.empty(); }
-  void add_page(const Page& page);
+  bool has_unvisited_directories() const {
+    return !directories_.empty() || !directory_pages_.empty();
+  }
+  // Unless `keeps_key`, adds the minimum of the keys of as many leaves as the page can have.
+  void add_page(Channel& channel, PageQueue& queue, Page page, bool keeps_key) const;
   void add_directory(const InodeRecord& record, const InodeRecord& parent);
   Result<void> add_base_subdirectories(Worker& worker, const InodeRecord& directory);
   Result<void> expand_directories(Worker& worker, size_t count);
-  Result<void> expand_pages(Worker& worker, size_t index_page_count, size_t leaf_count,
+  Result<std::vector<Page>> take_leaves(Channel& channel, PageQueue& queue, size_t count);
+  Result<void> visit_leaves(Worker& worker, size_t directory_leaf_count, size_t file_leaf_count,
                             TreeSample& sample);
   static Result<void> load_inodes(Worker& worker, std::span<Child> children);
   Result<void> visit_children(Worker& worker, std::span<Child> children, TreeSample& sample);
@@ -74,8 +87,9 @@ class TreeWalker {
   CacheTreeRecord tree_;
   std::chrono::nanoseconds start_time_{};
   std::vector<DirectoryPointer> directories_;
-  std::vector<Page> index_pages_;
-  std::vector<Page> leaves_;
+  bool is_depth_first_ = false;
+  PageQueue directory_pages_;  // Of directories with many subdirectories.
+  PageQueue file_pages_;
   std::unordered_set<InodeNumber> visited_inodes_;  // Directories and files with several links.
 };
 

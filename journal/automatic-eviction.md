@@ -1,0 +1,74 @@
+# Automatic eviction
+
+## Problem
+
+`prune --watch` makes one request for each file that it scans or removes, and each removal reads the hazard slots of all hosts. A farm publishes
+4,000 to 30,000 files a second at a 3 ms round trip, into a pool that is always full. And `prune --min-free` knows no teams: an 800 MB flood took
+another team's 326 entries to 0.
+
+## Knowing a tree's size
+
+Only the last option was built. The others were rejected by calculation.
+
+| option | why not |
+|---|---|
+| One exact word for each tree | Every publish of every host conflicts on it. |
+| Exact words for each worker, flushed to the tree | One more word in each commit, new duties for recovery and `fsck`, and a feature bit. Files that are older than their tree still need a scan. |
+| An estimate from samples | Sizes have a heavy tail: at a median of 37 kB and a mean of 104 kB, 2% takes 17,000 samples, and one huge file is never seen. A tree of 326 files among 10 million is not sampled at all. |
+| Partitions of the table, each with its part of the budget | Stateless and idempotent, but a small tree's part is smaller than one file, so it loses everything. |
+| **Counts in each host's memory, reported in the background** | A dead host loses seconds of counts. A recount after four turnovers adds a quarter of a visit to the six of each eviction. |
+
+If every host evicted the excess that it sees, 256 hosts would evict it 256 times. So a report moves the excess from the record to the host, as its
+debt. That also divides the work as the writes are divided, with no election. One elected evictor would need some 25 threads.
+
+## Shares
+
+Under pressure, all trees get one common limit, so the largest shrinks first. Shares in proportion to the budgets were rejected: a neighbor with
+`100%` would then shrink a small tree. The limit never falls below the smaller of the largest tree's size and 1/(2 *N*) of the pool. A tree within
+that share is no larger than either, so it has no excess, whatever the other trees' counts say.
+
+A stream's size is unknown until it ends, so no order of eviction can keep it from emptying its tree. Hence the limit of half the tree for one file.
+
+Evicted files are freed at once. With the reclaimer's grace period, each poll of the free space would count them as a deficit again.
+
+## Finding candidates
+
+The table of a 512 GB pool has 2.5 GB. With 0.3 million files, sampling it costs 8.5 kB for each name, and finds no small tree. A walk of the
+tree's listing pages costs about 300 bytes for each name, at any density.
+
+The first walk expanded index pages at random. I expected any random leaf to do. But a shard of 100 young files was then sampled as often as one of 150,000
+old ones. Now each leaf has a random key, and each index page the minimum of the keys below it, which is drawn when the page is found.
+
+`poolfs_library_bench eviction --files 600000 --hosts 48 --seconds 30`: a 3 ms round trip, 4 directories, all hosts on one shared 32-core machine.
+The last column is the number of the latest 600,000 entries that remain, which exact LRU makes 100%.
+
+| walk | publishes/s | batches, pool operations for each eviction | size / budget | latest entries kept |
+|---|---|---|---|---|
+| random index pages, three runs | 10,900 to 16,800 | 0.53 to 0.56; 146 to 153 | 100.3 to 101.2% | 77 to 81% |
+| the same, 1 host and 10,000 files | 504 to 518 | 0.60 to 0.61; 136 to 143 | 100.6 to 101.2% | 97 to 99% |
+| **random keys**, three runs (one of 60 s) at a load average of 330; a fourth did not end within 100 s | 3,600 to 6,700 | 0.54 to 0.71; 146 to 163 | 100.1 to 100.5% | 96% |
+
+The slower runs turned the tree over less; the one of 60 s wrote 400,000 files, against 330,000 to 510,000 in the first row.
+A publish takes 2.3 to 3.4 batches and 92 to 114 operations. An eviction's figures include its sample and its reclamation.
+
+## Removing
+
+One transaction removes 32 files, after about three batches that fetch what it needs. With 48 hosts, a third of the first attempts conflicted, about equally on page headers,
+lines and reclaim words. The group is halved from the third conflict on. In a table of 0.5 million slots, reclaim words caused most conflicts, and an eviction took 197 operations.
+
+A host's evictions are latency-bound, so it runs up to 8 threads. The excess over a budget is the unreported writes plus the debts. With 128 files for each thread,
+and a tree that turned over in 20 s, it was 12%, or 2.5 s of writes. The table above has 64 files for each thread, but also a tree twice as large.
+
+## Scale
+
+`poolfs_library_bench eviction-scale --files N`, one mapped host whose records are 98% used, three runs of the first walk:
+
+| files | recount | evicting down to 90% |
+|---|---|---|
+| 1 million | 1.0 to 1.1 s | 80,000 files in 1.0 to 1.4 s |
+| 10 million | 8.4 to 10.0 s | 815,000 files in 7.0 to 10.4 s |
+
+## Counting misses
+
+The kernel looks up the temporary name and the final name of each publish, so a plain count of failed lookups shows two misses for each store. Telling
+them apart by name would load the directory's parent in every miss. Instead, a creation through the mount cancels one miss, and a host never reports a decrease.
