@@ -57,6 +57,9 @@ class Allocator {
 
   // While set, run() returns nothing to the bitmaps, so the next run() has what this one frees.
   void set_keeps_surplus(bool keeps_surplus) { keeps_surplus_ = keeps_surplus; }
+  // While set, a heap counts as exhausted if a few random probes of its bitmap find nothing.
+  void set_skips_full_scan(bool skips_full_scan) { skips_full_scan_ = skips_full_scan; }
+  bool skips_full_scan() const { return skips_full_scan_; }
   // The units of the reservation that Priority::kNormal can allocate.
   uint32_t count_available_units(Heap heap) const {
     return held_counts_[heap] - std::min(held_counts_[heap], kEmergencyUnitCounts[heap]);
@@ -157,6 +160,7 @@ class Allocator {
   uint32_t staged_limit_ = 0;  // The latest attempt listed no slot from here on.
   bool needs_reload_ = false;
   bool keeps_surplus_ = false;
+  bool skips_full_scan_ = false;
   uint32_t used_slot_count_ = 0;
   PerHeap<uint32_t> held_counts_;
   PerHeap<uint32_t> current_slots_;

@@ -95,7 +95,8 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
   const uint32_t required_count = held_counts_[heap] + missing_count;
   const uint64_t bitmap_word_count = layout_.get_bitmap_word_count(heap);
   Channel& channel = txn_.get_channel();
-  for (int failed_count = 0; failed_count < kRandomProbeCount && !is_nearly_full_[heap];) {
+  for (int failed_count = 0;
+       failed_count < kRandomProbeCount && (skips_full_scan_ || !is_nearly_full_[heap]);) {
     if (!cursors_[heap]) cursors_[heap] = channel.generate_random() % bitmap_word_count;
     const uint32_t previous_count = held_counts_[heap];
     TRY(take_from_bitmap(heap, required_count, kProbeWordCount));
@@ -106,6 +107,10 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
     failed_count += has_failed ? 1 : 0;
   }
 
+  if (skips_full_scan_) {
+    is_exhausted_[heap] = true;
+    return {};
+  }
   const Usage usage = TRY(load_heap_usage(channel))[heap];
   const uint64_t free_count = usage.capacity - usage.used;
   is_nearly_full_[heap] = free_count <= usage.capacity / kNearlyFullDivisor;
@@ -151,7 +156,10 @@ Result<void> Allocator::adjust_reservation() {
   for (const Heap heap : kHeaps) {
     if (allocated_counts[heap] > 0 && !is_nearly_full_[heap] &&
         2 * count_available_units(heap) < batch_sizes_[heap]) {
-      TRY(refill(heap, 1));
+      const bool skipped_full_scan = std::exchange(skips_full_scan_, true);
+      const Result<void> result = refill(heap, 1);
+      skips_full_scan_ = skipped_full_scan;
+      TRY(result);
     }
   }
   return {};

@@ -41,6 +41,8 @@ class SpaceSearch {
 
  private:
   bool retry_operation() {
+    // The transactions of the search itself reset this.
+    allocator_.set_skips_full_scan(skips_full_scan_);
     if (retry_operation_()) return true;
     for (const Heap heap : kHeaps) exhausted_heaps_[heap] |= allocator_.get_exhausted_heaps()[heap];
     lacks_records_ = allocator_.get_exhausted_heaps()[Heap::kRecord];
@@ -52,6 +54,7 @@ class SpaceSearch {
     if ((TRY(return_reservations(volume_, stop_token_, exhausted_heaps_)) && retry_operation()) ||
         TRY(retry_with_orphans(volume_.get_orphans().copy_slots())) ||
         TRY(retry_with_eviction(EvictionScope::kUnprotectedTrees)) ||
+        (std::exchange(skips_full_scan_, false) && retry_operation()) ||
         TRY(retry_with_all_orphans()) || TRY(retry_with_retained_names()) ||
         TRY(retry_with_retired_records()) || TRY(retry_with_eviction(EvictionScope::kOwnTree))) {
       return true;
@@ -121,6 +124,7 @@ class SpaceSearch {
   const uint16_t cache_tree_;
   const std::function<bool()>& retry_operation_;
   Allocator& allocator_ = *writer_.worker.allocator;
+  bool skips_full_scan_ = allocator_.skips_full_scan();
   HeapSet exhausted_heaps_ = allocator_.get_exhausted_heaps();  // In any attempt of the operation.
   bool lacks_records_ = exhausted_heaps_[Heap::kRecord];        // In its latest attempt.
   std::optional<Error> first_error_;  // Of a damaged orphan. It replaces ENOSPC.

@@ -101,6 +101,7 @@ class Volume {
   ShardState& get_shard_state(uint32_t line) { return shard_states_.get_state(line); }
   SnapshotCache& get_snapshot_cache() { return snapshot_cache_; }
   TreeCounters& get_tree_counters() { return tree_counters_; }
+  void set_has_budgets(bool has_budgets) { has_budgets_ = has_budgets; }
   Evictor& get_evictor() { return *evictor_; }
   WorkerPool& get_workers() { return membership_.get_workers(); }
   uint32_t generate_handle_number() { return ++handle_count_; }
@@ -195,6 +196,10 @@ class Volume {
       if (result) shard_locks = std::move(context.shard_locks);
       return result;
     };
+    // On a full pool, evicting a few entries costs far less than scanning a whole bitmap.
+    if (worker.allocator)
+      worker.allocator->set_skips_full_scan(access != Access::kReclaim &&
+                                            has_budgets_.load(std::memory_order_relaxed));
     auto result = worker.allocator ? worker.allocator->run(run_attempt)
                                    : run_transaction(worker.txn, run_attempt);
     const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
@@ -231,6 +236,7 @@ class Volume {
   UnpinCounter unpin_counter_;
   TreeCounters tree_counters_;
   std::unique_ptr<Evictor> evictor_;
+  std::atomic<bool> has_budgets_ = false;
   std::atomic<uint32_t> handle_count_ = 0;
   std::atomic<uint64_t> reclaimed_inode_count_ = 0;
   DeferredCalls deferred_transactions_{get_environment()};

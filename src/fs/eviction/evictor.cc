@@ -164,6 +164,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   const auto trees = TRY(load_trees(stop_token));
   const bool can_evict =
       !volume_.is_read_only() && std::ranges::any_of(trees, &CacheTree::has_budget);
+  volume_.set_has_budgets(can_evict);
   if (is_scheduled) TRY(schedule_next_round(stop_token, can_evict));
   const nanoseconds poll_interval =
       is_scheduled ? std::max(kPollIntervalPerWorker * layout.get_worker_count(), kMinPollInterval)
