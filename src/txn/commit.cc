@@ -86,6 +86,7 @@ size_t Transaction::append_commit(auto& batch) {
   const size_t comparison_end = append_commit(batch_);
   const size_t failed_index = TRY(channel_.execute_writes(batch_));
   data_writes_.record_sent_writes();
+  if (failed_index < assumptions_.size()) data_writes_.forget_sent_writes();  // They were skipped.
   update_hints();
   return get_progress(failed_index, comparison_end, batch_.size());
 }

@@ -14,14 +14,13 @@ namespace poolfs {
 
 class DataWrites {
  public:
-  void begin_operation() { sent_writes_.clear(); }
+  void forget_sent_writes() { sent_writes_.clear(); }
   void begin_attempt() { staged_writes_.clear(); }
   void add_write(PoolOffset offset, std::span<const std::byte> bytes) {
     staged_writes_.push_back({offset, bytes.data(), bytes.size()});
   }
 
-  // Appends this attempt's writes that the pool lacks, and returns false if there are none. No
-  // operation that can fail may precede them in `batch`.
+  // Appends this attempt's writes that the pool lacks, and returns false if there are none.
   bool append_writes(std::vector<PoolOperation>& batch, const Channel& channel) {
     const uint64_t count = channel.get_count(Counter::kReconnects);
     if (std::exchange(reconnect_count_, count) != count) sent_writes_.clear();

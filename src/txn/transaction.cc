@@ -200,6 +200,7 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
                                                                : channel_.execute(batch_));
   if (stores_hazard) stored_hazard_ = staged_hazard_;
   if (writes_data) data_writes_.record_sent_writes();
+  if (failed_index < assumption_count) data_writes_.forget_sent_writes();  // They were skipped.
   if (kind == ReadBatch::kSnapshot)
     snapshot_.collect_results(std::span(batch_).subspan(assumption_count), *hints_);
   update_hints();

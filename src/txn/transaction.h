@@ -173,7 +173,7 @@ class Transaction {
     conflict_count_ = 0;
     has_failed_comparisons_ = false;
     stored_hazard_ = {};
-    data_writes_.begin_operation();
+    data_writes_.forget_sent_writes();
   }
   void end_operation() {
     if (announcement_.is_published()) announcement_.withdraw_words();
