@@ -214,7 +214,7 @@ reconnect after each 503, kept the table full. In two network namespaces with 10
 
 ### Three servers
 
-Both runs had the set-up and the schedule in [the guarantees](../docs/guarantees.md#separate-machines), with random faults of hosts.
+Both runs had the set-up and the schedule in [the record of runs](fault-test-runs.md#separate-machines), with random faults of hosts.
 
 | Commit | Calls | Violations | Publish and hit, p99 in ms |
 |---|---|---|---|

@@ -37,3 +37,21 @@ After those fixes, seeds 2,000,000 to 5,999,999 gave one more failure: 5086847.
 | `stat` matched no order (74 in 30,000) | The library had changed which times `fallocate` and `truncate` set, to match tmpfs, and the model had not |
 | The search exceeded its limit again (seed 1697291) | Six writes to one file had unknown outcomes, and no read came until the end, so each subset of them in each position among 12 later appends was a state of its own. A first search now lets such an operation take effect only until its caller learned that the outcome is unknown, and the full search runs if that fails. My first version of it refuted the history, and I suspected lost data. The final bytes showed every append in a valid order: the restriction had broken the shortcut that orders an operation without effect first |
 | And once more in six million, with no unknown outcome (seed 7409934) | Several hosts made overlapping appends to one file that nobody read until the end. The search now tries first the append whose bytes a later read found at the file's end. That changes only the order of the search |
+
+## Coverage of a million seeds
+
+This run is from 72d6f97 or earlier.
+
+Seeds 0 to 999,999 pass. With `--threads 12` on a busy 32-core AMD EPYC virtual machine they take
+262 s, for 16.7 billion steps and 187 million recorded calls, 458,377 of them without a reply.
+
+| Event | Count | Event | Count |
+|---|---|---|---|
+| Helping | 448,777 | Expired hosts | 1,714,916 |
+| Rollbacks | 851,934 | Recovered hosts | 67,795 |
+| Overflow probes | 706,760 | ENOSPC, data | 1,632,077 |
+| Ring wraps | 7,548,075 | ENOSPC, records | 722,132 |
+| Listing restarts | 37,819 | ENOSPC, words | 117,391 |
+| Reconnections | 4,711,472 | ENOSPC, table | 1,176,987 |
+
+Seeds 12,000,000 to 13,999,999 pass too.

@@ -119,3 +119,15 @@ catches each, and the cut-commit tests catch the first and third.
 One of the first 110,000 seeds failed: the simulator poisoned a freed block without raising its stripe's version, as no
 real write does. It passed without the poison, and the simulator now raises the version. Of 300,000 further seeds that were
 all striped, one failed, on a cached read of a freed immutable file that the model did not yet allow.
+
+## Throughput while member 0 also held file data
+
+Ranges of alternating runs with 48 hosts, up to 72d6f97, on virtual machines whose network speeds differ by up to a factor of 2:
+
+| Each host runs `poolfs bench` with | 1 server | Striped | Ratio |
+|---|---|---|---|
+| `--sizes 8M --shared-names 8 --clients 6 --working-set 48M --mix create=1,hit=2`, on both FUSE transports | 400 to 440 MB/s | 4 servers: 1,280 to 1,440 | 3.1 to 3.6 |
+| The same, where one member has 56% of the single server's bandwidth | 700 to 750 MB/s | 4 servers: 1,790 to 1,850 | 2.4 to 2.6 |
+| `--sizes small --hot-directories 16 --clients 32 --working-set 2M`, in a cache tree over `/dev/fuse` | 18,500 to 19,400 operations/s | 8 servers: 22,700 to 27,100 | 1.2 to 1.4 |
+
+On a network that carried 40,000 exchanges/s, 48 coalescing hosts completed 19,600 of 20,000 offered operations/s in 16 directories.
