@@ -1,0 +1,77 @@
+// Every later version of poolfs must open the pools that the first release of format 2 wrote.
+#include <gmock/gmock.h>
+
+#include "support/commands.h"
+#include "support/paths.h"
+#include "support/result_assertions.h"
+
+namespace poolfs::test {
+namespace {
+
+using testing::HasSubstr;
+
+class FormatVersion2Test : public testing::Test {
+ protected:
+  void SetUp() override { create_directory(mount_point_); }
+  void TearDown() override { run_shell(R"(fusermount3 -uqz "$1")", {mount_point_}); }
+
+  void extract_fixture(const std::string& name) const {
+    run_shell_checked(R"(tar --no-same-owner -xf "$1" -C "$2")",
+                      {source_directory_ / (name + ".tar.gz"), directory_.get_path()});
+  }
+
+  ProcessResult run_in_mount(const std::string& script) const {
+    return run_shell(R"(export LC_ALL=C; cd "$1"; )" + script, {mount_point_});
+  }
+
+  void expect_intact_pool(const std::string& location, const std::string& name) const {
+    run_poolfs_checked({"fsck", location});
+    const auto daemon = spawn_poolfs({"mount", "--foreground", location, mount_point_});
+    wait_for_match([&] { return daemon->read_standard_error(); }, "(mounted) ");
+    EXPECT_EQ(run_shell_checked(R"("$@")", {source_directory_ / "describe-tree", mount_point_}),
+              read_file(source_directory_ / (name + ".manifest")));
+
+    for (const char* write : {"echo >cache/leased/object", "echo >cache/put/object"}) {
+      EXPECT_THAT(run_in_mount(write).standard_error, HasSubstr("not permitted")) << write;
+    }
+    EXPECT_THAT(run_in_mount("rmdir pinned/inner").standard_error, HasSubstr("busy"));
+    const ProcessResult changes = run_in_mount(R"(
+      flock --nonblock files/locked true
+      echo >cache/mutable
+      mv cache/leased cache/moved
+      rm -r base cache files)");
+    EXPECT_EQ(changes.exit_status, 0) << changes.standard_error;
+
+    run_shell_checked(R"(fusermount3 -u "$1")", {mount_point_});
+    EXPECT_EQ(REQUIRE(daemon->wait_for_exit(kCommandTimeout)).exit_status, 0);
+    run_poolfs_checked({"fsck", location});
+  }
+
+  TemporaryDirectory directory_;
+  const std::string pool_path_ = directory_.get_path() / "pool";
+  const std::filesystem::path mount_point_ = directory_.get_path() / "mount";
+  const std::filesystem::path source_directory_ = get_source_directory() / "tests/format";
+};
+
+TEST_F(FormatVersion2Test, MappedPoolOpensUnchanged) {
+  extract_fixture("version2.mapped");
+  expect_intact_pool(pool_path_, "version2.mapped");
+}
+
+// Its member 0 has stripes, unlike that of a new pool with five members.
+TEST_F(FormatVersion2Test, StripedPoolOpensAfterItsKilledHostIsFenced) {
+  extract_fixture("version2.striped");
+  std::vector<std::unique_ptr<ChildProcess>> servers;
+  std::string url;
+  for (const char* suffix : {"", "1", "2", "3", "4"}) {
+    servers.push_back(spawn_poolfs({"serve", pool_path_ + suffix, "--listen=127.0.0.1:0"}));
+    url += (url.empty() ? "" : ",") + wait_for_server_url(*servers.back());
+  }
+  ASSERT_THAT(run_poolfs({"mount", url, mount_point_}).standard_error,
+              HasSubstr("host 0 runs an older version"));
+  run_poolfs_checked({"fence", url, "0"});
+  expect_intact_pool(url, "version2.striped");
+}
+
+}  // namespace
+}  // namespace poolfs::test
