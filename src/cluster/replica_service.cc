@@ -164,14 +164,13 @@ Result<void> ReplicaService::prepare_file(const Peer& peer) {
 
 void ReplicaService::report_wait(const ReplicaStatus& status, std::span<const Peer> peers) {
   const auto now = std::chrono::steady_clock::now();
-  if (std::exchange(waiting_state_id_, status.state_id) != status.state_id) {
+  const auto is_serving = [](const Peer& peer) { return peer.status->is_serving(); };
+  // A primary that begins to claim the ticket keeps its state ID.
+  if (std::exchange(waiting_state_id_, status.state_id) != status.state_id || status.is_serving() ||
+      std::ranges::any_of(peers, is_serving)) {
     report_time_ = now + kFirstWarningDelay;
   }
-  const auto is_serving = [](const Peer& peer) { return peer.status->is_serving(); };
-  if (now < report_time_ || status.record.state == FileState::kAbsent || status.is_serving() ||
-      std::ranges::any_of(peers, is_serving)) {
-    return;
-  }
+  if (now < report_time_ || status.record.state == FileState::kAbsent) return;
   report_time_ = now + 6 * kWarningPeriod;
   spdlog::warn(
       "{}: cannot prove that its file is the latest, and waits for {}; if that copy is lost, see "
