@@ -14,6 +14,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,6 +23,8 @@ BUILD_DIRECTORY = ROOT / "build/release"
 OUTPUT_DIRECTORY = ROOT / "build/defects"
 JOB_COUNT = int(os.environ.get("JOBS") or len(os.sched_getaffinity(0)))
 TEST_TIMEOUT_SECONDS = 600
+# A defect may hang its test. That gets this many seconds, plus 5 times its time without the defect.
+MIN_DEFECT_TIMEOUT_SECONDS = 45
 
 job_slots = threading.Semaphore(JOB_COUNT)
 
@@ -79,6 +82,7 @@ class ReleaseBuild:
             block.partition(":")[0]: {Path(os.path.normpath(BUILD_DIRECTORY / name))
                                       for name in re.findall(r"^ +(.*src/.*)", block, re.M)}
             for block in run_build_command("ninja", "-t", "deps").split("\n\n")}
+        self.test_seconds: dict[str, float] = {}
         self.test_commands: dict[str, list[str]] = {
             test["name"].split()[0]: test.get("command", [])
             for test in json.loads(run_build_command("ctest", "--show-only=json-v1"))["tests"]}
@@ -124,14 +128,18 @@ class ReleaseBuild:
             sys.exit(f"{defect.name}.patch: there is no test {defect.test_name}")
         program, *arguments = self.test_commands[defect.test_name]
         poolfs = str(BUILD_DIRECTORY / "poolfs")
+        timeout: float = TEST_TIMEOUT_SECONDS
         if has_defect:
+            timeout = MIN_DEFECT_TIMEOUT_SECONDS + 5 * self.test_seconds[defect.test_name]
             program, poolfs = self.build_defect(defect)
         log_path = OUTPUT_DIRECTORY / f"{defect.name}{'' if has_defect else '.without'}.log"
         with job_slots, log_path.open("w") as log:
+            start_time = time.monotonic()
             result = subprocess.run(
-                ["timeout", "--signal=KILL", str(TEST_TIMEOUT_SECONDS), program, *arguments],
+                ["timeout", "--signal=KILL", str(timeout), program, *arguments],
                 cwd=OUTPUT_DIRECTORY, env={**os.environ, "POOLFS_BINARY": poolfs},
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        self.test_seconds.setdefault(defect.test_name, time.monotonic() - start_time)
         shutil.rmtree(defect.directory, ignore_errors=True)
         return result.returncode == 0
 

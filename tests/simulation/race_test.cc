@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "poolfs/admin.h"
 #include "simulation/model/base_image.h"
 #include "simulation/race_fixture.h"
 #include "simulation/test_scale.h"
@@ -304,8 +305,8 @@ TEST_P(RaceTest, ReclamationAndRejoinAfterFencing) {
       revive_survivor);
 }
 
-// A fenced remote host joins in a new record during its next call. The final check finds a record
-// that an interrupt has left live without a host.
+// A fenced remote host joins in a new record during its next call. An interrupt must not leave that
+// record live without a host.
 TEST(RejoinTest, InterruptAtEveryAccessAbandonsNoRecord) {
   uint64_t step_count = 0;
   for (bool is_interrupted = true; is_interrupted; step_count += kSamplingPeriod) {
@@ -317,6 +318,11 @@ TEST(RejoinTest, InterruptAtEveryAccessAbandonsNoRecord) {
     scenario.victim_host.process.spawn_fiber(
         [&] { is_interrupted = scenario.victim.execute(operation).outcome.error == EINTR; });
     scenario.cluster.run_fibers();
+    Process& observer = scenario.survivor_host.process;
+    const PoolStatus status = REQUIRE(read_pool_status(observer.get_pool()));
+    for (const HostStatus& host : status.hosts) {
+      ASSERT_EQ(observer.probe_liveness(host.incarnation), Liveness::kRunning) << step_count;
+    }
     const Result<Statistics> result = scenario.finish_scenario();
     ASSERT_TRUE(result) << "after " << step_count << " steps: " << describe_error(result.error());
   }
