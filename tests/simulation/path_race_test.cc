@@ -25,6 +25,8 @@ class PathRaceTest : public RaceFixture {
               scenario.victim.execute(make_transfer(kRead, id, 0, Scenario::kSmallPayload));
             }
             scenario.victim_host.process.call_before_access(0, nullptr);
+            // A path's last name bypasses the cache, but a call by inode number does not.
+            if (kind == kStatPath) scenario.victim.execute(make_operation(kGetAttributes, file_));
             scenario.victim.execute(make_path_operation(kReadPath, {"n7", name_}));
           };
         },
