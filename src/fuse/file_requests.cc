@@ -80,7 +80,9 @@ Reply PoolHandler::create_file(const Call& call) {
   const Result<fuse_open_out> handle =
       add_file_handle(std::move(*file), add_lookup(call, node_id, attributes), arguments.flags);
   if (!handle) nodes_.forget_node(node_id, 1);
-  if (handle && is_remote_) shortcuts_.record_creation(key, node_id);
+  if (handle && is_remote_) {
+    shortcuts_.record_creation(key, node_id, CachedSize::Clock::now() - call.start_time);
+  }
   return call.request.write_reply(encode_entry(node_id, attributes), TRY(handle));
 }
 

@@ -7,6 +7,9 @@
 namespace poolfs::fuse {
 namespace {
 
+constexpr std::chrono::microseconds kBreakEvenDuration{400};
+constexpr int kFastCreationThreshold = 32;
+
 // Ends the thread's PresumedRename unless `key` can be its target. Returns true for the first
 // LOOKUP of a target in the source's directory.
 bool count_target_lookup(ThreadRecord& record, const BindingKey& key) {
@@ -21,8 +24,11 @@ bool count_target_lookup(ThreadRecord& record, const BindingKey& key) {
 
 }  // namespace
 
-void LookupShortcuts::record_creation(const BindingKey& key, uint64_t node_id) {
+void LookupShortcuts::record_creation(const BindingKey& key, uint64_t node_id,
+                                      std::chrono::nanoseconds duration) {
   const std::scoped_lock lock(mutex_);
+  fast_creation_count_ = std::clamp(fast_creation_count_ + (duration < kBreakEvenDuration ? 1 : -1),
+                                    0, 2 * kFastCreationThreshold);
   get_created_file_slot(key) = {key.parent_id, std::string(key.name), node_id};
 }
 
@@ -31,7 +37,7 @@ std::optional<uint64_t> LookupShortcuts::presume_node(const fuse_in_header& head
   const uint64_t created_id = take_created_node(key);
   const bool may_be_target = threads_.access_record(
       header.pid, [&](ThreadRecord& record) { return count_target_lookup(record, key); });
-  if (!may_presume) return std::nullopt;
+  if (!may_presume || fast_creation_count_ >= kFastCreationThreshold) return std::nullopt;
   if (created_id != 0) {
     return presume_source(header, key, created_id) ? std::optional(created_id) : std::nullopt;
   }

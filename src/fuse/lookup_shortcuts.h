@@ -29,7 +29,8 @@ class LookupShortcuts {
         device_(device),
         has_kernel_permissions_(has_kernel_permissions) {}
 
-  void record_creation(const BindingKey& key, uint64_t node_id);
+  // `duration` is that of the CREATE. Nothing is presumed while most are faster than an inspection.
+  void record_creation(const BindingKey& key, uint64_t node_id, std::chrono::nanoseconds duration);
   // Must be called for every LOOKUP of a name. Returns the node of a regular file and counts one
   // lookup, or 0 for an absent name, or nothing if the pool must answer.
   std::optional<uint64_t> presume_node(const fuse_in_header& header, const BindingKey& key,
@@ -63,6 +64,7 @@ class LookupShortcuts {
   const int device_;
   const bool has_kernel_permissions_;
   std::mutex mutex_;
+  std::atomic<int> fast_creation_count_ = 0;  // A saturating counter, which a slow one decrements.
   // Names that have had no LOOKUP since their CREATE. The kernel needs one to give a name another
   // node, so its entry has that of the CREATE. A hash collision replaces the older name.
   std::vector<CreatedFile> created_files_{kCreatedFileSlotCount};

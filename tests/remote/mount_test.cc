@@ -199,6 +199,8 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
     const auto get_name = [&](const char* prefix, int index) {
       return fmt::format("{}-{}", prefix, index);
     };
+    // The daemon avoids the lookups of a publish only if they are slower than an inspection.
+    proxy_->set_delay(std::chrono::milliseconds(1));
     const uint64_t publish_count = count_median_round_trips([&](int index) {
       const fs::path temporary_path = cache / get_name("tmp", index);
       FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644));
@@ -206,6 +208,7 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
       file.reset();
       fs::rename(temporary_path, cache / get_name("published", index));
     });
+    proxy_->set_delay({});
     const auto fetch_object = [&](int index) {
       const FileDescriptor file(open((cache / get_name("foreign", index)).c_str(), O_RDONLY));
       std::string buffer(2 * content.size(), '\0');

@@ -1,0 +1,71 @@
+# One round trip under a directory's lock
+
+## Problem
+
+On 48 machines, a remote mount's p99 at the peak was 1 s, and its closed loop 29,000 operations/s. The kernel holds a directory's lock across
+LOOKUP and CREATE, and across two LOOKUPs and RENAME. That was five round trips of 4 to 5 ms for each publish, in one of four directories.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Load the names before the lock, at the call's first request | That was the [path prefetch](path-prefetch.md), which was not exact. A pinned path has no such request either |
+| Let the kernel cache a created name for a moment | `stat` would miss another host's removal |
+| Always answer "absent" to an open | A plain open sends no further request |
+| Presume the target absent, rename with `RENAME_NOREPLACE`, and repeat the call if it exists | Exact, but four round trips for each race on a name. Not built |
+| Presume only where the caller's kernel stack shows the call, and let the CREATE or RENAME decide (chosen) | NFS does the same for an exclusive create, with the lookup flags that FUSE does not pass on |
+
+The stack must lead from FUSE to `do_sys_openat2` or the rename through known functions alone, which excludes overlayfs and the walk of a path.
+The names are those of Linux 6.1, 6.12 and 7.3, with some that a compiler can inline. An unknown one turns the shortcut off.
+
+A thread's record does link the requests of a rename, but only to restrict: it lets a target be inspected, and makes a RENAME conditional.
+A record from an earlier call costs one ESTALE, which the kernel retries.
+
+## What could go wrong
+
+| Between the presumed answer and the CREATE or RENAME | Rule |
+|---|---|
+| "Absent" drops an entry of the kernel, with the mounts on it | Only if the stack shows that it has none |
+| So does a confirmation with another node | Only for a name without any LOOKUP since its CREATE |
+| The confirmation carries an old size or owner | A notification makes the kernel ignore its attributes |
+| The source is gone, and the kernel sees one inode twice and returns 0 | The names must differ, and the node must have had one lookup |
+| `RENAME_EXCHANGE` needs its target, and a trailing slash a directory | Plain renames only |
+| The source is gone or has become a directory, and the kernel returns EISDIR | No shortcut if it knows a directory with the target's name. A LOOKUP that finds one gives ESTALE |
+| The kernel moves the wrong entry, or after ENOENT drops that of the target | The transaction gives ESTALE unless the source is the presumed inode |
+| The target is a second link of the source, or has an inotify watch | ESTALE if the kernel knows the replaced inode |
+| The repetition presumes the same | The first LOOKUP has taken the created name |
+| Landlock forbids replacing the target | "Absent" only in the source's directory, where removing the source needs the same right |
+| An existing name gives EACCES instead of EEXIST, or a sticky directory checks an old owner | No shortcut with `no_new_privs`. With `--allow-other`, a pin must prove the permission |
+| A read-only bind mount gives EROFS instead of EEXIST | Only opens for writing, for which EROFS holds too |
+
+`LookupShortcutTest` forces these. I first meant to leave the RENAME unconditional, since every presumption equals a race that the daemon already handles.
+But a rare race would have become a certain result, such as a missing inotify event.
+
+What remains is which error a call gets if the kernel refuses it itself. A removed source gives EBUSY onto a mount point, EISDIR onto a sealed directory, and EACCES or EPERM
+into a forbidden one. A security module that denies the creation gives EACCES for an existing name, unless the caller has `no_new_privs`; `/proc` does not show a Landlock domain.
+
+## Cost and gain
+
+Three alternating runs of 3 s with 3 kB objects in four pinned directories, over io_uring, on a machine with a load of 270 on 32 cores.
+
+| Operations/s, and the daemon's CPU time for each | No shortcut | Always | Only if slow (chosen) |
+|---|---|---|---|
+| Publishes, one client, loopback | 1,620–2,990; 170–240 µs | 750–1,190; 500–770 µs | 1,480–2,960; 180–320 µs |
+| Publishes, 32 clients, 3 ms added | 147–154; 1.5–1.7 ms | 263–294; 1.5–1.7 ms | |
+| 20% publishes, 50% hits, 32 clients, 3 ms added | 516–567; 520–610 µs | | 705–742; 510–640 µs |
+
+I expected an inspection to be cheaper than a loopback round trip, since `/proc/TID/syscall`, `stack` and `status` take 8, 16 and 17 µs.
+But it runs on [another thread](caller-inspection.md), and context switches were a third of the profile. So two heuristics skip it, which is always safe:
+
+- Nothing is presumed while most CREATEs take less than 0.4 ms.
+- A LOOKUP is inspected only if its name contains `tmp`, has just been created, or is the target of such a file. Hits and misses pay a hash and two locks.
+
+## Not removed
+
+| Round trip | Reason |
+|---|---|
+| The LOOKUP of `O_CREAT` without `O_EXCL` | After "absent" the kernel skips its checks of an existing file, and on a read-only mount it fails an open that must succeed |
+| The target's LOOKUP in another directory, or of a cached entry (two if that is outdated) | Landlock, and the first rule |
+| The LOOKUP of an uncached name, which holds the lock shared between two changes | A miss has no other request |
+| A hit's LOOKUP, OPEN and SETATTR | Nothing proves that an OPEN belongs to a LOOKUP, and the touch is a call of its own |
+| READ | With 50 ms added, the reads of a first fetch took no round trip up to 900 kB, 1.1 to 2.2 round-trip times for 1.5 MB and 2.2 to 2.4 for 4 MB. A second fetch took none |
