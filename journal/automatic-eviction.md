@@ -59,6 +59,20 @@ lines and reclaim words. The group is halved from the third conflict on. In a ta
 A host's evictions are latency-bound, so it runs up to 8 threads. The excess over a budget is the unreported writes plus the debts. With 128 files for each thread,
 and a tree that turned over in 20 s, it was 12%, or 2.5 s of writes. The table above has 64 files for each thread, but also a tree twice as large.
 
+## A collapse at a 10 ms round trip
+
+On real machines, a pool that turned over in a minute reached 100% and stayed there. `poolfs_library_bench eviction-pressure --files 40000 --hosts 48 --seconds 51`
+shows the same. My first guess was that the hosts took too little debt. But the reported size kept falling, so hosts were not finishing their rounds. By reading: a host
+replaced each candidate that another had evicted by the next oldest, a few at a time, while the others evicted those faster. Now only open candidates are replaced.
+
+| at a load average of 230 to 310 | highest use | at the end | publishes/s |
+|---|---|---|---|
+| before, one run | 100% from 21 s on | 100% | 5,100 to 6,300 |
+| larger debts, a throttle on writes, and a recount that allows for evictions; one run | 100% from 39 s on | 100% | 2,800 to 6,700 |
+| also no replacement, and a small remainder left to the next round; two runs, of which 36 and 42 s were recorded | 96% | 90 to 92% | 900 to 4,800 |
+
+The hosts still had up to a quarter of that small pool unreported, and the lower rate has not been divided between the throttle and the machine's load.
+
 ## Scale
 
 `poolfs_library_bench eviction-scale --files N`, one mapped host whose records are 98% used, three runs of the first walk:

@@ -45,7 +45,9 @@ Result<void> measure_listings(const Settings& settings);
 Result<void> measure_eviction_scale(const Settings& settings, uint64_t file_count);
 // The cost and the accuracy of eviction while remote hosts publish into a tree of `file_count`
 // files.
-Result<void> measure_remote_eviction(const Settings& settings, uint64_t file_count);
+// If `fills_pool`, the budget is the whole pool, and the round trip is longer.
+Result<void> measure_remote_eviction(const Settings& settings, uint64_t file_count,
+                                     bool fills_pool);
 // Adds `file_count` files to the existing pool at `pool_path`, a tenth of them in /files/0, and
 // measures the latency of each operation there.
 Result<void> measure_capacity(const std::string& pool_path, uint64_t file_count);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "harness.h"
+#include "metrics/space_resources.h"
 #include "observed_pool.h"
 #include "server/memory_server.h"
 
@@ -14,6 +15,7 @@ namespace {
 constexpr size_t kDirectoryCount = 4;
 constexpr uint32_t kPublishersPerHost = 4;
 constexpr std::chrono::microseconds kRoundTripTime{3000};
+constexpr std::chrono::microseconds kFullPoolRoundTripTime{10'000};
 
 // A cache tree whose entries are named by the order of their creation.
 class NumberedTree {
@@ -77,6 +79,23 @@ Result<double> count_evictions(FileSystem& host) {
   return static_cast<double>(TRY(host.get_cache_trees(get_caller())).at(0).counts[kCacheEvictions]);
 }
 
+Result<void> print_timeline(FileSystem& host, const NumberedTree& tree, double seconds) {
+  constexpr int kIntervalSeconds = 3;
+  for (int second = kIntervalSeconds; second <= seconds; second += kIntervalSeconds) {
+    const uint64_t entry_count = tree.get_entry_count();
+    std::this_thread::sleep_for(std::chrono::seconds(kIntervalSeconds));
+    const Usage blocks = TRY(host.get_space_usage(get_caller())).data_blocks;
+    const uint64_t tree_size = TRY(host.get_cache_trees(get_caller())).at(0).size;
+    const std::string prefix = fmt::format("eviction.second{}", second);
+    print_figure(prefix, "used_percent", get_used_percent(blocks));
+    print_figure(prefix, "reported_percent",
+                 get_used_percent({blocks.capacity, tree_size / kBlockSize}));
+    print_figure(prefix, "publishes_per_second",
+                 static_cast<double>(tree.get_entry_count() - entry_count) / kIntervalSeconds);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> measure_eviction_scale(const Settings& settings, uint64_t file_count) {
@@ -99,7 +118,8 @@ Result<void> measure_eviction_scale(const Settings& settings, uint64_t file_coun
   return {};
 }
 
-Result<void> measure_remote_eviction(const Settings& settings, uint64_t file_count) {
+Result<void> measure_remote_eviction(const Settings& settings, uint64_t file_count,
+                                     bool fills_pool) {
   const uint32_t host_count = settings.get_host_counts({16}).front();
   MakePoolOptions options{.size = file_count * 9 * kBlockSize / 4 + host_count * 16 * kMebibyte};
   options.max_hosts = host_count + 2;
@@ -107,21 +127,23 @@ Result<void> measure_remote_eviction(const Settings& settings, uint64_t file_cou
   options.max_entries = file_count * 16;
   const auto pool = TRY(create_scratch_pool(settings, options));
   const auto mapped_host = TRY(FileSystem::join(pool));
+  const uint64_t block_count = TRY(mapped_host->get_space_usage(get_caller())).data_blocks.capacity;
+  if (fills_pool) file_count = block_count * 8 / 10;
   NumberedTree tree;
   TRY(tree.create_tree(*mapped_host));
   {
     const auto publisher = TRY(FileSystem::join(pool));
+    TRY(tree.set_budget(*publisher, (fills_pool ? block_count : file_count) * kBlockSize));
     TRY(tree.publish_entries(*publisher, file_count, 1));
-    TRY(tree.set_budget(*publisher, file_count * kBlockSize));
   }
 
   const auto server = TRY(MemoryServer::start(pool, {.listen_address = "127.0.0.1:0"}));
   std::array<Traffic, 2> traffic;  // Of the other threads, and of the evictors.
-  const auto observe_batch = [&traffic](std::span<const PoolOperation> batch) {
+  const auto observe_batch = [&traffic, fills_pool](std::span<const PoolOperation> batch) {
     Traffic& counts = traffic[is_evictor_thread() ? 1 : 0];
     ++counts.batch_count;
     counts.operation_count += batch.size();
-    std::this_thread::sleep_for(kRoundTripTime);
+    std::this_thread::sleep_for(fills_pool ? kFullPoolRoundTripTime : kRoundTripTime);
   };
   std::vector<std::unique_ptr<FileSystem>> hosts(host_count);
   for (auto& host : hosts) {
@@ -129,7 +151,9 @@ Result<void> measure_remote_eviction(const Settings& settings, uint64_t file_cou
         std::make_shared<ObservedPool>(TRY(open_pool(server->get_url())), observe_batch)));
   }
   const auto start_time = Clock::now();
-  TRY(run_threads(host_count * kPublishersPerHost, [&](uint32_t index) -> Result<void> {
+  TRY(run_threads(host_count * kPublishersPerHost + 1, [&](uint32_t index) -> Result<void> {
+    if (index == 0)
+      return fills_pool ? print_timeline(*mapped_host, tree, settings.seconds) : Result<void>();
     while (get_seconds_since(start_time) < settings.seconds) {
       TRY(tree.publish_entries(*hosts[index % host_count], 1, 1));
     }

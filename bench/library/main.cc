@@ -35,7 +35,13 @@ int run_program(int argument_count, char** arguments) {
       {"eviction-scale",
        [&](const Settings& settings) { return measure_eviction_scale(settings, file_count); }},
       {"eviction",
-       [&](const Settings& settings) { return measure_remote_eviction(settings, file_count); }},
+       [&](const Settings& settings) {
+         return measure_remote_eviction(settings, file_count, /*fills_pool=*/false);
+       }},
+      {"eviction-pressure",
+       [&](const Settings& settings) {
+         return measure_remote_eviction(settings, file_count, /*fills_pool=*/true);
+       }},
       {"capacity", [&](const Settings&) { return measure_capacity(pool_path, file_count); }}};
 
   Settings settings;

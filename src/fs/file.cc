@@ -1,6 +1,7 @@
 // read, write, fallocate and lseek.
 #include <fcntl.h>
 
+#include "fs/eviction/evictor.h"
 #include "fs/file_data.h"
 #include "fs/last_use.h"
 #include "fs/locks.h"
@@ -75,6 +76,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
       change = TRY(store_changed_inode(context, inode));
       return part.size();
     };
+    file.volume.get_evictor().wait_while_throttled(caller.stop_token);
     Result<size_t> count = run_write(file, caller, write_part);
     if (count && (offset || required_size)) file.advance_version(change);
     return count;

@@ -3,6 +3,7 @@
 
 #include "fs/cache_trees.h"
 #include "fs/create.h"
+#include "fs/eviction/evictor.h"
 #include "fs/file_data.h"
 #include "fs/last_use.h"
 #include "fs/lookup.h"
@@ -72,6 +73,7 @@ Result<InodeNumber> FileSystem::publish_file(const Caller& caller, InodeNumber p
                                              std::span<const std::byte> content,
                                              PublishCondition condition) {
   if (content.size() > kMaxWholeFileSize) return make_error(EFBIG);
+  volume_->get_evictor().wait_while_throttled(caller.stop_token);
   return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
     prefetch_creation(context, parent, name);
     Inode directory = TRY(load_directory(context, parent));
@@ -84,6 +86,7 @@ Result<InodeNumber> FileSystem::publish_entry(const Caller& caller, InodeNumber 
                                               std::span<const std::byte> content,
                                               PublishCondition condition) {
   if (content.size() > kMaxWholeFileSize) return make_error(EFBIG);
+  volume_->get_evictor().wait_while_throttled(caller.stop_token);
   OverwriteDetector detector;
   const bool may_skip_commit = condition.allows_missing && volume_->is_remote();
   auto result = volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {

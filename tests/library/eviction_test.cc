@@ -84,23 +84,6 @@ TEST_P(EvictionTest, LargeTreeKeepsItsBudgetAndItsRecentEntries) {
   EXPECT_EQ(std::ranges::count_if(names, [](const auto& name) { return name >= "005000"; }), 1000);
 }
 
-TEST_P(EvictionTest, SampleDoesNotFavorSmallDirectories) {
-  constexpr size_t kOldEntryCount = 60'000;
-  constexpr size_t kDirectoryCount = 30;
-  create_pool({.size = 400 * kMiB, .format = {.max_entries = 3 * kOldEntryCount}});
-  create_tree("cache", kOldEntryCount * kBlockSize);
-  {
-    const TestHost publisher = pool_->join_mapped_host();
-    for (size_t index = 0; index <= kDirectoryCount; ++index) {
-      const std::string path = fmt::format("cache/{}", index);
-      REQUIRE(publisher.make_directory(path));
-      publish_entries(publisher, path, index == 0 ? kOldEntryCount : 200, 1);
-    }
-  }
-  run_maintenance();
-  EXPECT_EQ(count_names("cache/0"), kOldEntryCount - 200 * kDirectoryCount);
-}
-
 TEST_P(EvictionTest, OnlyCacheEntriesOfTheTreeAreEvicted) {
   create_tree("cache", 2 * kMiB, /*is_independent=*/false);
   create_tree("inner", std::nullopt);

@@ -223,11 +223,11 @@ void sort_by_location(std::span<EvictionCandidate> candidates) {
   });
 }
 
-Result<TreeUsage> evict_entries(Volume& volume, const std::stop_token& stop_token,
-                                const WorkerLease& writer, uint16_t tree,
-                                std::span<const EvictionCandidate> candidates) {
+Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop_token,
+                                     const WorkerLease& writer, uint16_t tree,
+                                     std::span<const EvictionCandidate> candidates) {
   TreeUsage usage;
-  if (candidates.empty()) return usage;
+  if (candidates.empty()) return EvictionResult{};
   const auto closed_files = TRY(select_closed_files(volume, writer.worker.channel, candidates));
   const Caller superuser{.stop_token = stop_token};
   auto& counts = volume.get_tree_counters().get_entry(tree).counts;
@@ -260,7 +260,7 @@ Result<TreeUsage> evict_entries(Volume& volume, const std::stop_token& stop_toke
     counts[kCacheEvictionAge] += result->age_milliseconds;
   }
   TRY(free_orphans(volume, stop_token, writer, std::move(orphans)));
-  return usage;
+  return EvictionResult{usage, candidates.size() - closed_files.size()};
 }
 
 }  // namespace poolfs

@@ -5,12 +5,21 @@
 
 namespace poolfs {
 
+struct EvictionResult {
+  TreeUsage usage;        // Of the removed names.
+  size_t open_count = 0;  // The candidates that were open.
+
+  EvictionResult operator+(const EvictionResult& other) const {
+    return {usage + other.usage, open_count + other.open_count};
+  }
+};
+
 // Removes each of `candidates` that no host had open during the call, and that at the commit is
 // still a cache entry of `tree` with the same last use. Frees the files into the reservation of
-// `writer`, and returns the usage of the removed names.
-Result<TreeUsage> evict_entries(Volume& volume, const std::stop_token& stop_token,
-                                const WorkerLease& writer, uint16_t tree,
-                                std::span<const EvictionCandidate> candidates);
+// `writer`.
+Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop_token,
+                                     const WorkerLease& writer, uint16_t tree,
+                                     std::span<const EvictionCandidate> candidates);
 
 // Puts the candidates of one listing page together, so that they share a transaction.
 void sort_by_location(std::span<EvictionCandidate> candidates);

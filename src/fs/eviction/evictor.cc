@@ -22,8 +22,12 @@ constexpr nanoseconds kMinPollInterval = 50ms;
 constexpr nanoseconds kRecountTimePerCall = 100ms;
 // All hosts together leave about this fraction of a limit unreported, at most.
 constexpr int64_t kUnreportedDivisor = 16;
-// Beyond their own writes, all hosts together take at most this fraction of a tree as debt.
+// Beyond their own writes, all hosts together can take at least this fraction of a tree as debt.
 constexpr int64_t kDebtDivisor = 32;
+// Writes are throttled if a tree exceeds the pressure limit by this fraction of the data blocks.
+constexpr uint64_t kThrottleDivisor = 25;
+constexpr nanoseconds kMaxThrottleDelay = 500ms;
+constexpr nanoseconds kThrottlePollInterval = 2ms;
 constexpr uint32_t kMaxReportConflicts = 4;
 constexpr size_t kRemoteThreadCount = 8;
 
@@ -31,7 +35,25 @@ TreeUsage divide_usage(const TreeUsage& usage, int64_t divisor) {
   return {usage.block_count / divisor + 1, usage.file_count / divisor + 1};
 }
 
+// A host's own growth, and its part of the remaining excess.
+TreeUsage compute_debt(const TreeUsage& total, const TreeUsage& own_usage, const TreeUsage& limit,
+                       int64_t host_count) {
+  const TreeUsage excess = (total - limit).clamp_counts({}, kUnlimitedUsage);
+  const TreeUsage min_part =
+      divide_usage(total.clamp_counts({}, kUnlimitedUsage), kDebtDivisor * host_count);
+  return excess.clamp_counts({}, own_usage.clamp_counts({}, kUnlimitedUsage) + min_part +
+                                     divide_usage(excess, host_count));
+}
+
 }  // namespace
+
+void Evictor::wait_while_throttled(const std::stop_token& stop_token) {
+  for (nanoseconds delay{};
+       is_throttled_ && delay < kMaxThrottleDelay && !stop_token.stop_requested();
+       delay += kThrottlePollInterval) {
+    volume_.get_environment().sleep_for(kThrottlePollInterval);
+  }
+}
 
 Result<std::vector<CacheTree>> Evictor::load_trees(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
@@ -68,16 +90,13 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
   }
   const TreeUsage own_usage = entry.take_usage();
   const Timestamp change_time = entry.change_time;
-  const TreeUsage own_growth = own_usage.clamp_counts({}, kUnlimitedUsage);
   const auto store_report = [&](Context& context) -> Result<Report> {
     if (context.txn.get_conflict_count() > kMaxReportConflicts) return make_error(EAGAIN);
     auto current = TRY(load_cache_tree(context.txn, tree.get_index()));
     if (!current) return Report{};
     CacheUsageRecord& state = current->state;
     const TreeUsage total = state.add_unreported_usage(own_usage, change_time, context.get_time());
-    const TreeUsage max_debt = own_growth + divide_usage(total.clamp_counts({}, kUnlimitedUsage),
-                                                         kDebtDivisor * host_count_);
-    Report report{.debt = (total - limit).clamp_counts({}, max_debt)};
+    Report report{.debt = compute_debt(total, own_usage, limit, host_count_)};
     state.usage = total - report.debt;
     report.has_more_excess = (state.usage - limit).has_positive_count();
     for (size_t index = 0; index < counts.size(); ++index) {
@@ -93,7 +112,7 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
   if (!report) entry.add_usage(own_usage);
   if (!report && (report.error().code == EAGAIN || report.error().code == ENOSPC)) {
     volume_.get_tree_counters().mark_changed();
-    return Report{.debt = (get_known_usage(tree) - limit).clamp_counts({}, own_growth)};
+    return Report{.debt = compute_debt(get_known_usage(tree), own_usage, limit, host_count_)};
   }
   if (!report) return report;
   if (report->debt.has_positive_count()) entry.change_time = volume_.get_clock().get_time();
@@ -191,6 +210,10 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     if (report.starts_recount) recount_index = tree.get_index();
     if (!report.debt.has_positive_count()) continue;
     const size_t thread_count = is_scheduled && volume_.is_remote() ? kRemoteThreadCount : 1;
+    is_throttled_ =
+        is_scheduled && std::cmp_greater((tree.state.usage - pressure_limit).block_count,
+                                         layout.get_unit_count(Heap::kData) / kThrottleDivisor);
+    const SlotLock throttle(&is_throttled_);
     const bool has_progress = TRY(evict_debt(stop_token, tree, limit, report.debt, thread_count));
     has_evicted |= has_progress;
     if (has_progress && report.has_more_excess) retry_time = now;

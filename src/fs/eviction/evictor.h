@@ -35,6 +35,9 @@ class Evictor {
   // Runs rounds until one evicts nothing. If `is_scheduled`, it runs only those that are due, and
   // may start threads. Does nothing while another thread is in it.
   Result<void> run_rounds(const std::stop_token& stop_token, bool is_scheduled);
+  // Delays new data while this host evicts from a pool that is about to fill, where every write
+  // would search for space. The caller holds no worker.
+  void wait_while_throttled(const std::stop_token& stop_token);
   // Reports all usage, and takes no debt.
   Result<void> report_final_usage();
   // Walks the whole tree, and stores its usage.
@@ -53,6 +56,7 @@ class Evictor {
     uint16_t index = 0;
     TreeWalker walker;
     TreeUsage initial_usage;  // Of the record.
+    CacheCounts initial_counts{};
     TreeUsage counted_usage{};
   };
   struct Report {
@@ -79,11 +83,11 @@ class Evictor {
   // Returns true once it has stored the result.
   Result<bool> advance_recount(const std::stop_token& stop_token, Recount& recount);
   Result<void> store_counted_usage(const std::stop_token& stop_token, uint16_t index,
-                                   const TreeUsage& counted_usage,
-                                   const std::optional<TreeUsage>& initial_usage);
+                                   const TreeUsage& counted_usage, const Recount* recount);
 
   Volume& volume_;
   std::atomic<int64_t> max_block_count_ = kUnlimitedUsage.block_count;
+  std::atomic<bool> is_throttled_ = false;
 
   std::mutex mutex_;  // Guards the next two members, and is never held during a batch.
   TreeIndexCache index_cache_;

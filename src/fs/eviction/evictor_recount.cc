@@ -5,16 +5,17 @@
 namespace poolfs {
 
 Result<Evictor::Recount> Evictor::start_recount(const std::stop_token& stop_token, uint16_t index) {
-  return volume_.run_with_worker(
-      WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) -> Result<Recount> {
-        Transaction& txn = lease.worker.txn;
-        const CacheTree tree = TRY(run_transaction(txn, [&] {
-                                 return load_cache_tree(txn, index);
-                               })).value_or(CacheTree{});
-        Recount recount{index, TreeWalker(volume_, tree.record), get_known_usage(tree)};
-        TRY(recount.walker.restart_walk(lease.worker));
-        return recount;
-      });
+  return volume_.run_with_worker(WorkerKind::kReader, stop_token,
+                                 [&](const WorkerLease& lease) -> Result<Recount> {
+                                   Transaction& txn = lease.worker.txn;
+                                   const CacheTree tree = TRY(run_transaction(txn, [&] {
+                                                            return load_cache_tree(txn, index);
+                                                          })).value_or(CacheTree{});
+                                   Recount recount{index, TreeWalker(volume_, tree.record),
+                                                   get_known_usage(tree), tree.state.counts};
+                                   TRY(recount.walker.restart_walk(lease.worker));
+                                   return recount;
+                                 });
 }
 
 Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount& recount) {
@@ -25,21 +26,30 @@ Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount
       }));
   recount.counted_usage = recount.counted_usage + usage;
   if (!recount.walker.is_finished()) return false;
-  TRY(store_counted_usage(stop_token, recount.index, recount.counted_usage, recount.initial_usage));
+  TRY(store_counted_usage(stop_token, recount.index, recount.counted_usage, &recount));
   return true;
 }
 
-// The walk has seen any part of the changes since `initial_usage`. So the usage moves only as far
-// as those cannot explain the difference.
+// A `recount` has seen any part of the changes since its start, and may have missed the files that
+// replaced evicted ones. So the usage moves only as far as those cannot explain the difference.
 Result<void> Evictor::store_counted_usage(const std::stop_token& stop_token, uint16_t index,
-                                          const TreeUsage& counted_usage,
-                                          const std::optional<TreeUsage>& initial_usage) {
+                                          const TreeUsage& counted_usage, const Recount* recount) {
   const auto store_usage = [&](Context& context) -> Result<void> {
     auto tree = TRY(load_cache_tree(context.txn, index));
     if (!tree) return {};
     const TreeUsage usage = get_known_usage(*tree);
-    const TreeUsage growth = usage - initial_usage.value_or(usage);
-    tree->state.usage = usage.clamp_counts(counted_usage, counted_usage + growth);
+    tree->state.usage = counted_usage;
+    if (recount != nullptr) {
+      const auto get_increase = [&](CacheCounter counter) {
+        return static_cast<int64_t>(tree->state.counts[counter] - recount->initial_counts[counter]);
+      };
+      const TreeUsage evicted{get_increase(kCacheEvictedBytes) / int64_t{kBlockSize},
+                              get_increase(kCacheEvictions)};
+      const TreeUsage nearest =
+          usage.clamp_counts(counted_usage, counted_usage + usage - recount->initial_usage);
+      tree->state.usage =
+          usage.clamp_counts(nearest, nearest + evicted.clamp_counts({}, kUnlimitedUsage));
+    }
     tree->state.recount_time = context.get_time();
     postpone_recount(tree->state);
     return store_tree_state(context, *tree);

@@ -27,36 +27,40 @@ size_t count_needed_candidates(std::span<const EvictionCandidate> candidates, Tr
   return count;
 }
 
-// Evicts the oldest candidates for `debt`. If `evict_part` skips one, the next takes its place.
+// Evicts the oldest candidates for `debt`. Only an open one is replaced by the next: other hosts
+// evict the next ones faster than this host could try them.
 Result<TreeUsage> evict_oldest_candidates(
     TreeSample& sample, const TreeUsage& debt,
-    const std::function<Result<TreeUsage>(std::span<const EvictionCandidate>)>& evict_part) {
+    const std::function<Result<EvictionResult>(std::span<const EvictionCandidate>)>& evict_part) {
   std::span<EvictionCandidate> remainder = sample.candidates;
-  const auto max_count = static_cast<int64_t>(
-      sample.is_complete ? remainder.size() : divide_up(remainder.size(), kCandidatesPerEviction));
+  size_t max_count =
+      sample.is_complete ? remainder.size() : divide_up(remainder.size(), kCandidatesPerEviction);
   TreeUsage evicted;
-  while (const size_t count = std::min<size_t>(count_needed_candidates(remainder, debt - evicted),
-                                               max_count - evicted.file_count)) {
+  while (const size_t count =
+             std::min(count_needed_candidates(remainder, debt - evicted), max_count)) {
     sort_by_location(remainder.first(count));
-    evicted = evicted + TRY(evict_part(remainder.first(count)));
+    const EvictionResult result = TRY(evict_part(remainder.first(count)));
+    evicted = evicted + result.usage;
+    max_count = result.open_count;
     remainder = remainder.subspan(count);
   }
   return evicted;
 }
 
-Result<TreeUsage> evict_in_parallel(Volume& volume, const std::stop_token& stop_token,
-                                    uint16_t tree, std::span<const EvictionCandidate> candidates,
-                                    size_t thread_count) {
-  std::vector<TreeUsage> usages(divide_up(candidates.size(), kEvictionsPerHazardScan));
-  TRY(run_parallel_tasks(usages.size(), thread_count, [&](size_t index) -> Result<void> {
+Result<EvictionResult> evict_in_parallel(Volume& volume, const std::stop_token& stop_token,
+                                         uint16_t tree,
+                                         std::span<const EvictionCandidate> candidates,
+                                         size_t thread_count) {
+  std::vector<EvictionResult> results(divide_up(candidates.size(), kEvictionsPerHazardScan));
+  TRY(run_parallel_tasks(results.size(), thread_count, [&](size_t index) -> Result<void> {
     const auto remainder = candidates.subspan(index * kEvictionsPerHazardScan);
     const auto part = remainder.first(std::min(remainder.size(), kEvictionsPerHazardScan));
-    usages[index] = TRY(volume.run_with_worker(
+    results[index] = TRY(volume.run_with_worker(
         WorkerKind::kBackgroundWriter, stop_token,
         [&](const auto& writer) { return evict_entries(volume, stop_token, writer, tree, part); }));
     return {};
   }));
-  return std::reduce(usages.begin(), usages.end());
+  return std::reduce(results.begin(), results.end());
 }
 
 }  // namespace
@@ -80,7 +84,9 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
   const double files_per_block =
       static_cast<double>(usage.file_count) / static_cast<double>(usage.block_count);
   bool has_evicted = false;
-  while (debt.has_positive_count() && !stop_token.stop_requested()) {
+  // A sample takes many round trips, so a small remainder is left to the next round.
+  const TreeUsage max_remainder{debt.block_count / 4, debt.file_count / 4};
+  while ((debt - max_remainder).has_positive_count() && !stop_token.stop_requested()) {
     const auto eviction_count =
         std::max<size_t>(std::max<int64_t>(debt.file_count, 0),
                          static_cast<size_t>(std::max(
@@ -92,7 +98,7 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
     if (sample.is_complete) {
       debt = (sample.usage - limit).clamp_counts({}, debt);
       if (!debt.has_positive_count()) {
-        TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, std::nullopt));
+        TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, /*recount=*/nullptr));
       }
     }
     const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, [&](const auto& part) {
