@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "common/boot_id.h"
+#include "common/boot_records.h"
 #include "common/environment.h"
 #include "common/file_descriptor.h"
 
@@ -33,9 +34,11 @@ Result<std::string> describe_state_file(int descriptor) {
 class StateFileLock final : public LivenessLock {
  public:
   explicit StateFileLock(int descriptor) : descriptor_(descriptor) {}
+  void hold_boot_record(FileDescriptor record) { boot_record_ = std::move(record); }
 
  private:
   FileDescriptor descriptor_;
+  FileDescriptor boot_record_;
 };
 
 class SystemEnvironment final : public Environment {
@@ -71,10 +74,13 @@ class SystemEnvironment final : public Environment {
       unlink(path.c_str());
       return error;
     }
+    // A host without a boot record needs `poolfs fence` after a power loss.
+    if (auto record = write_boot_record(incarnation)) lock->hold_boot_record(std::move(*record));
     return lock;
   }
 
   Liveness probe_liveness(uint64_t incarnation) override {
+    if (has_rebooted_since(incarnation)) return Liveness::kGone;
     const std::string path = get_state_file_path(incarnation);
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
     if (descriptor < 0) return Liveness::kUnknown;
@@ -87,6 +93,7 @@ class SystemEnvironment final : public Environment {
 
   void remove_liveness_evidence(uint64_t incarnation) override {
     unlink(get_state_file_path(incarnation).c_str());
+    remove_boot_record(incarnation);
   }
 };
 
