@@ -28,7 +28,8 @@ A record from an earlier call costs one ESTALE, which the kernel retries.
 | "Absent" drops an entry of the kernel, with the mounts on it | Only if the stack shows that it has none |
 | So does a confirmation with another node | Only for a name without any LOOKUP since its CREATE |
 | The confirmation carries an old size or owner | A notification makes the kernel ignore its attributes |
-| The source is gone, and the kernel sees one inode twice and returns 0 | The names must differ, and the node must have had one lookup |
+| The source is gone, and the kernel sees one inode twice and returns 0 | The node must have had one lookup |
+| The stack does not tell the source from the target | The names do, so they must differ |
 | `RENAME_EXCHANGE` needs its target, and a trailing slash a directory | Plain renames only |
 | The source is gone or has become a directory, and the kernel returns EISDIR | No shortcut if it knows a directory with the target's name. A LOOKUP that finds one gives ESTALE |
 | The kernel moves the wrong entry, or after ENOENT drops that of the target | The transaction gives ESTALE unless the source is the presumed inode |
@@ -38,7 +39,8 @@ A record from an earlier call costs one ESTALE, which the kernel retries.
 | An existing name gives EACCES instead of EEXIST, or a sticky directory checks an old owner | No shortcut with `no_new_privs`. With `--allow-other`, a pin must prove the permission |
 | A read-only bind mount gives EROFS instead of EEXIST | Only opens for writing, for which EROFS holds too |
 
-`LookupShortcutTest` forces these. I first meant to leave the RENAME unconditional, since every presumption equals a race that the daemon already handles.
+`LookupShortcutTest` forces these. Of 16 checks removed one at a time, it noticed all but that of equal names, which only a record from an earlier call needs.
+I first meant to leave the RENAME unconditional, since every presumption equals a race that the daemon already handles.
 But a rare race would have become a certain result, such as a missing inotify event.
 
 What remains is which error a call gets if the kernel refuses it itself. A removed source gives EBUSY onto a mount point, EISDIR onto a sealed directory, and EACCES or EPERM

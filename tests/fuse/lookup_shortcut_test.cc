@@ -164,8 +164,8 @@ TEST_P(LookupShortcutTest, RemovedSourceGivesEnoentForEveryTarget) {
     create_directory(Path("cached"));
     create_directories(other_ / "uncached");
     create_directories(other_ / "cached/uncached");
-    for (const char* target : {"absent", "absent/", "source", "./source", "cached", "uncached",
-                               "cached/uncached"}) {
+    for (const char* target :
+         {"absent", "absent/", "source", "./source", "cached", "uncached", "cached/uncached"}) {
       write_file("source", "new");
       remove(other_ / "source");
       EXPECT_EQ(try_rename("source", target), ENOENT) << target;
