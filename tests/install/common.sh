@@ -49,7 +49,7 @@ check_mount_helper() (
 check_manual() {
   local page
   page=$(MANWIDTH=200 man --warnings -l "$1"/share/man/man1/poolfs.1* 2>"$work_directory/warnings")
-  [[ $page == *'poolfs cluster up DIR --hosts N'* ]] || exit_with_error "the man page lacks a command"
+  [[ $page == *'poolfs cluster up DIR [OPTION...]'* ]] || exit_with_error "the man page lacks a command"
   [[ ! -s $work_directory/warnings ]] || exit_with_error "$(<"$work_directory/warnings")"
   bash -n "$1/share/bash-completion/completions/poolfs"
 }
