@@ -13,6 +13,10 @@ guest_memory=${GUEST_MEMORY:-3G}
 # KVM is not detected, because a nested KVM can accept a guest and then fail to run its kernel.
 accelerator=${ACCELERATOR:-tcg,thread=multi}
 kernel_arguments='console=ttyS0 loglevel=4 mitigations=off oops=panic panic=-1'
+# A guest that is preempted while it calibrates or checks its timers gets a wrong clock rate, and then
+# RCU stalls. Its TSC is the host's, whose frequency in MHz is half of the host's BogoMIPS.
+tsc_khz=$(awk '$1 == "bogomips" { printf "%d", $3 * 500; exit }' /proc/cpuinfo)
+kernel_arguments+=" tsc_early_khz=$tsc_khz tsc=reliable no_timer_check"
 extra_qemu_options=()
 
 exit_with_error() {
