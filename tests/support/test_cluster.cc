@@ -20,7 +20,8 @@ namespace {
 constexpr const char* kWatchdogScript = R"(
   trap '' INT HUP TERM
   binary=$1 directory=$2 timeout=$3
-  while kill -0 "$PPID" && ((SECONDS < timeout)); do sleep 0.2; done
+  exec 3<> <(:) # Reads of this pipe replace `sleep`, which is costly to start under emulation.
+  while kill -0 "$PPID" && ((SECONDS < timeout)); do read -r -t 0.2 -u 3; done
   "$binary" cluster down "$directory"
   kill -0 "$PPID" || rm -rf --one-file-system "$directory")";
 
