@@ -13,7 +13,8 @@ using std::chrono::nanoseconds;
 constexpr nanoseconds kMinRetentionTime = std::chrono::seconds(1);
 // More than a lane's version advances between the request and the cut, which are in one batch.
 constexpr uint64_t kVersionMargin = 512;
-constexpr uint64_t kMaxRemovalsPerTransaction = 2;
+// The removals of one rename. An eviction has more, which can cost the listing another attempt.
+constexpr uint64_t kCatchUpRemovalCount = 2;
 // A copy is made only if this many units remain for it and for the rest of the transaction.
 constexpr uint32_t kRequiredRecordCount = 8;
 constexpr uint32_t kRequiredPageCount = 2 * kMaxListingHeight;
@@ -45,7 +46,7 @@ Result<void> catch_up_with_request(Context& context, const Word& request_word) {
   if (bounds.ring_head != ring.head) return {};
 
   const auto request = RetentionRequest::decode(request_word.value);
-  for (uint64_t age = std::min(ring.count, kMaxRemovalsPerTransaction); age > 0; --age) {
+  for (uint64_t age = std::min(ring.count, kCatchUpRemovalCount); age > 0; --age) {
     const PoolOffset entry = context.layout.get_ring_entry(worker, ring.head - age);
     const auto record = TRY(txn.copy_record(ring_word, RecordReference(TRY(txn.load(entry)))));
     if (!request.has_directory(TRY(decode_name(record)).record.parent)) continue;

@@ -54,9 +54,10 @@ POOLFS_INSTANTIATE_MOUNT_TEST_ON(MountExhaustionTest, get_pool_transports());
 TEST_P(MountExhaustionTest, TwentyTurnoversReturnAllSpace) {
   const TestCluster& cluster = start_cluster({.size = "48M"});
   const uint64_t reserved_record_count = check_cluster(cluster).records.reserved;
-  // Only one host changes the root directory, so that it keeps exactly one lane.
-  const std::filesystem::path cache = cluster.get_mount(0) / "cache";
-  std::filesystem::create_directory(cache);
+  // The parent keeps exactly one lane, because only that lane's host changes it. The root's first
+  // lane may be the other host's.
+  const std::filesystem::path cache = cluster.get_mount(0) / "parent/cache";
+  std::filesystem::create_directories(cache);
   std::filesystem::remove(cache);
   const CheckReport empty = wait_for_empty_heaps(cluster, reserved_record_count);
   const uint64_t capacity = empty.data_blocks.capacity;
