@@ -64,7 +64,7 @@ TEST_P(MountExhaustionTest, TwentyTurnoversReturnAllSpace) {
 
   std::filesystem::create_directory(cache);
   for (int turnover = 0; turnover < 21; ++turnover) {
-    const std::string name = fmt::format("cache/turnover{}", turnover);
+    const std::string name = fmt::format("parent/cache/turnover{}", turnover);
     const uint64_t file_count = fill_directory(SystemCallHost(cluster.get_mount(0)), name);
     ASSERT_GE(file_count * kFileSize / kBlockSize * 100, capacity * 95) << name;
     const std::filesystem::path directory = cluster.get_mount(1) / name;
