@@ -107,6 +107,26 @@ TEST_P(UringMountCommandTest, NamesTheRemedyIfIoUringIsRefused) {
   EXPECT_THAT(run_poolfs_checked({"status", location_}), has_remedy);
 }
 
+TEST_P(UringMountCommandTest, FailsUnlessEveryPossibleCpuHasAQueue) {
+  if (geteuid() != 0) GTEST_SKIP() << "a bind mount needs root";
+  const auto expect_error = [&](const std::string& cpu_list, const std::string& cause) {
+    const Path list_path = directory_.get_path() / "possible";
+    write_file(list_path, cpu_list);
+    const ProcessResult result =
+        run_shell(R"(exec unshare --mount sh -ec '
+        mount --bind "$1" /sys/devices/system/cpu/possible
+        "$2" mount "$3" "$4" --fuse-transport uring
+        umount --lazy "$4"' sh "$@")",
+                  {list_path, get_poolfs_binary(), location_, mount_point_});
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.standard_error, HasSubstr(cause));
+  };
+  expect_error("", "cannot read the CPU list");
+  const int64_t cpu_count = sysconf(_SC_NPROCESSORS_CONF);
+  expect_error(fmt::format("0,1-{}\n", cpu_count),
+               fmt::format("cannot register the io_uring queue of CPU {}:", cpu_count));
+}
+
 TEST(UringRequirementTest, NamesTheCommandOnlyIfTheKernelHasTheParameter) {
   const TemporaryDirectory directory;
   const Path path = directory.get_path() / "enable_uring";

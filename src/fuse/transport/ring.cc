@@ -13,6 +13,8 @@ tl::unexpected<Error> make_ring_error(const char* operation, int negative_code) 
                     describe_error(Error{-negative_code, {}}));
 }
 
+bool is_disconnection(int code) { return code == ENOTCONN || code == ECONNABORTED; }
+
 // By default a wait counts as I/O wait, and an idle mount would show 100% of it on every CPU.
 // liburing 2.3 cannot pass the flag that prevents this.
 int submit_and_wait(io_uring& ring) {
@@ -109,9 +111,25 @@ void Ring::queue_poll(int descriptor) {
   io_uring_sqe_set_data(submission, nullptr);
 }
 
-Result<void> Ring::submit_commands() {
+Result<void> Ring::submit_entry(RingEntry& entry) {
+  queue_entry(entry);
   const int status = io_uring_submit(&ring_);
   if (status < 0) return make_ring_error("submit", status);
+  return {};
+}
+
+Result<void> Ring::check_registration(const RingEntry& entry) const {
+  if (entry.get_operation() != RingOperation::kRegister) return {};
+  for (unsigned index = 0; index < io_uring_cq_ready(&ring_); ++index) {
+    const io_uring_cqe& completion = ring_.cq.cqes[(*ring_.cq.khead + index) & ring_.cq.ring_mask];
+    const int code = -completion.res;
+    if (io_uring_cqe_get_data(&completion) == &entry && code > 0 && !is_disconnection(code)) {
+      return make_error(code,
+                        "cannot register the io_uring queue of CPU {}: {}; mount with "
+                        "--fuse-transport dev",
+                        entry.get_queue_index(), describe_error(Error{code, {}}));
+    }
+  }
   return {};
 }
 
@@ -129,7 +147,7 @@ Result<std::optional<Ring::Completion>> Ring::wait_for_completion() {
 }
 
 void log_ring_failure(const Result<void>& result) {
-  if (result || result.error().code == ENOTCONN || result.error().code == ECONNABORTED) return;
+  if (result || is_disconnection(result.error().code)) return;
   spdlog::error("FUSE over io_uring: {}", describe_error(result.error()));
 }
 

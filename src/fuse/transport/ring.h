@@ -29,7 +29,9 @@ class Ring {
   void queue_entry(RingEntry& entry);
   // Completes once, when `descriptor` is readable.
   void queue_poll(int descriptor);
-  Result<void> submit_commands();
+  Result<void> submit_entry(RingEntry& entry);
+  // Fails if the kernel has refused to register `entry`, which it does during the submission.
+  Result<void> check_registration(const RingEntry& entry) const;
   // Submits, and waits. Returns nothing after a signal.
   Result<std::optional<Completion>> wait_for_completion();
   // True if no submitted entry holds a reply or a request.

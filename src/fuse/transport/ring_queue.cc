@@ -53,8 +53,8 @@ Result<void> RingQueue::add_thread(RingEntry& entry) {
     const Result<void> result = [&]() -> Result<void> {
       ring = TRY(Ring::create(services_.device));
       TRY(ring->enable_for_thread());
-      ring->queue_entry(entry);
-      return ring->submit_commands();
+      TRY(ring->submit_entry(entry));
+      return ring->check_registration(entry);
     }();
     submission->set_value(result);
     if (!result) return;

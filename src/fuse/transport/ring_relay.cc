@@ -36,6 +36,11 @@ void RingRelay::wait_for_submission() {
                           [this, count = posted_count_] { return submitted_count_ >= count; });
 }
 
+Result<void> RingRelay::get_registration_result() {
+  const std::scoped_lock lock(mutex_);
+  return registration_result_;
+}
+
 Result<void> RingRelay::relay_requests(const ThreadGroup& threads) {
   TRY(ring_->enable_for_thread());
   ring_->queue_poll(event_.get());
@@ -62,12 +67,14 @@ Result<void> RingRelay::submit_posted_entries() {
   std::unique_lock lock(mutex_);
   const std::vector<RingEntry*> entries = std::exchange(posted_entries_, {});
   lock.unlock();
+  Result<void> registration_result;
   for (RingEntry* entry : entries) {
     submitted_entries_.insert(entry);
-    ring_->queue_entry(*entry);
-    TRY(ring_->submit_commands());
+    TRY(ring_->submit_entry(*entry));
+    if (registration_result) registration_result = ring_->check_registration(*entry);
   }
   lock.lock();
+  if (registration_result_) registration_result_ = std::move(registration_result);
   submitted_count_ += entries.size();
   entries_submitted_.notify_all();
   return {};

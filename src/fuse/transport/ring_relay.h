@@ -22,6 +22,8 @@ class RingRelay {
   void post_entry(RingEntry& entry);
   // Returns once the kernel has the entries that were posted before, or the thread has ended.
   void wait_for_submission();
+  // Returns the first registration error, if any.
+  Result<void> get_registration_result();
 
  private:
   RingRelay(std::unique_ptr<Ring> ring, FileDescriptor event, RequestSink sink)
@@ -39,6 +41,7 @@ class RingRelay {
   std::vector<RingEntry*> posted_entries_;
   uint64_t posted_count_ = 0;
   uint64_t submitted_count_ = 0;
+  Result<void> registration_result_;
 };
 
 }  // namespace poolfs::fuse

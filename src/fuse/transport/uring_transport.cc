@@ -1,4 +1,4 @@
-#include <sys/sysinfo.h>
+#include <fstream>
 
 #include "fuse/transport/ring_queue.h"
 #include "fuse/transport/scheduling_policy.h"
@@ -6,6 +6,21 @@
 
 namespace poolfs::fuse {
 namespace {
+
+// Without sysfs, get_nprocs_conf() would count only the online CPUs, and the kernel would hold back
+// every request while it waits for the other queues.
+Result<int> count_possible_cpus() {
+  constexpr const char* kPath = "/sys/devices/system/cpu/possible";  // Such as "0-3,8".
+  std::ifstream file(kPath);
+  int cpu_count = 0;
+  for (int first_index = 0; file >> first_index; file.ignore()) {
+    int last_index = first_index;
+    if (file.peek() == '-') file.ignore() >> last_index;
+    cpu_count += last_index - first_index + 1;
+  }
+  if (cpu_count <= 0) return make_error(ENOENT, "cannot read the CPU list in {}", kPath);
+  return cpu_count;
+}
 
 class UringTransport final : public Transport {
  public:
@@ -24,7 +39,7 @@ class UringTransport final : public Transport {
       services_.relayed_requests.post_task(
           [this, &entry] { queues_[entry.get_queue_index()].serve_relayed_request(entry); });
     }));
-    const int cpu_count = get_nprocs_conf();
+    const int cpu_count = TRY(count_possible_cpus());
     for (int cpu_index = 0; cpu_index < cpu_count; ++cpu_index) {
       queues_.emplace_back(cpu_index, services_);
     }
@@ -35,6 +50,8 @@ class UringTransport final : public Transport {
     TRY(services_.relayed_requests.reserve_threads(kReservedThreadCount));
     TRY(services_.relay->start_thread(services_.threads));
     for (RingQueue& queue : queues_) TRY(queue.start_threads());
+    // The relay has retried each entry that a thread could not register.
+    TRY(services_.relay->get_registration_result());
     // A thread that waits for the network must preempt other programs when its reply arrives.
     if (!services_.dispatcher.can_block(FUSE_LOOKUP)) scheduling_policy_.emplace().update_policy();
     return {};
