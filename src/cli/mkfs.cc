@@ -1,3 +1,6 @@
+#include <pwd.h>
+#include <spdlog/spdlog.h>
+
 #include "cli/mkfs_options.h"
 #include "common/units.h"
 #include "poolfs/admin.h"
@@ -25,6 +28,23 @@ void describe_member(const std::string& path, const Superblock& superblock) {
       geometry.member_count - 1, format_size(geometry.get_member_size(1)));
 }
 
+// logind's RemoveIPC exempts system users and users who linger.
+void warn_if_logout_removes_pool(const std::filesystem::path& path) {
+  constexpr uid_t kFirstRegularUserId = 1000;
+  std::error_code error;
+  if (geteuid() < kFirstRegularUserId ||
+      !canonical(path, error).native().starts_with("/dev/shm/") ||
+      !std::filesystem::exists(fmt::format("/run/systemd/users/{}", geteuid()), error)) {
+    return;
+  }
+  const passwd* user = getpwuid(geteuid());  // NOLINT(concurrency-mt-unsafe): the only caller.
+  if (user == nullptr ||
+      !std::filesystem::exists(fmt::format("/var/lib/systemd/linger/{}", user->pw_name), error)) {
+    spdlog::warn("by default, logind deletes {} at your last logout; run `loginctl enable-linger`",
+                 path.native());
+  }
+}
+
 Result<int> make_and_describe_pool(const MkfsArguments& arguments) {
   if (arguments.member_index == 0) {
     TRY(run_mkfs(arguments.path, arguments.options));
@@ -32,6 +52,7 @@ Result<int> make_and_describe_pool(const MkfsArguments& arguments) {
     TRY(make_pool_member(arguments.path, *TRY(open_pool_with_timeout(arguments.other_member)),
                          arguments.member_index, arguments.options.should_overwrite));
   }
+  warn_if_logout_removes_pool(arguments.path);
   const auto pool = TRY(open_pool(arguments.path));
   if (const Superblock superblock = TRY(fetch_unchecked_superblock(*pool));
       superblock.is_striped()) {

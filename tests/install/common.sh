@@ -37,7 +37,7 @@ check_mount_helper() (
   local mount_point=$work_directory/mount
   mkdir -p "$mount_point"
   flock "$work_directory/lock" \
-    "$1/sbin/mount.poolfs" "$work_directory/cluster/pool" "$mount_point" -n \
+    "$1/sbin/mount.poolfs" "$work_directory/cluster/pool" "$mount_point" -n -o exec,lazytime,comment=a \
     -o ro,nofail,reconnect_timeout=never,_netdev,fuse_transport=dev,x-systemd.automount,http_listen=127.0.0.1:0,http_read_only
   # shellcheck disable=SC2064 # The variable is local.
   trap "fusermount3 -uz ${mount_point@Q}" EXIT
@@ -45,6 +45,17 @@ check_mount_helper() (
   if touch "$mount_point/new" 2>/dev/null; then exit_with_error "the option ro had no effect"; fi
   flock --nonblock "$work_directory/lock" true || exit_with_error "the daemon holds its caller's lock"
 )
+
+check_mount_options() {
+  local helper=("$1/sbin/mount.poolfs" file:///dev/shm/pool /mnt -f) command option
+  command=$("${helper[@]}" -s -o 'exec,lazytime,comment="a,ro",http_read=1' -o allow_other)
+  [[ $command == *" 'mount' '/dev/shm/pool' '/mnt' '--allow-other'" ]] ||
+    exit_with_error "mount.poolfs would run $command"
+  for option in remount noexec; do
+    [[ $("${helper[@]}" -s -o "$option" 2>&1 || echo $?) == *"$option is not supported"*32 ]] ||
+      exit_with_error "mount.poolfs did not refuse $option"
+  done
+}
 
 check_manual() {
   local page
@@ -59,5 +70,6 @@ check_installation() {
   check_main_job "$1"
   check_example "$1"
   check_mount_helper "$1"
+  check_mount_options "$1"
   check_manual "$1"
 }
