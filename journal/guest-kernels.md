@@ -40,6 +40,10 @@ The first runs, before any fix to the mount:
 - The two `MappedSpaceTest.Faulted*` cases take 4 s on a mapped pool on 6.12, and 273 s or more over TCP, of a
   timeout of 300 s. CI selects only their mapped cases there. The same holds for `ServesMoreThreadsThanSlots*`, whose 72
   threads take 21 s on a mapped pool, and had not finished over TCP after 200 s.
+- Guests that booted on an oversubscribed host sometimes had RCU stalls from their boot on. Of 12 boots at a load of 300, one ran its clock at about twice the real rate,
+  and two reported a disconnected timer. The command line now has the host's TSC frequency, and disables both checks. Disabling ERMS and 5-level paging gained nothing (80 s against 90 s, and 12 s against 8 s).
+- An idle cluster over TCP takes about 70% of an emulated core, so a starved guest makes no progress at all. A case of 8 s had not finished after 200 s on 20% of a core.
+  A guest uses 1.2 cores, so CI runs 3 for every 4 cores, and only `SCHED_IDLE` work beside them.
 - Filling the pool with `head -c` took 176 s on two busy cores. The main job uses writes of 1 MiB instead.
 - One run of 160 tests never reported one of them. The host polled each guest with `read -t 1`, which can
   lose bytes as it times out: 12 of 4,000 lines in a test with a timeout of 1 ms. The read now blocks, and
