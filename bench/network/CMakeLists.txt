@@ -1,3 +1,4 @@
 add_executable(poolfs_network_bench network_bench.cc)
+target_include_directories(poolfs_network_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(poolfs_network_bench PRIVATE poolfs_services CLI11::CLI11)
 set_target_properties(poolfs_network_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

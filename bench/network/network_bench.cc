@@ -8,6 +8,7 @@
 
 #include "pool/remote_pool.h"
 #include "server/memory_server.h"
+#include "support/anonymous_pool.h"
 
 namespace poolfs {
 namespace {
@@ -71,7 +72,7 @@ void measure_exchanges(const Options& options,
 }
 
 void measure_memory_server(const Options& options) {
-  const auto memory = get_value(MappedPool::create_anonymous(kPoolSize));
+  const auto memory = get_value(create_anonymous_pool(kPoolSize));
   for (uint64_t offset = 0; offset < kPoolSize; offset += 4096) {
     get_value(memory->get_memory().swap_word(PoolOffset{offset}, {}, {}));  // Allocates the page.
   }

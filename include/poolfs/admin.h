@@ -13,8 +13,6 @@
 
 namespace poolfs {
 
-enum class HostState : uint8_t { kFree, kLive, kExpired, kFenced, kDead };
-
 // Returns "free", "live", "expired", "fenced" or "dead".
 const char* get_host_state_name(HostState state);
 

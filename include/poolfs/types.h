@@ -162,17 +162,21 @@ struct FileLock {
   uint64_t last_byte = std::numeric_limits<int64_t>::max();
 };
 
+enum class HostState : uint8_t { kFree, kLive, kExpired, kFenced, kDead };
+
 struct Usage {
   uint64_t capacity = 0;
   uint64_t used = 0;
 };
+
+inline constexpr size_t kNamesPerListingPage = 15;
 
 // Units in workers' reservations and in orphans count as used.
 struct SpaceUsage {
   Usage data_blocks;    // kBlockSize bytes each.
   Usage records;        // One per inode and one per name.
   Usage word_lines;     // One per inode and one per directory lane.
-  Usage listing_pages;  // One per 15 names of a directory.
+  Usage listing_pages;  // One per kNamesPerListingPage names of a directory.
   Usage table_slots;    // One per inode and one per name; `used` is sampled in a large table.
 };
 

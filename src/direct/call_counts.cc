@@ -1,7 +1,5 @@
 #include "direct/call_counts.h"
 
-#include <numeric>
-
 namespace poolfs::direct {
 namespace {
 
@@ -11,11 +9,6 @@ static_assert(kOperationNames.size() == kOperationCount);
 constexpr std::array<const char*, kCallRouteCount> kRouteNames = {"channel", "declined"};
 
 }  // namespace
-
-uint64_t CallCounts::get_total(CallRoute route) const {
-  const auto& route_counts = counts[static_cast<size_t>(route)];
-  return std::reduce(route_counts.begin(), route_counts.end());
-}
 
 std::vector<MetricSample> CallCounts::make_samples() const {
   std::vector<MetricSample> samples = {

@@ -20,7 +20,6 @@ struct CallCounts {
   uint64_t& get_count(CallRoute route, Operation operation) {
     return counts[static_cast<size_t>(route)][static_cast<size_t>(operation)];
   }
-  uint64_t get_total(CallRoute route) const;
   std::vector<MetricSample> make_samples() const;
 
   std::array<std::array<uint64_t, kOperationCount>, kCallRouteCount> counts{};

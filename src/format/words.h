@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "format/layout.h"
-#include "poolfs/admin.h"
 
 namespace poolfs {
 
@@ -221,6 +220,7 @@ struct PageHeader {
            full_mask << 15 | used_mask;
   }
 };
+static_assert(PageHeader::kSlotCount == kNamesPerListingPage);
 inline constexpr uint64_t kHasPage = uint64_t{1} << 62;
 
 // Returns the address of a word line or listing page whose index was read from the pool.

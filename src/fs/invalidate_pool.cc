@@ -2,6 +2,7 @@
 
 #include "fs/upgrade_superblock.h"
 #include "host/host_table.h"
+#include "poolfs/admin.h"
 
 namespace poolfs {
 namespace {

@@ -2,6 +2,7 @@
 
 #include "fs/ancestors.h"
 #include "fs/permissions.h"
+#include "poolfs/admin.h"
 
 namespace poolfs {
 namespace {

@@ -8,6 +8,7 @@
 #include "fs/reclaim.h"
 #include "fs/space_usage.h"
 #include "host/worker_ownership.h"
+#include "poolfs/admin.h"
 #include "txn/record_batch.h"
 
 namespace poolfs {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "poolfs/admin.h"
 #include "txn/channel.h"
 
 namespace poolfs {

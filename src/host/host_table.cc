@@ -1,5 +1,6 @@
 #include "host/host_table.h"
 
+#include "poolfs/admin.h"
 #include "txn/damaged_marks.h"
 
 namespace poolfs {

@@ -92,16 +92,6 @@ Result<std::shared_ptr<MappedPool>> MappedPool::create_file(const std::filesyste
   return add_location(std::move(pool), path);
 }
 
-Result<std::shared_ptr<MappedPool>> MappedPool::create_anonymous(uint64_t size,
-                                                                 const MappedPoolOptions& options) {
-  const std::string location = "anonymous pool";
-  FileDescriptor file(memfd_create("poolfs", MFD_CLOEXEC));
-  if (!file.is_valid() || ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
-    return make_system_error(location);
-  }
-  return add_location(map_pool(location, std::move(file), options), location);
-}
-
 MappedPool::MappedPool(std::string location, FileDescriptor file, MemoryMapping mapping,
                        bool has_write_back)
     : location_(std::move(location)),

@@ -29,9 +29,6 @@ class MappedPool final : public Pool {
   // behind on another failure.
   static Result<std::shared_ptr<MappedPool>> create_file(const std::filesystem::path& path,
                                                          uint64_t size);
-  // Zero-filled, allocated on first touch, and shared with forked children.
-  static Result<std::shared_ptr<MappedPool>> create_anonymous(
-      uint64_t size, const MappedPoolOptions& options = {});
 
   MappedPool(std::string location, FileDescriptor file, MemoryMapping mapping, bool has_write_back);
 

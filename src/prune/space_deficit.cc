@@ -2,12 +2,8 @@
 
 #include <cmath>
 
-#include "format/words.h"
-
 namespace poolfs::prune {
 namespace {
-
-constexpr size_t kNamesPerListingPage = PageHeader::kSlotCount;
 
 // Each name also frees its share of a listing page, and of its directory if that can be removed.
 double estimate_freed_units(std::span<const CacheFile> names, Usage SpaceUsage::*resource) {

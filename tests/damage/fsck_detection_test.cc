@@ -4,6 +4,7 @@
 #include "damage/sample_pool.h"
 #include "image/image_format.h"
 #include "pool_editor.h"
+#include "poolfs/admin.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/result_assertions.h"

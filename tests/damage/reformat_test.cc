@@ -5,6 +5,7 @@
 #include "fs/admin.h"
 #include "fs/make_pool_in_place.h"
 #include "host/host_table.h"
+#include "support/anonymous_pool.h"
 #include "support/manual_environment.h"
 #include "support/result_assertions.h"
 #include "support/test_host.h"
@@ -42,7 +43,7 @@ class ReformatTest : public testing::Test {
     environment_.remove_liveness_evidence(words.get_record().incarnation);
   }
 
-  const std::shared_ptr<MappedPool> device_ = REQUIRE(MappedPool::create_anonymous(32 << 20));
+  const std::shared_ptr<MappedPool> device_ = REQUIRE(create_anonymous_pool(32 << 20));
   ManualEnvironment environment_;
 };
 

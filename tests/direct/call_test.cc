@@ -27,7 +27,7 @@ TEST_P(DirectCallTest, SeesTheChangesOfEveryMount) {
     EXPECT_EQ(client_->fetch_object("object"), std::nullopt);
   }
   direct::CallCounts counts = get_call_counts(mount_);
-  EXPECT_EQ(counts.get_total(CallRoute::kDeclined), 0);
+  EXPECT_THAT(counts.counts[static_cast<size_t>(CallRoute::kDeclined)], testing::Each(0));
   EXPECT_EQ(counts.get_count(CallRoute::kChannel, Operation::kRead), 4);
 }
 

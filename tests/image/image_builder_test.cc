@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "image/source_directory.h"
+#include "support/anonymous_pool.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/test_image.h"
@@ -108,7 +109,7 @@ TEST_F(ImageBuilderTest, FailsIfSourceFileChangesAfterTheScan) {
     run_in_source("rm -f ./*; echo text >file; touch -d @1 file empty");
     const ImagePlan plan = REQUIRE(scan_source());
     run_in_source(change);
-    const auto pool = REQUIRE(MappedPool::create_anonymous(plan.get_size()));
+    const auto pool = REQUIRE(create_anonymous_pool(plan.get_size()));
     const Result<void> result = write_image(plan, *pool, {{}, plan.get_size()});
     ASSERT_FALSE(result) << change;
     EXPECT_THAT(result.error().message, HasSubstr(get_source())) << change;

@@ -4,6 +4,7 @@
 
 #include "fs/make_pool_in_place.h"
 #include "server/memory_server.h"
+#include "support/anonymous_pool.h"
 #include "support/commands.h"
 #include "support/result_assertions.h"
 #include "support/test_pool.h"
@@ -202,7 +203,7 @@ TEST_F(MkfsTest, FormatsDeviceWithArbitraryContentInPlace) {
 }
 
 TEST_F(MkfsTest, FormatsZeroFilledDeviceButNoneThatAnotherMachineUses) {
-  const auto device = REQUIRE(MappedPool::create_anonymous(kPoolSize));
+  const auto device = REQUIRE(create_anonymous_pool(kPoolSize));
   ASSERT_OK(make_pool_in_place(device, {}));
   // This host shares the open file, so only its heartbeat shows it, as on another machine.
   const auto host = REQUIRE(FileSystem::join(device));
@@ -211,7 +212,7 @@ TEST_F(MkfsTest, FormatsZeroFilledDeviceButNoneThatAnotherMachineUses) {
 }
 
 TEST_F(MkfsTest, FailureInPlaceLeavesNoHalfValidPool) {
-  const auto device = REQUIRE(MappedPool::create_anonymous(kPoolSize));
+  const auto device = REQUIRE(create_anonymous_pool(kPoolSize));
   ASSERT_OK(make_pool_in_place(device, make_options()));
   MakePoolOptions options = make_options();
   options.report_progress = [&](const MakePoolProgress& progress) {

@@ -8,6 +8,7 @@
 #include "common/bits.h"
 #include "pool/mapped_pool.h"
 #include "server/memory_server.h"
+#include "support/anonymous_pool.h"
 #include "support/result_assertions.h"
 #include "support/test_pool.h"
 
@@ -25,8 +26,8 @@ constexpr Word kWordB{.value = 9, .tag = 10};
 class PoolContractTest : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
-    const auto mapped_pool = REQUIRE(MappedPool::create_anonymous(
-        kPoolSize, {.is_write_back_forced = GetParam() == "WriteBack"}));
+    const auto mapped_pool = REQUIRE(
+        create_anonymous_pool(kPoolSize, {.is_write_back_forced = GetParam() == "WriteBack"}));
     pool_ = mapped_pool;
     if (GetParam() == "Remote") {
       server_ = REQUIRE(

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "pool/mapped_pool.h"
+#include "support/anonymous_pool.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/result_assertions.h"
@@ -50,7 +51,7 @@ class DefectiveConnection final : public PoolConnection {
 
 // Runs two hosts in turn on one thread, and returns the violations that either found.
 std::vector<std::string> run_probes(Defect defect) {
-  const auto pool = REQUIRE(MappedPool::create_anonymous(kPoolSize));
+  const auto pool = REQUIRE(create_anonymous_pool(kPoolSize));
   DefectiveConnection first_connection(pool->get_memory(), defect);
   DefectiveConnection second_connection(pool->get_memory(), defect);
   std::array hosts{FabricProbes(first_connection, 0, 2), FabricProbes(second_connection, 1, 2)};

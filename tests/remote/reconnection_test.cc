@@ -5,6 +5,7 @@
 #include "pool/single_flight.h"
 #include "raw_socket.h"
 #include "server_fixture.h"
+#include "support/anonymous_pool.h"
 #include "support/commands.h"
 #include "support/paths.h"
 
@@ -217,7 +218,7 @@ TEST_F(ReconnectionTest, ReconnectionOutlastsAServerWithAWrongToken) {
 }
 
 TEST_F(ReconnectionTest, ReconnectionRefusesAnotherPool) {
-  memory_ = REQUIRE(MappedPool::create_anonymous(kPoolSize / 2));
+  memory_ = REQUIRE(create_anonymous_pool(kPoolSize / 2));
   restart_server();
   EXPECT_ERRNO(connection_->reconnect({}), ESTALE);
 }

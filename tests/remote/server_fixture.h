@@ -6,6 +6,7 @@
 
 #include "pool/remote_pool.h"
 #include "server/memory_server.h"
+#include "support/anonymous_pool.h"
 #include "support/reserved_port.h"
 #include "support/result_assertions.h"
 
@@ -35,7 +36,7 @@ class ServerFixture : public testing::Test {
 
   bool is_pool_zero() const { return copy_pool().find_first_not_of('\0') == std::string::npos; }
 
-  std::shared_ptr<MappedPool> memory_ = REQUIRE(MappedPool::create_anonymous(kPoolSize));
+  std::shared_ptr<MappedPool> memory_ = REQUIRE(create_anonymous_pool(kPoolSize));
   ReservedPort port_;
   // With one thread, a connection that could delay another one does.
   ServerOptions options_{.listen_address = port_.get_address(), .thread_count = 1};

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <numeric>
 #include <stdexcept>
 
 #include "cluster/cluster.h"
@@ -136,7 +137,8 @@ pid_t TestCluster::get_host_pid(int host_index) const {
 uint64_t TestCluster::count_direct_calls(int host_index) const {
   const direct::CallCounts counts =
       direct::get_call_counts(test::open_file(get_mount(host_index), O_RDONLY).get()).value();
-  return counts.get_total(direct::CallRoute::kChannel);
+  const auto& route_counts = counts.counts[static_cast<size_t>(direct::CallRoute::kChannel)];
+  return std::reduce(route_counts.begin(), route_counts.end());
 }
 
 pid_t TestCluster::get_server_pid() const { return read_pid(get_directory() / "server.pid"); }

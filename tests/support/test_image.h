@@ -6,6 +6,7 @@
 #include "image/image_reader.h"
 #include "image/image_writer.h"
 #include "pool/mapped_pool.h"
+#include "support/anonymous_pool.h"
 #include "support/result_assertions.h"
 
 namespace poolfs::test {
@@ -16,7 +17,7 @@ class TestImage final : public PoolReader {
   static constexpr PoolOffset kOffset{12288};
 
   explicit TestImage(const ImagePlan& plan, size_t thread_count = 1) : bytes_(plan.get_size()) {
-    const auto pool = REQUIRE(MappedPool::create_anonymous(to_integer(kOffset) + bytes_.size()));
+    const auto pool = REQUIRE(create_anonymous_pool(to_integer(kOffset) + bytes_.size()));
     REQUIRE(write_image(plan, *pool, get_region(), {.thread_count = thread_count}));
     auto read = PoolOperation::make_read(kOffset, bytes_);
     REQUIRE(pool->get_memory().execute({&read, 1}));

@@ -39,7 +39,6 @@ class TreeWalker {
  public:
   TreeWalker(Volume& volume, const CacheTreeRecord& tree) : volume_(&volume), tree_(tree) {}
 
-  InodeNumber get_root() const { return tree_.root; }
   bool is_finished() const { return !has_unvisited_directories() && file_pages_.empty(); }
   Result<void> restart_walk(Worker& worker);
   // Returns the usage of the next files. Walks depth first, so that few references become stale.

@@ -11,6 +11,7 @@
 
 #include "direct/session.h"
 #include "fs/make_pool_in_place.h"
+#include "support/anonymous_pool.h"
 
 namespace poolfs::test {
 namespace {
@@ -99,7 +100,7 @@ class FuzzedMount {
     }
   }
 
-  const std::shared_ptr<MappedPool> pool_ = MappedPool::create_anonymous(64 << 20).value();
+  const std::shared_ptr<MappedPool> pool_ = create_anonymous_pool(64 << 20).value();
   const std::unique_ptr<Slot> slot_ = std::make_unique<Slot>();
   std::unique_ptr<FileSystem> file_system_;
   KernelFiles kernel_;
