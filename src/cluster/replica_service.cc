@@ -58,13 +58,14 @@ Result<void> ReplicaService::restart_server() {
     return make_error(EINVAL, "{}: is member {}, but --machines gives this path member {}",
                       options_.path.string(), identity.member_index, expected_index);
   }
-  ReplicaConfiguration configuration{.name = options_.path.string(),
-                                     .options = {.own_address = TRY(choose_own_address(options_)),
-                                                 .peer_address = options_.peer_address},
-                                     .file = stored.file,
-                                     .mark_file_replicated = [pool = stored.pool] {
-                                       return set_replication_feature(*pool, true);
-                                     }};
+  const std::string own_address = TRY(choose_own_address(options_));
+  ReplicaConfiguration configuration{
+      .name = options_.path.string(),
+      .options = {.own_address = own_address, .peer_address = options_.peer_address},
+      .file = stored.file,
+      .mark_file_replicated = [pool = stored.pool] {
+        return set_replication_feature(*pool, true);
+      }};
   configuration.options.prefers_primary_role = options_.prefers_primary_role;
   configuration.options.timeout_tick_count =
       static_cast<uint32_t>(options_.failover_timeout / kTickPeriod);

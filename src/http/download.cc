@@ -51,7 +51,9 @@ Result<ObjectReader> open_object(const Request& request, Method method) {
 }  // namespace
 
 Result<Response> download_object(const Request& request, Method method) {
-  auto download = std::make_unique<Download>(Download{request, TRY(open_object(request, method))});
+  // A return from within an aggregate's initializer would not destroy the earlier members.
+  ObjectReader object = TRY(open_object(request, method));
+  auto download = std::make_unique<Download>(Download{request, std::move(object)});
   const auto [allows_existing, allows_missing] = request.condition;
   if (!allows_existing && !allows_missing) return make_error(ECANCELED);
   const uint64_t size = download->object.get_size();

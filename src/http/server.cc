@@ -131,12 +131,10 @@ Result<Request> Server::admit_request(MHD_Connection* connection, Method method,
   }
   connections_.record_admission(handle);
   ObjectPath path = TRY(ObjectPath::parse(target));
-  return Request{file_system_,
-                 *handle->caller,
-                 std::move(path),
-                 is_change(method) ? change_queue_ : read_queue_,
-                 TRY(parse_preconditions(connection, is_change(method))),
-                 access_control_.is_read_only()};
+  const PublishCondition condition = TRY(parse_preconditions(connection, is_change(method)));
+  return Request{file_system_,    *handle->caller,
+                 std::move(path), is_change(method) ? change_queue_ : read_queue_,
+                 condition,       access_control_.is_read_only()};
 }
 
 }  // namespace poolfs::http
