@@ -13,8 +13,7 @@ from .charts import draw_charts
 from .compilation import measure_compilation
 from .main_job import EXPERIMENTS, measure_main_job
 from .results import Figures, Results, ResultWriter
-from .systems import SOURCE_DIRECTORY, Builds, enable_fuse_uring
-from .targets import format_target_table, list_targets
+from .systems import SOURCE_DIRECTORY, enable_fuse_uring
 
 Measurement = Callable[[], dict[str, Figures]]
 
@@ -23,40 +22,32 @@ def name_case(name: str, measure: Callable[[], Figures]) -> tuple[str, Measureme
     return name, lambda: {name: measure()}
 
 
-def measure_publish_variant(name: str, build: Path, *options: str) -> dict[str, Figures]:
-    cases = library.run_library_benchmark(build, "scaling", "--hosts=1,32", *options)
-    return {case.replace("scaling", f"publish.{name}"): figures for case, figures in cases.items()}
-
-
-def list_measurements(builds: Builds) -> Iterator[tuple[str, Measurement]]:
+def list_measurements() -> Iterator[tuple[str, Measurement]]:
     for name, experiment in EXPERIMENTS.items():
         for system in experiment.systems:
-            yield name_case(f"{name}.{system}",
-                            partial(measure_main_job, builds, experiment, system))
+            yield name_case(f"{name}.{system}", partial(measure_main_job, experiment, system))
+    yield name_case("plain-tcp", network_suite.measure_plain_tcp)
+    for system in network_suite.CACHE_SYSTEMS:
+        yield name_case(f"link.{system}", partial(network_suite.measure_cache, system))
     for name in library.BENCHMARKS:
-        yield f"library.{name}", partial(library.run_library_benchmark, builds.current, name)
-    yield "library.baseline", partial(measure_publish_variant, "baseline", builds.baseline)
-    yield "library.write-back", partial(measure_publish_variant, "poolfs-write-back",
-                                        builds.current, "--write-back")
-    for transport in ("uring", "dev"):
-        yield name_case(f"compile.{transport}", partial(measure_compilation, builds, transport))
+        yield f"library.{name}", partial(library.run_library_benchmark, name, "--hosts=1,32")
+    yield "library.write-back", library.measure_write_back
+    for transport in ("dev", "uring"):
+        yield name_case(f"compile.{transport}", partial(measure_compilation, transport))
     for count in library.FILE_COUNTS:
-        yield name_case(f"capacity.{count}", partial(library.measure_capacity, builds, count))
+        yield name_case(f"capacity.{count}", partial(library.measure_capacity, count))
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
-        prog="bench/compare", epilog="Example: sudo bench/compare --rounds 1 --only closed",
+        prog="bench/compare", epilog="Example: sudo bench/compare --rounds 1 --only mapped",
         description="Runs the comparison. It needs root, Linux 6.14 and 40 GiB of memory.")
-    parser.add_argument("suite", nargs="?", choices=["mapped", "network"], default="mapped",
-                        help="a mapped pool (the default), or a memory server; before any option")
-    parser.add_argument("--baseline-build", type=Path, required=True, help=argparse.SUPPRESS)
     parser.add_argument("--rounds", type=int, default=3, help="runs of each case (default: 3)")
     parser.add_argument("--only", default="", metavar="REGEX",
                         help="run the cases whose names match")
     parser.add_argument("--list", action="store_true", help="print the names of the cases")
     parser.add_argument("--output", type=Path, default=SOURCE_DIRECTORY / "build/comparison",
-                        metavar="DIR", help="for results.txt, targets.md and the charts")
+                        metavar="DIR", help="for results.txt and the charts")
     parser.add_argument("--redraw", action="store_true",
                         help="measure nothing, and use the results.txt in the output directory")
     return parser.parse_args()
@@ -75,12 +66,8 @@ def run_rounds(measurements: list[Measurement], round_count: int, results_path: 
 
 def run_program() -> None:
     arguments = parse_arguments()
-    builds = Builds(SOURCE_DIRECTORY / "build/release", arguments.baseline_build.resolve())
-    measurements, targets = list_measurements(builds), list_targets()
-    if arguments.suite == "network":
-        measurements = (name_case(*case) for case in network_suite.list_cases(builds))
-        targets = network_suite.list_targets()
-    selected = {name: measure for name, measure in measurements if re.search(arguments.only, name)}
+    selected = {name: measure for name, measure in list_measurements()
+                if re.search(arguments.only, name)}
     if not selected:
         raise RuntimeError(f"no case matches '{arguments.only}'; see --list")
     if arguments.list:
@@ -89,10 +76,8 @@ def run_program() -> None:
     results_path = arguments.output / "results.txt"
     if not arguments.redraw:
         run_rounds(list(selected.values()), arguments.rounds, results_path)
-    results = Results(results_path)
-    (arguments.output / "targets.md").write_text(format_target_table(results, targets))
-    draw_charts(results, arguments.output)
-    print(f"The results, targets and charts are in {arguments.output}", file=sys.stderr)
+    draw_charts(Results(results_path), arguments.output)
+    print(f"The results and charts are in {arguments.output}", file=sys.stderr)
 
 
 if __name__ == "__main__":

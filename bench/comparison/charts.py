@@ -8,9 +8,10 @@ from matplotlib.figure import Figure
 
 from .results import Results
 
-COLORS = {"poolfs": "#1565c0", "baseline": "#90caf9", "floor": "#ef6c00"}
+COLORS = {"poolfs": "#1565c0", "floor": "#ef6c00"}
 OTHER_COLOR = "#9e9e9e"
-P99_PANELS = {f"{name}_p99": f"{name} p99, µs" for name in ("publish", "hit", "miss")}
+P99_PANELS = {f"{name}_p99": f"{name} p99, µs" for name in ("publish", "hit")}
+CLOSED_LOOP_PANELS = {"per_second": "operations per second", **P99_PANELS}
 
 
 @dataclass(frozen=True)
@@ -19,19 +20,17 @@ class Chart:
     title: str
     prefixes: dict[str, str]  # Maps the prefix of a case's name to the suffix of its label.
     panels: dict[str, str]  # Maps a column to its axis label.
-    is_logarithmic: bool = False
 
 
 CHARTS = [
-    Chart("closed-loop.png", "Main job, 8 mounts, closed loop", {"closed.": ""},
-          {"per_second": "operations per second", **P99_PANELS}, True),
-    Chart("peak.png", "48 mounts at today's peak, pool 90% full",
-          {"peak.": "", "kill.": ", host killed", "pause.": ", host paused"}, P99_PANELS),
-    Chart("library-publish.png", "Library: 4 KiB publishes in one directory, by process count",
-          {"publish.": ""}, {"per_second": "publishes per second", "p99_us": "p99, µs"}, True),
-    Chart("library-scaling.png", "Library: hosts that publish in one directory",
-          {"scaling.": " hosts"},
-          {"per_second": "publishes per second", "retries_per_operation": "retries per operation"}),
+    Chart("mapped.png", "8 hosts on shared memory, closed loop", {"mapped.": ""},
+          CLOSED_LOOP_PANELS),
+    Chart("loopback.png", "8 hosts over loopback TCP, closed loop", {"loopback.": ""},
+          CLOSED_LOOP_PANELS),
+    Chart("peak.png", "48 hosts on shared memory at 20,000 operations per second, pool 90% full",
+          {"peak.": "", "faults.": ", with faults"}, P99_PANELS),
+    Chart("ccache.png", "Time that a ccache hit adds at a round trip of 0.4 ms", {"link.": ""},
+          {"first_hit_ms": "first hit, ms", "repeated_hit_ms": "repeated hit, ms"}),
 ]
 
 
@@ -39,8 +38,7 @@ def draw_panel(axes: Axes, results: Results, cases: dict[str, str], column: str)
     for index, (case, label) in enumerate(cases.items()):
         samples = results.get_samples(case, column)
         median = results.get_median(case, column)
-        colors = [color for kind, color in COLORS.items() if kind in case]
-        color = COLORS["poolfs"] if case.startswith("scaling.") else [*colors, OTHER_COLOR][0]
+        color = COLORS.get(label.partition("-")[0], OTHER_COLOR)
         axes.barh(label, median, color=color,
                   xerr=[[median - min(samples)], [max(samples) - median]])
         axes.annotate(f"{median:,.0f}" if median >= 100 else f"{median:.3g}", (max(samples), index),
@@ -57,9 +55,7 @@ def draw_chart(chart: Chart, results: Results, output_directory: Path) -> None:
     panels = figure.subplots(1, len(chart.panels), sharey=True)
     for axes, (column, axis_label) in zip(panels, chart.panels.items()):
         draw_panel(axes, results, cases, column)
-        axes.set_xlabel(axis_label + (" (log scale)" if chart.is_logarithmic else ""))
-        if chart.is_logarithmic:
-            axes.set_xscale("log")
+        axes.set_xlabel(axis_label)
         axes.margins(x=0.25, y=0.02)
         axes.spines[["top", "right"]].set_visible(False)
     panels[0].invert_yaxis()

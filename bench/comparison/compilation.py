@@ -8,14 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .results import Figures
-from .systems import Builds, create_scratch_directory, run_command, start_cluster
+from .systems import create_scratch_directory, run_command, start_cluster
 
-JOB_COUNT = 4
+JOB_COUNT = 8
 PROJECT_DIRECTORIES = ["googletest", "googlemock"]
-# Each list runs on a new mount, between two builds on tmpfs, so that drift cancels. An "input"
-# build is a warm one that writes its object files to tmpfs.
-BUILD_ORDERS = [["tmpfs", "cold", "warm", "input", "tmpfs"],
-                ["tmpfs", "cold", "input", "warm", "tmpfs"]]
+# The builds on a new mount are between two on tmpfs, so that drift cancels.
+BUILD_ORDER = ["tmpfs", "cold", "warm", "tmpfs"]
 
 
 def copy_sources(tree: Path) -> list[str]:
@@ -53,7 +51,7 @@ def compile_tree(tree: Path, output_directory: Path,
     return seconds, objects
 
 
-def measure_compilation(builds: Builds, transport: str) -> Figures:
+def measure_compilation(transport: str) -> Figures:
     samples: dict[str, list[float]] = defaultdict(list)
     with create_scratch_directory() as scratch:
         base = scratch / "base"
@@ -62,15 +60,11 @@ def measure_compilation(builds: Builds, transport: str) -> Figures:
         _, expected_objects = compile_tree(base / "tree", scratch / "objects", options)
         cluster_options = ["--size=1G", f"--base={base}", "--seal=tree",
                            f"--fuse-transport={transport}"]
-        for index, order in enumerate(BUILD_ORDERS):
-            with start_cluster(builds.current / "poolfs", scratch / f"farm{index}", 1,
-                               cluster_options) as mounts:
-                for kind in order:
-                    input_root = base if kind == "tmpfs" else mounts.directories[0]
-                    output_root = input_root if kind in ("cold", "warm") else scratch
-                    seconds, objects = compile_tree(input_root / "tree", output_root / "objects",
-                                                    options)
-                    if objects != expected_objects:
-                        raise RuntimeError(f"the object files of the {kind} build are wrong")
-                    samples[kind].append(seconds)
+        with start_cluster(scratch / "farm", 1, cluster_options) as mounts:
+            for kind in BUILD_ORDER:
+                root = base if kind == "tmpfs" else mounts.directories[0]
+                seconds, objects = compile_tree(root / "tree", root / "objects", options)
+                if objects != expected_objects:
+                    raise RuntimeError(f"the object files of the {kind} build are wrong")
+                samples[kind].append(seconds)
     return {f"{kind}_s": statistics.mean(values) for kind, values in samples.items()}

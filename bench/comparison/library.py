@@ -8,21 +8,27 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from .results import Figures
-from .systems import Builds, create_scratch_directory, run_command, start_cluster
+from .systems import BUILD_DIRECTORY, POOLFS, create_scratch_directory, run_command, start_cluster
 
-BENCHMARKS = ["memory", "costs", "publish", "scaling", "race", "table", "sequential", "random"]
-FILE_COUNTS = [10_000, 1_000_000, 10_000_000]
+BENCHMARKS = ["memory", "costs", "publish", "sequential"]
+FILE_COUNTS = [10_000, 1_000_000]
 BASE_FILES_PER_DIRECTORY = 1000
 
 
-def run_library_benchmark(build: Path, *arguments: str) -> dict[str, Figures]:
+def run_library_benchmark(*arguments: str) -> dict[str, Figures]:
     """Groups the "CASE.COLUMN VALUE" lines of the output by case."""
     cases: dict[str, Figures] = defaultdict(dict)
-    for line in run_command(build / "poolfs_library_bench", *arguments).splitlines():
+    for line in run_command(BUILD_DIRECTORY / "poolfs_library_bench", *arguments).splitlines():
         name, value = line.split()
         case, _, column = name.rpartition(".")
         cases[case][column] = float(value)
     return cases
+
+
+def measure_write_back() -> dict[str, Figures]:
+    cases = run_library_benchmark("scaling", "--hosts=1,32", "--write-back")
+    return {case.replace("scaling", "publish.poolfs-write-back"): figures
+            for case, figures in cases.items()}
 
 
 def time_command(*arguments: str | Path) -> float:
@@ -42,9 +48,8 @@ def read_private_mebibytes(pid: int) -> float:
     return int(re.findall(r"RssAnon:\s*(\d+)", status)[0]) / 1024
 
 
-def measure_capacity(builds: Builds, file_count: int) -> Figures:
+def measure_capacity(file_count: int) -> Figures:
     """A tenth of `file_count` is in one directory, and the base image has a fifth as many again."""
-    binary = builds.current / "poolfs"
     with create_scratch_directory() as scratch:
         base, farm = scratch / "base", scratch / "farm"
         directory_count = file_count // 5 // BASE_FILES_PER_DIRECTORY
@@ -57,19 +62,19 @@ def measure_capacity(builds: Builds, file_count: int) -> Figures:
                         f"--max-entries={file_count * 5 // 2 + 50_000}", "--max-hosts=16"]
         # In a virtual machine the first run also waits for the hypervisor to provide the memory,
         # as far as no earlier case has just freed it.
-        figures = {"first_mkfs_s": time_command(binary, "mkfs", pool, *mkfs_options)}
+        figures = {"first_mkfs_s": time_command(POOLFS, "mkfs", pool, *mkfs_options)}
         pool.unlink()
-        figures["mkfs_s"] = time_command(binary, "mkfs", pool, *mkfs_options)
-        figures |= run_library_benchmark(builds.current, "capacity", f"--pool={pool}",
+        figures["mkfs_s"] = time_command(POOLFS, "mkfs", pool, *mkfs_options)
+        figures |= run_library_benchmark("capacity", f"--pool={pool}",
                                          f"--files={file_count}")["capacity"]
-        figures["fsck_s"] = time_command(binary, "fsck", pool)
+        figures["fsck_s"] = time_command(POOLFS, "fsck", pool)
 
         start_time = time.monotonic()
-        with start_cluster(binary, farm, 1, []) as mounts:
+        with start_cluster(farm, 1, []) as mounts:
             figures["mount_s"] = time.monotonic() - start_time
             large_directory = mounts.directories[0] / "files/0"
-            time_command(binary, "cache", "create", "--independent", large_directory)
-            figures["prune_s"] = time_command(binary, "prune", large_directory, "--max-age=1ms")
+            time_command(POOLFS, "cache", "create", "--independent", large_directory)
+            figures["prune_s"] = time_command(POOLFS, "prune", large_directory, "--max-age=1ms")
             figures["daemon_mib"] = read_private_mebibytes(mounts.daemon_pids[0])
             if os.path.exists(large_directory) and os.listdir(large_directory):
                 raise RuntimeError(f"prune left files in {large_directory}")

@@ -1,94 +1,90 @@
-"""The cases that run `poolfs bench` on mounts."""
+"""The cases that run `poolfs bench` on mounts or URLs."""
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from .results import Figures
-from .systems import PEER_CACHE_MODES, REMOTE_VARIANTS, VARIANTS, Builds, Mounts, start_system
+from .systems import POOLFS, Mounts, start_system
 
-PAUSE_SECONDS = 30
+WORKING_SET_SHARE = 0.88  # Rounded up to whole blocks, the objects fill 90% of the pool.
+PAUSE_SECONDS = 4
 FAULT_DELAY_SECONDS = 1
-# A new daemon takes about a second to reach its scheduling policy.
+# A new io_uring daemon takes about a second to reach its scheduling policy.
 STARTUP_SECONDS = 1.5
 
 
-def kill_host(pid: int) -> None:
-    os.kill(pid, signal.SIGKILL)
-
-
-def pause_host(pid: int) -> None:
-    os.kill(pid, signal.SIGSTOP)
+def inject_faults(killed_pid: int, paused_pid: int) -> None:
+    time.sleep(FAULT_DELAY_SECONDS)
+    os.kill(killed_pid, signal.SIGKILL)
+    os.kill(paused_pid, signal.SIGSTOP)
     try:
         time.sleep(PAUSE_SECONDS)
     finally:
-        os.kill(pid, signal.SIGCONT)
+        os.kill(paused_pid, signal.SIGCONT)
 
 
 @dataclass(frozen=True)
 class Experiment:
     systems: list[str]
-    mount_count: int
-    options: list[str]
-    is_pool_full: bool = False
-    inject_fault: Callable[[int], None] | None = None  # Receives the pid of host 0's daemon.
+    is_peak: bool = False  # 48 hosts in an open loop on a full pool, or else 8 in a closed loop.
+    has_faults: bool = False
 
 
-def list_systems(*kinds: str) -> list[str]:
-    """Interleaves the kinds, so that the two sides of a ratio run back to back."""
-    return [f"{kind}-{variant}" for variant in VARIANTS for kind in kinds]
-
-
-SMALL_FILES = ["--sizes=small", "--working-set=1G", "--duration=10s"]
 EXPERIMENTS = {
-    "closed": Experiment([*list_systems("poolfs", "floor", "baseline"), *PEER_CACHE_MODES, "tmpfs"],
-                         8, ["--duration=4s"]),
-    "peak": Experiment([*list_systems("poolfs", "floor"), "baseline-uring-pinned", "tmpfs"], 48,
-                       ["--peak", "--duration=10s"], True),
-    "kill": Experiment(list_systems("poolfs"), 48, ["--peak", "--duration=10s"], True, kill_host),
-    "pause": Experiment(list_systems("poolfs"), 48, ["--peak", f"--duration={PAUSE_SECONDS + 2}s"],
-                        True, pause_host),
-    "writes": Experiment(list_systems("poolfs"), 48,
-                         [*SMALL_FILES, "--mix=publish=12,race=3,create=25"]),
-    "tenfold": Experiment(list_systems("poolfs"), 48, [*SMALL_FILES, "--rate=200000"]),
-    "remote": Experiment([f"poolfs-{variant}" for variant in REMOTE_VARIANTS], 48,
-                         ["--peak", "--sizes=small", "--working-set=256M", "--duration=10s"]),
+    "mapped": Experiment(["poolfs-dev", "poolfs-dev-pinned", "floor-dev", "poolfs-uring-pinned",
+                          "floor-uring", "poolfs-http", "tmpfs"]),
+    "loopback": Experiment(["poolfs-tcp-dev", "poolfs-replicated-dev", "poolfs-tcp-dev-pinned",
+                            "poolfs-tcp-uring-pinned", "moosefs", "poolfs-tcp-http",
+                            "poolfs-replicated-http", "nginx"]),
+    "peak": Experiment(["poolfs-dev", "poolfs-dev-pinned", "poolfs-uring-pinned", "floor-uring",
+                        "poolfs-http", "tmpfs"], is_peak=True),
+    "faults": Experiment(["poolfs-uring-pinned", "poolfs-http"], is_peak=True, has_faults=True),
 }
 
 
-def run_bench(builds: Builds, experiment: Experiment, mounts: Mounts) -> tuple[str, str]:
+def list_bench_options(experiment: Experiment, mounts: Mounts) -> list[str]:
+    if not experiment.is_peak:
+        return ["--duration=3s"]
+    size = shutil.disk_usage(mounts.directories[0]).total if mounts.has_own_capacity else 7 << 30
+    options = ["--peak", "--duration=6s", f"--working-set={int(size * WORKING_SET_SHARE)}"]
+    if mounts.has_budget:
+        options.append("--external-eviction")
+    if experiment.has_faults:
+        options.append("--faulty=0,1")
+    return options
+
+
+def run_bench(experiment: Experiment, mounts: Mounts) -> tuple[str, str]:
     """Returns the JSON report and the list of failures."""
-    options = ["--json", "--prefill", "--keep", *experiment.options, *mounts.bench_options]
-    if experiment.is_pool_full:
-        options.append("--fill=90" if mounts.has_own_capacity else "--working-set=6G")
-    if experiment.inject_fault:
-        options.append("--faulty=0")
-    command = [str(builds.current / "poolfs"), "bench", *map(str, mounts.directories), *options]
+    command = [str(POOLFS), "bench", *(mounts.urls or map(str, mounts.directories)), "--json",
+               "--prefill", "--keep", *list_bench_options(experiment, mounts),
+               *mounts.bench_options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                           text=True) as bench:
         assert bench.stderr is not None
         first_line = bench.stderr.readline()
         if "measuring" not in first_line:
             raise RuntimeError(first_line)
-        if experiment.inject_fault:
-            time.sleep(FAULT_DELAY_SECONDS)
-            experiment.inject_fault(mounts.daemon_pids[0])
+        if experiment.has_faults:
+            inject_faults(*mounts.daemon_pids[:2])
         return bench.communicate()
 
 
-def measure_main_job(builds: Builds, experiment: Experiment, system: str) -> Figures:
-    with start_system(builds, system, experiment.mount_count) as mounts:
-        time.sleep(STARTUP_SECONDS)
-        output, failures = run_bench(builds, experiment, mounts)
+def measure_main_job(experiment: Experiment, system: str) -> Figures:
+    with start_system(system, 48 if experiment.is_peak else 8) as mounts:
+        if "uring" in system:
+            time.sleep(STARTUP_SECONDS)
+        output, failures = run_bench(experiment, mounts)
     report = json.loads(output)
     if not report["passed"]:
-        # A peer that caches names may serve stale ones. That is counted, and is not fatal.
-        if system not in PEER_CACHE_MODES:
+        # MooseFS may serve stale names. That is counted, and is not fatal.
+        if system != "moosefs":
             raise RuntimeError(f"{system}: {failures[:1000]}")
         print(f"{system}: {failures.splitlines()[0]}", file=sys.stderr)
     total = report["total"]
@@ -96,6 +92,5 @@ def measure_main_job(builds: Builds, experiment: Experiment, system: str) -> Fig
     for operation in ("publish", "hit", "miss"):
         for quantile in ("p50", "p99"):
             figures[f"{operation}_{quantile}"] = total["operations"][operation][f"{quantile}_us"]
-    figures["max"] = max(operation["max_us"] for operation in total["operations"].values())
     figures["wrong"] = total["wrong_answers"] + total["errors"]
     return figures

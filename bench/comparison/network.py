@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from .systems import Builds, run_command, start_daemon
+from .systems import BUILD_DIRECTORY, run_command, start_daemon
 
 CLONE_NEWNET = 0x40000000
 TUNSETIFF = 0x400454CA
@@ -72,23 +72,14 @@ def create_tunnel(namespace: io.FileIO, address: str) -> io.FileIO:
 
 
 @contextlib.contextmanager
-def start_network(builds: Builds, round_trip_microseconds: int) -> Iterator[Network]:
-    """With a round trip of 0, both sides share one namespace and use its loopback device."""
+def start_network(round_trip_microseconds: int) -> Iterator[Network]:
     with create_namespace() as client, create_namespace() as server:
-        if round_trip_microseconds == 0:
-            yield Network(client, client, "127.0.0.1")
-            return
         with (create_tunnel(client, CLIENT_ADDRESS) as client_device,
               create_tunnel(server, SERVER_ADDRESS) as server_device):
             descriptors = (client_device.fileno(), server_device.fileno())
-            with start_daemon(builds.current / "poolfs-delay-link", *map(str, descriptors),
+            with start_daemon(BUILD_DIRECTORY / "poolfs-delay-link", *map(str, descriptors),
                               str(round_trip_microseconds // 2), descriptors=descriptors):
                 yield Network(client, server, SERVER_ADDRESS)
-
-
-def is_listening(address: str, port: int) -> bool:
-    with socket.socket() as connection:
-        return connection.connect_ex((address, port)) == 0
 
 
 def create_listener(network: Network) -> socket.socket:

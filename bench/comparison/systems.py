@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import socket
 import subprocess
 import sys
 import tempfile
@@ -11,23 +12,29 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = SOURCE_DIRECTORY / "build/release"
+POOLFS = BUILD_DIRECTORY / "poolfs"
 HOT_DIRECTORIES = [f"bench/d{index}" for index in range(4)]
-# Each peer in its faster cache mode. bindfs stands for libfuse, and is coherent only when strict.
-PEER_CACHE_MODES = {"moosefs": "default", "glusterfs": "default", "cephfs": "strict",
-                    "bindfs": "strict"}
-VARIANTS = ["uring-pinned", "uring", "dev-pinned", "dev"]
-REMOTE_VARIANTS = ["uring-tcp-pinned", "dev-tcp-pinned"]
+FIRST_HTTP_PORT = 17470
+# The options of `cluster up` for each word of a system's name.
+CLUSTER_OPTIONS = {
+    "dev": ["--fuse-transport=dev"],
+    "uring": ["--fuse-transport=uring"],
+    "http": ["--fuse-transport=dev", f"--http-port={FIRST_HTTP_PORT}"],
+    "tcp": ["--transport=tcp"],
+    "replicated": ["--servers=3", "--replicas=2"],
+}
+NGINX_CONFIGURATION = """
+daemon off; user root; worker_processes 8; pid nginx.pid; error_log stderr crit;
+events {}
+http {
+  access_log off; sendfile on; keepalive_requests 1000000;
+  client_max_body_size 0; client_body_buffer_size 1m; client_body_temp_path uploads;
+  server { listen %s:%d reuseport; root cache; dav_methods PUT DELETE; create_full_put_path on; }
+}
+"""
 COMMAND_TIMEOUT_SECONDS = 900
 URING_PARAMETER = Path("/sys/module/fuse/parameters/enable_uring")
-
-
-@dataclass(frozen=True)
-class Builds:
-    current: Path
-    baseline: Path
-
-    def get_binary(self, kind: str) -> Path:
-        return (self.baseline if kind == "baseline" else self.current) / "poolfs"
 
 
 @dataclass
@@ -36,6 +43,8 @@ class Mounts:
     daemon_pids: list[int] = field(default_factory=list)
     bench_options: list[str] = field(default_factory=list)
     has_own_capacity: bool = False
+    has_budget: bool = False
+    urls: list[str] = field(default_factory=list)  # If set, clients use these instead.
 
 
 def run_command(*arguments: str | Path, directory: Path | None = None,
@@ -74,6 +83,11 @@ def wait_until(condition: Callable[[], bool], description: str) -> None:
         time.sleep(0.01)
 
 
+def is_listening(address: str, port: int) -> bool:
+    with socket.socket() as connection:
+        return connection.connect_ex((address, port)) == 0
+
+
 @contextlib.contextmanager
 def create_scratch_directory() -> Iterator[Path]:
     path = Path(tempfile.mkdtemp(prefix="poolfs-compare-", dir="/dev/shm"))
@@ -101,37 +115,41 @@ def make_hot_directories(root: Path) -> list[Path]:
 
 
 @contextlib.contextmanager
-def start_cluster(binary: Path, directory: Path, host_count: int,
-                  options: list[str]) -> Iterator[Mounts]:
-    run_command(binary, "cluster", "up", directory, f"--hosts={host_count}", *options)
+def start_cluster(directory: Path, host_count: int, options: list[str]) -> Iterator[Mounts]:
+    run_command(POOLFS, "cluster", "up", directory, f"--hosts={host_count}", *options)
     try:
         hosts = [directory / f"host{index}" for index in range(host_count)]
         yield Mounts(hosts, [int(host.with_suffix(".pid").read_text()) for host in hosts],
                      has_own_capacity=True)
     finally:
-        run_command(binary, "cluster", "down", directory)
+        run_command(POOLFS, "cluster", "down", directory)
 
 
 @contextlib.contextmanager
-def start_poolfs(binary: Path, directory: Path, mount_count: int, variant: str) -> Iterator[Mounts]:
-    options = ["--size=8G", f"--fuse-transport={variant.partition('-')[0]}"]
-    if "-tcp" in variant:
-        options.append("--transport=tcp")
-    with start_cluster(binary, directory, mount_count, options) as mounts:
-        if variant.endswith("-tree"):
-            run_command(binary, "cache", "create", mounts.directories[0] / "bench")
-        hot_directories = make_hot_directories(mounts.directories[0])
-        if variant.endswith(("-pinned", "-tree")):
-            run_command(binary, "pin", *hot_directories)
+def start_poolfs(directory: Path, mount_count: int, features: list[str]) -> Iterator[Mounts]:
+    """The features "pinned" and "http" follow the recipes of docs/build-tools.md."""
+    options = [option for feature in features for option in CLUSTER_OPTIONS.get(feature, [])]
+    size = "8G" if mount_count > 8 else "2G"
+    with start_cluster(directory, mount_count, [f"--size={size}", *options]) as mounts:
+        root = mounts.directories[0]
+        mounts.has_budget = "pinned" in features or "http" in features
+        if mounts.has_budget:
+            run_command(POOLFS, "cache", "create", root / "bench", "--max-size=100%")
+        hot_directories = make_hot_directories(root)
+        if "pinned" in features:
+            run_command(POOLFS, "pin", *hot_directories)
+        if "http" in features:
+            mounts.urls = [f"http://127.0.0.1:{FIRST_HTTP_PORT + index}"
+                           for index in range(mount_count)]
         yield mounts
-    run_command(binary, "fsck", directory / "pool")
+    if "replicated" not in features:  # Otherwise the file is only one member of the pool.
+        run_command(POOLFS, "fsck", directory / "pool")
 
 
 @contextlib.contextmanager
-def start_floor(binary: Path, directory: Path, mount_count: int, variant: str) -> Iterator[Mounts]:
-    options = [f"--fuse-transport={variant.removesuffix('-pinned')}"]
-    if variant.endswith("-pinned"):
-        options.append("--pinned")
+def start_floor(directory: Path, mount_count: int, transport: str) -> Iterator[Mounts]:
+    binary = BUILD_DIRECTORY / "poolfs-fuse-floor"
+    options = [f"--fuse-transport={transport}", "--pinned"]
     mount_points = [directory / f"host{index}" for index in range(mount_count)]
     with contextlib.ExitStack() as stack:
         for mount_point in mount_points:
@@ -142,32 +160,40 @@ def start_floor(binary: Path, directory: Path, mount_count: int, variant: str) -
 
 
 @contextlib.contextmanager
-def start_peer(name: str, directory: Path, mount_count: int) -> Iterator[Mounts]:
-    script = SOURCE_DIRECTORY / "bench/peers" / f"{name}.sh"
-    output = run_command("env", f"PEER_CACHE_MODE={PEER_CACHE_MODES[name]}", script, "up",
-                         directory / name, str(mount_count))
+def start_moosefs(directory: Path, mount_count: int) -> Iterator[Mounts]:
+    script = SOURCE_DIRECTORY / "bench/peers/moosefs.sh"
+    output = run_command(script, "up", directory / "moosefs", str(mount_count))
     try:
         mounts = Mounts([Path(line) for line in output.splitlines()])
         make_hot_directories(mounts.directories[0])
         yield mounts
     finally:
-        run_command(script, "down", directory / name)
+        run_command(script, "down", directory / "moosefs")
 
 
 @contextlib.contextmanager
-def start_system(builds: Builds, system: str, mount_count: int) -> Iterator[Mounts]:
-    """`system` is tmpfs, a peer, or poolfs, baseline or floor with a hyphen and a variant."""
-    kind, _, variant = system.partition("-")
-    with create_scratch_directory() as directory:
-        manager: contextlib.AbstractContextManager[Mounts]
+def start_nginx(directory: Path, address: str, port: int) -> Iterator[str]:
+    """Returns the server's URL."""
+    configuration_path = directory / "nginx.conf"
+    configuration_path.write_text(NGINX_CONFIGURATION % (address, port))
+    with start_daemon("nginx", "-p", directory, "-c", configuration_path):
+        wait_until(lambda: is_listening(address, port), "nginx")
+        yield f"http://{address}:{port}"
+
+
+@contextlib.contextmanager
+def start_system(system: str, mount_count: int) -> Iterator[Mounts]:
+    """`system` is tmpfs, nginx, moosefs, floor-TRANSPORT, or poolfs with hyphenated features."""
+    kind, *features = system.split("-")
+    with create_scratch_directory() as directory, contextlib.ExitStack() as stack:
         if kind == "tmpfs":
-            manager = contextlib.nullcontext(Mounts([directory] * mount_count))
-        elif kind in PEER_CACHE_MODES:
-            manager = start_peer(kind, directory, mount_count)
+            yield Mounts([directory] * mount_count)
+        elif kind == "nginx":
+            url = stack.enter_context(start_nginx(directory, "127.0.0.1", FIRST_HTTP_PORT))
+            yield Mounts([], urls=[url] * mount_count)
+        elif kind == "moosefs":
+            yield stack.enter_context(start_moosefs(directory, mount_count))
         elif kind == "floor":
-            binary = builds.current / "poolfs-fuse-floor"
-            manager = start_floor(binary, directory, mount_count, variant)
+            yield stack.enter_context(start_floor(directory, mount_count, features[0]))
         else:
-            manager = start_poolfs(builds.get_binary(kind), directory, mount_count, variant)
-        with manager as mounts:
-            yield mounts
+            yield stack.enter_context(start_poolfs(directory, mount_count, features))

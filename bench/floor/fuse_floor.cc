@@ -100,7 +100,11 @@ class FloorHandler final : public RequestHandler {
 
   Attributes get_attributes(uint64_t node_id) {
     const Node& node = nodes_[node_id];
-    return {.inode = InodeNumber{node_id}, .mode = node.mode, .link_count = 1, .size = node.size};
+    return {.inode = InodeNumber{node_id},
+            .serial_number = static_cast<uint32_t>(node_id),
+            .mode = node.mode,
+            .link_count = 1,
+            .size = node.size};
   }
 
   fuse_entry_out make_entry(uint64_t node_id) {
