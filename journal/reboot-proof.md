@@ -18,4 +18,5 @@ The last needs no change of format, and lives behind `Environment`, so the recov
 The file is also locked. Some container runtimes give each container a boot ID of its own, so two that share `/var/lib/poolfs` would
 otherwise take each other for earlier boots.
 
-`RebootTest` imitates boots with mount namespaces. No test has cut the power of a machine with a disk.
+`RebootTest` imitates boots with mount namespaces. `tests/guest/run-systemd` kills a QEMU guest that has two mounts of a DAX device and `/var/lib/poolfs` on ext4.
+Its next boot recovered both records without `fence`, with no change to the code. No test has cut the power of a physical machine.

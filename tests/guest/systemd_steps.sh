@@ -1,0 +1,134 @@
+# shellcheck shell=bash
+# The steps of run-systemd, which run in the guest.
+device=/dev/dax0.0
+mount_points=(/mnt/{unit-dax,unit-tcp,fstab-dax,fstab-file,fstab-tcp})
+PATH=/usr/sbin:/usr/bin
+unset -f poolfs
+
+exit_with_journal() {
+  journalctl --no-pager --lines 100
+  systemctl --no-pager list-jobs
+  echo "failed: $*"
+  exit 1
+}
+
+assert_success() { "$@" || exit_with_journal "$@"; }
+
+wait_until() {
+  local deadline=$((SECONDS + 240))
+  until "$@" &>/dev/null; do
+    ((SECONDS < deadline)) || exit_with_journal "$@"
+    sleep 1
+  done
+}
+
+write_configuration() {
+  cat >/etc/fstab <<END
+/dev/vda /var/lib/poolfs ext4 defaults 0 0
+$device /mnt/fstab-dax poolfs allow_other,nofail,x-systemd.requires-mounts-for=/var/lib/poolfs 0 0
+file:///dev/shm/pool /mnt/fstab-file poolfs nofail,exec,lazytime,comment=test 0 0
+tcp://127.0.0.1:7468 /mnt/fstab-tcp poolfs _netdev,token_file=/etc/poolfs/token,x-systemd.after=listener.service 0 0
+END
+  printf '%s\n' "POOL=$device" MOUNTPOINT=/mnt/unit-dax PRUNE_DIRECTORY=/mnt/unit-dax/cache \
+    'PRUNE_OPTIONS=--min-free 10%' >/etc/poolfs/dax.conf
+  printf '%s\n' POOL_FILE=/dev/shm/served LISTEN=127.0.0.1:7468 POOL=tcp://127.0.0.1:7468 \
+    MOUNTPOINT=/mnt/unit-tcp {SERVE,MOUNT}'_OPTIONS=--token-file /etc/poolfs/token' \
+    >/etc/poolfs/tcp.conf
+  echo POOL=/dev/dax1.0 >/etc/poolfs/reserved.conf
+  install -m 600 /proc/sys/kernel/random/uuid /etc/poolfs/token
+
+  cd /etc/systemd/system || return
+  # A line of /etc/fstab is tried once, and expects a running server.
+  printf '%s\n' '[Service]' Type=oneshot \
+    "ExecStart=bash -c 'until ss -Hltn sport 7468 | grep -q .; do sleep 1; done'" \
+    '[Install]' WantedBy=multi-user.target >listener.service
+  # The first attempt of each boot fails.
+  mkdir poolfs-mount@dax.service.d
+  printf '%s\n' '[Service]' "ExecStartPre=sh -c '! mkdir /run/first-attempt'" \
+    >poolfs-mount@dax.service.d/failure.conf
+  printf '%s\n' '[Manager]' Default{TimeoutStart,TimeoutStop,DeviceTimeout}Sec=240 >../system.conf
+}
+
+# install_files KERNEL_DIRECTORY
+install_files() {
+  rm -rf /.dockerenv /etc/systemd/system /etc/poolfs /etc/init.d
+  mkdir -p /etc/systemd/system /etc/poolfs /var/lib/poolfs /lib/modules "${mount_points[@]}"
+  mount --bind "$1/all-modules" /lib/modules
+  cp -r /run/share/usr/{bin,sbin} /usr
+  cp -r /run/share/usr/lib/{systemd,udev,modprobe.d} /usr/lib
+  echo 0123456789abcdef0123456789abcdef >/etc/machine-id
+  write_configuration
+  poolfs mkfs /dev/shm/pool --size 64M >/dev/null
+  poolfs mkfs /dev/shm/served --size 64M >/dev/null
+  systemctl --quiet --root / enable poolfs-{mount@dax,prune@dax,server@tcp,mount@tcp} listener \
+    remote-fs.target
+  # These would traverse the host's files, which is slow.
+  systemctl --quiet --root / mask {getty,timers}.target ldconfig \
+    systemd-{tmpfiles-setup,journal-flush,journal-catalog-update,sysusers,logind}
+}
+
+create_pool() {
+  wait_until test -b /dev/pmem0
+  ndctl create-namespace --force --reconfig namespace0.0 --mode devdax --map mem >/dev/null
+  poolfs mkfs "$device" >/dev/null
+  poolfs mount "$device" /mnt/unit-dax
+  poolfs cache create /mnt/unit-dax/cache
+  umount /mnt/unit-dax
+  wait_until has_host_count 0
+}
+
+start_systemd() { ln -s /lib/systemd/systemd /run/next-init; }
+schedule_reboot() { systemd-run --quiet --on-active=1 --timer-property=AccuracySec=1 systemctl reboot; }
+get_main_pid() { systemctl show --value --property MainPID "$1"; }
+has_host_count() { poolfs status "$device" --json | jq --exit-status ".hosts | length == $1"; }
+is_pool_mounted() { findmnt --types fuse.poolfs "$1" && stat --file-system "$1"; }
+has_new_main_pid() { [[ $(get_main_pid "$1") != @(0|"$2") ]]; }
+
+# check_boot BOOT_COUNT
+check_boot() {
+  local mount_point
+  for mount_point in "${mount_points[@]}"; do wait_until is_pool_mounted "$mount_point"; done
+  wait_until systemctl is-active poolfs-prune@dax
+  echo "$1" >>/mnt/unit-dax/boots
+  assert_success test "$(</mnt/fstab-dax/boots)" = "$(seq "$1")"
+  echo "$1" >/mnt/unit-tcp/boot
+  assert_success test "$(</mnt/fstab-tcp/boot)" = "$1"
+  # The records of the previous boot are gone.
+  wait_until has_host_count 2
+}
+
+check_protections() {
+  local unit pid
+  for unit in poolfs-{mount@dax,server@tcp}.service 'mnt-fstab\x2ddax.mount'; do
+    read -r pid <"/sys/fs/cgroup$(systemctl show --value --property ControlGroup "$unit")/cgroup.procs"
+    assert_success test "$(<"/proc/$pid/oom_score_adj")" = -1000
+  done
+  assert_success test -e /sys/fs/cgroup/system.slice/*/poolfs-mount@dax.service/cpu.weight
+  wait_until test -e /sys/bus/dax/drivers/kmem/dax2.0
+  assert_success test -e /sys/bus/dax/drivers/device_dax/dax1.0
+}
+
+run_mkfs_as_nobody() { setpriv --reuid nobody poolfs mkfs /dev/shm/own --size 64M --force 2>&1; }
+
+# The files stand for logind's state.
+check_logout_warning() {
+  install -D /dev/null /run/systemd/users/65534
+  assert_success grep enable-linger <<<"$(run_mkfs_as_nobody)"
+  install -D /dev/null /var/lib/systemd/linger/nobody
+  [[ $(run_mkfs_as_nobody) != *enable-linger* ]] || exit_with_journal "mkfs warns despite lingering"
+}
+
+check_daemon_restart() {
+  local pruner_pid
+  pruner_pid=$(get_main_pid poolfs-prune@dax)
+  systemctl kill --signal KILL poolfs-mount@dax
+  wait_until has_new_main_pid poolfs-prune@dax "$pruner_pid"
+  wait_until test -s /mnt/unit-dax/boots
+  wait_until has_host_count 2
+}
+
+check_unmounted_pool() {
+  wait_until test -e /sys/bus/dax/drivers/device_dax/dax0.0
+  assert_success has_host_count 0
+  poolfs fsck "$device"
+}
