@@ -48,3 +48,16 @@ cache, which has no FIFOs, would pay 25 to 40% of its throughput for it. It stay
 Leaving it an option was wrong. Without `default_permissions`, a denied LOOKUP also detaches other users' mounts on Linux 6.1 and 6.12,
 and the kernel skips `fs.protected_hardlinks`. `--allow-other` now implies it, at [a third of the throughput](cost-of-correctness.md), and
 the check in `/proc` is deleted. A mount without `--allow-other` has one user, who can open the pool anyway, and keeps the faster path.
+
+## Containers
+
+Root of a user namespace passed the kernel's check and failed the library's, which knew only user 0. And one job with
+`umask 022` created subdirectories of a cache in which no other user could publish. Nothing below was timed.
+
+| Option | Outcome |
+|---|---|
+| Act as user 0 once the kernel has checked | Not built. Another host can change the owner, or replace the name, between that check and the transaction |
+| The transaction reads the capability and the ID maps from `/proc` (chosen) | Exact for the inode that it commits against, and reached only by a check that would fail |
+| `FUSE_ALLOW_IDMAP` | Not built. By `linux/fuse.h`, only requests that create an inode are then sure to carry a caller, which leaves the first option |
+| A new inode copies the group bits of a shared parent | Not built. It would also widen the explicit 0600 of `mkstemp` |
+| `FUSE_DONT_MASK`, and a shared parent cancels the umask's group bits (chosen) | No format change, and explicit modes stay |

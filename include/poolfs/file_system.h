@@ -182,7 +182,7 @@ struct ContentState {
 
 // One host of a pool. Thread-safe. Every operation is linearizable across all hosts, checks POSIX
 // permissions and reports the errno of the matching system call. An inode number whose inode was
-// freed gives ESTALE. A `mode` is used as given: the caller applies the umask.
+// freed gives ESTALE. `Caller::umask` applies to a new `mode`; that of the process does not.
 class FileSystem {
  public:
   // Joins the pool as a new host. Destruction leaves it.

@@ -48,6 +48,14 @@ inline constexpr Timestamp kTimeNow = std::numeric_limits<Timestamp>::min();
 // Linux's fs.protected_hardlinks and fs.protected_regular.
 enum class Protection : uint8_t { kHardLinks, kRegularFiles };
 
+// A Linux capability, such as CAP_CHOWN, over a file that belongs to `uid` and `gid`. It applies
+// only if the caller's user namespace maps these IDs.
+struct CapabilityQuery {
+  int capability = 0;
+  uint32_t uid = 0;
+  std::optional<uint32_t> gid{};  // Empty if the check ignores the file's group.
+};
+
 // The identity that an operation runs as. User 0 bypasses permission checks.
 struct Caller {
   uint32_t uid = 0;
@@ -64,6 +72,11 @@ struct Caller {
   bool has_unknown_groups = false;
   // It looks up each name before it creates it, as the kernel does. That lookup is no cache miss.
   bool looks_up_new_names = false;
+  // Cleared from the mode of a new file or directory. Its group bits are ignored in a directory of
+  // a cache tree that is set-group-ID, group-writable and not sticky.
+  uint32_t umask = 0;
+  // Called only when a permission check would otherwise fail. Empty means no capabilities.
+  std::function<bool(const CapabilityQuery& query)> has_capability{};
 };
 
 struct Attributes {

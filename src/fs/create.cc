@@ -3,6 +3,7 @@
 
 #include "fs/cache_trees.h"
 #include "fs/file_data.h"
+#include "fs/last_use.h"
 #include "fs/permissions.h"
 
 namespace poolfs {
@@ -13,6 +14,15 @@ Result<Name> find_absent_name(Context& context, const Inode& directory, std::str
   auto name = find_name(context, directory, text);
   if (name && name->exists()) return make_error(EEXIST);
   return name;
+}
+
+// A directory of a cache tree that a group shares acts as if it had a default ACL for that group,
+// so that one user's umask cannot deny the others access to a new subdirectory.
+uint32_t get_effective_umask(const Caller& caller, const Inode& directory) {
+  constexpr uint32_t kSharedBits = S_ISGID | S_IRWXG;
+  const bool is_shared = directory.record.cache_tree != 0 &&
+                         (directory.record.mode & (kSharedBits | S_ISVTX)) == kSharedBits;
+  return caller.umask & (is_shared ? S_IRWXU | S_IRWXO : ACCESSPERMS);
 }
 
 // `initialize` completes the new inode.
@@ -48,9 +58,11 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_
   const uint32_t gid = inherits_group ? directory.record.gid : caller.gid;
   if (S_ISDIR(mode)) {
     mode = (mode & ~(S_ISUID | S_ISGID)) | (inherits_group ? S_ISGID : 0);
-  } else if ((mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0 && !is_in_group(caller, gid)) {
+  } else if ((mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0 &&
+             !is_in_group_or_capable(caller, directory, gid)) {
     mode &= ~S_ISGID;
   }
+  if (!S_ISLNK(mode)) mode &= ~get_effective_umask(caller, directory);
   Inode inode = create_inode(context, mode, gid);
   inode.record.cache_tree = directory.record.cache_tree;
   if (inode.is_directory()) {
@@ -117,9 +129,13 @@ Result<Attributes> FileSystem::link(const Caller& caller, InodeNumber inode_numb
     if (inode.is_directory()) return make_error(EPERM);
     // EXDEV makes tools fall back to a copy, as they do for any other read-only file system.
     if (inode.is_sealed) return make_error(EXDEV);
-    if (inode.record.is_orphan()) return make_error(ENOENT);
+    if (inode.record.is_orphan() && !inode.record.is_unnamed()) return make_error(ENOENT);
     if (inode.record.link_count >= kMaxLinkCount) return make_error(EMLINK);
     refresh_times(context, inode);
+    if (inode.record.is_unnamed()) {
+      inode.record.set_flag(kUnnamed, false);
+      TRY(store_last_use(context, inode));
+    }
     ++inode.record.link_count;
     TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));

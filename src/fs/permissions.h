@@ -12,6 +12,13 @@ inline bool is_owner_or_superuser(const Caller& caller, const Inode& inode) {
   return is_superuser(caller) || caller.uid == inode.record.uid;
 }
 
+// Linux's capable_wrt_inode_uidgid(). The superuser has every capability.
+bool has_capability(const Caller& caller, const Inode& inode, int capability);
+// Linux's inode_owner_or_capable(): CAP_FOWNER needs no mapping for the group of `inode`.
+bool is_owner_or_capable(const Caller& caller, const Inode& inode);
+// Whether a file of group `gid` may keep its set-group-ID bit: Linux's in_group_or_capable().
+bool is_in_group_or_capable(const Caller& caller, const Inode& inode, uint32_t gid);
+
 // `mask` is a combination of R_OK, W_OK and X_OK. W_OK on a sealed inode gives EROFS.
 Result<void> check_permission(const Caller& caller, const Inode& inode, int mask);
 Result<void> check_not_sealed(const Inode& inode);

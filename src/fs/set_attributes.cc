@@ -1,6 +1,8 @@
 // chmod, chown, truncate and utimens.
 #include "fs/set_attributes.h"
 
+#include <linux/capability.h>
+
 #include "fs/file_data.h"
 #include "fs/lanes.h"
 #include "fs/last_use.h"
@@ -27,25 +29,30 @@ Result<void> check_times_permission(const Caller& caller, const Inode& inode,
   if ((!update.access_time && !update.modify_time) || is_owner_or_superuser(caller, inode))
     return {};
   if (update.size && !update.access_time && update.modify_time == kTimeNow) return {};
-  if (sets_times_to_now(update)) return check_permission(caller, inode, W_OK);
-  return make_error(EPERM);
+  Result<void> result = make_error(EPERM);
+  if (sets_times_to_now(update)) result = check_permission(caller, inode, W_OK);
+  if (!result && is_owner_or_capable(caller, inode)) return {};
+  return result;
 }
 
 Result<void> change_owner(const Caller& caller, Inode& inode, const AttributeUpdate& update) {
   InodeRecord& record = inode.record;
-  if (!is_owner_or_superuser(caller, inode) ||
-      (update.uid && *update.uid != record.uid && !is_superuser(caller)) ||
-      (update.gid && *update.gid != record.gid && !is_in_group(caller, *update.gid))) {
-    return make_error(EPERM);
-  }
+  const bool needs_capability =
+      caller.uid != record.uid || (update.uid && *update.uid != record.uid) ||
+      (update.gid && *update.gid != record.gid && !is_in_group(caller, *update.gid));
+  if (needs_capability && !has_capability(caller, inode, CAP_CHOWN)) return make_error(EPERM);
+  const uint32_t old_mode = record.mode;
   if (!inode.is_directory()) clear_privilege_bits(caller, inode);
+  if (record.mode != old_mode && !is_owner_or_capable(caller, inode)) return make_error(EPERM);
   record.uid = update.uid.value_or(record.uid);
   record.gid = update.gid.value_or(record.gid);
   return {};
 }
 
 void change_mode(const Caller& caller, Inode& inode, uint32_t mode) {
-  if ((mode & S_ISGID) != 0 && !is_in_group(caller, inode.record.gid)) mode &= ~S_ISGID;
+  if ((mode & S_ISGID) != 0 && !is_in_group_or_capable(caller, inode, inode.record.gid)) {
+    mode &= ~S_ISGID;
+  }
   inode.record.mode = (inode.record.mode & S_IFMT) | (mode & ALLPERMS);
 }
 
@@ -163,7 +170,7 @@ Result<void> apply_update(Context& context, Inode& inode, const AttributeUpdate&
   const InodeRecord old_record = inode.record;
   TRY(check_not_sealed(inode));
   TRY(check_times_permission(caller, inode, update));
-  if (update.mode && !is_owner_or_superuser(caller, inode)) return make_error(EPERM);
+  if (update.mode && !is_owner_or_capable(caller, inode)) return make_error(EPERM);
   if (update.size) TRY(change_size(context, inode, *update.size, is_open_for_writing));
   if (update.uid || update.gid) TRY(change_owner(caller, inode, update));
   if (update.mode) change_mode(caller, inode, *update.mode);

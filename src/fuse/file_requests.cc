@@ -68,8 +68,12 @@ Reply PoolHandler::create_file(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_create_in>();
   const BindingKey key = call.take_name();
   const auto flags = static_cast<int>(O_CREAT | (arguments.flags & (kOpenFlagMask | O_EXCL)));
-  Result<File> file = file_system_.open_at(call.caller, call.node.inode, key.name, flags,
-                                           arguments.mode & ALLPERMS);
+  const Caller creator = call.make_creator(arguments.umask);
+  const bool is_unnamed = call.request.header.opcode == FUSE_TMPFILE;
+  Result<File> file =
+      is_unnamed ? file_system_.create_unnamed_file(creator, call.node.inode, arguments.mode)
+                 : file_system_.open_at(creator, call.node.inode, key.name, flags,
+                                        arguments.mode & ALLPERMS);
   if (!file) {
     const bool is_other_type = file.error().code == ELOOP || file.error().code == ENXIO;
     return is_other_type ? make_error(ESTALE) : tl::make_unexpected(file.error());
@@ -80,10 +84,13 @@ Reply PoolHandler::create_file(const Call& call) {
   const Result<fuse_open_out> handle =
       add_file_handle(std::move(*file), add_lookup(call, node_id, attributes), arguments.flags);
   if (!handle) nodes_.forget_node(node_id, 1);
-  if (handle && is_remote_) {
+  if (handle && is_remote_ && !is_unnamed) {
     shortcuts_.record_creation(key, node_id, CachedSize::Clock::now() - call.start_time);
   }
-  return call.request.write_reply(encode_entry(node_id, attributes), TRY(handle));
+  fuse_entry_out entry = encode_entry(node_id, attributes);
+  // With this count, the kernel refuses to link a file of O_TMPFILE | O_EXCL.
+  if (is_unnamed) entry.attr.nlink = 0;
+  return call.request.write_reply(entry, TRY(handle));
 }
 
 Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> node,

@@ -32,18 +32,21 @@ Reply PoolHandler::reply_with_entry(const Call& call, const BindingKey& key,
 }
 
 Reply PoolHandler::make_directory(const Call& call) {
-  const uint32_t mode = call.request.take_arguments<fuse_mkdir_in>().mode & ALLPERMS;
+  const auto arguments = call.request.take_arguments<fuse_mkdir_in>();
   const BindingKey key = call.take_name();
   return reply_with_entry(
-      call, key, TRY(file_system_.make_directory(call.caller, call.node.inode, key.name, mode)));
+      call, key,
+      TRY(file_system_.make_directory(call.make_creator(arguments.umask), call.node.inode, key.name,
+                                      arguments.mode)));
 }
 
 Reply PoolHandler::make_node(const Call& call) {
   const auto arguments = call.request.take_arguments<fuse_mknod_in>();
   const BindingKey key = call.take_name();
-  return reply_with_entry(call, key,
-                          TRY(file_system_.make_node(call.caller, call.node.inode, key.name,
-                                                     arguments.mode, arguments.rdev)));
+  return reply_with_entry(
+      call, key,
+      TRY(file_system_.make_node(call.make_creator(arguments.umask), call.node.inode, key.name,
+                                 arguments.mode, arguments.rdev)));
 }
 
 Reply PoolHandler::make_symlink(const Call& call) {

@@ -72,6 +72,15 @@ Reply PoolHandler::handle_request(Request& request) {
   Call call{request, make_caller(request), nodes_.get_info(header.nodeid), CachedSize::Clock::now(),
             paths_.get_known_version()};
   if (is_own_request(call)) call.caller.uid = 0;
+  // /proc may show other credentials than those of the request, so a capability counts only where
+  // the kernel checks permissions too. It checks none for an ioctl.
+  if (has_kernel_permissions_ && header.opcode != FUSE_IOCTL) {
+    call.caller.has_capability = [thread_id = header.pid,
+                                  uid = header.uid](const CapabilityQuery& query) {
+      return has_effective_capability(thread_id, uid, query.capability) &&
+             has_id_mappings(thread_id, query.uid, query.gid);
+    };
+  }
   continue_system_call(call);
   Reply reply = call.deferred_error && header.opcode != FUSE_LOOKUP
                     ? Reply(tl::make_unexpected(*call.deferred_error))
@@ -139,6 +148,7 @@ Reply PoolHandler::route_call(const Call& call) {
     case FUSE_OPEN:
       return open_file(call);
     case FUSE_CREATE:
+    case FUSE_TMPFILE:
       return create_file(call);
     case FUSE_READ:
       return read_file(call);
@@ -168,7 +178,7 @@ Reply PoolHandler::route_call(const Call& call) {
       return flush_file(call);
     default:
       // The kernel stops asking. It then reports success for fsync of a directory, and EOPNOTSUPP
-      // for extended attributes and O_TMPFILE.
+      // for extended attributes.
       return make_error(ENOSYS);
   }
 }

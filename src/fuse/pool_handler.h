@@ -55,6 +55,11 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
     bool follows_lookup = false;  // The thread's previous request on the node was its LOOKUP.
 
     BindingKey take_name() const { return {request.header.nodeid, request.take_name()}; }
+    Caller make_creator(uint32_t umask) const {
+      Caller creator = caller;
+      creator.umask = umask;
+      return creator;
+    }
   };
 
   static Caller make_caller(const Request& request);

@@ -26,6 +26,7 @@ constexpr auto kOpcodeNames =
                                {FUSE_LINK, "link"},
                                {FUSE_OPEN, "open"},
                                {FUSE_CREATE, "create"},
+                               {FUSE_TMPFILE, "tmpfile"},
                                {FUSE_READ, "read"},
                                {FUSE_WRITE, "write"},
                                {FUSE_FLUSH, "flush"},

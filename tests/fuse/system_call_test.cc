@@ -103,7 +103,6 @@ TEST_P(SystemCallTest, UnsupportedCallsGiveTheErrnoThatToolsFallBackFrom) {
     EXPECT_EQ(get_call_errno(fsetxattr(file.get(), "user.key", "", 0, 0)), EOPNOTSUPP);
     EXPECT_EQ(get_call_errno(flistxattr(file.get(), nullptr, 0)), EOPNOTSUPP);
     EXPECT_EQ(get_call_errno(fallocate(file.get(), FALLOC_FL_ZERO_RANGE, 0, 1)), EOPNOTSUPP);
-    EXPECT_EQ(try_open(first_, O_TMPFILE | O_WRONLY), EOPNOTSUPP);
     EXPECT_EQ(fsync(file.get()), 0);
     EXPECT_EQ(fsync(open_file(first_, O_RDONLY).get()), 0);
   }

@@ -1,3 +1,5 @@
+#include <linux/capability.h>
+
 #include "support/library_fixture.h"
 
 namespace poolfs::test {
@@ -197,6 +199,28 @@ TEST_P(PermissionsTest, TouchNeedsWritePermissionAndExplicitTimeNeedsOwnership) 
   EXPECT_ERRNO(member_.set_attributes("home/file", {.modify_time = 5}), EPERM);
   EXPECT_OK(owner_.set_attributes("home/file", touch));
   EXPECT_OK(owner_.set_attributes("home/file", {.modify_time = 5}));
+}
+
+TEST_P(PermissionsTest, CapabilityPermitsOnlyItsOperationsOnMappedIds) {
+  const InodeNumber file = REQUIRE(first_.find_inode("home/file"));
+  for (const int capability : {CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH, CAP_FOWNER}) {
+    for (const bool is_group_mapped : {false, true}) {
+      Caller caller{.uid = kOtherUser, .gid = kOtherGroup};
+      caller.has_capability = [&](const CapabilityQuery& query) {
+        return query.capability == capability && query.uid == kOwner &&
+               (!query.gid || (is_group_mapped && query.gid == kGroup));
+      };
+      const bool may_write = is_group_mapped && capability == CAP_DAC_OVERRIDE;
+      EXPECT_EQ(first_->check_access(caller, file, R_OK).has_value(),
+                may_write || (is_group_mapped && capability == CAP_DAC_READ_SEARCH));
+      EXPECT_EQ(first_->check_access(caller, file, W_OK).has_value(), may_write);
+      EXPECT_ERRNO(first_->check_access(caller, file, X_OK), EACCES);
+      EXPECT_EQ(first_->set_attributes(caller, file, {.uid = kOwner}).has_value(),
+                is_group_mapped && capability == CAP_CHOWN);
+      EXPECT_EQ(first_->set_attributes(caller, file, {.mode = 0640}).has_value(),
+                capability == CAP_FOWNER);
+    }
+  }
 }
 
 TEST_P(PermissionsTest, OnlyRootCreatesDevices) {

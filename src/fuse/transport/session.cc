@@ -22,8 +22,8 @@ constexpr uint16_t kMaxBackgroundRequestCount = 16;
 constexpr uint64_t kRequestedFlags =
     FUSE_INIT_EXT | FUSE_ASYNC_READ | FUSE_ASYNC_DIO | FUSE_BIG_WRITES | FUSE_MAX_PAGES |
     FUSE_ATOMIC_O_TRUNC | FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS |
-    FUSE_HAS_IOCTL_DIR | FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
-    FUSE_EXPLICIT_INVAL_DATA | kInitDirectIoAllowMmap;
+    FUSE_DONT_MASK | FUSE_HAS_IOCTL_DIR | FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS |
+    FUSE_HANDLE_KILLPRIV_V2 | FUSE_EXPLICIT_INVAL_DATA | kInitDirectIoAllowMmap;
 
 fuse_init_out make_init_reply(const fuse_init_in& offer, uint64_t flags) {
   fuse_init_out reply{};

@@ -63,6 +63,19 @@ std::chrono::nanoseconds read_run_time(uint32_t thread_id) {
   return std::chrono::nanoseconds(nanoseconds);
 }
 
+// The second column of a map has the IDs of the reader's namespace, except in that namespace's own
+// map. If a descendant's map has the same text, both columns cover the same IDs.
+bool is_id_mapped(uint32_t thread_id, std::string_view map_name, uint32_t id) {
+  const std::string text = read_thread_file(thread_id, map_name);
+  const bool is_daemon_map = text == read_thread_file(getpid(), map_name);
+  std::istringstream ranges(text);
+  for (uint64_t inner_id = 0, outer_id = 0, count = 0; ranges >> inner_id >> outer_id >> count;) {
+    const uint64_t first_id = is_daemon_map ? inner_id : outer_id;
+    if (id >= first_id && id < first_id + count) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 // NSpid lists the process's ID in each namespace, from that of /proc inwards.
@@ -93,6 +106,18 @@ bool has_no_new_privileges(uint32_t thread_id) {
 
 bool has_daemon_uid_map(uint32_t thread_id) {
   return read_thread_file(thread_id, "uid_map") == read_thread_file(getpid(), "uid_map");
+}
+
+bool has_effective_capability(uint32_t thread_id, uint32_t request_uid, int capability) {
+  const ThreadStatus status(thread_id);
+  std::array<uint32_t, 4> uids{};  // Real, effective, saved and file system.
+  return (status.read_field("Uid") >> uids[0] >> uids[1] >> uids[2] >> uids[3]) &&
+         uids[3] == request_uid && (status.read_number("CapEff", std::hex) >> capability & 1) != 0;
+}
+
+bool has_id_mappings(uint32_t thread_id, uint32_t uid, std::optional<uint32_t> gid) {
+  return is_id_mapped(thread_id, "uid_map", uid) &&
+         (!gid || is_id_mapped(thread_id, "gid_map", *gid));
 }
 
 std::string read_mount_table(uint32_t thread_id) {

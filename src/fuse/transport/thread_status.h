@@ -28,6 +28,13 @@ bool has_no_new_privileges(uint32_t thread_id);
 // False in a user namespace that maps user IDs differently from the daemon's.
 bool has_daemon_uid_map(uint32_t thread_id);
 
+// True if `capability` is effective in the thread's user namespace. False if the thread's file
+// system user is not `request_uid`, as when overlayfs acts with the credentials of its mounter.
+bool has_effective_capability(uint32_t thread_id, uint32_t request_uid, int capability);
+
+// True if the thread's user namespace maps `uid` and `gid`, which are IDs of the daemon's.
+bool has_id_mappings(uint32_t thread_id, uint32_t uid, std::optional<uint32_t> gid);
+
 // True if a signal is pending that this thread, and no other, will take.
 bool has_pending_signal(uint32_t thread_id);
 

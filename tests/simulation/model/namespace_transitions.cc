@@ -208,8 +208,9 @@ void apply_link(Transition& transition, ModelInode& inode, ModelInode& target_pa
   require_changeable_directory(transition, target_parent);
   transition.require(!is_directory(inode), EPERM);
   transition.require(!inode.attributes.is_sealed, EXDEV);
-  transition.require(inode.attributes.link_count != 0, ENOENT);
+  transition.require(inode.attributes.link_count != 0 || inode.is_unnamed, ENOENT);
   if (!transition.begin_effect()) return;
+  inode.is_unnamed = false;
   add_name(transition.state, target_parent, name, inode);
   transition.expect_attributes(inode, Detail::kPartial);
 }
