@@ -1,4 +1,5 @@
 // The results of direct calls, as seen through the same mount and through another.
+#include <gmock/gmock.h>
 #include <sys/mman.h>
 
 #include "direct_fixture.h"
