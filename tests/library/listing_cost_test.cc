@@ -173,7 +173,7 @@ TEST_P(ListingCostTest, EndsAlthoughWriterIsPreemptedBeforeCommits) {
       std::make_shared<bench::ObservedPool>(pool_->open_mapped(), pause_before_commit),
       environment_.make_host_options())));
   next_pause_count = 0;
-  const std::jthread writer_thread([&] {
+  std::jthread writer_thread([&] {
     while (next_pause_count) rename_files("listed", 1);
   });
   handover.arrive_and_wait();
@@ -183,6 +183,8 @@ TEST_P(ListingCostTest, EndsAlthoughWriterIsPreemptedBeforeCommits) {
   });
   next_pause_count.reset();
   handover.arrive_and_wait();
+  writer_thread.join();
+  writer_ = {};  // Its last batches still call `pause_before_commit`.
   EXPECT_EQ(count_restarts(), 2);
 }
 
