@@ -17,7 +17,10 @@ constexpr uint64_t kUnknownVersion = UINT64_MAX;
 
 void FileCache::add_handle(FileNode& file, bool is_read_write) {
   ++file.handle_count;
-  if (is_read_write) ++file.read_write_handle_count;
+  if (is_read_write) {
+    ++file.read_write_handle_count;
+    file.has_new_read_write_handle = true;
+  }
   if (!file.was_paged) return;
   const std::scoped_lock lock(mutex_);
   add_paged_file(file);
@@ -101,6 +104,8 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     file.has_mapping = true;
     if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;
   }
+  // A refusal that precedes an open() must not fail the faults that follow it.
+  if (file.has_new_read_write_handle.exchange(false)) file.mapping->forget_claim_error();
   file.fault_index = ++fault_count_;
   const uint64_t visible_size = file.copy_size().get_upper_bound();
   const size_t size = TRY(file.mapping->read_pages(caller, offset, buffer, visible_size));

@@ -87,6 +87,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   const InodeNumber inode;
   std::atomic<uint32_t> handle_count = 0;
   std::atomic<uint32_t> read_write_handle_count = 0;
+  std::atomic<bool> has_new_read_write_handle = false;  // Since the last page fault.
   // An OPEN has found the file immutable, so no further O_RDWR handle is added.
   std::atomic<bool> is_immutable = false;
   // The kernel may keep the pages for good: none is from before that, or can be stored into.

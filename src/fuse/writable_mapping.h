@@ -49,6 +49,7 @@ class WritableMapping {
   Result<size_t> read_pages(const Caller& caller, uint64_t offset, std::span<std::byte> buffer,
                             uint64_t visible_size);
   Result<void> write_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data);
+  void forget_claim_error() { claim_error_.reset(); }
   // Counts the calls of read_pages() and write_pages() on all mappings.
   static uint64_t get_update_count() { return update_count_; }
   // Like write_pages(), for `data` that was read from the page cache after `update_count`. A page

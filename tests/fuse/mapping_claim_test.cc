@@ -37,6 +37,17 @@ TEST_P(MappingClaimTest, SecondHostGetsSigbusUntilTheFirstHasFinished) {
   EXPECT_EQ(read_file(first_ / "file"), "a.cd");
 }
 
+TEST_P(MappingClaimTest, RefusalDoesNotAffectALaterOpen) {
+  if (!check_shared_mapping_support(first_)) return;
+  const SharedMapping refused_mapping(open_file(second_ / "file", O_RDWR), 4);
+  {
+    const SharedMapping mapping(open_file(first_ / "file", O_RDWR), 4);
+    mapping.store_byte(0, 'a');
+    EXPECT_NE(refused_mapping.try_store(1, 'X'), 0);
+  }
+  EXPECT_EQ(try_mapped_store(second_ / "file", 3, 'd'), 0);
+}
+
 TEST_P(MappingClaimTest, ClaimOutlastsTheDescriptorAndCoversEveryName) {
   if (!check_shared_mapping_support(first_)) return;
   create_hard_link(first_ / "file", first_ / "link");
