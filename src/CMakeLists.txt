@@ -20,7 +20,7 @@ target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json
                                              PkgConfig::prometheus PkgConfig::microhttpd
                                              OpenSSL::Crypto blake3)
 target_include_directories(poolfs_services SYSTEM PUBLIC ${PROTOZERO_INCLUDE_DIRECTORY})
-target_link_libraries(poolfs_services PRIVATE Boost::headers)
+target_link_libraries(poolfs_services PRIVATE Boost::headers PkgConfig::archive)
 
 add_executable(poolfs_cli ${command_sources})
 set_source_files_properties(daemon/mount_daemon.cc metrics/metrics_endpoint.cc

@@ -5,11 +5,13 @@
 #include "fs/create.h"
 #include "fs/eviction/evictor.h"
 #include "fs/file_data.h"
+#include "fs/joined_volume.h"
 #include "fs/last_use.h"
 #include "fs/lookup.h"
 #include "fs/overwrite_detector.h"
 #include "fs/permissions.h"
 #include "host/retire_ring.h"
+#include "poolfs/restorer.h"
 
 namespace poolfs {
 namespace {
@@ -41,7 +43,6 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
 
 // Does what a rename does to its target.
 Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode) {
-  mark_published_file(inode, directory);
   TRY(store_inode(context, inode));
   const Lane lane = TRY(enter_lane(context, directory));
   if (target.replaced) TRY(drop_link(context, *target.replaced));
@@ -63,7 +64,39 @@ Result<InodeNumber> publish_content(Context& context, Inode& directory, std::str
       TRY(detector->is_overwritten(context, directory, target.name))) {
     return make_error(EALREADY);  // A success would commit the allocations.
   }
+  mark_published_file(inode, directory);
   return bind_target(context, directory, target, inode);
+}
+
+Result<void> add_first_link(Context& context, Inode& inode) {
+  if (!inode.record.is_unnamed()) return make_error(EINVAL, "the file has had a name");
+  prefetch_times(context, inode);
+  inode.record.link_count = 1;
+  inode.record.set_flag(kUnnamed, false);
+  return update_change_time(context, inode);
+}
+
+void restore_permissions(InodeRecord& record, const Attributes& attributes) {
+  record.mode = (record.mode & S_IFMT) | (attributes.mode & ALLPERMS);
+  record.uid = attributes.uid;
+  record.gid = attributes.gid;
+}
+
+Result<void> restore_times(Context& context, Inode& inode, const Attributes& attributes) {
+  TRY(store_time(context, inode, kAccessTimeWord, attributes.access_time));
+  TRY(store_time(context, inode, kModifyTimeWord, attributes.modify_time));
+  return store_time(context, inode, kLastUseWord, attributes.last_use_time);
+}
+
+Result<InodeNumber> bind_restored_file(Context& context, Inode& directory, std::string_view name,
+                                       Inode& inode, const Attributes& attributes) {
+  Target target = TRY(find_target(context, directory, name, {}));
+  restore_permissions(inode.record, attributes);
+  inode.record.parent = attributes.publish_directory;
+  assign_cache_tree(inode, directory, attributes.is_immutable);
+  TRY(bind_target(context, directory, target, inode));
+  TRY(restore_times(context, inode, attributes));
+  return inode.record.number;
 }
 
 }  // namespace
@@ -126,13 +159,60 @@ Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std:
     Inode directory = TRY(load_directory(context, parent));
     Target target = TRY(find_target(context, directory, name, condition));
     Inode inode = TRY(load_open_file(context, *state_));
-    if (!inode.record.is_unnamed()) return make_error(EINVAL, "the file has had a name");
-    prefetch_times(context, inode);
-    inode.record.link_count = 1;
-    inode.record.set_flag(kUnnamed, false);
-    TRY(update_change_time(context, inode));
+    TRY(add_first_link(context, inode));
     TRY(store_last_use(context, inode));
+    mark_published_file(inode, directory);
     return bind_target(context, directory, target, inode);
+  });
+}
+
+Result<std::unique_ptr<Restorer>> Restorer::join(std::shared_ptr<Pool> pool) {
+  auto attachment = TRY(attach_pool(std::move(pool), get_system_environment()));
+  auto joined = TRY(JoinedVolume::join(std::move(attachment), {}));
+  return std::unique_ptr<Restorer>(new Restorer(std::move(joined)));
+}
+
+Restorer::Restorer(std::unique_ptr<JoinedVolume> joined) : joined_(std::move(joined)) {}
+Restorer::~Restorer() = default;
+
+Result<InodeNumber> Restorer::create_file(InodeNumber parent, std::string_view name,
+                                          const Attributes& attributes,
+                                          std::span<const std::byte> content) {
+  if (content.size() > kMaxWholeFileSize) return make_error(EFBIG);
+  joined_->volume.get_evictor().wait_while_throttled({});
+  return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    prefetch_creation(context, parent, name);
+    Inode directory = TRY(load_directory(context, parent));
+    Inode inode = TRY(make_child_inode(context, directory, S_IFREG));
+    if (!content.empty()) TRY(write_data(context, inode, 0, content, DataLifetime::kOperation));
+    prefetch_new_inode(context, inode);
+    return bind_restored_file(context, directory, name, inode, attributes);
+  });
+}
+
+Result<InodeNumber> Restorer::publish_file(InodeNumber file, InodeNumber parent,
+                                           std::string_view name, const Attributes& attributes) {
+  return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    Inode directory = TRY(load_directory(context, parent));
+    Inode inode = TRY(load_inode(context, file));
+    // The host that had it open has expired.
+    if (inode.record.has_flag(kDeleting) || inode.record.has_flag(kDeleted)) {
+      return make_error(ESTALE);
+    }
+    TRY(add_first_link(context, inode));
+    return bind_restored_file(context, directory, name, inode, attributes);
+  });
+}
+
+Result<void> Restorer::set_node_attributes(InodeNumber node, const Attributes& attributes) {
+  return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<void> {
+    Inode inode = TRY(load_inode(context, node));
+    if (inode.is_directory()) return make_error(EISDIR);
+    TRY(check_not_sealed(inode));
+    restore_permissions(inode.record, attributes);
+    TRY(store_inode(context, inode));
+    TRY(update_change_time(context, inode));
+    return restore_times(context, inode, attributes);
   });
 }
 

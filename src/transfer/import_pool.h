@@ -1,0 +1,17 @@
+#pragma once
+
+#include "poolfs/restorer.h"
+
+namespace poolfs {
+
+struct ImportReport {
+  uint64_t entry_count = 0;
+  uint64_t byte_count = 0;
+  uint64_t oversized_count = 0;  // Cache entries that were dropped, as too large for their tree.
+};
+
+// Reads a stream of export_pool() from `descriptor`. Both hosts belong to the target pool. If the
+// stream is truncated or damaged, the files before that offset are imported.
+Result<ImportReport> import_pool(FileSystem& file_system, Restorer& restorer, int descriptor);
+
+}  // namespace poolfs
