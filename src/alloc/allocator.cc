@@ -9,9 +9,9 @@
 namespace poolfs {
 namespace {
 
-// All reservations together normally hold at most this fraction of a heap.
+// By default, one refill for each worker of the pool adds up to 1 / kReservedFraction of a heap.
 constexpr uint64_t kReservedFraction = 32;
-// In addition, a worker that is extending a large file holds at most this fraction.
+// expect_units() adds at most 1 / kExpectedFraction of a heap to one reservation.
 constexpr uint64_t kExpectedFraction = 256;
 constexpr PerHeap<Counter> kNoSpaceCounters = {
     {Counter::kNoRecordSpace, Counter::kNoDataSpace, Counter::kNoWordSpace, Counter::kNoWordSpace}};
@@ -42,7 +42,8 @@ Result<void> Allocator::load_reservation() {
   return has_check_codes ? Result<void>() : run_with_reservation(set_used_slots);
 }
 
-// The channel settles the abandoned commit before the first load, so the words show its outcome.
+// After a commit with an unknown outcome, `words_` may differ from the pool. The connection
+// resolves that commit before it sends the first load, so the loaded words are final.
 Result<void> Allocator::reload_reservation() {
   for (uint32_t slot = 0; slot < slot_limit_; ++slot) set_slot(slot, 0);
   TRY(load_reservation());
@@ -66,12 +67,15 @@ Result<void> Allocator::begin_attempt() {
   end_attempt(false);
   needs_reload_ = txn_.take_rollback() || needs_reload_;
   if (!needs_reload_) return {};
-  // Only stamps have changed. A failed load must not leave unresolved words in `words_`.
+  // A rollback keeps the values of the reservation words but changes their transaction IDs, which
+  // the next CAS must expect. They are loaded into a copy, so that a failed load leaves `words_`
+  // clean.
   std::vector<Word> words(staged_limit_);
   TRY(load_words(txn_.get_channel(), layout_.get_reservation_word(worker_, 0), words));
   if (!std::ranges::equal(words, std::span(words_).first(words.size()), {}, &Word::value,
                           &Word::value)) {
-    // The words are damaged. The host joins again, and the recovery of this record reports them.
+    // Only this worker changes the values, so they are damaged. End the incarnation: the host joins
+    // again, and the recovery of this record reports the damage.
     txn_.get_channel().get_attachment().is_fenced = true;
     return request_retry(RetryReason::kFenced);
   }
@@ -97,7 +101,8 @@ void Allocator::end_attempt(bool is_committed) {
 Result<void> Allocator::stage_reservation() {
   for (const Reservation& units : freed_) {
     const uint32_t slot = TRY(add_units(units));
-    // Reusing a record at once keeps it in the CPU cache, and lists one reservation word, not two.
+    // Allocate the next record from the same slot. It is then still in the CPU cache, and the next
+    // transaction writes one reservation word instead of two.
     if (units.heap == Heap::kRecord) current_slots_[Heap::kRecord] = slot;
   }
   staged_limit_ = slot_limit_;
@@ -108,7 +113,8 @@ Result<void> Allocator::stage_reservation() {
   return {};
 }
 
-// Returns the slot that received `units`.
+// Merges `units` into the reservation slot of the same bitmap word, or else takes an empty slot.
+// Returns that slot.
 Result<uint32_t> Allocator::add_units(const Reservation& units) {
   const uint64_t value = units.encode();
   const auto has_same_word = [value](uint64_t other) {
@@ -126,7 +132,7 @@ Result<uint32_t> Allocator::add_units(const Reservation& units) {
     set_slot(slot, values_[slot] | units.mask);
     return slot;
   }
-  // A slot that is listed anyway is the cheapest.
+  // Prefer a slot that this attempt has emptied: its word is already in the write set.
   const auto listed_slot =
       std::ranges::find_if(changed_slots_, [this](uint32_t index) { return values_[index] == 0; });
   const uint32_t empty_slot = listed_slot != changed_slots_.end()
@@ -163,7 +169,7 @@ Result<bool> Allocator::try_require(Heap heap, uint32_t count) {
   return true;
 }
 
-// The reservation holds a unit of `heap`.
+// Returns a reservation slot with a unit of `heap`. Requires that one exists.
 uint32_t Allocator::find_slot(Heap heap) {
   uint32_t& slot = current_slots_[heap];
   while (values_[slot] == 0 || Reservation::decode(values_[slot]).heap != heap) {
@@ -218,7 +224,8 @@ Result<void> Allocator::free_range(Heap heap, uint64_t first_unit, uint64_t coun
     const auto bit_count = std::min<uint64_t>(end_unit - unit, kUnitsPerBitmapWord - first_bit);
     const Reservation units{heap, static_cast<uint32_t>(unit / kUnitsPerBitmapWord),
                             static_cast<uint32_t>(make_mask(bit_count) << first_bit)};
-    // Overlapping masks stay apart, so that add_units() reports them.
+    // An overlap is a double free. Merging would hide it, so it gets an element of its own, for
+    // which add_units() fails with EIO.
     if (!freed_.empty() && freed_.back().heap == heap &&
         freed_.back().bitmap_index == units.bitmap_index &&
         (freed_.back().mask & units.mask) == 0) {
@@ -241,7 +248,8 @@ uint64_t Allocator::count_freed_units(Heap heap) const {
 Result<RecordReference> Allocator::write_record(std::span<const std::byte> bytes,
                                                 Priority priority) {
   Heap heap = get_record_heap(bytes.size());
-  // Shrinking large records into small ones moves the emergency reserve from records to blocks.
+  // A deletion that shrinks a record to kSmallRecordSize frees a block but takes a record, and so
+  // can use up the emergency records. The record then goes into a block (R8).
   if (priority == Priority::kEmergency && held_counts_[heap] == 0 && is_exhausted_[heap]) {
     heap = Heap::kData;
   }

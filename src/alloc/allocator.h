@@ -55,7 +55,8 @@ class Allocator {
     }
   }
 
-  // While set, run() returns nothing to the bitmaps, so the next run() has what this one frees.
+  // While set, run() returns no surplus to the bitmaps, where another host could take it. So the
+  // units that one run() frees are available to the next.
   void set_keeps_surplus(bool keeps_surplus) { keeps_surplus_ = keeps_surplus; }
   // While set, a heap counts as exhausted if a few random probes of its bitmap find nothing.
   void set_skips_full_scan(bool skips_full_scan) { skips_full_scan_ = skips_full_scan; }
@@ -65,15 +66,19 @@ class Allocator {
     return held_counts_[heap] - std::min(held_counts_[heap], kEmergencyUnitCounts[heap]);
   }
 
-  // Makes sure that take_range() can supply `count` units. Fails with ENOSPC if the heap cannot.
+  // Makes sure that take_range() can supply `count` units. If the reservation is too small, fails
+  // with kReservationEmpty, so that run() refills it and repeats the body. Fails with ENOSPC if
+  // that refill has found too few.
   Result<void> require(Heap heap, uint32_t count, Priority priority);
-  // Lets a refill of this run() take up to `count` further units, for the following ones. The first
-  // run() that does not call this makes them surplus.
+  // Predicts that later calls of run() will allocate `count` units, so a refill during this run()
+  // takes up to that many more. They become surplus after a run() that makes no prediction.
   void expect_units(Heap heap, uint64_t count);
   // Like require() with Priority::kNormal, but returns false in place of ENOSPC.
   Result<bool> try_require(Heap heap, uint32_t count);
-  // Makes take_range() start in the smallest slot that has `count` units, or else in the largest. A
-  // slot's blocks are on one member of a striped pool. Each attempt makes the same choice.
+  // Makes take_range() start in the smallest reservation slot that has `count` units, or else in
+  // the largest. The blocks of one slot are on one member of a striped pool, so a small file then
+  // needs only that member. The choice is deterministic, so a retry gets the blocks that it has
+  // already sent.
   void select_best_fit(Heap heap, uint32_t count);
   // Allocates between 1 and `max_count` consecutive units, after require().
   UnitRange take_range(Heap heap, uint32_t max_count);
@@ -150,7 +155,9 @@ class Allocator {
   PerHeap<uint32_t> allocated_counts_;  // Since adjust_reservation().
   PerHeap<uint32_t> expected_counts_;
 
-  // The reservation words as they are in the pool, and their values within the current attempt.
+  // `words_` mirrors the reservation words in the pool, which only this worker changes. `values_`
+  // has their values within the current attempt, without check codes. `freed_` joins `values_` only
+  // when the body has returned (invariant 3).
   std::array<Word, kReservationSlotCount> words_{};
   std::array<uint64_t, kReservationSlotCount> values_{};
   std::bitset<kReservationSlotCount> is_changed_;

@@ -9,18 +9,22 @@
 namespace poolfs {
 namespace {
 
-// With these limits, a transaction always finds the reservation slots that it needs.
+// A reservation with more than kMaxUsedSlots slots in use is shrunk before the next transaction, to
+// at most kMaxKeptSlots for each heap. From kMaxUsedSlotsAfterBatch on, a refill takes only the
+// required units. So a transaction always has enough empty slots for what it frees.
 constexpr uint32_t kMaxUsedSlots = 96;
 constexpr uint32_t kMaxUsedSlotsAfterBatch = 64;
 constexpr PerHeap<uint32_t> kMaxKeptSlots = {{12, 32, 6, 4}};
-// adjust_reservation() returns slots this many before an operation would have to.
+// adjust_reservation() shrinks a reservation this many slots below kMaxUsedSlots, so that no
+// operation has to.
 constexpr uint32_t kBackgroundSlotMargin = 16;
 constexpr size_t kMaxReturnedSlots = 128;
 
 constexpr uint64_t kProbeWordCount = 64;
 constexpr uint64_t kScanWordCount = 4096;
 constexpr int kRandomProbeCount = 4;
-// With at most one free unit in this many, a probe finds at most 4 units on average.
+// A heap is nearly full if at most 1 / kNearlyFullDivisor of it is free. A random probe then finds
+// at most 4 units on average, so a refill skips the probes and scans.
 constexpr uint64_t kNearlyFullDivisor = kProbeWordCount * kUnitsPerBitmapWord / 4;
 
 // Returns the lowest `count` set bits of `mask`.
@@ -46,7 +50,8 @@ Result<PerHeap<Usage>> load_heap_usage(Channel& channel) {
     for (auto index = static_cast<size_t>(heap); index < words.size(); index += kHeaps.size()) {
       sum += words[index].value;
     }
-    // The loads are not one snapshot.
+    // The usage words are loaded one after another. If units move between two workers meanwhile,
+    // the sum can be negative or exceed the capacity.
     const auto capacity = static_cast<int64_t>(layout.get_unit_count(heap));
     usage[heap] = {layout.get_unit_count(heap), static_cast<uint64_t>(std::clamp<int64_t>(
                                                     static_cast<int64_t>(sum), 0, capacity))};
@@ -101,7 +106,8 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
     const uint32_t previous_count = held_counts_[heap];
     TRY(take_from_bitmap(heap, required_count, kProbeWordCount));
     const bool has_failed = held_counts_[heap] == previous_count;
-    // After a conflict, another worker's cursor is here.
+    // Continue at a random word if this region is full, or if a conflict shows that another worker
+    // refills from it too.
     if (has_failed || txn_.get_conflict_count() > 0) cursors_[heap].reset();
     if (held_counts_[heap] >= required_count) return {};
     failed_count += has_failed ? 1 : 0;
@@ -115,7 +121,7 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
   const uint64_t free_count = usage.capacity - usage.used;
   is_nearly_full_[heap] = free_count <= usage.capacity / kNearlyFullDivisor;
   if (free_count >= required_count - held_counts_[heap]) {
-    // The previous refill may have left free units at the cursor.
+    // Start the scan near the cursor, where the previous refill may have left free units.
     const uint64_t first_step = cursors_[heap].value_or(0) / kScanWordCount;
     const uint64_t step_count = divide_up(bitmap_word_count, kScanWordCount);
     for (uint64_t step = 0; step < step_count; ++step) {
@@ -140,8 +146,9 @@ Result<void> Allocator::fill_emergency_reserve() {
   return {};
 }
 
-// A batch lasts for about four calls. It is at most the share of a whole host, whose other workers
-// are mostly idle.
+// Sets `batch_sizes_`, the units per refill, to four times the allocations since the previous call,
+// and lets it decay by 1/16 per call. The limit is the default size times the workers per host,
+// since a host's other workers are mostly idle.
 Result<void> Allocator::adjust_reservation() {
   const PerHeap<uint32_t> allocated_counts = std::exchange(allocated_counts_, {});
   if (txn_.has_abandoned_commit()) return {};

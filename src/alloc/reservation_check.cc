@@ -17,7 +17,8 @@ Result<bool> check_reservation(Channel& channel, std::span<const Word> words, St
   const WorkerIndex worker = get_stamp_worker(latest_stamp);
   const bool has_codes = std::ranges::any_of(
       words, [](const Word& word) { return remove_check_code(word.value) != word.value; });
-  // A copy of a valid word has a valid code, but a worker has one slot for each bitmap word.
+  // A stray copy of another slot has a valid code. It shows as a duplicate, since a worker has at
+  // most one slot for each bitmap word.
   std::vector<uint64_t> bitmap_words;
   for (size_t slot = 0; slot < words.size(); ++slot) {
     const Word& word = words[slot];
@@ -28,7 +29,8 @@ Result<bool> check_reservation(Channel& channel, std::span<const Word> words, St
     if (word.value == 0) continue;
     const auto units = Reservation::decode(word.value);
     const uint64_t bitmap_word = units.encode() >> kUnitsPerBitmapWord;
-    // Only a transaction fills a slot, and it leaves a stamp.
+    // A used slot with tag 0 is damaged: only a transaction fills a slot, and it leaves its ID in
+    // the tag.
     const bool is_valid =
         units.mask != 0 && word.tag != 0 &&
         units.bitmap_index < channel.get_layout().get_bitmap_word_count(units.heap) &&

@@ -14,7 +14,8 @@ inline constexpr unsigned kCheckCodeShift = 32 + Reservation::kBitmapIndexBits;
 constexpr uint64_t remove_check_code(uint64_t value) {
   return value & ~(uint64_t{7} << kCheckCodeShift);
 }
-// No power of two is a multiple of 7. An empty word stays 0.
+// The code is 1 + `value` mod 7. A flipped bit changes `value` by a power of two, which is never a
+// multiple of 7, so the code no longer matches. An empty word stays 0.
 constexpr uint64_t add_check_code(uint64_t value) {
   return value == 0 ? 0 : value | (value % 7 + 1) << kCheckCodeShift;
 }

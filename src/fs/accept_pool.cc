@@ -37,7 +37,8 @@ Result<void> accept_pool(const std::shared_ptr<Pool>& pool) {
   if (mapped_pool == nullptr) {
     return make_error(EINVAL, "{}: a pool can be accepted only by its path", pool->get_location());
   }
-  // No lock shows the hosts of other machines. Those of a refused device stop by themselves.
+  // A file lock cannot show whether another machine uses a device. So only a device that is being
+  // refused may be accepted, since its hosts stop by themselves.
   if (TRY(mapped_pool->is_device()) && check_use_mark(*mapped_pool)) {
     return make_error(EINVAL, "{}: the device is not refused, and other machines may be using it",
                       pool->get_location());

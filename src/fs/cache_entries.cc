@@ -38,7 +38,8 @@ bool is_uuid(std::string_view text) {
   return is_hex(text, 12);
 }
 
-// Git LFS stores its objects in the same way, but below two levels of directories.
+// True for `xx/xx...`, unless the parent also has two hexadecimal digits: that is the layout of Git
+// LFS, whose objects are not cache entries.
 bool is_sharded_by_prefix(const FileLocation& location) {
   return is_hex(location.directory_name, 2) && !is_hex(location.parent_name, 2) &&
          location.file_name.starts_with(location.directory_name);
@@ -142,7 +143,8 @@ Timestamp discard_future_time(Timestamp time, Timestamp now) {
 }
 
 Timestamp estimate_last_use(const UseTimes& times, Timestamp now) {
-  // Format 1 had no last-use time. No user can set the change time, so it bounds the other two.
+  // A file from format 1 has no last-use time, so its access and modification times stand in. A
+  // user can set those to the future, but not the change time, which therefore bounds them.
   const Timestamp estimate =
       std::min(std::max(times.access_time, times.modify_time), times.change_time);
   return discard_future_time(times.last_use_time != 0 ? times.last_use_time : estimate, now);

@@ -37,7 +37,8 @@ struct UseTimes {
   Timestamp last_use_time = 0;
 };
 
-// A time in the future is from before the pool time stepped back, so it counts as the oldest: 0.
+// Returns 0, the oldest time, if `time` is far ahead of `now`. It was stored before the pool time
+// stepped back, and would otherwise keep its entry from being evicted.
 Timestamp discard_future_time(Timestamp time, Timestamp now);
 // Returns the time by which entries are evicted.
 Timestamp estimate_last_use(const UseTimes& times, Timestamp now);

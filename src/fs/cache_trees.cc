@@ -25,13 +25,14 @@ bool needs_change(const Attributes& directory, const CacheTreeOptions& options) 
 
 Result<void> check_may_add_directory(const Caller& caller, const Attributes& directory,
                                      const CacheTreeOptions& options) {
-  // A budget lets the hosts remove files from every directory of the tree.
+  // A budget lets the hosts remove files from every directory of the tree, so setting one needs the
+  // ownership of each.
   const bool is_affected = needs_change(directory, options) || options.max_size;
   if (!is_affected || is_superuser(caller) || caller.uid == directory.uid) return {};
   return make_error(EPERM);
 }
 
-// A directory that is in a tree stays in that one.
+// Adds `directory` to `tree`, unless it is in a tree already, and applies `options.is_independent`.
 Result<void> store_directory_tree(Context& context, Inode& directory, uint16_t tree,
                                   const CacheTreeOptions& options) {
   const Attributes attributes = get_partial_attributes(directory);
@@ -85,7 +86,9 @@ Result<void> create_root(Volume& volume, const Caller& caller, InodeNumber numbe
   return make_error(ENOSPC, "the pool already has {} cache trees", kMaxCacheTreeCount);
 }
 
-// `name` is from a listing. If the directory has been renamed since, it has a short name.
+// Adds the directory `number` to its parent's tree. `name` comes from a listing and may be
+// outdated, so it is stored only if the directory has no short name: a rename since the listing
+// would have stored one.
 Result<void> inherit_tree(Context& context, InodeNumber number, std::string_view name,
                           const CacheTreeOptions& options) {
   Inode directory = TRY(load_directory(context, number));
@@ -164,8 +167,9 @@ void set_short_name(Inode& directory, std::string_view name) {
   directory.record.set_label(label);
 }
 
-// Another link could be a name that its users write to, and another user's file is not the caller's
-// to freeze.
+// Only the owner or root freezes a file, and only one with a single link. Otherwise a user could
+// link another user's file into a tree and make it immutable, or programs could be writing to it
+// under its other name.
 Result<bool> should_freeze_file(Context& context, const Inode& inode, const Inode& directory,
                                 std::string_view name) {
   const InodeRecord& record = inode.record;
@@ -196,7 +200,8 @@ Result<void> release_cache_tree(Context& context, const Inode& inode, const Inod
 Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber directory,
                                            const CacheTreeOptions& options) {
   if (volume_->is_read_only()) return make_error(EROFS);
-  // No step can be undone, so a refusal should precede the first.
+  // The directories are converted by separate transactions, which cannot be undone. So check all
+  // permissions before the first.
   if (options.max_size) {
     if (*options.max_size != 0) TRY(check_budget(*options.max_size));
     TRY(volume_->run(caller, Access::kRead,
@@ -213,8 +218,9 @@ Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber dir
                          }));
   }
   TRY(create_root(*volume_, caller, directory, options));
-  // get_attributes() finishes the restamping. A concurrent mkdir then has committed, and is in the
-  // listing, or it starts again and inherits the index.
+  // get_attributes() completes the invalidation of the directory's shards before the walk reads its
+  // entries. A concurrent mkdir has then either committed, and is in the listing, or it retries and
+  // inherits the tree index.
   TRY(walk_directories(*this, caller, directory,
                        [&](InodeNumber number, std::string_view name) -> Result<Attributes> {
                          TRY(volume_->run(caller, Access::kWrite, [&](Context& context) {

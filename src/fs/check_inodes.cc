@@ -141,7 +141,8 @@ Result<void> CheckPass::check_inode(InodeNumber number, const InodeFacts& facts)
   const int64_t base_name_count =
       is_directory && is_base_inode(number) ? 1 : base.attributes.link_count;
 
-  // Freeing a removed base directory frees the whiteouts that hid its entries.
+  // A base inode can seem to have more names than links: freeing a removed base directory also
+  // frees the whiteouts that hid its entries. `lost_whiteout_count_` checks that the totals agree.
   const bool has_lost_whiteouts =
       is_base_inode(number) && facts.name_count + base_name_count > record.link_count;
   if (has_lost_whiteouts) {

@@ -52,7 +52,8 @@ Result<void> CheckPass::check_name(const NameFacts& name, bool is_listed) {
   const bool has_valid_birth =
       record.birth.get_lane() < parent.lane_versions.size() &&
       record.birth.get_version() <= parent.lane_versions[record.birth.get_lane()];
-  // A directory that is being freed loses its lanes one by one.
+  // Freeing a directory removes its shards in several transactions, so a remaining name may refer
+  // to a shard that is gone.
   if (!has_valid_birth && !(parent.record && parent.record->has_flag(kDeleting))) {
     return make_error(EIO, "it was born after its lane's version");
   }

@@ -15,7 +15,8 @@ constexpr std::chrono::seconds kIdleTimeout{4};
 constexpr std::chrono::milliseconds kRetryDelay{250};
 constexpr int kMaxPassCount = kIdleTimeout / kRetryDelay;
 
-// A transaction changes its status word before its first mark, and again before its last is gone.
+// Equal results before and after a pass show that no transaction ran during it: each one changes
+// its status word before its first write intent, and again before its cleanup.
 Result<std::vector<Word>> load_status_words(Channel& channel) {
   const Layout& layout = channel.get_layout();
   std::vector<Word> words(layout.get_worker_count());
@@ -111,7 +112,8 @@ Result<CheckReport> check_attached_pool(Attachment& attachment,
     TRY(pass.run());
     CheckReport report = pass.make_report(TRY(load_status_words(channel)) == status_words);
     if (!image_result) report.errors.push_back(describe_error(image_result.error()));
-    // The first pass may itself have completed the transaction of a dead host.
+    // Always allow a second pass: the first is inexact if it has itself completed a dead host's
+    // transaction.
     if (report.is_exact || pass_count == kMaxPassCount ||
         (pass_count > 1 && environment.get_monotonic_time() >= deadline)) {
       return report;

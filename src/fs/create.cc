@@ -44,7 +44,7 @@ Result<Attributes> create_child(Volume& volume, const Caller& caller, InodeNumbe
 
 void prefetch_creation(Context& context, InodeNumber parent, std::string_view text) {
   prefetch_entry(context.txn, {RecordKind::kName, parent, text});
-  // A write probably follows.
+  // A write to the new file probably follows, so prefetch the block that it will allocate.
   const auto block =
       context.txn.get_worker() ? context.get_allocator().peek_unit(Heap::kData) : std::nullopt;
   if (block)

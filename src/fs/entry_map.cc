@@ -8,7 +8,7 @@ namespace poolfs {
 namespace {
 
 constexpr size_t kMaxChunkSize = 256;
-// A smaller result of a change is merged with the next chunk.
+// A changed chunk with fewer entries is merged with the next one.
 constexpr size_t kMinChunkSize = kMaxChunkSize / 4;
 
 }  // namespace

@@ -12,7 +12,8 @@ Result<Node> load_child(Context& context, const Inode& inode, const Extent& entr
   const auto bytes = TRY(context.txn.copy_record(get_inode_slot(context.layout, inode),
                                                  RecordReference(entry.target)));
   const Node child = TRY(decode_extents(context.layout, bytes, height - 1));
-  // With ascending keys in every node, this also keeps a damaged tree from repeating a subtree.
+  // A child must start at its parent's key. Since keys ascend in every node, a damaged tree then
+  // cannot refer to one subtree twice, which could make a walk take exponential time.
   if (child.front().first_block != entry.first_block) {
     return make_error(EIO, "an extent node of inode {} does not match its parent",
                       to_integer(inode.record.number));
@@ -39,7 +40,8 @@ Result<Node> load_last_node(Context& context, const Inode& inode, uint32_t node_
   return node;
 }
 
-// Saves a remote host a round trip for each later load_child() but one.
+// On a remote host, fetches all children of `entries` in one round trip, instead of one for each
+// load_child().
 Result<void> fetch_children(Context& context, const Inode& inode, Node entries) {
   if (entries.size() < 2 || !context.volume.is_remote()) return {};
   std::pmr::vector<Transaction::GuardedRecord> records(context.txn.get_arena());
@@ -204,8 +206,9 @@ Result<ExtentVector> find_last_extents(Context& context, const Inode& inode, Blo
 Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, Node new_extents,
                              OldBlocks old_blocks) {
   uint8_t& height = inode.record.tree_height;
-  // Filling a hole frees no block, but the nodes above it. A removal at the end can make an earlier
-  // node the root, or the one that the next append replaces.
+  // Only an append may free extent nodes without writing the overwrite guard, since readers that
+  // ignore appends avoid the nodes of the last block. Filling a hole frees other nodes. A removal
+  // at the end can make an earlier node the root, or the node that the next append frees.
   const bool is_append = range.first >= inode.record.size / kBlockSize && !new_extents.empty() &&
                          new_extents.front().first_block == range.first;
   if (height > 0 && !is_append) TRY(list_overwrite_guard(context, inode));

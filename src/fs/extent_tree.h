@@ -1,5 +1,6 @@
-// The copy-on-write B-tree that maps a file's blocks. Its root is part of the inode record, and the
-// inode's slot validates every node (R3).
+// The copy-on-write B-tree that maps a file's blocks. Its root is part of the inode record, so
+// freeing any node changes the inode's table slot. A copy of a node is therefore valid if that slot
+// is unchanged after the copy (R3).
 #pragma once
 
 #include "fs/inode.h"

@@ -18,7 +18,8 @@ Result<size_t> transfer_in_parts(size_t size, const Transfer& transfer) {
   do {
     const size_t part_size = std::min(size - total, kMaxAtomicWriteSize);
     Result<size_t> count = transfer(total, part_size);
-    // After an outage the part may have been written, which a short count would deny.
+    // After an outage, the failed part may have been written. A short count would claim that it was
+    // not, so return the error.
     if (!count) return total > 0 && !count.error().is_outage ? total : count;
     total += *count;
     if (*count < part_size) break;
@@ -50,7 +51,8 @@ Result<size_t> read_immutable_part(OpenFile& file, const Caller& caller, uint64_
   });
   const size_t count = TRY(file.read_ahead->read_prefix(offset, buffer, caller.stop_token));
   const uint64_t end = offset + count;
-  // A read of an empty file still sets its access time.
+  // Return if read-ahead has served the whole request. A read of an empty file goes on to
+  // read_part(), which sets its access time.
   if (end > 0 && (count == buffer.size() || end >= file.attributes.size)) return count;
   return count + TRY(read_part(file, caller, end, buffer.subspan(count)));
 }
@@ -88,7 +90,8 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
     VersionChange change;
     offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
       Inode inode = TRY(load_mutable_file(context, file));
-      // Another host's mapping may still store into the pages that it has of this range.
+      // If another host has the file mapped for writing, it may have pages of this range whose
+      // write-back relies on their blocks. So the blocks stay reserved.
       const auto claimer = TRY(find_mapping_host(context, file.get_inode_number()));
       const bool is_mapped_elsewhere = claimer && *claimer != context.host.get_index();
       const uint64_t next_offset = TRY(punch_hole(
@@ -126,7 +129,8 @@ void File::track_content_version(std::atomic<uint64_t>& version) {
 
 Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::byte> buffer) {
   if (!state_->is_readable()) return make_error(EBADF);
-  // The read of a handle with locks must check that they are intact.
+  // A handle that has set a lock bypasses the caches, because its reads must fail once the lock is
+  // broken.
   const bool can_use_copies = state_->attributes.is_immutable && state_->lock_incarnation == 0 &&
                               state_->volume.is_remote();
   if (can_use_copies) {

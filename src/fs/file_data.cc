@@ -96,7 +96,8 @@ Result<void> zero_block_range(Context& context, Inode& inode, uint64_t new_size,
   return write_blocks(context, inode, new_size, offset, std::span(kZeros).first(end - offset));
 }
 
-// Grows the file to `new_size`. The caller writes the block of `write_offset`, if there is one.
+// Zeroes the undefined bytes that growth to `new_size` would expose. If `write_offset` is in or
+// before the last block, the caller's write does that instead.
 Result<void> prepare_growth(Context& context, Inode& inode, uint64_t new_size,
                             std::optional<uint64_t> write_offset) {
   if (inode.record.has_flag(kHasExcessBlocks)) {
@@ -108,13 +109,16 @@ Result<void> prepare_growth(Context& context, Inode& inode, uint64_t new_size,
                           std::min(round_up(size, kBlockSize), new_size));
 }
 
-// After a conflict, a read validates the bytes that it copies instead of the inode's slot.
+// Each append changes the inode's slot, so a read that validates the slot could retry for ever
+// beside an appender. After one conflict, a read-only attempt calls ignore_appends().
 bool should_ignore_appends(const Context& context, const Inode& inode) {
   return context.txn.get_conflict_count() > 0 && !context.txn.get_worker() &&
          inode.is_in_overlay() && !inode.record.is_immutable();
 }
 
-// Freeing a small file in one transaction lists its line instead of the overwrite guard.
+// Validates the following reads of data only against the two words that change when their blocks
+// can be reused: the overwrite guard, and a word of the inode's line. The second is needed because
+// freeing a small file in one transaction writes the line, but not the overwrite guard.
 Result<void> ignore_appends(Context& context, const Inode& inode) {
   return context.txn.restrict_validation(
       std::array{get_overwrite_guard(context.layout, inode),
@@ -130,8 +134,10 @@ uint64_t get_first_appendable_block(const Inode& inode) {
   return next - inode.root.begin() < 2 ? 0 : std::prev(next)->first_block;
 }
 
-// `tail` is the part of the output that lies in the partial last block. A mapped host copies that
-// first, which is quick enough to succeed between two appends.
+// Runs `reads`. `tail` is the part of the output that lies in the partial last block, which each
+// append replaces. So only the inode's slot can validate it. After a conflict, a mapped host copies
+// `tail` first, which is quick enough to succeed between two appends, and then ignores appends for
+// the rest.
 Result<void> execute_data_reads(Context& context, const Inode& inode,
                                 std::span<PoolOperation> reads, std::span<std::byte> tail) {
   const PoolOffset slot = get_inode_slot(context.layout, inode);
@@ -210,7 +216,8 @@ Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
   if (offset > kMaxFileSize - data.size()) return make_error(EFBIG);
   const uint64_t new_size = std::max<uint64_t>(inode.record.size, offset + data.size());
   if (new_size > inode.record.size) TRY(prepare_growth(context, inode, new_size, offset));
-  // A refill of the reservation takes two round trips.
+  // A refill of the reservation takes two round trips, so an append to a large file reserves as
+  // many blocks as the file has.
   if (offset == inode.record.size && offset >= kMinPreallocationSize &&
       context.worker.channel.is_remote()) {
     context.get_allocator().expect_units(Heap::kData, offset / kBlockSize);
@@ -257,7 +264,8 @@ Result<uint64_t> punch_hole(Context& context, Inode& inode, uint64_t offset, uin
 }
 
 Result<void> trim_excess_blocks(Context& context, Inode& inode) {
-  // The remaining blocks may need the spare blocks.
+  // The spare blocks lie beyond kMaxFileBlocks. They stay unless the file becomes empty, since
+  // writes to its remaining reserved blocks need them.
   const BlockRange excess{divide_up(inode.record.size, kBlockSize),
                           inode.record.size > 0 ? kMaxFileBlocks : kMaxExtentBlocks};
   const ExtentVector extents = TRY(find_last_extents(context, inode, excess));

@@ -1,8 +1,9 @@
 // The bytes of a file or symbolic link. The caller stores the inode after a change.
 //
-// Whatever a block holds beyond the file's size is undefined, and so are whole blocks beyond it. So
-// shrinking writes no data (R8), and it is growth that first removes or zeroes those bytes (P4).
-// Unwritten extents read as zeros, so they may lie beyond the size and survive growth.
+// Bytes beyond the file's size are undefined, in its last block and in any later one. So shrinking
+// writes no data, and works on a full pool (R8). In return, growth must first zero or remove those
+// bytes, or it would expose old content (P4). Unwritten extents read as zeros, so they may lie
+// beyond the size and survive growth.
 #pragma once
 
 #include "fs/extent_tree.h"

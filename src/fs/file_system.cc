@@ -52,7 +52,8 @@ Result<void> FileSystem::set_description(std::string_view description) {
   membership.set_description(description);
   Result<void> result = membership.write_description({});
   if (result || !result.error().is_outage || membership.is_leaving()) return result;
-  // A mount calls this when programs already use it, so an outage must not end the mount.
+  // A mount sets its description when programs already use it. An error would end the mount, so the
+  // write is deferred until the outage is over.
   volume_->defer_cleanup(std::bind_front(&Membership::write_description, &membership));
   return {};
 }

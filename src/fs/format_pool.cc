@@ -61,7 +61,8 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& su
     TRY(std::make_unique<Worker>(attachment, WorkerIndex{index})
             ->allocator->fill_emergency_reserve());
   }
-  // R1 across pools: a paused joiner of the previous pool must not find the word that it expects.
+  // Give each host word a random transaction ID. A process that paused while joining the previous
+  // pool may expect a zero word, and its CAS must fail in this one (R1).
   for (uint32_t index = 0; index < superblock.geometry.max_hosts; ++index) {
     TRY(swap_word(channel, layout.get_host_word(HostIndex{index}), {}, 0));
   }

@@ -9,7 +9,8 @@ namespace {
 constexpr size_t kMaxFreedLanes = 32;
 constexpr int kMaxFreedWhiteouts = 15;
 
-// R1: the words are freed with value 0, and listing them fails every update that is in flight.
+// Zeroes and frees the four words of `line`. A free line must be 0, and the new transaction IDs
+// fail every update of the line that is still in flight (R1).
 Result<void> free_line(Context& context, uint32_t line) {
   for (uint32_t index = 0; index < kWordsPerLine; ++index) {
     TRY(context.txn.store(get_word_address(context.layout.get_unit(Heap::kLine, line), index), 0));
@@ -17,7 +18,7 @@ Result<void> free_line(Context& context, uint32_t line) {
   return context.get_allocator().free_range(Heap::kLine, line, 1);
 }
 
-// Returns false if the lane has none.
+// Frees one whiteout of a removed directory's `lane`. Returns false if it has none.
 Result<bool> free_whiteout(Context& context, const LaneTableEntry& lane) {
   const auto record = TRY(copy_any_listed_record(context, lane.line));
   if (!record) return false;

@@ -95,8 +95,10 @@ Result<Inode> load_directory(Context& context, InodeNumber number) {
 }
 
 Inode create_inode(Context& context, uint32_t mode, uint32_t gid) {
-  // The number is a stamp after that of the worker's previous creation, and not after this
-  // attempt's. So it is unique, and is known early enough to prefetch its buckets.
+  // An inode number is a transaction ID of this worker: the successor of the ID of its previous
+  // creation, or for the first creation this attempt's ID. These strictly increase and never exceed
+  // the current ID, so no number repeats, even after a restart. The number is known one creation
+  // ahead, so prefetch_next_inode() can fetch its buckets.
   const uint64_t stamp_number = kOverlayInodeBit | static_cast<uint64_t>(context.txn.get_stamp());
   const InodeNumber number = std::exchange(get_worker_state(context.worker).next_inode_number,
                                            InodeNumber{stamp_number + 1})

@@ -42,21 +42,25 @@ void prefetch_new_inode(Context& context, const Inode& inode);
 void prefetch_next_inode(Context& context);
 // Writes a new record. For a base inode this is the copy-up.
 Result<void> store_inode(Context& context, Inode& inode);
-// R9: makes every reclaimer fail that loaded `inode` earlier, if it is an orphan.
+// R9: if `inode` is an orphan, adds its table slot to the write set. A reclaimer may have scanned
+// the hazard slots before this host set its own. Its transaction expects the old table slot, and
+// now fails.
 Result<void> restamp_orphan(Context& context, const Inode& inode);
 
-// The inode is in the overlay.
+// Requires that `inode` is in the overlay.
 inline PoolOffset get_inode_word(const Layout& layout, const Inode& inode, InodeWord word) {
   return get_word_address(layout.get_unit(Heap::kLine, inode.record.line), word);
 }
-// The word that R3 validates after copying any part of the inode.
+// The inode's table slot. A copy of its record, extent nodes or blocks is valid if this word is
+// unchanged afterwards (R3).
 inline PoolOffset get_inode_slot(const Layout& layout, const Inode& inode) {
   return layout.get_slot(inode.entry.slot);
 }
 
-// An append changes only the inode's slot. Whatever else unmaps a block that lies wholly below the
-// size, frees an extent node or lowers the size, also lists this word. So a read of such blocks can
-// ignore the slot.
+// The overwrite guard is the version word of the inode's home bucket. Every change except an append
+// writes it if it unmaps a block that lies wholly below the size, frees an extent node or lowers
+// the size. So a read of such blocks can validate this word instead of the inode's slot, and does
+// not conflict with appends.
 inline PoolOffset get_overwrite_guard(const Layout& layout, const Inode& inode) {
   return layout.get_bucket(inode.entry.hash.home_bucket);
 }
@@ -66,7 +70,8 @@ inline Result<void> list_overwrite_guard(Context& context, const Inode& inode) {
 }
 
 void prefetch_times(Context& context, const Inode& inode);
-// Like prefetch_times(), when the values matter.
+// Like prefetch_times(), but also fetches times that are cached. For a caller that returns or
+// compares them.
 void refresh_times(Context& context, const Inode& inode);
 Result<InodeTimes> load_times(Context& context, const Inode& inode);
 // Copies the inode up if need be.

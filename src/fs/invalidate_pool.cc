@@ -28,8 +28,9 @@ Result<void> check_hosts_are_gone(const Attachment& attachment, std::span<const 
   return {};
 }
 
-// A joiner loads a record, then the superblock, and then swaps the record. After the superblock is
-// cleared, either its CAS or the one here fails.
+// Gives each host record a new transaction ID, after the superblock was cleared. A joining host
+// loads a record, checks the superblock, and then CASes the record. So either its CAS fails, or the
+// one here does and reports it.
 Result<void> restamp_host_records(Channel& channel, std::span<const HostWords> hosts) {
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const Word& word = hosts[index].record_word;
@@ -57,7 +58,8 @@ Result<void> invalidate_pool(const std::shared_ptr<MappedPool>& pool, Environmen
       superblock.magic != kMagic) {
     return {};
   }
-  // Hosts that joined before the checksum was damaged keep running.
+  // Check the hosts even if the superblock's checksum is wrong, since those that joined earlier
+  // keep running.
   Result<Layout> layout = decode_any_superblock(*pool, superblock);
   if (!layout && superblock.geometry.pool_size <= pool->get_size()) {
     layout = Layout::compute(superblock.geometry);

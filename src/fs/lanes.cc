@@ -7,7 +7,9 @@
 namespace poolfs {
 namespace {
 
-// A host adds a further lane of its own only to a directory that has room left for other hosts.
+// A host has at most kMaxLanesPerHost shards in a directory, and adds a second one only while the
+// directory has fewer than kMaxLaneCountForExtraLane. That leaves room for the first shards of
+// other hosts.
 constexpr size_t kMaxLanesPerHost = 8;
 constexpr size_t kMaxLaneCountForExtraLane = kMaxLaneCount * 7 / 8;
 
@@ -18,7 +20,8 @@ Result<ImageInode> read_base_directory(Context& context, const Inode& directory)
   return ImageInode{.attributes = {.link_count = 2}};
 }
 
-// A remote commit takes a round trip, during which another one on the same lane would fail.
+// Reserves the shard with `line` among this host's threads until the commit ends. A remote commit
+// takes a round trip, and a second commit on the same shard in that time would conflict.
 bool try_lock_lane(Context& context, uint32_t line) {
   SlotLock& lock = context.shard_locks[context.shard_locks[0] ? 1 : 0];
   lock = context.volume.get_shard_state(line).try_lock();
@@ -40,7 +43,8 @@ Result<std::pair<uint32_t, uint32_t>> choose_lane(Context& context, const Inode&
   Transaction& txn = context.txn;
   const PoolOffset table_address = get_inode_word(context.layout, directory, kLaneTableWord);
   const Word table_word = TRY(txn.load_original(table_address));
-  // The hint saves copying and searching a table that grows with the number of hosts.
+  // A mapped host remembers its own shard for as long as `table_word` is unchanged. That saves
+  // copying and searching a table that grows with the number of hosts.
   auto& hints = get_worker_state(context.worker).lane_hints;
   LaneHint& hint = hints[directory.record.line % hints.size()];
   if (hint.table_address == table_address && hint.table_word == table_word)
@@ -176,7 +180,9 @@ Result<void> require_removable_directory(Context& context, const Inode& director
   for (const LaneTableEntry& lane : lanes) {
     TRY(txn.list(get_lane_word(context.layout, lane.line, kLaneTimeWord)));
   }
-  // The guard of its copy-up covers a directory that is not in the overlay.
+  // A base directory that is not in the overlay has no shard table word. Removing it and creating
+  // its first entry both insert its inode record, so both write the same bucket version, and only
+  // one commits (R5).
   if (!directory.is_in_overlay()) return {};
   return txn.list(get_inode_word(context.layout, directory, kLaneTableWord));
 }
@@ -204,7 +210,8 @@ Result<Attributes> load_attributes(Context& context, const Inode& inode) {
   std::span<const LaneTableEntry> lanes;
   if (inode.is_directory()) {
     lanes = TRY(refresh_lanes(context, inode));
-    // Loading the lane table may have sent the first refresh.
+    // If loading the shard table took a batch, that has consumed the first refresh. Repeat it, so
+    // that the times arrive in the same batch as the shards.
     refresh_times(context, inode);
   }
   Attributes attributes = get_partial_attributes(inode);
@@ -221,7 +228,9 @@ Result<Attributes> load_attributes(Context& context, const Inode& inode) {
     const uint64_t root =
         TRY(context.txn.load(get_lane_word(context.layout, lane.line, kLaneRootWord)));
     link_count += LaneRoot::decode(root).subdirectory_count;
-    // A maximum needs no snapshot, and validating the times of a busy directory could starve.
+    // The shard times stay out of the read set: each change of an entry writes one, so validating
+    // them could starve in a busy directory. Only their maximum is used, which needs no common
+    // instant.
     const auto time = static_cast<Timestamp>(
         TRY(context.txn.peek(get_lane_word(context.layout, lane.line, kLaneTimeWord))));
     if (time != 0) latest_time = std::max(latest_time.value_or(time), time);

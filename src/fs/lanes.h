@@ -1,10 +1,13 @@
-// The per-host words of a directory.
+// The shards of a directory. Each has its own version, time, counts and listing pages, so hosts
+// that use different shards write no common word.
 //
-// R6: every change of a directory's entries lists the time word of one lane, or the lane table word
-// if it adds a lane. Listing all of those therefore fails every change that is in flight.
+// R6: every change of a directory's entries writes the time word of one shard, and the shard table
+// word if it adds a shard. So a transaction that writes all of those words conflicts with every
+// change in flight. Without that, a paused create could commit into a directory that was removed
+// meanwhile.
 //
-// A host shares an existing lane until it meets a conflict, so only a contended directory has many.
-// A remote host adds further lanes if its own commits conflict.
+// A host shares an existing shard until it meets a conflict, so only a contended directory has
+// many. A remote host adds further shards if its own commits conflict.
 #pragma once
 
 #include "fs/inode.h"
@@ -37,13 +40,18 @@ Result<void> add_to_counts(Context& context, const Lane& lane, int entry_count,
 Result<void> count_record_changes(Context& context, const Lane& lane, int added_count,
                                   int removed_count);
 
-// For a commit that depends on `directory`'s permissions but changes none of its entries: lists a
-// word that every change of those permissions lists (R2).
+// For a commit that depends on the permissions of `directory` but changes none of its entries. Adds
+// a word to the write set that every change of those permissions writes too, so the commit cannot
+// follow a chmod that it has not seen (R2).
 Result<void> require_unchanged_permissions(Context& context, const Inode& directory);
-// Fails with EBUSY or ENOTEMPTY, or lists what keeps `directory` empty until the commit.
+// Fails with EBUSY if `directory` is pinned, and with ENOTEMPTY if it has entries. Otherwise adds
+// the time word of each shard and the shard table word to the write set, so that a concurrent
+// insertion conflicts (R6).
 Result<void> require_removable_directory(Context& context, const Inode& directory);
-// Fails every operation that has checked the attributes before the latest change, and clears
-// kRestamping. Only finitely many of those can interfere, so this never starves.
+// The second step of a change of the directory's attributes. Writes the time word of every shard,
+// which fails each operation that has read the old attributes, and clears kRestamping. No new
+// operation passes that flag, so only the finitely many in flight can conflict, and this cannot
+// starve.
 Result<void> finish_restamping(Context& context, Inode& directory);
 
 // Combines the record, the times and the lanes of any inode.

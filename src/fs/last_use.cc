@@ -8,11 +8,13 @@
 namespace poolfs {
 namespace {
 
-// Readers store a time that is this recent no second time, so a hot file makes no hot word.
+// A read does not store a time that is already within kUseResolution of now. So all readers of a
+// popular file together commit about once per second.
 constexpr Timestamp kUseResolution = kNanosecondsPerSecond;
 constexpr Timestamp kMaxAccessTimeAge = 86'400 * kNanosecondsPerSecond;
-// A file that changes this often has its last-use time stored by those changes. Giving up
-// precedes an announcement, so a reader delays no writer.
+// Saving an access gives up after this many conflicts: the conflicting changes store a last-use
+// time themselves. The count is below that of a priority request, so a reader never delays a
+// writer.
 constexpr uint32_t kMaxConflictCount = 3;
 constexpr size_t kAccessesPerCommit = 64;
 constexpr uint32_t kMaxGroupConflictCount = 3;
@@ -33,7 +35,8 @@ bool needs_access_time(const InodeTimes& times, Timestamp now) {
   return access_time <= std::max({modify_time, change_time, now - kMaxAccessTimeAge});
 }
 
-// True also if the word is not known without a batch.
+// True if the last-use time in the inode's `line` is not close to `use_time`, or is unknown without
+// a batch.
 bool may_need_last_use(const Channel& channel, PoolOffset line, Timestamp use_time) {
   const auto word = find_recent_word(channel, get_word_address(line, kLastUseWord));
   return !word || !is_recent(static_cast<Timestamp>(word->value), use_time);
@@ -60,7 +63,8 @@ void note_use(Context& context, const Inode& inode) {
   if (needs_last_use(context, inode)) add_pending_access(context, inode, [](PendingAccess&) {});
 }
 
-// Returns true if `access` holds the access time that `inode` should have.
+// True if `access.read_time` is still the access time that `inode` should have: nobody has written
+// the access time word since that read, this attempt included.
 Result<bool> has_access_time(Context& context, const Inode& inode, const PendingAccess& access) {
   const PoolOffset address = get_inode_word(context.layout, inode, kAccessTimeWord);
   return access.read_time != 0 && !context.txn.is_listed(address) &&
@@ -84,7 +88,8 @@ Result<void> store_use(Context& context, const Inode& inode, const PendingAccess
   if (!TRY(store_access_time(context, inode, access)) && is_current) return {};
   TRY(context.txn.store(address,
                         is_current ? std::max(last_use_time, access.use_time) : access.use_time));
-  // R2: fails a conditional unlink that has loaded the times.
+  // R2: a conditional unlink has the change time word in its write set, but not the last-use word.
+  // Without this, it could compare the old last use, pause, and remove the file after this use.
   return context.txn.list(get_inode_word(context.layout, inode, kChangeTimeWord));
 }
 
@@ -95,7 +100,9 @@ Result<void> store_access(Context& context, InodeNumber number, const PendingAcc
 
 using AccessGroup = std::vector<std::pair<InodeNumber, PendingAccess>>;
 
-// A popular file needs no store, and stays out of the read set, where it would cause conflicts.
+// Saves the accesses of `group` in one transaction. It first refreshes their words, and drops the
+// files whose times another host has just stored. Those are the popular ones, whose words would
+// make the whole group conflict.
 Result<void> store_access_group(Context& context, AccessGroup group) {
   Transaction& txn = context.txn;
   if (txn.get_conflict_count() >= kMaxGroupConflictCount) return make_error(EAGAIN);
@@ -167,7 +174,8 @@ void note_read(Context& context, const Inode& inode) {
   Word access_word;
   for (const InodeWord index : {kAccessTimeWord, kModifyTimeWord, kChangeTimeWord}) {
     const PoolOffset address = get_inode_word(context.layout, inode, index);
-    // A word that is not clean belongs to a change in flight, which nobody needs to wait for here.
+    // The word is not cached, or a change of it is in flight. A read does not wait for that, and
+    // records only the use.
     const auto word = find_recent_word(channel, address);
     if (!word) return note_use(context, inode);
     if (index == kAccessTimeWord) access_word = *word;

@@ -2,8 +2,10 @@
 //
 // A change stores the last-use time in its own transaction. An open or a read commits nothing: it
 // leaves an entry in PendingAccesses, which is saved at the close or after kMaxAccessDelay. A touch
-// in between makes that unnecessary. Until then the file's hazard slot shows the use to other
-// hosts, so an entry is saved before its slot is cleared.
+// in between makes that unnecessary.
+//
+// Invariant: an entry is saved before the file's hazard slot is cleared. Otherwise an evictor could
+// find the file closed and its last use old, and remove a file that was just read.
 //
 // Base inodes are left out until something else copies them up: reading must not take space.
 #pragma once
@@ -17,14 +19,14 @@ inline constexpr std::chrono::milliseconds kMaxAccessDelay{500};
 // For a transaction that has stored `inode` or one of its times. Also stores a pending access time.
 Result<void> store_last_use(Context& context, const Inode& inode);
 
-// These follow the batch that refreshed the times of `inode`, or precede it, and cannot fail.
+// Record a pending access from the cached times of `inode`. They send no batch, and cannot fail.
 void note_open(Context& context, const OpenFile& file, const Inode& inode);
 void note_read(Context& context, const Inode& inode);
 
 // False if a use of `inode` would change nothing, since its last-use time is recent.
 bool needs_last_use(Context& context, const Inode& inode);
-// Commits a use of all `inodes`, which takes two words for each. Fails with ESTALE if one of them
-// has lost its last name.
+// Commits the last-use time of all `inodes` in one transaction, which writes two words for each.
+// Fails with ESTALE if one of them has lost its last name.
 Result<void> save_uses(Volume& volume, const Caller& caller, std::span<const InodeNumber> inodes);
 
 // Fills in the last-use time, and lets this host see its own pending entry.

@@ -14,9 +14,11 @@ namespace {
 constexpr uint64_t kMinEntryCountToWait = 1024;
 constexpr std::chrono::microseconds kMinWaitInterval{100};
 constexpr std::chrono::microseconds kMaxWaitInterval{5000};
-// A smaller directory rarely changes during its scan, so its first attempt loads no ring state.
+// In a directory with fewer records, the first attempt does not load the positions of the removal
+// logs. Its scan is so short that it rarely misses a record.
 constexpr uint64_t kMinRecordCountForRings = 4096;
-// Retention makes writers do more work, so the rings alone get a second attempt.
+// A retention request makes writers copy records, so a listing first makes this many attempts with
+// the removal logs alone.
 constexpr int kAttemptCountWithoutRetention = 2;
 // The requested retention time, as a multiple of the duration of the attempt that failed.
 constexpr int kRetentionTimeFactor = 8;
@@ -28,7 +30,7 @@ class DirectoryLister {
   DirectoryLister(Volume& volume, const Caller& caller, InodeNumber directory)
       : volume_(volume), caller_(caller), directory_(directory) {}
 
-  // Returns a complete snapshot whose cut has at least the events of `cut`.
+  // Returns a complete snapshot at `cut` or at a later version.
   Result<SharedState> find_or_build_snapshot(const Cut& cut) {
     if (cut.is_removed) return std::make_shared<const SnapshotState>(SnapshotState{cut});
     SnapshotCache& cache = volume_.get_snapshot_cache();
@@ -81,7 +83,8 @@ class DirectoryLister {
         cut = TRY(load_cut(volume_, caller_, directory_, retention_time));
         if (cut.is_removed) return std::make_shared<const SnapshotState>(SnapshotState{cut});
       }
-      // Without damage, an attempt fails only if the directory changes during it.
+      // An attempt is incomplete only if a record was removed during it. If no shard version has
+      // changed since, the pages and the counts disagree, which is damage.
       if (attempt_count > 1 && cut.count_events() == snapshot->cut.count_events()) {
         return make_error(EIO, "directory {} lists {} name records, but its lanes count {}",
                           to_integer(directory_), snapshot->records.get_size(), cut.record_count);
@@ -123,8 +126,9 @@ Result<DirectorySnapshot> FileSystem::take_directory_snapshot(const Caller& call
   const Cut cut = TRY(load_cut(*volume_, caller, directory));
   const SharedState state =
       TRY(DirectoryLister(*volume_, caller, directory).find_or_build_snapshot(cut));
-  // A snapshot with the same events may be from before this call, when the directory had another
-  // parent. Any other cut was loaded after `cut`.
+  // A cached snapshot with the same version may be older than this call, and moving a directory
+  // changes none of its shard versions. So ".." comes from `cut`, unless the snapshot's version is
+  // later.
   const bool is_later = state->cut.is_removed || state->cut.count_events() != cut.count_events();
   return DirectorySnapshot((is_later ? state->cut : cut).dot_entries, state);
 }

@@ -9,8 +9,9 @@
 namespace poolfs {
 namespace {
 
-// A collect loads each lane once. After a conflict one batch has many, so the chance of two equal
-// ones depends on the speed of the pool's memory, and not on the round-trip time.
+// A collect loads each shard once, and a snapshot version needs two equal collects in a row. Under
+// contention one batch carries up to this many. Two of them are then only microseconds apart,
+// instead of a round trip.
 constexpr size_t kMaxCollectCount = 128;
 constexpr size_t kMaxLoadCount = kMaxBatchOperations / 2;
 
@@ -33,9 +34,12 @@ bool is_lane_stable(const LaneWords& first, const LaneWords& second) {
   });
 }
 
-// Returns the last collect that equals its predecessor. By R1 its words all held their values at
-// the instant between the two. `batch` runs directly before the collects. The words stay out of
-// the read set, because a conflict there leads to an Announcement, for which writers would wait.
+// Loads all `lanes` repeatedly, and returns the last collect that equals its predecessor. No word
+// returns to an earlier state (R1), so all held their values at an instant between the two. `batch`
+// runs directly before the collects.
+//
+// The words stay out of the read set: repeated conflicts there would lead to a priority request,
+// and writers would wait for the listing.
 Result<std::vector<LaneWords>> collect_lanes(Context& context,
                                              std::span<const LaneTableEntry> lanes,
                                              std::vector<PoolOperation> batch) {
@@ -60,7 +64,8 @@ Result<std::vector<LaneWords>> collect_lanes(Context& context,
       return std::vector(collect.begin(), collect.end());
     }
   }
-  // A mark that lasted through all collects may belong to a host that is paused or dead.
+  // A write intent that lasted through all collects may belong to a paused or dead host. Complete
+  // its transaction, or no retry would ever find the shard stable.
   for (size_t index = 0; index < lanes.size(); ++index) {
     for (const LaneWord word : kCutWords) {
       if (words[index][word] != get_collect(collect_count - 1)[index][word]) continue;
@@ -76,13 +81,15 @@ uint64_t Cut::count_events() const {
   return std::accumulate(lane_versions.begin(), lane_versions.end(), uint64_t{0});
 }
 
-// The events grow by births + deaths, and the records by births - deaths.
+// Between two versions, count_events() grows by insertions + removals, and `record_count` by
+// insertions - removals. Half the difference is the number of removals.
 uint64_t Cut::count_deaths_since(const Cut& earlier_cut) const {
   return (count_events() - earlier_cut.count_events() - (record_count - earlier_cut.record_count)) /
          2;
 }
 
-// The transaction validates the lane table word, so no lane is missing from the collects.
+// The shard table word is in the read set. If a host adds a shard during the collects, validation
+// fails, so no shard is missing from the result.
 Result<Cut> load_cut(Volume& volume, const Caller& caller, InodeNumber directory,
                      std::optional<std::chrono::nanoseconds> retention_time) {
   return volume.run(caller, Access::kRead, [&](Context& context) -> Result<Cut> {

@@ -1,4 +1,5 @@
-// The cut of a directory: the words of all its lanes at one instant.
+// Identifies the state of a directory at one instant: the version and the listing root of each
+// shard, and the sum of their record counts.
 #pragma once
 
 #include "format/records.h"
@@ -13,12 +14,13 @@ struct Cut {
   std::vector<uint64_t> lane_versions{};
   std::vector<LaneRoot> roots{};
 
-  // True if the birth or death `event` happened after the cut.
+  // True if this snapshot version precedes `event`, the insert or remove version of a name record.
   bool is_before(LaneVersion event) const {
     return event.get_lane() >= lane_versions.size() ||
            lane_versions[event.get_lane()] < event.get_version();
   }
-  // Grows by 1 with each birth and each death, so it orders the cuts of one directory.
+  // The sum of the shard versions. Each insertion and each removal of a record adds 1, so it orders
+  // the snapshot versions of one directory.
   uint64_t count_events() const;
   // The name records that were removed between `earlier_cut` and this cut.
   uint64_t count_deaths_since(const Cut& earlier_cut) const;

@@ -26,7 +26,8 @@ Result<Page> load_child(Context& context, const Page& parent, uint32_t slot) {
   return load_page(context, TRY(context.txn.load(get_page_slot(parent.address, slot))) ^ kHasPage);
 }
 
-// The header is stored when the page gets its first used slot.
+// Allocates a page with `header`, without storing the header. insert_below() stores it with the
+// first used slot.
 Result<Page> allocate_page(Context& context, const PageHeader& header) {
   Allocator& allocator = context.get_allocator();
   Page page = TRY(load_page(context, TRY(allocator.allocate_unit(Heap::kPage, Priority::kNormal))));
@@ -80,7 +81,8 @@ Result<std::optional<uint64_t>> find_free_index(Context& context, const Page& pa
     if ((page.header.full_mask >> slot & 1) != 0) continue;
     const uint64_t first_index = slot * stride;
     if (height == 1 || min_index < first_index) return first_index;
-    // The page of `min_index` was freed, so a new page would probably be short-lived too.
+    // The page of `min_index` has been freed, so its entries were short-lived. Start again at index
+    // 0, instead of allocating a page that would soon be freed too.
     if ((page.header.used_mask >> slot & 1) == 0) return 0;
     const auto index = TRY(find_free_index(context, TRY(load_child(context, page, slot)),
                                            height - 1, min_index - first_index));
@@ -162,8 +164,9 @@ Result<ListingPosition> allocate_slot(Context& context, const PageHeader& root_h
 
 }  // namespace
 
-// The first free slot is usually one that another host has just freed, in a page for which a remote
-// host has no valid hint. So such a host continues after its previous slot, while pages are free.
+// The first free slot is usually one that another host's eviction has just freed, so this host's
+// cached copy of that page is stale and the commit would fail. A remote host therefore continues
+// after its previous slot, unless the page heap is exhausted.
 Result<ListingPosition> allocate_listing_slot(Context& context, const Lane& lane) {
   const PageHeader root_header{.parent = lane.line, .is_root = true};
   uint64_t index = 0;
@@ -190,7 +193,8 @@ Result<void> store_listing_slot(Context& context, ListingPosition position,
 }
 
 Result<void> free_listing_slot(Context& context, ListingPosition position) {
-  // Walks up while a page stops being full or becomes empty.
+  // Clears the slot's bits, and repeats that in the parent for as long as the page was full or has
+  // become empty.
   bool is_slot_empty = true;
   for (uint32_t height = 1; height <= kMaxListingHeight && position.slot < PageHeader::kSlotCount;
        ++height) {

@@ -89,7 +89,8 @@ Result<std::vector<size_t>> copy_and_reload(Channel& channel, std::span<const si
 
 }  // namespace
 
-// Each level has every page at most once, so even reused or damaged pages cannot prolong the walk.
+// Descends level by level, and removes duplicate pages from each. So the walk is bounded even if
+// reused or damaged pages form a cycle.
 Result<std::vector<uint32_t>> collect_leaf_pages(Channel& channel,
                                                  std::span<const LaneRoot> roots) {
   std::vector<uint32_t> pages;

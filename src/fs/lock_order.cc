@@ -8,7 +8,8 @@
 namespace poolfs {
 namespace {
 
-// Every change rewrites all entries of the inode. Further waiters count as the last in the queue.
+// Every change rewrites all lock entries of the inode, so the queue is bounded. A waiter without an
+// entry is treated as the last in the queue.
 constexpr size_t kMaxQueueEntryCount = 512;
 constexpr uint8_t kMaxDoublingCount = 10;
 
@@ -27,7 +28,8 @@ class GrantAttempt {
   }
 
  private:
-  // A grant that splits a range adds two entries.
+  // One transaction can add at most kLocksPerRecord entries, and a grant that splits a range adds
+  // two.
   bool has_room_to_grow() const { return locks_.size() + 2 <= set_.locks.size() + kLocksPerRecord; }
 
   LockEntry make_request(const WaiterState& waiter) const {
@@ -46,8 +48,9 @@ class GrantAttempt {
     });
   }
 
-  // A requester that converts its lock, or holds one in the range of `entry`, may be what `entry`
-  // waits for.
+  // True if `request` must wait behind the queue entry `entry`. A requester that already holds a
+  // lock in either range need not: `entry` may be waiting for that lock, and each would wait for
+  // the other.
   Result<bool> is_delayed_by(const LockEntry& entry, const LockEntry& request) {
     if (entry.state != LockState::kWaiting || !are_incompatible(entry, request) ||
         TRY(load_owner_state(context_, entry)) != HostState::kLive) {

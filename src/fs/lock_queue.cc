@@ -8,7 +8,8 @@
 namespace poolfs {
 namespace {
 
-// A released lock stays unused for at most this fraction of the time for which it was held.
+// The poll interval is the time since the locks last changed, divided by this. So a released lock
+// stays unused for at most a quarter of the time for which it was held.
 constexpr int kPollsPerHoldTime = 4;
 constexpr int kAdvancesPerTurnTimeout = 5;
 
@@ -123,7 +124,8 @@ void LockQueue::fail_waiters(std::span<const WaiterState> attempted_waiters, con
                              const std::stop_token& stop_token) {
   if (error.code == EINTR) return;
   const bool lacks_space = error.code == ENOSPC || error.code == ENOLCK;
-  // The commit may have taken effect.
+  // The failed commit may have taken effect, so assume that it has added queue entries, which must
+  // be removed later.
   if (!lacks_space) outcome_.has_queue_entries = options_.may_add_entries;
   const auto grant_count = std::ranges::count_if(attempted_waiters, is_granted);
   if (lacks_space && grant_count > 1) {
@@ -139,7 +141,8 @@ void LockQueue::fail_waiters(std::span<const WaiterState> attempted_waiters, con
 }
 
 std::chrono::nanoseconds LockQueue::get_poll_interval() const {
-  // Each predecessor needs at least one interval for its own turn.
+  // Each waiter ahead in the queue needs at least one poll interval to take the lock, so poll less
+  // often behind many.
   const size_t factor = outcome_.has_queue_entries ? outcome_.min_predecessor_count + 1 : 1;
   const size_t multiple =
       std::max<size_t>(time_since_change_ / (kPollsPerHoldTime * kMinLockPollInterval), 1) * factor;

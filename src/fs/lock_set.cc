@@ -66,7 +66,9 @@ Result<void> remove_excess_queue_entries(Context& context, const LockSet& set, L
   return {};
 }
 
-// Between the end of a pause and the next heartbeat, any other host could break a new lock.
+// Makes this host's record live again if it is expired, and then retries the attempt. After a
+// pause, the record stays expired until the next heartbeat, and any host could break a lock that
+// was granted in that time.
 Result<void> revive_expired_host(Context& context) {
   const HostIndex index = context.host.get_index();
   const Word word = TRY(context.txn.load_original(context.layout.get_host_word(index)));
@@ -75,7 +77,8 @@ Result<void> revive_expired_host(Context& context) {
     return {};
   context.host.get_attachment().has_seen_expiry = true;
   TRY(change_host_state(context.txn.get_channel(), index, word, HostState::kLive));
-  // Validation replaces a remote host's hint of `word`, which the next attempt would load again.
+  // The validation fails, and so replaces a remote host's cached copy of `word`. Otherwise the next
+  // attempt would find the expired record again.
   TRY(context.txn.validate());
   return request_retry(RetryReason::kConflict);
 }
@@ -118,7 +121,8 @@ Result<void> store_locks(Context& context, LockSet& set, LockVector& locks) {
     } else if (was_present) {
       TRY(remove_entry(txn, entry));
     }
-    // The reclaim bit leads sweeps to the locks of hosts that have died.
+    // The first lock record has its reclaim bit set, so that sweeps find it and remove the locks of
+    // dead hosts.
     if (index == 0 && was_present != entry.is_present)
       TRY(set_reclaim_bit(txn, entry.slot, entry.is_present));
   }
@@ -189,7 +193,8 @@ Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,
     TRY(context.txn.list(context.layout.get_host_word(other.host)));
     other.state = LockState::kBroken;
   }
-  // This precedes the commit, so that no write through the handle can miss the lock.
+  // Set this before the commit. Otherwise a concurrent write through `file` could skip
+  // check_handle_locks() although the lock exists.
   if (request.type != LockType::kUnlock) file.lock_incarnation = request.incarnation;
   const std::vector<LockEntry> result = apply_request(locks, request);
   locks.resize(result.size());

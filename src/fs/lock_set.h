@@ -52,8 +52,8 @@ inline bool is_set_through(const LockEntry& lock, const OpenFile& file) {
 }
 
 Result<void> check_not_broken(const Context& context, const OpenFile& file, const LockSet& set);
-// Returns the oldest lock that a live host holds in conflict with `request`. A closing one comes
-// last.
+// Returns the oldest lock that a live host holds in conflict with `request`. Returns a lock whose
+// handle is being closed only if there is no other.
 Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockVector& locks,
                                                     const LockEntry& request);
 // Applies a `request` that has no live conflict to `locks`, and breaks the conflicting locks of

@@ -26,7 +26,8 @@ Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
   return std::nullopt;
 }
 
-// Programs do not repeat a failed unlock, and close() cannot.
+// Repeats an unlock that an outage has failed, once the server is back. Programs do not retry an
+// unlock or a close(), so the lock would otherwise stay held.
 void defer_unlock(const OpenFile& file, const FileLock& lock, LockKind kind) {
   file.volume.defer_transaction(
       fmt::format("release the lock of kind {} and owner {:x} on bytes {} to {} of inode {}",
@@ -69,8 +70,10 @@ Result<std::optional<LockEntry>> wait_for_no_conflict(OpenFile& file, const Call
   }
 }
 
-// Like `find_conflict`, but never reports a lock whose last close returned before this call. A new
-// close_sequence shows that the handle outlived the close that this call found.
+// Like `find_conflict`, but never reports a lock whose last close() returned before this call. The
+// kernel reports the last close late, so each close sets `close_sequence`, and this waits up to
+// kReleaseTimeout for such a lock to disappear. A changed `close_sequence` means that the handle
+// was closed again, so the earlier close was not its last.
 template <typename Finder>
 Result<std::optional<LockEntry>> find_lasting_conflict(OpenFile& file, const Caller& caller,
                                                        const Finder& find_conflict) {
@@ -187,8 +190,9 @@ Result<void> File::mark_running(const Caller& caller) {
   return {};
 }
 
-// The previous claim may end with munmap(), which nothing announces, so every conflict waits. A
-// new content version makes the other host check whether it still needs its claim.
+// The holder may have called munmap(), which the kernel does not report, so every conflict waits up
+// to kReleaseTimeout. Meanwhile this changes the inode's content version, which makes the holder
+// check whether it still needs its mapping lock.
 Result<void> File::claim_mapping(const Caller& caller) {
   const auto restamp_inode = [&](Context& context) -> Result<void> {
     return list_entry(context.txn, TRY(load_inode(context, state_->get_inode_number())).entry);

@@ -1,8 +1,9 @@
-// flock and fcntl locks, mapping claims and the marks of running programs. They are overlay
-// entries, so they exclude across hosts. No file system operation waits for one.
+// flock and fcntl locks, mapping locks and the execution locks of running programs. They are
+// overlay entries, so they exclude across hosts. No file system operation waits for one.
 //
-// Every change of an inode's locks lists its first lock record, and so does every write through a
-// handle that has set a lock. A write therefore cannot commit after its lock has been broken.
+// Every change of an inode's locks has the slot of its first lock record in its write set, and so
+// has every write through a handle that has set a lock. So if a host pauses inside a write and
+// another host breaks its lock, the write conflicts, and its retry fails with EIO.
 #pragma once
 
 #include "fs/open_file.h"

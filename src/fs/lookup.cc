@@ -88,7 +88,8 @@ Result<void> FileSystem::update_content_states(const Caller& caller,
     }
     const auto load_state = [&](Context& context) -> Result<ContentState> {
       const Inode inode = TRY(load_unsettled_inode(context, state.inode));
-      // R5: the copy-up of a base inode lists its home guard.
+      // A base inode has no slot to watch. Its first change inserts it into the overlay, which
+      // changes its home bucket's version (R5).
       const PoolOffset address = inode.is_in_overlay() ? get_inode_slot(context.layout, inode)
                                                        : get_overwrite_guard(context.layout, inode);
       const Stamp stamp = get_stamp(TRY(context.txn.load_original(address)));

@@ -16,7 +16,8 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kReclaimInterval{100};
 constexpr milliseconds kEvictionInterval{50};
-// Lets an open or stat that follows a lookup on another host find the inode.
+// An orphan is freed only after this time. Another host may have looked up its name just before the
+// removal, and its open or stat would get ESTALE.
 constexpr milliseconds kGracePeriod{400};
 constexpr milliseconds kSweepInterval{1000};
 
@@ -38,7 +39,7 @@ class ExclusiveSection {
   bool is_entered_;
 };
 
-// The recovery of a fenced incarnation takes over its workers.
+// Ignores kFenced: the recovery of the fenced incarnation returns the space of its workers.
 Result<void> translate_worker_result(const Result<void>& result,
                                      const std::stop_token& stop_token) {
   if (result || get_retry_reason(result) == RetryReason::kFenced) return {};
@@ -144,7 +145,9 @@ Result<void> Maintenance::watch_hosts(const std::stop_token& stop_token) {
       stop_token, [this](Channel& channel) { return monitor_.watch_hosts(channel); });
 }
 
-// R9: a reclaimer may have scanned while it could not see this host's hazard slots.
+// R9: while this host was expired or fenced, a reclaimer may have skipped its hazard slots, and may
+// still be about to free an open orphan. Invalidating the table slot of each fails that
+// transaction.
 Result<void> Maintenance::protect_open_inodes(const std::stop_token& stop_token) {
   const Caller caller{.stop_token = stop_token};
   for (const InodeNumber number : volume_.get_hazards().copy_slots()) {

@@ -10,12 +10,14 @@ class Maintenance {
  public:
   explicit Maintenance(Volume& volume) : volume_(volume) {}
 
-  // Follows the join. With `has_threads`, run_all_tasks() is not needed.
+  // Must be called after the join. Unless `has_threads`, the caller must call run_all_tasks()
+  // periodically.
   Result<void> start_tasks(bool has_threads);
   // Runs each task once, except those that another thread is running.
   Result<void> run_all_tasks();
   void stop_threads() { threads_.clear(); }
-  // Saves what only this host knows, before it leaves.
+  // Runs the deferred work, saves pending access times, frees this host's orphans and reports its
+  // cache usage. Call it before leaving.
   Result<void> finish_work();
 
  private:

@@ -128,7 +128,7 @@ Result<void> make_pool_in_place(const std::shared_ptr<MappedPool>& pool,
   }
   const ImagePlan plan = TRY(plan_base_image(options));
   const Superblock superblock = TRY(plan_pool(pool->get_size(), options, plan));
-  // The scan may have taken minutes.
+  // Check again, since the scan of the base directory may have taken minutes.
   TRY(check_unused(*pool));
   TRY(invalidate_pool(pool, get_system_environment()));
   return write_pool(pool, options, plan, superblock, !options.should_overwrite);

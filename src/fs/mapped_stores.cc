@@ -30,7 +30,8 @@ Result<void> save_stores(OpenFile& file, const Caller& caller,
   TRY(run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
     Inode inode = TRY(load_mutable_file(context, file));
     change = {inode.content_version, inode.content_version};
-    // Stores beyond the size are lost, as if they had preceded the truncation.
+    // The read ends at the file's size, so stores beyond it are dropped, as if they had preceded
+    // the truncation.
     auto bytes = context.txn.allocate_bytes(stores.modified.size());
     bytes = bytes.first(TRY(read_data(context, inode, stores.offset, bytes)));
     if (bytes.empty()) return 0;
@@ -58,7 +59,8 @@ Result<size_t> File::read_mapped_range(const Caller& caller, uint64_t offset,
   BlockRange unreserved_blocks;
   const auto read_and_check = [&](Context& context) -> Result<size_t> {
     const Inode inode = TRY(load_open_file(context, *state_));
-    // The check comes first: after the read, an append could free an extent node unnoticed.
+    // Check the reservation before reading. The read may restrict the validation to ignore appends,
+    // after which an append could free an extent node that this check copies.
     const uint64_t size =
         std::min<uint64_t>(buffer.size(), inode.record.size - std::min(inode.record.size, offset));
     unreserved_blocks = get_block_range(offset, offset + size);
@@ -83,7 +85,8 @@ Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& 
   if (size != stores.original.size() || size > kMaxAtomicWriteSize) return make_error(EINVAL);
   Result<void> result = save_stores(*state_, caller, stores);
   if (result || result.error().code != ENOSPC) return result;
-  // The spare blocks cover only a short overwrite at a time.
+  // On a full pool, the spare blocks cover kOverwriteBlockCount blocks at a time. An unaligned part
+  // touches one block more than its size.
   constexpr size_t kPartSize = (kOverwriteBlockCount - 1) * kBlockSize;
   for (size_t start = 0; start < size; start += kPartSize) {
     TRY(save_stores(*state_, caller,

@@ -152,7 +152,8 @@ void Membership::leave(const std::function<Result<void>()>& finish_work) {
   if (channel.has_original_pool()) {
     result = finish_work().and_then([this] { return incarnations_.back().host->leave(); });
   }
-  // Leaving may be the first access that finds another pool, where nobody recovers this host.
+  // If the pool has been replaced, no host will recover this one and remove its state file, so
+  // remove it here. The test is repeated because leaving may have been the first access to notice.
   if (!channel.has_original_pool()) {
     get_environment().remove_liveness_evidence(channel.get_attachment().incarnation);
   } else if (!result) {

@@ -24,7 +24,7 @@ class Membership {
              std::function<Result<void>(Host&)> register_host);
   ~Membership();
 
-  // Belongs to no incarnation.
+  // The pool context from before the first join. It has no host record, so it is never fenced.
   Attachment& get_attachment() const { return *attachment_; }
   Environment& get_environment() const { return attachment_->environment; }
   PoolClock& get_clock() { return clock_; }
@@ -63,7 +63,8 @@ class Membership {
   Result<void> add_incarnation(const std::stop_token& stop_token);
   // Not for concurrent calls.
   Result<void> send_heartbeat(const std::stop_token& stop_token);
-  // Set when reclaimers may have ignored this host's hazard slots: after an expiry or a fence.
+  // Set after an expiry or a fence, during which reclaimers ignore this host's hazard slots. The
+  // reclaimer thread then protects the open inodes again.
   std::atomic<bool>& get_unprotected_flag() { return are_open_inodes_unprotected_; }
 
   void set_description(std::string_view description);

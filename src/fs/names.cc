@@ -59,7 +59,8 @@ Result<void> retire_name(Context& context, const Lane& lane, const Name& name) {
   return retire_record(context.worker, name.entry.reference, name.directory, lane.version);
 }
 
-// The new record takes over the slots of a previous one.
+// Writes the record of `name`. If it replaces one, it reuses that record's table slot and listing
+// slot.
 Result<void> store_name(Context& context, const Lane& lane, Name& name) {
   TRY(count_record_changes(context, lane, 1, name.entry.is_present ? 1 : 0));
   if (name.entry.is_present) {
@@ -85,7 +86,8 @@ Result<Name> find_name(Context& context, const Inode& directory, std::string_vie
   name.directory = directory.record.number;
   name.text = text;
   name.cache_tree = directory.record.cache_tree;
-  // A directory is copied up with its first overlay entry, but a change needs the guard.
+  // A directory that is not in the overlay has no name records, so a reader skips the table. A
+  // writer still scans, because inserting the name needs its bucket version (R5).
   if (directory.is_in_overlay() || (context.txn.get_worker() && !directory.is_sealed)) {
     name.entry = TRY(find_entry(context.txn, {RecordKind::kName, name.directory, text}, lookahead));
   }
@@ -109,13 +111,15 @@ Result<Inode> load_named_inode(Context& context, const Name& name) {
     return make_error(ENOENT);
   }
   auto inode = load_inode(context, name.inode);
-  // Unless the pool is damaged, these errors fail validation.
+  // A concurrent unlink or rename can cause this between the two loads. The name's slot then fails
+  // validation and the attempt is repeated, so only real damage returns EIO.
   if (inode ? inode->record.is_orphan() || (inode->record.mode & S_IFMT) != name.type
             : inode.error().code == ESTALE) {
     return make_error(EIO, "an entry of directory {} refers to the invalid inode {}",
                       to_integer(name.directory), to_integer(name.inode));
   }
-  // A file that is older than its tree has no index, but a recount has included it.
+  // A file that is older than its tree has `cache_tree` 0, but a recount has added it to the tree's
+  // usage. So its removal must be subtracted from that tree.
   if (inode && inode->record.cache_tree == 0 && inode->record.link_count == 1) {
     inode->stored_usage.tree = name.cache_tree;
   }
@@ -176,8 +180,9 @@ void refresh_link_drop(Context& context, const Name& name, const Inode& inode) {
   }
 }
 
-// Another host's listing page changes often, so its hints are used only if they seem to be from a
-// lookup that has prepared this removal.
+// Another host's listing page changes often, so its cached words are probably stale and would fail
+// the commit. They are trusted only if the reclaim word and the listing slot are both cached, which
+// suggests that a Lookahead::kRemoval lookup has just fetched them.
 void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) {
   const Channel& channel = context.worker.channel;
   const bool has_hints =
@@ -190,8 +195,8 @@ void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) 
 Result<void> drop_link(Context& context, Inode& inode) {
   --inode.record.link_count;
   TRY(store_inode(context, inode));
-  // An orphan keeps its change time, so that replacing an object does not conflict with its
-  // touches.
+  // An orphan's change time is not updated. Each touch writes that word, so replacing a popular
+  // file would conflict with its readers.
   return inode.record.is_orphan() ? Result<void>() : update_change_time(context, inode);
 }
 

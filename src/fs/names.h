@@ -40,7 +40,7 @@ Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
 
 // Announces the words that drop_link() will list.
 void prefetch_link_drop(Context& context, const Name& name, const Inode& inode);
-// The same, ignoring hints.
+// Like prefetch_link_drop(), but also fetches the words that are cached.
 void refresh_link_drop(Context& context, const Name& name, const Inode& inode);
 // The inode becomes an orphan when it loses its last link. For a directory, the caller has called
 // require_removable_directory().

@@ -41,7 +41,9 @@ bool is_truncation(const OpenFile& file, const Inode& inode) {
   return (file.flags & O_TRUNC) != 0 && S_ISREG(inode.record.mode);
 }
 
-// A truncation lists the inode's record and change time, which cover its name.
+// Opens `inode`, an existing entry of `directory`. With O_TRUNC the commit must conflict with
+// concurrent changes (R2). An unlink or a rename writes the inode's slot or change time, as the
+// truncation does. A chmod of `directory` needs require_unchanged_permissions().
 Result<void> open_child(Context& context, OpenFile& file, const Inode& directory,
                         const Inode& inode) {
   if ((file.flags & O_CREAT) != 0)
@@ -80,7 +82,8 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
     note_open(context, file, inode);
     return {};
   }
-  // Reads of an immutable file may come from a cache, so its open counts as the read.
+  // Reads of an immutable file may be served from a cache without reaching this code, so its open
+  // sets the access time.
   if (is_content_cacheable(context, inode)) TRY(read_cacheable_data(context, inode, {}));
   if (context.volume.is_remote()) TRY(context.txn.validate());
   if (!file.has_no_access_time) note_read(context, inode);

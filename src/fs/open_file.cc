@@ -16,7 +16,8 @@ struct ClosedFile {
   // Fails only with a temporary error, and must then be called again.
   Result<void> release_resources(const std::stop_token& stop_token) const {
     if (has_reserved_blocks) {
-      // After another failure, the file keeps the blocks until it is truncated or freed.
+      // Any other error is ignored: the file then keeps its spare blocks until it is truncated or
+      // freed.
       Result<void> result = trim_spare_blocks(volume, inode);
       if (!result && is_temporary(result.error())) return result;
     }
@@ -60,7 +61,9 @@ bool OpenFile::is_writable() const {
 Result<void> OpenFile::protect_inode(Context& context, const Inode& inode) {
   if (inode.is_sealed) return {};
   TRY(restamp_orphan(context, inode));
-  // An open can get here on hints alone, and no slot can be cleared and reused during an outage.
+  // With cached words, an open can get here without having sent a batch. Wait for the server before
+  // taking a hazard slot: none can be cleared during an outage, so failed opens would use them all
+  // up.
   if (context.worker.channel.is_remote()) TRY(context.worker.channel.ensure_ready());
   if (hazard_slot == nullptr) hazard_slot = TRY(volume.get_hazards().acquire_slot());
   hazard_slot->inode.store(inode.record.number, std::memory_order_release);
@@ -86,7 +89,8 @@ Result<Inode> load_mutable_file(Context& context, OpenFile& file) {
 }
 
 void File::defer_release(uint64_t current_size) {
-  // A larger file's space may be needed elsewhere before the next heartbeat.
+  // A deferred release keeps a removed file allocated until the next heartbeat. Above this size,
+  // that could cause ENOSPC elsewhere.
   constexpr uint64_t kMaxDeferredSize = uint64_t{1} << 20;
   state_->is_release_deferred = state_->volume.is_remote() &&
                                 std::max(state_->attributes.size, current_size) <= kMaxDeferredSize;

@@ -7,8 +7,8 @@
 
 namespace poolfs {
 
-// The slots whose reclaim bit this host has set, oldest first. Only a shortcut: the reclaim bitmap
-// has them all. Thread-safe.
+// The table slots whose reclaim bit this host has set, oldest first. It only saves a scan: if the
+// host dies, the sweeps of other hosts find them in the reclaim bitmap. Thread-safe.
 class OrphanQueue {
  public:
   void push(SlotIndex slot) {
@@ -16,7 +16,8 @@ class OrphanQueue {
     newest_.push_back(slot);
   }
 
-  // Returns the slots that a call at least `grace_period` before `now` has seen.
+  // Removes and returns the slots that are at least `grace_period` old. A slot's age counts from
+  // the first call after its push().
   std::vector<SlotIndex> take_due(std::chrono::nanoseconds now,
                                   std::chrono::nanoseconds grace_period) {
     const std::scoped_lock lock(mutex_);

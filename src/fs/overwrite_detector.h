@@ -1,9 +1,10 @@
-// Lets an unconditional publication that has lost a race for its name end without a commit.
+// Lets an unconditional publication that has lost a race for its name succeed without a commit.
 //
-// Two validated loads of one call may find different files under the name, and the same home guard.
-// Then another call has replaced the first file in between, without regard to what it replaced:
-// an insertion, an exchange and a conditional publication all change the guard. The publication is
-// ordered immediately before that call, so nobody could have seen its file.
+// Suppose that two validated attempts of call A find the files X and then Y under the name, and the
+// same bucket version. An insertion, an exchange and a conditional publication all change that
+// version. So in between, some call B has replaced X unconditionally, and its result does not
+// depend on what it replaced. A is linearized immediately before B: its file existed for no time,
+// so no reader could have seen it.
 #pragma once
 
 #include "fs/names.h"
@@ -14,7 +15,9 @@ class OverwriteDetector {
  public:
   // For each attempt in which `name` exists and may be replaced.
   Result<bool> is_overwritten(Context& context, const Inode& directory, const Name& name) {
-    // Replacing a whiteout is no insertion, and in a sticky directory the replaced owner matters.
+    // Two cases break the argument. In a base directory, a removal leaves a whiteout, which a
+    // create replaces without changing the bucket version. In a sticky directory, B's permission
+    // depends on the owner of the replaced file.
     if (is_base_inode(name.directory) || (directory.record.mode & S_ISVTX) != 0) return false;
     const Observation current{TRY(load_guard(context.txn, name.entry)), name.directory,
                               directory.content_version, name.inode};

@@ -74,7 +74,9 @@ class PathResolver {
   Result<Inode> find_child(const Inode& directory, std::string_view text, bool is_last) {
     if (is_dot_or_dot_dot(text)) return look_up_inode(context_, directory.record.number, text);
     const bool is_removal = is_last && query_.purpose == PathPurpose::kRemove;
-    // An open needs a batch after the scan, and several paths would each need a scan.
+    // A scan for the last name replaces the validation of its cached record, at no extra cost. That
+    // does not hold for an open, which needs another batch for its hazard slot, nor for several
+    // paths, which would each need a scan.
     const bool ignores_hints =
         is_last && query_.paths.size() == 1 && query_.purpose != PathPurpose::kRead;
     const Lookahead lookahead = ignores_hints ? Lookahead::kLastName : Lookahead::kMetadata;
@@ -165,7 +167,8 @@ Result<ResolvedPaths> FileSystem::resolve_paths(const Caller& caller, const Path
   std::unique_ptr<OpenFile> file;
   if (query.purpose == PathPurpose::kRead) {
     file = std::make_unique<OpenFile>(*volume_, query.flags & O_NOATIME);
-    // A failed attempt may have set a hazard slot for a file that the last one does not open.
+    // A failed attempt may set a hazard slot although the last attempt opens no file. Clearing that
+    // slot should not cost a round trip.
     file->is_release_deferred = volume_->is_remote();
   }
   bool is_open = false;
@@ -225,7 +228,8 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
     return FileContent{TRY(make_lookup_attributes(context, inode, times)), read_size};
   };
   const FileContent content = TRY(volume_->run(caller, Access::kRead, read_content));
-  // A failed attempt may have found a larger file than the last one.
+  // A failed attempt may have created `file` for a larger file, so test the size that the last
+  // attempt found.
   if (file && content.attributes.size > buffer.size()) *opened_file = File(std::move(file));
   return content;
 }
@@ -249,7 +253,8 @@ Result<std::vector<uint64_t>> FileSystem::use_files(const Caller& caller,
     };
     const auto result =
         save_uses(*volume_, caller, TRY(volume_->run(caller, Access::kRead, find_unused_inodes)));
-    // The name may have been only replaced.
+    // An inode has lost its name since the lookup. The name may now refer to another file, so look
+    // it up again instead of reporting a miss.
     if (!result && result.error().code == ESTALE) continue;
     TRY(result);
     start += group.size();

@@ -28,9 +28,11 @@ Result<void> check_may_create(const Caller& caller, const Inode& directory);
 // For removing or renaming the name of `inode` in `directory`.
 Result<void> check_may_remove(const Caller& caller, const Inode& directory, const Inode& inode);
 
-// Protection::kHardLinks: a user may not pin another user's file with a new name.
+// Protection::kHardLinks: linking a file needs its ownership or CAP_FOWNER, unless it is a regular
+// file without set-ID privileges that the caller can read and write.
 Result<void> check_may_link(const Caller& caller, const Inode& inode);
-// Protection::kRegularFiles: O_CREAT does not open a file that another user has planted.
+// Protection::kRegularFiles: in a shared sticky directory, O_CREAT does not open an existing file
+// of another user.
 Result<void> check_may_open_with_create(const Caller& caller, const Inode& directory,
                                         const Inode& inode);
 

@@ -62,13 +62,15 @@ Result<void> FileSystem::pin_directory(const Caller& caller, InodeNumber directo
   return {};
 }
 
-// Unpins bottom up. Pinning lists the pin word, so its stamp shows whether a child was pinned after
-// the listing that found none.
+// Unpins the subdirectories first, so that a pinned directory's ancestors stay pinned. A child
+// could be pinned again after the listing. But every pin writes the pin word, so `directory` is
+// unpinned only if that word's transaction ID is the same as before the listing.
 Result<void> FileSystem::unpin_directory(const Caller& caller, InodeNumber directory,
                                          const std::function<Result<void>()>& drop_cached_names) {
   const PoolOffset pin_word = volume_->get_layout().get_pin_word();
   bool was_pinned = false;
-  // Returns the pin word's stamp while the directory stays pinned.
+  // Unpins `directory` if the pin word still has `listed_stamp`. Otherwise returns the word's
+  // transaction ID for the next pass. Returns nothing once the directory is not pinned.
   const auto unpin = [&](Context& context,
                          std::optional<Stamp> listed_stamp) -> Result<std::optional<Stamp>> {
     Inode inode = TRY(load_directory(context, directory));

@@ -84,7 +84,7 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
   status.orphan_count = TRY(count_orphans(channel));
   TreeIndexCache index_cache;
   const auto txn = std::make_unique<Transaction>(channel, std::nullopt);
-  // The hosts of a damaged pool must still be shown.
+  // Ignore an error, so that `status` still shows the hosts of a damaged pool.
   for (const CacheTree& tree :
        load_cache_trees(*txn, index_cache).value_or(std::vector<CacheTree>())) {
     status.cache_trees.push_back(tree.get_status());

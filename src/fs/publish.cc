@@ -32,7 +32,8 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
     target.replaced = TRY(load_named_inode(context, target.name));
     TRY(check_may_remove(context.caller, directory, *target.replaced));
     if (target.replaced->is_directory()) return make_error(EISDIR);
-    // See OverwriteDetector.
+    // This replacement depends on the name's existence, so it changes the bucket version.
+    // OverwriteDetector then orders no other publication before it.
     if (!condition.allows_missing) TRY(invalidate_guard(context.txn, target.name.entry));
   }
   if (!(target.replaced ? condition.allows_existing : condition.allows_missing)) {
@@ -41,7 +42,7 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
   return target;
 }
 
-// Does what a rename does to its target.
+// Stores `inode` under the name of `target`, and drops the link of the file that it replaces.
 Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode) {
   TRY(store_inode(context, inode));
   const Lane lane = TRY(enter_lane(context, directory));
@@ -133,8 +134,8 @@ Result<InodeNumber> FileSystem::publish_entry(const Caller& caller, InodeNumber 
   return !result && result.error().code == EALREADY ? kNoInode : result;
 }
 
-// R9: the hazard slot is set before the commit, so a reclaimer that finds the orphan finds the
-// slot.
+// The file is an orphan from its creation. Its hazard slot is set before the commit, so any
+// reclaimer that can see the orphan also sees that it is open (R9).
 Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber directory,
                                              uint32_t mode) {
   auto file = std::make_unique<OpenFile>(*volume_, O_RDWR);
@@ -152,7 +153,8 @@ Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber d
   return File(std::move(file));
 }
 
-// Storing the record lists the orphan's slot, which fails a reclaimer that has loaded it.
+// Storing the inode writes its table slot, so a reclaimer that has loaded it as an orphan
+// conflicts.
 Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std::string_view name,
                                   PublishCondition condition) {
   return state_->volume.run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {

@@ -13,7 +13,8 @@ namespace {
 
 // A program that reads only a header causes no read-ahead.
 constexpr uint64_t kMinSequentialSize = uint64_t{64} << 10;
-// The window is this multiple of what was read, which bounds the bytes that are fetched in vain.
+// The window is this multiple of the bytes read sequentially, which bounds the bytes that are
+// fetched but never read.
 constexpr uint64_t kWindowFactor = 16;
 // The kernel's read-ahead requests are served concurrently, and so arrive slightly out of order.
 constexpr uint64_t kMaxReorderDistance = uint64_t{256} << 10;

@@ -15,7 +15,8 @@ constexpr uint64_t kWordsPerSweepStep = 2048;
 constexpr uint64_t kWordsPerRemoteSweepStep = 512;
 // A transaction takes on no further inode once its frees may need this many reservation slots.
 constexpr size_t kMaxFreedSlots = 128;
-// Nor once it frees one in this many data blocks, which other hosts lack until they are returned.
+// It also stops once it frees 1 / kMaxFreedDivisor of the data heap. Freed blocks go to the
+// worker's reservation, where other hosts cannot allocate them.
 constexpr uint64_t kMaxFreedDivisor = 256;
 
 enum class Outcome {
@@ -31,7 +32,8 @@ Result<std::vector<SlotWord>> load_slots(Volume& volume, const std::stop_token& 
                                  [&](Channel& channel) { return load_used_slots(channel, slots); });
 }
 
-// Nearly all candidates of a sweep are reclaimed by their own hosts, and need no transaction here.
+// Returns the `candidates` whose slot is unchanged since the previous sweep step. Their own hosts
+// have reclaimed nearly all others by now.
 Result<std::vector<SlotWord>> select_unchanged_slots(Volume& volume,
                                                      const std::stop_token& stop_token,
                                                      const std::vector<SlotWord>& candidates) {
@@ -49,7 +51,9 @@ Result<std::vector<SlotWord>> select_unchanged_slots(Volume& volume,
 Result<Outcome> reclaim_inode(Context& context, Inode& inode, const Word& scanned_word,
                               std::span<const InodeNumber> protected_inodes) {
   if (!inode.record.needs_reclamation()) return Outcome::kSkipped;
-  // R9: the hazard scan covers only the scanned word. Blocks that nobody can read need no scan.
+  // R9: the hazard scan is valid only for the slot word that was loaded before it. If the slot has
+  // changed, a host may have opened the inode since. An inode with kDeleting and blocks beyond the
+  // size cannot be read, and need no scan.
   const bool is_scanned =
       TRY(context.txn.load_original(get_inode_slot(context.layout, inode))) == scanned_word;
   if (inode.record.has_flag(kDeleting) ||
@@ -95,7 +99,8 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
     const EntryKey key = TRY(decode_key(entry.record));
     std::optional<Inode> inode;
     if (key.kind == RecordKind::kInode) inode = TRY(decode_inode_entry(context.layout, entry));
-    // Anything but a plain file may need many words, and gets a transaction of its own.
+    // Only files without extent nodes share a transaction. A directory, a larger file or a lock
+    // record may need most of the write set.
     const bool is_alone = !inode || inode->is_directory() || inode->record.tree_height > 0;
     if (is_alone && !inodes.empty()) break;
     if (!inode) {
@@ -134,7 +139,8 @@ Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_t
     const auto group = slots.first(std::min(slots.size(), group_size));
     const auto reclaim_on_worker = [&](const WorkerLease& lease) -> Result<std::vector<Outcome>> {
       auto result = TRY(volume.run_reclamation(lease, caller, [&](Context& context) {
-        // A large group could lose every race against the writers of its reclaim words.
+        // Halve the group after each conflict. A large group shares reclaim bitmap words with many
+        // other transactions, and could conflict for ever.
         const size_t count = group.size() >> std::min(context.txn.get_conflict_count(), 8U);
         return reclaim_group(context, group.first(std::max<size_t>(count, 1)), protected_inodes);
       }));

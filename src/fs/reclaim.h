@@ -1,7 +1,9 @@
 // Frees what no longer has a name. Any host may do it, and none waits for another.
 //
-// R9: a reclaimer loads the orphans' slots, then the host records and hazard slots, and frees an
-// orphan only by a transaction that expects the slot as it was before that scan.
+// R9: a reclaimer loads the orphans' table slots, then the host records and hazard slots, and frees
+// an orphan only by a transaction that expects the table slot as it was before that scan. An open
+// that sets its hazard slot after the scan finds the inode orphaned and invalidates the table slot,
+// so that transaction fails.
 #pragma once
 
 #include "fs/volume.h"
@@ -14,11 +16,13 @@ struct ReclaimProgress {
   uint64_t finished_count = 0;
   std::vector<SlotIndex> deferred_slots;  // Open, or changed since the hazard scan.
   std::vector<SlotIndex> unfinished_slots;
-  // Damage to one inode must not keep the others allocated.
+  // Reclamation continues after an error, so that one damaged inode does not keep the others
+  // allocated.
   std::optional<Error> first_error;
 };
 
-// Takes one step on each of `slots`, with one hazard scan.
+// Scans the hazard slots once, and frees as much of each of `slots` as one transaction can, into
+// the reservation of `writer`.
 Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop_token& stop_token,
                                                  const WorkerLease& writer,
                                                  std::span<const SlotIndex> slots);

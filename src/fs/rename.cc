@@ -30,7 +30,7 @@ Result<void> check_may_move(const Caller& caller, const Side& side, const Side& 
   if (!side.inode) return {};
   if (side.inode->record.has_flag(kPinned)) return make_error(EBUSY);
   if (!side.is_directory() || &side.directory == &other.directory) return {};
-  // Its ".." changes.
+  // Moving a directory to another parent changes its "..", which needs write permission.
   TRY(check_permission(caller, *side.inode, W_OK));
   return check_cache_tree_boundary(*side.inode, side.directory, other.directory);
 }
@@ -55,10 +55,12 @@ Result<void> check_rename(Context& context, const Side& source, const Inode& sou
 Result<void> move_inode(Context& context, Inode& inode, const Side& destination) {
   const Inode& parent = destination.directory;
   if (inode.is_directory()) {
-    // Of two moves that would form a cycle, this word lets only one commit. Its stamp also tells
-    // the mounts that a directory has a new path.
+    // R2: every move of a directory writes this word. Otherwise "a into b" and "b into a" could
+    // both pass is_ancestor() and commit, which would form a cycle. The word's new transaction ID
+    // also tells the mounts that a directory has a new path.
     TRY(context.txn.list(context.layout.get_directory_move_word()));
-    // Listing the record also fails this rename if the directory gets pinned.
+    // The record is stored even if it is unchanged. A concurrent pin writes the same table slot, so
+    // a pinned directory is never renamed.
     inode.record.parent = parent.record.number;
     set_short_name(inode, destination.name.text);
     TRY(store_inode(context, inode));
@@ -101,7 +103,8 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
                                : TRY(enter_lane(context, target.directory));
   TRY(move_inode(context, source_inode, target));
   if (target.inode && mode == RenameMode::kExchange) {
-    // See OverwriteDetector.
+    // An exchange keeps the replaced file visible, so it changes both bucket versions.
+    // OverwriteDetector then orders no publication before it.
     for (const Side* side : {&source, &target})
       TRY(invalidate_guard(context.txn, side->name.entry));
     TRY(move_inode(context, *target.inode, source));

@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint64_t kBlocksPerTransaction = kMaxAtomicWriteSize / kBlockSize;
 constexpr int kMaxSkippedExtentCount = 64;
-// One path of new extent nodes, and their splits.
+// The blocks for copying one root-to-leaf path of extent nodes, if each node splits.
 constexpr uint64_t kNodeBlockCount = 8;
 constexpr uint64_t kMinSpareBlockCount = kOverwriteBlockCount + kNodeBlockCount;
 // A paused or dead host may never return the spare blocks that it has borrowed.
@@ -19,8 +19,9 @@ constexpr std::chrono::seconds kLoanTimeout{2};
 constexpr std::chrono::microseconds kMaxLoanPollInterval{16'000};
 constexpr BlockRange kSpareBlocks{kMaxFileBlocks, kMaxExtentBlocks};
 
-// In the worst case each block becomes an extent of its own, and each node is half full. Two
-// entries less per node cover the index nodes.
+// Returns the spare blocks that a file with `block_count` reserved blocks needs. In the worst case
+// each block becomes an extent of its own, and each leaf is half full. Counting two entries less
+// per leaf covers the index nodes.
 BlockRange get_spare_range(const Layout& layout, uint64_t block_count) {
   const uint64_t blocks_per_node = std::max(layout.get_geometry().extent_fanout / 2, 3U) - 2;
   const uint64_t node_count = round_up(block_count / blocks_per_node, kNodeBlockCount);
@@ -121,7 +122,9 @@ class BlockLoan {
 
   ~BlockLoan() {
     std::ranges::sort(borrowed_ranges_, {}, &BlockRange::first);
-    // The loan may have freed extent nodes, which the return of another loan needs again.
+    // Borrowing may have emptied and freed extent nodes, which returning the blocks of a concurrent
+    // loan must allocate again. So up to kNodeBlockCount further blocks become spare blocks, or
+    // each such cycle would lose one to the pool.
     uint64_t spare_count = borrowed_ranges_.empty() ? 0 : kNodeBlockCount;
     for (const BlockRange range : borrowed_ranges_) {
       if (range.first >= kSpareBlocks.first) {
@@ -150,7 +153,8 @@ class BlockLoan {
   }
 
  private:
-  // Blocks that have been written meanwhile are no holes, and are skipped.
+  // Maps up to `max_count` blocks of the reservation into the holes of `range`, as unwritten
+  // extents. Blocks that have been written meanwhile are skipped.
   Result<void> return_blocks(BlockRange range, uint64_t max_count) {
     const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
       const uint64_t count = context.get_allocator().count_available_units(Heap::kData);
@@ -191,7 +195,7 @@ Result<BlockCoverage> get_coverage(Context& context, const Inode& inode, BlockRa
 }  // namespace
 
 BlockReserver::~BlockReserver() {
-  // After a failure, the file keeps the blocks until it is truncated or freed.
+  // An error is ignored: the file then keeps the blocks until it is truncated or freed.
   for (const BlockRange range : reserved_ranges_) {
     std::ignore = free_range(file_.volume, file_.get_inode_number(), range);
   }
@@ -201,7 +205,8 @@ Result<void> BlockReserver::reserve_range(BlockRange range) {
   if (range.end - range.first > kBlocksPerTransaction) TRY(check_free_space(range));
   const auto [total_count, spare_count] = TRY(fill_holes(range));
   const BlockRange spare = get_spare_range(file_.volume.get_layout(), total_count - spare_count);
-  // The spare blocks that have become extent nodes since the previous call are not needed again.
+  // If this call has reserved no block, any remaining spare block suffices: the missing ones have
+  // become the extent nodes that they were reserved for.
   const uint64_t required_count = reserved_ranges_.empty() ? 1 : spare.end - spare.first;
   if (file_.has_reserved_blocks && spare_count >= required_count) return {};
   TRY(fill_holes(spare));
@@ -259,7 +264,8 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
 Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Inode& inode,
                                BlockRange range) {
   const BlockCoverage coverage = TRY(get_coverage(context, inode, range));
-  // Whoever reserved unwritten blocks has added spare blocks for them, but not for written ones.
+  // The spare blocks are known to cover `range` if all of it is unwritten, since reserving it added
+  // them. For written blocks, that is known only if this handle has reserved them.
   return coverage.is_complete &&
          (file.has_reserved_blocks || coverage.unwritten_count == range.end - range.first) &&
          TRY(has_spare_blocks(context, inode));
@@ -270,7 +276,8 @@ Result<bool> has_spare_blocks(Context& context, const Inode& inode) {
   return !leaf.empty() && leaf.back().get_end_block() > kSpareBlocks.first;
 }
 
-// Other writes may have borrowed every spare block.
+// The absence of spare blocks proves nothing, since concurrent writes may have borrowed them all.
+// So unwritten blocks and `file.has_reserved_blocks` count too.
 Result<bool> may_use_reserved_blocks(Context& context, OpenFile& file, BlockRange range) {
   const Inode inode = TRY(load_inode(context, file.get_inode_number()));
   const BlockCoverage coverage = TRY(get_coverage(context, inode, range));
@@ -280,10 +287,12 @@ Result<bool> may_use_reserved_blocks(Context& context, OpenFile& file, BlockRang
 
 Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
                                           const WriteBody& body) {
-  // The first and last block stay in the file, since a write of other bytes may need them too.
+  // The first and the last block are not borrowed: a concurrent write to their other bytes relies
+  // on them too.
   const BlockRange inner_blocks =
       blocks.end - blocks.first > 2 ? BlockRange{blocks.first + 1, blocks.end - 1} : BlockRange{};
-  // Growth also copies the block of the old end of the file.
+  // The write needs new extent nodes, its own blocks, and one block for zeroing the old end of the
+  // file if it grows.
   const uint64_t required_count = kNodeBlockCount + blocks.end - blocks.first + 1;
   const uint64_t min_spare_count = required_count - (inner_blocks.end - inner_blocks.first);
   bool lacks_spare_blocks = false;
@@ -308,7 +317,8 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
     const Inode inode = TRY(load_inode(context, file.get_inode_number()));
     return TRY(load_times(context, inode))[kChangeTimeWord];
   };
-  // Waits for the loans of other writes, until none has succeeded for kLoanTimeout.
+  // Concurrent writes may have borrowed the spare blocks. Retry while the change time shows that
+  // they make progress, and for kLoanTimeout afterwards.
   Environment& environment = file.volume.get_environment();
   std::optional<Timestamp> previous_change_time;
   std::chrono::nanoseconds deadline{};

@@ -1,9 +1,10 @@
 // Blocks that a file holds for later writes, so that those succeed on a full pool.
 //
 // A write never stores into a file's own blocks (R1), so a reserved block is an unwritten extent
-// that the write first frees into its worker's reservation, and then allocates from there. Beyond
-// kMaxFileBlocks the file has spare blocks too: for the new extent nodes, and for the copy that
-// overwrites a block. A write borrows those in the same way, and returns what it did not consume.
+// that the write first frees into its worker's reservation, and then allocates from there. The file
+// also has *spare blocks*, which are unwritten extents from block kMaxFileBlocks on. They provide
+// the new extent nodes, and the new copy of an overwritten block. A write borrows them in the same
+// way, and returns what it did not consume.
 #pragma once
 
 #include <functional>

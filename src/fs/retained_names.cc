@@ -11,7 +11,9 @@ namespace {
 using std::chrono::nanoseconds;
 
 constexpr nanoseconds kMinRetentionTime = std::chrono::seconds(1);
-// More than a lane's version advances between the request and the cut, which are in one batch.
+// A listing stores its request and loads its snapshot version in one batch. A shard's version is
+// assumed to advance by less than this in between. If it advances more, the listing may have to
+// retry.
 constexpr uint64_t kVersionMargin = 512;
 // The removals of one rename. An eviction has more, which can cost the listing another attempt.
 constexpr uint64_t kCatchUpRemovalCount = 2;
@@ -34,8 +36,9 @@ Result<void> add_copy(Context& context, std::span<const std::byte> record,
       kHasRetainedName | copy.get_value());
 }
 
-// The worker's previous removal may have loaded the request word before this request, and committed
-// after its cut. So the first removal that sees a request also copies the end of the worker's ring.
+// The worker's previous removal may have loaded the request word before the request, and committed
+// after the listing's snapshot version, without a copy. So the first removal that sees a request
+// also copies the newest entries of the worker's removal log.
 Result<void> catch_up_with_request(Context& context, const Word& request_word) {
   Transaction& txn = context.txn;
   const WorkerIndex worker = get_stamp_worker(txn.get_stamp());
@@ -55,8 +58,9 @@ Result<void> catch_up_with_request(Context& context, const Word& request_word) {
   return {};
 }
 
-// True if the record of `name` was born after the cut of each listing that has made a request. This
-// limits the copies per request to about the size of the directory, however fast it changes.
+// True if the record of `name` was inserted after the snapshot version of every listing that has
+// made a request, so that none needs it. This limits the copies per request to about the size of
+// the directory, however fast it changes.
 Result<bool> is_born_after_cuts(Context& context, const Name& name) {
   RetentionBounds& bounds = get_worker_state(context.worker).retention_bounds;
   if (!bounds.lane_versions.contains(name.directory)) {
@@ -110,7 +114,8 @@ Result<void> retain_name(Context& context, const Name& name, LaneVersion death) 
   const bool is_remote = context.volume.is_remote();
   if (!is_remote) TRY(catch_up_with_request(context, request_word));
   if (!request.has_directory(name.directory)) return {};
-  // A remote host may not have seen the latest request yet, so it copies every record.
+  // A remote host's request word is cached. A later request may exist, with a later snapshot
+  // version, so it cannot skip recently inserted records.
   if (!is_remote && TRY(is_born_after_cuts(context, name))) return {};
   return add_copy(context, name.entry.record, {death, request.deadline});
 }

@@ -1,8 +1,9 @@
-// Writers help a listing that their retire rings overrun, without waiting for it.
+// Keeps removed name records for a listing that is so slow that the removal logs overflow. No
+// writer waits for it.
 //
 // The listing stores a RetentionRequest. Until its deadline, a transaction that removes a name
-// record of that directory also adds a copy to its worker's retention tree, a tree of listing
-// pages. The listing reads these trees after its scan.
+// record of that directory also adds a copy to its worker's overflow tree, a tree of listing pages.
+// The listing reads these trees after its scan.
 //
 // The request is advisory. It is in no read set, a writer that lacks space ignores it, and any host
 // may free any copy at any time. A listing detects a missing record by its count, and retries.

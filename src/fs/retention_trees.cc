@@ -59,7 +59,8 @@ Result<std::vector<LaneRoot>> load_retention_roots(Channel& channel,
     return layout.get_retention_root_word(
         host ? layout.get_worker(*host, static_cast<uint32_t>(worker)) : worker);
   });
-  // A word with a damaged mark counts as empty: no transaction can change it.
+  // A word that is still not clean is damaged. Its tree counts as empty, since no transaction can
+  // add to it.
   TRY(load_batch_or_damage(channel, loads));
   std::vector<LaneRoot> roots;
   roots.reserve(words.size());
@@ -86,7 +87,8 @@ Result<void> visit_retained_names(
 Result<bool> release_retained_names(Volume& volume, const std::stop_token& stop_token,
                                     const WorkerLease& writer, const HeapSet& heaps) {
   Channel& channel = writer.worker.channel;
-  // A full data heap is common, so that case loads the roots only while there is a request.
+  // Copies mostly take records and pages. If only another heap is exhausted, as is common for data
+  // blocks, skip the load of all roots unless a request exists.
   if (!heaps[Heap::kRecord] && !heaps[Heap::kPage] &&
       TRY(peek_retention_request(channel)).value == 0) {
     return false;

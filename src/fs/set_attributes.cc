@@ -13,7 +13,8 @@
 namespace poolfs {
 namespace {
 
-// A failed attempt refreshes the hints, so the second is as good as one that loads the times.
+// A remote host uses its cached times in this many attempts. The first failed commit refreshes
+// them, so the second attempt needs no separate load either.
 constexpr uint32_t kHintedAttemptCount = 2;
 
 bool sets_times_to_now(const AttributeUpdate& update) {
@@ -66,11 +67,14 @@ Result<void> change_size(Context& context, Inode& inode, uint64_t size, bool is_
   return resize_data(context, inode, size);
 }
 
-// Lets a touch that keeps losing to other touches succeed. It is ordered just before one that has
-// set all three times during this call, to a time no earlier than the start of this call.
+// Lets a touch that keeps losing to other touches succeed without a commit. If all three times have
+// changed during this call to one value, no earlier than the call's start, another touch has
+// committed. This touch is linearized immediately before that one, which overwrites all of its
+// effects.
 class TouchMerger {
  public:
-  // For every attempt. A failed commit has loaded the times during this call.
+  // Must be called in every attempt. Sets `first_times_` from the comparisons of a failed commit,
+  // which unlike cached words were loaded during this call.
   void begin_attempt(Context& context, const Inode& inode) {
     if (start_time_ == 0) start_time_ = context.get_time();
     if (first_times_ || !inode.is_in_overlay()) return;
@@ -111,8 +115,9 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
                                         const AttributeUpdate& update, OpenFile* file) {
   TouchMerger merger;
   bool is_restamping = false;
-  // A change of only the times commits without listing the inode's slot, which the removal of the
-  // last name can therefore change unnoticed.
+  // A change of only the times does not have the inode's slot in its write set, so it can commit
+  // just after the last name was removed. The commit therefore loads the slot again into
+  // `slot_after`. If that differs from `slot_before`, the link count is checked below.
   Word slot_before;
   Word slot_after;
   uint64_t old_version = 0;
@@ -127,7 +132,8 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
         should_trim_spare_blocks = update.size > 0 && update.size <= inode.record.size &&
                                    TRY(has_spare_blocks(context, inode));
         merger.begin_attempt(context, inode);
-        // A remote host first tries the times that it last saw. The merger needs current ones.
+        // A remote host first tries its cached times, which saves a round trip. Later attempts load
+        // them, because `merger` needs current values.
         const bool uses_hints =
             volume.is_remote() && context.txn.get_conflict_count() < kHintedAttemptCount;
         uses_hints ? prefetch_times(context, inode) : refresh_times(context, inode);
@@ -148,11 +154,13 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
         return load_attributes(context, inode);
       }));
   if (file != nullptr) file->advance_version({old_version, attributes.content_version});
-  // After a failure, the file keeps them until it is freed.
+  // An error is ignored: the file then keeps its spare blocks until it is freed.
   if (should_trim_spare_blocks) std::ignore = trim_spare_blocks(volume, number);
   if (slot_after != slot_before && is_removed(volume, number)) attributes.link_count = 0;
   if (!is_restamping) return attributes;
-  // The change has committed, and takes effect when the flag is cleared, so no interrupt applies.
+  // The change has committed, but operations that have read the old attributes can still commit.
+  // Loading the inode completes the invalidation, which fails them. That must precede the return,
+  // so no stop token applies.
   auto settled_attributes =
       volume.run({}, Access::kRead, [&](Context& context) -> Result<Attributes> {
         TRY(load_inode(context, number));
@@ -199,7 +207,8 @@ Result<void> apply_update(Context& context, Inode& inode, const AttributeUpdate&
   TRY(store_optional_time(kAccessTimeWord, update.access_time));
   TRY(store_optional_time(kModifyTimeWord,
                           modifies_data && !update.modify_time ? kTimeNow : update.modify_time));
-  // Every change of the permissions lists this word too, so it covers the checks above (R2).
+  // Every chmod and chown writes the change time word too. So if one commits after the permission
+  // checks above, this transaction conflicts (R2).
   TRY(update_change_time(context, inode));
   const bool is_use = update.size || update.access_time || update.modify_time;
   return is_use ? store_last_use(context, inode) : Result<void>();

@@ -7,7 +7,8 @@
 
 namespace poolfs {
 
-// Both fields only avoid conflicts, so shards whose lines collide may share them.
+// Both fields only reduce conflicts, and no result depends on them. So two shards may hash to the
+// same ShardState.
 struct ShardState {
   // Set while a commit of this host that changes the shard is in flight.
   std::atomic<bool> is_in_use = false;

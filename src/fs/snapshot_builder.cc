@@ -10,8 +10,8 @@
 namespace poolfs {
 namespace {
 
-// The rings replace a scan only if they have gained at most this many entries, or fewer than the
-// directory has records.
+// An update reads the removal logs instead of scanning all pages only if they have gained at most
+// this many entries, or at most as many as the directory has records.
 constexpr uint64_t kMinRingEntryLimit = 256;
 
 // The entries of a base directory are ordered by bucket, so these keys ascend with `entry_index`.
@@ -35,8 +35,8 @@ class SnapshotBuilder {
   SnapshotBuilder(Channel& channel, InodeNumber directory, SnapshotState& state)
       : channel_(channel), directory_(directory), state_(state), cut_(state.cut) {}
 
-  // Removes the records that died between `previous.cut` and the cut. Returns false, and changes
-  // nothing, unless the rings still have every one of those deaths.
+  // Drops the records that were removed between `previous.cut` and `cut_`. Returns false, and
+  // changes nothing, unless the removal logs still have every one of those removals.
   Result<bool> remove_dead_records(const SnapshotState& previous) {
     const uint64_t expected_death_count = cut_.count_deaths_since(previous.cut);
     if (expected_death_count == 0 || previous.records.get_size() == 0) return true;
@@ -56,8 +56,9 @@ class SnapshotBuilder {
     return true;
   }
 
-  // If `are_records_proven`, all of `state_.records` are known to have existed at the cut.
-  // Otherwise a record stays only if its slot still holds the word that it was copied from.
+  // Adds the records in the listing pages that existed at `cut_`. If `are_records_proven`, the same
+  // is known of all of `state_.records`, so their slots are skipped. Otherwise such a record stays
+  // only if its slot still holds the word that it was copied from.
   Result<void> scan_pages(bool are_records_proven) {
     std::vector<uint32_t> leaves = TRY(collect_leaf_pages(channel_, cut_.roots));
     if (are_records_proven) {
@@ -159,8 +160,9 @@ class SnapshotBuilder {
     apply_to_map(state_.records, changes);
   }
 
-  // Returns the records in the rings that died after `origin.cut`, if they are the directory's.
-  // Returns nothing if the rings have gained more than `max_entry_count` entries since then.
+  // Returns the logged records with this directory's tag that were removed after `origin.cut`. Tags
+  // can collide, so the caller checks the parent. Returns nothing if the logs have gained more than
+  // `max_entry_count` entries since then.
   Result<std::vector<RemovedName>> copy_retired_names(const SnapshotState& origin,
                                                       uint64_t max_entry_count,
                                                       RecordBatch& storage) {
@@ -198,7 +200,8 @@ class SnapshotBuilder {
     if (entries.empty()) return names;
     std::vector<PoolOperation> reads = storage.make_reads();
     TRY(channel_.execute_reads(reads));
-    // R3: an entry and its record are valid only if the ring's tail has not passed it since.
+    // R3: a record is freed when the log's tail passes its entry, and may have been reused during
+    // the copy. So load the tails again, and drop those entries.
     const std::vector<RingState> rings = TRY(load_ring_states(channel_));
     for (size_t index = 0; index < entries.size(); ++index) {
       const RingEntry& entry = entries[index];
@@ -240,7 +243,8 @@ Result<SnapshotState> advance_snapshot(Channel& channel, InodeNumber directory,
   SnapshotBuilder builder(channel, directory, state);
   const bool are_records_proven = TRY(builder.remove_dead_records(previous));
   if (!are_records_proven || !state.is_complete()) TRY(builder.scan_pages(are_records_proven));
-  // A record that the scan missed has died since the cut.
+  // A record that existed at the snapshot version and that the scan missed has been removed since,
+  // so look in the removal logs.
   if (!state.is_complete() && !state.rings.empty()) TRY(builder.add_retired_names());
   if (!state.is_complete() && has_requested_retention) {
     TRY(visit_retained_names(channel,

@@ -1,13 +1,13 @@
-// Finds the name records that a directory had at a cut, and never delays a writer.
+// Finds the name records that a directory had at a snapshot version V, and never delays a writer.
 // specs/listing.pml models the protocol, and docs/design.md has an example.
 //
 // Invariants:
-// 1. A record is added only with proof that it existed at the cut: its birth is not after the cut,
-//    and it was in a listing slot after the cut, or its death is after the cut.
-// 2. Those records had different listing slots at the cut, so the slot is a key that removes
+// 1. A record is added only with proof that it existed at V. Its insert version is not after V, and
+//    either it was seen in a listing slot after V was loaded, or its remove version is after V.
+// 2. The records that existed at V had different listing slots, so the slot is a key that removes
 //    duplicates.
-// 3. The cut states the number of records. By 1 and 2, the snapshot is complete exactly if it has
-//    that many. So a retire ring may drop any record at any time: that can only cause a retry.
+// 3. V includes the number of records. By 1 and 2, the snapshot is complete exactly if it has that
+//    many. So a removal log may drop any record at any time: that can only cause a retry.
 #pragma once
 
 #include "fs/entry_map.h"
@@ -17,7 +17,8 @@ namespace poolfs {
 
 struct SnapshotState {
   Cut cut{};
-  // The retire rings before `cut`, so that every later death follows their heads. May be empty.
+  // The positions of the removal logs, loaded before `cut`. So every removal after `cut` is logged
+  // at or after these heads. Empty if they were not loaded.
   std::vector<RingState> rings{};
   EntryMap records{};             // By make_slot_key(), with whiteouts.
   EntryMap base_entries{};        // Those of the base image that none of `records` hides.

@@ -27,13 +27,15 @@ class SpaceSearch {
         retry_operation_(retry_operation) {}
 
   Result<void> run_search() {
-    // With enough of one heap, the operation may go on to exhaust another.
+    // Once the operation has enough of one heap, it may find another exhausted. So search again for
+    // as long as `exhausted_heaps_` grows.
     for (std::optional<HeapSet> searched_heaps;
          !searched_heaps || searched_heaps->values != exhausted_heaps_.values;) {
       searched_heaps = exhausted_heaps_;
       if (TRY(retry_with_each_source())) return {};
     }
-    // What this worker has gathered may be enough for another request.
+    // The search has failed. Return the units that it has freed, which may suffice for a smaller
+    // request.
     TRY(allocator_.return_reservation(exhausted_heaps_));
     if (first_error_) return tl::make_unexpected(*first_error_);
     return {};
@@ -59,7 +61,8 @@ class SpaceSearch {
         TRY(retry_with_retired_records()) || TRY(retry_with_eviction(EvictionScope::kOwnTree))) {
       return true;
     }
-    // Other reclaimers may have freed the orphans that this one did not find.
+    // Make a last attempt: other hosts may have freed orphans during this search, which then did
+    // not find them.
     TRY(return_reservations(volume_, stop_token_, exhausted_heaps_));
     return retry_operation();
   }
@@ -67,7 +70,7 @@ class SpaceSearch {
   Result<bool> retry_with_all_orphans() {
     Channel& channel = writer_.worker.channel;
     auto slots = TRY(scan_reclaim_bitmap(channel));
-    // Other hosts search the same bitmap.
+    // Take the orphans in random order, so that concurrent searches of other hosts rarely conflict.
     std::ranges::shuffle(slots, std::minstd_rand(channel.generate_random()));
     return retry_with_orphans(std::move(slots));
   }
@@ -103,7 +106,8 @@ class SpaceSearch {
            retry_operation();
   }
 
-  // Releasing a ring restarts listings, which a pruner needs most when the data heap is full.
+  // Frees the records in the removal logs, but only if records are exhausted. It can restart
+  // listings, and a full data heap is when `prune` needs its listings to finish.
   Result<bool> retry_with_retired_records() {
     if (!lacks_records_) return false;
     const auto rings = TRY(load_ring_states(writer_.worker.channel));

@@ -42,13 +42,16 @@ Result<void> require_condition(Context& context, const Inode& inode,
       attributes.last_use_time > condition.max_last_use_time) {
     return make_error(ECANCELED);
   }
-  // An open file's use may not be stored yet. It is by the time that its hazard slot is cleared.
+  // Refuse a file that is open on any host: its last-use time may still be pending there. A host
+  // stores that time before it clears the hazard slot.
   if (std::ranges::binary_search(
           TRY(load_protected_inodes(context.worker.channel, context.volume.get_hazards())),
           inode.record.number)) {
     return make_error(EBUSY);
   }
-  // Every change of a time lists the change time, or copies the inode up.
+  // R2: every change of a time writes the change time word, so a use after the comparison above
+  // conflicts. A base inode has no such word, but both transactions would copy it up, and conflict
+  // there.
   if (!inode.is_in_overlay()) return {};
   return context.txn.list(get_inode_word(context.layout, inode, kChangeTimeWord));
 }

@@ -102,8 +102,8 @@ Result<void> check_and_begin_upgrade(Channel& channel, std::span<const HostWords
   }
   TRY(check_free_blocks(channel, report.data_blocks));
   TRY(begin_upgrade(channel));
-  // Another machine may have mounted the pool during the check. Even a host that has left again
-  // has restamped its record.
+  // Another machine may have mounted the pool during the check. Even if it has left again, its
+  // record has a new transaction ID.
   return check_hosts_unchanged(channel, hosts);
 }
 
@@ -120,7 +120,8 @@ Result<void> recover_stopped_hosts(Channel& channel, std::span<const HostWords> 
   return {};
 }
 
-// A pool whose mark is not zero got its trailer from an earlier attempt.
+// A nonzero word at kUseMarkOffset shows that an interrupted upgrade has already written the
+// trailer.
 Result<void> add_trailer(Channel& channel) {
   Word mark;
   TRY(channel.read_bytes(kUseMarkOffset, get_writable_bytes(mark)));
@@ -141,7 +142,8 @@ Result<uint64_t> convert_pool(Channel& channel, const Superblock& superblock,
     return tl::make_unexpected(std::move(result.error()));
   }
   TRY(add_trailer(channel));
-  // A mark that a power loss has left stays, for `fsck --accept` after the upgrade.
+  // EUCLEAN means that a power loss has left the use mark set. It stays set, so the pool still
+  // needs `fsck --accept` after the upgrade.
   const auto use_mark = channel.get_attachment().pool->acquire_use_mark();
   if (!use_mark && use_mark.error().code != EUCLEAN) TRY(use_mark);
   TRY(commit_upgrade(channel));
@@ -151,7 +153,8 @@ Result<uint64_t> convert_pool(Channel& channel, const Superblock& superblock,
   const uint64_t name_count =
       TRY(rewrite_version1_names(*host->get_workers().get_writer_slot(0).worker));
   TRY(host->leave());
-  // A format 1 mount on another machine may have read the superblock before it changed.
+  // Check again: a format 1 mount on another machine may have read the superblock before it
+  // changed, and joined since.
   TRY(check_hosts_stopped(channel, TRY(load_host_table(channel)), {}));
   TRY(complete_upgrade(channel));
   return name_count;

@@ -41,7 +41,8 @@ Result<void> Volume::prepare(const Caller& caller, const Preparation& preparatio
     TRY(trim_excess_blocks(context, inode));
     return store_inode(context, inode);
   });
-  // The operation reports a freed inode itself, if it still gets that far.
+  // If the inode has been freed meanwhile, let the operation retry: its name may refer to another
+  // inode by now.
   return !result && result.error().code == ESTALE ? Result<void>() : result;
 }
 

@@ -139,7 +139,7 @@ class Volume {
     }
   }
 
-  // Runs `body` as one transaction with Access::kReclaim. It may request no preparation.
+  // Runs `body` as one transaction with Access::kReclaim. It must not call request_preparation().
   template <typename Body>
   auto run_reclamation(const WorkerLease& writer, const Caller& caller, Body&& body) {
     Preparation preparation;
@@ -185,7 +185,8 @@ class Volume {
                       get_layout(),
                       caller,
                       access == Access::kReclaim ? Priority::kEmergency : Priority::kNormal};
-      // The RetentionRequest and the cache tree word follow.
+      // The next batch also refreshes three adjacent global words: the pool time, the
+      // RetentionRequest and the cache tree word.
       if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 3);
       auto result = body(context);
       usage_changes = context.usage_changes;

@@ -7,8 +7,8 @@
 
 namespace poolfs {
 
-// Where a host's own lane is while a directory's lane table word holds `table_word`. By R1 it never
-// holds that again after a change.
+// The index and the line of this host's shard, valid while the shard table word at `table_address`
+// holds `table_word`. After any change, the word never holds that again (R1).
 struct LaneHint {
   Word table_word;
   PoolOffset table_address{};

@@ -36,7 +36,8 @@ nanoseconds ClockSynchronizer::get_time_until_tick(const PoolClock& clock, uint6
 Result<Word> ClockSynchronizer::load_clock_word() {
   const Layout& layout = channel_.get_layout();
   Attachment& attachment = channel_.get_attachment();
-  // The host record follows, so that a word of a newly formatted pool is never used or swapped.
+  // Load the host record after the clock word. If the record is still this host's, the word was not
+  // from a newly formatted pool.
   Word word;
   Word record;
   std::array loads = {
@@ -63,7 +64,7 @@ Result<bool> ClockSynchronizer::wait_for_next_word(nanoseconds timeout) {
   Environment& environment = channel_.get_attachment().environment;
   const Word first_word = TRY(load_clock_word());
   const nanoseconds deadline = environment.get_monotonic_time() + timeout;
-  // The count ends the wait under an injected clock that stands still.
+  // `count` bounds the loop if a test's clock does not advance.
   for (int64_t count = 0;
        count < timeout / kPollInterval && environment.get_monotonic_time() < deadline; ++count) {
     if (channel_.is_stop_requested()) return make_error(EINTR);
@@ -102,7 +103,8 @@ Result<void> ClockSynchronizer::start_clock(bool can_wait) {
   }
   if (!has_peer) TRY(follow_majority({}, {}));
   clock_.clear_lag();
-  // A time that is only estimated must not reach hosts that wait for the next word.
+  // In this case the time was only estimated from the wall clock. Do not publish it, since a host
+  // that is waiting for the next clock word would take it as exact.
   return has_peer && can_wait && does_wall_clock_fit ? Result<void>() : exchange_time(false);
 }
 
@@ -133,7 +135,8 @@ Result<void> ClockSynchronizer::follow_majority(std::span<const HostWords> hosts
   const int64_t lead = skews[(skews.size() - 1) / 2];
   const nanoseconds excess(-skews[skews.size() / 2]);
   clock_.slow_down(excess >= kMinExcess ? excess.count() : 0);
-  // Only a host's own wall clock is current, so those that a majority has passed take the step.
+  // A host can read only its own wall clock exactly. So it steps the pool time forward to that
+  // clock, and only if a majority is at least as far ahead.
   if (own.get_skew() > 0 && own.get_skew() <= lead) clock_.catch_up_with_wall_clock();
   if (excess <= (skews.size() > 1 ? kMaxExcess : kMaxExcessOfSingleHost) ||
       own.get_skew() != -excess.count()) {

@@ -21,8 +21,8 @@ class ClockSynchronizer {
   // `channel` belongs to a host.
   ClockSynchronizer(PoolClock& clock, Channel& channel) : clock_(clock), channel_(channel) {}
 
-  // Gives the clock its first time. Neither function polls without `can_wait`: a program that runs
-  // the maintenance itself does so at any time, not at ticks.
+  // Sets the clock's initial time. Unless `can_wait`, neither this nor exchange_time() polls for
+  // another host's tick: a program without maintenance threads does not run them at ticks.
   Result<void> start_clock(bool can_wait);
   // The work of one tick.
   Result<void> exchange_time(bool can_wait);
@@ -36,7 +36,7 @@ class ClockSynchronizer {
   // Loads the clock word, and catches up with it.
   Result<Word> load_clock_word();
   Result<void> swap_clock_word(const Word& expected, const ClockWord& desired);
-  // Returns false if the clock word stands still for `timeout`.
+  // Polls the clock word until it changes. Returns false if it does not within `timeout`.
   Result<bool> wait_for_next_word(std::chrono::nanoseconds timeout);
   bool is_other_live_host(std::span<const HostWords> hosts, size_t index) const;
 

@@ -32,11 +32,13 @@ void HazardTable::release_uncleared_slot(HazardSlot& slot) {
   free_slots_.push_back(&slot);
 }
 
-// The slots are not free meanwhile, since a clearing write could overtake the next user's write.
+// The slots leave `free_slots_` while they are being cleared. Otherwise an open could take one and
+// set it, and the clearing write could arrive later and remove that protection.
 Result<void> HazardTable::clear_slots(Channel& channel, std::vector<PoolOperation> batch) {
   static constexpr InodeNumber kEmptySlot{};
   std::unique_lock lock(mutex_);
-  // An abandoned write could set a slot again after the heartbeat has cleared it.
+  // An abandoned batch may still set a slot. A heartbeat does not wait for such batches, so its
+  // clearing write could come first, and the slot would stay set for ever.
   const bool can_clear = channel.get_attachment().abandoned_writes->is_empty();
   const auto uncleared_range = std::ranges::partition(
       free_slots_, [&](const HazardSlot* slot) { return !(can_clear && slot->is_uncleared); });
@@ -91,8 +93,9 @@ Result<std::vector<InodeNumber>> read_hazard_slots(
   return inodes;
 }
 
-// A slot that is read while it is written may tear. Its opener validates the entry afterwards,
-// finds the orphan, and restamps it.
+// A hazard slot that is being written can be read torn, which hides its inode. That is safe (R9):
+// the opener validates the inode's table slot afterwards, finds an orphan, and invalidates that
+// slot, which fails the caller's transaction.
 Result<std::vector<InodeNumber>> load_protected_inodes(Channel& channel, HazardTable& own_hazards) {
   TRY(own_hazards.clear_slots(channel));
   const auto hosts = TRY(load_host_table(channel));

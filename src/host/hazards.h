@@ -15,17 +15,19 @@ struct HazardSlot {
   bool is_uncleared = false;  // The slot is free, but its copy in the pool still holds an inode.
 };
 
-// This process's copy of its hazard slots. It outlives an incarnation. Thread-safe.
+// This process's copy of its hazard slots. After a fence, the next incarnation writes it into its
+// own record. Thread-safe.
 class HazardTable {
  public:
   explicit HazardTable(uint32_t capacity) : capacity_(capacity) {}
 
-  // Fails with ENFILE when all slots are in use, and with kConflict if clear_slots() has the
-  // others.
+  // Fails with ENFILE when all slots are in use. Fails with kConflict, so that the caller retries,
+  // if clear_slots() is about to free some.
   Result<HazardSlot*> acquire_slot();
   // `slot` and its copy in the pool must have been cleared.
   void release_slot(HazardSlot& slot);
-  // Leaves the copy in the pool to the slot's next user, or to clear_slots().
+  // Frees `slot` without writing to the pool. Its old inode stays protected until the slot's next
+  // user overwrites it, or clear_slots() clears it.
   void release_uncleared_slot(HazardSlot& slot);
   // Sends `batch`, which writes to the private area of the channel's host, followed by the writes
   // that clear the uncleared slots. Sends nothing if both are empty.

@@ -5,8 +5,9 @@
 
 namespace poolfs {
 
-// Settling an abandoned write needs every member that it was sent to. A heartbeat is no call, so it
-// may precede that write.
+// Does not wait for abandoned writes: resolving one needs every member that it was sent to, so the
+// outage of a data member would expire this host. Only calls must be ordered after such a write,
+// and a heartbeat changes no file.
 Result<void> HeartbeatSender::send_heartbeat(HazardTable& hazards) {
   Channel& channel = host_.get_monitor_channel();
   return channel.run_without_settling([&] { return renew_lease(channel, hazards); });
@@ -14,7 +15,8 @@ Result<void> HeartbeatSender::send_heartbeat(HazardTable& hazards) {
 
 Result<void> HeartbeatSender::renew_lease(Channel& channel, HazardTable& hazards) {
   const Layout& layout = channel.get_layout();
-  // This precedes the loop, so that take_expiry() reports only an expiry that has ended.
+  // Read the flag before the loop, which ends with a live record. So take_expiry() reports only an
+  // expiry that has ended.
   if (host_.get_attachment().has_seen_expiry.exchange(false)) was_expired_ = true;
   while (true) {
     const Word word = TRY(load_word(channel, layout.get_host_word(host_.get_index())));

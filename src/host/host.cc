@@ -12,7 +12,8 @@ namespace poolfs {
 namespace {
 
 constexpr uint32_t kMinHazardCount = 16;
-// A record that another host is recovering looks live, and is free soon afterwards.
+// A join waits this long for a free record, up to kMaxRecordWaitCount times. A record that another
+// host is recovering looks live, and is free soon afterwards.
 constexpr std::chrono::milliseconds kRecordWait{100};
 constexpr int kMaxRecordWaitCount = 50;
 // Set in each incarnation of a version with name leases, and in no other.
@@ -32,7 +33,8 @@ Result<void> declare_gone_hosts(Channel& channel) {
   return {};
 }
 
-// Such a host caches names that this one would rename, and removes pins that this one relies on.
+// Refuses to join beside a host of a version with name leases. It caches names that this host
+// renames without waiting, and removes pins that this host's kernel relies on.
 Result<void> check_host_versions(const Channel& channel, std::span<const HostWords> hosts) {
   const auto older_host = std::ranges::find_if(hosts, [](const HostWords& words) {
     const HostRecord record = words.get_record();
@@ -77,11 +79,13 @@ Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, con
   const uint64_t incarnation =
       (extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 2) &
       ~kNameLeaseVersionBit;
-  // The lock precedes the claim, so that a crash at any later point leaves evidence.
+  // Lock the state file before claiming the record. After a crash at any later point, other
+  // processes find the file unlocked, which proves that the record's owner is gone.
   auto liveness_lock = TRY(environment.acquire_liveness_lock(incarnation));
   const PoolOffset address = channel.get_layout().get_host_word(index);
   const HostRecord record{HostState::kLive, channel.is_remote(), incarnation};
-  // An interrupted claim could still arrive, and leave a live record without a host.
+  // Disable interrupts. A CAS whose wait was interrupted could still run, and leave a live record
+  // without a process.
   const std::stop_token* stop_token = channel.exchange_stop_token(nullptr);
   auto new_word = swap_word(channel, address, word, record.encode()).and_then([&](bool) {
     return load_word(channel, address);
@@ -112,7 +116,8 @@ Result<std::unique_ptr<Host>> Host::join(Channel& channel) {
     TRY(channel.verify_pool_identity());
     TRY(declare_gone_hosts(channel));
     const auto hosts = TRY(load_host_table(channel));
-    // Any later mkfs restamps the records, which fails the claim.
+    // Check again after loading the records. A later mkfs gives them new transaction IDs, so the
+    // CAS in claim() cannot succeed in another pool.
     TRY(channel.verify_pool_identity());
     TRY(check_host_versions(channel, hosts));
     for (uint32_t index = 0; index < hosts.size(); ++index) {
@@ -152,7 +157,8 @@ Result<bool> Host::recover(Channel& channel, HostIndex index) {
   return true;
 }
 
-// Hazard slots beyond the count are always 0.
+// Zeroes the hazard slots below the count, and then the count. That order keeps every slot beyond
+// the count 0, even after a crash.
 Result<void> Host::clear_hazards() {
   const Layout& layout = attachment_.layout;
   while (true) {
@@ -205,7 +211,8 @@ Result<void> Host::leave() {
       return {};
     }();
   }
-  // A host that has left cannot tell that from having been fenced.
+  // The loop ends with kFenced once the record is no longer this incarnation's, whether its own CAS
+  // or a fence has caused that.
   return get_retry_reason(result) == RetryReason::kFenced ? Result<void>() : result;
 }
 

@@ -56,7 +56,8 @@ Result<bool> declare_dead(Channel& channel, HostIndex host, uint64_t incarnation
     const HostRecord record = decode_host_record(word);
     if (record.state == kInvalidHostState) return false;
     if (record.is_joined_as(incarnation)) {
-      // The last batch of a remote process may still be in the network.
+      // A remote host becomes `fenced` first. Its last batch may still be in the network, so it is
+      // not `dead` until the server has revoked its connections (R10).
       TRY(change_host_state(channel, host, word,
                             record.is_remote ? HostState::kFenced : HostState::kDead));
       continue;

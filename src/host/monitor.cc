@@ -12,8 +12,8 @@ using std::chrono::nanoseconds;
 constexpr std::chrono::milliseconds kMaxPollInterval{250};
 constexpr std::chrono::seconds kMaxRemoteWatchInterval{1};
 constexpr int kPollsPerLease = 8;
-// One interval counts for at most this fraction of the lease, so that a stall of the observer or of
-// the server expires nobody.
+// One poll adds at most 1 / kMinPollsBeforeExpiry of the lease to a heartbeat's age. So a long
+// pause of the observer or of the server expires no host.
 constexpr int kMinPollsBeforeExpiry = 4;
 // Revocation is always safe, but costs the host its requests in flight and its file locks.
 constexpr int kLeasesBeforeRevocation = 10;

@@ -15,8 +15,8 @@ class Monitor {
   // often than it sends its heartbeat.
   static std::chrono::nanoseconds get_watch_interval(const Layout& layout, bool is_remote);
 
-  // Expires the hosts whose heartbeat has stood still, and recovers those that are provably dead.
-  // Also steers the pool time by the wall clocks of the live hosts.
+  // Expires the hosts whose heartbeat has not changed for a lease, and recovers those that are
+  // provably dead. Also adjusts the pool time to the wall clocks of the live hosts.
   Result<void> watch_hosts(Channel& channel);
 
  private:

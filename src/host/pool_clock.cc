@@ -12,10 +12,10 @@ namespace {
 // Hosts change their rates up to a second apart, so a higher rate would let them diverge further.
 constexpr double kLossDuration = 4.0 * kNanosecondsPerSecond;
 constexpr double kMaxLossRate = 0.1;
-// The ticks of hosts that agree make up smaller lags than this.
+// Synchronized hosts find smaller lags than this at every tick, so those do not set `is_lagging_`.
 constexpr int64_t kMinReportedLag = 500'000;
-// A host that has seen the clock word lags by less. A later change time was written by format 1, by
-// mkfs or in an earlier generation.
+// A host that has seen the clock word lags by less than this. So a change time that is further
+// ahead is ignored: it was written by format 1, by mkfs or before the pool time stepped back.
 constexpr int64_t kMaxChangeTimeLead = kNanosecondsPerSecond;
 constexpr int kWallClockSampleCount = 3;
 

@@ -7,8 +7,8 @@
 
 namespace poolfs {
 
-// Limits how many of a host's commits keep retrying at the same time. Of those that change one
-// word, one succeeds in each round, so each further one only adds failed batches. Thread-safe.
+// Limits how many of a host's commits keep retrying at the same time. If several change the same
+// word, only one can succeed per round trip, and the others only add failed batches. Thread-safe.
 class RetryLimiter {
  public:
   // Fewer conflicts can come from stale hints alone.

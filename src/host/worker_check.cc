@@ -17,7 +17,8 @@ Result<void> check_usage_and_ring(Channel& channel, WorkerIndex worker) {
       PoolOperation::make_load(layout.get_usage_word(worker, Heap{}), usage_words.values),
       PoolOperation::make_load(layout.get_ring_entry(worker, 0), entry_words)};
   TRY(load_batch(channel, loads));
-  // Other workers only advance the tail, and leave the entries as they are.
+  // Another worker may be releasing these entries. That only advances the tail and leaves the entry
+  // words unchanged, so the check stays valid.
   const RingState ring = TRY(decode_ring_state(layout, ring_word.value));
   for (uint64_t position = ring.get_tail(); position < ring.head; ++position) {
     const uint64_t value = entry_words[2 * (position % capacity)].value;

@@ -28,7 +28,7 @@ bool is_lendable(const Layout& layout, WorkerIndex worker) {
   return static_cast<uint32_t>(worker) % count_per_host >= divide_up(count_per_host, 4);
 }
 
-// No transaction lists an owner word, so there is no mark to resolve.
+// Owner words change only by a single CAS, never in a transaction, so the loads need no helping.
 Result<std::vector<OwnerWord>> load_owner_words(Channel& channel,
                                                 std::span<const WorkerIndex> workers) {
   const Layout& layout = channel.get_layout();
@@ -56,7 +56,8 @@ Result<std::vector<OwnerWord>> load_all_owner_words(Channel& channel) {
 Result<bool> acquire_ownership(Channel& channel, const OwnerWord& unowned_word) {
   const WorkerIndex worker = unowned_word.worker;
   const uint64_t value = encode_own_record(channel);
-  // After a broken connection, only the word tells the outcome.
+  // swap_word() also returns false if the connection broke after the CAS ran, so load the word
+  // again.
   return TRY(swap_word(channel, channel.get_layout().get_owner_word(worker), unowned_word.word,
                        value)) ||
          TRY(load_owner_word(channel, worker)).word.value == value;
@@ -78,7 +79,8 @@ Result<void> check_owner_word(Channel& channel, WorkerIndex worker) {
   if (!is_lendable(layout, worker)) return {};
   const OwnerWord word = TRY(load_owner_word(channel, worker));
   if (word.is_unowned()) return {};
-  // The owner may release the worker and leave between the first two loads.
+  // A free host record is no damage if its host has released the worker and left since `word` was
+  // loaded. The owner word has then changed.
   if (const std::optional<HostIndex> owner = word.get_owner(layout);
       owner && (TRY(load_word(channel, layout.get_host_word(*owner))).value != 0 ||
                 TRY(load_owner_word(channel, worker)).word != word.word)) {

@@ -16,7 +16,8 @@ struct OwnerWord {
   WorkerIndex worker{};
   Word word;
 
-  // {~(host + 1): 32, host + 1: 32}, so that no flipped bit gives a worker a second user.
+  // The value is {~(host + 1): 32, host + 1: 32}. With the complement, a flipped bit cannot turn it
+  // into 0 or another host's value, which would give the worker a second user.
   static uint64_t encode(HostIndex host) {
     const uint32_t number = static_cast<uint32_t>(host) + 1;
     return uint64_t{~number} << 32 | number;

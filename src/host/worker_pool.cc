@@ -99,7 +99,7 @@ std::optional<WorkerLease> WorkerPool::try_add_writer(const std::stop_token& sto
     Host& host = *host_;
     WorkerSlot& slot = host.get_workers().get_writer_slot(index);
     if (slot.worker) continue;
-    // After an error, the request meets its cause again when it gets a writer.
+    // An error is dropped here. The request gets the same error when it runs on an existing writer.
     if (host.get_workers().add_writer(slot, get_channel_token(stop_token)).value_or(false)) {
       return lend_worker(std::move(lock), host, slot, stop_token);
     }
@@ -141,7 +141,8 @@ Result<void> WorkerPool::release_idle_workers(const std::stop_token& stop_token)
   return {};
 }
 
-// A lock that is added after this has read size() is taken after set_latest_host() too.
+// A lock that is added after size() was read needs no check: its first holder comes after
+// set_latest_host(), and so uses the latest incarnation.
 bool WorkerPool::skip_free_workers(size_t& position) const {
   for (; position < 2 * std::max(writer_locks_.size(), reader_locks_.size()); ++position) {
     const GrowingArray<Lock>& locks = position % 2 == 0 ? writer_locks_ : reader_locks_;

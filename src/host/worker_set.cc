@@ -52,7 +52,8 @@ Result<bool> WorkerSet::acquire_writer(WorkerSlot& empty_slot, const OwnerWord& 
                                        const std::stop_token* stop_token) {
   std::atomic<bool>& is_claimed = is_claimed_[static_cast<uint32_t>(word.worker)];
   if (is_claimed.exchange(true)) return false;
-  // The slot is filled before the CAS, so that remove_worker() finds a CAS with an unknown outcome.
+  // Fill the slot before the CAS on the owner word. If the CAS's outcome stays unknown,
+  // remove_worker() then finds the worker and releases it.
   replace_worker(empty_slot, std::make_unique<Worker>(attachment_, word.worker));
   Worker& writer = *empty_slot.worker;
   writer.channel.exchange_stop_token(stop_token);
@@ -71,7 +72,8 @@ Result<bool> WorkerSet::acquire_writer(WorkerSlot& empty_slot, const OwnerWord& 
 Result<std::optional<Error>> WorkerSet::take_over_writers(Channel& channel) {
   const Layout& layout = attachment_.layout;
   std::vector<OwnerWord> words = TRY(load_all_owner_words(channel));
-  // Requests prefer the first slots, which leaves inherited loans idle.
+  // Put this record's own workers into the first slots, which requests prefer. The workers that the
+  // predecessor had borrowed then stay idle, and are soon returned.
   std::ranges::rotate(words, words.begin() + static_cast<uint32_t>(layout.get_worker(host_, 0)));
   std::optional<Error> first_damage;
   for (size_t slot_count = 0; const OwnerWord& word : words) {
@@ -123,7 +125,8 @@ Result<bool> WorkerSet::add_writer(WorkerSlot& empty_slot, const std::stop_token
   for (size_t start = 0; start < candidates.size(); start += kCandidatesPerBatch) {
     const size_t count = std::min(candidates.size() - start, kCandidatesPerBatch);
     std::vector<OwnerWord> words = TRY(load_owner_words(channel, {&candidates[start], count}));
-    // Other hosts search the same free records.
+    // Try the workers of other records in random order, since other hosts search the same free
+    // records.
     const auto first_foreign_word = std::ranges::find_if(words, [&](const OwnerWord& word) {
       return get_home_record(attachment_.layout, word.worker) != host_;
     });
@@ -136,7 +139,7 @@ Result<bool> WorkerSet::add_writer(WorkerSlot& empty_slot, const std::stop_token
       if (!is_damage(result, empty_slot.worker->channel)) return result;
       spdlog::warn("{}: skipping the damaged worker {}: {}", attachment_.pool->get_location(),
                    static_cast<uint32_t>(word.worker), describe_error(result.error()));
-      // It stays claimed, so that no later search takes it.
+      // `is_claimed_` stays set for the damaged worker, so that no later search takes it.
       TRY(release_ownership(empty_slot.worker->channel, word.worker));
       replace_worker(empty_slot, nullptr);
     }

@@ -33,8 +33,10 @@ class WorkerSet {
   // Includes the workers that have been removed.
   uint64_t get_counter(Counter counter) const;
 
-  // These two need every slot.
-  // Takes over what the record owns, and its unowned workers. Returns the first damage, if any.
+  // The caller of the next two functions must have exclusive use of every slot.
+  //
+  // Acquires the workers whose owner word names this record, and the record's unowned ones. Returns
+  // the error of the first damaged worker, if any.
   Result<std::optional<Error>> take_over_writers(Channel& channel);
   Result<void> release_writers();
 

@@ -16,8 +16,9 @@ struct KeyHash {
 
   uint64_t get_bucket(const Geometry& geometry, uint32_t position) const {
     if (position < kFirstOverflowPosition) return position == 0 ? home_bucket : second_bucket;
-    // Triangular steps keep the sequences of neighbouring homes apart. A bucket and a position
-    // identify the home.
+    // With triangular steps, the overflow sequences of neighbouring home buckets rarely coincide.
+    // The offset depends only on `position`, so all keys with one position in one bucket have the
+    // same home. remove_entry() relies on that.
     return (home_bucket + position * (position - 1) / 2) % geometry.bucket_count;
   }
 };

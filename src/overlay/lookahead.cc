@@ -35,7 +35,8 @@ Source add_matching_slot(Snapshot& snapshot, std::span<const PoolOperation, 2> b
   return {slot.index, 1};
 }
 
-// An entry of an index node has a block count of 0, so its read is skipped.
+// Reads the start of each of the first extents in the inode record. If those are index entries,
+// their block count is 0, so the server skips the reads.
 void add_content(Snapshot& snapshot, Source inode_slot, Source inode_record) {
   for (size_t index = 0; index < kExtentPrefixSizes.size(); ++index) {
     const size_t position = sizeof(InodeRecord) + index * sizeof(Extent);
@@ -111,7 +112,8 @@ void add_key_slot_hint(Transaction& txn, const KeyHash& hash, uint32_t position,
 
 Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
                                  RecordKind kind, const KeyHash& hash, Lookahead lookahead) {
-  // An inode's home guard also validates reads of its data.
+  // Add the home bucket's version to the snapshot. For an inode it is the overwrite guard, and for
+  // a name OverwriteDetector compares it.
   if (kind == RecordKind::kInode || lookahead >= Lookahead::kRemoval)
     txn.refresh(bucket_loads[0].offset);
   Snapshot& snapshot = txn.begin_snapshot();

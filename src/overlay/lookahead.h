@@ -9,13 +9,14 @@ namespace poolfs {
 
 enum class Lookahead : uint8_t {
   kMetadata,  // The record, the inode that it names, and that inode's line.
-  // From here on, the hints of a regular file's name are ignored. Another host may have replaced
-  // it, and the scan takes no more round trips than the validation of a hint.
+  // With this value and the following ones, the lookup scans even if it has cached the name of a
+  // regular file. Another host may have replaced the file, and validating the cached name would
+  // take a round trip too.
   kLastName,
   kContent,  // Also the first blocks of the inode.
   kRemoval,  // Also the name's guard and listing page, and the inode's word of the reclaim bitmap.
-  // For a name that is probably absent, and will be inserted. The commit checks that. After a wrong
-  // guess, this is kRemoval.
+  // For a name that is probably absent, and will be inserted. The lookup sends nothing, and the
+  // commit checks the absence. If the name may exist, this acts as kRemoval.
   kInsertion,
 };
 

@@ -32,7 +32,8 @@ PoolOperation prepare_load(const Transaction& txn, const KeyHash& hash, uint32_t
   return PoolOperation::make_load(txn.get_layout().get_bucket(bucket.index), bucket.words);
 }
 
-// A marked slot may be about to receive the key, whatever its value is.
+// Completes the transactions that have a write intent in a slot of `bucket`. Such a slot still
+// shows its old value, although its transaction may have committed the key that the caller seeks.
 Result<void> resolve_slots(Transaction& txn, Bucket& bucket) {
   for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
     Word& word = bucket.words[index];
@@ -43,8 +44,9 @@ Result<void> resolve_slots(Transaction& txn, Bucket& bucket) {
   return {};
 }
 
-// Loads both candidate buckets, and returns the home guard as it was before any slot was loaded.
-// With a `kind`, a remote host also fetches the record that it is looking for.
+// Loads both candidate buckets, and returns the home bucket's version as it was before any slot was
+// loaded. With a later version, an insertion during the scan could go unnoticed (R5). With a
+// `kind`, a remote host also fetches the record that it is looking for.
 Result<Word> load_candidates(Transaction& txn, const KeyHash& hash, std::array<Bucket, 2>& buckets,
                              std::optional<RecordKind> kind = {}, Lookahead lookahead = {}) {
   const PoolOperation second_load = prepare_load(txn, hash, 1, buckets[1]);
@@ -174,9 +176,13 @@ bool has_fingerprint(const Bucket& bucket, const KeyHash& hash) {
   });
 }
 
-// R5 without a round trip: the next batch gives the guard a known stamp, and then scans both
-// buckets on the server. The free slot is a guess. If that fails, the same batch has fetched the
-// buckets for a second attempt. Returns false if the caller must scan.
+// Assumes that the key of `entry` is absent, which saves a remote insertion its lookup. The next
+// batch checks that in the order that R5 requires: it gives the home bucket's version a known
+// transaction ID, and then scans both buckets on the server. An insertion by another host either
+// precedes the scan, which finds it, or changes the version, which fails the commit.
+//
+// The free slot is a guess. If it is wrong, the same batch has fetched both buckets for the second
+// attempt. Returns false if the caller must scan.
 bool assume_absence(Transaction& txn, TableEntry& entry) {
   if (!txn.get_channel().is_remote() || txn.get_conflict_count() > 1) return false;
   const Layout& layout = txn.get_layout();
@@ -244,7 +250,8 @@ bool should_use_slot_hint(Transaction& txn, SlotIndex slot, Lookahead lookahead)
   return name && !S_ISREG(uint32_t{name->record.type} << kTypeShift);
 }
 
-// A failed insertion also leaves a slot hint.
+// A slot hint does not show that the key exists, since a failed insertion leaves one too. So this
+// also tests the cached word of that slot.
 bool is_probably_absent(Transaction& txn, std::optional<SlotIndex> hinted_slot,
                         const KeyHash& hash) {
   if (!hinted_slot) return true;
@@ -257,8 +264,9 @@ std::string encode_hint_key(const EntryKey& key) {
   return fmt::format("{} {} {}", static_cast<int>(key.kind), to_integer(key.owner), key.name);
 }
 
-// A hint saves the scan when another round trip follows anyway: a commit, or the lookup of a base
-// inode. For a plain miss, the scan is as cheap as the validation of a hint, and is never stale.
+// Uses a cached absence of `key` only if another round trip follows and validates it: a commit, or
+// the lookup of a base inode. A plain miss scans, which takes one round trip like a validation, and
+// cannot be stale.
 Result<bool> match_absence_hint(Transaction& txn, const EntryKey& key, TableEntry& entry) {
   HintCache* hints = txn.get_channel().get_attachment().hints.get();
   if (hints == nullptr || !(txn.get_worker() || is_base_inode(key.owner))) return false;
@@ -317,13 +325,14 @@ Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key, Lookahead l
   }
   if (TRY(match_overflow(txn, key, guard.value, entry))) return entry;
 
-  // The slot of another key with this fingerprint may be newer than the miss, and may be used
-  // later.
+  // If the scan added the slot of another key with this fingerprint, that word may be newer than
+  // the instant of the miss, and the body may use it later. The read set then needs a validation.
   const PoolOffset guard_address = get_guard(txn, entry.hash);
   TRY(txn.get_read_set_size() == read_set_size ? txn.observe_guard(guard_address, guard)
                                                : txn.observe(guard_address, guard));
   choose_free_slot(txn, buckets, entry);
-  // The insertion of a new inode lists no guard, so nothing would invalidate its hint.
+  // The absence of an overlay inode is not cached. Its insertion does not write the bucket version,
+  // so the cached absence would still validate afterwards.
   const auto& hints = channel.get_attachment().hints;
   if (hints && (key.kind != RecordKind::kInode || is_base_inode(key.owner))) {
     hints->absences.insert(encode_hint_key(key), {guard, entry.slot, entry.position});

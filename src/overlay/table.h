@@ -1,11 +1,13 @@
-// The hash table of inodes, names and locks.
+// The hash table of inodes, names and locks. Word 0 of a bucket is its version.
 //
 // Invariants:
-// 1. R4: an entry never moves, and removal leaves no tombstone. A scan that meets no match is a
-//    miss.
-// 2. R5: a miss adds the home guard to the read set, as loaded before the scan, and the insertion
-//    lists it. Of two insertions of one key, at most one commits.
-// 3. Bit p of a guard is set exactly while a key of that home is at overflow position p.
+// 1. R4: an entry never moves, and removal leaves no tombstone. So a scan cannot overlook a key
+//    that is present throughout, and a scan without a match is a miss.
+// 2. R5: a miss adds the home bucket's version to the read set, as loaded before the scan, and an
+//    insertion adds it to the write set. Otherwise two hosts could both miss a key, and insert it
+//    into different slots.
+// 3. Bit p of a bucket version's value is set exactly while a key of that home is at overflow
+//    position p.
 //
 // An attempt must not look up a key that it has inserted.
 #pragma once
@@ -29,16 +31,20 @@ struct TableEntry {
 void prefetch_entry(Transaction& txn, const EntryKey& key);
 Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key,
                               Lookahead lookahead = Lookahead::kMetadata);
-// For a key that no other transaction can insert: the number of a new inode.
+// Returns an absent entry without a scan. Only for a key that no other transaction can insert,
+// which is the number of a new inode.
 TableEntry make_unique_entry(const Layout& layout, const EntryKey& key);
-// Fetches hints with the next batch, from which a later insertion of that key chooses its slot.
+// Makes the next batch cache both buckets of `key`, so that a later insertion can choose a slot
+// without a round trip.
 void prefetch_unique_entry(Transaction& txn, const EntryKey& key);
 // Returns an entry that is not present if `slot` is empty.
 Result<TableEntry> load_entry_at(Transaction& txn, SlotIndex slot);
 
-// Lists the word that any change of the entry lists: its slot, or its guard if it is absent.
+// Makes the commit conflict with every change of `entry`. Adds its slot to the write set, or if it
+// is absent, its home bucket's version.
 Result<void> list_entry(Transaction& txn, const TableEntry& entry);
-// The home guard changes with every insertion of the key, and with invalidate_guard().
+// The version of the home bucket of `entry`. It changes with every insertion of the key, and with
+// invalidate_guard(), but not when the entry is replaced.
 Result<Word> load_guard(Transaction& txn, const TableEntry& entry);
 Result<void> invalidate_guard(Transaction& txn, const TableEntry& entry);
 // Inserts or replaces the entry. The caller has staged `record`, and frees the previous one.

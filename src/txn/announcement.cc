@@ -15,7 +15,7 @@ constexpr unsigned kTimeoutShift = kHashBits * kMaxAnnouncedWordCount;
 constexpr int kMaxPublishAttempts = 8;
 constexpr int kPollsPerTimeout = 64;
 
-// Never 0.
+// Never returns 0, which stands for an unused hash field.
 uint64_t hash_address(PoolOffset address) {
   return std::max<uint64_t>((to_integer(address) * 0x9e3779b97f4a7c15) >> (64 - kHashBits), 1);
 }
@@ -34,7 +34,7 @@ bool has_address(uint64_t value, PoolOffset address) {
 
 }  // namespace
 
-// Returns the new word, or else the one that was there.
+// CASes `address` from `expected` to `value`. Returns the new word, or the one that failed the CAS.
 Result<Word> Announcement::swap_value(PoolOffset address, const Word& expected, uint64_t value) {
   Attachment& attachment = channel_.get_attachment();
   const Stamp stamp = make_stamp(kNoWorker, attachment.environment.generate_random());
@@ -70,7 +70,8 @@ Result<void> Announcement::publish_words(std::span<const PoolOffset> addresses,
   for (size_t index = 0; index < kMaxAnnouncedWordCount; ++index) {
     value = value << kHashBits | (index < addresses.size() ? hash_address(addresses[index]) : 0);
   }
-  // Operations that lose the same word take turns in one announcement word.
+  // The first contended address selects the request word. So operations that lose the same address
+  // compete for one request word, and get priority one after another.
   const PoolOffset address =
       get_address(channel_.get_layout(), hash_address(addresses.front()) % kWordCount);
   if (is_published() && address != address_) withdraw_words();
@@ -85,12 +86,13 @@ Result<void> Announcement::publish_words(std::span<const PoolOffset> addresses,
   return {};
 }
 
-// After a failure, a waiter removes the announcement.
+// An error is ignored: the first waiter whose timeout ends clears the request.
 void Announcement::withdraw_words() {
   std::ignore = swap_value(address_, std::exchange(word_, {}), 0);
 }
 
-// A remote host knows the announcements from its previous commit.
+// Reading the request words costs no round trip: each commit of a remote host refreshes its cached
+// copies.
 Result<void> Announcement::wait_for_others(std::span<const DescriptorEntry> entries) {
   for (uint32_t index = 0; index < kWordCount && !is_published(); ++index) {
     const PoolOffset address = get_address(channel_.get_layout(), index);

@@ -31,11 +31,13 @@ class Announcement {
   Result<void> publish_words(std::span<const PoolOffset> addresses,
                              std::chrono::nanoseconds timeout);
   void withdraw_words();
-  // Waits once for each announcement of another operation that names one of `entries`.
+  // Before a commit of `entries`: waits for each priority request of another operation that covers
+  // one of their addresses. An operation that has published a request itself waits for none.
   Result<void> wait_for_others(std::span<const DescriptorEntry> entries);
 
  private:
-  // Returns the word that has replaced `word`.
+  // Polls the request at `address` until it differs from `word`, and clears it if its timeout ends
+  // first. Returns the word that `address` holds afterwards.
   Result<Word> wait_for_end(PoolOffset address, const Word& word);
   Result<Word> swap_value(PoolOffset address, const Word& expected, uint64_t value);
 

@@ -30,7 +30,8 @@ bool is_broken(const Result<size_t>& result) {
   return get_retry_reason(result) == RetryReason::kConnectionBroken;
 }
 
-// A small table has few keys to remember. A mapped host keeps its hints within the L1 cache.
+// Returns the capacity of SlotHints. It grows with the table, and on a mapped host stays small
+// enough for the L1 cache.
 size_t choose_slot_hint_count(const Pool& pool, const Layout& layout) {
   return std::min<size_t>(std::bit_ceil(layout.get_table_word_count() * 4),
                           pool.is_remote() ? 1 << 18 : 1 << 11);
@@ -69,7 +70,8 @@ Attachment::Attachment(const Attachment& origin, HostIndex host_index, uint64_t 
 
 bool Attachment::confirm_membership(const Word& word) {
   if (HostRecord::decode(word.value).is_joined_as(incarnation)) return true;
-  // Whoever fenced this host from another machine could not remove the evidence.
+  // Remove this incarnation's state file, which a host that fenced it from another machine could
+  // not reach.
   is_fenced = true;
   environment.remove_liveness_evidence(incarnation);
   return false;
@@ -159,7 +161,8 @@ Result<void> Channel::ensure_connected(const std::stop_token* stop_token) {
     TRY(reconnect(*connection_, stop_token));
     is_connected_ = true;
     if (!attachment_.host) break;
-    // Transactions list a host record with an unchanged value, so a mark does not hide it.
+    // Invariant 2. The load needs no helping: a transaction that has a host record in its write set
+    // keeps the record's value, so even a word that is not clean has the current state.
     Word word;
     auto load = PoolOperation::make_load(get_layout().get_host_word(*attachment_.host), {&word, 1});
     auto result = send_batch({&load, 1}, stop_token);
@@ -181,7 +184,8 @@ Result<void> Channel::ensure_ready() {
   });
 }
 
-// The task owns the connection, so any thread can run it while this channel is idle or in use.
+// The deferred task takes over the broken connection, and this object gets a new one. So any thread
+// can run the task, even while another uses this object.
 void Channel::abandon_connection() {
   const std::shared_ptr<PoolConnection> connection =
       std::exchange(connection_, attachment_.pool->create_connection(attachment_.incarnation));
@@ -215,7 +219,8 @@ Result<size_t> Channel::execute_writes(std::span<PoolOperation> batch) {
   if (reconnection) return result;
   if (is_remote()) abandon_connection();
   const bool is_unreachable = reconnection.error().code == ETIMEDOUT;
-  // No other cause is temporary, so nothing may use this incarnation again.
+  // Only a timeout can end. After any other error the write can never be resolved, so the
+  // incarnation ends, and its recovery resolves the write.
   if (!is_unreachable) attachment_.is_fenced = true;
   return make_error(is_unreachable ? ETIMEDOUT : EIO,
                     "the outcome of a write is unknown, since this host lost its access: {}",

@@ -29,7 +29,8 @@ class Channel;
 struct Attachment {
   Attachment(std::shared_ptr<Pool> attached_pool, const Layout& pool_layout,
              Environment& host_environment, bool has_superblock = false);
-  // Shares the hints of `origin`, so that a fenced incarnation retains none of its own.
+  // Starts an incarnation. It shares the metadata cache of `origin`, so repeated fences do not add
+  // a cache each.
   Attachment(const Attachment& origin, HostIndex host_index, uint64_t host_incarnation);
 
   // Returns false, and ends this incarnation, if the host record `word` is no longer its own.
@@ -46,7 +47,9 @@ struct Attachment {
   // The tasks that settle abandoned writes. All incarnations share them.
   const std::shared_ptr<DeferredTasks<Channel&>> abandoned_writes;
   std::atomic<bool> is_fenced = false;
-  // An operation has found the host record expired, and may revive it before the next heartbeat.
+  // Set by an operation that has found the host record expired and renews the lease itself. The
+  // heartbeat would then see a live record, and miss that reclaimers may have ignored the hazard
+  // slots.
   std::atomic<bool> has_seen_expiry = false;
   // Acts as an AbortScope around every call. All incarnations share it.
   std::stop_source abort_source;
@@ -73,14 +76,14 @@ class Channel final : public PoolReader {
   // Null unless the pool is mapped.
   const PoolMemory* get_memory() const { return memory_; }
 
-  // Sends nothing. False for good if the pool has been replaced or has lost a change.
+  // Sends no batch. Permanently false once the pool has been replaced or has lost a change.
   bool has_original_pool() const { return identity_.is_valid(memory_); }
   // False if the next batch must reconnect or settle a write first, or would fail.
   bool is_ready() const {
     return is_connected_ && !attachment_.is_fenced && abandoned_writes_.is_empty() &&
            has_original_pool();
   }
-  // Waits as the next batch would before it is sent.
+  // Reconnects and resolves the abandoned writes, as every batch does before it is sent.
   Result<void> ensure_ready();
   // Exempts the batches of `function` from invariant 4.
   Result<void> run_without_settling(const auto& function) {
@@ -111,7 +114,8 @@ class Channel final : public PoolReader {
   // after a broken connection.
   Result<void> execute_private_writes(std::span<PoolOperation> batch);
   Result<void> read_bytes(PoolOffset offset, std::span<std::byte> output) override;
-  // For a transaction of `worker` whose outcome is unknown. See invariant 4.
+  // Defers the resolution of the latest transaction of `worker`, whose outcome is unknown
+  // (invariant 4).
   void abandon_commit(WorkerIndex worker);
 
   void add_count(Counter counter, uint64_t count = 1) {

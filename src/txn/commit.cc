@@ -46,10 +46,13 @@ Result<void> Transaction::validate() {
   return finish_read_batch();
 }
 
-// Returns the size of `batch` after the last comparison.
+// Appends the whole commit to `batch`. Returns the index after the last comparison: a failure
+// before it means that nothing was published.
 size_t Transaction::append_commit(auto& batch) {
   append_hazard(batch);
-  // Comparing a remote host's listed words too finds all stale hints at once, before any mark.
+  // The CASes check the write set anyway. A remote host also compares it first: that refreshes
+  // every stale cached word in one round trip, and places no write intent that would need a
+  // rollback.
   append_comparisons(batch, hints_ != nullptr);
   const size_t comparison_end = batch.size();
   if (entries_.empty()) return comparison_end;
@@ -123,7 +126,8 @@ Result<void> Transaction::commit() {
     return tl::make_unexpected(std::move(progress.error()));
   }
   if (progress != CommitProgress::kCompleted) {
-    // The final load of that batch may precede the commit.
+    // The batch ended early, so its final load may have run before a helper committed. Discard the
+    // result.
     if (final_load_) *static_cast<Word*>(final_load_->output) = {};
     // From here on the transaction may commit, so no interrupt may end the wait for its outcome.
     const std::stop_token* stop_token = channel_.exchange_stop_token(nullptr);
@@ -148,12 +152,16 @@ void Transaction::abandon_commit() {
   has_abandoned_commit_ = true;
 }
 
-// A failed CAS may mean that a helper was faster, so only the status word tells the outcome.
+// Finds the outcome of a commit whose batch did not complete. A failed CAS proves nothing, because
+// a helper may have executed the same CAS first. So this drives the transaction to its end, and
+// then tests kStatusDone in the worker's status word.
 Result<void> Transaction::resolve_commit(bool is_connection_broken) {
   const Stamp stamp = get_stamp();
   const PoolOffset status_address = get_layout().get_status_word(get_stamp_worker(stamp));
   if (is_connection_broken) {
-    // R11: the status word follows the payload, so the payload is complete if the stamp is there.
+    // R11: an unknown prefix of the batch has run. Its order is payload, status word, descriptor,
+    // CASes. If the status word lacks this transaction's ID, no CAS has run, and a retry is safe.
+    // Otherwise the payload is complete, but the descriptor may be torn, so it is written again.
     if (poolfs::get_stamp(TRY(load_word(channel_, status_address))) != stamp) {
       return request_retry(RetryReason::kConflict);
     }

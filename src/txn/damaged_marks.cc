@@ -12,7 +12,7 @@ Result<void> resolve_unless_damaged(Channel& channel, PoolOffset address, Word& 
       word = TRY(std::move(result));
       break;
     }
-    // This load fails too if the cause is the pool, and not the word.
+    // EIO means a damaged word or a lost pool. Only in the second case does a plain load fail too.
     const Word previous_word = word;
     auto load = PoolOperation::make_load(address, {&word, 1});
     TRY(channel.execute_reads({&load, 1}));

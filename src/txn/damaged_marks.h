@@ -1,6 +1,6 @@
-// Loads for the words of other hosts and workers, whose damage must not fail the caller. They
-// resolve marks like the loads of txn/protocol.h, but return a mark that no transaction owns in
-// place of EIO. Every word that they return is therefore clean or damaged.
+// Loads for the words of other hosts and workers, whose damage must not fail the caller. They help
+// transactions like the loads of txn/protocol.h. But if a word is not clean and no transaction owns
+// it, they return that word instead of EIO. So a returned word that is not clean is damaged.
 #pragma once
 
 #include "txn/channel.h"

@@ -31,7 +31,8 @@ class DataWrites {
     }
     return batch.size() != old_size;
   }
-  // For every executed batch that has written to the reservation.
+  // Must follow every executed batch that has written to the reservation. It forgets the writes of
+  // earlier attempts, whose blocks this attempt may have overwritten.
   void record_sent_writes() { sent_writes_ = staged_writes_; }
 
  private:

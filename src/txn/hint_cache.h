@@ -15,15 +15,18 @@
 
 namespace poolfs {
 
-// Bytes that were reachable from `guard_address` while it held `guard`. By R1 they are the same
-// whenever that word is seen again.
+// A copy of bytes that were reachable from the word at `guard_address` while it held `guard`. A
+// word never holds the same 16 bytes twice, and reachable bytes are immutable (R1). So the copy is
+// current whenever a load of `guard_address` returns `guard`.
 struct CopyHint {
   PoolOffset guard_address{};
   Word guard;
   std::vector<std::byte> bytes;
 };
 
-// A key was absent while its home guard held `guard`, and `free_slot` had room for it.
+// A key was absent while the version word of its home bucket held `guard`. Inserting the key
+// changes that word (R5), so the key is absent for as long as the word is unchanged. `free_slot`,
+// at probe `position`, was empty then.
 struct AbsenceHint {
   Word guard;
   SlotIndex free_slot{};

@@ -49,7 +49,8 @@ class HintLog {
   std::vector<std::array<Entry, kWayCount>> sets_;
   size_t log_size_;
   std::unique_ptr<std::byte[]> log_;  // Takes memory only as it is written.
-  // Never wraps. An entry whose age exceeds the log's size is overwritten, as is position 0.
+  // Counts all bytes ever appended. An entry more than `log_size_` behind it has been overwritten.
+  // The initial value makes that true for an empty entry, whose position is 0.
   uint64_t end_position_ = 2 * log_size_;
 };
 

@@ -14,7 +14,8 @@ namespace poolfs {
 // Shared by all incarnations of a process. Thread-safe.
 class PoolIdentity {
  public:
-  // mkfs draws the hash seed at random, and clears it before it changes anything else.
+  // The hash seed identifies a pool: mkfs draws it at random, and clears the old one before it
+  // changes any other byte. So a host that still reads its seed has not seen a reformatted pool.
   static constexpr PoolOffset kHashSeedOffset{offsetof(Superblock, geometry) +
                                               offsetof(Geometry, hash_seed)};
 

@@ -19,6 +19,10 @@ Result<Word> load_raw_word(Channel& channel, PoolOffset address) {
   return word;
 }
 
+// Places the write intents and commits, skipping each write intent that another helper has already
+// placed. If a word holds anything else, the primary decides: this cleans up if it carries `stamp`,
+// and otherwise rolls back.
+//
 // Fails with kConnectionBroken if the connection broke. Running it again is safe by invariant 1.
 Result<void> drive_once(Channel& channel, Stamp stamp, std::span<const DescriptorEntry> entries) {
   std::vector<PoolOperation> batch;
@@ -45,7 +49,8 @@ Result<void> drive_once(Channel& channel, Stamp stamp, std::span<const Descripto
   return {};
 }
 
-// The copy may be torn, or belong to another transaction than `status`.
+// Copies as many entries as `status` counts. If `worker` starts its next transaction meanwhile, the
+// copy is torn, so a helper must reload the status word before using it (invariant 4).
 Result<std::vector<DescriptorEntry>> copy_descriptor(Channel& channel, WorkerIndex worker,
                                                      const Word& status) {
   std::vector<DescriptorEntry> entries(
@@ -147,7 +152,8 @@ Result<bool> swap_word(Channel& channel, PoolOffset address, Word expected, uint
 Result<uint64_t> settle_worker(Channel& channel, WorkerIndex worker) {
   const Layout& layout = channel.get_layout();
   const Word status = TRY(load_raw_word(channel, layout.get_status_word(worker)));
-  // An owner that died while it wrote the entries has placed no mark.
+  // The copy is torn if the owner died while writing the descriptor. That is harmless: it had
+  // placed no write intent yet, and the entries serve only as addresses to load.
   const auto entries = TRY(copy_descriptor(channel, worker, status));
   std::vector<Word> words(entries.size());
   std::vector<PoolOperation> loads;
@@ -155,7 +161,8 @@ Result<uint64_t> settle_worker(Channel& channel, WorkerIndex worker) {
     if (!layout.is_word_address(entry.address)) continue;
     loads.push_back(PoolOperation::make_load(entry.address, {&words[loads.size()], 1}));
   }
-  // A helper can place further marks for as long as the first entry has one.
+  // Resolve the first entry before the others are loaded. While it has a write intent, a helper can
+  // still place one on a later entry that this function has already seen clean.
   if (!loads.empty()) TRY(load_word_or_damage(channel, loads.front().offset));
   TRY(load_batch_or_damage(channel, loads));
   return get_stamp_sequence(get_stamp(status));

@@ -8,25 +8,28 @@ namespace {
 using std::chrono::nanoseconds;
 
 struct BackoffPolicy {
-  // Hints go stale during a sleep, and each failed attempt refreshes some. So a remote host makes
-  // several attempts in a row.
+  // A failed attempt refreshes the cached words that it compared, and they go stale again during a
+  // sleep. So a remote host makes this many attempts in a row.
   uint32_t attempts_per_sleep;
   nanoseconds initial_window;
   nanoseconds max_window;
-  // An announcement costs two batches while all competitors wait, so among hosts that race as
-  // equals it should be rare. From the first count on, one conflict in `max_conflict_count` leads
-  // to one.
+  // An operation requests priority after `max_conflict_count` conflicts. From `min_conflict_count`
+  // on, it does so with probability 1 / `max_conflict_count`. A request costs two batches, during
+  // which all competitors wait, so it should be rare among equally fast hosts.
   uint32_t min_conflict_count;
   uint32_t max_conflict_count;
 };
 constexpr BackoffPolicy kMappedBackoff{1, nanoseconds(500), nanoseconds(2'048'000), 8, 8};
 constexpr BackoffPolicy kRemoteBackoff{4, nanoseconds(400'000), nanoseconds(12'800'000), 4, 16};
-// An attempt that fails early is shorter than the one that will succeed.
+// The timeout of a priority request, as a multiple of the time since the first conflict. Failed
+// attempts end early, so the successful one can take longer than all of them together.
 constexpr int kTimeoutPerElapsedTime = 4;
 
 }  // namespace
 
-// Table slots have the highest addresses, and every change of an inode or a name lists one.
+// Requests priority for the words of the read set that have changed. A request holds three, and the
+// highest addresses are preferred: those are table slots, which every change of an inode or a name
+// has in its write set.
 Result<void> Transaction::announce_conflicts(nanoseconds timeout) {
   std::pmr::vector<PoolOffset> addresses(get_arena());
   for (const Access& access : accesses_) {

@@ -54,7 +54,8 @@ Snapshot::Source Snapshot::add_record(Source slot, Heap heap, bool is_whole_unit
 
 void Snapshot::add_dependent_bytes(Source source, const Dependency& dependency, size_t max_size,
                                    Source guard) {
-  // Member 0 would send bytes of another stripe, which the striped pool then discards.
+  // The dependent read would run on member 0, which does not store the stripes of the other
+  // members.
   if (layout_.is_striped()) return;
   add_dependent_step(Role::kBytes, source, dependency, {}, max_size);
   steps_.back().guard = guard;
@@ -89,7 +90,8 @@ void Snapshot::collect_results(std::span<const PoolOperation> batch, HintCache& 
       const Word& word = static_cast<const Word*>(second_load.output)[word_index];
       const PoolOffset address = get_word_address(range.offset, word_index);
       const bool is_stable = word == static_cast<const Word*>(batch[index].output)[word_index];
-      // If two steps have loaded this address, all four copies must be equal.
+      // Two steps have loaded this address, each twice. It is stable only if all four copies are
+      // equal.
       if (const auto earlier = std::ranges::find(words_, address, &LoadedWord::address);
           earlier != words_.end()) {
         *earlier = {word, address, is_stable && earlier->is_stable && earlier->word == word};

@@ -17,7 +17,8 @@ namespace poolfs {
 
 class Snapshot {
  public:
-  // Operation `index`, or if that is skipped, one of the `alternative_count` operations before it.
+  // The step whose output a dependent step uses: step `index`, or if that was skipped, one of the
+  // `alternative_count` steps before it.
   struct Source {
     size_t index = 0;
     uint8_t alternative_count = 0;
@@ -43,9 +44,10 @@ class Snapshot {
   void add_dependent_bytes(Source source, const Dependency& dependency, size_t max_size,
                            Source guard);
 
-  // Starts `batch` with the added operations and their repetitions.
+  // Replaces `batch` by the added steps, followed by the second load of each word (invariant 1).
   void build_batch(std::vector<PoolOperation>& batch);
-  // For that batch after it has run. Replaces the results, and copies them to `hints`.
+  // Takes the results from `batch`, which build_batch() made and which has run. They replace the
+  // previous results, and are copied to `hints`.
   void collect_results(std::span<const PoolOperation> batch, HintCache& hints);
   void clear_steps() { steps_.clear(); }
   void clear_results() {

@@ -75,7 +75,8 @@ Result<Word> Transaction::resolve(PoolOffset address, const Word& word) {
 }
 
 Result<uint64_t> Transaction::peek(PoolOffset address) {
-  // A fetched copy is as recent as the read set only if no word of that changed during the fetch.
+  // The fetched copy qualifies only if the read set was valid at the end of the same batch.
+  // Otherwise it could be older than a word of the read set.
   if (const auto* loaded = snapshot_.find_word(address); loaded != nullptr && is_validated_) {
     return TRY(resolve(address, loaded->word)).value;
   }

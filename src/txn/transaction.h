@@ -4,10 +4,12 @@
 // 1. Every word that the body uses joins the read set. No result, not even an error, leaves
 //    run_transaction unless all of them held their values at one instant (R3). The exceptions are
 //    EINTR and kReservationEmpty, which say nothing about the pool.
-// 2. Before that the body may see a mixture of states, and on a remote host stale hints. It must
-//    bounds-check what it loads, and must terminate.
-// 3. Only listed words are known to be unchanged at the commit CAS. Whatever else must still hold
-//    then needs a listed word that covers it (R2).
+// 2. Before that validation the body may see a mixture of states, and on a remote host stale cached
+//    words. It must bounds-check what it loads, and must terminate.
+// 3. Only the write set is known to be unchanged at the commit CAS. The other words are compared
+//    earlier, and the host can pause in between while another host changes them. So whatever must
+//    still hold at the commit needs a word in the write set that every conflicting change writes
+//    too (R2).
 // 4. Staged bytes go to memory that the worker owns, and only the commit makes them reachable.
 #pragma once
 
@@ -23,7 +25,7 @@ namespace poolfs {
 
 class Transaction {
  public:
-  // Without a `worker` the transaction cannot list words.
+  // Without a `worker`, the transaction is read-only: its write set must stay empty.
   Transaction(Channel& channel, std::optional<WorkerIndex> worker);
 
   Channel& get_channel() const { return channel_; }
@@ -56,7 +58,7 @@ class Transaction {
     const Access* access = find_or_load_access(address);
     return (access != nullptr ? access : TRY(fetch_access(address)))->original;
   }
-  // Lists a word with a new value.
+  // Adds a word to the write set, with the new `value`.
   Result<void> store(PoolOffset address, uint64_t value) {
     Access* access = find_or_load_access(address);
     if (access == nullptr) access = TRY(fetch_access(address));
@@ -64,15 +66,19 @@ class Transaction {
     access->is_listed = true;
     return {};
   }
-  // Lists a word that only this worker changes and that is known to hold `original`.
+  // Like store() without the load, for a word that only this worker changes and that holds
+  // `original`.
   void store_private(PoolOffset address, const Word& original, uint64_t value);
-  // Lists a word with an unchanged value: the commit fails if it changes, and fails others who read
-  // it.
+  // Adds a word to the write set with its value unchanged. The commit then fails if the word has
+  // changed. It also gives the word a new transaction ID, which fails every other transaction that
+  // has read it.
   Result<void> list(PoolOffset address) { return store(address, TRY(load(address))); }
-  // Adds a clean word that the caller has loaded. Fails with kConflict if the read set disagrees.
+  // Adds a clean word that the caller has loaded to the read set. Fails with kConflict if the read
+  // set has another word for `address`.
   Result<void> observe(PoolOffset address, const Word& word);
-  // Adds the guard of a scan during which the read set has not grown. If nothing else is read, the
-  // result holds at an instant during that scan, and needs no further validation.
+  // Like observe(), for the bucket version that was loaded before a scan that found no match. The
+  // read set must not have grown during the scan. The key was then absent at some instant of the
+  // scan (R4), so this word alone makes no further validation necessary.
   Result<void> observe_guard(PoolOffset address, const Word& word);
   size_t get_read_set_size() const { return accesses_.size(); }
   bool is_in_read_set(PoolOffset address) { return find_access(address) != nullptr; }
@@ -80,23 +86,29 @@ class Transaction {
     const Access* access = find_access(address);
     return access != nullptr && access->is_listed;
   }
-  // Offers a clean word that the caller has loaded to later calls of load().
+  // Caches a clean word that the caller has loaded, so that a remote host's later load() needs no
+  // round trip.
   void add_word_hint(PoolOffset address, const Word& word) {
     if (hints_ != nullptr) hints_->words.insert(address, word);
   }
 
-  // These let a remote host commit without first loading a word. Its next batch checks them in this
-  // order, and the attempt has a conflict if one is wrong.
-  // Adds a word with `value` to the read set. The batch gives it a stamp that this host has chosen,
-  // which like a rollback only makes others reload.
+  // The next two functions let a remote host commit without first loading a word. Its next batch
+  // checks the assumptions in the order of the calls, and the attempt has a conflict if one is
+  // wrong.
+  //
+  // Assumes that the word is clean and has `value`, and adds it to the read set. A CAS must know
+  // the whole word, so the batch first replaces its transaction ID by one that this host has
+  // chosen. Like a rollback, that changes no value, and only makes other readers of the word retry.
   void assume_value(PoolOffset address, uint64_t value);
-  // Each word of `words` is clean, and has other bits than `value` under `mask`.
+  // Assumes that each word of `words` is clean, and that its value differs from `value` in a bit of
+  // `mask`.
   void assume_no_match(Region words, uint64_t value, uint64_t mask);
 
   // Announces that words will be loaded. A remote host fetches those that it has no hint for with
   // its next batch.
   void prefetch(PoolOffset address, uint32_t word_count = 1);
-  // Like prefetch(), for words that change often: ignores their hints.
+  // Like prefetch(), but also fetches words that are cached. For words that other hosts change
+  // often.
   void refresh(PoolOffset address, uint32_t word_count = 1);
   // Starts the cache misses for any bytes of a mapped pool. Does nothing on a remote host.
   void prefetch_memory(Region region) const {
@@ -107,19 +119,21 @@ class Transaction {
       prefetch_memory({*offset, reference.get_size()});
     }
   }
-  // Returns a value that a refreshed word held while the read set so far was current, without
-  // adding it to the read set.
+  // Loads a word without adding it to the read set, so its changes cause no conflict. If the
+  // attempt validates, the word had the returned value at an instant at which the read set so far
+  // was current. Call refresh() first to save a round trip.
   Result<uint64_t> peek(PoolOffset address);
 
-  // Returns the word that the latest batch found in a comparison, if the previous attempt of this
-  // operation has sent that batch and failed in it. Only a remote host has any.
+  // If the previous attempt's commit failed in its comparisons, returns the word that it found at
+  // `address`. Returns nothing on a mapped host, and after any further batch.
   std::optional<Word> find_compared_word(PoolOffset address) const;
 
   // Loads words that do not join the read set. They are in the result once validate() has returned,
   // and each value is one that its word held while the read set so far was current.
   Result<std::span<const Word>> sample(PoolOffset address, uint32_t word_count);
-  // Makes the commit load `address` last of all, into `output`. That is zeroed if the commit takes
-  // more than one batch, and unchanged if the attempt stores nothing.
+  // Appends a load of `address` into `output` to the commit batch, so `output` is a state after the
+  // commit. It is zeroed if that batch did not complete the commit, and unchanged if the write set
+  // is empty.
   void load_after_commit(PoolOffset address, Word& output) {
     final_load_ = PoolOperation::make_load(address, {&output, 1});
   }
@@ -129,11 +143,12 @@ class Transaction {
   // Runs reads of immutable bytes that are reachable from `guard`, a word of the read set, and
   // fails with kConflict unless `guard` is unchanged afterwards.
   Result<void> execute_guarded_reads(PoolOffset guard, std::span<const PoolOperation> reads);
-  // For an attempt that stores nothing, and will load no further word. Validates the read set, so
-  // the result holds at this instant. Later reads are validated by `guards` alone, so whoever frees
-  // their bytes must list one of those.
+  // For an attempt that stores nothing, and will load no further word. Validates the read set,
+  // which makes this instant the linearization point. Later copies of bytes are validated against
+  // `guards` alone, so every transaction that frees those bytes must write one of `guards`.
   Result<void> restrict_validation(std::span<const PoolOffset> guards);
-  // Like execute_guarded_reads(), into the arena. Also finds staged bytes and hints.
+  // Like execute_guarded_reads(), into the arena. Reads nothing if this attempt has staged the
+  // bytes, or the host has a valid copy.
   Result<std::span<const std::byte>> copy_guarded(PoolOffset guard, PoolOffset offset, size_t size);
   Result<std::span<const std::byte>> copy_record(PoolOffset guard, RecordReference reference) {
     return copy_guarded(guard, TRY(reference.locate(get_layout())), reference.get_size());
@@ -147,21 +162,26 @@ class Transaction {
 
   // Returns the record that a remote host last saw in `slot`.
   std::optional<CopyHint> find_record_hint(PoolOffset slot);
-  // For a remote host. The caller adds steps to the snapshot, and then fetches it. Until the next
-  // batch, an attempt that uses only its words and bytes needs no further validation.
+  // For a remote host: the caller adds steps to the snapshot, and fetch_snapshot() runs them in one
+  // batch that also validates the read set. An attempt that then uses only the snapshot's stable
+  // words and bytes needs no further validation.
   Snapshot& begin_snapshot();
   Result<void> fetch_snapshot();
 
-  // `bytes` must outlive the attempt.
+  // Makes the commit write `bytes` to `offset` before its first CAS. `bytes` must outlive the
+  // attempt.
   void stage_write(PoolOffset offset, std::span<const std::byte> bytes);
   // The same for `bytes` that stay unchanged until run_transaction returns. A remote host sends
   // them with its next batch, and only once.
   void stage_data(PoolOffset offset, std::span<const std::byte> bytes) {
     hints_ != nullptr ? data_writes_.add_write(offset, bytes) : stage_write(offset, bytes);
   }
-  // Remembers that the staged `bytes` will be reachable from the listed word `guard`.
+  // After the commit, caches the staged `bytes` as reachable from `guard`, which must be in the
+  // write set.
   void add_copy_hint(PoolOffset guard, PoolOffset offset, std::span<const std::byte> bytes);
-  // R9: stores `value` in a hazard slot and fences, before the read set is validated.
+  // R9: makes the next batch store `value` in `hazard_slot` and execute a memory fence, before it
+  // validates the read set. In the reverse order, a reclaimer could free the inode between the
+  // validation and the store.
   void stage_hazard(PoolOffset hazard_slot, uint64_t value);
 
   // The steps of run_transaction.
@@ -178,7 +198,8 @@ class Transaction {
   void end_operation() {
     if (announcement_.is_published()) announcement_.withdraw_words();
   }
-  // True if the previous attempt was rolled back, which may have restamped its listed words.
+  // True if the previous attempt was rolled back. The words of its write set then have their old
+  // values, but may have new transaction IDs.
   bool take_rollback() { return std::exchange(was_rolled_back_, false); }
   // True from a commit whose outcome is unknown until the allocator has reloaded its reservation.
   bool has_abandoned_commit() const { return has_abandoned_commit_; }

@@ -28,7 +28,7 @@ Result<bool> check_file_blocks(Context& context, uint16_t tree, uint64_t block_c
   const uint64_t max_block_count =
       std::max(TRY(load_max_file_blocks(context, tree, block_count)), kUncheckedBlockCount);
   if (block_count <= max_block_count) return max_block_count != UINT64_MAX;
-  // The pressure limit may be out of date.
+  // The pressure limit may be out of date, so make the evictor compute it again.
   context.volume.get_tree_counters().mark_changed();
   return make_error(EFBIG, "a file may have at most {}, which is half of its cache tree's limit",
                     format_size(max_block_count * kBlockSize));

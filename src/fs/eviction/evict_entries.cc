@@ -44,7 +44,8 @@ void refresh_pages(Transaction& txn, const std::set<uint32_t>& pages) {
   }
 }
 
-// A page changes its parent if it stops being full, or if a leaf becomes empty.
+// Returns the parents whose masks a removal from `pages` may change: those of full pages, and those
+// of all leaves, which may become empty.
 std::set<uint32_t> find_parent_pages(const Channel& channel, const std::set<uint32_t>& pages,
                                      bool are_leaves) {
   std::set<uint32_t> parents;
@@ -167,7 +168,7 @@ class GroupRemoval {
         TRY(context_.txn.load(get_word(kLastUseWord))) != candidate.last_use_value) {
       return {};
     }
-    // R2: every use lists the change time.
+    // R2: every use writes the change time word, so a use after the comparison above conflicts.
     TRY(context_.txn.list(get_word(kChangeTimeWord)));
     if (!directory.lane) directory.lane = TRY(enter_lane(context_, directory.inode));
     result_.usage = result_.usage + inode.stored_usage.get_tree_usage();
@@ -190,7 +191,8 @@ class GroupRemoval {
   GroupResult result_;
 };
 
-// An open file's use may not be stored yet. It is by the time that its hazard slot is cleared.
+// Drops the candidates that are open on any host, whose last-use time may still be pending there. A
+// host stores that time before it clears the hazard slot.
 Result<std::vector<const EvictionCandidate*>> select_closed_files(
     Volume& volume, Channel& channel, std::span<const EvictionCandidate> candidates) {
   const auto open_inodes = TRY(load_protected_inodes(channel, volume.get_hazards()));
@@ -204,7 +206,8 @@ Result<std::vector<const EvictionCandidate*>> select_closed_files(
   return closed_files;
 }
 
-// The reclaimer's grace period would make the pool seem fuller than it is, and cause more eviction.
+// Frees the evicted files at once. During the reclaimer's grace period they would still count as
+// used space, and cause more eviction.
 Result<void> free_orphans(Volume& volume, const std::stop_token& stop_token,
                           const WorkerLease& writer, std::vector<SlotIndex> slots) {
   while (!slots.empty()) {
@@ -244,7 +247,8 @@ Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop
           .remove_group(group.first(std::max<size_t>(group.size() >> shift, 1)));
     });
     if (!result) {
-      // A group needs a record for each file, and one damaged file must not keep the others.
+      // After ENOSPC or EIO, continue with one file at a time, and skip one that still fails. A
+      // group needs a free record for each file, and one damaged file must not block the others.
       const Error& error = result.error();
       if (error.is_outage || (error.code != ENOSPC && error.code != EIO)) {
         return tl::make_unexpected(error);

@@ -13,10 +13,11 @@ using std::chrono::nanoseconds;
 constexpr nanoseconds kRoundIntervalPerHost = 25ms;
 constexpr nanoseconds kMinIntervalWithoutBudgets = 1s;
 constexpr nanoseconds kEventReportDelay = 1s;  // For a host that only reads.
-// For an excess that consists of open files, or of files that are no cache entries.
+// The delay before another attempt if nothing could be evicted, because the excess consists of open
+// files or of files that are no cache entries.
 constexpr nanoseconds kRetryInterval = 2s;
 constexpr nanoseconds kHostCountInterval = 10s;
-// load_heap_usage() loads a line of each worker.
+// Polling the free space loads one line for each worker, so the interval grows with their number.
 constexpr nanoseconds kPollIntervalPerWorker = 250us;
 constexpr nanoseconds kMinPollInterval = 50ms;
 constexpr nanoseconds kRecountTimePerCall = 100ms;
@@ -154,7 +155,8 @@ Result<void> Evictor::schedule_next_round(const std::stop_token& stop_token, boo
   }
   const nanoseconds interval = std::max(kRoundIntervalPerHost * host_count_,
                                         has_budgets ? nanoseconds() : kMinIntervalWithoutBudgets);
-  // Hosts that have started together must not report together.
+  // Randomize the interval, so that hosts that started together do not conflict on the usage
+  // record.
   next_round_time_ =
       now + interval / 2 + nanoseconds(environment.generate_random() % interval.count());
   return {};
@@ -195,7 +197,8 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   std::optional<uint16_t> recount_index;
   const nanoseconds later_time = std::max(now + poll_interval + kRetryInterval, next_round_time_);
   std::optional<nanoseconds> retry_time;
-  // The pressure limit may be older than this host's last change.
+  // The pressure limit may predate this host's last change, so run another round even if no change
+  // follows.
   if (can_evict && has_changes) retry_time = later_time;
   max_unreported_usages_.clear();
   const TreeUsage half_pool = compute_protected_usage(layout, 1);

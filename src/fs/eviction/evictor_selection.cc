@@ -131,7 +131,8 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
   if (scope == EvictionScope::kOwnTree) {
     const auto tree = std::ranges::find(trees, own_tree, &CacheTree::get_index);
     if (tree == trees.end()) return false;
-    // Without a limit for its size, one file could displace all others.
+    // Compute a pressure limit first. It bounds the size of one file, which could otherwise
+    // displace all entries.
     if (max_block_count_ == kUnlimitedUsage.block_count) {
       TRY(update_pressure_limit(stop_token, trees, /*max_age=*/{}));
     }
@@ -144,7 +145,8 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
   for (const CacheTree* tree : sources) {
     for (int failed_count = 0; failed_count < kMaxFailedSampleCount; ++failed_count) {
       TreeSample sample = TRY(take_sample(writer.worker, *tree, file_count));
-      // The operation's need is unknown, so one step takes only a part of a small tree.
+      // Treat the sample as partial, which limits this step to its oldest part. The operation's
+      // need is unknown, and `file_count` could empty a small tree.
       const bool is_complete = std::exchange(sample.is_complete, false);
       const TreeUsage debt{.file_count = static_cast<int64_t>(file_count)};
       const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, [&](const auto& part) {

@@ -139,7 +139,8 @@ void TreeWalker::add_page(Channel& channel, PageQueue& queue, Page page, bool ke
   queue.push(std::move(page));
 }
 
-// The root of another tree may have been moved into this one.
+// Ignores a directory with another tree index: the root of another tree may have been moved into
+// this one.
 void TreeWalker::add_directory(const InodeRecord& record, const InodeRecord& parent) {
   if (S_ISDIR(record.mode) && record.cache_tree == tree_.index &&
       visited_inodes_.insert(record.number).second) {
@@ -155,7 +156,8 @@ Result<void> TreeWalker::restart_walk(Worker& worker) {
   return {};
 }
 
-// Their names are in no listing page.
+// Adds the subdirectories that `directory` has in the base image, whose names are in no listing
+// page.
 Result<void> TreeWalker::add_base_subdirectories(Worker& worker, const InodeRecord& directory) {
   const ImageInode base = TRY(volume_->read_base_inode(worker.channel, directory.number));
   if (base.attributes.link_count <= 2) return {};
