@@ -58,7 +58,8 @@ def start_poolfs_cache(network: Network, directory: Path, variant: str) -> Itera
             root_url = f"http://127.0.0.1:{port}" if is_http else f"file:{mount_point}"
             urls.append(f"{root_url}/cache/tool")
         tree = directory / "producer/cache"
-        run_command(POOLFS, "cache", "create", tree, "--max-size=100%")
+        # The large objects are in no tool's layout, so only --independent makes them entries.
+        run_command(POOLFS, "cache", "create", tree, "--max-size=100%", "--independent")
         subdirectories = [tree / f"tool/{index:02x}" for index in range(256)]
         for subdirectory in subdirectories:
             subdirectory.mkdir(parents=True)
