@@ -45,6 +45,14 @@ Result<void> allocate_line(Context& context, Inode& inode) {
   return {};
 }
 
+// For a record that replaces one in the data heap, whatever its size.
+Result<RecordReference> write_block_record(Context& context, std::span<const std::byte> bytes) {
+  const uint64_t unit =
+      TRY(context.get_allocator().allocate_unit(Heap::kData, Priority::kEmergency));
+  context.txn.stage_write(context.layout.get_unit(Heap::kData, unit), bytes);
+  return RecordReference(Heap::kData, unit, bytes.size());
+}
+
 }  // namespace
 
 Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry) {
@@ -144,7 +152,13 @@ Result<void> store_inode(Context& context, Inode& inode) {
   }
 
   const auto bytes = context.txn.build_record({get_bytes(inode.record), std::as_bytes(inode.root)});
-  TRY(store_entry(context.txn, inode.entry, TRY(allocator.write_record(bytes, priority)), bytes));
+  // A record that shrinks stays in the data heap if the record heap is full.
+  const bool stays_in_block = !is_new && inode.entry.reference.get_heap() == Heap::kData &&
+                              priority == Priority::kNormal &&
+                              !TRY(allocator.try_require(Heap::kRecord, 1));
+  const RecordReference reference = TRY(stays_in_block ? write_block_record(context, bytes)
+                                                       : allocator.write_record(bytes, priority));
+  TRY(store_entry(context.txn, inode.entry, reference, bytes));
 
   inode.content_version = static_cast<uint64_t>(context.txn.get_stamp());
   if (is_new) {
