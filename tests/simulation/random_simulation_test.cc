@@ -57,6 +57,8 @@ TEST_P(RandomSimulationTest, PathSeedsPassAndCoverEveryEvent) {
   for (const auto& [name, count] : total_.coverage) EXPECT_GT(count, 0U) << name;
 }
 
+// Under AddressSanitizer, one seed with inline access takes most of a minute.
+#ifndef __SANITIZE_ADDRESS__
 TEST_P(RandomSimulationTest, SeedsWithInlineAccessPass) {
   const uint64_t first_seed = kFirstInlineSeed + GetParam() * kFirstPathSeed;
   const auto is_covered = [&] {
@@ -67,6 +69,7 @@ TEST_P(RandomSimulationTest, SeedsWithInlineAccessPass) {
     ASSERT_NO_FATAL_FAILURE(check_seed(first_seed + index));
   }
 }
+#endif
 
 INSTANTIATE_TEST_SUITE_P(Simulation, RandomSimulationTest,
                          testing::Range(uint64_t{0}, kShardCount));
@@ -81,7 +84,9 @@ TEST_F(SeedTest, SeedReplaysExactly) {
     return lines;
   };
   for (uint64_t seed = 0; seed < 10; ++seed) EXPECT_TRUE(record_trace(seed) == record_trace(seed));
+#ifndef __SANITIZE_ADDRESS__
   EXPECT_TRUE(record_trace(kFirstInlineSeed) == record_trace(kFirstInlineSeed));
+#endif
 }
 
 }  // namespace
