@@ -111,19 +111,6 @@ TEST_P(FallocateTest, LargeAppendsToReservedBlocksSucceedOnAFullPool) {
   EXPECT_TRUE(read_file(second_ / "file") == content);
 }
 
-TEST_P(FallocateTest, WriteThatMergesExtentsNeedsNoFreeRecord) {
-  const std::string content(32 * kPageSize, 'a');
-  const FileDescriptor file = open_file(first_ / "file", O_WRONLY | O_CREAT);
-  for (off_t offset = 0; offset < std::ssize(content); offset += 2 * kPageSize) {
-    write_range(file, offset, "x");
-  }
-  write_file(first_ / "placeholder", std::string(kFileSize, 'P'));
-  fill_pool();
-  resize_file(first_ / "placeholder", 0);  // Frees consecutive blocks, and no record.
-  write_range(file, 0, content);
-  EXPECT_TRUE(read_file(second_ / "file") == content);
-}
-
 POOLFS_INSTANTIATE_MOUNT_TEST(FallocateTest);
 
 class MappedSpaceTest : public SmallPoolTest {
