@@ -93,7 +93,9 @@ Result<void> create_further_member(const MemberAddresses& first_member, uint32_t
                       path.string(), member_index);
   }
   spdlog::info("{}: creates member {}", path.string(), member_index);
-  return make_pool_member(path, **pool, member_index, false);
+  Result<void> result = make_pool_member(path, **pool, member_index, false);
+  if (!result && (result.error().is_outage || result.error().code == ETIMEDOUT)) return obstacle;
+  return result;
 }
 
 }  // namespace
