@@ -12,13 +12,13 @@ endfunction()
 
 # poolfs_add_test(NAME [SOURCES file...] [LIBRARIES target...] [TIMEOUT seconds] [PROCESSORS count])
 #
-# Declares a GoogleTest binary. SOURCES defaults to every .cc file of the directory. Each test case
+# Declares a GoogleTest binary. SOURCES defaults to *.cc and */*_test.cc. Each test case
 # is a CTest test, labelled with the directory's name. TIMEOUT applies to each case, and PROCESSORS
 # is the number of cores that CTest reserves for it.
 function(poolfs_add_test name)
   cmake_parse_arguments(PARSE_ARGV 1 test "" "TIMEOUT;PROCESSORS" "SOURCES;LIBRARIES")
   if(NOT test_SOURCES)
-    file(GLOB test_SOURCES CONFIGURE_DEPENDS *.cc)
+    file(GLOB test_SOURCES CONFIGURE_DEPENDS *.cc */*_test.cc)
   endif()
   if(NOT test_TIMEOUT)
     set(test_TIMEOUT 600)

@@ -1,5 +1,5 @@
 /*
- * The listing of src/fs/snapshot_builder.cc finds only records that existed at its cut, and has
+ * The listing of src/fs/listing/snapshot_builder.cc finds only records that existed at its cut, and has
  * them all if it has as many as the cut counts, while writers create, remove and rename, allocate
  * lanes and wrap their retire rings. It finds them all if no ring dropped a record, or if the
  * writers retained every record.

@@ -1,7 +1,9 @@
-# The library: the layers from common to fs.
-set(library_layers common pool format txn alloc host image overlay fs)
+# The library: the layers from common to admin.
+set(library_layers common pool format txn alloc host image overlay fs admin)
 list(TRANSFORM library_layers APPEND "/*.cc" OUTPUT_VARIABLE library_patterns)
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS ${library_patterns})
+# Only the tools are HTTP clients, and the library does not depend on Boost.
+list(FILTER library_sources EXCLUDE REGEX "/common/net/http_[a-z_]+\\.cc$")
 add_library(poolfs STATIC ${library_sources})
 target_compile_features(poolfs PUBLIC cxx_std_20)
 target_include_directories(poolfs PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
@@ -9,11 +11,11 @@ target_include_directories(poolfs PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}
 target_link_libraries(poolfs PUBLIC fmt::fmt spdlog::spdlog tl::expected Threads::Threads
                                     PkgConfig::lz4 PkgConfig::sodium PkgConfig::xxhash)
 
-file(GLOB command_sources CONFIGURE_DEPENDS cli/*.cc)
+file(GLOB_RECURSE command_sources CONFIGURE_DEPENDS cli/*.cc)
 
 # Every other directory: the mount, the server and the logic of the commands.
 file(GLOB_RECURSE service_sources CONFIGURE_DEPENDS */*.cc)
-file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cc)
+file(GLOB_RECURSE preload_sources CONFIGURE_DEPENDS frontend/run/preload/*.cc)
 list(REMOVE_ITEM service_sources ${library_sources} ${command_sources} ${preload_sources})
 add_library(poolfs_services STATIC ${service_sources})
 target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json PkgConfig::uring
@@ -33,4 +35,4 @@ target_link_options(poolfs_cli PRIVATE LINKER:--disable-new-dtags)
 set_target_properties(poolfs_cli PROPERTIES OUTPUT_NAME poolfs BUILD_RPATH "$ORIGIN/lib"
                                             RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
-add_subdirectory(preload)
+add_subdirectory(frontend/run/preload)

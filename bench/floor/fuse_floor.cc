@@ -6,8 +6,8 @@
 #include <unordered_map>
 
 #include "daemon/daemon_process.h"
-#include "fuse/reply_encoding.h"
-#include "fuse/transport/session.h"
+#include "frontend/fuse/requests/reply_encoding.h"
+#include "frontend/fuse/session/kernel_session.h"
 
 namespace poolfs::fuse {
 namespace {

@@ -6,9 +6,9 @@
 #include <cstring>
 #include <random>
 
-#include "bench/object_content.h"
-#include "common/file_descriptor.h"
+#include "common/os/file_descriptor.h"
 #include "harness.h"
+#include "tools/bench/patterns/object_content.h"
 
 namespace poolfs::bench {
 namespace {

@@ -12,7 +12,7 @@
 #include <cstring>
 #include <future>
 
-#include "bench/object_content.h"
+#include "tools/bench/patterns/object_content.h"
 
 namespace poolfs::bench {
 

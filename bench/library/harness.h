@@ -4,11 +4,11 @@
 #include <memory>
 #include <string_view>
 
-#include "bench/latency_histogram.h"
 #include "benchmarks.h"
-#include "pool/mapped_pool.h"
+#include "pool/mapped/mapped_pool.h"
 #include "poolfs/file_system.h"
 #include "poolfs/make_pool.h"
+#include "tools/bench/report/latency_histogram.h"
 
 namespace poolfs::bench {
 

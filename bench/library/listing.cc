@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "common/interruptible_sleep.h"
+#include "common/thread/interruptible_sleep.h"
 #include "harness.h"
 #include "observed_pool.h"
 #include "server/memory_server.h"

@@ -5,10 +5,10 @@
 #include <atomic>
 #include <thread>
 
-#include "bench/cache_directory.h"
-#include "bench/object_content.h"
-#include "bench/shared_array.h"
 #include "harness.h"
+#include "tools/bench/patterns/cache_directory.h"
+#include "tools/bench/patterns/object_content.h"
+#include "tools/bench/shared_array.h"
 
 namespace poolfs::bench {
 namespace {

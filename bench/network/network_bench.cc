@@ -6,7 +6,7 @@
 #include <ctime>
 #include <thread>
 
-#include "pool/remote_pool.h"
+#include "pool/remote/remote_pool.h"
 #include "server/memory_server.h"
 #include "support/anonymous_pool.h"
 

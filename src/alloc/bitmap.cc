@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "alloc/allocator.h"
-#include "txn/damaged_marks.h"
+#include "txn/damaged_intents.h"
 #include "txn/worker_words.h"
 
 namespace poolfs {

@@ -4,7 +4,7 @@
 
 #include "cli/progress_line.h"
 #include "common/units.h"
-#include "pool/striped_layout.h"
+#include "pool/striped/striped_layout.h"
 
 namespace poolfs {
 namespace {

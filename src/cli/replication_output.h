@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cluster/replication_report.h"
+#include "tools/replicas/replication_report.h"
 
 namespace poolfs {
 

@@ -7,8 +7,8 @@
 
 #include <csignal>
 
-#include "common/descriptor_limit.h"
-#include "common/interruptible_sleep.h"
+#include "common/os/descriptor_limit.h"
+#include "common/thread/interruptible_sleep.h"
 
 namespace poolfs {
 namespace {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <thread>
 
-#include "common/file_descriptor.h"
+#include "common/os/file_descriptor.h"
 #include "common/result.h"
 
 namespace poolfs {

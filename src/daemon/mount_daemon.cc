@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/net/socket_address.h"
 #include "daemon/daemon_process.h"
-#include "pool/socket_address.h"
 
 namespace poolfs {
 namespace {

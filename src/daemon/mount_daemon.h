@@ -3,12 +3,12 @@
 
 #include <optional>
 
-#include "direct/control_service.h"
-#include "fuse/bypass_handler.h"
-#include "fuse/pool_handler.h"
-#include "fuse/timed_handler.h"
-#include "fuse/transport/session.h"
-#include "http/server.h"
+#include "frontend/fuse/bypass_handler.h"
+#include "frontend/fuse/pool_handler.h"
+#include "frontend/fuse/session/kernel_session.h"
+#include "frontend/fuse/timed_handler.h"
+#include "frontend/http/server.h"
+#include "frontend/run/server/control_service.h"
 #include "metrics/mount_monitor.h"
 
 namespace poolfs {

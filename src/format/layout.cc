@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "pool/striped_layout.h"
+#include "pool/striped/striped_layout.h"
 
 namespace poolfs {
 namespace {

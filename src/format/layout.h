@@ -4,7 +4,7 @@
 //
 // `words` holds the global, host and worker words, the bitmaps, the line and page heaps, and last
 // the overlay table, so that the highest address of a transaction is a table slot if it lists one.
-// In a striped pool the data heap follows the words, as pool/striped_layout.h requires.
+// In a striped pool the data heap follows the words, as pool/striped/striped_layout.h requires.
 #pragma once
 
 #include <array>
@@ -123,7 +123,7 @@ class Layout {
     return get_word_address(global_words_, index);
   }
   PoolOffset get_directory_move_word() const { return get_global_word(0); }
-  // Counts the removed pins. See fs/pin.h.
+  // Counts the removed pins. See fs/ops/pin.h.
   PoolOffset get_pin_word() const { return get_global_word(10); }
   // The cache tree index that was tried last. Creating or removing a tree lists it.
   PoolOffset get_cache_tree_word() const { return get_global_word(6); }
@@ -152,9 +152,9 @@ class Layout {
   }
   PoolOffset get_status_word(WorkerIndex worker) const { return get_worker_word(worker, 0); }
   PoolOffset get_ring_word(WorkerIndex worker) const { return get_worker_word(worker, 1); }
-  // See host/worker_ownership.h.
+  // See host/worker/worker_ownership.h.
   PoolOffset get_owner_word(WorkerIndex worker) const { return get_worker_word(worker, 2); }
-  // Holds a LaneRoot. See fs/retained_names.h.
+  // Holds a LaneRoot. See fs/listing/retained_names.h.
   PoolOffset get_retention_root_word(WorkerIndex worker) const {
     return get_worker_word(worker, 3);
   }

@@ -80,7 +80,7 @@ enum InodeFlag : uint8_t {
 
 inline constexpr size_t kMaxShortNameLength = 7;
 
-// What fs/cache_entries.h needs to know of a directory, in its InodeRecord::device.
+// What fs/cache_tree/cache_entries.h needs to know of a directory, in its InodeRecord::device.
 struct DirectoryLabel {
   // Padded with NUL. "/" stands for any longer name, and "" for one that was never stored.
   std::array<char, kMaxShortNameLength> short_name{};
@@ -204,7 +204,7 @@ enum class LockKind : uint8_t { kRecord, kFlock, kMapping, kExecution };
 enum class LockState : uint8_t {
   kHeld,
   kBroken,     // Excludes nobody, and makes its handle fail.
-  kWaiting,    // A queue entry: it delays later waiters. See fs/lock_order.h.
+  kWaiting,    // A queue entry: it delays later waiters. See fs/lock/lock_order.h.
   kOvertaken,  // A queue entry that delays nobody, until its host resets it to kWaiting.
 };
 

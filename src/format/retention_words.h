@@ -1,5 +1,5 @@
 // The pool state by which writers keep removed name records for a listing. See
-// fs/retained_names.h.
+// fs/listing/retained_names.h.
 #pragma once
 
 #include <algorithm>

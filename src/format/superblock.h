@@ -3,7 +3,7 @@
 #include <array>
 
 #include "format/layout.h"
-#include "pool/striped_layout.h"
+#include "pool/striped/striped_layout.h"
 
 namespace poolfs {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "host/clock/pool_clock.h"
 #include "host/hazards.h"
 #include "host/host.h"
-#include "host/pool_clock.h"
 
 namespace poolfs {
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "format/clock_words.h"
-#include "txn/damaged_marks.h"
+#include "txn/damaged_intents.h"
 
 namespace poolfs {
 namespace {

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "host/host_table.h"
-#include "host/worker_set.h"
+#include "host/worker/worker_set.h"
 
 namespace poolfs {
 

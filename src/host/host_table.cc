@@ -1,7 +1,7 @@
 #include "host/host_table.h"
 
 #include "poolfs/admin.h"
-#include "txn/damaged_marks.h"
+#include "txn/damaged_intents.h"
 
 namespace poolfs {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "host/clock_synchronizer.h"
+#include "host/clock/clock_synchronizer.h"
 
 namespace poolfs {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "host/clock/pool_clock.h"
 #include "host/host.h"
-#include "host/pool_clock.h"
 
 namespace poolfs {
 

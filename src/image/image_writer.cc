@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "common/parallel_tasks.h"
+#include "common/thread/parallel_tasks.h"
 #include "image/source_directory.h"
 
 namespace poolfs {

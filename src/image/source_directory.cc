@@ -7,8 +7,8 @@
 #include <climits>
 #include <map>
 
-#include "common/file_descriptor.h"
-#include "common/parallel_tasks.h"
+#include "common/os/file_descriptor.h"
+#include "common/thread/parallel_tasks.h"
 #include "common/timestamp.h"
 
 namespace poolfs {

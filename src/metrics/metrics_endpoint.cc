@@ -7,7 +7,7 @@
 
 #include <cmath>
 
-#include "pool/socket_address.h"
+#include "common/net/socket_address.h"
 
 namespace poolfs {
 namespace {

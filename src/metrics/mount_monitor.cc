@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/interruptible_sleep.h"
+#include "common/thread/interruptible_sleep.h"
 #include "metrics/cache_metrics.h"
 #include "metrics/space_warnings.h"
 

@@ -4,7 +4,7 @@
 
 #include <bit>
 
-#include "txn/recent_word.h"
+#include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
 namespace {

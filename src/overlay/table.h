@@ -12,7 +12,7 @@
 // An attempt must not look up a key that it has inserted.
 #pragma once
 
-#include "overlay/lookahead.h"
+#include "overlay/dependent_reads.h"
 
 namespace poolfs {
 

@@ -1,10 +1,10 @@
 #include "pool/open_pool.h"
 
-#include "pool/mapped_pool.h"
+#include "common/net/socket_address.h"
+#include "pool/mapped/mapped_pool.h"
 #include "pool/pool_url.h"
-#include "pool/socket_address.h"
-#include "pool/striped_member.h"
-#include "pool/striped_pool.h"
+#include "pool/striped/striped_member.h"
+#include "pool/striped/striped_pool.h"
 
 namespace poolfs {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pool/remote_pool.h"
+#include "pool/remote/remote_pool.h"
 
 namespace poolfs {
 

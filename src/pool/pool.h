@@ -195,7 +195,7 @@ struct PoolOperation {
   }
 };
 
-// Identifies a batch that a memory server has executed. See pool/batch_history.h.
+// Identifies a batch that a memory server has executed. See pool/integrity/batch_history.h.
 struct HistoryPoint {
   uint64_t run_id = 0;  // 0 if there is no history.
   uint64_t position = 0;

@@ -5,7 +5,7 @@
 #include <set>
 #include <sstream>
 
-#include "pool/socket_address.h"
+#include "common/net/socket_address.h"
 
 namespace poolfs {
 namespace {

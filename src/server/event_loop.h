@@ -8,9 +8,9 @@
 #include <thread>
 #include <vector>
 
-#include "common/file_descriptor.h"
-#include "pool/socket_address.h"
-#include "server/session.h"
+#include "common/net/socket_address.h"
+#include "common/os/file_descriptor.h"
+#include "server/session/host_session.h"
 
 namespace poolfs {
 

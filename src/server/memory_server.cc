@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "server/local_peer.h"
+#include "common/net/local_peer.h"
 
 namespace poolfs {
 namespace {

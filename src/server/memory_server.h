@@ -6,7 +6,7 @@
 #include <thread>
 #include <vector>
 
-#include "pool/mapped_pool.h"
+#include "pool/mapped/mapped_pool.h"
 #include "server/event_loop.h"
 
 namespace poolfs {

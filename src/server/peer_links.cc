@@ -2,7 +2,7 @@
 
 #include <sys/socket.h>
 
-#include "server/stream_buffer.h"
+#include "server/session/stream_buffer.h"
 
 namespace poolfs {
 namespace {

@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "pool/control_client.h"
+#include "pool/remote/replicas/control_client.h"
 
 namespace poolfs {
 

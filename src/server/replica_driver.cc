@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
-#include "common/interruptible_sleep.h"
+#include "common/thread/interruptible_sleep.h"
 
 namespace poolfs {
 

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "pool/use_mark.h"
+#include "pool/integrity/dirty_flag.h"
 #include "server/peer_links.h"
 #include "server/replication/replica.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "metrics/metrics_endpoint.h"
-#include "pool/replica_protocol.h"
+#include "pool/protocol/replica_protocol.h"
 #include "server/server_statistics.h"
 
 namespace poolfs {

@@ -1,7 +1,7 @@
 // The commit phase of a transaction.
 #include <algorithm>
 
-#include "pool/batch_executor.h"
+#include "pool/mapped/batch_executor.h"
 #include "txn/commit_operations.h"
 #include "txn/transaction.h"
 

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "txn/channel.h"
+#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "txn/commit_operations.h"
-#include "txn/damaged_marks.h"
+#include "txn/damaged_intents.h"
 
 namespace poolfs {
 namespace {

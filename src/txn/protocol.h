@@ -10,7 +10,7 @@
 
 #include <vector>
 
-#include "txn/channel.h"
+#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -1,5 +1,5 @@
 // What happens between a conflict and the next attempt.
-#include "txn/recent_word.h"
+#include "txn/read_cache/recent_word.h"
 #include "txn/transaction.h"
 
 namespace poolfs {

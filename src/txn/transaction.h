@@ -16,10 +16,10 @@
 #include <algorithm>
 #include <memory_resource>
 
-#include "txn/announcement.h"
 #include "txn/data_writes.h"
+#include "txn/priority_request.h"
 #include "txn/protocol.h"
-#include "txn/snapshot.h"
+#include "txn/read_cache/snapshot.h"
 
 namespace poolfs {
 

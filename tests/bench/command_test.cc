@@ -4,11 +4,11 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "bench/access_pattern.h"
 #include "common/bits.h"
 #include "poolfs/types.h"
 #include "support/commands.h"
 #include "support/paths.h"
+#include "tools/bench/patterns/access_pattern.h"
 
 namespace poolfs {
 namespace {

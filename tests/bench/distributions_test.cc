@@ -1,11 +1,11 @@
-#include "bench/distributions.h"
+#include "tools/bench/patterns/distributions.h"
 
 #include <gmock/gmock.h>
 
 #include <cmath>
 
-#include "bench/latency_histogram.h"
-#include "bench/workload.h"
+#include "tools/bench/report/latency_histogram.h"
+#include "tools/bench/workload.h"
 
 namespace poolfs::bench {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bench/result_file.h"
 #include "support/commands.h"
 #include "support/paths.h"
+#include "tools/bench/report/result_file.h"
 
 namespace poolfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "bench/object_content.h"
+#include "tools/bench/patterns/object_content.h"
 
 #include <gtest/gtest.h>
 

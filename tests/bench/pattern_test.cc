@@ -6,10 +6,10 @@
 #include <regex>
 #include <sstream>
 
-#include "bench/access_pattern.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/system_calls.h"
+#include "tools/bench/patterns/access_pattern.h"
 
 namespace poolfs {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "pool/socket_address.h"
+#include "common/net/socket_address.h"
 #include "support/test_cluster.h"
 
 namespace poolfs {

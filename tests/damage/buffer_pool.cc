@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "pool/pool_memory.h"
+#include "pool/mapped/pool_memory.h"
 
 namespace poolfs::test {
 namespace {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <random>
 
-#include "common/environment.h"
+#include "common/os/environment.h"
 #include "pool/pool.h"
 #include "poolfs/file_system.h"
 

@@ -5,8 +5,8 @@
 
 #include <sstream>
 
+#include "admin/admin.h"
 #include "damage/sample_pool.h"
-#include "fs/admin.h"
 #include "pool_editor.h"
 #include "support/commands.h"
 #include "support/paths.h"

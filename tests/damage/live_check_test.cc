@@ -2,8 +2,8 @@
 #include <random>
 #include <thread>
 
+#include "admin/admin.h"
 #include "damage/buffer_pool.h"
-#include "fs/admin.h"
 #include "support/commands.h"
 #include "support/library_fixture.h"
 #include "support/test_cluster.h"

@@ -1,8 +1,8 @@
 // State that earlier programs have written to pools of format 2, and that is no damage.
 #include <gmock/gmock.h>
 
+#include "admin/admin.h"
 #include "damage/sample_pool.h"
-#include "fs/admin.h"
 #include "pool_editor.h"
 #include "support/manual_environment.h"
 #include "support/result_assertions.h"

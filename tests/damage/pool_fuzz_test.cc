@@ -8,9 +8,9 @@
 
 #include <set>
 
+#include "admin/admin.h"
 #include "damage/sample_pool.h"
 #include "format/superblock.h"
-#include "fs/admin.h"
 #include "mutation.h"
 #include "pool_editor.h"
 #include "support/result_assertions.h"

@@ -2,8 +2,8 @@
 // show them, as on another machine.
 #include <gmock/gmock.h>
 
-#include "fs/admin.h"
-#include "fs/make_pool_in_place.h"
+#include "admin/admin.h"
+#include "admin/mkfs/make_pool_in_place.h"
 #include "host/host_table.h"
 #include "support/anonymous_pool.h"
 #include "support/manual_environment.h"

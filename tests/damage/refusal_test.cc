@@ -3,7 +3,7 @@
 
 #include "damage/sample_pool.h"
 #include "format/superblock.h"
-#include "pool/mapped_pool.h"
+#include "pool/mapped/mapped_pool.h"
 #include "server/memory_server.h"
 #include "support/commands.h"
 #include "support/result_assertions.h"

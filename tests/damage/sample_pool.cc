@@ -1,6 +1,6 @@
 #include "damage/sample_pool.h"
 
-#include "fs/format_pool.h"
+#include "admin/mkfs/format_pool.h"
 #include "image/image_writer.h"
 #include "support/result_assertions.h"
 #include "support/test_host.h"

@@ -5,8 +5,8 @@
 #include <sys/mount.h>
 #include <sys/prctl.h>
 
-#include "direct/quota.h"
-#include "direct_fixture.h"
+#include "channel_fixture.h"
+#include "frontend/run/authorization/quota.h"
 
 namespace poolfs::test {
 namespace {

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
-#include "direct_fixture.h"
+#include "channel_fixture.h"
 
 namespace poolfs::test {
 namespace {

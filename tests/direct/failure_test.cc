@@ -4,7 +4,7 @@
 #include <random>
 #include <thread>
 
-#include "direct_fixture.h"
+#include "channel_fixture.h"
 #include "poolfs/admin.h"
 #include "support/test_pool.h"
 

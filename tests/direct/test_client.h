@@ -2,8 +2,8 @@
 
 #include <linux/fuse.h>
 
-#include "direct/call_counts.h"
-#include "direct/client/client.h"
+#include "frontend/run/client/client.h"
+#include "frontend/run/server/call_counts.h"
 #include "support/result_assertions.h"
 #include "support/system_calls.h"
 #include "support/test_cluster.h"

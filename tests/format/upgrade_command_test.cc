@@ -1,8 +1,8 @@
 // `poolfs upgrade` on a pool file.
 #include <gmock/gmock.h>
 
-#include "fs/make_pool_in_place.h"
-#include "pool/mapped_pool.h"
+#include "admin/mkfs/make_pool_in_place.h"
+#include "pool/mapped/mapped_pool.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/result_assertions.h"

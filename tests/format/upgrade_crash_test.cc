@@ -1,8 +1,8 @@
 // Kills the upgrade after each of its stores.
 #include <gmock/gmock.h>
 
+#include "admin/admin.h"
 #include "format/superblock.h"
-#include "fs/admin.h"
 #include "support/result_assertions.h"
 #include "upgrade_fixture.h"
 

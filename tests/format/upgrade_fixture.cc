@@ -2,8 +2,8 @@
 
 #include <sstream>
 
+#include "admin/admin.h"
 #include "common/bits.h"
-#include "fs/admin.h"
 #include "manifest.h"
 #include "support/commands.h"
 #include "support/result_assertions.h"

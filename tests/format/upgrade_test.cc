@@ -1,9 +1,9 @@
 // When the upgrade refuses a pool, and what it leaves of one that it accepts.
 #include <gmock/gmock.h>
 
+#include "admin/admin.h"
 #include "damage/pool_editor.h"
 #include "format/superblock.h"
-#include "fs/admin.h"
 #include "support/result_assertions.h"
 #include "support/test_host.h"
 #include "upgrade_fixture.h"

@@ -1,5 +1,5 @@
 // The daemon reads and writes the processes that call it, whatever state they are in.
-#include "fuse/transport/caller_inspection.h"
+#include "frontend/caller/caller_inspection.h"
 
 #include <gmock/gmock.h>
 #include <linux/aio_abi.h>
@@ -8,8 +8,8 @@
 
 #include <csignal>
 
-#include "fixtures.h"
-#include "fuse/transport/thread_status.h"
+#include "frontend/caller/thread_status.h"
+#include "fuse/fixtures.h"
 #include "support/shared_mapping.h"
 
 namespace poolfs::test {

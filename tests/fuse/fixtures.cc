@@ -1,10 +1,10 @@
-#include "fixtures.h"
+#include "fuse/fixtures.h"
 
 #include <grp.h>
 
 #include <list>
 
-#include "fuse/timed_handler.h"
+#include "frontend/fuse/timed_handler.h"
 #include "support/result_assertions.h"
 
 namespace poolfs::test {

@@ -3,8 +3,8 @@
 #include <map>
 #include <mutex>
 
-#include "fuse/pool_handler.h"
-#include "fuse/transport/session.h"
+#include "frontend/fuse/pool_handler.h"
+#include "frontend/fuse/session/kernel_session.h"
 #include "support/system_calls.h"
 #include "support/test_cluster.h"
 

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "fuse/directory_tree.h"
+#include "frontend/fuse/dentry_cache/dentry_mirror.h"
 
 namespace poolfs::fuse {
 namespace {

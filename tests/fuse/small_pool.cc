@@ -1,4 +1,4 @@
-#include "small_pool.h"
+#include "fuse/small_pool.h"
 
 #include <sys/statvfs.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fixtures.h"
+#include "fuse/fixtures.h"
 
 namespace poolfs::test {
 

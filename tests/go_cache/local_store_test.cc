@@ -1,5 +1,5 @@
 // Each LocalStore has its own descriptors, and so stands for one process.
-#include "go_cache/local_store.h"
+#include "tools/go_cache/local_store.h"
 
 #include <gtest/gtest.h>
 

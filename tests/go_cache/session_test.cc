@@ -1,13 +1,13 @@
 // The GOCACHEPROG protocol against a real listener. tests/tools/go.sh runs it with Go.
-#include "go_cache/session.h"
+#include "tools/go_cache/session.h"
 
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "go_cache/downloader.h"
 #include "http/http_fixture.h"
+#include "tools/go_cache/downloader.h"
 
 namespace poolfs::test {
 namespace {

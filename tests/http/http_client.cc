@@ -4,7 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/fsuid.h>
 
-#include "pool/socket_address.h"
+#include "common/net/socket_address.h"
 #include "support/result_assertions.h"
 #include "support/system_calls.h"
 

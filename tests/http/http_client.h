@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "common/file_descriptor.h"
+#include "common/os/file_descriptor.h"
 
 namespace poolfs::test {
 

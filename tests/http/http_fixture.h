@@ -1,6 +1,6 @@
 #pragma once
 
-#include "http/server.h"
+#include "frontend/http/server.h"
 #include "http_client.h"
 #include "remote/file_system_fixture.h"
 #include "support/commands.h"

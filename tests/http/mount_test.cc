@@ -3,7 +3,7 @@
 
 #include <csignal>
 
-#include "fuse/ioctl.h"
+#include "frontend/mount_api/ioctl.h"
 #include "http_client.h"
 #include "support/result_assertions.h"
 #include "support/system_calls.h"

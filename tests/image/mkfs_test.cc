@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "fs/make_pool_in_place.h"
+#include "admin/mkfs/make_pool_in_place.h"
 #include "server/memory_server.h"
 #include "support/anonymous_pool.h"
 #include "support/commands.h"

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <map>
 
-#include "common/file_descriptor.h"
+#include "common/os/file_descriptor.h"
 #include "support/system_calls.h"
 #include "support/test_host.h"
 

@@ -4,7 +4,7 @@
 #include <rapidcheck.h>
 #include <rapidcheck/detail/TestListenerAdapter.h>
 
-#include "fuse/protections.h"
+#include "frontend/fuse/requests/protections.h"
 #include "library/operation_generator.h"
 #include "library/operation_runner.h"
 #include "library/visibility_model.h"

@@ -1,4 +1,4 @@
-#include "pool/congestion_window.h"
+#include "pool/remote/congestion_window.h"
 
 #include <gtest/gtest.h>
 

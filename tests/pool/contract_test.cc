@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "common/bits.h"
-#include "pool/mapped_pool.h"
+#include "pool/mapped/mapped_pool.h"
 #include "server/memory_server.h"
 #include "support/anonymous_pool.h"
 #include "support/result_assertions.h"

@@ -1,10 +1,10 @@
-#include "fabric/fabric_check.h"
+#include "tools/fabric/fabric_check.h"
 
 #include <gmock/gmock.h>
 
 #include <map>
 
-#include "pool/mapped_pool.h"
+#include "pool/mapped/mapped_pool.h"
 #include "support/anonymous_pool.h"
 #include "support/commands.h"
 #include "support/paths.h"

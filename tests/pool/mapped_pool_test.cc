@@ -1,10 +1,10 @@
-#include "pool/mapped_pool.h"
+#include "pool/mapped/mapped_pool.h"
 
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
-#include "pool/dax_device.h"
+#include "pool/mapped/dax_device.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/result_assertions.h"

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "direct/call_counts.h"
+#include "frontend/run/server/call_counts.h"
 #include "support/system_calls.h"
 #include "support/test_cluster.h"
 

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "prune/prune_fixture.h"
-#include "prune/pruner.h"
+#include "tools/prune/pruner.h"
 
 namespace poolfs::test {
 namespace {

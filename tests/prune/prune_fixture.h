@@ -6,8 +6,8 @@
 
 #include <set>
 
-#include "common/file_descriptor.h"
-#include "fuse/ioctl.h"
+#include "common/os/file_descriptor.h"
+#include "frontend/mount_api/ioctl.h"
 #include "support/result_assertions.h"
 #include "support/test_cluster.h"
 #include "txn/protocol.h"

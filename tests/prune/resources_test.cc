@@ -2,7 +2,7 @@
 #include <sys/statvfs.h>
 
 #include "prune/prune_fixture.h"
-#include "prune/pruner.h"
+#include "tools/prune/pruner.h"
 
 namespace poolfs::test {
 namespace {

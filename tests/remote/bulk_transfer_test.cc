@@ -1,7 +1,7 @@
 // Reads and writes whose bytes move directly between the socket and the pool.
-#include "raw_socket.h"
-#include "request_bytes.h"
-#include "server_fixture.h"
+#include "remote/raw_socket.h"
+#include "remote/request_bytes.h"
+#include "remote/server_fixture.h"
 #include "support/commands.h"
 #include "support/test_pool.h"
 

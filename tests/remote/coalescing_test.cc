@@ -3,8 +3,8 @@
 
 #include <future>
 
-#include "fault_proxy.h"
-#include "file_system_fixture.h"
+#include "remote/fault_proxy.h"
+#include "remote/file_system_fixture.h"
 #include "support/commands.h"
 
 namespace poolfs::test {

@@ -1,7 +1,7 @@
 #include <sys/stat.h>
 
-#include "fault_proxy.h"
 #include "pool/pool.h"
+#include "remote/fault_proxy.h"
 #include "support/result_assertions.h"
 #include "support/test_pool.h"
 

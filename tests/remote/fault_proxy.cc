@@ -1,14 +1,14 @@
-#include "fault_proxy.h"
+#include "remote/fault_proxy.h"
 
 #include <algorithm>
 #include <atomic>
 #include <limits>
 
-#include "common/interruptible_sleep.h"
-#include "pool/batch_codec.h"
-#include "pool/socket_address.h"
-#include "raw_socket.h"
-#include "request_bytes.h"
+#include "common/net/socket_address.h"
+#include "common/thread/interruptible_sleep.h"
+#include "pool/protocol/batch_codec.h"
+#include "remote/raw_socket.h"
+#include "remote/request_bytes.h"
 #include "support/result_assertions.h"
 
 namespace poolfs::test {

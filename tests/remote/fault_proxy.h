@@ -10,7 +10,7 @@
 #include <string>
 #include <thread>
 
-#include "pool/client_socket.h"
+#include "pool/remote/client_socket.h"
 
 namespace poolfs::test {
 

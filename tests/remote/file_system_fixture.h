@@ -3,10 +3,10 @@
 #include <sstream>
 #include <thread>
 
-#include "pool/striped_pool.h"
+#include "pool/striped/striped_pool.h"
 #include "poolfs/admin.h"
 #include "poolfs/make_pool.h"
-#include "server_fixture.h"
+#include "remote/server_fixture.h"
 #include "support/paths.h"
 #include "support/test_host.h"
 

@@ -7,9 +7,9 @@
 #include <fstream>
 #include <future>
 
-#include "fault_proxy.h"
-#include "file_system_fixture.h"
 #include "format/words.h"
+#include "remote/fault_proxy.h"
+#include "remote/file_system_fixture.h"
 #include "support/commands.h"
 #include "support/shared_mapping.h"
 #include "support/test_cluster.h"

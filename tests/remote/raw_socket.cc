@@ -1,8 +1,8 @@
-#include "raw_socket.h"
+#include "remote/raw_socket.h"
 
 #include <array>
 
-#include "pool/socket_address.h"
+#include "common/net/socket_address.h"
 #include "support/result_assertions.h"
 
 namespace poolfs::test {

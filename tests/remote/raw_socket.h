@@ -4,7 +4,7 @@
 #include <chrono>
 #include <string>
 
-#include "pool/client_socket.h"
+#include "pool/remote/client_socket.h"
 
 namespace poolfs::test {
 

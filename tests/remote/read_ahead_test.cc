@@ -1,10 +1,10 @@
 // Sequential reads of a large immutable file on a remote host.
-#include "fs/read_ahead.h"
+#include "fs/data/read_ahead.h"
 
 #include <future>
 #include <random>
 
-#include "file_system_fixture.h"
+#include "remote/file_system_fixture.h"
 #include "support/commands.h"
 #include "support/test_pool.h"
 

@@ -1,7 +1,7 @@
 // Requests as contiguous bytes: the frame, and then the bulk data.
 #pragma once
 
-#include "pool/batch_codec.h"
+#include "pool/protocol/batch_codec.h"
 
 namespace poolfs::test {
 

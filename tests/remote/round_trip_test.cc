@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "file_system_fixture.h"
+#include "remote/file_system_fixture.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "pool/remote_pool.h"
+#include "pool/remote/remote_pool.h"
 #include "server/memory_server.h"
 #include "support/anonymous_pool.h"
 #include "support/reserved_port.h"

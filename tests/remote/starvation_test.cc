@@ -2,10 +2,10 @@
 // changes the same file.
 #include <thread>
 
-#include "fault_proxy.h"
-#include "file_system_fixture.h"
+#include "remote/fault_proxy.h"
+#include "remote/file_system_fixture.h"
 #include "support/test_pool.h"
-#include "txn/announcement.h"
+#include "txn/priority_request.h"
 
 namespace poolfs::test {
 namespace {

@@ -1,9 +1,9 @@
-#include "striped_servers.h"
+#include "remote/striped_servers.h"
 
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include "fs/format_pool.h"
+#include "admin/mkfs/format_pool.h"
 #include "image/image_writer.h"
 #include "poolfs/make_pool.h"
 #include "support/commands.h"

@@ -1,8 +1,8 @@
 // Writes on a full pool, while other hosts free the blocks of one truncated file.
 #include <future>
 
-#include "fault_proxy.h"
-#include "file_system_fixture.h"
+#include "remote/fault_proxy.h"
+#include "remote/file_system_fixture.h"
 
 namespace poolfs::test {
 namespace {

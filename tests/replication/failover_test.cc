@@ -3,9 +3,9 @@
 #include <future>
 
 #include "pair_fixture.h"
-#include "pool/backup_sockets.h"
-#include "pool/batch_codec.h"
-#include "pool/remote_pool.h"
+#include "pool/protocol/batch_codec.h"
+#include "pool/remote/remote_pool.h"
+#include "pool/remote/replicas/backup_sockets.h"
 
 namespace poolfs::test {
 namespace {

@@ -2,7 +2,7 @@
 #include <random>
 
 #include "pair_fixture.h"
-#include "pool/batch_codec.h"
+#include "pool/protocol/batch_codec.h"
 
 namespace poolfs::test {
 namespace {

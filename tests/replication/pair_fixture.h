@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pool/control_client.h"
+#include "pool/remote/replicas/control_client.h"
 #include "replication_fixture.h"
 #include "stream_proxy.h"
 

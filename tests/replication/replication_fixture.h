@@ -6,10 +6,10 @@
 #include <csignal>
 #include <thread>
 
-#include "cluster/replication_report.h"
 #include "support/reserved_port.h"
 #include "support/test_cluster.h"
 #include "support/test_host.h"
+#include "tools/replicas/replication_report.h"
 
 namespace poolfs::test {
 

@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "pool/client_socket.h"
+#include "pool/remote/client_socket.h"
 #include "support/result_assertions.h"
 
 namespace poolfs::test {

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <thread>
 
-#include "pool/socket_address.h"
+#include "common/net/socket_address.h"
 
 namespace poolfs::test {
 

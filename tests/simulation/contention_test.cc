@@ -1,7 +1,7 @@
 // What an operation does only after conflicts: a read validates the overwrite guard instead of the
 // inode's slot, and any operation announces the words that it keeps losing.
 #include "simulation/race_fixture.h"
-#include "txn/announcement.h"
+#include "txn/priority_request.h"
 
 namespace poolfs::simulation {
 namespace {

@@ -2,7 +2,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include "fs/lock_order.h"
+#include "fs/lock/lock_order.h"
 #include "simulation/scenario.h"
 #include "simulation/test_scale.h"
 

@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include "pool/mapped_pool.h"
+#include "pool/mapped/mapped_pool.h"
 
 namespace poolfs {
 

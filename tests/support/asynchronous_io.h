@@ -7,7 +7,7 @@
 #include <span>
 #include <string_view>
 
-#include "common/file_descriptor.h"
+#include "common/os/file_descriptor.h"
 
 namespace poolfs::test {
 

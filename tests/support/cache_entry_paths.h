@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "fs/cache_entries.h"
+#include "fs/cache_tree/cache_entries.h"
 
 namespace poolfs::test {
 

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/child_process.h"
+#include "common/os/child_process.h"
 
 namespace poolfs {
 

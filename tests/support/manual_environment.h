@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "common/environment.h"
+#include "common/os/environment.h"
 #include "common/timestamp.h"
 #include "poolfs/file_system.h"
 

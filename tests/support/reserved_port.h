@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pool/socket_address.h"
+#include "common/net/socket_address.h"
 #include "support/result_assertions.h"
 #include "support/system_calls.h"
 

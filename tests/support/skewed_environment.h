@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "common/environment.h"
+#include "common/os/environment.h"
 
 namespace poolfs::test {
 

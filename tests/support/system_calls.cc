@@ -9,7 +9,7 @@
 #include <fstream>
 #include <system_error>
 
-#include "fuse/ioctl.h"
+#include "frontend/mount_api/ioctl.h"
 #include "support/commands.h"
 #include "support/result_assertions.h"
 

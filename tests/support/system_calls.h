@@ -10,7 +10,7 @@
 #include <optional>
 #include <string>
 
-#include "common/file_descriptor.h"
+#include "common/os/file_descriptor.h"
 
 namespace poolfs::test {
 

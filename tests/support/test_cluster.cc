@@ -8,11 +8,11 @@
 #include <numeric>
 #include <stdexcept>
 
-#include "cluster/cluster.h"
-#include "cluster/replication_report.h"
-#include "direct/call_counts.h"
+#include "frontend/run/server/call_counts.h"
 #include "support/system_calls.h"
 #include "support/test_pool.h"
+#include "tools/cluster/cluster.h"
+#include "tools/replicas/replication_report.h"
 
 namespace poolfs {
 namespace {

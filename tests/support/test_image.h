@@ -5,7 +5,7 @@
 
 #include "image/image_reader.h"
 #include "image/image_writer.h"
-#include "pool/mapped_pool.h"
+#include "pool/mapped/mapped_pool.h"
 #include "support/anonymous_pool.h"
 #include "support/result_assertions.h"
 

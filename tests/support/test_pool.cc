@@ -6,13 +6,13 @@
 #include <cstring>
 #include <random>
 
-#include "common/environment.h"
-#include "fs/format_pool.h"
-#include "fs/pool_member.h"
+#include "admin/mkfs/format_pool.h"
+#include "admin/pool_member.h"
+#include "common/os/environment.h"
 #include "host/host_table.h"
 #include "image/image_writer.h"
 #include "image/source_directory.h"
-#include "pool/mapped_pool.h"
+#include "pool/mapped/mapped_pool.h"
 #include "support/commands.h"
 #include "support/result_assertions.h"
 

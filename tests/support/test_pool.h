@@ -5,7 +5,7 @@
 #include <memory>
 #include <ostream>
 
-#include "common/child_process.h"
+#include "common/os/child_process.h"
 #include "format/format_options.h"
 #include "poolfs/admin.h"
 #include "support/paths.h"

@@ -3,7 +3,7 @@
 #include "common/units.h"
 #include "fs/eviction/evictor.h"
 #include "fs/eviction/pressure.h"
-#include "fs/permissions.h"
+#include "fs/inode/permissions.h"
 
 namespace poolfs {
 namespace {

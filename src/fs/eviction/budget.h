@@ -1,7 +1,7 @@
 // What operations on files need to know of budgets.
 #pragma once
 
-#include "fs/inode.h"
+#include "fs/inode/inode.h"
 
 namespace poolfs {
 

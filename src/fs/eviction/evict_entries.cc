@@ -2,12 +2,12 @@
 
 #include <map>
 
-#include "fs/cache_trees.h"
+#include "fs/cache_tree/cache_trees.h"
+#include "fs/directory/names.h"
 #include "fs/eviction/tree_records.h"
-#include "fs/names.h"
-#include "fs/reclaim.h"
-#include "host/retire_ring.h"
-#include "txn/recent_word.h"
+#include "fs/reclaim/reclaim.h"
+#include "host/worker/removal_log.h"
+#include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fs/eviction/tree_walker.h"
-#include "host/worker_pool.h"
+#include "host/worker/worker_pool.h"
 
 namespace poolfs {
 

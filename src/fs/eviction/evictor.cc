@@ -2,7 +2,7 @@
 #include "fs/eviction/evictor.h"
 
 #include "fs/eviction/pressure.h"
-#include "fs/volume.h"
+#include "fs/runtime/volume.h"
 
 namespace poolfs {
 namespace {

@@ -17,7 +17,7 @@
 #include "fs/eviction/tree_counters.h"
 #include "fs/eviction/tree_records.h"
 #include "fs/eviction/tree_walker.h"
-#include "host/worker_pool.h"
+#include "host/worker/worker_pool.h"
 
 namespace poolfs {
 

@@ -1,6 +1,6 @@
 // Corrects the usage in a tree's record by a walk of the whole tree.
 #include "fs/eviction/evictor.h"
-#include "fs/volume.h"
+#include "fs/runtime/volume.h"
 
 namespace poolfs {
 

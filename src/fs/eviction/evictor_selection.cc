@@ -1,12 +1,12 @@
 // Which entries a host evicts: the least recently used part of a random sample.
 #include <numeric>
 
-#include "common/parallel_tasks.h"
+#include "common/thread/parallel_tasks.h"
 #include "fs/eviction/evict_entries.h"
 #include "fs/eviction/evictor.h"
 #include "fs/eviction/pressure.h"
-#include "fs/volume.h"
-#include "txn/recent_word.h"
+#include "fs/runtime/volume.h"
+#include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
 namespace {

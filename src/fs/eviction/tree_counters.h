@@ -5,7 +5,7 @@
 #include <atomic>
 
 #include "format/cache_usage.h"
-#include "pool/pool_memory.h"
+#include "pool/mapped/pool_memory.h"
 
 namespace poolfs {
 

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "fs/volume.h"
+#include "fs/runtime/volume.h"
 
 namespace poolfs {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "fs/cache_trees.h"
-#include "fs/listing_pages.h"
+#include "fs/cache_tree/cache_trees.h"
+#include "fs/directory/listing_pages.h"
 
 namespace poolfs {
 namespace {

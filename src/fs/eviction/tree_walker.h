@@ -10,7 +10,7 @@
 #include <unordered_set>
 
 #include "format/cache_usage.h"
-#include "host/worker.h"
+#include "host/worker/worker.h"
 
 namespace poolfs {
 

@@ -1,7 +1,7 @@
-// The messages between servers, besides the status of pool/replica_protocol.h.
+// The messages between servers, besides the status of pool/protocol/replica_protocol.h.
 #pragma once
 
-#include "pool/replica_protocol.h"
+#include "pool/protocol/replica_protocol.h"
 
 namespace poolfs {
 

@@ -3,8 +3,8 @@
 #include <bit>
 
 #include "common/bits.h"
-#include "pool/batch_codec.h"
-#include "pool/batch_executor.h"
+#include "pool/mapped/batch_executor.h"
+#include "pool/protocol/batch_codec.h"
 
 namespace poolfs {
 namespace {

@@ -8,7 +8,7 @@
 // 3. A reply that is not released when the run ends is never sent.
 #pragma once
 
-#include "pool/batch_history.h"
+#include "pool/integrity/batch_history.h"
 #include "server/replication/log_sender.h"
 
 namespace poolfs {

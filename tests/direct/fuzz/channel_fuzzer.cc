@@ -9,8 +9,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "direct/session.h"
-#include "fs/make_pool_in_place.h"
+#include "admin/mkfs/make_pool_in_place.h"
+#include "frontend/run/server/process_session.h"
 #include "support/anonymous_pool.h"
 
 namespace poolfs::test {

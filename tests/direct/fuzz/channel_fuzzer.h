@@ -1,6 +1,6 @@
 #pragma once
 
-#include "direct/call_counts.h"
+#include "frontend/run/server/call_counts.h"
 
 namespace poolfs::test {
 

@@ -10,7 +10,7 @@
 #include <cstdlib>
 
 #include "../request_bytes.h"
-#include "server/session.h"
+#include "server/session/host_session.h"
 
 namespace poolfs::test {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/replication_report.h"
+#include "tools/replicas/replication_report.h"
 
 namespace poolfs::replication_simulation {
 namespace {

@@ -1,6 +1,6 @@
 #include "replication_simulation/simulator/host.h"
 
-#include "pool/batch_codec.h"
+#include "pool/protocol/batch_codec.h"
 
 namespace poolfs::replication_simulation {
 namespace {

@@ -1,8 +1,8 @@
 #include "replication_simulation/simulator/random_run.h"
 
-#include "cluster/replication_report.h"
-#include "pool/batch_codec.h"
+#include "pool/protocol/batch_codec.h"
 #include "replication_simulation/simulator/recovery_checks.h"
+#include "tools/replicas/replication_report.h"
 
 namespace poolfs::replication_simulation {
 namespace {

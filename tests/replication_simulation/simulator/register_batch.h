@@ -4,7 +4,7 @@
 // version, and a payload. So a write has an effect of every kind, and skips all if its CAS fails.
 #pragma once
 
-#include "pool/replica_protocol.h"
+#include "pool/protocol/replica_protocol.h"
 
 namespace poolfs::replication_simulation {
 

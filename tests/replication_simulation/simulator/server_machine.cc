@@ -1,7 +1,7 @@
 #include "replication_simulation/simulator/server_machine.h"
 
 #include "replication_simulation/simulator/simulated_driver.h"
-#include "server/session.h"
+#include "server/session/host_session.h"
 
 namespace poolfs::replication_simulation {
 namespace {

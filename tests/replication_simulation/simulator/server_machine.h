@@ -5,7 +5,7 @@
 
 #include <list>
 
-#include "pool/handshake.h"
+#include "pool/protocol/handshake.h"
 #include "replication_simulation/simulator/socket.h"
 #include "server/replication/replica_environment.h"
 

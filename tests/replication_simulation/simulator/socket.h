@@ -1,9 +1,9 @@
 // One end of a simulated TCP connection. Bytes arrive in order, and are split at random.
 #pragma once
 
-#include "pool/wire_format.h"
+#include "pool/protocol/wire_format.h"
 #include "replication_simulation/simulator/network.h"
-#include "server/byte_stream.h"
+#include "server/session/byte_stream.h"
 
 namespace poolfs::replication_simulation {
 

@@ -2,8 +2,8 @@
 
 #include <cstring>
 
-#include "pool/batch_executor.h"
-#include "pool/dependent_read.h"
+#include "pool/mapped/batch_executor.h"
+#include "pool/mapped/dependent_read.h"
 
 namespace poolfs::simulation {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/environment.h"
+#include "common/os/environment.h"
 #include "pool/pool.h"
 #include "simulation/backend/scheduler.h"
 

@@ -1,6 +1,6 @@
 // A SimulatedServer as one process sees it: the counterpart of RemotePool.
-#include "pool/batch_history.h"
-#include "pool/striped_pool.h"
+#include "pool/integrity/batch_history.h"
+#include "pool/striped/striped_pool.h"
 #include "simulation/backend/simulated_pool.h"
 
 namespace poolfs::simulation {

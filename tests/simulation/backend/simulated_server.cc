@@ -1,7 +1,7 @@
 #include "simulation/backend/simulated_server.h"
 
 #include "common/bits.h"
-#include "pool/batch_history.h"
+#include "pool/integrity/batch_history.h"
 #include "simulation/backend/simulator.h"
 
 namespace poolfs::simulation {

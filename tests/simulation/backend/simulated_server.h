@@ -7,7 +7,7 @@
 #include <chrono>
 #include <vector>
 
-#include "pool/striped_layout.h"
+#include "pool/striped/striped_layout.h"
 
 namespace poolfs::simulation {
 

@@ -3,8 +3,8 @@
 #include <csignal>
 #include <vector>
 
-#include "common/mapped_memory.h"
-#include "pool/pool_memory.h"
+#include "common/os/mapped_memory.h"
+#include "pool/mapped/pool_memory.h"
 #include "simulation/backend/simulator.h"
 
 namespace poolfs::simulation {

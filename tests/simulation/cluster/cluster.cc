@@ -4,8 +4,8 @@
 
 #include <mutex>
 
-#include "fs/admin.h"
-#include "fs/format_pool.h"
+#include "admin/admin.h"
+#include "admin/mkfs/format_pool.h"
 #include "image/image_writer.h"
 #include "simulation/model/base_image.h"
 

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "admin/admin.h"
 #include "format/records.h"
-#include "fs/admin.h"
 #include "simulation/model/base_image.h"
 #include "simulation/model/linearizability.h"
 

@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "format/superblock.h"
-#include "host/worker_ownership.h"
+#include "host/worker/worker_ownership.h"
 #include "simulation/model/model_state.h"
 
 namespace poolfs::simulation {

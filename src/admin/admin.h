@@ -1,0 +1,16 @@
+// The functions of poolfs/admin.h, with the environment as a parameter for simulation.
+#pragma once
+
+#include "common/os/environment.h"
+#include "poolfs/admin.h"
+
+namespace poolfs {
+
+Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& environment);
+Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
+                        Environment& environment);
+// The caller has excluded the other users of `pool` on this machine.
+Result<UpgradeReport> upgrade_pool(const std::shared_ptr<Pool>& pool, const UpgradeOptions& options,
+                                   Environment& environment);
+
+}  // namespace poolfs

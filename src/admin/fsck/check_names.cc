@@ -1,0 +1,96 @@
+// The part of fsck that matches each name with its listing slot and its inode.
+#include <algorithm>
+
+#include "admin/fsck/check_pass.h"
+
+namespace poolfs {
+namespace {
+
+Result<void> check_serial_number(uint32_t name_serial_number, uint32_t inode_serial_number) {
+  if (name_serial_number == inode_serial_number) return {};
+  return make_error(EIO, "a name has the serial number {}, but its inode has {}",
+                    name_serial_number, inode_serial_number);
+}
+
+}  // namespace
+
+Result<void> CheckPass::check_names() {
+  std::ranges::sort(names_, {}, [](const NameFacts& name) { return name.get_position(); });
+  std::ranges::sort(listing_slots_, {}, [](const ListingSlot& slot) { return slot.position; });
+  auto listed = listing_slots_.begin();
+  const auto report_slots_before = [&](uint64_t position) -> Result<void> {
+    for (; listed != listing_slots_.end() && listed->position < position; ++listed) {
+      TRY(record_error(
+          make_error(EIO, "listing page {} refers to a record that is not in the table",
+                     listed->position / kWordsPerPage),
+          false, [&] { return fmt::format("directory {}", to_integer(listed->directory)); }));
+    }
+    return {};
+  };
+  for (const NameFacts& name : names_) {
+    TRY(report_slots_before(name.get_position()));
+    const bool is_listed = listed != listing_slots_.end() &&
+                           listed->position == name.get_position() &&
+                           listed->directory == name.record.parent &&
+                           listed->value == (kHasRecord | name.reference.get_value());
+    if (is_listed) ++listed;
+    TRY(record_error(check_name(name, is_listed), false, [&] {
+      return fmt::format("the entry for inode {} in directory {}", to_integer(name.record.inode),
+                         to_integer(name.record.parent));
+    }));
+  }
+  return report_slots_before(UINT64_MAX);
+}
+
+Result<void> CheckPass::check_name(const NameFacts& name, bool is_listed) {
+  const NameRecord& record = name.record;
+  const uint32_t type = uint32_t{record.type} << kTypeShift;
+  if (!has_inode_facts(record.inode, type))
+    file_names_.push_back({record.inode, type, record.serial_number});
+  if (!is_listed) return make_error(EIO, "it is missing from listing page {}", record.listing_page);
+  const InodeFacts& parent = inodes_[record.parent];
+  const bool has_valid_birth =
+      record.birth.get_lane() < parent.lane_versions.size() &&
+      record.birth.get_version() <= parent.lane_versions[record.birth.get_lane()];
+  // Freeing a directory removes its shards in several transactions, so a remaining name may refer
+  // to a shard that is gone.
+  if (!has_valid_birth && !(parent.record && parent.record->has_flag(kDeleting))) {
+    return make_error(EIO, "it was born after its lane's version");
+  }
+  if (record.inode == kNoInode) return check_serial_number(record.serial_number, 0);
+  if (!has_inode_facts(record.inode, type)) return {};
+  const auto& inode = inodes_[record.inode].record;
+  if (!inode || (inode->mode & S_IFMT) != type) {
+    return make_error(EIO, "the overlay has no such inode of its type");
+  }
+  return check_serial_number(record.serial_number, inode->get_serial_number());
+}
+
+Result<void> CheckPass::check_file_links() {
+  const auto get_key = [](const FileFacts& file) { return std::pair(file.number, file.type); };
+  std::ranges::sort(files_, {}, get_key);
+  std::ranges::sort(file_names_, {}, get_key);
+  auto file = files_.begin();
+  auto name = file_names_.begin();
+  while (file != files_.end() || name != file_names_.end()) {
+    const bool has_record =
+        file != files_.end() && (name == file_names_.end() || get_key(*file) <= get_key(*name));
+    const FileFacts facts = has_record ? *file++ : *name;
+    const auto describe_object = [&] { return fmt::format("inode {}", to_integer(facts.number)); };
+    uint64_t name_count = 0;
+    for (; name != file_names_.end() && get_key(*name) == get_key(facts); ++name) {
+      ++name_count;
+      TRY(record_error(check_serial_number(name->serial_number, facts.serial_number), false,
+                       describe_object));
+    }
+    if (name_count == facts.link_count) continue;
+    const auto error =
+        has_record ? make_error(EIO, "it has {} names, but a link count of {}", name_count,
+                                facts.link_count)
+                   : make_error(EIO, "it has {} names, but no record of their type", name_count);
+    TRY(record_error(error, false, describe_object));
+  }
+  return {};
+}
+
+}  // namespace poolfs

@@ -1,0 +1,153 @@
+// One pass of fsck over a pool.
+//
+// A local error is found in a validated copy of one record, so it is real even while hosts write.
+// Every other error compares structures that were read at different times, and counts only if no
+// transaction has run during the pass.
+//
+// Files, names and listing slots are collected in arrays, and matched by sorting: at millions of
+// files a hash table costs a cache miss per access. See journal/fsck-speed.md.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <unordered_map>
+
+#include "admin/fsck/owner_counts.h"
+#include "image/image_reader.h"
+#include "overlay/key_hash.h"
+
+namespace poolfs {
+
+// Returns a table record in the current format. The result is valid until the next call.
+using RecordConverter =
+    std::function<Result<std::span<const std::byte>>(std::span<const std::byte>)>;
+
+// check_pool() for a pool whose superblock has been read. `convert_record` may be empty.
+Result<CheckReport> check_attached_pool(Attachment& attachment,
+                                        const RecordConverter& convert_record);
+
+class CheckPass {
+ public:
+  CheckPass(Channel& channel, const ImageReader& image, const RecordConverter& convert_record)
+      : channel_(channel),
+        layout_(channel.get_layout()),
+        image_(image),
+        convert_record_(convert_record),
+        ledger_(layout_) {}
+
+  // Fails only if the pool cannot be read.
+  Result<void> run();
+  CheckReport make_report(bool is_exact) const;
+
+ private:
+  // What the pass has seen of a directory or a base inode. For a base inode, the counts of names
+  // are differences from the base image.
+  struct InodeFacts {
+    std::optional<InodeRecord> record;
+    int64_t name_count = 0;
+    InodeNumber naming_directory{};
+    int64_t entry_count = 0;
+    int64_t name_record_count = 0;
+    int64_t subdirectory_count = 0;
+    uint64_t lane_entry_count = 0;
+    uint64_t lane_subdirectory_count = 0;
+    std::vector<uint64_t> lane_versions;
+    bool is_reachable = false;
+  };
+  struct NameFacts {
+    NameRecord record;
+    RecordReference reference;
+
+    uint64_t get_position() const {
+      return uint64_t{record.listing_page} * kWordsPerPage + record.listing_slot;
+    }
+  };
+  // An inode that has no InodeFacts, or one name of such an inode.
+  struct FileFacts {
+    InodeNumber number{};
+    uint32_t type = 0;
+    uint32_t serial_number = 0;
+    uint32_t link_count = 0;
+  };
+  struct BlockTotals {
+    uint64_t block_count = 0;
+    uint64_t end_block = 0;
+    uint64_t written_end_block = 0;
+  };
+  struct ListingSlot {
+    uint64_t position = 0;  // page * kWordsPerPage + slot
+    uint64_t value = 0;
+    InodeNumber directory{};
+  };
+
+  static bool has_inode_facts(InodeNumber number, uint32_t type) {
+    return is_base_inode(number) || S_ISDIR(type);
+  }
+
+  // Records a failure with EIO as an error of `describe_object()`, and returns any other.
+  template <typename Describer>
+  Result<void> record_error(const Result<void>& result, bool is_local,
+                            const Describer& describe_object) {
+    if (result) return {};
+    return add_error(result.error(), is_local, describe_object);
+  }
+  Result<void> add_error(const Error& error, bool is_local,
+                         const std::function<std::string()>& describe_object);
+
+  // check_table.cc
+  Result<void> scan_buckets(uint64_t first_bucket, uint64_t bucket_count);
+  Result<void> check_slot(SlotIndex slot, uint64_t value, std::span<const std::byte> record);
+  Result<void> account_entry(SlotIndex slot, uint64_t value, std::span<const std::byte> record);
+  Result<void> account_name(const DecodedName& name, RecordReference reference);
+  Result<void> check_guards_and_keys();
+  Result<void> check_reclaim_bitmap();
+
+  // check_inodes.cc
+  Result<void> account_inode(const DecodedInode& inode, RecordReference reference);
+  Result<std::vector<Word>> copy_record(RecordReference reference, UnitLedger::Category category);
+  Result<void> account_extents(std::span<const Extent> node, uint32_t height,
+                               UnitLedger::Category category, BlockTotals& totals);
+  Result<void> account_lanes(const InodeRecord& directory, UnitLedger::Category category);
+  Result<void> account_retention_trees();
+  // `directory` is kNoInode for a page of a retention tree.
+  Result<PageHeader> account_page(InodeNumber directory, uint64_t page, uint32_t height,
+                                  const PageHeader& expected_link, UnitLedger::Category category);
+  Result<void> check_inode(InodeNumber number, const InodeFacts& facts);
+  Result<void> check_reachable(InodeNumber directory);
+
+  // check_names.cc
+  Result<void> check_names();
+  Result<void> check_name(const NameFacts& name, bool is_listed);
+  Result<void> check_file_links();
+
+  // check_cache_trees.cc
+  uint16_t get_cache_tree(InodeNumber directory) const;
+  Result<void> check_directory_tree(const InodeRecord& directory) const;
+  Result<void> check_cache_tree_roots() const;
+
+  Channel& channel_;
+  const Layout& layout_;
+  const ImageReader& image_;
+  const RecordConverter& convert_record_;
+  UnitLedger ledger_;
+  std::vector<std::string> local_errors_;
+  std::vector<std::string> global_errors_;
+  CheckReport counts_;
+  bool is_disturbed_ = false;  // A slot changed while its record was copied.
+  // The names that base inodes lack without a whiteout, minus the entries of freed base
+  // directories.
+  int64_t lost_whiteout_count_ = 0;
+
+  std::unordered_map<InodeNumber, InodeFacts> inodes_;
+  std::unordered_map<uint16_t, InodeNumber> cache_tree_roots_;
+  std::vector<NameFacts> names_;
+  std::vector<FileFacts> files_;
+  std::vector<FileFacts> file_names_;
+  std::vector<ListingSlot> listing_slots_;
+  std::vector<std::pair<uint64_t, uint64_t>> key_hashes_;
+  // By bucket: the stored guard and the expected one, unless both are 0.
+  std::unordered_map<uint64_t, std::pair<uint64_t, uint64_t>> guards_;
+  std::vector<SlotIndex> slots_to_reclaim_;
+};
+
+}  // namespace poolfs

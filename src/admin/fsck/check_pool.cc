@@ -1,0 +1,134 @@
+#include "admin/admin.h"
+#include "admin/fsck/check_pass.h"
+#include "host/host_table.h"
+#include "host/worker/worker_check.h"
+#include "poolfs/file_system.h"
+#include "txn/worker_words.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint64_t kBucketsPerBatch = 256;
+constexpr size_t kMaxErrorCount = 100;
+// Hosts keep reclaiming for a moment after their last request.
+constexpr std::chrono::seconds kIdleTimeout{4};
+constexpr std::chrono::milliseconds kRetryDelay{250};
+constexpr int kMaxPassCount = kIdleTimeout / kRetryDelay;
+
+// Equal results before and after a pass show that no transaction ran during it: each one changes
+// its status word before its first write intent, and again before its cleanup.
+Result<std::vector<Word>> load_status_words(Channel& channel) {
+  const Layout& layout = channel.get_layout();
+  std::vector<Word> words(layout.get_worker_count());
+  auto loads =
+      make_worker_loads(words, [&](WorkerIndex worker) { return layout.get_status_word(worker); });
+  TRY(channel.execute_reads(loads));
+  return words;
+}
+
+Result<void> check_hosts(Channel& channel) {
+  const auto hosts = TRY(load_host_table(channel));
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    if (hosts[index].get_record().state > HostState::kDead) {
+      return make_error(EIO, "host {} has an invalid state", index);
+    }
+  }
+  TRY(load_word(channel, channel.get_layout().get_directory_move_word()));
+  return {};
+}
+
+}  // namespace
+
+Result<void> CheckPass::add_error(const Error& error, bool is_local,
+                                  const std::function<std::string()>& describe_object) {
+  if (error.code != EIO && error.code != ESTALE) return tl::make_unexpected(error);
+  std::vector<std::string>& errors = is_local ? local_errors_ : global_errors_;
+  if (errors.size() < kMaxErrorCount) {
+    errors.push_back(fmt::format("{}: {}", describe_object(), describe_error(error)));
+  }
+  return {};
+}
+
+Result<void> CheckPass::run() {
+  TRY(record_error(check_hosts(channel_), true, [] { return "host table"; }));
+  for (uint32_t host = 0; host < layout_.get_geometry().max_hosts; ++host) {
+    TRY(record_error(check_host_record(channel_, HostIndex{host}), false,
+                     [&] { return fmt::format("host record {}", host); }));
+  }
+  const uint64_t bucket_count = layout_.get_geometry().bucket_count;
+  for (uint64_t bucket = 0; bucket < bucket_count; bucket += kBucketsPerBatch) {
+    TRY(record_error(scan_buckets(bucket, std::min(bucket_count - bucket, kBucketsPerBatch)), true,
+                     [&] { return fmt::format("table buckets from {}", bucket); }));
+  }
+  TRY(record_error(check_guards_and_keys(), false, [] { return "overlay table"; }));
+  TRY(record_error(check_reclaim_bitmap(), false, [] { return "reclaim bitmap"; }));
+  TRY(check_names());
+  TRY(check_file_links());
+  for (const auto& inode : inodes_) {
+    TRY(record_error(check_inode(inode.first, inode.second), false,
+                     [&] { return fmt::format("inode {}", to_integer(inode.first)); }));
+  }
+  TRY(record_error(check_cache_tree_roots(), false, [] { return "cache trees"; }));
+  if (lost_whiteout_count_ != 0) {
+    TRY(record_error(
+        make_error(EIO, "link counts differ from their names by {}", lost_whiteout_count_), false,
+        [] { return "base inodes"; }));
+  }
+  TRY(record_error(ledger_.claim_reservations(channel_), false, [] { return "reservations"; }));
+  TRY(record_error(ledger_.claim_retired_records(channel_), false, [] { return "retire rings"; }));
+  TRY(record_error(account_retention_trees(), false, [] { return "retention trees"; }));
+  for (const Heap heap : kHeaps) {
+    TRY(record_error(ledger_.compare_with_bitmap(channel_, heap), false,
+                     [&] { return fmt::format("{} heap", kHeapNames[heap]); }));
+  }
+  return {};
+}
+
+CheckReport CheckPass::make_report(bool is_exact) const {
+  CheckReport report = counts_;
+  report.is_exact = is_exact && !is_disturbed_;
+  report.errors = local_errors_;
+  if (report.is_exact)
+    report.errors.insert(report.errors.end(), global_errors_.begin(), global_errors_.end());
+  report.data_blocks = ledger_.get_account(Heap::kData);
+  report.records = ledger_.get_account(Heap::kRecord);
+  report.word_lines = ledger_.get_account(Heap::kLine);
+  report.listing_pages = ledger_.get_account(Heap::kPage);
+  return report;
+}
+
+Result<CheckReport> check_attached_pool(Attachment& attachment,
+                                        const RecordConverter& convert_record) {
+  Environment& environment = attachment.environment;
+  Channel channel(attachment);
+  const size_t cache_size = channel.is_remote() ? FileSystemOptions().image_cache_size : 0;
+  const auto image = TRY(ImageReader::open(channel, attachment.layout.get_image(), cache_size));
+  const Result<void> image_result = image->validate(channel);
+
+  const auto deadline = environment.get_monotonic_time() + kIdleTimeout;
+  for (int pass_count = 1;; ++pass_count) {
+    const auto status_words = TRY(load_status_words(channel));
+    CheckPass pass(channel, *image, convert_record);
+    TRY(pass.run());
+    CheckReport report = pass.make_report(TRY(load_status_words(channel)) == status_words);
+    if (!image_result) report.errors.push_back(describe_error(image_result.error()));
+    // Always allow a second pass: the first is inexact if it has itself completed a dead host's
+    // transaction.
+    if (report.is_exact || pass_count == kMaxPassCount ||
+        (pass_count > 1 && environment.get_monotonic_time() >= deadline)) {
+      return report;
+    }
+    environment.sleep_for(kRetryDelay);
+  }
+}
+
+Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& environment) {
+  const auto attachment = TRY(attach_pool(pool, environment));
+  return check_attached_pool(*attachment, {});
+}
+
+Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool) {
+  return check_pool(pool, get_system_environment());
+}
+
+}  // namespace poolfs

@@ -1,0 +1,172 @@
+// The part of fsck that checks the overlay table.
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "admin/fsck/check_pass.h"
+#include "fs/reclaim/reclaim.h"
+#include "txn/record_batch.h"
+
+namespace poolfs {
+namespace {
+
+std::string describe_entry(SlotIndex slot, std::span<const std::byte> record) {
+  std::string slot_text = fmt::format("table slot {}", static_cast<uint64_t>(slot));
+  const auto key = decode_key(record);
+  if (!key) return slot_text;
+  if (key->kind == RecordKind::kName) {
+    return fmt::format("entry {:?} of directory {} ({})", key->name, to_integer(key->owner),
+                       slot_text);
+  }
+  if (key->kind == RecordKind::kCacheTree) {
+    return fmt::format("cache tree {} ({})", to_integer(key->owner), slot_text);
+  }
+  return fmt::format("{}inode {} ({})", key->kind == RecordKind::kLocks ? "locks of " : "",
+                     to_integer(key->owner), slot_text);
+}
+
+}  // namespace
+
+Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_count) {
+  std::vector<Word> words(bucket_count * kWordsPerBucket);
+  TRY(load_words(channel_, layout_.get_bucket(first_bucket), words));
+  RecordBatch records;
+  std::vector<SlotIndex> slots;
+  std::vector<PoolOperation> comparisons;
+  for (size_t index = 0; index < words.size(); ++index) {
+    if (words[index].value == 0) continue;
+    const SlotIndex slot{first_bucket * kWordsPerBucket + index};
+    if (index % kWordsPerBucket == 0) {
+      guards_[first_bucket + index / kWordsPerBucket].first = words[index].value;
+    } else if (const auto result = records.add_record(layout_, words[index].value)) {
+      slots.push_back(slot);
+      comparisons.push_back(PoolOperation::make_compare(layout_.get_slot(slot), words[index]));
+    } else {
+      TRY(record_error(result, true, [&] { return describe_entry(slot, {}); }));
+    }
+  }
+  std::vector<PoolOperation> batch = records.make_reads();
+  batch.insert(batch.end(), comparisons.begin(), comparisons.end());
+  TRY(channel_.execute_reads(batch));
+
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const PoolOperation& comparison = batch[slots.size() + index];
+    if (comparison.observed != comparison.expected) {
+      is_disturbed_ = true;
+      continue;
+    }
+    auto record = RecordBatch::get_record(batch[index]);
+    const auto describe_object = [&] { return describe_entry(slots[index], record); };
+    const Result<void> local_result = [&]() -> Result<void> {
+      if (convert_record_) record = TRY(convert_record_(record));
+      return check_slot(slots[index], comparison.expected.value, record);
+    }();
+    TRY(record_error(local_result, true, describe_object));
+    if (local_result) {
+      TRY(record_error(account_entry(slots[index], comparison.expected.value, record), false,
+                       describe_object));
+    }
+  }
+  return {};
+}
+
+Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
+                                   std::span<const std::byte> record) {
+  const Geometry& geometry = layout_.get_geometry();
+  const EntryKey key = TRY(decode_key(record));
+  const auto hash = KeyHash::compute(geometry, key);
+  const uint32_t position = get_slot_position(value);
+  if (get_slot_tag(value) != make_slot_tag(hash.fingerprint, position) ||
+      hash.get_bucket(geometry, position) != static_cast<uint64_t>(slot) / kWordsPerBucket) {
+    return make_error(EIO, "the key of its record does not hash to this slot");
+  }
+  if (key.kind == RecordKind::kName) {
+    TRY(decode_name(record));
+  } else if (key.kind == RecordKind::kLocks) {
+    TRY(decode_locks(layout_, record));
+  } else if (key.kind == RecordKind::kCacheTree) {
+    TRY(decode_cache_tree(record));
+  } else {
+    TRY(decode_inode(layout_, record));
+  }
+  if (position >= kFirstOverflowPosition)
+    guards_[hash.home_bucket].second |= uint64_t{1} << position;
+  key_hashes_.emplace_back(hash.hint_hash,
+                           hash.home_bucket << kMaxFingerprintBits | hash.fingerprint);
+  return {};
+}
+
+Result<void> CheckPass::account_entry(SlotIndex slot, uint64_t value,
+                                      std::span<const std::byte> record) {
+  ++counts_.used_table_slots;
+  const EntryKey key = TRY(decode_key(record));
+  const RecordReference reference(value);
+  if (key.kind == RecordKind::kInode) {
+    const DecodedInode inode = TRY(decode_inode(layout_, record));
+    if (inode.record.needs_reclamation()) slots_to_reclaim_.push_back(slot);
+    return account_inode(inode, reference);
+  }
+  TRY(ledger_.claim_record(reference, &HeapAccount::live));
+  if (key.kind == RecordKind::kName) return account_name(TRY(decode_name(record)), reference);
+  if (key.kind == RecordKind::kCacheTree && key.name.empty()) {
+    const CacheTreeRecord tree = TRY(decode_cache_tree(record));
+    cache_tree_roots_[tree.index] = tree.root;
+  }
+  if (key.name.starts_with('\0')) slots_to_reclaim_.push_back(slot);
+  return {};
+}
+
+Result<void> CheckPass::account_name(const DecodedName& name, RecordReference reference) {
+  const NameRecord& record = name.record;
+  names_.push_back({record, reference});
+  ++inodes_[record.parent].name_record_count;
+  const auto count_name = [&](InodeNumber inode, uint32_t type, int count) {
+    if (has_inode_facts(inode, type)) inodes_[inode].name_count += count;
+    InodeFacts& parent = inodes_[record.parent];
+    parent.entry_count += count;
+    parent.subdirectory_count += S_ISDIR(type) ? count : 0;
+  };
+  std::optional<ImageEntry> hidden_entry;
+  if (is_base_inode(record.parent)) {
+    hidden_entry = TRY(
+        image_.find_entry(channel_, TRY(image_.read_inode(channel_, record.parent)), name.name));
+  }
+  if (hidden_entry) count_name(hidden_entry->inode, hidden_entry->type, -1);
+  if (record.inode == kNoInode) {
+    return hidden_entry ? Result<void>() : make_error(EIO, "the whiteout hides no base entry");
+  }
+  ++counts_.name_count;
+  const uint32_t type = uint32_t{record.type} << kTypeShift;
+  count_name(record.inode, type, 1);
+  if (S_ISDIR(type)) inodes_[record.inode].naming_directory = record.parent;
+  return {};
+}
+
+Result<void> CheckPass::check_guards_and_keys() {
+  for (const auto& [bucket, guard] : guards_) {
+    if (guard.first != guard.second) {
+      return make_error(EIO,
+                        "the guard of bucket {} is {:#x}, but its overflow entries require {:#x}",
+                        bucket, guard.first, guard.second);
+    }
+  }
+  std::ranges::sort(key_hashes_);
+  if (const auto duplicate = std::ranges::adjacent_find(key_hashes_);
+      duplicate != key_hashes_.end()) {
+    return make_error(EIO, "a key with home bucket {} has two entries",
+                      duplicate->second >> kMaxFingerprintBits);
+  }
+  key_hashes_ = decltype(key_hashes_)();
+  return {};
+}
+
+Result<void> CheckPass::check_reclaim_bitmap() {
+  const auto slots = TRY(scan_reclaim_bitmap(channel_, 0, layout_.get_reclaim_word_count()));
+  std::vector<SlotIndex> differences;
+  std::ranges::set_symmetric_difference(slots, slots_to_reclaim_, std::back_inserter(differences));
+  if (differences.empty()) return {};
+  return make_error(EIO, "the bit of table slot {} does not match its entry",
+                    static_cast<uint64_t>(differences.front()));
+}
+
+}  // namespace poolfs

@@ -1,0 +1,118 @@
+#include "admin/fsck/owner_counts.h"
+
+#include <bit>
+
+#include "host/worker/removal_log.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint64_t kWordsPerBatch = 65536;
+
+}  // namespace
+
+UnitLedger::UnitLedger(const Layout& layout) : layout_(layout) {
+  for (const Heap heap : kHeaps) {
+    accounts_[heap].capacity = layout.get_unit_count(heap);
+    is_claimed_[heap].resize(layout.get_unit_count(heap));
+    is_reserved_[heap].resize(layout.get_unit_count(heap));
+  }
+}
+
+Result<void> UnitLedger::claim_units(Heap heap, uint64_t first_unit, uint64_t count,
+                                     Category category) {
+  TRY(locate_unit(layout_, heap, first_unit + count - 1));
+  for (uint64_t unit = first_unit; unit < first_unit + count; ++unit) {
+    if (is_claimed_[heap][unit])
+      return make_error(EIO, "{} {} has two owners", kHeapNames[heap], unit);
+    is_claimed_[heap][unit] = true;
+    if (category == &HeapAccount::reserved) is_reserved_[heap][unit] = true;
+    ++(accounts_[heap].*category);
+  }
+  return {};
+}
+
+Result<void> UnitLedger::claim_reservations(Channel& channel) {
+  constexpr uint32_t kWorkersPerBatch = kWordsPerBatch / kReservationSlotCount;
+  for (uint32_t first = 0; first < layout_.get_worker_count(); first += kWorkersPerBatch) {
+    const uint32_t count = std::min(layout_.get_worker_count() - first, kWorkersPerBatch);
+    std::vector<Word> words(size_t{count} * kReservationSlotCount);
+    std::vector<PoolOperation> loads;
+    for (uint32_t index = 0; index < count; ++index) {
+      loads.push_back(PoolOperation::make_load(
+          layout_.get_reservation_word(WorkerIndex{first + index}, 0),
+          std::span(words).subspan(size_t{index} * kReservationSlotCount, kReservationSlotCount)));
+    }
+    TRY(load_batch(channel, loads));
+    for (const Word& word : words) {
+      const auto units = Reservation::decode(word.value);
+      if (units.mask == 0 && word.value != 0) return make_error(EIO, "a reservation has no units");
+      for (uint32_t mask = units.mask; mask != 0; mask &= mask - 1) {
+        TRY(claim_units(units.heap,
+                        uint64_t{units.bitmap_index} * kUnitsPerBitmapWord + std::countr_zero(mask),
+                        1, &HeapAccount::reserved));
+      }
+    }
+  }
+  return {};
+}
+
+Result<void> UnitLedger::claim_retired_records(Channel& channel) {
+  const auto rings = TRY(load_ring_states(channel));
+  std::vector<RingState> tails;
+  tails.reserve(rings.size());
+  for (const RingState& ring : rings) tails.push_back({ring.get_tail(), 0});
+  for (const RetiredRecord& retired : TRY(load_retired_records(channel, tails, rings))) {
+    TRY(claim_record(RecordReference(retired.record.value), &HeapAccount::retired));
+  }
+  return {};
+}
+
+Result<void> UnitLedger::compare_with_bitmap(Channel& channel, Heap heap) {
+  HeapAccount& account = accounts_[heap];
+  Result<void> first_mismatch;
+  std::vector<Word> words;
+  for (uint64_t start = 0; start < layout_.get_bitmap_word_count(heap); start += kWordsPerBatch) {
+    words.resize(std::min(layout_.get_bitmap_word_count(heap) - start, kWordsPerBatch));
+    TRY(load_words(channel, layout_.get_bitmap_word(heap, start), words));
+    for (uint64_t index = 0; index < words.size() * kUnitsPerBitmapWord; ++index) {
+      const uint64_t unit = start * kUnitsPerBitmapWord + index;
+      const bool is_free = extract_bits(words[index / kUnitsPerBitmapWord].value,
+                                        index % kUnitsPerBitmapWord, 1) == 0;
+      account.free += is_free ? 1 : 0;
+      if (is_free == is_claimed_[heap][unit] && first_mismatch) {
+        first_mismatch = make_error(
+            EIO, "{} {} is {}", kHeapNames[heap], unit,
+            is_free ? "in use, but marked free" : "leaked: allocated, but without an owner");
+      }
+    }
+  }
+  TRY(std::move(first_mismatch));
+  const uint64_t used_count = TRY(load_heap_usage(channel))[heap].used;
+  if (used_count != account.capacity - account.free) {
+    return make_error(EIO, "the usage words count {} units, but the bitmap has {}", used_count,
+                      account.capacity - account.free);
+  }
+  return heap == Heap::kLine || heap == Heap::kPage ? check_unused_words(channel, heap)
+                                                    : Result<void>();
+}
+
+Result<void> UnitLedger::check_unused_words(Channel& channel, Heap heap) {
+  const uint64_t words_per_unit = kUnitSizes[heap] / kWordSize;
+  const uint64_t word_count = layout_.get_unit_count(heap) * words_per_unit;
+  std::vector<Word> words;
+  for (uint64_t start = 0; start < word_count; start += kWordsPerBatch) {
+    words.resize(std::min(word_count - start, kWordsPerBatch));
+    TRY(load_words(channel, get_word_address(layout_.get_unit(heap, 0), start), words));
+    for (uint64_t index = 0; index < words.size(); ++index) {
+      if (words[index].value == 0) continue;
+      const uint64_t unit = (start + index) / words_per_unit;
+      if (!is_claimed_[heap][unit] || is_reserved_[heap][unit]) {
+        return make_error(EIO, "the unused {} {} has a word that is not 0", kHeapNames[heap], unit);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace poolfs

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/os/environment.h"
+#include "format/superblock.h"
+
+namespace poolfs {
+
+// Writes an empty file system into `pool`. `write_image` fills the base image region, which has at
+// least options.image_size bytes. The superblock is written last, so an interrupted call leaves no
+// valid pool.
+Result<void> format_pool(const std::shared_ptr<Pool>& pool, const FormatOptions& options,
+                         const std::function<Result<void>(Region)>& write_image,
+                         Environment& environment = get_system_environment());
+// The same for a planned `superblock`. If that is striped, `pool` is its member 0: an empty file
+// system has nothing in its data heap.
+Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& superblock,
+                         bool is_zero_filled,
+                         const std::function<Result<void>(Region)>& write_image,
+                         Environment& environment = get_system_environment());
+
+}  // namespace poolfs

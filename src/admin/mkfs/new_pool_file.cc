@@ -1,0 +1,113 @@
+#include "admin/mkfs/new_pool_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "common/net/socket_address.h"
+#include "common/os/environment.h"
+#include "pool/mapped/backing_store.h"
+
+namespace poolfs {
+namespace {
+
+// Returns the status of the file that a new pool at `path` may replace, if there is one.
+Result<std::optional<struct stat>> check_replaceable(const std::filesystem::path& path,
+                                                     bool should_overwrite) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0) {
+    if (errno == ENOENT) return std::nullopt;
+    return make_system_error(path.native());
+  }
+  if (!S_ISREG(status.st_mode)) {
+    return make_error(EINVAL, "{}: a pool must be a regular file or a DAX device", path.native());
+  }
+  if (status.st_size == 0) return status;
+  TRY(check_unused(*TRY(MappedPool::open_path(path))));
+  if (!should_overwrite) return make_overwrite_error(path);
+  return status;
+}
+
+}  // namespace
+
+Result<void> check_unused(const MappedPool& pool) {
+  if (!TRY(pool.is_open_elsewhere())) return {};
+  return make_error(EBUSY, "{}: in use by a mount or a server on this machine; stop it first",
+                    pool.get_location());
+}
+
+tl::unexpected<Error> make_overwrite_error(const std::string& location) {
+  return make_error(EEXIST, "{}: already holds a pool or other data; use --force to overwrite it",
+                    location);
+}
+
+Result<std::filesystem::path> resolve_pool_path(const std::filesystem::path& path) {
+  if (path.native().starts_with(kTcpScheme)) {
+    return make_error(EINVAL, "{}: run mkfs on the machine of the memory server, before it starts",
+                      path.native());
+  }
+  std::error_code error;
+  if (is_character_file(path, error)) {
+    return make_error(EINVAL, "{}: a member of a striped pool must be a file, not a device",
+                      path.native());
+  }
+  // Replaces the target of a symbolic link, not the link.
+  std::filesystem::path target = weakly_canonical(absolute(path, error), error);
+  if (error) return make_error(error.value(), "{}: {}", path.native(), error.message());
+  if (!target.has_filename()) {
+    return make_error(EINVAL, "\"{}\": a pool path must name a file", path.native());
+  }
+  // A mistyped device name would become a file that no other host can see.
+  if (target.parent_path() == "/dev") {
+    return make_error(ENODEV, "{}: no such DAX device; `daxctl list` shows them", target.native());
+  }
+  return target;
+}
+
+NewPoolFile::NewPoolFile(std::filesystem::path path, FileDescriptor file, bool should_overwrite)
+    : path_(std::move(path)),
+      file_(std::move(file)),
+      descriptor_path_(fmt::format("/proc/self/fd/{}", file_.get())),
+      should_overwrite_(should_overwrite) {}
+
+Result<NewPoolFile> NewPoolFile::create(const std::filesystem::path& path, bool should_overwrite) {
+  TRY(check_replaceable(path, should_overwrite));
+  FileDescriptor file(open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (!file.is_valid()) return make_system_error(fmt::format("cannot create {}", path.native()));
+  return NewPoolFile(path, std::move(file), should_overwrite);
+}
+
+Result<std::shared_ptr<MappedPool>> NewPoolFile::allocate_pool(uint64_t size) const {
+  if (const auto result = allocate_backing_store(file_.get(), size); !result) {
+    std::error_code error;
+    return make_error(result.error().code, "{}: {}{}", path_.native(), result.error().message,
+                      exists(path_, error) ? "; remove the old file first to reuse its space" : "");
+  }
+  return MappedPool::open_path(descriptor_path_);
+}
+
+Result<void> NewPoolFile::publish_file() const {
+  if (fsync(file_.get()) != 0) return make_system_error(path_.native());
+  const auto link_file = [&](const std::filesystem::path& name) -> Result<void> {
+    if (linkat(AT_FDCWD, descriptor_path_.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) !=
+        0) {
+      return make_system_error(name.native());
+    }
+    return {};
+  };
+  const std::optional<struct stat> replaced = TRY(check_replaceable(path_, should_overwrite_));
+  if (!replaced) return link_file(path_);
+  if (chown(descriptor_path_.c_str(), replaced->st_uid, replaced->st_gid) != 0 ||
+      chmod(descriptor_path_.c_str(), replaced->st_mode & ACCESSPERMS) != 0) {
+    return make_system_error(fmt::format("{}: cannot keep its owner and mode", path_.native()));
+  }
+  const auto temporary_path =
+      path_.parent_path() / fmt::format(".poolfs-{:x}", get_system_environment().generate_random());
+  TRY(link_file(temporary_path));
+  if (rename(temporary_path.c_str(), path_.c_str()) == 0) return {};
+  const auto error = make_system_error(path_.native());
+  unlink(temporary_path.c_str());
+  return error;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,59 @@
+#include "admin/pool_member.h"
+
+#include "admin/mkfs/new_pool_file.h"
+#include "poolfs/make_pool.h"
+
+namespace poolfs {
+
+std::optional<MemberLabel> read_member_label(Pool& pool) {
+  const Result<Superblock> superblock = fetch_unchecked_superblock(pool);
+  if (!superblock || !superblock->is_striped() || pool.get_member_count() != 1 ||
+      !decode_superblock(pool, *superblock)) {
+    return std::nullopt;
+  }
+  return superblock->label;
+}
+
+Result<std::unique_ptr<Attachment>> attach_member(std::shared_ptr<Pool> member,
+                                                  Environment& environment) {
+  const Layout layout = TRY(decode_superblock(*member, TRY(fetch_unchecked_superblock(*member))));
+  return std::make_unique<Attachment>(std::move(member), layout, environment, true);
+}
+
+Result<void> set_replication_feature(const MappedPool& member, bool is_replicated) {
+  Superblock superblock;
+  member.get_memory().try_read({}, get_writable_bytes(superblock));
+  if (superblock.is_replicated() == is_replicated) return {};
+  superblock.features ^= kReplicationFeature;
+  superblock.checksum = compute_superblock_checksum(superblock);
+  if (pwrite(member.get_file().get(), &superblock, sizeof(superblock), 0) == sizeof(superblock))
+    return {};
+  return make_system_error(member.get_location());
+}
+
+Result<void> make_pool_member(const std::filesystem::path& path, Pool& other_member,
+                              uint32_t member_index, bool should_overwrite) {
+  Superblock superblock = TRY(fetch_unchecked_superblock(other_member));
+  if (superblock.needs_upgrade() || !superblock.is_striped()) {
+    return make_error(EINVAL, "{}: the pool is not striped; create member 0 with mkfs --servers",
+                      other_member.get_location());
+  }
+  TRY(decode_superblock(other_member, superblock));
+  const uint32_t member_count = superblock.label.geometry.member_count;
+  if (member_index == 0 || member_index >= member_count) {
+    return make_error(EINVAL, "{}: the pool has {} members, so --member is 1 to {}, not {}",
+                      other_member.get_location(), member_count, member_count - 1, member_index);
+  }
+  superblock.features &= ~kReplicationFeature;
+  superblock = make_member_superblock(superblock, member_index);
+  const std::filesystem::path target = TRY(resolve_pool_path(path));
+  const NewPoolFile file = TRY(NewPoolFile::create(target, should_overwrite));
+  const auto member = TRY(file.allocate_pool(superblock.get_file_size()));
+  auto batch = make_trailer_stores(member->get_size(), superblock.label.get_trailer(),
+                                   get_system_environment().generate_random());
+  batch.push_back(PoolOperation::make_write(PoolOffset{0}, get_bytes(superblock)));
+  TRY(member->get_memory().execute(batch));
+  return file.publish_file();
+}
+
+}  // namespace poolfs

@@ -1,0 +1,19 @@
+// One member of a striped pool, without the others.
+#pragma once
+
+#include "txn/connection/reconnecting_connection.h"
+
+namespace poolfs {
+
+// Returns nothing unless `pool` is a single member with a valid superblock.
+std::optional<MemberLabel> read_member_label(Pool& pool);
+
+// Like attach_pool(). The layout is valid only for member 0, and there only outside the data heap.
+Result<std::unique_ptr<Attachment>> attach_member(std::shared_ptr<Pool> member,
+                                                  Environment& environment);
+
+class MappedPool;
+// Changes the bit and the checksum in one system call, which a kill cannot divide.
+Result<void> set_replication_feature(const MappedPool& member, bool is_replicated);
+
+}  // namespace poolfs

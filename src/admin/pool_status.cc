@@ -1,0 +1,118 @@
+#include <cstring>
+#include <deque>
+
+#include "format/clock_words.h"
+#include "format/records.h"
+#include "format/superblock.h"
+#include "fs/eviction/tree_records.h"
+#include "fs/reclaim/reclaim.h"
+#include "fs/reclaim/space_usage.h"
+#include "host/worker/worker_ownership.h"
+#include "poolfs/admin.h"
+#include "txn/record_batch.h"
+
+namespace poolfs {
+namespace {
+
+template <size_t kSize>
+std::string read_text(const std::array<char, kSize>& text) {
+  return {text.data(), strnlen(text.data(), kSize)};
+}
+
+Result<void> add_host_details(Channel& channel, std::span<const HostWords> hosts,
+                              std::span<const OwnerWord> owner_words, HostStatus& status) {
+  const Layout& layout = channel.get_layout();
+  const HostIndex host{status.index};
+  HostInfo info;
+  std::deque<std::array<Word, kReservationSlotCount>> reservations;
+  std::vector batch = {
+      PoolOperation::make_read(layout.get_host_info(host), get_writable_bytes(info))};
+  for (const OwnerWord& word : owner_words) {
+    if (word.get_owner(layout) != host) continue;
+    batch.push_back(PoolOperation::make_load(layout.get_reservation_word(word.worker, 0),
+                                             reservations.emplace_back()));
+  }
+  status.writer_count = reservations.size();
+  TRY(channel.execute_reads(batch));
+  if (info.incarnation != hosts[status.index].get_record().incarnation) info = {};
+  status.host_name = read_text(info.host_name);
+  status.pid = info.pid;
+  status.description = read_text(info.description);
+  for (const auto& words : reservations) {
+    for (const Word& word : words) {
+      const auto units = Reservation::decode(word.value);
+      status.reserved_bytes += uint64_t{kUnitSizes[units.heap]} * std::popcount(units.mask);
+    }
+  }
+  status.open_file_count = TRY(read_hazard_slots(channel, hosts, [&](uint32_t index) {
+                             return index == status.index;
+                           })).size();
+  return {};
+}
+
+// The reclaim bitmap also marks truncated and locked files. The copies are not validated, so an
+// entry that changes meanwhile may be miscounted.
+Result<uint64_t> count_orphans(Channel& channel) {
+  const Layout& layout = channel.get_layout();
+  const auto slots = TRY(scan_reclaim_bitmap(channel));
+  RecordBatch records;
+  for (const SlotWord& slot : TRY(load_used_slots(channel, slots))) {
+    TRY(records.add_record(layout, slot.word.value));
+  }
+  auto batch = records.make_reads();
+  TRY(channel.execute_reads(batch));
+  return std::ranges::count_if(batch, [&](const PoolOperation& read) {
+    const auto inode = decode_inode(layout, RecordBatch::get_record(read));
+    return inode && inode->record.is_orphan();
+  });
+}
+
+}  // namespace
+
+Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
+  const auto attachment = TRY(attach_pool(pool, get_system_environment()));
+  Channel channel(*attachment);
+  const Geometry& geometry = attachment->layout.get_geometry();
+  PoolStatus status;
+  status.format_version = kFormatVersion;
+  status.pool_size = geometry.pool_size;
+  status.image_size = geometry.image_size;
+  status.max_hosts = geometry.max_hosts;
+  status.lease = std::chrono::milliseconds(geometry.lease_milliseconds);
+  status.space = TRY(load_space_usage(channel));
+  status.probe_length_histogram = TRY(sample_table(channel)).probe_length_histogram;
+  status.orphan_count = TRY(count_orphans(channel));
+  TreeIndexCache index_cache;
+  const auto txn = std::make_unique<Transaction>(channel, std::nullopt);
+  // Ignore an error, so that `status` still shows the hosts of a damaged pool.
+  for (const CacheTree& tree :
+       load_cache_trees(*txn, index_cache).value_or(std::vector<CacheTree>())) {
+    status.cache_trees.push_back(tree.get_status());
+  }
+
+  Word clock_word;
+  auto load =
+      PoolOperation::make_load(ClockWord::get_address(attachment->layout), {&clock_word, 1});
+  TRY(channel.execute_reads({&load, 1}));
+  status.time = ClockWord::decode(clock_word.value).time;
+
+  const auto hosts = TRY(load_host_table(channel));
+  const auto heartbeats = TRY(load_heartbeats(channel));
+  const auto owner_words = TRY(load_all_owner_words(channel));
+  for (uint32_t index = 0; index < hosts.size(); ++index) {
+    const HostRecord record = hosts[index].get_record();
+    if (record.state == HostState::kFree) continue;
+    HostStatus& host = status.hosts.emplace_back();
+    host.index = index;
+    host.state = record.state;
+    host.is_remote = record.is_remote;
+    host.incarnation = record.incarnation;
+    const auto heartbeat = Heartbeat::decode(heartbeats[index]);
+    host.heartbeat_time = heartbeat.wall_time;
+    host.clock_skew = std::chrono::nanoseconds(heartbeat.get_skew());
+    TRY(add_host_details(channel, hosts, owner_words, host));
+  }
+  return status;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,122 @@
+#include <fcntl.h>
+
+#include "cli/command.h"
+#include "common/os/file_descriptor.h"
+#include "common/units.h"
+#include "frontend/mount_api/ioctl.h"
+#include "fs/eviction/budget.h"
+
+namespace poolfs {
+namespace {
+
+struct CreateArguments {
+  std::vector<std::string> paths;
+  CacheTreeOptions options;
+  std::optional<double> max_fraction;  // Of the pool's data blocks, in place of `max_size`.
+};
+
+Result<void> parse_max_size(const std::string& text, CreateArguments& arguments) {
+  if (text == "none") {
+    arguments.options.max_size = 0;
+    return {};
+  }
+  if (text.ends_with('%')) {
+    arguments.max_fraction = TRY(parse_percentage(text));
+    return {};
+  }
+  arguments.options.max_size = TRY(parse_size(text));
+  return check_budget(*arguments.options.max_size);
+}
+
+Result<FileDescriptor> open_directory(const std::filesystem::path& path) {
+  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_valid()) return make_system_error(path.native());
+  return directory;
+}
+
+// Checks the nearest ancestor that exists, so that a wrong `path` creates no directory. Returns the
+// size of the pool's data blocks.
+Result<uint64_t> load_writable_pool_size(const std::string& path) {
+  std::filesystem::path ancestor = path;
+  while (ancestor.has_relative_path() && access(ancestor.c_str(), F_OK) != 0 && errno == ENOENT) {
+    ancestor = ancestor.parent_path();
+  }
+  if (ancestor.empty()) ancestor = ".";
+  const FileDescriptor directory = TRY(open_directory(ancestor));
+  const auto state = fuse::get_entry_state(directory.get(), ".");
+  if (!state && (state.error().code == ENOTTY || state.error().code == ENOSYS)) {
+    return make_error(ENOTTY, "{}: not on a poolfs mount of this version", path);
+  }
+  TRY(check_mount_writable(ancestor));
+  return TRY(fuse::get_space_usage(directory.get())).data_blocks.capacity * kBlockSize;
+}
+
+Result<void> create_cache_tree(const std::string& path, const CreateArguments& arguments) {
+  const auto pool_size = static_cast<double>(TRY(load_writable_pool_size(path)));
+  CacheTreeOptions options = arguments.options;
+  if (arguments.max_fraction) {
+    options.max_size = static_cast<uint64_t>(*arguments.max_fraction * pool_size);
+    TRY(check_budget(*options.max_size));
+  }
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return make_error(error.value(), "cannot create {:?}: {}", path, error.message());
+  options.label = std::filesystem::canonical(path, error);
+  const FileDescriptor directory = TRY(open_directory(path));
+  const Result<void> result = fuse::DirectoryControl(directory.get()).create_cache_tree(options);
+  if (result) return {};
+  if (result.error().code == EPERM) {
+    return make_error(EPERM,
+                      "{}: only root, or the owner of it and of every directory below it, can "
+                      "make it a cache tree or set its budget",
+                      path);
+  }
+  if (result.error().code == EINVAL) {
+    return make_error(
+        EINVAL, "{} is inside a cache tree, and only a tree's top directory can have a budget",
+        path);
+  }
+  return make_error(result.error().code, "cannot make {} a cache tree: {}", path,
+                    describe_error(result.error()));
+}
+
+void define_cache(CLI::App& program) {
+  const std::string example = "poolfs cache create /mnt/pool/ccache --max-size 300G";
+  CLI::App& cache = add_command(program, "cache", "Manage cache trees", example);
+  cache.require_subcommand(1);
+  auto arguments = std::make_shared<CreateArguments>();
+  CLI::App& create = add_command(
+      cache, "create",
+      "Make a directory and its subdirectories a cache tree, for as long as they exist. A file "
+      "that is renamed to a cache entry in one of them becomes immutable, so hosts can cache its "
+      "content",
+      example);
+  create
+      .add_option("DIR", arguments->paths,
+                  "A directory on a poolfs mount. It is created if it is missing")
+      ->required();
+  const auto store_max_size = [arguments](const std::string& text) {
+    const Result<void> result = parse_max_size(text, *arguments);
+    if (!result) throw CLI::ValidationError("--max-size", describe_error(result.error()));
+  };
+  create
+      .add_option_function<std::string>("--max-size", store_max_size,
+                                        "Set the tree's budget: a size, a share of the pool such "
+                                        "as 100%, or none. The mounts then evict its "
+                                        "least recently used entries while it exceeds the budget, "
+                                        "or while the pool is over 90% full")
+      ->type_name("SIZE");
+  create.add_flag(
+      "--independent", arguments->options.is_independent,
+      "Declare every file below DIR a cache entry, whatever its name: each may be evicted "
+      "by itself, and a rename makes it immutable. This cannot be undone");
+  set_action(create, [arguments]() -> Result<int> {
+    for (const std::string& path : arguments->paths) TRY(create_cache_tree(path, *arguments));
+    return kExitSuccess;
+  });
+}
+
+const CommandRegistration kRegistration(define_cache);
+
+}  // namespace
+}  // namespace poolfs

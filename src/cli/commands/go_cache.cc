@@ -1,0 +1,85 @@
+#include <fcntl.h>
+
+#include <csignal>
+#include <iostream>
+
+#include "cli/command.h"
+#include "common/os/descriptor_limit.h"
+#include "pool/protocol/handshake.h"
+#include "tools/go_cache/session.h"
+
+namespace poolfs {
+namespace {
+
+struct GoCacheArguments {
+  std::string url;
+  std::string token_file;
+  std::string local_directory;
+  uint64_t max_local_size = uint64_t{2} << 30;
+  std::chrono::milliseconds timeout = std::chrono::seconds(5);
+};
+
+// NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
+Result<std::filesystem::path> get_local_directory(const GoCacheArguments& arguments) {
+  if (!arguments.local_directory.empty()) return arguments.local_directory;
+  if (const char* path = getenv("XDG_CACHE_HOME"); path != nullptr && *path == '/') return path;
+  if (const char* path = getenv("HOME"); path != nullptr && *path == '/') {
+    return std::filesystem::path(path) / ".cache";
+  }
+  return make_error(EINVAL, "neither XDG_CACHE_HOME nor HOME is set; pass --local-directory");
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+// Each pinned output takes a descriptor. Once there are threads, each doubling of the descriptor
+// table waits for an RCU grace period.
+Result<void> reserve_descriptors() {
+  constexpr int kReservedCount = 16000;
+  TRY(raise_descriptor_limit());
+  const FileDescriptor highest_descriptor(fcntl(STDIN_FILENO, F_DUPFD, kReservedCount));
+  return {};
+}
+
+Result<int> run_go_cache(const GoCacheArguments& arguments) {
+  http::Url url = TRY(http::Url::parse(arguments.url));
+  if (arguments.timeout.count() == 0) return make_error(EINVAL, "--timeout must be positive");
+  http::ClientOptions options{.timeout = arguments.timeout};
+  if (!arguments.token_file.empty()) options.token = TRY(read_token(arguments.token_file));
+  TRY(reserve_descriptors());
+  std::signal(SIGPIPE, SIG_IGN);
+  std::ios::sync_with_stdio(false);
+  std::cin.tie(nullptr);
+
+  const auto local_store = TRY(go_cache::LocalStore::open(TRY(get_local_directory(arguments))));
+  go_cache::RemoteStore remote_store(std::move(url), std::move(options), *local_store);
+  TRY(go_cache::serve_session(std::cin, std::cout, *local_store, remote_store));
+  TRY(local_store->trim_files(arguments.max_local_size));
+  return kExitSuccess;
+}
+
+void define_go_cache(CLI::App& program) {
+  auto arguments = std::make_shared<GoCacheArguments>();
+  CLI::App& command = add_command(
+      program, "go-cache", "Share the build cache of Go 1.24 or later through an HTTP listener",
+      "GOCACHEPROG='poolfs go-cache http://127.0.0.1:7470/cache/go' go build -trimpath ./...");
+  command.add_option("URL", arguments->url, "A directory in a cache tree, on a mount's listener")
+      ->required();
+  command.add_option("--http-token-file", arguments->token_file, "File with the listener's token")
+      ->type_name("FILE");
+  command
+      .add_option("--local-directory", arguments->local_directory,
+                  "Go reads local copies of the entries, which are kept in DIR/poolfs-go-cache "
+                  "(default: $XDG_CACHE_HOME, or ~/.cache)")
+      ->type_name("DIR");
+  add_size_option(command, "--max-local-size", arguments->max_local_size,
+                  "Above this size, each command ends by removing the least recently used local "
+                  "copies that no running command uses");
+  add_duration_option(
+      command, "--timeout", arguments->timeout,
+      "Continue without the shared cache once the listener is silent for this time");
+  set_action(command, [arguments] { return run_go_cache(*arguments); });
+}
+
+const CommandRegistration kRegistration(define_go_cache);
+
+}  // namespace
+}  // namespace poolfs

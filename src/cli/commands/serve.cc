@@ -1,0 +1,252 @@
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "admin/pool_member.h"
+#include "cli/mkfs_options.h"
+#include "common/os/descriptor_limit.h"
+#include "pool/pool_url.h"
+#include "server/server_metrics.h"
+#include "tools/replicas/machine_ring.h"
+#include "txn/connection/reconnecting_connection.h"
+
+namespace poolfs {
+namespace {
+
+using ReplicaServices = std::vector<std::unique_ptr<ReplicaService>>;
+
+constexpr std::chrono::milliseconds kMinFailoverTimeout{200};
+constexpr std::chrono::hours kMaxFailoverTimeout{1};
+
+struct ServeArguments {
+  std::string pool_path;
+  ReplicaServiceOptions options;
+  RingOptions ring;
+  MakePoolOptions new_pool;
+  std::string metrics_address;
+};
+
+sigset_t get_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  return signals;
+}
+
+Result<int> serve_until_stopped(const ServeArguments& arguments, const std::string& url,
+                                const ReplicaServices& services) {
+  const auto list_replicas = [&services] {
+    std::vector<ReplicaStatus> statuses;
+    for (const auto& service : services) {
+      service->visit_server(
+          [&](MemoryServer& server) { statuses.push_back(server.get_replica()->get_status()); });
+    }
+    return statuses;
+  };
+  const ServerStatistics& statistics = arguments.options.server.process->statistics;
+  std::unique_ptr<MetricsEndpoint> metrics_endpoint;
+  if (!arguments.metrics_address.empty()) {
+    metrics_endpoint = TRY(MetricsEndpoint::start(arguments.metrics_address,
+                                                  make_server_metrics(statistics, list_replicas)));
+  }
+  fmt::print("listening on {}\n", url);
+  std::fflush(stdout);
+
+  Result<void> result;
+  std::jthread maintainer([&](const std::stop_token& stop_token) {
+    result = maintain_replicas(services, stop_token);
+    if (!result) kill(getpid(), SIGTERM);
+  });
+  const sigset_t signals = get_stop_signals();
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  maintainer = {};
+  TRY(result);
+  spdlog::info("stopping after {} batches, {} bytes received and {} bytes sent",
+               statistics.batch_count.load(), statistics.received_bytes.load(),
+               statistics.sent_bytes.load());
+  return kExitSuccess;
+}
+
+Result<int> serve_replicas(const ServeArguments& arguments) {
+  const TokenKey key = TRY(load_token_key(arguments.options.server.token_file));
+  const bool is_ring = !arguments.ring.machines.empty();
+  std::vector<ReplicaServiceOptions> replicas = {arguments.options};
+  if (is_ring) replicas = TRY(plan_ring_replicas(arguments.ring, arguments.options, key));
+  ReplicaServices services;
+  for (const ReplicaServiceOptions& options : replicas) {
+    TRY(services.emplace_back(std::make_unique<ReplicaService>(options, key))->restart_server());
+  }
+  std::string url = format_member_url(arguments.ring.machines);
+  if (!is_ring)
+    services.front()->visit_server([&](MemoryServer& server) { url = server.get_url(); });
+  return serve_until_stopped(arguments, url, services);
+}
+
+Result<int> serve_single_copy(const ServeArguments& arguments) {
+  const auto pool = TRY(MappedPool::open_path(arguments.pool_path));
+  ServerOptions options = arguments.options.server;
+  // check-fabric needs a server for a zero-filled pool. Every other client refuses such a pool.
+  const auto attachment = attach_pool(pool, get_system_environment());
+  options.is_formatted = attachment || read_member_label(*pool);
+  if (!options.is_formatted) {
+    const auto superblock = fetch_unchecked_superblock(*pool);
+    if (superblock && superblock->needs_upgrade()) return tl::make_unexpected(attachment.error());
+    spdlog::warn("{}", describe_error(attachment.error()));
+  }
+  const auto server = TRY(MemoryServer::start(pool, options));
+  return serve_until_stopped(arguments, server->get_url(), {});
+}
+
+Result<int> run_serve(ServeArguments& arguments) {
+  if (arguments.pool_path.starts_with(kTcpScheme)) {
+    return make_error(EINVAL,
+                      "{}: POOL must be a file or DAX device; give the address with --listen",
+                      arguments.pool_path);
+  }
+  // Blocked before any thread starts, so that only sigwait receives them.
+  const sigset_t signals = get_stop_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  TRY(raise_descriptor_limit());  // Every host has up to a few dozen connections.
+  arguments.options.path = arguments.pool_path;
+  arguments.options.server.process = std::make_shared<ServerProcess>();
+  if (arguments.pool_path.empty()) {
+    const auto arbiter = TRY(MemoryServer::start(nullptr, arguments.options.server));
+    return serve_until_stopped(arguments, arbiter->get_url(), {});
+  }
+  const bool is_single_copy =
+      arguments.ring.machines.empty() && arguments.options.peer_address.empty();
+  return is_single_copy ? serve_single_copy(arguments) : serve_replicas(arguments);
+}
+
+// Returns --listen.
+CLI::Option* add_listen_options(CLI::App& command, ServerOptions& options) {
+  CLI::Option* listen = command
+                            .add_option("--listen", options.listen_address,
+                                        "Address to listen on; port 0 selects a free port")
+                            ->type_name("HOST:PORT")
+                            ->capture_default_str();
+  command
+      .add_option(
+          "--token-file", options.token_file,
+          "File with the secret that clients must know. Without it, the server listens only "
+          "on loopback, and admits only root and the owner of the pool")
+      ->type_name("FILE");
+  return listen;
+}
+
+// Removes the scheme and surrounding spaces.
+CLI::Validator make_address_transform(bool needs_port) {
+  const auto transform = [needs_port](std::string& text) -> std::string {
+    const Result<PoolUrl> url = parse_pool_url(text);
+    if (!url || url->members.size() != 1 || url->members[0].size() != 1)
+      return text + " is not one address";
+    text = url->members[0][0];
+    const auto parts = split_address(text);
+    return parts || !needs_port ? "" : text + ": " + parts.error().message;
+  };
+  return {transform, ""};
+}
+
+void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::Option* listen) {
+  ReplicaServiceOptions& options = arguments.options;
+  command.option_defaults()->group("Replication options");
+  CLI::Option* machines =
+      command
+          .add_option("--machines", arguments.ring.machines,
+                      "Keep two copies of the pool on these machines, at least three, which all "
+                      "run this command. "
+                      "Each has the files POOL and POOL.1, and uses its port (7468) and the next")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->transform(make_address_transform(false))
+          ->type_name("HOST[:PORT],...")
+          ->excludes(listen);
+  command
+      .add_option("--this-machine", arguments.ring.own_machine,
+                  "This machine's entry of --machines (default: the one with a local address)")
+      ->transform(make_address_transform(false))
+      ->type_name("HOST[:PORT]")
+      ->needs(machines);
+  const auto add_address_option = [&](const char* name, auto& target, const char* description) {
+    return command.add_option(name, target, description)
+        ->transform(make_address_transform(true))
+        ->type_name("HOST:PORT");
+  };
+  CLI::Option* peer = add_address_option("--peer", options.peer_address,
+                                         "Instead of --machines: the server of the other copy of "
+                                         "POOL. A missing POOL is created from it")
+                          ->excludes(machines);
+  peer->needs(add_address_option("--arbiter", options.arbiter_addresses,
+                                 "Any server, or `poolfs arbiter`, on a third machine; repeatable")
+                  ->delimiter(',')
+                  ->allow_extra_args(false)
+                  ->needs(peer));
+  add_address_option(
+      "--advertise", options.own_address,
+      "Address at which others reach this server (default: --listen, or this machine's name)")
+      ->needs(peer);
+  add_duration_option(command, "--failover-timeout", options.failover_timeout,
+                      "Silence after which a replica continues without its peer");
+  add_size_option(
+      command, "--copy-window", options.copy_window_size,
+      "Bytes that a catch-up sends per round trip. More is faster, and delays other traffic");
+
+  command.option_defaults()->group("Options for a new pool, used if none of --machines has a file");
+  const size_t own_option_count = command.get_options().size();
+  add_mkfs_options(command, arguments.new_pool);
+  command.remove_option(command.get_option("--force"));
+  command.remove_option(command.get_option("--servers"));
+  const std::vector<CLI::Option*> all_options = command.get_options();
+  for (CLI::Option* option : std::span(all_options).subspan(own_option_count))
+    option->needs(machines);
+  // Only the first machine reads the directory.
+  command.get_option("--base")->get_validator(0)->active(false);
+}
+
+void define_serve(CLI::App& program) {
+  const auto arguments = std::make_shared<ServeArguments>();
+  CLI::App& command = add_command(
+      program, "serve", "Let other machines mount a pool over TCP",
+      "poolfs serve /dev/shm/pool --listen 0.0.0.0:7468 --token-file /etc/poolfs/token\n"
+      "poolfs serve /dev/shm/pool --machines cache0,cache1,cache2 --size 96G --token-file token");
+  command.add_option("POOL", arguments->pool_path, "Pool file or DAX device")->required();
+  CLI::Option* listen = add_listen_options(command, arguments->options.server);
+  add_count_option(command, "--threads", arguments->options.server.thread_count, {1, 1024},
+                   "Number of threads that execute batches (default: one per core, up to 16)");
+  add_metrics_option(command, arguments->metrics_address);
+  add_replication_options(command, *arguments, listen);
+  set_action(command, [arguments]() -> Result<int> {
+    if (arguments->pool_path.empty()) return make_error(EINVAL, "POOL must not be empty");
+    if (arguments->options.failover_timeout < kMinFailoverTimeout ||
+        arguments->options.failover_timeout > kMaxFailoverTimeout) {
+      return make_error(EINVAL, "--failover-timeout must be {}ms to {}h",
+                        kMinFailoverTimeout.count(), kMaxFailoverTimeout.count());
+    }
+    arguments->new_pool.server_count = static_cast<uint32_t>(arguments->ring.machines.size());
+    if (arguments->new_pool.size != 0) {
+      arguments->ring.make_first_member = [options = arguments->new_pool](const auto& path) {
+        return run_mkfs(path, options);
+      };
+    }
+    return run_serve(*arguments);
+  });
+}
+
+void define_arbiter(CLI::App& program) {
+  const auto arguments = std::make_shared<ServeArguments>();
+  CLI::App& command = add_command(
+      program, "arbiter", "Decide the failovers of replicated servers, on a machine without a pool",
+      "poolfs arbiter --listen 0.0.0.0:7468 --token-file /etc/poolfs/token");
+  add_listen_options(command, arguments->options.server)->required()->default_str("");
+  arguments->options.server.thread_count = 1;
+  set_action(command, [arguments] { return run_serve(*arguments); });
+}
+
+const CommandRegistration kArbiterRegistration(define_arbiter);
+const CommandRegistration kRegistration(define_serve);
+
+}  // namespace
+}  // namespace poolfs

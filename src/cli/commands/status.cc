@@ -1,0 +1,223 @@
+#include <unistd.h>
+
+#include <thread>
+
+#include "cli/cache_output.h"
+#include "cli/command.h"
+#include "cli/replication_output.h"
+#include "cli/report_output.h"
+#include "common/net/socket_address.h"
+#include "common/os/environment.h"
+#include "common/units.h"
+#include "format/superblock.h"
+#include "metrics/space_resources.h"
+#include "pool/open_pool.h"
+#include "poolfs/admin.h"
+#include "txn/connection/reconnecting_connection.h"
+
+namespace poolfs {
+namespace {
+
+struct StatusArguments {
+  PoolArguments pool;
+  bool is_json = false;
+  bool should_watch = false;
+  std::chrono::milliseconds interval = std::chrono::seconds(2);
+};
+
+// Far above the error of clocks that NTP synchronizes.
+constexpr std::chrono::milliseconds kMaxClockSkew{500};
+
+bool is_clock_skewed(const HostStatus& host) { return abs(host.clock_skew) > kMaxClockSkew; }
+
+double get_clock_skew_seconds(const HostStatus& host) {
+  return std::chrono::duration<double>(host.clock_skew).count();
+}
+
+// The published pool time stands still while all hosts do. This machine's clock then gives the age,
+// measured from the host's wall time or its pool time, whichever is later.
+double get_heartbeat_age_seconds(const PoolStatus& status, const HostStatus& host) {
+  const Timestamp pool_time = host.heartbeat_time - host.clock_skew.count();
+  const Timestamp now = get_system_environment().get_wall_time();
+  return static_cast<double>(std::max({Timestamp{0}, status.time - pool_time,
+                                       now - std::max(pool_time, host.heartbeat_time)})) /
+         1e9;
+}
+
+// A miss reads both candidate buckets, which is element 0 of the histogram.
+constexpr size_t kMinProbeLength = 2;
+
+double get_mean_probe_length(const std::vector<uint64_t>& histogram) {
+  uint64_t sample_count = 0;
+  uint64_t overflow_count = 0;
+  for (size_t index = 0; index < histogram.size(); ++index) {
+    sample_count += histogram[index];
+    overflow_count += histogram[index] * index;
+  }
+  return kMinProbeLength + static_cast<double>(overflow_count) /
+                               static_cast<double>(std::max<uint64_t>(sample_count, 1));
+}
+
+size_t get_max_probe_length(const std::vector<uint64_t>& histogram) {
+  size_t length = kMinProbeLength;
+  for (size_t index = 0; index < histogram.size(); ++index) {
+    if (histogram[index] != 0) length = kMinProbeLength + index;
+  }
+  return length;
+}
+
+void print_json_status(const std::string& location, const PoolStatus& status,
+                       std::span<const MemberReport> members) {
+  nlohmann::ordered_json space;
+  for (const SpaceResource& resource : kSpaceResources) {
+    const Usage& usage = status.space.*resource.usage;
+    space[resource.name] = {{"capacity", usage.capacity}, {"used", usage.used}};
+  }
+  auto hosts = nlohmann::ordered_json::array();
+  for (const HostStatus& host : status.hosts) {
+    hosts.push_back({{"index", host.index},
+                     {"state", get_host_state_name(host.state)},
+                     {"is_remote", host.is_remote},
+                     // A string, because many JSON readers round 64-bit numbers.
+                     {"incarnation", fmt::format("{:016x}", host.incarnation)},
+                     {"host_name", host.host_name},
+                     {"pid", host.pid},
+                     {"description", host.description},
+                     {"heartbeat_age_seconds", get_heartbeat_age_seconds(status, host)},
+                     {"clock_skew_seconds", get_clock_skew_seconds(host)},
+                     {"is_clock_skewed", is_clock_skewed(host)},
+                     {"writer_count", host.writer_count},
+                     {"reserved_bytes", host.reserved_bytes},
+                     {"open_file_count", host.open_file_count}});
+  }
+  nlohmann::ordered_json report(
+      {{"pool", location},
+       {"format_version", status.format_version},
+       {"pool_size", status.pool_size},
+       {"image_size", status.image_size},
+       {"block_size", kBlockSize},
+       {"max_hosts", status.max_hosts},
+       {"lease_seconds", std::chrono::duration<double>(status.lease).count()},
+       {"pool_time_seconds", static_cast<double>(status.time) / 1e9},
+       {"space", space},
+       {"probe_length",
+        {{"mean", get_mean_probe_length(status.probe_length_histogram)},
+         {"max", get_max_probe_length(status.probe_length_histogram)},
+         {"histogram", status.probe_length_histogram}}},
+       {"orphan_count", status.orphan_count},
+       {"cache_trees", make_cache_trees_json(status.cache_trees)},
+       {"hosts", hosts}});
+  if (!members.empty()) report["members"] = make_members_json(members);
+  print_json_line(report);
+}
+
+void print_host_table(const PoolStatus& status) {
+  constexpr std::string_view kRow = "{:>4}  {:<7}  {:<6}  {:>9}  {:>10}  {:>6}  {:<24}  {}\n";
+  fmt::print(kRow, "HOST", "STATE", "ACCESS", "HEARTBEAT", "RESERVED", "OPEN", "MACHINE:PID",
+             "DESCRIPTION");
+  for (const HostStatus& host : status.hosts) {
+    fmt::print(kRow, host.index, get_host_state_name(host.state),
+               host.is_remote ? "remote" : "mapped",
+               fmt::format("{:.1f} s", get_heartbeat_age_seconds(status, host)),
+               format_size(host.reserved_bytes), host.open_file_count,
+               fmt::format("{}:{}", escape_control_characters(host.host_name), host.pid),
+               escape_control_characters(host.description));
+  }
+  for (const HostStatus& host : status.hosts) {
+    if (!is_clock_skewed(host)) continue;
+    const double skew = get_clock_skew_seconds(host);
+    fmt::print(
+        "warning: clock skew: host {} ({}) is {:.1f} s {} the pool time; synchronize the clocks of "
+        "all hosts\n",
+        host.index, escape_control_characters(host.host_name), std::abs(skew),
+        skew > 0 ? "ahead of" : "behind");
+  }
+}
+
+void print_text_status(const std::string& location, const PoolStatus& status) {
+  fmt::print("{}: format version {}, size {}, base image {}, lease {} s\n\n", location,
+             status.format_version, format_size(status.pool_size), format_size(status.image_size),
+             std::chrono::duration<double>(status.lease).count());
+  fmt::print("{:<14} {:>12} {:>12} {:>7}\n", "RESOURCE", "USED", "CAPACITY", "USE");
+  for (const SpaceResource& resource : kSpaceResources) {
+    const Usage& usage = status.space.*resource.usage;
+    fmt::print("{:<14} {:>12} {:>12} {:>6.1f}%", resource.name, usage.used, usage.capacity,
+               get_used_percent(usage));
+    if (resource.usage == &SpaceUsage::data_blocks) {
+      fmt::print("  {} of {}", format_size(usage.used * kBlockSize),
+                 format_size(usage.capacity * kBlockSize));
+    }
+    fmt::print("\n");
+  }
+  fmt::print("\nbuckets per miss: mean {:.2f}, max {}\norphans: {}\nhosts: {} of {}\n",
+             get_mean_probe_length(status.probe_length_histogram),
+             get_max_probe_length(status.probe_length_histogram), status.orphan_count,
+             status.hosts.size(), status.max_hosts);
+  if (!status.hosts.empty()) print_host_table(status);
+}
+
+// Opens `pool` if it is null. Prints the replicas even if the pool is unreadable.
+Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
+                          std::shared_ptr<Pool>& pool, CacheTreeTable& tree_table) {
+  const std::string& location = arguments.pool.location;
+  std::vector<MemberReport> members;
+  const bool is_remote = location.starts_with(kTcpScheme);
+  bool is_replicated = is_remote && location.find('+') != std::string::npos;
+  const auto status = [&]() -> Result<PoolStatus> {
+    if (!pool) {
+      pool = TRY(is_remote ? open_remote_pool(location, key,
+                                              {.reconnect_timeout = kCommandReconnectTimeout})
+                           : open_pool(location));
+    }
+    is_replicated = pool->is_remote() && TRY(fetch_unchecked_superblock(*pool)).is_replicated();
+    return read_pool_status(pool);
+  }();
+  if (is_replicated) members = fetch_member_reports(TRY(parse_pool_url(location)), key);
+  if (!arguments.is_json) {
+    if (arguments.should_watch) std::fputs(isatty(STDOUT_FILENO) ? "\033[H\033[J" : "\n", stdout);
+    if (status) {
+      print_text_status(location, *status);
+      tree_table.print_trees(status->cache_trees);
+    }
+    print_member_table(members);
+  } else if (status) {
+    print_json_status(location, *status, members);
+  } else if (!members.empty()) {
+    print_json_line({{"pool", location}, {"members", make_members_json(members)}});
+  }
+  // A watch continues through an outage.
+  if (status || (arguments.should_watch && pool && is_replicated)) return {};
+  return tl::make_unexpected(status.error());
+}
+
+Result<int> show_status(const StatusArguments& arguments) {
+  const bool is_remote = arguments.pool.location.starts_with(kTcpScheme);
+  const TokenKey key = TRY(load_token_key(is_remote ? arguments.pool.options.token_file : ""));
+  std::shared_ptr<Pool> pool;
+  CacheTreeTable tree_table;
+  while (true) {
+    TRY(print_status(arguments, key, pool, tree_table));
+    if (std::fflush(stdout) != 0) return make_system_error("cannot write the status");
+    if (!arguments.should_watch) return kExitSuccess;
+    std::this_thread::sleep_for(arguments.interval);
+  }
+}
+
+void define_status(CLI::App& program) {
+  auto arguments = std::make_shared<StatusArguments>();
+  CLI::App& command =
+      add_command(program, "status", "Show the space, the hosts and the cache trees of a pool",
+                  "poolfs status /dev/shm/pool --watch");
+  add_pool_arguments(command, arguments->pool);
+  command.add_flag("--json", arguments->is_json, "Print one JSON object per line");
+  CLI::Option* watch =
+      command.add_flag("--watch", arguments->should_watch, "Repeat until interrupted");
+  add_duration_option(command, "--interval", arguments->interval, "Time between two reports")
+      ->needs(watch);
+  set_action(command, [arguments] { return show_status(*arguments); });
+}
+
+const CommandRegistration kRegistration(define_status);
+
+}  // namespace
+}  // namespace poolfs

@@ -1,0 +1,87 @@
+// poolfs export and poolfs import.
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+#include "common/units.h"
+#include "tools/transfer/export_pool.h"
+#include "tools/transfer/import_pool.h"
+
+namespace poolfs {
+namespace {
+
+struct ExportArguments {
+  PoolArguments pool;
+  bool includes_sealed = false;
+};
+
+Result<int> run_export(const ExportArguments& arguments) {
+  if (isatty(STDOUT_FILENO) != 0 || errno == EBADF) {
+    return make_error(EINVAL, "standard output must be a file or a pipe, such as `> pool.tar`");
+  }
+  // The host must leave the pool also if the reader exits.
+  std::signal(SIGPIPE, SIG_IGN);
+  const auto file_system =
+      TRY(FileSystem::join(TRY(open_pool_with_timeout(arguments.pool)), {.is_read_only = true}));
+  TRY(file_system->set_description("poolfs export"));
+  const ExportReport report =
+      TRY(export_pool(*file_system, STDOUT_FILENO, arguments.includes_sealed));
+  if (fsync(STDOUT_FILENO) != 0 && errno != EINVAL) {
+    return make_system_error("cannot write the stream");
+  }
+  fmt::print(stderr, "exported {} entries with {}\n", report.entry_count,
+             format_size(report.byte_count));
+  if (report.sealed_count != 0) {
+    fmt::print(stderr, "omitted {} sealed subtrees or files; --include-sealed exports them\n",
+               report.sealed_count);
+  }
+  for (const std::string& path : report.unstable_paths) {
+    fmt::print(stderr, "poolfs: omitted {}, which changed during every attempt to read it\n", path);
+  }
+  return report.unstable_paths.empty() ? kExitSuccess : kExitFailure;
+}
+
+Result<int> run_import(const PoolArguments& arguments) {
+  if (isatty(STDIN_FILENO) != 0 || errno == EBADF) {
+    return make_error(EINVAL, "standard input must be a file or a pipe, such as `< pool.tar`");
+  }
+  const auto file_system = TRY(FileSystem::join(TRY(open_pool_with_timeout(arguments))));
+  TRY(file_system->set_description("poolfs import"));
+  const auto restorer = TRY(Restorer::join(TRY(open_pool_with_timeout(arguments))));
+  const ImportReport report = TRY(import_pool(*file_system, *restorer, STDIN_FILENO));
+  fmt::print("imported {} entries with {}\n", report.entry_count, format_size(report.byte_count));
+  if (report.oversized_count != 0) {
+    fmt::print("dropped {} of them: cache entries that are too large for their tree\n",
+               report.oversized_count);
+  }
+  return kExitSuccess;
+}
+
+void define_export(CLI::App& program) {
+  auto arguments = std::make_shared<ExportArguments>();
+  CLI::App& command = add_command(
+      program, "export",
+      "Write the files of a pool to standard output as a tar stream, while other hosts use it",
+      "poolfs export /dev/shm/pool > pool.tar");
+  add_pool_arguments(command, arguments->pool);
+  command.add_flag("--include-sealed", arguments->includes_sealed,
+                   "Also export the sealed subtrees of the base image, as ordinary files");
+  set_action(command, [arguments] { return run_export(*arguments); });
+}
+
+void define_import(CLI::App& program) {
+  auto arguments = std::make_shared<PoolArguments>();
+  CLI::App& command = add_command(
+      program, "import",
+      "Add the files of an export on standard input to a pool. They replace files of the same name",
+      "poolfs import /dev/shm/new-pool < pool.tar");
+  add_pool_arguments(command, *arguments);
+  set_action(command, [arguments] { return run_import(*arguments); });
+}
+
+const CommandRegistration kExportRegistration(define_export);
+const CommandRegistration kImportRegistration(define_import);
+
+}  // namespace
+}  // namespace poolfs

@@ -1,0 +1,176 @@
+#include "common/net/http_connection.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <boost/beast/http/buffer_body.hpp>
+#include <boost/beast/http/parser.hpp>
+
+namespace poolfs::http {
+namespace {
+
+namespace beast_http = boost::beast::http;
+
+constexpr std::string_view kScheme = "http://";
+// `buffer_` has one half for received bytes, and one for the decoded body.
+constexpr size_t kReceiveSize = size_t{128} << 10;
+constexpr size_t kMaxErrorTextSize = 200;
+
+// A socket's timeout is reported as EAGAIN, or by connect() as EINPROGRESS.
+tl::unexpected<Error> make_socket_error(std::string_view call_name) {
+  if (errno == EAGAIN || errno == EINPROGRESS) errno = ETIMEDOUT;
+  return make_system_error(call_name);
+}
+
+int convert_status(unsigned status) {
+  if (status == 401 || status == 403) return EACCES;
+  return status == 413 || status == 507 ? ENOSPC : EIO;
+}
+
+}  // namespace
+
+bool Url::is_url(std::string_view text) {
+  const size_t position = text.find("://");
+  return position != std::string_view::npos && position < text.find('/');
+}
+
+Result<Url> Url::parse(std::string_view text) {
+  std::string_view rest = text.substr(std::min(kScheme.size(), text.size()));
+  while (rest.ends_with('/')) rest.remove_suffix(1);
+  const size_t path_offset = std::min(rest.find('/'), rest.size());
+  if (!text.starts_with(kScheme) || path_offset == 0 ||
+      rest.find_first_of(" \t\r\n?#@") != std::string_view::npos) {
+    return make_error(EINVAL, "'{}' is not a URL of the form http://HOST[:PORT][/PATH]", text);
+  }
+  return Url{add_default_port(rest.substr(0, path_offset), 80),
+             std::string(rest.substr(path_offset))};
+}
+
+ClientConnection::ClientConnection(Url url, ClientOptions options)
+    : url_(std::move(url)), options_(std::move(options)), buffer_(2 * kReceiveSize) {}
+
+Result<void> ClientConnection::send_request(std::string_view method, std::string_view path,
+                                            std::initializer_list<Bytes> body_parts,
+                                            const BodyHandler& on_body) {
+  std::string head =
+      fmt::format("{} {}/{} HTTP/1.1\r\nHost: {}\r\n", method, url_.path, path, url_.authority);
+  if (!options_.token.empty()) head += fmt::format("Authorization: Bearer {}\r\n", options_.token);
+  if (body_parts.size() > 0) {
+    size_t body_size = 0;
+    for (const Bytes part : body_parts) body_size += part.size();
+    head += fmt::format("Content-Length: {}\r\n", body_size);
+  }
+  head += "\r\n";
+
+  Response response;
+  const auto exchange_messages = [&]() -> Result<void> {
+    if (!socket_.is_valid()) TRY(connect_socket());
+    Result<void> result = send_message(head, body_parts);
+    // A server that refuses a body responds, and closes the connection without reading the rest.
+    if (result || result.error().code != ETIMEDOUT) {
+      result = receive_response(method != "HEAD", on_body, response);
+    }
+    if (!result) socket_.reset();
+    return result;
+  };
+  const bool is_reused = socket_.is_valid();
+  Result<void> result = exchange_messages();
+  // The server may have closed the idle connection.
+  if (!result && is_reused && !response.has_begun && result.error().code != ETIMEDOUT) {
+    result = exchange_messages();
+  }
+
+  if (result && response.status / 100 == 2) return {};
+  if (result && response.status == 404) return make_error(ENOENT);
+  const std::string target = fmt::format("{}{}{}/{}", kScheme, url_.authority, url_.path, path);
+  if (!result) {
+    return make_error(ENOTCONN, "{} {}: {}", method, target, describe_error(result.error()));
+  }
+  return make_error(convert_status(response.status), "{} {}: status {}: {}", method, target,
+                    response.status,
+                    response.error_text.substr(0, response.error_text.find_first_of("\r\n")));
+}
+
+Result<void> ClientConnection::connect_socket() {
+  const timeval timeout{options_.timeout.count() / 1000, options_.timeout.count() % 1000 * 1000};
+  const std::vector<SocketAddress> addresses = TRY(resolve_address(url_.authority));
+  Result<void> result;
+  for (const SocketAddress& address : addresses) {
+    FileDescriptor candidate(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (!candidate.is_valid()) return make_system_error("socket");
+    TRY(set_socket_option(candidate.get(), IPPROTO_TCP, TCP_NODELAY, 1));
+    TRY(set_socket_option(candidate.get(), SOL_SOCKET, SO_SNDTIMEO, timeout));
+    TRY(set_socket_option(candidate.get(), SOL_SOCKET, SO_RCVTIMEO, timeout));
+    if (connect(candidate.get(), address.get_pointer(), address.size) == 0) {
+      socket_ = std::move(candidate);
+      return {};
+    }
+    result = make_socket_error("connect");
+  }
+  return result;
+}
+
+Result<void> ClientConnection::send_message(std::string_view head,
+                                            std::initializer_list<Bytes> body_parts) {
+  std::vector<iovec> parts = {{const_cast<char*>(head.data()), head.size()}};
+  for (const Bytes part : body_parts) {
+    if (!part.empty()) parts.push_back({const_cast<std::byte*>(part.data()), part.size()});
+  }
+  msghdr message{};
+  message.msg_iov = parts.data();
+  message.msg_iovlen = parts.size();
+  while (parts.back().iov_len > 0) {
+    const ssize_t sent_size = TEMP_FAILURE_RETRY(sendmsg(socket_.get(), &message, MSG_NOSIGNAL));
+    if (sent_size < 0) return make_socket_error("send");
+    auto remaining_size = static_cast<size_t>(sent_size);
+    for (iovec& part : parts) {
+      const size_t part_size = std::min(remaining_size, part.iov_len);
+      part = {static_cast<char*>(part.iov_base) + part_size, part.iov_len - part_size};
+      remaining_size -= part_size;
+    }
+  }
+  return {};
+}
+
+Result<void> ClientConnection::receive_response(bool has_body, const BodyHandler& on_body,
+                                                Response& response) {
+  beast_http::response_parser<beast_http::buffer_body> parser;
+  parser.eager(true);
+  parser.skip(!has_body);
+  parser.body_limit(UINT64_MAX);
+  char* const input = buffer_.data();
+  char* const body = input + kReceiveSize;
+  size_t input_size = 0;
+  while (!parser.is_done()) {
+    const ssize_t received_size =
+        TEMP_FAILURE_RETRY(recv(socket_.get(), input + input_size, kReceiveSize - input_size, 0));
+    if (received_size < 0) return make_socket_error("receive");
+    // A body without a length cannot be told from a truncated one, so it is an error too.
+    if (received_size == 0) return make_error(ECONNRESET, "the server closed the connection");
+    response.has_begun = true;
+    input_size += static_cast<size_t>(received_size);
+
+    parser.get().body().data = body;
+    parser.get().body().size = kReceiveSize;
+    boost::beast::error_code error;
+    const size_t parsed_size = parser.put(boost::asio::const_buffer(input, input_size), error);
+    if (error && error != beast_http::error::need_more) {
+      return make_error(EPROTO, "the response is not HTTP: {}", error.message());
+    }
+    input_size -= parsed_size;
+    std::memmove(input, input + parsed_size, input_size);
+
+    const size_t body_size = kReceiveSize - parser.get().body().size;
+    response.status = parser.get().result_int();
+    if (response.status / 100 != 2) {
+      response.error_text.append(
+          body, std::min(body_size, kMaxErrorTextSize - response.error_text.size()));
+    } else if (on_body && body_size > 0) {
+      TRY(on_body(std::as_bytes(std::span(body, body_size))));
+    }
+  }
+  if (!parser.keep_alive() || input_size > 0) socket_.reset();
+  return {};
+}
+
+}  // namespace poolfs::http

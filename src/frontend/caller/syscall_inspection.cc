@@ -1,0 +1,271 @@
+#include "frontend/caller/syscall_inspection.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <liburing.h>
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+#include <vector>
+
+#include "common/bits.h"
+#include "common/text.h"
+#include "frontend/caller/caller_inspection.h"
+#include "frontend/caller/thread_status.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, Linux 6.9.
+constexpr uint64_t kMaxControlBlockCount = 1024;
+
+bool is_append(uint64_t write_flags, bool has_append_flag) {
+  return (write_flags & RWF_APPEND) != 0 || (has_append_flag && (write_flags & kNoAppendFlag) == 0);
+}
+
+template <typename T>
+std::optional<T> read_value(uint32_t thread_id, uint64_t address) {
+  T value{};
+  if (!read_thread_memory(thread_id, address, get_writable_bytes(value))) return std::nullopt;
+  return value;
+}
+
+// Nothing says which of the submitted writes is in progress, so they must agree.
+std::optional<bool> is_submission_appending(uint32_t thread_id, const SystemCall& call,
+                                            bool has_append_flag) {
+  if (call.arguments[1] > kMaxControlBlockCount) return std::nullopt;
+  std::optional<bool> result;
+  for (uint64_t index = 0; index < call.arguments[1]; ++index) {
+    const auto address =
+        read_value<uint64_t>(thread_id, call.arguments[2] + index * sizeof(uint64_t));
+    const auto block = read_value<iocb>(thread_id, address.value_or(0));
+    if (!block) return std::nullopt;
+    if (block->aio_lio_opcode != IOCB_CMD_PWRITE && block->aio_lio_opcode != IOCB_CMD_PWRITEV) {
+      continue;
+    }
+    const bool is_block_append = is_append(block->aio_rw_flags, has_append_flag);
+    if (result.value_or(is_block_append) != is_block_append) return std::nullopt;
+    result = is_block_append;
+  }
+  return result;
+}
+
+// Returns the reads and writes in the submission arrays of the process.
+std::vector<io_uring_sqe> read_ring_transfers(uint32_t thread_id) {
+  const std::set<uint8_t> opcodes = {IORING_OP_READ,  IORING_OP_READV,  IORING_OP_READ_FIXED,
+                                     IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
+  std::vector<io_uring_sqe> transfers;
+  for (const ProcessMapping& mapping : find_memory_mappings(thread_id, "anon_inode:[io_uring]")) {
+    if (mapping.file_offset != IORING_OFF_SQES) continue;
+    std::vector<io_uring_sqe> array((mapping.end - mapping.start) / sizeof(io_uring_sqe));
+    if (!read_thread_memory(thread_id, mapping.start, std::as_writable_bytes(std::span(array))))
+      continue;
+    std::ranges::copy_if(array, std::back_inserter(transfers),
+                         [&](const io_uring_sqe& entry) { return opcodes.contains(entry.opcode); });
+  }
+  return transfers;
+}
+
+// Counts only the buffers whose descriptions are still readable.
+uint64_t sum_buffer_sizes(uint32_t thread_id, const io_uring_sqe& entry) {
+  if (entry.opcode != IORING_OP_WRITEV) return entry.len;
+  uint64_t size = 0;
+  for (uint32_t index = 0; index < std::min<uint32_t>(entry.len, UIO_MAXIOV); ++index) {
+    size +=
+        read_value<iovec>(thread_id, entry.addr + index * sizeof(iovec)).value_or(iovec{}).iov_len;
+  }
+  return size;
+}
+
+std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags) {
+  const bool has_append_flag = (open_flags & O_APPEND) != 0;
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  if (!call) return std::nullopt;
+  switch (call->number) {
+    case SYS_write:
+    case SYS_writev:
+    case SYS_pwrite64:
+    case SYS_pwritev:
+    case SYS_splice:
+    case SYS_sendfile:
+    case SYS_copy_file_range:
+      return has_append_flag;
+    case SYS_pwritev2:
+      return is_append(call->arguments[5], has_append_flag);
+    case SYS_io_submit:
+      return is_submission_appending(thread_id, *call, has_append_flag);
+    case SYS_io_uring_enter:
+      return std::nullopt;
+    default:
+      // The thread has gone on after submitting the write, whereas it would wait for an append.
+      // With O_DIRECT, io_uring can issue a write during any system call.
+      if (call->may_be_32_bit ||
+          ((open_flags & O_DIRECT) != 0 && !read_ring_transfers(thread_id).empty()))
+        return std::nullopt;
+      return false;
+  }
+}
+
+// Returns what `classify` makes of the thread's system call.
+template <typename T = bool, typename Function>
+std::optional<T> classify_system_call(uint32_t thread_id, Function classify) {
+  const auto inspect = [=]() -> std::optional<T> {
+    const std::optional<SystemCall> call = read_system_call(thread_id);
+    if (!call) return std::nullopt;
+    return classify(*call);
+  };
+  return run_inspection(kIntentTimeout, inspect).value_or(std::nullopt);
+}
+
+bool can_read_kernel_stacks() {
+  static const bool can_read = !read_kernel_stack(gettid()).empty();
+  return can_read;
+}
+
+using FunctionNames = std::initializer_list<std::string_view>;
+
+// True if `stack` shows that one of `callers` has called `callee` through `intermediates` alone,
+// and so not through a stacked file system. A line has the form "[<0>] name.isra.0+0x1f/0x80".
+bool has_call_chain(std::string_view stack, std::string_view callee, FunctionNames intermediates,
+                    FunctionNames callers) {
+  bool has_callee = false;
+  while (!stack.empty()) {
+    std::string_view line = take_field(stack, '\n');
+    take_field(line, ' ');
+    const std::string_view name = line.substr(0, line.find_first_of(".+"));
+    if (!has_callee) {
+      has_callee = name == callee;
+    } else if (name != callee && std::ranges::count(intermediates, name) == 0) {
+      return std::ranges::count(callers, name) != 0;
+    }
+  }
+  return false;
+}
+
+// Empty if the path is unreadable or has a trailing slash.
+std::string read_last_name(uint32_t thread_id, uint64_t path_address) {
+  const std::string path = read_thread_path(thread_id, path_address).value_or("");
+  return path.substr(path.rfind('/') + 1);
+}
+
+std::optional<RenameLookup> inspect_rename(uint32_t thread_id, const SystemCall& call) {
+  const bool has_directories =
+      call.number == SYS_renameat || (call.number == SYS_renameat2 && call.arguments[4] == 0);
+  if (call.may_be_32_bit || (call.number != SYS_rename && !has_directories)) return std::nullopt;
+  const std::string stack = read_kernel_stack(thread_id);
+  const auto is_called_by_rename = [&](std::string_view callee) {
+    return has_call_chain(stack, callee,
+                          {"d_revalidate", "lookup_dcache", "__lookup_hash", "lookup_one_qstr_excl",
+                           "lookup_one_qstr_excl_raw", "__start_renaming"},
+                          {"do_renameat2", "filename_renameat2"});
+  };
+  const bool has_cached_entry = is_called_by_rename("fuse_dentry_revalidate");
+  if (!has_cached_entry && !is_called_by_rename("fuse_lookup")) return std::nullopt;
+  std::string source = read_last_name(thread_id, call.arguments[has_directories ? 1 : 0]);
+  std::string target = read_last_name(thread_id, call.arguments[has_directories ? 3 : 1]);
+  if (source.empty() || target.empty() || source == target) return std::nullopt;
+  return RenameLookup{std::move(source), std::move(target), has_cached_entry};
+}
+
+bool is_io_uring_worker(uint32_t thread_id) {
+  std::string name;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", thread_id)), name);
+  return name.starts_with("iou-");
+}
+
+}  // namespace
+
+Result<WriteIntent> read_write_intent(uint32_t thread_id, uint32_t open_flags, uint64_t offset,
+                                      std::chrono::milliseconds timeout) {
+  return run_inspection(timeout, [=] {
+    WriteIntent intent{is_thread_appending(thread_id, open_flags)};
+    if (intent.is_append) return intent;
+    for (const io_uring_sqe& entry : read_ring_transfers(thread_id)) {
+      intent.has_append_submission |= (entry.rw_flags & RWF_APPEND) != 0;
+      intent.has_no_append_submission |=
+          (entry.rw_flags & kNoAppendFlag) != 0 && entry.off <= offset &&
+          (entry.off == offset || offset - entry.off < sum_buffer_sizes(thread_id, entry));
+    }
+    return intent;
+  });
+}
+
+std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_failed) {
+  if (has_write_failed && is_io_uring_worker(thread_id)) return false;
+  return classify_system_call(thread_id, [=](const SystemCall& call) -> std::optional<bool> {
+    if (call.number == SYS_ftruncate) return true;
+    if (call.number == SYS_io_submit || (has_write_failed && call.number == SYS_io_uring_enter)) {
+      return false;
+    }
+    return std::nullopt;
+  });
+}
+
+std::optional<bool> is_thread_renaming(uint32_t thread_id) {
+  return classify_system_call(thread_id, [](const SystemCall& call) {
+    // The last three are the renames of a 32-bit program.
+    constexpr std::array kRenameCalls = {SYS_rename, SYS_renameat, SYS_renameat2, 38, 302, 353};
+    return std::ranges::find(kRenameCalls, call.number) != kRenameCalls.end();
+  });
+}
+
+std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_view name) {
+  return classify_system_call(
+      thread_id, [=, name = std::string(name)](const SystemCall& call) -> std::optional<bool> {
+        if (call.may_be_32_bit) return std::nullopt;
+        if (call.number != SYS_mkdir && call.number != SYS_mkdirat) return false;
+        auto path = read_thread_path(thread_id, call.arguments[call.number == SYS_mkdir ? 0 : 1]);
+        if (!path) return std::nullopt;
+        path->resize(path->find_last_not_of('/') + 1);
+        return path->substr(path->rfind('/') + 1) == name;
+      });
+}
+
+bool is_thread_checking_permission(uint32_t thread_id) {
+  // This runs once the thread sleeps. Its frames above the request then stay until the reply.
+  const auto is_in_check = [=](const SystemCall&) {
+    return read_kernel_stack(thread_id).find(" fuse_permission+") != std::string::npos;
+  };
+  return can_read_kernel_stacks() && classify_system_call(thread_id, is_in_check).value_or(false);
+}
+
+bool is_thread_creating_exclusively(uint32_t thread_id) {
+  const auto is_in_create = [=](const SystemCall& call) {
+    if (call.may_be_32_bit || (call.number != SYS_open && call.number != SYS_openat)) return false;
+    const uint64_t flags = call.arguments[call.number == SYS_open ? 1 : 2];
+    return (flags & (O_CREAT | O_EXCL | O_DIRECTORY)) == (O_CREAT | O_EXCL) &&
+           (flags & O_ACCMODE) != O_RDONLY &&
+           has_call_chain(read_kernel_stack(thread_id), "fuse_atomic_open",
+                          {"atomic_open", "lookup_open", "open_last_lookups", "path_openat",
+                           "do_filp_open", "do_file_open"},
+                          {"do_sys_openat2"});
+  };
+  return can_read_kernel_stacks() && classify_system_call(thread_id, is_in_create).value_or(false);
+}
+
+std::optional<RenameLookup> read_rename_lookup(uint32_t thread_id) {
+  if (!can_read_kernel_stacks()) return std::nullopt;
+  return classify_system_call<RenameLookup>(
+      thread_id, [=](const SystemCall& call) { return inspect_rename(thread_id, call); });
+}
+
+Result<bool> has_position_submission(uint32_t thread_id, uint32_t stat_inode_number,
+                                     uint64_t offset) {
+  return run_inspection(kAddressSpaceTimeout, [=] {
+    std::set<int> descriptors;
+    for (const io_uring_sqe& entry : read_ring_transfers(thread_id)) {
+      if (entry.off == UINT64_MAX && (entry.flags & IOSQE_FIXED_FILE) == 0)
+        descriptors.insert(entry.fd);
+    }
+    return std::ranges::any_of(descriptors, [&](int descriptor) {
+      const std::optional<DescriptorStatus> status = read_descriptor_status(thread_id, descriptor);
+      return status && status->position == offset && status->stat_inode_number == stat_inode_number;
+    });
+  });
+}
+
+}  // namespace poolfs

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "frontend/fuse/tables/node_table.h"
+
+namespace poolfs::fuse {
+
+// Where the kernel believes that each mutable directory is. It resolves ".." and getcwd() from that
+// belief without a request, and moves a directory only when a LOOKUP finds it elsewhere. The tree
+// ends at the root, and at the ancestors of sealed subtrees. Thread-safe.
+//
+// A directory gets an alias where the kernel would refuse its node:
+// 1. The kernel has marked the node as removed, but a race made the daemon remove another one.
+// 2. The kernel has the node above the new parent, and would fail with ELOOP.
+// 3. The kernel has failed to move the node, which it does during any rename across directories.
+//
+// A late reply moves the kernel's entry to its name, with the timeout of any other reply. So only a
+// node that all replies have given one name counts as pinned.
+class DirectoryTree {
+ public:
+  // A value of FileSystem::get_directory_rename_version().
+  using Version = std::optional<uint64_t>;
+  using Clock = std::chrono::steady_clock;
+
+  struct Link {
+    uint64_t node_id = 0;
+    InodeNumber inode{};
+    uint64_t parent_id = 0;
+    std::string name{};
+    bool is_attached = true;    // The kernel has it under this name.
+    bool is_pinned = false;     // Once set, the pin lasts until the kernel has forgotten the node.
+    Version checked_version{};  // At which this link and those above it were current.
+  };
+
+  struct Binding {
+    uint64_t node_id = 0;
+    bool is_move = false;    // The kernel has to move the node, which may fail.
+    bool is_pinned = false;  // The reply may let the kernel cache the name.
+  };
+
+  explicit DirectoryTree(NodeTable& nodes) : nodes_(nodes) {}
+
+  // Chooses the node for a reply, and counts one lookup. `version` and `start_time` precede the
+  // lookup in the pool. `refused_id` is a node that must not be chosen.
+  Binding bind_directory(const BindingKey& key, const Attributes& directory, Version version,
+                         Clock::time_point start_time, uint64_t refused_id);
+  // Counts one lookup of the directory that the kernel has under `key`, if there is one.
+  std::optional<Link> rebind_name(const BindingKey& key);
+  // Whether the kernel has a directory under `key`, or under `name` in any parent.
+  bool has_entry(const BindingKey& key);
+  bool has_entry_named(std::string_view name);
+  void confirm_move(uint64_t node_id);
+  // For a LOOKUP that found no directory.
+  void unbind_name(const BindingKey& key);
+  void remove_name(const BindingKey& key);
+  void move_name(const BindingKey& source, const BindingKey& target, RenameMode mode);
+  void forget_node(uint64_t node_id, uint64_t lookup_count);
+
+  // Returns the link of the node and those of its ancestors, up to one without a known parent.
+  std::vector<Link> copy_chain(uint64_t node_id);
+  // Whether the kernel's path of the node may be out of date at `version`.
+  bool needs_check(uint64_t node_id, Version version);
+  // Returns up to `max_count` nodes that need a check, starting after those of the previous call.
+  std::vector<uint64_t> collect_unchecked_nodes(Version version, size_t max_count);
+  bool has_movable_directory();
+  void mark_checked(uint64_t node_id, Version version);
+  // Makes later lookups of the node's directory return this node. Returns false if they cannot.
+  bool prefer_node(uint64_t node_id);
+  bool is_preferred(uint64_t node_id);
+
+  // Keeps the attributes of a pinned directory, whose mode and owner stay valid until an unpin.
+  // `start_time` precedes their load from the pool.
+  void store_pinned_attributes(uint64_t node_id, const Attributes& attributes,
+                               Clock::time_point start_time);
+  std::optional<Attributes> find_pinned_attributes(uint64_t node_id);
+  // No lookup that overlaps the interval between these two calls counts a directory as pinned.
+  void begin_unpin();
+  void end_unpin();
+  // Returns the links with `is_pinned` that are, or may be, at or below `directory`.
+  std::vector<Link> collect_pinned_links(InodeNumber directory);
+
+ private:
+  struct Node {
+    Link link;
+    bool is_move_confirmed = true;
+    bool is_removed = false;
+    bool has_several_names = false;
+    InodeNumber parent_inode{};
+    Clock::time_point rename_time{};  // Of the latest rename by this host.
+  };
+
+  Node* find_node(uint64_t node_id);
+  Node* find_node(const BindingKey& key);
+  uint64_t get_preferred_id(InodeNumber inode) const;
+  bool is_ancestor(uint64_t node_id, uint64_t descendant_id);
+  void attach_node(Node& node, const BindingKey& key);
+  void detach_node(Node* node);
+  bool is_still_pinned(const Attributes& directory, Clock::time_point start_time) const;
+  static bool needs_check(const Node& node, Version version);
+
+  NodeTable& nodes_;
+  std::mutex mutex_;
+  std::map<uint64_t, Node> directories_;
+  std::map<BindingKey, Node*> attached_;  // Each name views that of its node.
+  std::unordered_map<InodeNumber, uint64_t> preferred_aliases_;
+  uint64_t last_collected_id_ = 0;
+  std::unordered_map<uint64_t, Attributes> pinned_attributes_;
+  int running_unpin_count_ = 0;
+  Clock::time_point unpin_end_time_{};
+};
+
+}  // namespace poolfs::fuse

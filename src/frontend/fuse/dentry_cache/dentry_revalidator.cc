@@ -1,0 +1,116 @@
+#include "frontend/fuse/dentry_cache/dentry_revalidator.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace poolfs::fuse {
+namespace {
+
+constexpr size_t kNodesPerRound = 256;
+// An attempt fails if the directory is renamed again, or if the kernel is running a rename.
+constexpr int kMaxAttemptCount = 32;
+constexpr std::chrono::milliseconds kAttemptInterval{2};
+
+bool is_missing(const Error& error) { return error.code == ENOENT || error.code == ESTALE; }
+
+}  // namespace
+
+DirectoryTree::Version PathRepair::get_known_version() const {
+  const uint64_t version = known_version_;
+  return version != kUnknownVersion ? DirectoryTree::Version(version) : std::nullopt;
+}
+
+Result<uint64_t> PathRepair::load_version(const Caller& caller) {
+  const uint64_t version = TRY(file_system_.get_directory_rename_version(caller));
+  if (known_version_ != version) known_version_ = version;
+  return version;
+}
+
+Result<void> PathRepair::repair_node(const Caller& caller, uint64_t node_id,
+                                     const PrepareWait& prepare_wait) {
+  if (!tree_.needs_check(node_id, std::nullopt)) return {};
+  const Caller root{.stop_token = caller.stop_token};
+  return repair_at_version(root, node_id, TRY(load_version(root)), true, prepare_wait);
+}
+
+Result<void> PathRepair::repair_some_nodes(const std::stop_token& stop_token) {
+  if (!tree_.has_movable_directory()) return {};
+  const Caller root{.stop_token = stop_token};
+  const uint64_t version = TRY(load_version(root));
+  for (const uint64_t node_id : tree_.collect_unchecked_nodes(version, kNodesPerRound)) {
+    // Repairing a node that has been replaced would detach its replacement.
+    if (!tree_.is_preferred(node_id)) continue;
+    Result<void> result =
+        repair_at_version(root, node_id, version, false, [&] { return stop_token; });
+    if (!result && result.error().code != ESTALE) return result;
+  }
+  return {};
+}
+
+Result<void> PathRepair::repair_at_version(const Caller& caller, uint64_t node_id, uint64_t version,
+                                           bool may_replace_alias,
+                                           const PrepareWait& prepare_wait) {
+  if (!tree_.needs_check(node_id, version)) return {};
+  Result<void> result;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    if (TRY(is_chain_current(caller, node_id, version))) break;
+    // A removed directory has no path, and the kernel keeps its last parent, as a local one does.
+    const auto parent = file_system_.lookup(caller, nodes_.get_info(node_id).inode, "..");
+    if (!parent && is_missing(parent.error())) break;
+    if (!(may_replace_alias ? tree_.prefer_node(node_id) : tree_.is_preferred(node_id))) return {};
+    const std::stop_token stop_token = prepare_wait();
+    result = find_path(caller, node_id).and_then([&](const DirectoryPath& path) {
+      return client_.resolve_path(path, stop_token);
+    });
+    if (result || !is_missing(result.error())) break;
+    std::this_thread::sleep_for(kAttemptInterval);
+  }
+  if (!result) {
+    return make_error(ESTALE, "cannot follow a renamed directory: {}",
+                      describe_error(result.error()));
+  }
+  tree_.mark_checked(node_id, version);
+  return {};
+}
+
+Result<bool> PathRepair::has_name(const Caller& caller, InodeNumber parent, const std::string& name,
+                                  InodeNumber directory) {
+  const Result<Attributes> child = file_system_.lookup(caller, parent, name);
+  if (!child && !is_missing(child.error())) return tl::make_unexpected(child.error());
+  return child && child->inode == directory;
+}
+
+Result<bool> PathRepair::is_chain_current(const Caller& caller, uint64_t node_id,
+                                          uint64_t version) {
+  for (const DirectoryTree::Link& link : tree_.copy_chain(node_id)) {
+    if (!link.is_attached) return false;
+    if (link.is_pinned || link.checked_version == version) break;
+    if (!TRY(has_name(caller, nodes_.get_info(link.parent_id).inode, link.name, link.inode))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// An inode knows its parent but not its name, so a new name takes a listing of the parent.
+Result<DirectoryPath> PathRepair::find_path(const Caller& caller, uint64_t node_id) {
+  const std::vector<DirectoryTree::Link> chain = tree_.copy_chain(node_id);
+  DirectoryPath path;
+  for (InodeNumber directory = nodes_.get_info(node_id).inode; directory != kRootInode;) {
+    const InodeNumber parent = TRY(file_system_.lookup(caller, directory, "..")).inode;
+    const auto link = std::ranges::find(chain, directory, &DirectoryTree::Link::inode);
+    if (link != chain.end() && TRY(has_name(caller, parent, link->name, directory))) {
+      path.push_back(link->name);
+    } else {
+      const Listing listing = TRY(file_system_.list_directory(caller, parent));
+      const auto entry = std::ranges::find(listing.entries, directory, &DirectoryEntry::inode);
+      if (entry == listing.entries.end()) return make_error(ENOENT);
+      path.push_back(entry->name);
+    }
+    directory = parent;
+  }
+  std::ranges::reverse(path);
+  return path;
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,81 @@
+// The mount's periodic work. What waits for the pool or the kernel has a thread of its own.
+#include <unordered_set>
+
+#include "common/thread/interruptible_sleep.h"
+#include "frontend/fuse/pool_handler.h"
+#include "frontend/fuse/protocol/notification.h"
+
+namespace poolfs::fuse {
+namespace {
+
+constexpr std::chrono::milliseconds kTickInterval{250};
+// Most files are closed before their first update.
+constexpr uint64_t kTicksPerUpdate = 2;
+
+}  // namespace
+
+void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "fuse-cleanup");
+  while (sleep_unless_stopped(kTickInterval, stop_token)) {
+    retry_guard_.advance_tick();
+    threads_.advance_tick();
+    mapped_reads_.advance_tick();
+    // A kernel that refuses the notification forgets nodes when it needs their memory.
+    const std::vector<uint64_t> idle_nodes = nodes_.collect_idle_nodes();
+    if (!idle_nodes.empty()) prune_nodes(device_, idle_nodes);
+    for (const auto& handle : handles_.select_handles(
+             [](const Handle& handle) { return handle.closing_tick_count > 0; })) {
+      const std::scoped_lock lock(handle->closing_mutex);
+      if (--handle->closing_tick_count > 0) continue;
+      // After another failure, conflicting requests wait for their timeout.
+      const Result<void> result = handle->file.set_closing({.stop_token = stop_token}, false);
+      if (!result && result.error().is_outage) handle->closing_tick_count = 1;
+    }
+  }
+}
+
+// For the programs that use the kernel's cached state without sending a request.
+void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "fuse-update");
+  auto interval = CachedSize::Clock::duration(kTickInterval);
+  while (sleep_unless_stopped(interval, stop_token)) {
+    const auto start_time = CachedSize::Clock::now();
+    std::unordered_set<std::shared_ptr<FileNode>> files;
+    for (const auto& handle : handles_.select_handles([](Handle& handle) {
+           return handle.node && ++handle.age_in_ticks % kTicksPerUpdate == 0;
+         })) {
+      files.insert(handle->node);
+    }
+    // A request that depends on the same state reports the error.
+    for (const auto& file : files) std::ignore = update_open_file(*file, stop_token);
+    std::ignore = paths_.repair_some_nodes(stop_token);
+    // With many open files, this takes at most a tenth of the time.
+    interval = std::clamp<CachedSize::Clock::duration>(9 * (CachedSize::Clock::now() - start_time),
+                                                       kTickInterval, std::chrono::seconds(10));
+  }
+}
+
+Result<void> PoolHandler::update_open_file(FileNode& file, const std::stop_token& stop_token) {
+  if (file.handle_count == 0) return {};
+  const PrepareWait prepare_wait = [&] { return stop_token; };
+  const uint64_t change_count = file.copy_size().get_change_count();
+  const Attributes attributes =
+      TRY(file_system_.get_attributes({.stop_token = stop_token}, file.inode));
+  const uint64_t version = attributes.content_version;
+  if (std::exchange(file.polled_version, version) != version) file.polled_version_count = 0;
+  // A cached size that is too large is harmless, whereas one from the middle of another host's
+  // rewrite would give a false end of the file.
+  constexpr uint64_t kStableVersionCount = 3;
+  const bool may_grow_again = ++file.polled_version_count < kStableVersionCount &&
+                              attributes.size < file.copy_size().get_latest();
+  // This host's own write may be what changed the size.
+  if (may_grow_again || file.copy_size().get_change_count() != change_count) {
+    TRY(file_cache_.synchronize_pages(file, attributes, prepare_wait));
+  } else {
+    TRY(file_cache_.synchronize_file(file, attributes, prepare_wait));
+  }
+  if (!file.has_foreign_change.exchange(false)) return {};
+  return file_cache_.end_unused_mapping(file, prepare_wait);
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,225 @@
+#include "frontend/fuse/loopback/loopback_client.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <charconv>
+#include <fstream>
+
+namespace poolfs::fuse {
+namespace {
+
+constexpr std::chrono::seconds kTimeout{2};
+// A page fault waits for this, and the holder of the root directory's lock may wait for its page.
+constexpr std::chrono::milliseconds kNodeNameTimeout{100};
+// Longer than any name in a pool, so that it hides none.
+const std::string kNodeNamePrefix(NAME_MAX, '.');
+
+std::string make_node_path(uint64_t node_id) {
+  return fmt::format("{0}{1}/{0}{2}", kNodeNamePrefix, MountClient::kNodeDirectoryId, node_id);
+}
+
+// Before Linux 6.16, a write-back ends once the page has been copied, before its WRITE does.
+bool may_copy_written_pages() {
+  std::string statistics;
+  std::getline(std::ifstream("/proc/vmstat"), statistics, '\0');
+  return statistics.empty() || statistics.find("nr_writeback_temp") != std::string::npos;
+}
+
+// Sends no GETATTR, and so shows what the kernel caches.
+Result<struct statx> get_cached_status(int directory, const std::string& name) {
+  struct statx status {};
+  if (statx(directory, name.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, 0,
+            &status) != 0) {
+    return make_error(errno);
+  }
+  return status;
+}
+
+}  // namespace
+
+MountClient::MountClient(const KernelMount& mount)
+    : state_(std::make_shared<State>(State{mount.get_mount_point(), mount.get_device_number()})) {}
+
+Result<FileDescriptor> MountClient::State::open_child(int directory,
+                                                      const std::string& name) const {
+  FileDescriptor child(openat(directory, name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW));
+  if (!child.is_valid()) return make_error(errno);
+  const struct statx status = TRY(get_cached_status(child.get(), ""));
+  if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_number) return child;
+  return make_error(EXDEV, "{} no longer leads to this mount", name);
+}
+
+Result<FileDescriptor> MountClient::State::open_root() const {
+  if (private_root >= 0) return FileDescriptor(dup(private_root));
+  return open_child(AT_FDCWD, TRY(find_mount_point(mount_point, device_number)));
+}
+
+Result<FileDescriptor> MountClient::State::open_path(const DirectoryPath& path) const {
+  FileDescriptor directory = TRY(open_root());
+  for (const std::string& name : path) directory = TRY(open_child(directory.get(), name));
+  return directory;
+}
+
+void MountClient::State::clone_mount() {
+  if (private_root >= 0) return;
+  const Result<FileDescriptor> root = open_path({});
+  if (!root) return;
+  // Closing `tree` detaches the copy, so that no mount propagates into it.
+  const FileDescriptor tree(open_tree(root->get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE));
+  if (tree.is_valid()) private_root = openat(tree.get(), ".", O_PATH);
+}
+
+void MountClient::State::close_descriptor(uint64_t key) {
+  if (descriptors.contains(key)) close(descriptors[key]);
+  descriptors.erase(key);
+  if (descriptors.empty() && private_root >= 0) close(std::exchange(private_root, -1));
+}
+
+Result<void> MountClient::run_task(const std::stop_token& stop_token,
+                                   std::function<Result<void>(State&)> task) {
+  return thread_.run_task([state = state_, task = std::move(task)] { return task(*state); },
+                          stop_token, kTimeout);
+}
+
+Result<uint64_t> MountClient::look_up_node(IsolatedThread& thread,
+                                           const std::shared_ptr<State>& state, uint64_t node_id,
+                                           const std::stop_token& stop_token,
+                                           std::chrono::milliseconds timeout) {
+  const auto size = std::make_shared<uint64_t>();
+  const auto task = [state, node_id, size]() -> Result<void> {
+    const FileDescriptor root = TRY(state->open_path({}));
+    *size = TRY(get_cached_status(root.get(), make_node_path(node_id))).stx_size;
+    return {};
+  };
+  TRY(thread.run_task(task, stop_token, timeout));
+  return *size;
+}
+
+Result<uint64_t> MountClient::refresh_size(uint64_t node_id, const std::stop_token& stop_token) {
+  return look_up_node(thread_, state_, node_id, stop_token, kTimeout);
+}
+
+Result<uint64_t> MountClient::cache_node_name(uint64_t node_id, const std::stop_token& stop_token) {
+  return look_up_node(page_thread_, page_state_, node_id, stop_token, kNodeNameTimeout);
+}
+
+uint64_t MountClient::parse_node_name(std::string_view name) {
+  uint64_t node_id = 0;
+  if (name.starts_with(kNodeNamePrefix)) {
+    std::from_chars(name.begin() + kNodeNamePrefix.size(), name.end(), node_id);
+  }
+  return node_id;
+}
+
+Result<void> MountClient::resolve_path(const DirectoryPath& path,
+                                       const std::stop_token& stop_token) {
+  return run_task(stop_token, [path](State& state) {
+    return state.open_path(path).map([](const FileDescriptor&) {});
+  });
+}
+
+Result<void> MountClient::open_directory(uint64_t key, const DirectoryPath& path,
+                                         const std::stop_token& stop_token) {
+  return run_task(stop_token, [key, path](State& state) -> Result<void> {
+    if (state.descriptors.contains(key)) return {};
+    state.clone_mount();
+    const int directory = openat(TRY(state.open_path(path)).get(), ".", O_RDONLY);
+    if (directory < 0) return make_error(errno);
+    state.descriptors[key] = directory;
+    return {};
+  });
+}
+
+Result<void> MountClient::lock_directory(uint64_t key, int operation,
+                                         const std::stop_token& stop_token) {
+  return run_task(stop_token, [key, operation](State& state) -> Result<void> {
+    const auto directory = state.descriptors.find(key);
+    if (directory == state.descriptors.end()) return make_error(EBADF);
+    if (flock(directory->second, operation | LOCK_NB) != 0) return make_error(errno);
+    return {};
+  });
+}
+
+Result<void> MountClient::close_directory(uint64_t key, const std::stop_token& stop_token) {
+  return run_task(stop_token, [key](State& state) -> Result<void> {
+    state.close_descriptor(key);
+    return {};
+  });
+}
+
+Result<void> MountClient::State::use_file(uint64_t node_id,
+                                          const std::function<Result<void>(int)>& action) {
+  const auto open_and_run = [&]() -> Result<void> {
+    if (!descriptors.contains(node_id)) {
+      clone_mount();
+      const FileDescriptor root = TRY(open_path({}));
+      const int file = openat(root.get(), make_node_path(node_id).c_str(), O_RDONLY | O_NONBLOCK);
+      if (file < 0) return make_error(errno);
+      descriptors[node_id] = file;
+    }
+    return action(descriptors[node_id]);
+  };
+  Result<void> result = open_and_run();
+  if (!result || private_root < 0) close_descriptor(node_id);
+  return result;
+}
+
+// fdatasync() would send a request for each clean file too.
+Result<void> MountClient::write_back_files(std::vector<uint64_t> node_ids,
+                                           const std::stop_token& stop_token,
+                                           std::optional<std::chrono::milliseconds> timeout) {
+  static const bool kNeedsDirectRead = may_copy_written_pages();
+  const auto write_back_file = [](int file) -> Result<void> {
+    // fuse_direct_io() waits for the WRITEs of its range, and takes this one for the whole file.
+    char byte = 0;
+    if (sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0 ||
+        (kNeedsDirectRead && pread(file, &byte, 0, 0) != 0)) {
+      return make_error(errno);
+    }
+    return {};
+  };
+  const auto task = [=, node_ids = std::move(node_ids), state = write_back_state_] {
+    for (const uint64_t node_id : node_ids) {
+      Result<void> result = state->use_file(node_id, write_back_file);
+      // A file that has been freed needs no write-back.
+      if (!result && result.error().code != ESTALE) return result;
+    }
+    return Result<void>();
+  };
+  return write_back_thread_.run_task(task, stop_token, timeout);
+}
+
+Result<std::vector<std::byte>> MountClient::read_cached_pages(uint64_t node_id, uint64_t offset,
+                                                              size_t size, bool should_evict,
+                                                              const std::stop_token& stop_token) {
+  const auto content = std::make_shared<std::vector<std::byte>>(size);
+  const auto read_file = [=](int file) -> Result<void> {
+    if (should_evict) {
+      posix_fadvise(file, static_cast<off_t>(offset), std::ssize(*content), POSIX_FADV_DONTNEED);
+    }
+    const ssize_t count = pread(file, content->data(), content->size(), static_cast<off_t>(offset));
+    // Depending on its version, the kernel reports a failed READ with its errno or with EIO.
+    if (count < 0 && errno != ENODATA && errno != EIO) return make_error(errno);
+    content->resize(std::max<ssize_t>(count, 0));
+    return {};
+  };
+  TRY(page_thread_.run_task(
+      [=, state = page_state_] { return state->use_file(node_id, read_file); }, stop_token,
+      kTimeout));
+  return std::move(*content);
+}
+
+void MountClient::close_file(uint64_t node_id) {
+  const auto close_descriptor = [node_id](const std::shared_ptr<State>& state) -> Result<void> {
+    state->close_descriptor(node_id);
+    return {};
+  };
+  write_back_thread_.start_task(std::bind_front(close_descriptor, write_back_state_));
+  page_thread_.start_task(std::bind_front(close_descriptor, page_state_));
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <atomic>
+#include <boost/container/flat_map.hpp>
+#include <string>
+#include <vector>
+
+#include "common/thread/unshared_files_thread.h"
+#include "frontend/fuse/session/kernel_mount.h"
+#include "frontend/mount_api/node_id.h"
+
+namespace poolfs::fuse {
+
+// The names from the root of the mount to a directory.
+using DirectoryPath = std::vector<std::string>;
+
+// Makes system calls on the daemon's own mount, for the kernel state that no notification can
+// change. A call fails if no path leads to the root of the mount. It also fails after 2 s,
+// since the request that waits for it may hold a kernel lock that it needs. Thread-safe.
+class MountClient {
+ public:
+  // The hidden directory in which the calls look up nodes. No program can hold its lock, which a
+  // rename in the root directory does while it waits for a call.
+  static constexpr uint64_t kNodeDirectoryId = kAliasBit;
+
+  explicit MountClient(const KernelMount& mount);
+
+  // `thread_id` is from the header of a request.
+  bool is_own_thread(uint32_t thread_id) const {
+    return is_refresh_thread(thread_id) || thread_id == write_back_thread_.get_thread_id() ||
+           thread_id == page_thread_.get_thread_id();
+  }
+  bool is_refresh_thread(uint32_t thread_id) const { return thread_id == thread_.get_thread_id(); }
+  // The reply to an OPEN of one of the threads. It must drop no page.
+  uint32_t get_open_flags(uint32_t thread_id) const {
+    return FOPEN_KEEP_CACHE | FOPEN_NOFLUSH |
+           (thread_id == write_back_thread_.get_thread_id() ? FOPEN_DIRECT_IO : 0);
+  }
+
+  // Has the kernel look up the node, and returns the size that the kernel then caches.
+  Result<uint64_t> refresh_size(uint64_t node_id, const std::stop_token& stop_token);
+  // Returns the node that a name from refresh_size() stands for, or 0.
+  static uint64_t parse_node_name(std::string_view name);
+
+  // Has the kernel look up each name, which moves its directory entries to where they are now.
+  Result<void> resolve_path(const DirectoryPath& path, const std::stop_token& stop_token);
+
+  // These keep one descriptor for each `key`. `operation` is that of flock(2), and never waits.
+  Result<void> open_directory(uint64_t key, const DirectoryPath& path,
+                              const std::stop_token& stop_token);
+  Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
+  Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);
+
+  // Writes back the dirty pages of regular files, and drops none. Before Linux 6.16, it needs the
+  // kernel's lock of each dirty file. It may keep their descriptors until close_file().
+  Result<void> write_back_files(std::vector<uint64_t> node_ids, const std::stop_token& stop_token,
+                                std::optional<std::chrono::milliseconds> timeout);
+  // Reads through the page cache, up to the first page whose READ fails. It may keep a descriptor
+  // too. It needs no lock of the file, nor after cache_node_name() that of the root directory.
+  // `should_evict` first drops the pages that are neither mapped, pinned nor dirty.
+  Result<std::vector<std::byte>> read_cached_pages(uint64_t node_id, uint64_t offset, size_t size,
+                                                   bool should_evict,
+                                                   const std::stop_token& stop_token);
+  // Returns the size that the kernel caches.
+  Result<uint64_t> cache_node_name(uint64_t node_id, const std::stop_token& stop_token);
+  // Does not wait.
+  void close_file(uint64_t node_id);
+
+ private:
+  // Only the tasks of one thread use it. The descriptors are in that thread's table, and end with
+  // it.
+  struct State {
+    Result<FileDescriptor> open_child(int directory, const std::string& name) const;
+    Result<FileDescriptor> open_root() const;
+    Result<FileDescriptor> open_path(const DirectoryPath& path) const;
+    // Sets `private_root` if the daemon may, which only root does.
+    void clone_mount();
+    void close_descriptor(uint64_t key);
+    // Runs `action` with a descriptor of a regular file.
+    Result<void> use_file(uint64_t node_id, const std::function<Result<void>(int)>& action);
+
+    const std::filesystem::path mount_point;
+    const dev_t device_number;
+    boost::container::flat_map<uint64_t, int> descriptors{};
+    // The root of a detached copy of the mount, or -1. A descriptor in it does not make `umount`
+    // fail, but delays the daemon's end, so the copy ends with the last of `descriptors`.
+    int private_root = -1;
+  };
+
+  Result<void> run_task(const std::stop_token& stop_token,
+                        std::function<Result<void>(State&)> task);
+  static Result<uint64_t> look_up_node(IsolatedThread& thread, const std::shared_ptr<State>& state,
+                                       uint64_t node_id, const std::stop_token& stop_token,
+                                       std::chrono::milliseconds timeout);
+
+  const std::shared_ptr<State> state_;
+  const std::shared_ptr<State> write_back_state_ = std::make_shared<State>(*state_);
+  const std::shared_ptr<State> page_state_ = std::make_shared<State>(*state_);
+  IsolatedThread thread_{"fuse-client", -1};
+  IsolatedThread write_back_thread_{"fuse-writeback", -1};
+  // `write_back_thread_` may be waiting for the lock of the request that needs this one.
+  IsolatedThread page_thread_{"fuse-pages", -1};
+};
+
+}  // namespace poolfs::fuse

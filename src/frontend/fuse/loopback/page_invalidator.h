@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "common/thread/unshared_files_thread.h"
+#include "frontend/fuse/session/kernel_mount.h"
+
+namespace poolfs::fuse {
+
+// Has the kernel write back and drop cached pages. Thread-safe.
+//
+// The notification waits for READ and WRITE replies while it holds /dev/fuse open, so it would
+// outlive a killed daemon, and hang the mount. A watchdog process, started with the first
+// notification, aborts the connection when the daemon's other threads are gone.
+class PageInvalidator {
+ public:
+  // Counts the invalidations of one file that have not ended. They can outlive their requests.
+  using Counter = std::shared_ptr<std::atomic<uint32_t>>;
+
+  explicit PageInvalidator(const KernelMount& mount);
+  PageInvalidator(const PageInvalidator&) = delete;
+  PageInvalidator& operator=(const PageInvalidator&) = delete;
+  ~PageInvalidator();
+
+  void start_invalidation(uint64_t node_id, uint64_t offset, uint64_t size, const Counter& counter);
+  // Waits for the invalidations of all files that have been started.
+  Result<void> wait_for_invalidations(const std::stop_token& stop_token,
+                                      std::optional<std::chrono::milliseconds> timeout);
+  // Drops a directory entry, if the kernel has it, and waits for that.
+  Result<void> invalidate_name(uint64_t parent_id, const std::string& name,
+                               const std::stop_token& stop_token);
+
+ private:
+  void ensure_watchdog();
+  Result<void> start_watchdog();
+
+  const int device_;
+  const dev_t device_number_;
+  IsolatedThread thread_;
+  std::once_flag watchdog_start_;
+  pid_t watchdog_pid_ = 0;
+  FileDescriptor watchdog_input_;
+};
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,200 @@
+// The pages that the kernel reads, and their invalidation.
+#include "frontend/fuse/page_cache/file_cache.h"
+
+#include <fcntl.h>
+
+namespace poolfs::fuse {
+namespace {
+
+// Asynchronous WRITEs that wait for an invalidation can occupy every slot that its write-back
+// needs.
+constexpr std::chrono::milliseconds kRangeTimeout{1000};
+// A RELEASE occupies one of the slots that the READs of an eviction need.
+constexpr uint32_t kMaxEvictingReleaseCount = 4;
+constexpr uint64_t kUnknownVersion = UINT64_MAX;
+
+}  // namespace
+
+void FileCache::add_handle(FileNode& file, bool is_read_write) {
+  ++file.handle_count;
+  if (is_read_write) {
+    ++file.read_write_handle_count;
+    file.has_new_read_write_handle = true;
+  }
+  if (!file.was_paged) return;
+  const std::scoped_lock lock(mutex_);
+  add_paged_file(file);
+}
+
+void FileCache::remove_handle(FileNode& file, bool is_read_write) {
+  if (--file.handle_count == 0 && file.was_paged) {
+    const std::scoped_lock lock(mutex_);
+    if (file.handle_count == 0) paged_files_.erase(file.shared_from_this());
+    paged_file_list_.reset();
+  }
+  if (!is_read_write || --file.read_write_handle_count > 0) return;
+  const std::scoped_lock lock(file.mapping_mutex);
+  if (file.read_write_handle_count > 0 || !std::exchange(file.was_mapped, false)) return;
+  --mapped_file_count_;
+  if (!file.mapping) return;
+  file.has_uncopied_pages = true;
+  end_mapping(file);
+}
+
+void FileCache::release_handle(const Handle& handle, const PrepareWait& prepare_wait) {
+  FileNode& file = *handle.node;
+  if (file.has_mapping) prepare_wait();
+  remove_handle(file, handle.is_read_write);
+  if (!handle.is_read_write || !file.has_mapping) return;
+  // Otherwise the update thread does this.
+  if (++evicting_release_count_ <= kMaxEvictingReleaseCount) {
+    std::ignore = end_unused_mapping(file, prepare_wait);
+  }
+  --evicting_release_count_;
+}
+
+void FileCache::end_mapping(FileNode& file) {
+  file.has_mapping = false;
+  client_.close_file(file.node_id);
+  file.mapping.reset();
+}
+
+// The kernel's own invalidation follows the reply by any length of time, and could hit pages that
+// another thread has pinned by then. With O_RDWR, the pages without a copy go now, since a later
+// change of the file could not be compared with them.
+bool FileCache::prepare_pages_for_open(const Handle& handle, const PrepareWait& prepare_wait) {
+  FileNode& file = *handle.node;
+  if (handle.is_read_write && file.has_uncopied_pages) {
+    prepare_wait();
+    const auto lock = lock_unless_aborted(file.mapping_mutex);
+    if (!lock) return false;
+    if (file.has_uncopied_pages) start_invalidation(file, kWholeFile);
+  }
+  return synchronize_pages(file, handle.file.get_initial_attributes(), prepare_wait).has_value();
+}
+
+// mmap() drops the file's pages, so one that was read without an O_RDWR handle takes no store.
+Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offset,
+                                     std::span<std::byte> buffer, const PrepareWait& prepare_wait) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!file.was_paged) file.invalidation_count = std::make_shared<std::atomic<uint32_t>>();
+    file.was_paged = true;
+    add_paged_file(file);
+  }
+  const Caller caller{.stop_token = prepare_wait()};
+  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  if (!file.mapping && !file.has_uncopied_pages) {
+    file.content_version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
+  }
+  const auto read_without_copy = [&] {
+    file.has_uncopied_pages = true;
+    lock.unlock();
+    return source.read(caller, offset, buffer);
+  };
+  if (file.read_write_handle_count == 0) return read_without_copy();
+  const bool is_first_read = !file.mapping;
+  if (is_first_read) {
+    Result<File> writer = file_system_.open(caller, file.inode, O_RDWR);
+    // The file has become immutable. Loads still work, and a write-back fails.
+    if (!writer && writer.error().code == EPERM) return read_without_copy();
+    if (writer) writer->track_content_version(file.content_version);
+    file.mapping = std::make_unique<WritableMapping>(TRY(std::move(writer)));
+    file.unlock_count = 0;
+    file.has_mapping = true;
+    if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;
+  }
+  // A refusal that precedes an open() must not fail the faults that follow it.
+  if (file.has_new_read_write_handle.exchange(false)) file.mapping->forget_claim_error();
+  file.fault_index = ++fault_count_;
+  const uint64_t visible_size = file.copy_size().get_upper_bound();
+  const size_t size = TRY(file.mapping->read_pages(caller, offset, buffer, visible_size));
+  if (offset + size > visible_size) file.content_version = kUnknownVersion;
+  lock.unlock();
+  if (is_first_read) prepare_client(file, caller.stop_token);
+  return size;
+}
+
+void FileCache::start_invalidation(FileNode& file, ByteRange range) {
+  invalidator_.start_invalidation(file.node_id, range.offset, range.size, file.invalidation_count);
+  if (range.size == kWholeFile.size) file.has_uncopied_pages = false;
+  if (file.mapping) file.mapping->mark_invalidated(range);
+}
+
+Result<void> FileCache::wait_for_invalidations(FileNode& file, const PrepareWait& prepare_wait,
+                                               std::optional<std::chrono::milliseconds> timeout) {
+  if (!file.has_invalidations()) return {};
+  return invalidator_.wait_for_invalidations(prepare_wait(), timeout);
+}
+
+Result<void> FileCache::invalidate_pages(FileNode& file, ByteRange range,
+                                         const PrepareWait& prepare_wait) {
+  if (!file.has_pages()) return {};
+  prepare_wait();
+  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  if (file.mapping) file.mapping->mark_overwritten(range);
+  start_invalidation(file, range);
+  lock.unlock();
+  return wait_for_invalidations(file, prepare_wait, kRangeTimeout);
+}
+
+// A local change that has committed but not yet advanced `content_version` costs a comparison.
+Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attributes,
+                                          const PrepareWait& prepare_wait) {
+  if (file.has_pages() && file.content_version != attributes.content_version) {
+    const Caller caller{.stop_token = prepare_wait()};
+    const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+    uint64_t old_version = file.content_version;
+    const uint64_t version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
+    if (version != old_version && version != file.content_version) {
+      if (file.has_uncopied_pages) start_invalidation(file, kWholeFile);
+      if (file.mapping) {
+        file.has_foreign_change = true;
+        for (const ByteRange range : TRY(file.mapping->find_outdated_ranges(caller))) {
+          start_invalidation(file, range);
+        }
+      }
+      file.content_version.compare_exchange_strong(old_version, version);
+    }
+  }
+  return wait_for_invalidations(file, prepare_wait);
+}
+
+Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attributes,
+                                         const PrepareWait& prepare_wait) {
+  const CachedSize size = file.copy_size();
+  if (!size.is_exactly(attributes.size) || !file.has_permissions_of(attributes)) {
+    Result<void> result = refresh_size(file, prepare_wait);
+    if (!result && size.get_latest() != attributes.size) return result;
+  }
+  return synchronize_pages(file, attributes, prepare_wait);
+}
+
+void FileCache::add_paged_file(FileNode& file) {
+  if (paged_files_.insert(file.shared_from_this()).second) paged_file_list_.reset();
+}
+
+std::shared_ptr<const FileCache::FileList> FileCache::list_paged_files() {
+  const std::scoped_lock lock(mutex_);
+  if (!paged_file_list_) {
+    paged_file_list_ = std::make_shared<FileList>(paged_files_.begin(), paged_files_.end());
+  }
+  return paged_file_list_;
+}
+
+Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
+  const auto files = list_paged_files();
+  std::vector<ContentState> states(files->size());
+  std::ranges::transform(*files, states.begin(), &FileNode::copy_content_state);
+  TRY(file_system_.update_content_states({}, states));
+  for (size_t index = 0; index < files->size(); ++index) {
+    const auto& file = (*files)[index];
+    if (file->record_content_state(states[index]) || !file->has_pages()) continue;
+    // A file that has been freed or is damaged fails its own requests.
+    const Result<Attributes> attributes = file_system_.get_attributes({}, file->inode);
+    if (attributes) TRY(synchronize_file(*file, *attributes, prepare_wait));
+  }
+  return {};
+}
+
+}  // namespace poolfs::fuse

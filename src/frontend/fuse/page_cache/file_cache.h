@@ -1,0 +1,113 @@
+#pragma once
+
+#include <unordered_set>
+
+#include "frontend/fuse/loopback/loopback_client.h"
+#include "frontend/fuse/loopback/page_invalidator.h"
+#include "frontend/fuse/protocol/request.h"
+#include "frontend/fuse/tables/handle_table.h"
+
+namespace poolfs::fuse {
+
+// Keeps the kernel's cached size and pages of mutable files in step with the pool. read() and
+// write() use neither, but mappings, splice, appends and asynchronous reads do. Thread-safe.
+//
+// A direct read into a mapping pins its pages, and its data is lost if they are dropped meanwhile.
+// So of a file with a WritableMapping, only the pages whose content has changed are dropped.
+//
+// A function that may wait for another request first calls `prepare_wait`.
+class FileCache {
+ public:
+  using TimePoint = CachedSize::Clock::time_point;
+
+  FileCache(FileSystem& file_system, const KernelMount& mount, MountClient& client)
+      : file_system_(file_system),
+        device_(mount.get_device()),
+        client_(client),
+        invalidator_(mount) {}
+
+  PageInvalidator& get_invalidator() { return invalidator_; }
+
+  // file_cache.cc
+  void add_handle(FileNode& file, bool is_read_write);
+  // Closing the last O_RDWR handle ends the host's mapping claim.
+  void remove_handle(FileNode& file, bool is_read_write);
+  // For a RELEASE. Also ends a claim that the remaining O_RDWR handles do not use.
+  void release_handle(const Handle& handle, const PrepareWait& prepare_wait);
+  // After add_handle(). Returns false if the kernel must drop the pages at this open.
+  bool prepare_pages_for_open(const Handle& handle, const PrepareWait& prepare_wait);
+  // A READ of the page cache. `source` is the request's handle.
+  Result<size_t> read_pages(FileNode& file, File& source, uint64_t offset,
+                            std::span<std::byte> buffer, const PrepareWait& prepare_wait);
+  // Counts the calls of read_pages() for a WritableMapping.
+  uint64_t get_fault_count() const { return fault_count_; }
+  // Writes back and drops the pages of `range`, which a LocalChange in progress has changed.
+  Result<void> invalidate_pages(FileNode& file, ByteRange range, const PrepareWait& prepare_wait);
+  // These take the current attributes of the file.
+  Result<void> synchronize_pages(FileNode& file, const Attributes& attributes,
+                                 const PrepareWait& prepare_wait);
+  Result<void> synchronize_file(FileNode& file, const Attributes& attributes,
+                                const PrepareWait& prepare_wait);
+  // For a lock, which may protect any file. The request must hold no kernel lock.
+  Result<void> synchronize_all_pages(const PrepareWait& prepare_wait);
+
+  // file_cache_dirty_pages.cc
+  // Stays true after end_unused_mapping(), since a read may have pinned a page that is now dropped.
+  bool has_mappings() const { return mapped_file_count_ > 0; }
+  // A WRITE of the page cache. Records a failure in `file`.
+  static void write_pages(FileNode& file, uint64_t offset, std::span<const std::byte> data,
+                          const PrepareWait& prepare_wait);
+  // These return once the stores through this host's mappings are in the pool.
+  // Compares every cached page with its copy, which works while the request holds the inode's lock.
+  Result<void> save_stores(FileNode& file, const PrepareWait& prepare_wait);
+  // Has the kernel write the dirty pages.
+  void write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
+                         std::chrono::milliseconds timeout);
+  // For an unlock. The request must hold no kernel lock.
+  Result<void> save_all_stores(const PrepareWait& prepare_wait);
+  // Ends the mapping and its claim if no page is mapped, pinned or dirty. Drops no such page.
+  Result<void> end_unused_mapping(FileNode& file, const PrepareWait& prepare_wait);
+  // Answers a READ of the MountClient, which shows that `range` is not cached.
+  static Result<size_t> refuse_own_read(FileNode& file, ByteRange range,
+                                        const PrepareWait& prepare_wait);
+
+  // file_cache_size.cc
+  // For the attributes in the reply to a request of `thread_id` that began at `start_time`.
+  void report_attributes(FileNode& file, const Attributes& attributes, uint32_t thread_id,
+                         TimePoint start_time);
+  // Gives the kernel the current size and permissions.
+  Result<void> refresh_size(FileNode& file, const PrepareWait& prepare_wait);
+
+ private:
+  using FileList = std::vector<std::shared_ptr<FileNode>>;
+
+  // Needs `mutex_`.
+  void add_paged_file(FileNode& file);
+  std::shared_ptr<const FileList> list_paged_files();
+  // Needs the file's `mapping_mutex`.
+  void end_mapping(FileNode& file);
+  Result<std::vector<std::byte>> read_cached_pages(FileNode& file, ByteRange range,
+                                                   bool should_evict,
+                                                   const std::stop_token& stop_token);
+  // For after each use of the MountClient's descriptor, which may follow end_mapping().
+  void close_if_unmapped(FileNode& file);
+  Result<void> wait_for_invalidations(FileNode& file, const PrepareWait& prepare_wait,
+                                      std::optional<std::chrono::milliseconds> timeout = {});
+  // Needs the file's `mapping_mutex`, and does not wait.
+  void start_invalidation(FileNode& file, ByteRange range);
+  // For a new WritableMapping. After a failure, later calls may have to drop more pages.
+  void prepare_client(FileNode& file, const std::stop_token& stop_token);
+
+  FileSystem& file_system_;
+  const int device_;
+  MountClient& client_;
+  PageInvalidator invalidator_;
+  std::atomic<uint32_t> mapped_file_count_ = 0;
+  std::atomic<uint64_t> fault_count_ = 0;
+  std::atomic<uint32_t> evicting_release_count_ = 0;
+  std::mutex mutex_;
+  std::unordered_set<std::shared_ptr<FileNode>> paged_files_;  // Open, and read into pages.
+  std::shared_ptr<const FileList> paged_file_list_;            // A copy of it, or null.
+};
+
+}  // namespace poolfs::fuse

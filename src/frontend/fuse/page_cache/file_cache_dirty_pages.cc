@@ -1,0 +1,137 @@
+// Saving the stores through writable mappings.
+#include <spdlog/spdlog.h>
+
+#include "frontend/fuse/page_cache/file_cache.h"
+
+namespace poolfs::fuse {
+namespace {
+
+// The eviction of a page that is still mapped waits for every CPU (lru_add_drain_all). So only the
+// first unlocks of a mapping attempt it, for the files with the latest faults.
+constexpr uint64_t kMaxEvictingUnlockCount = 2;
+constexpr size_t kMaxEvictedFileCount = 4;
+
+}  // namespace
+
+void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std::byte> data,
+                            const PrepareWait& prepare_wait) {
+  const Caller caller{.stop_token = prepare_wait()};
+  const auto result = lock_unless_aborted(file.mapping_mutex).and_then([&](auto) -> Result<void> {
+    if (!file.mapping) return make_error(EIO, "the kernel wrote back a page that it never read");
+    file.mark_local_changes();
+    return file.mapping->write_pages(caller, offset, data);
+  });
+  if (result) return;
+  file.write_back_errno = result.error().code == EINTR ? EIO : result.error().code;
+  if (file.write_back_error_count++ == file.reported_error_count) {
+    spdlog::warn("cannot write back the file with st_ino {}: {}",
+                 file.copy_attributes().serial_number, describe_error(result.error()));
+  }
+}
+
+// A store waits for the write-back of its page (fuse_page_mkwrite). So a WRITE that arrives later
+// never has older content than a snapshot, and one that arrives during this call has every store
+// that preceded the call.
+Result<void> FileCache::save_stores(FileNode& file, const PrepareWait& prepare_wait) {
+  if (!file.has_mapping) return {};
+  const Caller caller{.stop_token = prepare_wait()};
+  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  const uint64_t update_count = WritableMapping::get_update_count();
+  for (uint64_t offset = 0; const auto range = file.find_mapped_range(offset);) {
+    lock.unlock();
+    const auto snapshot = read_cached_pages(file, *range, false, caller.stop_token);
+    if (!snapshot && snapshot.error().code == EINTR) return make_error(EINTR);
+    lock = TRY(lock_unless_aborted(file.mapping_mutex));
+    // A notification works even if no path leads to the mount.
+    if (!snapshot) start_invalidation(file, kWholeFile);
+    if (!snapshot || !file.mapping) break;
+    file.mark_local_changes();
+    TRY(file.mapping->write_snapshot(caller, range->offset, *snapshot, update_count));
+    offset = range->offset + std::max<uint64_t>(snapshot->size(), 1);
+  }
+  lock.unlock();
+  return wait_for_invalidations(file, prepare_wait);
+}
+
+// Once every page has been absent since the latest READ, the next store needs another READ.
+Result<void> FileCache::end_unused_mapping(FileNode& file, const PrepareWait& prepare_wait) {
+  if (!file.has_mapping) return {};
+  const std::stop_token stop_token = prepare_wait();
+  auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  const uint64_t fault_index = file.fault_index;
+  for (uint64_t offset = 0; const auto range = file.find_mapped_range(offset);) {
+    offset = range->offset + 1;
+    lock.unlock();
+    if (!TRY(read_cached_pages(file, *range, true, stop_token)).empty()) return {};
+    lock = TRY(lock_unless_aborted(file.mapping_mutex));
+    if (file.fault_index != fault_index) return {};
+  }
+  if (file.mapping && file.mapping->is_claimed()) end_mapping(file);
+  return {};
+}
+
+Result<std::vector<std::byte>> FileCache::read_cached_pages(FileNode& file, ByteRange range,
+                                                            bool should_evict,
+                                                            const std::stop_token& stop_token) {
+  auto content =
+      client_.read_cached_pages(file.node_id, range.offset, range.size, should_evict, stop_token);
+  close_if_unmapped(file);
+  return content;
+}
+
+void FileCache::close_if_unmapped(FileNode& file) {
+  if (!file.has_mapping) client_.close_file(file.node_id);
+}
+
+// The kernel sends the READ of a page only after the page's write-back has ended.
+Result<size_t> FileCache::refuse_own_read(FileNode& file, ByteRange range,
+                                          const PrepareWait& prepare_wait) {
+  prepare_wait();
+  const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  if (file.mapping) file.mapping->forget_pages(range);
+  return make_error(ENODATA);
+}
+
+void FileCache::write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
+                                  std::chrono::milliseconds timeout) {
+  if (!file.has_mapping) return;
+  std::ignore = client_.write_back_files({file.node_id}, prepare_wait(), timeout);
+  close_if_unmapped(file);
+}
+
+Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
+  if (!has_mappings()) return {};
+  const auto paged_files = list_paged_files();
+  std::vector<FileNode*> files;
+  std::vector<uint64_t> node_ids;
+  for (const auto& file : *paged_files) {
+    if (!file->has_mapping) continue;
+    files.push_back(file.get());
+    node_ids.push_back(file->node_id);
+  }
+  const bool is_written =
+      client_.write_back_files(std::move(node_ids), prepare_wait(), {}).has_value();
+  for (const auto& file : files) close_if_unmapped(*file);
+  std::vector<std::pair<uint64_t, FileNode*>> latest_faults;
+  for (const auto& file : files) {
+    // After a failed write-back the page is clean, but still has the stores.
+    if (const uint32_t error_count = file->write_back_error_count;
+        !is_written || error_count != file->retried_error_count) {
+      TRY(save_stores(*file, prepare_wait));
+      file->retried_error_count = error_count;
+    }
+    latest_faults.emplace_back(file->fault_index, file);
+  }
+  // The lock's next holder may map these files.
+  std::vector<std::pair<uint64_t, FileNode*>> selected(
+      std::min(files.size(), kMaxEvictedFileCount));
+  std::ranges::partial_sort_copy(latest_faults, selected, std::greater());
+  for (const auto& [fault_index, file] : selected) {
+    if (++file->unlock_count <= kMaxEvictingUnlockCount) {
+      std::ignore = end_unused_mapping(*file, prepare_wait);
+    }
+  }
+  return {};
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,193 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "common/thread/abortable_wait.h"
+#include "frontend/fuse/loopback/page_invalidator.h"
+#include "frontend/fuse/page_cache/cached_size.h"
+#include "frontend/fuse/page_cache/writable_mapping.h"
+
+namespace poolfs::fuse {
+
+// What the kernel caches of a mutable regular file. FileCache keeps it in step with the pool.
+struct FileNode : std::enable_shared_from_this<FileNode> {
+  FileNode(uint64_t id, const Attributes& attributes)
+      : node_id(id),
+        inode(attributes.inode),
+        content_version(attributes.content_version),
+        size_(attributes.size),
+        attributes_(attributes) {}
+
+  // The kernel checks chmod, utimens and link against its cached owner, without a request.
+  bool has_permissions_of(const Attributes& attributes) {
+    const std::scoped_lock lock(cache_mutex_);
+    return get_permissions(attributes_) == get_permissions(attributes);
+  }
+
+  // Those of the latest reply.
+  void set_attributes(const Attributes& attributes) {
+    const std::scoped_lock lock(cache_mutex_);
+    attributes_ = attributes;
+  }
+
+  Attributes copy_attributes() {
+    const std::scoped_lock lock(cache_mutex_);
+    return attributes_;
+  }
+
+  ContentState copy_content_state() {
+    const std::scoped_lock lock(cache_mutex_);
+    return content_state_;
+  }
+
+  // Returns true if the kernel's size and pages have that state.
+  bool record_content_state(const ContentState& state) {
+    const std::scoped_lock lock(cache_mutex_);
+    content_state_ = state;
+    return state.content_version == content_version.load() && size_.is_exactly(state.size) &&
+           !has_invalidations();
+  }
+
+  CachedSize copy_size() {
+    const std::scoped_lock lock(cache_mutex_);
+    return size_;
+  }
+
+  template <typename Update>
+  void update_size(const Update& update) {
+    const std::scoped_lock lock(cache_mutex_);
+    update(size_);
+  }
+
+  // False if the kernel has processed the reply to every OPEN with O_TRUNC. If it is true although
+  // no such call is in progress, the kernel's size is 0.
+  bool may_have_truncating_open() {
+    return truncating_open_count > 0 || (had_truncating_open && copy_size().is_exactly(0));
+  }
+
+  bool has_invalidations() const { return was_paged && *invalidation_count > 0; }
+  // Each change sets a later condition before it clears an earlier one.
+  bool has_pages() const { return has_mapping || has_uncopied_pages || has_invalidations(); }
+  // Needs `mapping_mutex`.
+  std::optional<ByteRange> find_mapped_range(uint64_t offset) const {
+    return mapping ? mapping->find_next_range(offset) : std::nullopt;
+  }
+  // Tells `mapping` of each LocalChange in progress. Needs `mapping_mutex`.
+  void mark_local_changes() {
+    std::unique_lock lock(cache_mutex_);
+    const std::vector<ByteRange> ranges = local_changes_;
+    lock.unlock();
+    for (const ByteRange range : ranges) mapping->mark_overwritten(range);
+  }
+
+  const uint64_t node_id;
+  const InodeNumber inode;
+  std::atomic<uint32_t> handle_count = 0;
+  std::atomic<uint32_t> read_write_handle_count = 0;
+  std::atomic<bool> has_new_read_write_handle = false;  // Since the last page fault.
+  // An OPEN has found the file immutable, so no further O_RDWR handle is added.
+  std::atomic<bool> is_immutable = false;
+  // The kernel may keep the pages for good: none is from before that, or can be stored into.
+  std::atomic<bool> has_immutable_pages = false;
+
+  // Set by the first READ into the page cache, after it has allocated `invalidation_count`.
+  std::atomic<bool> was_paged = false;
+  PageInvalidator::Counter invalidation_count;
+  // The kernel may have pages of which `mapping` has no copy.
+  std::atomic<bool> has_uncopied_pages = false;
+  // Every cached page has the content of this version or a later one, or is being invalidated.
+  std::atomic<uint64_t> content_version;
+
+  // Only the update thread uses these: the version that it saw last, and how often in a row.
+  uint64_t polled_version = 0;
+  uint64_t polled_version_count = 0;
+
+  // The OPENs with O_TRUNC that are in progress, and whether there has been any.
+  std::atomic<uint32_t> truncating_open_count = 0;
+  std::atomic<bool> had_truncating_open = false;
+
+  // Held by a write that the kernel may have computed from its cached size.
+  std::timed_mutex append_mutex;
+  // The thread of the latest write that has failed since the previous truncation.
+  std::atomic<std::optional<uint32_t>> failed_writer_id{};
+
+  // Guards `mapping` and the changes of `has_uncopied_pages`. It is held across pool accesses, but
+  // never across a wait for the kernel. `has_mapping` is for the requests that must not wait.
+  std::timed_mutex mapping_mutex;
+  std::unique_ptr<WritableMapping> mapping;
+  std::atomic<bool> has_mapping = false;
+  bool was_mapped = false;  // It has had a `mapping` since it last had no O_RDWR handle.
+  // The mount's fault count at the latest READ into `mapping`, and the unlocks since the first.
+  std::atomic<uint64_t> fault_index = 0;
+  std::atomic<uint64_t> unlock_count = 0;
+  // Another host has changed the content version, as it does while it waits for the claim.
+  std::atomic<bool> has_foreign_change = false;
+
+  // The kernel would pass the error of a write-back to any one read(), write() or close(), of any
+  // process. So its WRITE succeeds, and each handle reports the error.
+  std::atomic<int> write_back_errno = 0;
+  std::atomic<uint32_t> write_back_error_count = 0;
+  // The values of that count at the latest report, and at the latest save_stores() for an unlock.
+  std::atomic<uint32_t> reported_error_count = 0;
+  std::atomic<uint32_t> retried_error_count = 0;
+
+  std::mutex execution_mutex;  // Never held during a pool operation.
+  std::weak_ptr<File> execution_mark;
+
+ private:
+  friend class LocalChange;
+  using Permissions = std::array<uint32_t, 3>;
+
+  static Permissions get_permissions(const Attributes& attributes) {
+    return {attributes.mode, attributes.uid, attributes.gid};
+  }
+
+  std::mutex cache_mutex_;
+  CachedSize size_;
+  Attributes attributes_;
+  ContentState content_state_{inode};
+  std::vector<ByteRange> local_changes_;
+};
+
+// The scope of a call of this host that changes `range`, and then drops its pages. A store into one
+// of those pages precedes the call or overlaps it, so the two do not conflict.
+class LocalChange {
+ public:
+  LocalChange(FileNode& file, ByteRange range) : file_(file), range_(range) {
+    const std::scoped_lock lock(file_.cache_mutex_);
+    file_.local_changes_.push_back(range);
+  }
+  LocalChange(const LocalChange&) = delete;
+  LocalChange& operator=(const LocalChange&) = delete;
+  ~LocalChange() {
+    const std::scoped_lock lock(file_.cache_mutex_);
+    file_.local_changes_.erase(std::ranges::find(file_.local_changes_, range_));
+  }
+
+ private:
+  FileNode& file_;
+  const ByteRange range_;
+};
+
+// Counts as an OPEN with O_TRUNC of `file`, which may be null, until it is destroyed.
+class TruncatingOpen {
+ public:
+  explicit TruncatingOpen(FileNode* file) : file_(file) {
+    if (file_ == nullptr) return;
+    ++file_->truncating_open_count;
+    file_->had_truncating_open = true;
+  }
+  TruncatingOpen(const TruncatingOpen&) = delete;
+  TruncatingOpen& operator=(const TruncatingOpen&) = delete;
+  ~TruncatingOpen() {
+    if (file_ != nullptr) --file_->truncating_open_count;
+  }
+
+ private:
+  FileNode* file_;
+};
+
+}  // namespace poolfs::fuse

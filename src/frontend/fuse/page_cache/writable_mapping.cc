@@ -1,0 +1,273 @@
+#include "frontend/fuse/page_cache/writable_mapping.h"
+
+#include <malloc.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstring>
+#include <ranges>
+
+#include "common/bits.h"
+#include "common/result.h"
+
+namespace poolfs::fuse {
+namespace {
+
+// The kernel repeats a failed READ several times for one fault, and a claim takes 2 s to fail.
+constexpr std::chrono::milliseconds kClaimErrorLifetime{200};
+// Other mappings cannot displace the copies of the latest request.
+constexpr size_t kMinCopiesPerMapping = kMaxAtomicWriteSize / kBlockSize;
+
+template <typename Byte>
+std::span<Byte> select_page(std::span<Byte> bytes, size_t start) {
+  return bytes.subspan(start, std::min<size_t>(bytes.size() - start, kBlockSize));
+}
+
+void append_page(std::vector<ByteRange>& ranges, uint64_t offset) {
+  if (ranges.empty() || ranges.back().get_end() != offset ||
+      ranges.back().size == kMaxAtomicWriteSize) {
+    ranges.push_back({offset, 0});
+  }
+  ranges.back().size += kBlockSize;
+}
+
+// Returns the elements of `pages` that overlap `range`.
+auto select_pages(auto& pages, ByteRange range) {
+  return std::ranges::subrange(pages.lower_bound(range.offset - range.offset % kBlockSize),
+                               pages.lower_bound(range.get_end()));
+}
+
+bool is_set(const std::vector<bool>& flags, size_t index) { return !flags.empty() && flags[index]; }
+
+}  // namespace
+
+WritableMapping::PageHash WritableMapping::hash_page(std::span<const std::byte> data) {
+  PageBytes bytes{};
+  copy_bytes(data, bytes);
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {hash.low64, hash.high64};
+}
+
+const WritableMapping::Copy* WritableMapping::Page::find_copy() const {
+  static const Copy kZeros;
+  if (const auto* copy = std::get_if<CopyIterator>(&content)) return &**copy;
+  return std::holds_alternative<PageHash>(content) ? nullptr : &kZeros;
+}
+
+bool WritableMapping::Page::has_content(std::span<const std::byte> data) const {
+  const Copy* copy = find_copy();
+  if (copy == nullptr) return std::get<PageHash>(content) == hash_page(data);
+  return copy->is_unknown.empty() && std::memcmp(data.data(), copy->bytes.data(), data.size()) == 0;
+}
+
+WritableMapping::Copy& WritableMapping::get_or_add_copy(uint64_t offset, Page& page) {
+  if (!std::holds_alternative<CopyIterator>(page.content)) {
+    page.content = copies_.insert(copies_.end(), Copy{offset});
+    ++copy_count_;
+  }
+  return *std::get<CopyIterator>(page.content);
+}
+
+void WritableMapping::store_copy(uint64_t offset, Page& page, std::span<const std::byte> data) {
+  if (page.find_copy() != nullptr && page.has_content(data)) return;
+  Copy& copy = get_or_add_copy(offset, page);
+  copy_bytes(data, copy.bytes);
+  copy.is_unknown.clear();
+}
+
+// find_original() restores a copy from the pool if that has the same hash.
+void WritableMapping::limit_copies() {
+  for (size_t count = copies_.size(); count > kMinCopiesPerMapping && copy_count_ > max_copy_count_;
+       --count) {
+    if (!copies_.front().is_unknown.empty()) {
+      copies_.splice(copies_.end(), copies_, copies_.begin());
+      continue;
+    }
+    pages_.at(copies_.front().offset).content = hash_page(copies_.front().bytes);
+    copies_.pop_front();
+    --copy_count_;
+  }
+}
+
+WritableMapping::~WritableMapping() {
+  const bool is_large = copies_.size() > max_copy_count_ / 16;
+  forget_pages(kWholeFile);
+  // glibc keeps freed small blocks otherwise.
+  if (is_large) malloc_trim(0);
+}
+
+Result<void> WritableMapping::claim_file(const Caller& caller) {
+  if (is_claimed_) return {};
+  if (claim_error_ && Clock::now() < claim_time_ + kClaimErrorLifetime) {
+    return tl::make_unexpected(*claim_error_);
+  }
+  Result<void> result = file_.claim_mapping(caller);
+  is_claimed_ = result.has_value();
+  if (result || result.error().code != EBUSY) return result;
+  claim_error_ = Error{EIO, result.error().message};
+  claim_time_ = Clock::now();
+  return tl::make_unexpected(*claim_error_);
+}
+
+Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset,
+                                           std::span<std::byte> buffer, uint64_t visible_size) {
+  TRY(claim_file(caller));
+  file_.set_no_access_time(false);
+  const auto content = buffer.first(TRY(file_.read_mapped_range(caller, offset, buffer)));
+  zero_bytes(
+      content.subspan(std::min(content.size(), visible_size - std::min(visible_size, offset))));
+  forget_pages({offset, buffer.size()});
+  const uint64_t update_index = ++update_count_;
+  for (size_t start = 0; start < buffer.size(); start += kBlockSize) {
+    Page& page = pages_[offset + start] = {update_index};
+    if (start < content.size()) store_copy(offset + start, page, select_page(content, start));
+  }
+  limit_copies();
+  return content.size();
+}
+
+// Fills `original` so that it differs from `data` in the bytes to be saved. Returns false if that
+// may omit a store. The pool is read after the stores, so it has every change that preceded one.
+Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offset,
+                                            std::span<const std::byte> data,
+                                            std::span<std::byte> original) {
+  std::vector<std::byte> content(round_up(data.size(), kBlockSize));
+  file_.set_no_access_time(true);
+  const size_t size = TRY(file_.read(caller, offset, content));
+  zero_bytes(std::span(content).subspan(size));
+  copy_bytes(data, original);
+  const size_t end = std::min(size, data.size());
+  bool is_complete = true;
+  for (size_t start = 0; start < end; start += kBlockSize) {
+    const auto page = pages_.find(offset + start);
+    if (page == pages_.end()) return make_error(EIO, "the kernel wrote back an unread page");
+    const auto current = select_page(std::span(content), start);
+    if (page->second.has_content(current)) {
+      store_copy(page->first, page->second, current);
+      copy_bytes(current.first(select_page(data, start).size()), original.subspan(start));
+      continue;
+    }
+    const Copy* copy = page->second.find_copy();
+    is_complete = is_complete && copy != nullptr;
+    for (size_t index = 0; copy != nullptr && index < std::min(kBlockSize, end - start); ++index) {
+      const std::byte cached = data[start + index];
+      original[start + index] = is_set(copy->is_unknown, index) ? ~cached : copy->bytes[index];
+      if (cached == original[start + index] && cached != current[index] &&
+          !is_set(copy->is_overwritten, index)) {
+        is_complete = false;
+      }
+    }
+  }
+  return is_complete;
+}
+
+Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
+                                          std::span<const std::byte> data) {
+  std::vector<std::byte> original(data.size());
+  const bool is_complete = TRY(find_original(caller, offset, data, original));
+  const MappedStores stores{offset, original, data};
+  const Result<void> result = file_.save_mapped_stores(caller, stores);
+  if (!result && result.error().is_outage) mark_unknown_bytes(stores);
+  TRY(result);
+  const uint64_t update_index = ++update_count_;
+  for (auto& [page_offset, page] : select_pages(pages_, {offset, data.size()})) {
+    if (page.find_copy() == nullptr) continue;
+    store_copy(page_offset, page, select_page(data, page_offset - offset));
+    page.update_index = update_index;
+  }
+  limit_copies();
+  if (is_complete) return {};
+  return make_error(EIO, "another host has changed a dirty page between the offsets {} and {}",
+                    offset, offset + data.size());
+}
+
+// Otherwise a later store that restores a byte's original value would count as no change.
+void WritableMapping::mark_unknown_bytes(const MappedStores& stores) {
+  for (size_t index = 0; index < stores.modified.size(); ++index) {
+    if (stores.modified[index] == stores.original[index]) continue;
+    const uint64_t offset = stores.offset + index - index % kBlockSize;
+    std::vector<bool>& is_unknown = get_or_add_copy(offset, pages_.at(offset)).is_unknown;
+    is_unknown.resize(kBlockSize);
+    is_unknown[index % kBlockSize] = true;
+  }
+}
+
+Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offset,
+                                             std::span<const std::byte> data,
+                                             uint64_t update_count) {
+  std::vector<ByteRange> changed_ranges;
+  for (const auto& [page_offset, page] : select_pages(pages_, {offset, data.size()})) {
+    if (page.update_index <= update_count &&
+        !page.has_content(select_page(data, page_offset - offset))) {
+      append_page(changed_ranges, page_offset);
+    }
+  }
+  for (const ByteRange range : changed_ranges) {
+    TRY(write_pages(caller, range.offset,
+                    data.subspan(range.offset - offset)
+                        .first(std::min(range.size, offset + data.size() - range.offset))));
+  }
+  return {};
+}
+
+std::optional<ByteRange> WritableMapping::find_next_range(uint64_t offset) const {
+  std::vector<ByteRange> ranges;
+  for (auto page = pages_.lower_bound(offset); page != pages_.end() && ranges.size() < 2; ++page) {
+    append_page(ranges, page->first);
+  }
+  return ranges.empty() ? std::nullopt : std::optional(ranges.front());
+}
+
+Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Caller& caller) {
+  std::vector<ByteRange> cached_ranges;
+  for (const auto& [offset, page] : pages_) {
+    if (!page.is_invalidated) append_page(cached_ranges, offset);
+  }
+  file_.set_no_access_time(true);
+  std::vector<ByteRange> outdated_ranges;
+  for (const ByteRange range : cached_ranges) {
+    std::vector<std::byte> content(range.size);
+    const Result<size_t> size = file_.read_mapped_range(caller, range.offset, content);
+    if (!size && (size.error().code == EINTR || size.error().is_outage)) {
+      return tl::make_unexpected(size.error());
+    }
+    // A repeated attempt of the read may have left bytes there.
+    zero_bytes(std::span(content).subspan(size.value_or(0)));
+    for (size_t start = 0; start < range.size; start += kBlockSize) {
+      // After a failure, the next fault on the page reports it.
+      if (!size ||
+          !pages_.at(range.offset + start).has_content(select_page(std::span(content), start))) {
+        append_page(outdated_ranges, range.offset + start);
+      }
+    }
+  }
+  return outdated_ranges;
+}
+
+void WritableMapping::mark_invalidated(ByteRange range) {
+  for (auto& [offset, page] : select_pages(pages_, range)) page.is_invalidated = true;
+}
+
+void WritableMapping::mark_overwritten(ByteRange range) {
+  for (auto& [offset, page] : select_pages(pages_, range)) {
+    if (page.find_copy() == nullptr) continue;
+    std::vector<bool>& is_overwritten = get_or_add_copy(offset, page).is_overwritten;
+    is_overwritten.resize(kBlockSize);
+    const uint64_t start = std::max(range.offset, offset);
+    std::fill_n(is_overwritten.begin() + static_cast<ptrdiff_t>(start - offset),
+                std::min(range.get_end(), offset + kBlockSize) - start, true);
+    limit_copies();
+  }
+}
+
+void WritableMapping::forget_pages(ByteRange range) {
+  const auto pages = select_pages(pages_, range);
+  for (const auto& [offset, page] : pages) {
+    if (!std::holds_alternative<CopyIterator>(page.content)) continue;
+    copies_.erase(std::get<CopyIterator>(page.content));
+    --copy_count_;
+  }
+  pages_.erase(pages.begin(), pages.end());
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,198 @@
+#include "frontend/fuse/pool_handler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "frontend/caller/thread_status.h"
+#include "frontend/fuse/requests/protections.h"
+#include "frontend/fuse/requests/reply_encoding.h"
+
+namespace poolfs::fuse {
+namespace {
+
+// These use a file that is open already, so no LOOKUP has led to them.
+bool is_handle_request(uint32_t opcode) {
+  return opcode == FUSE_READ || opcode == FUSE_WRITE || opcode == FUSE_FLUSH ||
+         opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
+}
+
+}  // namespace
+
+PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const KernelMount& mount)
+    : file_system_(file_system),
+      device_(mount.get_device()),
+      has_kernel_permissions_(mount.get_options().has_kernel_permissions()),
+      is_remote_(file_system.is_remote()),
+      nodes_(root),
+      client_(mount),
+      file_cache_(file_system, mount, client_),
+      mapped_reads_(mount.get_device_number()),
+      housekeeping_thread_([this](const std::stop_token& token) { run_housekeeping(token); }),
+      update_thread_([this](const std::stop_token& token) { run_kernel_updates(token); }) {}
+
+Caller PoolHandler::make_caller(const Request& request) {
+  const auto has_group = [thread_id = request.header.pid](uint32_t gid) {
+    return has_supplementary_group(thread_id, gid);
+  };
+  return {.uid = request.header.uid,
+          .gid = request.header.gid,
+          .has_supplementary_group = has_group,
+          .stop_token = request.stop_token,
+          .get_protection_level = get_protection_level,
+          .looks_up_new_names = true};
+}
+
+bool PoolHandler::can_block(uint32_t opcode) const {
+  switch (opcode) {
+    case FUSE_FORGET:
+    case FUSE_BATCH_FORGET:
+    case FUSE_FSYNC:
+      return false;
+    // Even a test for a lock waits for the RELEASE of a closed handle.
+    case FUSE_GETLK:
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+    // These take time in proportion to a directory, a file or the pool.
+    case FUSE_READDIR:
+    case FUSE_COPY_FILE_RANGE:
+    case FUSE_IOCTL:
+    case FUSE_STATFS:
+      return true;
+    default:
+      return is_remote_;
+  }
+}
+
+Reply PoolHandler::handle_request(Request& request) {
+  const fuse_in_header& header = request.header;
+  if (header.opcode == FUSE_FORGET || header.opcode == FUSE_BATCH_FORGET) {
+    forget_nodes(request);
+    return 0;
+  }
+  if (header.nodeid == 0) return make_error(ENOSYS);
+  Call call{request, make_caller(request), nodes_.get_info(header.nodeid), CachedSize::Clock::now(),
+            paths_.get_known_version()};
+  if (is_own_request(call)) call.caller.uid = 0;
+  // /proc may show other credentials than those of the request, so a capability counts only where
+  // the kernel checks permissions too. It checks none for an ioctl.
+  if (has_kernel_permissions_ && header.opcode != FUSE_IOCTL) {
+    call.caller.has_capability = [thread_id = header.pid,
+                                  uid = header.uid](const CapabilityQuery& query) {
+      return has_effective_capability(thread_id, uid, query.capability) &&
+             has_id_mappings(thread_id, query.uid, query.gid);
+    };
+  }
+  continue_system_call(call);
+  Reply reply = call.deferred_error && header.opcode != FUSE_LOOKUP
+                    ? Reply(tl::make_unexpected(*call.deferred_error))
+                    : route_call(call);
+  if (reply) return reply;
+  if (reply.error().code == ESTALE) retry_guard_.begin_retry(header.pid);
+  if ((reply.error().code == EIO && !reply.error().is_outage) || reply.error().code == ESPIPE) {
+    spdlog::error("FUSE request {} failed: {}", header.opcode, describe_error(reply.error()));
+  }
+  return reply;
+}
+
+// Relates the request to its thread's latest LOOKUP.
+void PoolHandler::continue_system_call(Call& call) {
+  const fuse_in_header& header = call.request.header;
+  if (is_handle_request(header.opcode)) return;
+  bool is_move_confirmed = false;
+  threads_.access_record(header.pid, [&](ThreadRecord& record) {
+    is_move_confirmed = record.moved_node_id == header.nodeid;
+    if (is_move_confirmed) record.moved_node_id = 0;
+    if (record.node_id != header.nodeid) return;
+    call.follows_lookup = std::exchange(record.is_node_unused, false);
+    call.deferred_error = std::exchange(record.deferred_error, std::nullopt);
+  });
+  if (is_move_confirmed) directories_.confirm_move(header.nodeid);
+}
+
+Reply PoolHandler::route_call(const Call& call) {
+  Request& request = call.request;
+  switch (request.header.opcode) {
+    case FUSE_LOOKUP:
+      return look_up_name(call);
+    case FUSE_MKDIR:
+      return make_directory(call);
+    case FUSE_MKNOD:
+      return make_node(call);
+    case FUSE_SYMLINK:
+      return make_symlink(call);
+    case FUSE_LINK:
+      return link_inode(call);
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+      return remove_entry(call);
+    case FUSE_RENAME:
+      return rename_entry(call, request.take_arguments<fuse_rename_in>().newdir, 0);
+    case FUSE_RENAME2: {
+      const auto arguments = request.take_arguments<fuse_rename2_in>();
+      return rename_entry(call, arguments.newdir, arguments.flags);
+    }
+    case FUSE_GETATTR:
+      return get_attributes(call);
+    case FUSE_SETATTR:
+      return set_attributes(call);
+    case FUSE_ACCESS:
+      return check_access(call);
+    case FUSE_READLINK:
+      return read_symlink(call);
+    case FUSE_STATFS:
+      return request.write_reply(
+          encode_space_usage(TRY(file_system_.get_space_usage(call.caller))));
+    case FUSE_IOCTL:
+      return run_ioctl(call);
+    case FUSE_SETXATTR:
+      return register_write_token(call);
+    case FUSE_OPEN:
+      return open_file(call);
+    case FUSE_CREATE:
+    case FUSE_TMPFILE:
+      return create_file(call);
+    case FUSE_READ:
+      return read_file(call);
+    case FUSE_WRITE:
+      return write_file(call);
+    case FUSE_FSYNC:
+      return sync_file(call);
+    case FUSE_FALLOCATE:
+      return allocate_range(call);
+    case FUSE_LSEEK:
+      return seek_file(call);
+    case FUSE_COPY_FILE_RANGE:
+      return copy_range(call);
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+      return release_handle(call);
+    case FUSE_OPENDIR:
+      return open_directory(call);
+    case FUSE_READDIR:
+      return read_directory(call);
+    case FUSE_GETLK:
+      return find_conflicting_lock(call);
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+      return set_lock(call, request.header.opcode == FUSE_SETLKW);
+    case FUSE_FLUSH:
+      return flush_file(call);
+    default:
+      // The kernel stops asking. It then reports success for fsync of a directory, and EOPNOTSUPP
+      // for extended attributes.
+      return make_error(ENOSYS);
+  }
+}
+
+void PoolHandler::forget_nodes(Request& request) {
+  if (request.header.opcode == FUSE_FORGET) {
+    directories_.forget_node(request.header.nodeid,
+                             request.take_arguments<fuse_forget_in>().nlookup);
+    return;
+  }
+  for (auto count = request.take_arguments<fuse_batch_forget_in>().count; count > 0; --count) {
+    const auto forgotten = request.take_value<fuse_forget_one>();
+    directories_.forget_node(forgotten.nodeid, forgotten.nlookup);
+  }
+}
+
+}  // namespace poolfs::fuse

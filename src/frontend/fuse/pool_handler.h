@@ -1,0 +1,181 @@
+#pragma once
+
+#include <thread>
+
+#include "frontend/fuse/dentry_cache/lookup_shortcuts.h"
+#include "frontend/fuse/lock/closing_tasks.h"
+#include "frontend/fuse/lock/directory_locks.h"
+#include "frontend/fuse/lock/lock_owners.h"
+#include "frontend/fuse/lock/lock_waiters.h"
+#include "frontend/fuse/page_cache/file_cache.h"
+#include "frontend/fuse/page_cache/mapped_reads.h"
+#include "frontend/fuse/protocol/request.h"
+#include "frontend/fuse/session/kernel_mount.h"
+#include "frontend/fuse/tables/handle_table.h"
+#include "frontend/fuse/tables/node_table.h"
+#include "frontend/fuse/tables/retry_inode_references.h"
+#include "frontend/fuse/tables/thread_table.h"
+#include "frontend/fuse/tables/write_tokens.h"
+#include "frontend/kernel_files.h"
+#include "poolfs/file_system.h"
+
+namespace poolfs::fuse {
+
+// Answers FUSE requests from a FileSystem.
+class PoolHandler final : public RequestHandler, public KernelFiles {
+ public:
+  // `file_system` and `mount` must outlive the handler.
+  // `root` holds the attributes of kRootInode.
+  PoolHandler(FileSystem& file_system, const Attributes& root, const KernelMount& mount);
+
+  Reply handle_request(Request& request) override;
+  bool can_block(uint32_t opcode) const override;
+
+  size_t count_nodes() { return nodes_.count_nodes(); }
+  InodeNumber get_inode(uint64_t node_id) { return nodes_.get_info(node_id).inode; }
+
+  // bypassing_calls.cc
+  bool has_mappings() override { return file_cache_.has_mappings(); }
+  bool has_mapping(InodeNumber inode) override;
+  bool has_record_lock(InodeNumber inode) override { return lock_owners_.has_owner(inode); }
+  // These answer the LOOKUP and the OPEN that give the kernel a file that is open already.
+  Result<fuse_entry_out> add_node_for_handle(const Request& request, InodeNumber inode);
+  Result<fuse_open_out> adopt_file(const Request& request, File file, uint32_t flags);
+
+ private:
+  // A request, with its caller and the inode of its node.
+  struct Call {
+    Request& request;
+    Caller caller;
+    NodeInfo node;
+    // These precede every access to the pool for this request.
+    CachedSize::Clock::time_point start_time;
+    DirectoryTree::Version rename_version;
+    std::optional<Error> deferred_error{};  // Of the LOOKUP that returned the node.
+    bool follows_lookup = false;  // The thread's previous request on the node was its LOOKUP.
+
+    BindingKey take_name() const { return {request.header.nodeid, request.take_name()}; }
+    Caller make_creator(uint32_t umask) const {
+      Caller creator = caller;
+      creator.umask = umask;
+      return creator;
+    }
+  };
+
+  static Caller make_caller(const Request& request);
+  Reply route_call(const Call& call);
+  void forget_nodes(Request& request);
+  void continue_system_call(Call& call);
+  bool is_own_request(const Call& call) const {
+    return client_.is_own_thread(call.request.header.pid);
+  }
+
+  // housekeeping.cc
+  void run_housekeeping(const std::stop_token& stop_token);
+  void run_kernel_updates(const std::stop_token& stop_token);
+  Result<void> update_open_file(FileNode& file, const std::stop_token& stop_token);
+
+  // lookup_requests.cc
+  Reply look_up_name(const Call& call);
+  Reply look_up_node(const Call& call, const BindingKey& key);
+  Reply reply_to_failed_lookup(const Call& call, const BindingKey& key, const Error& error);
+  Result<Attributes> find_child(const Call& call, const BindingKey& key,
+                                std::optional<Attributes>& parent);
+  Result<bool> is_name_cacheable(const Call& call, const Attributes& child,
+                                 std::optional<Attributes> parent);
+  bool is_lost_rename(const Call& call, const BindingKey& key, const Attributes& child);
+  // These count one lookup.
+  DirectoryTree::Binding bind_node(const Call& call, const BindingKey& key,
+                                   const Attributes& attributes);
+  std::shared_ptr<FileNode> add_lookup(const Call& call, uint64_t node_id,
+                                       const Attributes& attributes);
+  Result<void> check_planted_file(const Call& call, const char* protection_name);
+
+  // name_requests.cc
+  Reply reply_with_entry(const Call& call, const BindingKey& key, const Attributes& attributes);
+  Reply make_directory(const Call& call);
+  Reply make_node(const Call& call);
+  Reply make_symlink(const Call& call);
+  Reply link_inode(const Call& call);
+  Reply remove_entry(const Call& call);
+  Result<void> save_named_file(const Call& call, const BindingKey& key);
+  Reply rename_entry(const Call& call, uint64_t target_parent_id, uint32_t flags);
+
+  // inode_requests.cc
+  Reply get_attributes(const Call& call);
+  Result<void> repair_path(const Call& call);
+  Reply set_attributes(const Call& call);
+  Result<Attributes> truncate_handle(const Call& call, Handle& handle, AttributeUpdate update);
+  Reply check_access(const Call& call);
+  Reply read_symlink(const Call& call);
+
+  // control_requests.cc
+  Reply run_ioctl(const Call& call);
+  Reply register_write_token(const Call& call);
+
+  // unpin_request.cc
+  Result<void> unpin_directory(const Call& call, std::string_view name);
+  Result<void> drop_pinned_names(const Call& call, InodeNumber directory);
+  void restore_pinned_names(InodeNumber directory);
+
+  // file_requests.cc
+  Reply open_file(const Call& call);
+  Reply create_file(const Call& call);
+  Result<fuse_open_out> add_file_handle(File file, std::shared_ptr<FileNode> node, uint32_t flags);
+  Reply read_file(const Call& call);
+  Reply seek_file(const Call& call);
+  Reply release_handle(const Call& call);
+
+  // write_requests.cc
+  Reply write_file(const Call& call);
+  Result<size_t> write_in_order(const Call& call, Handle& handle, const fuse_write_in& arguments);
+  Result<void> wait_for_earlier_parts(const Call& call, FileNode& file,
+                                      const fuse_write_in& arguments);
+  Result<size_t> write_or_append(const Call& call, Handle& handle, const fuse_write_in& arguments,
+                                 std::unique_lock<std::timed_mutex>& append_lock, bool& is_moved);
+  static Reply sync_file(const Call& call);
+  Reply allocate_range(const Call& call);
+  Reply copy_range(const Call& call);
+  void invalidate_changed_pages(const Call& call, FileNode& file, uint64_t offset, uint64_t size);
+
+  // directory_requests.cc
+  Reply open_directory(const Call& call);
+  Reply read_directory(const Call& call);
+
+  // lock_requests.cc
+  Reply find_conflicting_lock(const Call& call);
+  Reply set_lock(const Call& call, bool should_wait);
+  void defer_lock_request(Request& request, uint64_t handle_id, const FileLock& lock);
+  Reply finish_locking(uint64_t handle_id, const FileLock& lock, const PrepareWait& prepare_wait);
+  Reply flush_file(const Call& call);
+  Result<void> mark_locks_closing(Handle& handle, const Caller& caller);
+
+  FileSystem& file_system_;
+  const int device_;
+  const bool has_kernel_permissions_;
+  const bool is_remote_;
+  NodeTable nodes_;
+  DirectoryTree directories_{nodes_};
+  ThreadTable threads_;
+  LookupShortcuts shortcuts_{nodes_, directories_, threads_, device_, has_kernel_permissions_};
+  MountClient client_;
+  FileCache file_cache_;
+  MappedReads mapped_reads_;
+  PathRepair paths_{file_system_, nodes_, directories_, client_};
+  DirectoryLocks directory_locks_{file_system_, client_, paths_};
+  HandleTable handles_;
+  LockOwners lock_owners_;
+  LockWaiters lock_waiters_;
+  ClosingTasks closing_tasks_{file_system_};
+  WriteTokens write_tokens_;
+  RetryGuard retry_guard_;
+  std::jthread housekeeping_thread_;
+  std::jthread update_thread_;
+};
+
+// The reply to a request that returns no data.
+inline Reply make_empty_reply(const Result<void>& result) {
+  return result.map([] { return size_t{0}; });
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,112 @@
+// The requests of `poolfs cache`, `poolfs pin` and `poolfs prune`, as ioctl.h defines them.
+#include <unistd.h>
+
+#include "frontend/fuse/pool_handler.h"
+#include "frontend/mount_api/ioctl.h"
+
+namespace poolfs::fuse {
+namespace {
+
+std::string_view get_name(const ControlArguments& arguments) {
+  return {arguments.name.data(), strnlen(arguments.name.data(), arguments.name.size())};
+}
+
+Result<EntryState> load_entry_state(FileSystem& file_system, const Caller& caller,
+                                    InodeNumber directory, std::string_view name) {
+  const InodeNumber inode = TRY(file_system.lookup(caller, directory, name)).inode;
+  const Attributes attributes = TRY(file_system.get_attributes(caller, inode));
+  return EntryState{.inode = inode,
+                    .access_time = attributes.access_time,
+                    .modify_time = attributes.modify_time,
+                    .change_time = attributes.change_time,
+                    .last_use_time = attributes.last_use_time,
+                    .pool_time = file_system.get_time(),
+                    .block_count = static_cast<uint32_t>(attributes.block_count),
+                    .mode = attributes.mode,
+                    .link_count = attributes.link_count,
+                    .uid = attributes.uid,
+                    .cache_tree = attributes.cache_tree,
+                    .is_independent = attributes.is_independent,
+                    .is_published = attributes.publish_directory == directory};
+}
+
+Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNumber directory,
+                         unsigned request, const BudgetArguments& all_arguments) {
+  const auto& [arguments, max_size, is_independent] = all_arguments;
+  if (request == kCreateBudgetTreeIoctl) {
+    return file_system.create_cache_tree(
+        caller, directory, {is_independent != 0, max_size, std::string(get_name(arguments))});
+  }
+  if (request == kConditionalUnlinkIoctl) {
+    return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
+  }
+  if (request == kCreateCacheTreeIoctl || request == kCreateIndependentCacheTreeIoctl) {
+    return file_system.create_cache_tree(
+        caller, directory,
+        {.is_independent = request == kCreateIndependentCacheTreeIoctl,
+         .label = std::string(get_name(arguments))});
+  }
+  if (request == kPinIoctl) return file_system.pin_directory(caller, directory);
+  TRY(file_system.check_access(caller, directory, W_OK | X_OK));
+  return file_system.reclaim_space(request == kReclaimIoctl ? ReclaimScope::kEverything
+                                                            : ReclaimScope::kOrphans);
+}
+
+}  // namespace
+
+Reply PoolHandler::run_ioctl(const Call& call) {
+  const auto header = call.request.take_arguments<fuse_ioctl_in>();
+  if ((header.flags & FUSE_IOCTL_DIR) == 0) return make_error(ENOTTY);
+  const InodeNumber directory = call.node.inode;
+  const auto all_arguments = call.request.take_value<BudgetArguments>();
+  const ControlArguments& arguments = all_arguments.control;
+  // The parent may be outside the caller's bind mount or root directory.
+  if (get_name(arguments) == "..") return make_error(EINVAL);
+  switch (header.cmd) {
+    case kSpaceUsageIoctl:
+      return call.request.write_reply(fuse_ioctl_out{},
+                                      TRY(file_system_.get_space_usage(call.caller)));
+    case kEntryStateIoctl:
+      return call.request.write_reply(
+          fuse_ioctl_out{},
+          TRY(load_entry_state(file_system_, call.caller, directory, get_name(arguments))));
+    case kPinIoctl:
+    case kUnpinIoctl:
+    case kCreateBudgetTreeIoctl:
+    case kCreateCacheTreeIoctl:
+    case kCreateIndependentCacheTreeIoctl:
+    case kConditionalUnlinkIoctl:
+    case kReclaimIoctl:
+    case kReclaimOrphansIoctl:
+      if (!write_tokens_.has_grant({arguments.write_token, directory, call.caller.uid})) {
+        return make_error(ENOKEY);
+      }
+      // A pin binds root too.
+      if ((header.cmd == kPinIoctl || header.cmd == kUnpinIoctl) && call.caller.uid != 0 &&
+          call.caller.uid != geteuid()) {
+        return make_error(EPERM);
+      }
+      TRY(header.cmd == kUnpinIoctl
+              ? unpin_directory(call, get_name(arguments))
+              : change_pool(file_system_, call.caller, directory, header.cmd, all_arguments));
+      return call.request.write_reply(fuse_ioctl_out{});
+    default:
+      return make_error(ENOTTY);
+  }
+}
+
+// ENOSYS would make the kernel stop sending SETXATTR for good.
+Reply PoolHandler::register_write_token(const Call& call) {
+  // The mount does not negotiate the longer fuse_setxattr_in.
+  struct Arguments {
+    uint32_t size;
+    uint32_t flags;
+  };
+  const uint32_t size = call.request.take_arguments<Arguments>().size;
+  if (call.request.take_name() != kWriteTokenAttribute) return make_error(EOPNOTSUPP);
+  if (size != sizeof(uint64_t)) return make_error(EINVAL);
+  write_tokens_.add_grant({call.request.take_value<uint64_t>(), call.node.inode, call.caller.uid});
+  return 0;
+}
+
+}  // namespace poolfs::fuse

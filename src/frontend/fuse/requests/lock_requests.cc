@@ -1,0 +1,146 @@
+// Requests for flock and fcntl locks.
+#include <fcntl.h>
+
+#include "frontend/fuse/pool_handler.h"
+#include "poolfs/abort_scope.h"
+
+namespace poolfs::fuse {
+namespace {
+
+// Between one and two tick intervals.
+constexpr int kClosingTickCount = 2;
+
+LockType decode_lock_type(uint32_t type) {
+  if (type == F_UNLCK) return LockType::kUnlock;
+  return type == F_RDLCK ? LockType::kShared : LockType::kExclusive;
+}
+
+FileLock decode_lock(const fuse_lk_in& arguments) {
+  return {.type = decode_lock_type(arguments.lk.type),
+          .is_flock = (arguments.lk_flags & FUSE_LK_FLOCK) != 0,
+          .owner = arguments.owner,
+          .pid = arguments.lk.pid,
+          .first_byte = arguments.lk.start,
+          .last_byte = arguments.lk.end};
+}
+
+PrepareWait make_uninterruptible_wait(const Request& request) {
+  return [&request] {
+    request.prepare_wait();
+    return request.session_stop_source->get_token();
+  };
+}
+
+// For another thread than that of `request`, which it may outlast.
+PrepareWait make_deferred_wait(const Request& request) {
+  return [token = request.session_stop_source->get_token()] { return token; };
+}
+
+}  // namespace
+
+Reply PoolHandler::find_conflicting_lock(const Call& call) {
+  const auto arguments = call.request.take_arguments<fuse_lk_in>();
+  TRY(closing_tasks_.wait_for_deferred_tasks(call.caller.stop_token));
+  const std::optional<FileLock> conflict =
+      TRY(HandleTable::get_handle(arguments.fh)
+              .file.find_conflicting_lock(call.caller, decode_lock(arguments)));
+  fuse_lk_out reply{};
+  reply.lk.type = F_UNLCK;
+  if (conflict) {
+    reply.lk.start = conflict->first_byte;
+    reply.lk.end = conflict->last_byte;
+    reply.lk.type = conflict->type == LockType::kShared ? F_RDLCK : F_WRLCK;
+    reply.lk.pid = conflict->pid;
+  }
+  return call.request.write_reply(reply);
+}
+
+Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
+  const auto arguments = call.request.take_arguments<fuse_lk_in>();
+  const FileLock lock = decode_lock(arguments);
+  Handle& handle = HandleTable::get_handle(arguments.fh);
+  if (lock.type != LockType::kUnlock)
+    TRY(closing_tasks_.wait_for_deferred_tasks(call.caller.stop_token));
+  // The next holder must find the stores through a mapping, and this one the previous holder's.
+  if (lock.type != LockType::kExclusive)
+    TRY(file_cache_.save_all_stores(call.request.prepare_wait));
+  // A request that an outage ends may have set the lock, which close() must then release.
+  if (is_remote_ && !lock.is_flock && lock.type != LockType::kUnlock) {
+    lock_owners_.add_owner(call.node.inode, lock.owner, arguments.fh);
+  }
+  if (!should_wait || lock.type == LockType::kUnlock) {
+    TRY(handle.file.set_lock(call.caller, lock, false));
+    lock_waiters_.wake_waiters(call.node.inode);
+  } else if (lock_waiters_.has_waiters(call.node.inode) ||
+             !TRY(LockQueue::try_lock_in_order(handle.file, lock, call.caller.stop_token))) {
+    defer_lock_request(call.request, arguments.fh, lock);
+    return 0;
+  }
+  if (lock.type == LockType::kUnlock) return 0;
+  return finish_locking(arguments.fh, lock, make_uninterruptible_wait(call.request));
+}
+
+void PoolHandler::defer_lock_request(Request& request, uint64_t handle_id, const FileLock& lock) {
+  request.start_deferred_wait = [=, this, &request](const SendReply& send_reply) {
+    const PrepareWait prepare_wait = make_deferred_wait(request);
+    lock_waiters_.add_waiter(
+        HandleTable::get_handle(handle_id).file, lock, request.stop_token,
+        [=, this, abort_token = request.abort_token](const Result<void>& result) {
+          const AbortScope abort_scope(abort_token);
+          send_reply(result ? finish_locking(handle_id, lock, prepare_wait)
+                            : make_empty_reply(result));
+        });
+  };
+}
+
+// The lock is set, so no interrupt may end the waits of `prepare_wait`.
+Reply PoolHandler::finish_locking(uint64_t handle_id, const FileLock& lock,
+                                  const PrepareWait& prepare_wait) {
+  Handle& handle = HandleTable::get_handle(handle_id);
+  const InodeNumber inode = handle.file.get_initial_attributes().inode;
+  handle.has_set_lock = true;
+  if (!lock.is_flock) lock_owners_.add_owner(inode, lock.owner, handle_id);
+  if (handle.node) {
+    const Attributes attributes = TRY(file_system_.get_attributes({}, inode));
+    TRY(file_cache_.synchronize_file(*handle.node, attributes, prepare_wait));
+  }
+  return make_empty_reply(file_cache_.synchronize_all_pages(prepare_wait));
+}
+
+Result<void> PoolHandler::mark_locks_closing(Handle& handle, const Caller& caller) {
+  const auto lock = TRY(lock_unless_aborted(handle.closing_mutex));
+  Result<void> result = handle.file.set_closing(caller, true);
+  handle.closing_tick_count = kClosingTickCount;
+  lock_waiters_.wake_waiters(handle.file.get_initial_attributes().inode);
+  return result;
+}
+
+// Closing any descriptor of a file releases the process's fcntl locks on it. The last close of a
+// handle also releases its other locks, but only a RELEASE after close() has returned says so.
+Reply PoolHandler::flush_file(const Call& call) {
+  const auto arguments = call.request.take_arguments<fuse_flush_in>();
+  Handle& handle = HandleTable::get_handle(arguments.fh);
+  // Every exec() closes inherited descriptors, which must not wait for a server. RELEASE saves too.
+  if (!is_remote_) handle.file.save_access_times(call.caller);
+  // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
+  const Caller caller{.uid = call.caller.uid, .gid = call.caller.gid};
+  const bool has_record_locks = lock_owners_.remove_owner(call.node.inode, arguments.lock_owner);
+  const Result<void> write_back = handle.is_read_write ? handle.check_write_back() : Result<void>();
+  if (!has_record_locks && !handle.has_set_lock) return make_empty_reply(write_back);
+  const auto release_locks = [=, this, owner = handle.shared_from_this()](
+                                 const PrepareWait& prepare_wait) -> Result<void> {
+    Result<void> saving = file_cache_.save_all_stores(prepare_wait);
+    if (has_record_locks) {
+      TRY(owner->file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
+                               false));
+    }
+    TRY(mark_locks_closing(*owner, caller));
+    return saving;
+  };
+  TRY(has_record_locks || !is_remote_ ? release_locks(make_uninterruptible_wait(call.request))
+                                      : closing_tasks_.run_task(std::bind_front(
+                                            release_locks, make_deferred_wait(call.request))));
+  return make_empty_reply(write_back);
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,25 @@
+// Encodes library results for the kernel, and decides what the kernel may cache (R12).
+#pragma once
+
+#include "frontend/fuse/protocol/protocol.h"
+#include "poolfs/types.h"
+
+namespace poolfs::fuse {
+
+// In seconds. The kernel clamps it to the longest timeout that it can represent.
+inline constexpr uint64_t kUnlimitedTimeout = uint64_t{1} << 40;
+inline constexpr auto kUnlimitedNameTimeout = std::chrono::nanoseconds::max();
+
+fuse_attr_out encode_attributes(const Attributes& attributes);
+// A `node_id` of 0 makes a negative entry.
+fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes,
+                            std::chrono::nanoseconds name_timeout = {});
+fuse_statfs_out encode_space_usage(const SpaceUsage& usage);
+AttributeUpdate decode_attribute_update(const fuse_setattr_in& arguments);
+
+// The FOPEN_ flags for a regular file. A mutable file gets a FLUSH for each close(), which releases
+// fcntl locks. No access mode can omit it, since a lock may be set later
+// (journal/fuse-interface.md).
+uint32_t choose_open_flags(bool is_sealed);
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,195 @@
+#include "frontend/fuse/session/kernel_mount.h"
+
+#include <fcntl.h>
+#include <mntent.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <cstring>
+#include <set>
+#include <vector>
+
+#include "common/os/child_process.h"
+#include "frontend/caller/caller_inspection.h"
+#include "frontend/fuse/protocol/protocol.h"
+
+namespace poolfs::fuse {
+namespace {
+
+constexpr const char* kFileSystemType = "fuse.poolfs";
+
+// Returns st_dev without a request to any daemon, or 0 unless `path` is the root of a pool.
+dev_t read_device_number(const std::filesystem::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return 0;
+  return status.stx_ino == FUSE_ROOT_ID ? makedev(status.stx_dev_major, status.stx_dev_minor) : 0;
+}
+
+std::set<std::filesystem::path> list_poolfs_mounts() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  std::set<std::filesystem::path> mount_points;
+  mntent entry{};
+  std::vector<char> line(size_t{8} * PATH_MAX);
+  while (table && getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size()))) {
+    // The last entry for a directory covers the earlier ones.
+    mount_points.erase(entry.mnt_dir);
+    if (strcmp(entry.mnt_type, kFileSystemType) == 0) mount_points.insert(entry.mnt_dir);
+  }
+  return mount_points;
+}
+
+// A request gets ECONNABORTED or ECANCELED while the kernel is still tearing the connection down.
+bool is_daemon_gone(const std::filesystem::path& mount_point) {
+  struct statfs status {};
+  return statfs(mount_point.c_str(), &status) != 0 &&
+         (errno == ENOTCONN || errno == ECONNABORTED || errno == ECANCELED);
+}
+
+Result<void> run_fusermount(const std::vector<std::string>& command, int socket = -1) {
+  ProcessResult result = TRY(run_process(command, std::chrono::minutes(1), socket));
+  if (result.exit_status == 0) return {};
+  result.standard_error.erase(result.standard_error.find_last_not_of('\n') + 1);
+  return make_error(EPERM, "{}", result.standard_error);
+}
+
+Result<FileDescriptor> receive_descriptor(int socket) {
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{};
+  message.msg_iov = &data;
+  message.msg_iovlen = 1;
+  message.msg_control = control.data();
+  message.msg_controllen = control.size();
+  if (recvmsg(socket, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) <= 0 ||
+      CMSG_FIRSTHDR(&message) == nullptr) {
+    return make_error(EIO, "fusermount3 did not return a descriptor for /dev/fuse");
+  }
+  int descriptor = -1;
+  std::memcpy(&descriptor, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof(descriptor));
+  return FileDescriptor(descriptor);
+}
+
+std::string format_access_options(const KernelMountOptions& options) {
+  return fmt::format("{}{}", options.should_allow_other ? ",allow_other" : "",
+                     options.has_kernel_permissions() ? ",default_permissions" : "");
+}
+
+Result<FileDescriptor> mount_with_fusermount(const std::filesystem::path& mount_point,
+                                             const KernelMountOptions& options) {
+  std::string option_list = "nodev,nosuid,subtype=poolfs,fsname=";
+  for (const char character : options.source) {
+    if (character == ',' || character == '\\') option_list += '\\';
+    option_list += character;
+  }
+  if (options.is_read_only) option_list += ",ro";
+  option_list += format_access_options(options);
+
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()) != 0) {
+    return make_system_error("socketpair");
+  }
+  const FileDescriptor receiver(sockets[0]);
+  const FileDescriptor sender(sockets[1]);
+  TRY(run_fusermount({"env", fmt::format("_FUSE_COMMFD={}", ChildProcess::kSharedDescriptor),
+                      "fusermount3", "-o", option_list, "--", mount_point},
+                     sender.get()));
+  return receive_descriptor(receiver.get());
+}
+
+Result<FileDescriptor> mount_directly(const std::filesystem::path& mount_point,
+                                      const KernelMountOptions& options) {
+  FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  if (!device.is_valid()) return make_system_error("cannot open /dev/fuse");
+  const std::string option_list =
+      fmt::format("fd={},rootmode={:o},user_id={},group_id={}{}", device.get(), S_IFDIR, getuid(),
+                  getgid(), format_access_options(options));
+  const unsigned flags = MS_NODEV | MS_NOSUID | (options.is_read_only ? MS_RDONLY : 0);
+  if (mount(options.source.c_str(), mount_point.c_str(), kFileSystemType, flags,
+            option_list.c_str()) != 0) {
+    return make_system_error(fmt::format("cannot mount on {}", mount_point.native()));
+  }
+  return device;
+}
+
+// Unlike realpath(), this needs no attributes, which a stale mount cannot supply.
+Result<std::filesystem::path> resolve_directory(const std::filesystem::path& path) {
+  const FileDescriptor directory(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_valid()) return make_system_error(fmt::format("mount point {}", path.native()));
+  std::error_code error;
+  auto resolved =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
+  if (error) return make_error(error.value(), "cannot read /proc/self/fd: {}", error.message());
+  return resolved;
+}
+
+}  // namespace
+
+Result<void> detach_mount(const std::filesystem::path& mount_point,
+                          const KernelMountOptions& options) {
+  if (options.should_use_fusermount) {
+    return run_fusermount({"fusermount3", "-u", "-z", "--", mount_point});
+  }
+  if (umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
+  return make_system_error(fmt::format("cannot unmount {}", mount_point.native()));
+}
+
+Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& mount_point,
+                                                  const KernelMountOptions& options) {
+  std::filesystem::path path = TRY(resolve_directory(mount_point));
+  while (list_poolfs_mounts().contains(path)) {
+    if (!is_daemon_gone(path)) {
+      return make_error(EBUSY, "{} is already a poolfs mount; unmount it first", path.native());
+    }
+    TRY(detach_mount(path, options));
+    spdlog::info("removed the stale mount on {:?}", path.native());
+  }
+  return path;
+}
+
+Result<std::filesystem::path> find_mount_point(const std::filesystem::path& original_path,
+                                               dev_t device_number) {
+  if (read_device_number(original_path) == device_number) return original_path;
+  for (const std::filesystem::path& path : list_poolfs_mounts()) {
+    if (read_device_number(path) == device_number) return path;
+  }
+  return make_error(EXDEV, "no path leads to the mount that was on {}", original_path.native());
+}
+
+Result<std::unique_ptr<KernelMount>> KernelMount::create(const std::filesystem::path& mount_point,
+                                                         const KernelMountOptions& options) {
+  TRY(prepare_caller_inspection());
+  FileDescriptor device =
+      TRY(options.should_use_fusermount ? mount_with_fusermount(mount_point, options)
+                                        : mount_directly(mount_point, options));
+  return std::unique_ptr<KernelMount>(new KernelMount(mount_point, options, std::move(device)));
+}
+
+KernelMount::KernelMount(std::filesystem::path mount_point, KernelMountOptions options,
+                         FileDescriptor device)
+    : mount_point_(std::move(mount_point)),
+      options_(std::move(options)),
+      device_(std::move(device)),
+      device_number_(read_device_number(mount_point_)) {}
+
+void KernelMount::unmount() {
+  const dev_t device_number = std::exchange(device_number_, 0);
+  // After an unmount by someone else, a later mount may have been given the same device number.
+  pollfd connection{.fd = device_.get(), .events = 0, .revents = 0};
+  const bool is_connected = poll(&connection, 1, 0) == 0;
+  if (device_number == 0 || !is_connected) return;
+  const Result<std::filesystem::path> path = find_mount_point(mount_point_, device_number);
+  if (!path) return;
+  if (auto detached = detach_mount(*path, options_); !detached) {
+    spdlog::error(describe_error(detached.error()));
+  }
+}
+
+}  // namespace poolfs::fuse

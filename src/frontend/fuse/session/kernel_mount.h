@@ -1,0 +1,68 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "common/os/file_descriptor.h"
+#include "common/result.h"
+
+namespace poolfs::fuse {
+
+struct KernelMountOptions {
+  std::string source{};  // The first column of /proc/mounts.
+  bool is_read_only = false;
+  bool should_allow_other = false;
+  bool should_force_kernel_permissions = false;
+  // Mounts and unmounts through the setuid helper instead of the system calls.
+  bool should_use_fusermount = geteuid() != 0;
+
+  // Only the kernel's own checks protect the users of one mount from each other. Each costs a
+  // GETATTR, so a mount for one user omits them (journal/fuse-permissions.md).
+  bool has_kernel_permissions() const {
+    return should_allow_other || should_force_kernel_permissions;
+  }
+};
+
+// Unmounts without a request to the daemon, also while files are open.
+Result<void> detach_mount(const std::filesystem::path& mount_point,
+                          const KernelMountOptions& options);
+
+// Returns the absolute path of `mount_point`, after unmounting any poolfs mount on it whose daemon
+// is gone. Fails if it is not a directory, or if a running daemon serves it.
+Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& mount_point,
+                                                  const KernelMountOptions& options);
+
+// Returns a current path of a mount's root, which may have been moved from `original_path`.
+Result<std::filesystem::path> find_mount_point(const std::filesystem::path& original_path,
+                                               dev_t device_number);
+
+// A fuse.poolfs entry of the mount table, nodev and nosuid, with its /dev/fuse descriptor.
+class KernelMount {
+ public:
+  // `mount_point` is a result of prepare_mount_point().
+  static Result<std::unique_ptr<KernelMount>> create(const std::filesystem::path& mount_point,
+                                                     const KernelMountOptions& options);
+  KernelMount(const KernelMount&) = delete;
+  KernelMount& operator=(const KernelMount&) = delete;
+  ~KernelMount() { unmount(); }
+
+  int get_device() const { return device_.get(); }
+  const std::filesystem::path& get_mount_point() const { return mount_point_; }
+  dev_t get_device_number() const { return device_number_; }
+  const KernelMountOptions& get_options() const { return options_; }
+  // Also works while files are open. Does nothing if no path leads to this mount.
+  void unmount();
+
+ private:
+  KernelMount(std::filesystem::path mount_point, KernelMountOptions options, FileDescriptor device);
+
+  std::filesystem::path mount_point_;
+  KernelMountOptions options_;
+  FileDescriptor device_;
+  dev_t device_number_;  // 0 once unmounted.
+};
+
+}  // namespace poolfs::fuse

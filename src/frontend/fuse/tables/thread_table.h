@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "frontend/mount_api/node_id.h"
+#include "poolfs/result.h"
+
+namespace poolfs::fuse {
+
+struct FoundName {
+  uint64_t parent_id = 0;
+  std::string name;
+  InodeNumber inode{};
+
+  BindingKey get_key() const { return {parent_id, name}; }
+};
+
+// A rename whose source LookupShortcuts has confirmed without the pool.
+struct PresumedRename {
+  uint64_t parent_id = 0;  // Of the source.
+  InodeNumber source{};
+  std::string target_name;
+  int lookup_count = 0;           // Of the target.
+  bool is_target_absent = false;  // That was presumed too.
+};
+
+// What links the requests of one system call: the latest successful LOOKUP of its thread.
+struct ThreadRecord {
+  // Returns the name that precedes a LOOKUP of `key`, unless a request has used it. The kernel
+  // looks a name up twice if its cached entry is out of date.
+  const FoundName* find_previous_name(const BindingKey& key) const {
+    if (!is_node_unused) return nullptr;
+    return key != latest.get_key() ? &latest : &previous;
+  }
+
+  void record_lookup(const BindingKey& key, InodeNumber inode, uint64_t found_id) {
+    if (key != latest.get_key()) std::swap(previous, latest);
+    if (!is_node_unused) previous.inode = {};
+    latest.parent_id = key.parent_id;
+    latest.name = key.name;
+    latest.inode = inode;
+    node_id = found_id;
+    is_node_unused = true;
+    deferred_error.reset();
+  }
+
+  FoundName latest;
+  FoundName previous;
+  uint64_t node_id = 0;
+  uint32_t owner = 0;
+  bool is_node_unused = false;  // The thread has sent no request on the node since.
+  // The LOOKUP failed with this, but was answered with the node that the kernel had.
+  std::optional<Error> deferred_error;
+  // A directory that a LOOKUP found under a new parent, and that the thread has not used since.
+  uint64_t moved_node_id = 0;
+  std::optional<PresumedRename> presumed_rename;
+  int idle_tick_count = 0;
+};
+
+// Thread-safe.
+class ThreadTable {
+ public:
+  // Calls `function` with the record of the thread, under a lock.
+  template <typename Function>
+  auto access_record(uint32_t thread_id, const Function& function) {
+    Shard& shard = shards_[thread_id % shards_.size()];
+    const std::scoped_lock lock(shard.mutex);
+    ThreadRecord& record = shard.records[thread_id];
+    record.idle_tick_count = 0;
+    return function(record);
+  }
+
+  // Drops the records that were idle for kLifetimeTickCount calls.
+  void advance_tick() {
+    for (Shard& shard : shards_) {
+      const std::scoped_lock lock(shard.mutex);
+      for (auto& [thread_id, record] : shard.records) ++record.idle_tick_count;
+      std::erase_if(shard.records, [](const auto& element) {
+        return element.second.idle_tick_count > kLifetimeTickCount;
+      });
+    }
+  }
+
+ private:
+  static constexpr int kLifetimeTickCount = 40;
+
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    std::unordered_map<uint32_t, ThreadRecord> records;
+  };
+
+  std::array<Shard, 61> shards_;
+};
+
+}  // namespace poolfs::fuse

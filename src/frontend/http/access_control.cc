@@ -1,0 +1,93 @@
+#include "frontend/http/access_control.h"
+
+#include <arpa/inet.h>
+#include <sodium.h>
+#include <strings.h>
+
+#include "common/net/local_peer.h"
+#include "frontend/http/users.h"
+
+namespace poolfs::http {
+namespace {
+
+// Returns the Bearer token, or the password of Basic authentication.
+std::string get_offered_token(MHD_Connection* connection) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view value =
+      find_header(connection, MHD_HTTP_HEADER_AUTHORIZATION).value_or("");
+  if (strncasecmp(value.data(), kScheme.data(), kScheme.size()) == 0) {
+    return std::string(value.substr(kScheme.size()));
+  }
+  char* password = nullptr;
+  MHD_free(MHD_basic_auth_get_username_password(connection, &password));
+  std::string token = password != nullptr ? password : "";
+  MHD_free(password);
+  return token;
+}
+
+}  // namespace
+
+Result<AccessControl> AccessControl::create(const Options& options, const SocketAddress& address) {
+  AccessControl control;
+  control.options_ = options;
+  control.remote_caller_ = TRY(find_remote_caller(options));
+  if (!options.token_file.empty()) {
+    control.token_key_ = TRY(load_token_key(options.token_file));
+  } else if (!address.is_loopback()) {
+    return make_error(EACCES, "{} is not a loopback address; set {}", options.listen_address,
+                      options.token_option);
+  }
+  return control;
+}
+
+Result<void> AccessControl::check_request(MHD_Connection* connection, Method method) const {
+  // A web page must not act as the user of the browser, or with the password that it has cached.
+  if (find_header(connection, "Origin") || find_header(connection, "Sec-Fetch-Site")) {
+    return make_error(EACCES, "requests of web browsers are refused");
+  }
+  TRY(token_key_ ? check_token(connection) : check_host(connection));
+  if (options_.is_read_only && is_change(method)) {
+    return make_error(EROFS, "this HTTP listener is read-only");
+  }
+  return {};
+}
+
+Result<void> AccessControl::check_token(MHD_Connection* connection) const {
+  const TokenKey key = derive_token_key(get_offered_token(connection));
+  if (sodium_memcmp(key.data(), token_key_->data(), key.size()) == 0) return {};
+  return make_error(ENOKEY, "send the content of {} as Bearer token or as password",
+                    options_.token_option);
+}
+
+// A page whose own domain resolves to loopback (DNS rebinding) sends neither of the browser's
+// headers, but it sends that domain.
+Result<void> AccessControl::check_host(MHD_Connection* connection) const {
+  const std::string host =
+      remove_port(find_header(connection, MHD_HTTP_HEADER_HOST).value_or("localhost"));
+  in_addr address{};
+  if (strcasecmp(host.c_str(), "localhost") == 0 || host == "[::1]" ||
+      host == remove_port(options_.listen_address) ||
+      (host.starts_with("127.") && inet_pton(AF_INET, host.c_str(), &address) == 1)) {
+    return {};
+  }
+  return make_error(EACCES, "without a token, the Host must be localhost or a loopback address");
+}
+
+Result<Caller> AccessControl::identify_peer(int socket) const {
+  SocketAddress peer;
+  SocketAddress local;
+  if (getpeername(socket, peer.get_pointer(), &peer.size) != 0 ||
+      getsockname(socket, local.get_pointer(), &local.size) != 0) {
+    return make_system_error("cannot identify the peer");
+  }
+  // The address decides first, since a local client can close its socket before the query.
+  if (!local.is_loopback() && !TRY(is_local_address(peer))) return remote_caller_;
+  const uid_t owner = TRY(find_socket_owner(peer, local));
+  // After a reset, the two addresses may belong to a new connection of another user.
+  if (getpeername(socket, peer.get_pointer(), &peer.size) != 0) {
+    return make_system_error("cannot identify the peer");
+  }
+  return find_local_caller(options_, owner);
+}
+
+}  // namespace poolfs::http

@@ -1,0 +1,124 @@
+#include "frontend/http/bazel/action_result.h"
+
+#include <algorithm>
+#include <protozero/pbf_reader.hpp>
+#include <set>
+
+#include "common/thread/parallel_tasks.h"
+#include "frontend/http/bazel/digest_verifier.h"
+
+namespace poolfs::http {
+namespace {
+
+// About 600,000 files.
+constexpr uint64_t kMaxMessageSize = uint64_t{64} << 20;
+constexpr size_t kConcurrentTreeCount = 8;
+
+// From build/bazel/remote/execution/v2/remote_execution.proto.
+enum FieldNumber : protozero::pbf_tag_type {
+  kActionResultOutputFiles = 2,
+  kActionResultOutputDirectories = 3,
+  kActionResultStdoutDigest = 6,
+  kActionResultStderrDigest = 8,
+  kOutputFileDigest = 2,
+  kOutputDirectoryTreeDigest = 3,
+  kTreeRoot = 1,
+  kTreeChildren = 2,
+  kDirectoryFiles = 1,
+  kFileNodeDigest = 2,
+  kDigestHash = 1,
+  kDigestSizeBytes = 2,
+};
+
+struct Digest {
+  auto operator<=>(const Digest&) const = default;
+
+  std::string hash;
+  uint64_t size = 0;
+};
+
+using FieldPath = std::initializer_list<FieldNumber>;
+
+// Adds each Digest that the nested `fields` lead to. Throws protozero::exception.
+void add_digests(protozero::pbf_reader message, std::span<const FieldNumber> fields,
+                 std::set<Digest>& digests) {
+  using protozero::pbf_wire_type;
+  if (!fields.empty()) {
+    while (message.next(fields.front(), pbf_wire_type::length_delimited)) {
+      add_digests(message.get_message(), fields.subspan(1), digests);
+    }
+    return;
+  }
+  Digest digest;
+  for (auto copy = message; copy.next(kDigestHash, pbf_wire_type::length_delimited);) {
+    digest.hash = copy.get_string();
+  }
+  while (message.next(kDigestSizeBytes, pbf_wire_type::varint)) digest.size = message.get_uint64();
+  // The protocol defines the empty blob as always present.
+  if (digest.size > 0 && is_digest(digest.hash)) digests.insert(std::move(digest));
+}
+
+// Returns nothing if `message` is no protocol buffer.
+std::optional<std::set<Digest>> parse_digests(std::string_view message,
+                                              std::initializer_list<FieldPath> paths) {
+  std::set<Digest> digests;
+  try {
+    for (const FieldPath path : paths) add_digests({message.data(), message.size()}, path, digests);
+  } catch (const protozero::exception&) {
+    return std::nullopt;
+  }
+  return digests;
+}
+
+Result<std::set<Digest>> read_tree(const Request& request, const BazelCache& cache,
+                                   const Digest& digest) {
+  if (digest.size > kMaxMessageSize) return make_error(ENOENT);
+  auto tree = TRY(ObjectReader::open(request, cache.format_path(kBlobDirectory, digest.hash)));
+  if (tree.get_size() != digest.size) return make_error(ENOENT);
+  auto files = parse_digests(TRY(tree.read_all(request)),
+                             {{kTreeRoot, kDirectoryFiles, kFileNodeDigest},
+                              {kTreeChildren, kDirectoryFiles, kFileNodeDigest}});
+  if (!files) return make_error(ENOENT);
+  return std::move(*files);
+}
+
+Result<void> use_blobs(const Request& request, const BazelCache& cache, std::set<Digest> blobs,
+                       const std::vector<Digest>& trees) {
+  std::mutex mutex;
+  const auto add_tree = [&](size_t index) -> Result<void> {
+    std::set<Digest> files = TRY(read_tree(request, cache, trees[index]));
+    const std::lock_guard lock(mutex);
+    blobs.merge(files);
+    blobs.insert(trees[index]);
+    return {};
+  };
+  TRY(run_parallel_tasks(trees.size(), request.file_system.is_remote() ? kConcurrentTreeCount : 1,
+                         add_tree));
+  std::vector<std::string> paths;
+  paths.reserve(blobs.size());
+  for (const Digest& blob : blobs) paths.push_back(cache.format_path(kBlobDirectory, blob.hash));
+  const std::vector<uint64_t> sizes = TRY(request.file_system.use_files(request.caller, paths));
+  if (!std::ranges::equal(sizes, blobs, {}, {}, &Digest::size)) return make_error(ENOENT);
+  return {};
+}
+
+}  // namespace
+
+Result<void> use_output_blobs(const Request& request, const BazelCache& cache,
+                              ObjectReader& object) {
+  if (object.get_size() > kMaxMessageSize) return {};
+  const std::string_view message = TRY(object.read_all(request));
+  auto blobs = parse_digests(message, {{kActionResultOutputFiles, kOutputFileDigest},
+                                       {kActionResultStdoutDigest},
+                                       {kActionResultStderrDigest}});
+  if (!blobs) return {};
+  const auto trees =
+      parse_digests(message, {{kActionResultOutputDirectories, kOutputDirectoryTreeDigest}});
+  if (!trees) return {};
+  auto result = use_blobs(request, cache, std::move(*blobs), {trees->begin(), trees->end()});
+  if (result || !(is_missing_object(result.error()) || result.error().code == EACCES))
+    return result;
+  return make_error(ENOENT, "a blob of this action result is missing, unreadable or damaged");
+}
+
+}  // namespace poolfs::http

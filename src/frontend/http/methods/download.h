@@ -1,0 +1,11 @@
+#pragma once
+
+#include "frontend/http/methods/request.h"
+
+namespace poolfs::http {
+
+// Answers GET or HEAD, and records the use. Gives ENOENT for anything but a regular file in a
+// directory of a cache tree.
+Result<Response> download_object(const Request& request, Method method);
+
+}  // namespace poolfs::http

@@ -1,0 +1,106 @@
+#include "frontend/http/methods/exchange.h"
+
+#include <fmt/chrono.h>
+#include <sys/stat.h>
+
+#include "common/timestamp.h"
+#include "frontend/http/methods/download.h"
+
+namespace poolfs::http {
+namespace {
+
+// The properties that a WebDAV client needs to tell a file from a directory.
+Result<Response> find_properties(const Request& request) {
+  const ObjectPath& path = request.path;
+  const auto location = request.find_location(path.get_depth());
+  if (!location && location.error().code == EPERM) return make_error(ENOENT);
+  const auto [directory, depth, child] = TRY(location);
+  const bool is_directory = depth == path.get_depth();
+  if (!is_directory && (depth < path.get_parent_depth() || !child || !S_ISREG(child->mode))) {
+    return make_error(ENOENT);
+  }
+  const Attributes& attributes = is_directory ? directory : *child;
+  return make_text_response(
+      MHD_HTTP_MULTI_STATUS,
+      fmt::format(R"(<?xml version="1.0" encoding="utf-8"?>
+<D:multistatus xmlns:D="DAV:"><D:response><D:href>{}{}</D:href><D:propstat><D:prop>
+<D:getcontentlength>{}</D:getcontentlength>
+<D:getlastmodified>{:%a, %d %b %Y %H:%M:%S} GMT</D:getlastmodified>
+<D:resourcetype>{}</D:resourcetype>
+</D:prop><D:status>HTTP/1.1 200 OK</D:status></D:propstat></D:response></D:multistatus>
+)",
+                  path.encode_text(), is_directory ? "/" : "", attributes.size,
+                  fmt::gmtime(attributes.modify_time / kNanosecondsPerSecond),
+                  is_directory ? "<D:collection/>" : ""),
+      "application/xml");
+}
+
+Result<void> delete_object(const Request& request) {
+  const auto [directory, depth, child] =
+      TRY(request.find_location(request.path.get_parent_depth()));
+  if (depth < request.path.get_parent_depth()) return make_error(ENOENT);
+  if (!request.condition.allows_existing) return make_error(child ? ECANCELED : ENOENT);
+  return request.file_system.unlink(request.caller, directory.inode, request.path.get_name());
+}
+
+}  // namespace
+
+Exchange::Exchange(MHD_Connection* connection, Method method, Result<Request> request)
+    : connection_(connection), method_(method), request_(std::move(request)) {
+  if (request_ && method_ == Method::kPut) record_upload_result(start_upload());
+}
+
+Result<void> Exchange::start_upload() {
+  const std::optional<uint64_t> size = TRY(parse_upload_size(connection_));
+  return upload_.emplace(*request_).check_space(size.value_or(0));
+}
+
+void Exchange::record_upload_result(Result<void> result) {
+  if (result) return;
+  request_ = tl::make_unexpected(std::move(result.error()));
+  upload_.reset();
+}
+
+bool Exchange::should_refuse_body() const {
+  return !request_ && (request_.error().code == kAmbiguousFraming ||
+                       find_header(connection_, MHD_HTTP_HEADER_EXPECT));
+}
+
+void Exchange::receive_data(std::span<const std::byte> data) {
+  if (upload_) record_upload_result(upload_->append_data(data));
+}
+
+Response Exchange::make_response() {
+  Result<Response> response = execute_request();
+  return response ? std::move(*response) : make_error_response(method_, response.error());
+}
+
+Result<Response> Exchange::execute_request() {
+  const Request request = TRY(std::move(request_));
+  if (upload_) {
+    TRY(upload_->publish_object());
+    return make_text_response(MHD_HTTP_CREATED);
+  }
+  const AdmissionQueue::Slot slot = request.queue.acquire_slot();
+  switch (method_) {
+    case Method::kGet:
+    case Method::kHead:
+      return download_object(request, method_);
+    case Method::kPropfind:
+      if (find_header(connection_, MHD_HTTP_HEADER_DEPTH) == "0") return find_properties(request);
+      return make_error(ENOSYS, "PROPFIND needs Depth: 0");
+    case Method::kDelete:
+      TRY(delete_object(request));
+      return make_text_response(MHD_HTTP_NO_CONTENT);
+    case Method::kMkcol:
+      if (!request.condition.allows_existing || !request.condition.allows_missing) {
+        return make_error(EINVAL, "a MKCOL with a precondition is not supported");
+      }
+      TRY(make_directories(request, request.path.get_depth()));
+      return make_text_response(MHD_HTTP_CREATED);
+    default:
+      return make_error(ENOSYS, "the methods are GET, HEAD, PUT, DELETE, PROPFIND and MKCOL");
+  }
+}
+
+}  // namespace poolfs::http

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <chrono>
+
+#include "frontend/http/methods/upload.h"
+
+namespace poolfs::http {
+
+// One request, from its headers to its response. The body of a failed request is received and
+// discarded: closing a socket that has unread input would reset it, and lose the response.
+class Exchange {
+ public:
+  Exchange(MHD_Connection* connection, Method method, Result<Request> request);
+
+  Method get_method() const { return method_; }
+  std::chrono::steady_clock::time_point get_start_time() const { return start_time_; }
+  // True if the request has failed, and the client waits for permission to send the body, or the
+  // end of the body is unknown.
+  bool should_refuse_body() const;
+  void receive_data(std::span<const std::byte> data);
+  Response make_response();
+
+ private:
+  Result<void> start_upload();
+  void record_upload_result(Result<void> result);
+  Result<Response> execute_request();
+
+  MHD_Connection* const connection_;
+  const Method method_;
+  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  Result<Request> request_;
+  std::optional<Upload> upload_;  // Of a PUT that has not failed.
+};
+
+}  // namespace poolfs::http

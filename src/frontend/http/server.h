@@ -1,0 +1,58 @@
+// Serves cache trees over HTTP, from the library. See journal/http-listener.md.
+#pragma once
+
+#include "frontend/http/access_control.h"
+#include "frontend/http/connection_table.h"
+#include "frontend/http/statistics.h"
+
+namespace poolfs::http {
+
+// The part of a Server that wrong options can fail. It needs no pool and starts no thread.
+struct Listener {
+  static Result<Listener> open(Options options);
+
+  FileDescriptor socket;
+  std::string url;
+  AccessControl access_control;
+  size_t max_connection_count = 0;
+};
+
+// Each connection has a thread, which waits for its client and for the pool.
+class Server {
+ public:
+  // The requests that use the pool at one time. The queues are separate, so that no hit waits
+  // behind a burst of uploads. See journal/http-admission.md.
+  static constexpr size_t kReadSlotCount = 64;
+  static constexpr size_t kChangeSlotCount = 32;
+
+  // `file_system` and `statistics` must outlive the server. Logs the URL.
+  static Result<std::unique_ptr<Server>> start(Listener listener, FileSystem& file_system,
+                                               Statistics& statistics);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  // Interrupts the requests in progress.
+  ~Server();
+
+ private:
+  Server(const Listener& listener, FileSystem& file_system, Statistics& statistics);
+
+  // Callbacks of libmicrohttpd.
+  static void track_connection(void* server, MHD_Connection* connection, void** state,
+                               MHD_ConnectionNotificationCode event);
+  static MHD_Result handle_request(void* server, MHD_Connection* connection, const char* target,
+                                   const char* method_name, const char* version, const char* data,
+                                   size_t* data_size, void** state);
+
+  Result<Request> admit_request(MHD_Connection* connection, Method method, const char* target);
+
+  FileSystem& file_system_;
+  Statistics& statistics_;
+  const AccessControl access_control_;
+  ConnectionTable connections_;
+  AdmissionQueue read_queue_{kReadSlotCount, statistics_.queued_count};
+  AdmissionQueue change_queue_{kChangeSlotCount, statistics_.queued_count};
+  std::stop_source stop_source_;
+  MHD_Daemon* daemon_ = nullptr;
+};
+
+}  // namespace poolfs::http

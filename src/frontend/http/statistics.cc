@@ -1,0 +1,36 @@
+#include "frontend/http/statistics.h"
+
+namespace poolfs::http {
+
+void Statistics::record_response(Method method, const Response& response,
+                                 std::chrono::nanoseconds latency) {
+  latencies_.record_latency(static_cast<size_t>(method), latency);
+  const std::lock_guard lock(mutex_);
+  ++response_counts_[{method, response.status}];
+  if (method == Method::kGet && response.status == MHD_HTTP_OK) response_bytes_ += response.size;
+}
+
+MetricSources Statistics::make_metric_sources() {
+  return {.prefix = "poolfs_http_",
+          .latencies = &latencies_,
+          .collect_samples = std::bind_front(&Statistics::collect_samples, this)};
+}
+
+std::vector<MetricSample> Statistics::collect_samples() {
+  const std::lock_guard lock(mutex_);
+  std::vector<MetricSample> samples = {
+      {"connections", "Open connections", connection_count},
+      {"queued_requests", "Requests that wait for admission", queued_count},
+      {"received_bytes_total", "Bytes of request bodies", received_bytes},
+      {"served_bytes_total", "Sizes of the objects that GET requests found", response_bytes_}};
+  for (const auto& [key, count] : response_counts_) {
+    samples.push_back({"responses_total",
+                       "Responses by method and status code",
+                       count,
+                       {{"method", std::string(kMethodNames[static_cast<size_t>(key.first)])},
+                        {"code", std::to_string(key.second)}}});
+  }
+  return samples;
+}
+
+}  // namespace poolfs::http

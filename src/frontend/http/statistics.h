@@ -1,0 +1,31 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "frontend/http/methods/request.h"
+#include "metrics/metrics_endpoint.h"
+
+namespace poolfs::http {
+
+// Thread-safe.
+class Statistics {
+ public:
+  void record_response(Method method, const Response& response, std::chrono::nanoseconds latency);
+  // The result refers to this object.
+  MetricSources make_metric_sources();
+
+  std::atomic<uint64_t> connection_count = 0;
+  std::atomic<uint64_t> queued_count = 0;
+  std::atomic<uint64_t> received_bytes = 0;
+
+ private:
+  std::vector<MetricSample> collect_samples();
+
+  LatencyHistograms latencies_{{kMethodNames.begin(), kMethodNames.end()}};
+  std::mutex mutex_;  // Guards the members below.
+  std::map<std::pair<Method, unsigned>, uint64_t> response_counts_;
+  uint64_t response_bytes_ = 0;
+};
+
+}  // namespace poolfs::http

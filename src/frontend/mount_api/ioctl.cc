@@ -1,0 +1,80 @@
+#include "frontend/mount_api/ioctl.h"
+
+#include <sys/xattr.h>
+
+#include "common/os/environment.h"
+
+namespace poolfs::fuse {
+namespace {
+
+Result<ControlArguments> make_arguments(std::string_view name) {
+  if (name.size() > kMaxNameLength) return make_error(ENAMETOOLONG);
+  ControlArguments arguments;
+  name.copy(arguments.name.data(), name.size());
+  return arguments;
+}
+
+}  // namespace
+
+Result<SpaceUsage> get_space_usage(int directory_fd) {
+  SpaceUsage usage;
+  if (::ioctl(directory_fd, kSpaceUsageIoctl, &usage) != 0) return make_error(errno);
+  return usage;
+}
+
+Result<EntryState> get_entry_state(int directory_fd, std::string_view name) {
+  EntryStateArguments arguments{.request = TRY(make_arguments(name))};
+  if (::ioctl(directory_fd, kEntryStateIoctl, &arguments) != 0) return make_error(errno);
+  return arguments.reply;
+}
+
+Result<void> DirectoryControl::pin_directory() { return send_request(kPinIoctl, {}); }
+
+Result<void> DirectoryControl::unpin_directory(std::string_view name) {
+  return send_request(kUnpinIoctl, TRY(make_arguments(name)));
+}
+
+Result<void> DirectoryControl::create_cache_tree(const CacheTreeOptions& options) {
+  const std::string_view label = options.label;
+  const ControlArguments control = TRY(
+      make_arguments(label.substr(label.size() - std::min<size_t>(label.size(), kMaxNameLength))));
+  if (options.max_size) {
+    BudgetArguments arguments{.control = control,
+                              .max_size = *options.max_size,
+                              .is_independent = options.is_independent ? 1U : 0U};
+    return send_request(kCreateBudgetTreeIoctl, &arguments, arguments.control.write_token);
+  }
+  return send_request(
+      options.is_independent ? kCreateIndependentCacheTreeIoctl : kCreateCacheTreeIoctl, control);
+}
+
+Result<void> DirectoryControl::unlink_if_unchanged(std::string_view name,
+                                                   const UnlinkCondition& condition) {
+  ControlArguments arguments = TRY(make_arguments(name));
+  arguments.condition = condition;
+  return send_request(kConditionalUnlinkIoctl, arguments);
+}
+
+Result<void> DirectoryControl::reclaim_space(ReclaimScope scope) {
+  return send_request(scope == ReclaimScope::kOrphans ? kReclaimOrphansIoctl : kReclaimIoctl, {});
+}
+
+// The daemon keeps a bounded number of tokens, so a registered one may be displaced.
+Result<void> DirectoryControl::send_request(unsigned request, void* arguments,
+                                            uint64_t& token_field) {
+  while (true) {
+    if (write_token_ == 0) {
+      const uint64_t token = get_system_environment().generate_random();
+      if (fsetxattr(directory_fd_, kWriteTokenAttribute, &token, sizeof(token), 0) != 0) {
+        return make_error(errno == EOPNOTSUPP ? ENOTTY : errno);
+      }
+      write_token_ = token;
+    }
+    token_field = write_token_;
+    if (::ioctl(directory_fd_, request, arguments) == 0) return {};
+    if (errno != ENOKEY) return make_error(errno);
+    write_token_ = 0;
+  }
+}
+
+}  // namespace poolfs::fuse

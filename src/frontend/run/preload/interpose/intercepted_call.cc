@@ -1,0 +1,169 @@
+// Every exported function is a stub that saves the argument registers and calls dispatch_call(). If
+// that does not serve the call, the stub restores them and jumps to libc. So variadic arguments and
+// the return address, on which dlopen() and dlsym() depend, are those of the caller.
+#include "frontend/run/preload/interpose/intercepted_call.h"
+
+#include <fcntl.h>
+#include <link.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+
+#include "frontend/run/preload/calls/handlers.h"
+#include "frontend/run/preload/interpose/loaded_objects.h"
+#include "frontend/run/preload/process.h"
+
+namespace poolfs::preload {
+namespace {
+
+// Without pointers, the table needs no relocation when a process starts.
+struct Function {
+  char name[32];
+  char argument_kinds[8];
+};
+
+constexpr Function kFunctions[] = {
+#define SERVE(name, argument_kinds, ...) {#name, argument_kinds},
+#define GUARD(name, argument_kinds) SERVE(name, argument_kinds)
+#include "frontend/run/preload/interpose/functions.inc"
+};
+
+enum FunctionIndex {
+#define SERVE(name, ...) kIndexOf_##name,  // NOLINT(readability-identifier-naming)
+#define GUARD SERVE
+#include "frontend/run/preload/interpose/functions.inc"  // NOLINT(readability-duplicate-include)
+};
+
+constinit std::atomic<uintptr_t> next_functions[std::size(kFunctions)];
+
+uintptr_t get_next_function(size_t index) {
+  uintptr_t address = next_functions[index].load(std::memory_order_relaxed);
+  if (address != 0) return address;
+  address = find_next_symbol(kFunctions[index].name);
+  next_functions[index].store(address, std::memory_order_relaxed);
+  // Serving a call would bypass the other library that intercepts it.
+  if (!find_segment(get_libc_base(), PT_LOAD, PF_X).contains_address(address)) disable_serving();
+  return address;
+}
+
+Outcome serve_call(size_t index, Call& call) {
+  const Arguments& arguments = call.arguments;
+  switch (index) {
+#define SERVE(name, argument_kinds, ...) \
+  case kIndexOf_##name:                  \
+    return __VA_ARGS__;
+#define GUARD(...)
+#include "frontend/run/preload/interpose/functions.inc"  // NOLINT(readability-duplicate-include)
+    default:
+      return std::nullopt;
+  }
+}
+
+// The stack frame of poolfs_enter.
+struct Frame {
+  Arguments arguments;
+  long rax;
+  long padding;
+  std::array<long, 16> vector_arguments;
+  long alignment;
+  uintptr_t return_address;
+};
+static_assert(offsetof(Frame, return_address) == 200);
+
+}  // namespace
+
+// Returns the function to jump to, or 0 to return `frame.rax`.
+extern "C" [[gnu::used]] uintptr_t dispatch_call(Frame& frame, size_t index) {
+  Call call{frame.arguments, frame.return_address, get_next_function(index)};
+  if (call.next_function == 0) {
+    frame.rax = *make_outcome(-ENOSYS);
+    return 0;
+  }
+  if (is_inside_library) return call.next_function;
+  if (const Outcome outcome = serve_call(index, call)) {
+    frame.rax = *outcome;
+    return 0;
+  }
+  guard_arguments(kFunctions[index].argument_kinds, frame.arguments);
+  return call.next_function;
+}
+
+asm(R"(
+  .pushsection .text
+  .macro move_registers direction
+  .set frame_offset, 0
+  .irp name, rdi, rsi, rdx, rcx, r8, r9, rax
+  \direction mov, %\name
+  .set frame_offset, frame_offset + 8
+  .endr
+  .irp number, 0, 1, 2, 3, 4, 5, 6, 7
+  .set frame_offset, 64 + 16 * \number
+  \direction movups, %xmm\number
+  .endr
+  .endm
+  .macro save_register instruction, name
+  \instruction \name, frame_offset(%rsp)
+  .endm
+  .macro restore_register instruction, name
+  \instruction frame_offset(%rsp), \name
+  .endm
+
+  .type poolfs_enter, @function
+poolfs_enter:
+  .cfi_startproc
+  sub $200, %rsp
+  .cfi_adjust_cfa_offset 200
+  move_registers save_register
+  mov %rsp, %rdi
+  mov %r11d, %esi
+  call dispatch_call
+  mov %rax, %r11
+  move_registers restore_register
+  add $200, %rsp
+  .cfi_adjust_cfa_offset -200
+  test %r11, %r11
+  jz 1f
+  jmp *%r11
+1:
+  ret
+  .cfi_endproc
+
+  .set function_index, 0
+  .macro define_stub name
+  .globl \name
+  .type \name, @function
+\name:
+  mov $function_index, %r11d
+  jmp poolfs_enter
+  .set function_index, function_index + 1
+  .endm
+  .cfi_startproc
+)"
+#define SERVE(name, ...) "define_stub " #name "\n"
+#define GUARD SERVE
+#include "frontend/run/preload/interpose/functions.inc"  // NOLINT(readability-duplicate-include)
+    ".cfi_endproc\n.popsection");
+
+long Call::call_next() const {
+  return reinterpret_cast<long (*)(...)>(next_function)(arguments[0].bits, arguments[1].bits,
+                                                        arguments[2].bits, arguments[3].bits,
+                                                        arguments[4].bits, arguments[5].bits);
+}
+
+long call_kernel(long number, Argument first, Argument second, Argument third, Argument fourth,
+                 Argument fifth, Argument sixth) {
+  const int saved_errno = errno;
+  long result = reinterpret_cast<long (*)(long, ...)>(get_next_function(kIndexOf_syscall))(
+      number, first.bits, second.bits, third.bits, fourth.bits, fifth.bits, sixth.bits);
+  if (result == -1) result = -errno;
+  errno = saved_errno;
+  return result;
+}
+
+bool is_intercepted_function(const char* name) {
+  return std::ranges::any_of(
+      kFunctions, [&](const Function& function) { return are_names_equal(function.name, name); });
+}
+
+}  // namespace poolfs::preload

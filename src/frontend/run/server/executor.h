@@ -1,0 +1,38 @@
+#pragma once
+
+#include "common/caller.h"
+#include "frontend/kernel_files.h"
+#include "frontend/run/server/path_walk.h"
+
+namespace poolfs::direct {
+
+// Runs calls on a FileSystem as one user. It declines a call whose result depends on the kernel's
+// state. Each path starts at `directory`.
+class Executor {
+ public:
+  Executor(FileSystem& file_system, KernelFiles& kernel, Caller caller)
+      : file_system_(file_system), kernel_(kernel), caller_(std::move(caller)) {}
+
+  const Caller& get_caller() const { return caller_; }
+
+  // For every operation with a path but kOpen.
+  Result<int64_t> run_path_call(const Call& call, InodeNumber directory) const;
+  Result<File> open_file(const Call& call, InodeNumber directory, InodeNumber& parent) const;
+  // For kRead and kGetFileStatus.
+  Result<int64_t> run_file_call(const Call& call, File& file) const;
+
+ private:
+  // Declines a file that has a writable mapping.
+  Result<PathTarget> find_target(const Call& call, InodeNumber directory,
+                                 PathPurpose purpose) const;
+
+  FileSystem& file_system_;
+  KernelFiles& kernel_;
+  const Caller caller_;
+};
+
+// Returns the result for the process. The kernel has a say in most errors, through capabilities and
+// the order of its checks, so those become kDeclined.
+int64_t encode_result(const Result<int64_t>& result);
+
+}  // namespace poolfs::direct

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "common/result.h"
+#include "frontend/run/client/protocol.h"
+#include "poolfs/file_system.h"
+
+namespace poolfs::direct {
+
+inline tl::unexpected<Error> decline_call() { return make_error(-kDeclined); }
+
+// The file at the last name of a path.
+struct PathTarget {
+  InodeNumber parent{};
+  Attributes attributes;
+  bool has_access = false;
+  std::optional<File> file;
+};
+
+// Adds relative symbolic links to FileSystem::resolve_paths(). Declines if `call.path` leaves
+// `directory`, where the caller's mount or root may end.
+Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, InodeNumber directory,
+                             const Call& call, PathPurpose purpose);
+
+}  // namespace poolfs::direct

@@ -1,0 +1,234 @@
+#include "fs/cache_tree/cache_trees.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "fs/eviction/budget.h"
+#include "fs/eviction/tree_records.h"
+#include "fs/inode/permissions.h"
+
+namespace poolfs {
+namespace {
+
+bool is_tree_root(const Inode& inode, const Inode& parent) {
+  const uint16_t tree = inode.record.cache_tree;
+  return inode.is_directory() && tree != 0 && tree != parent.record.cache_tree;
+}
+
+std::string_view get_short_name(const DirectoryLabel& label) {
+  return {label.short_name.data(), strnlen(label.short_name.data(), label.short_name.size())};
+}
+
+bool needs_change(const Attributes& directory, const CacheTreeOptions& options) {
+  return directory.cache_tree == 0 || (options.is_independent && !directory.is_independent);
+}
+
+Result<void> check_may_add_directory(const Caller& caller, const Attributes& directory,
+                                     const CacheTreeOptions& options) {
+  // A budget lets the hosts remove files from every directory of the tree, so setting one needs the
+  // ownership of each.
+  const bool is_affected = needs_change(directory, options) || options.max_size;
+  if (!is_affected || is_superuser(caller) || caller.uid == directory.uid) return {};
+  return make_error(EPERM);
+}
+
+// Adds `directory` to `tree`, unless it is in a tree already, and applies `options.is_independent`.
+Result<void> store_directory_tree(Context& context, Inode& directory, uint16_t tree,
+                                  const CacheTreeOptions& options) {
+  const Attributes attributes = get_partial_attributes(directory);
+  if (!needs_change(attributes, options)) return {};
+  TRY(check_not_sealed(directory));
+  TRY(check_may_add_directory(context.caller, attributes, options));
+  if (options.is_independent) {
+    directory.record.set_label({directory.record.get_label().short_name, /*is_independent=*/1});
+  }
+  if (directory.record.cache_tree == 0) directory.record.cache_tree = tree;
+  directory.record.set_flag(kRestamping);
+  return store_inode(context, directory);
+}
+
+// Tries the index after the one that was tried last, so a freed index is reused as late as
+// possible. Returns false if that index is in use.
+Result<bool> try_create_root(Context& context, InodeNumber number,
+                             const CacheTreeOptions& options) {
+  Inode directory = TRY(load_directory(context, number));
+  if (directory.record.is_orphan()) return make_error(ENOENT);
+  if (const uint16_t existing_tree =
+          directory.record.cache_tree != 0
+              ? directory.record.cache_tree
+              : TRY(load_inode(context, directory.record.parent)).record.cache_tree) {
+    TRY(store_directory_tree(context, directory, existing_tree, options));
+    return true;
+  }
+  Transaction& txn = context.txn;
+  const PoolOffset cursor = context.layout.get_cache_tree_word();
+  const uint64_t tried_count = TRY(txn.load(cursor));
+  const auto tree = static_cast<uint16_t>(tried_count % kMaxCacheTreeCount + 1);
+  TRY(txn.store(cursor, tried_count + 1));
+  if (TRY(load_tree_record(txn, tree))) return false;
+  CacheTree new_tree{{.index = tree, .root = number}, {}};
+  postpone_recount(new_tree.state);
+  TRY(store_tree_record(context, new_tree.record));
+  TRY(store_tree_state(context, new_tree));
+  TRY(store_directory_tree(context, directory, tree, options));
+  return true;
+}
+
+Result<void> create_root(Volume& volume, const Caller& caller, InodeNumber number,
+                         const CacheTreeOptions& options) {
+  for (uint32_t count = 0; count < kMaxCacheTreeCount; ++count) {
+    if (TRY(volume.run(caller, Access::kWrite, [&](Context& context) {
+          return try_create_root(context, number, options);
+        }))) {
+      return {};
+    }
+  }
+  return make_error(ENOSPC, "the pool already has {} cache trees", kMaxCacheTreeCount);
+}
+
+// Adds the directory `number` to its parent's tree. `name` comes from a listing and may be
+// outdated, so it is stored only if the directory has no short name: a rename since the listing
+// would have stored one.
+Result<void> inherit_tree(Context& context, InodeNumber number, std::string_view name,
+                          const CacheTreeOptions& options) {
+  Inode directory = TRY(load_directory(context, number));
+  if (directory.is_sealed || directory.record.is_orphan()) return {};
+  const bool lacks_short_name =
+      !name.empty() && get_short_name(directory.record.get_label()).empty();
+  if (lacks_short_name) set_short_name(directory, name);
+  if (!needs_change(get_partial_attributes(directory), options)) {
+    return lacks_short_name ? store_inode(context, directory) : Result<void>();
+  }
+  const InodeRecord parent = TRY(load_inode(context, directory.record.parent)).record;
+  return store_directory_tree(
+      context, directory, parent.cache_tree,
+      {.is_independent = options.is_independent && parent.is_independent()});
+}
+
+// Calls `visit` for `root` and each directory below it, and lists a directory only afterwards.
+// `visit` receives the number and the name, which is empty for `root`, and returns the directory's
+// current attributes. Skips sealed and freed directories.
+template <typename Visitor>
+Result<void> walk_directories(FileSystem& file_system, const Caller& caller, InodeNumber root,
+                              const Visitor& visit) {
+  std::vector<std::pair<InodeNumber, std::string>> pending{{root, ""}};
+  const auto visit_and_list = [&](InodeNumber number, std::string_view name) -> Result<void> {
+    const Attributes attributes = TRY(visit(number, name));
+    // The link count is 2 plus the number of subdirectories.
+    if (attributes.is_sealed || attributes.link_count <= 2) return {};
+    const Listing listing = TRY(file_system.list_directory(caller, number));
+    for (const DirectoryEntry& entry : listing.entries) {
+      if (S_ISDIR(entry.type)) pending.emplace_back(entry.inode, entry.name);
+    }
+    return {};
+  };
+  while (!pending.empty()) {
+    const auto [number, name] = std::move(pending.back());
+    pending.pop_back();
+    if (auto result = visit_and_list(number, name); !result && result.error().code != ESTALE) {
+      return result;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+CacheEntryKind get_cache_entry_kind(const InodeRecord& file, const InodeRecord& directory,
+                                    const DirectoryLabel& parent_label, std::string_view name) {
+  const DirectoryLabel label = directory.get_label();
+  return classify_cache_entry({.parent_name = get_short_name(parent_label),
+                               .directory_name = get_short_name(label),
+                               .file_name = name,
+                               .file_mode = file.mode,
+                               .is_directory_independent = directory.is_independent(),
+                               .is_published = file.parent == directory.number});
+}
+
+Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
+                                             const Inode& directory, std::string_view name) {
+  const Inode parent = TRY(load_unsettled_inode(context, directory.record.parent));
+  return get_cache_entry_kind(file.record, directory.record, parent.record.get_label(), name);
+}
+
+Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_parent,
+                                       const Inode& new_parent) {
+  const uint16_t tree = directory.record.cache_tree;
+  if (is_tree_root(directory, old_parent) ||
+      (tree == old_parent.record.cache_tree && tree == new_parent.record.cache_tree)) {
+    return {};
+  }
+  return make_error(EXDEV);
+}
+
+void set_short_name(Inode& directory, std::string_view name) {
+  DirectoryLabel label{.is_independent = directory.record.get_label().is_independent};
+  std::ranges::copy(name.size() <= kMaxShortNameLength ? name : "/", label.short_name.begin());
+  directory.record.set_label(label);
+}
+
+// Only the owner or root freezes a file, and only one with a single link. Otherwise a user could
+// link another user's file into a tree and make it immutable, or programs could be writing to it
+// under its other name.
+Result<bool> should_freeze_file(Context& context, const Inode& inode, const Inode& directory,
+                                std::string_view name) {
+  const InodeRecord& record = inode.record;
+  return directory.record.cache_tree != 0 && S_ISREG(record.mode) && record.link_count == 1 &&
+         (context.caller.uid == record.uid || is_superuser(context.caller)) &&
+         TRY(load_cache_entry_kind(context, inode, directory, name)) == CacheEntryKind::kWriteOnce;
+}
+
+bool assign_cache_tree(Inode& inode, const Inode& new_parent, bool should_freeze) {
+  InodeRecord& record = inode.record;
+  const auto old_fields = std::pair(record.cache_tree, record.flags);
+  record.cache_tree = new_parent.record.cache_tree;
+  if (should_freeze) record.set_flag(kImmutable);
+  return std::pair(record.cache_tree, record.flags) != old_fields;
+}
+
+void mark_published_file(Inode& file, const Inode& directory) {
+  const bool is_in_tree = directory.record.cache_tree != 0;
+  if (is_in_tree) file.record.parent = directory.record.number;
+  assign_cache_tree(file, directory, /*should_freeze=*/is_in_tree);
+}
+
+Result<void> release_cache_tree(Context& context, const Inode& inode, const Inode& parent) {
+  if (!is_tree_root(inode, parent)) return {};
+  return remove_tree_records(context, inode.record.cache_tree);
+}
+
+Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber directory,
+                                           const CacheTreeOptions& options) {
+  if (volume_->is_read_only()) return make_error(EROFS);
+  // The directories are converted by separate transactions, which cannot be undone. So check all
+  // permissions before the first.
+  if (options.max_size) {
+    if (*options.max_size != 0) TRY(check_budget(*options.max_size));
+    TRY(volume_->run(caller, Access::kRead,
+                     [&](Context& context) { return check_may_have_budget(context, directory); }));
+  }
+  if (!is_superuser(caller)) {
+    TRY(walk_directories(*this, caller, directory,
+                         [&](InodeNumber number, std::string_view) -> Result<Attributes> {
+                           const Attributes attributes = TRY(get_attributes(caller, number));
+                           if (!S_ISDIR(attributes.mode)) return make_error(ENOTDIR);
+                           if (!attributes.is_sealed)
+                             TRY(check_may_add_directory(caller, attributes, options));
+                           return attributes;
+                         }));
+  }
+  TRY(create_root(*volume_, caller, directory, options));
+  // get_attributes() completes the invalidation of the directory's shards before the walk reads its
+  // entries. A concurrent mkdir has then either committed, and is in the listing, or it retries and
+  // inherits the tree index.
+  TRY(walk_directories(*this, caller, directory,
+                       [&](InodeNumber number, std::string_view name) -> Result<Attributes> {
+                         TRY(volume_->run(caller, Access::kWrite, [&](Context& context) {
+                           return inherit_tree(context, number, name, options);
+                         }));
+                         return get_attributes(caller, number);
+                       }));
+  return update_tree_records(*volume_, caller, directory, options);
+}
+
+}  // namespace poolfs

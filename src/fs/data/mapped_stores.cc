@@ -1,0 +1,98 @@
+// The space and the write-back of a writable memory mapping.
+#include <algorithm>
+
+#include "fs/data/file_data.h"
+#include "fs/data/reserved_blocks.h"
+
+namespace poolfs {
+namespace {
+
+// Returns the stores in the `size` bytes from index `start`.
+MappedStores select_stores(const MappedStores& stores, size_t start, size_t size) {
+  return {stores.offset + start, stores.original.subspan(start, size),
+          stores.modified.subspan(start, size)};
+}
+
+// Drops the unchanged bytes at both ends.
+MappedStores trim_stores(const MappedStores& stores) {
+  const auto& [offset, original, modified] = stores;
+  const size_t start = std::ranges::mismatch(original, modified).in1 - original.begin();
+  size_t end = original.size();
+  while (end > start && original[end - 1] == modified[end - 1]) --end;
+  return select_stores(stores, start, end - start);
+}
+
+Result<void> save_stores(OpenFile& file, const Caller& caller,
+                         const MappedStores& untrimmed_stores) {
+  const MappedStores stores = trim_stores(untrimmed_stores);
+  if (stores.modified.empty()) return {};
+  VersionChange change;
+  TRY(run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
+    Inode inode = TRY(load_mutable_file(context, file));
+    change = {inode.content_version, inode.content_version};
+    // The read ends at the file's size, so stores beyond it are dropped, as if they had preceded
+    // the truncation.
+    auto bytes = context.txn.allocate_bytes(stores.modified.size());
+    bytes = bytes.first(TRY(read_data(context, inode, stores.offset, bytes)));
+    if (bytes.empty()) return 0;
+    for (size_t index = 0; index < bytes.size(); ++index) {
+      const std::byte modified = stores.modified[index];
+      bytes[index] = modified != stores.original[index] ? modified : bytes[index];
+    }
+    blocks = get_block_range(stores.offset, stores.offset + bytes.size());
+    TRY(write_data(context, inode, stores.offset, bytes));
+    TRY(store_inode(context, inode));
+    TRY(update_modify_time(context, inode));
+    change.to = inode.content_version;
+    return bytes.size();
+  }));
+  file.advance_version(change);
+  return {};
+}
+
+}  // namespace
+
+Result<size_t> File::read_mapped_range(const Caller& caller, uint64_t offset,
+                                       std::span<std::byte> buffer) {
+  if (!state_->is_readable() || !state_->is_writable()) return make_error(EBADF);
+  if (buffer.size() > kMaxAtomicWriteSize) return make_error(EINVAL);
+  BlockRange unreserved_blocks;
+  const auto read_and_check = [&](Context& context) -> Result<size_t> {
+    const Inode inode = TRY(load_open_file(context, *state_));
+    // Check the reservation before reading. The read may restrict the validation to ignore appends,
+    // after which an append could free an extent node that this check copies.
+    const uint64_t size =
+        std::min<uint64_t>(buffer.size(), inode.record.size - std::min(inode.record.size, offset));
+    unreserved_blocks = get_block_range(offset, offset + size);
+    if (size == 0 || TRY(is_range_reserved(context, *state_, inode, unreserved_blocks))) {
+      unreserved_blocks = {};
+    }
+    return read_open_file(context, *state_, inode, offset, buffer);
+  };
+  const size_t size = TRY(state_->volume.run(caller, Access::kRead, read_and_check));
+  if (unreserved_blocks.first == unreserved_blocks.end) return size;
+  BlockReserver reserver(*state_, caller);
+  const Result<void> result = reserver.reserve_range(unreserved_blocks);
+  if (result) reserver.keep_blocks();
+  // The mapping of an immutable file needs no blocks, and must still serve loads.
+  if (!result && result.error().code != EPERM) return tl::make_unexpected(result.error());
+  return size;
+}
+
+Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& stores) {
+  if (!state_->is_writable()) return make_error(EBADF);
+  const size_t size = stores.modified.size();
+  if (size != stores.original.size() || size > kMaxAtomicWriteSize) return make_error(EINVAL);
+  Result<void> result = save_stores(*state_, caller, stores);
+  if (result || result.error().code != ENOSPC) return result;
+  // On a full pool, the spare blocks cover kOverwriteBlockCount blocks at a time. An unaligned part
+  // touches one block more than its size.
+  constexpr size_t kPartSize = (kOverwriteBlockCount - 1) * kBlockSize;
+  for (size_t start = 0; start < size; start += kPartSize) {
+    TRY(save_stores(*state_, caller,
+                    select_stores(stores, start, std::min(size - start, kPartSize))));
+  }
+  return {};
+}
+
+}  // namespace poolfs

@@ -1,0 +1,354 @@
+#include "fs/data/reserved_blocks.h"
+
+#include <algorithm>
+
+#include "fs/data/file_data.h"
+#include "fs/lock/locks.h"
+#include "fs/reclaim/reclaim.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint64_t kBlocksPerTransaction = kMaxAtomicWriteSize / kBlockSize;
+constexpr int kMaxSkippedExtentCount = 64;
+// The blocks for copying one root-to-leaf path of extent nodes, if each node splits.
+constexpr uint64_t kNodeBlockCount = 8;
+constexpr uint64_t kMinSpareBlockCount = kOverwriteBlockCount + kNodeBlockCount;
+// A paused or dead host may never return the spare blocks that it has borrowed.
+constexpr std::chrono::seconds kLoanTimeout{2};
+constexpr std::chrono::microseconds kMaxLoanPollInterval{16'000};
+constexpr BlockRange kSpareBlocks{kMaxFileBlocks, kMaxExtentBlocks};
+
+// Returns the spare blocks that a file with `block_count` reserved blocks needs. In the worst case
+// each block becomes an extent of its own, and each leaf is half full. Counting two entries less
+// per leaf covers the index nodes.
+BlockRange get_spare_range(const Layout& layout, uint64_t block_count) {
+  const uint64_t blocks_per_node = std::max(layout.get_geometry().extent_fanout / 2, 3U) - 2;
+  const uint64_t node_count = round_up(block_count / blocks_per_node, kNodeBlockCount);
+  return {kSpareBlocks.first, kSpareBlocks.first + kMinSpareBlockCount + node_count};
+}
+
+void append_range(std::vector<BlockRange>& ranges, BlockRange range) {
+  if (range.first == range.end) return;
+  if (!ranges.empty() && ranges.back().end == range.first) {
+    ranges.back().end = range.end;
+  } else {
+    ranges.push_back(range);
+  }
+}
+
+Result<void> copy_base_blocks(Context& context, Inode& inode, BlockRange range) {
+  const uint64_t offset = range.first * kBlockSize;
+  const auto bytes = context.txn.allocate_bytes((range.end - range.first) * kBlockSize);
+  return write_data(context, inode, offset,
+                    bytes.first(TRY(read_data(context, inode, offset, bytes))));
+}
+
+Result<void> map_unwritten_blocks(Context& context, Inode& inode, BlockRange range) {
+  Allocator& allocator = context.get_allocator();
+  TRY(allocator.require(Heap::kData, range.end - range.first, Priority::kNormal));
+  ExtentVector extents(context.txn.get_arena());
+  for (uint64_t block = range.first; block < range.end; block += extents.back().block_count) {
+    const UnitRange units = allocator.take_range(Heap::kData, range.end - block);
+    const uint64_t offset = to_integer(context.layout.get_unit(Heap::kData, units.first_unit));
+    extents.push_back({static_cast<uint32_t>(block), units.count, offset | Extent::kUnwrittenBit});
+  }
+  return replace_extents(context, inode, range, extents);
+}
+
+// Handles the first hole or base image extent of `range`, as far as `max_count` blocks go. Returns
+// the blocks that it reserved. The range continues at their end, also if there are none.
+Result<BlockRange> reserve_first_hole(Context& context, Inode& inode, BlockRange range,
+                                      uint64_t max_count) {
+  if (inode.record.has_flag(kHasExcessBlocks)) {
+    return context.request_preparation(Preparation::kTrimExcessBlocks, inode.record.number);
+  }
+  uint64_t block = range.first;
+  for (int count = 0; count < kMaxSkippedExtentCount && block < range.end; ++count) {
+    const auto extent = TRY(find_next_extent(context, inode, block));
+    const bool is_hole = !extent || extent->first_block > block;
+    if (!is_hole && find_data_unit(context.layout, *extent)) {
+      block = extent->get_end_block();
+      continue;
+    }
+    uint64_t end = std::min(range.end, block + max_count);
+    if (extent) end = std::min(end, is_hole ? extent->first_block : extent->get_end_block());
+    TRY(is_hole ? map_unwritten_blocks(context, inode, {block, end})
+                : copy_base_blocks(context, inode, {block, end}));
+    TRY(store_inode(context, inode));
+    return BlockRange{is_hole ? block : end, end};
+  }
+  return BlockRange{block, block};
+}
+
+// Frees up to `max_count` blocks of the last unwritten extent in `range`, and returns them.
+Result<BlockRange> free_unwritten_blocks(Context& context, InodeNumber number, BlockRange range,
+                                         uint64_t max_count) {
+  context.priority = Priority::kEmergency;
+  Inode inode = TRY(load_unsettled_inode(context, number));
+  const ExtentVector extents = TRY(find_extents(context, inode, range));
+  const auto extent =
+      std::find_if(extents.rbegin(), extents.rend(), std::mem_fn(&Extent::is_unwritten));
+  if (extent == extents.rend() || range.first == range.end) return BlockRange{};
+  const uint64_t end = std::min(range.end, extent->get_end_block());
+  const BlockRange freed{
+      std::max({range.first, uint64_t{extent->first_block}, end - std::min(end, max_count)}), end};
+  TRY(replace_extents(context, inode, freed, {}));
+  TRY(store_inode(context, inode));
+  return freed;
+}
+
+// Frees every unwritten block of `range`.
+Result<void> free_range(Volume& volume, InodeNumber number, BlockRange range) {
+  for (uint64_t first = range.first; first < range.end;) {
+    const BlockRange window{first, std::min(range.end, first + kBlocksPerTransaction)};
+    const BlockRange freed = TRY(volume.run({}, Access::kWrite, [&](Context& context) {
+      return free_unwritten_blocks(context, number, window, kBlocksPerTransaction);
+    }));
+    if (freed.first <= window.first) first = window.end;
+  }
+  return {};
+}
+
+// Moves a file's reserved blocks into the reservation of one worker, where no other host can take
+// them. Destruction gives the file back those that are left.
+class BlockLoan {
+ public:
+  BlockLoan(OpenFile& file, const WorkerLease& writer) : file_(file), writer_(writer) {
+    writer_.worker.allocator->set_keeps_surplus(true);
+  }
+  BlockLoan(const BlockLoan&) = delete;
+  BlockLoan& operator=(const BlockLoan&) = delete;
+
+  ~BlockLoan() {
+    std::ranges::sort(borrowed_ranges_, {}, &BlockRange::first);
+    // Borrowing may have emptied and freed extent nodes, which returning the blocks of a concurrent
+    // loan must allocate again. So up to kNodeBlockCount further blocks become spare blocks, or
+    // each such cycle would lose one to the pool.
+    uint64_t spare_count = borrowed_ranges_.empty() ? 0 : kNodeBlockCount;
+    for (const BlockRange range : borrowed_ranges_) {
+      if (range.first >= kSpareBlocks.first) {
+        spare_count += range.end - range.first;
+      } else {
+        std::ignore = return_blocks(range, range.end - range.first);
+      }
+    }
+    std::ignore = return_blocks(kSpareBlocks, spare_count);
+    writer_.worker.allocator->set_keeps_surplus(false);
+  }
+
+  // Returns the count, which is below `max_count` only if `range` has no more.
+  Result<uint64_t> borrow_blocks(BlockRange range, uint64_t max_count) {
+    uint64_t count = 0;
+    while (count < max_count) {
+      const BlockRange freed = TRY(file_.volume.run_reclamation(writer_, {}, [&](Context& context) {
+        return free_unwritten_blocks(context, file_.get_inode_number(), range,
+                                     std::min(max_count - count, kBlocksPerTransaction));
+      }));
+      if (freed.first == freed.end) break;
+      borrowed_ranges_.push_back(freed);
+      count += freed.end - freed.first;
+    }
+    return count;
+  }
+
+ private:
+  // Maps up to `max_count` blocks of the reservation into the holes of `range`, as unwritten
+  // extents. Blocks that have been written meanwhile are skipped.
+  Result<void> return_blocks(BlockRange range, uint64_t max_count) {
+    const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
+      const uint64_t count = context.get_allocator().count_available_units(Heap::kData);
+      if (count == 0) return BlockRange{range.end, range.end};
+      Inode inode = TRY(load_unsettled_inode(context, file_.get_inode_number()));
+      return reserve_first_hole(context, inode, range, std::min(count, max_count));
+    };
+    while (range.first < range.end && max_count > 0) {
+      const BlockRange returned = TRY(file_.volume.run_reclamation(writer_, {}, reserve_next_hole));
+      max_count -= returned.end - returned.first;
+      range.first = returned.end;
+    }
+    return {};
+  }
+
+  OpenFile& file_;
+  const WorkerLease& writer_;
+  std::vector<BlockRange> borrowed_ranges_;
+};
+
+struct BlockCoverage {
+  bool is_complete = false;  // Every block is a data block of the file.
+  uint64_t unwritten_count = 0;
+};
+
+Result<BlockCoverage> get_coverage(Context& context, const Inode& inode, BlockRange range) {
+  uint64_t total_count = 0;
+  uint64_t unwritten_count = 0;
+  for (const Extent& extent : TRY(find_extents(context, inode, range))) {
+    const uint64_t count = std::min(range.end, extent.get_end_block()) -
+                           std::max<uint64_t>(range.first, extent.first_block);
+    if (find_data_unit(context.layout, extent)) total_count += count;
+    if (extent.is_unwritten()) unwritten_count += count;
+  }
+  return BlockCoverage{total_count == range.end - range.first, unwritten_count};
+}
+
+}  // namespace
+
+BlockReserver::~BlockReserver() {
+  // An error is ignored: the file then keeps the blocks until it is truncated or freed.
+  for (const BlockRange range : reserved_ranges_) {
+    std::ignore = free_range(file_.volume, file_.get_inode_number(), range);
+  }
+}
+
+Result<void> BlockReserver::reserve_range(BlockRange range) {
+  if (range.end - range.first > kBlocksPerTransaction) TRY(check_free_space(range));
+  const auto [total_count, spare_count] = TRY(fill_holes(range));
+  const BlockRange spare = get_spare_range(file_.volume.get_layout(), total_count - spare_count);
+  // If this call has reserved no block, any remaining spare block suffices: the missing ones have
+  // become the extent nodes that they were reserved for.
+  const uint64_t required_count = reserved_ranges_.empty() ? 1 : spare.end - spare.first;
+  if (file_.has_reserved_blocks && spare_count >= required_count) return {};
+  TRY(fill_holes(spare));
+  file_.has_reserved_blocks = true;
+  return {};
+}
+
+// Refuses a range that cannot fit, before it has filled the pool for everyone else.
+Result<void> BlockReserver::check_free_space(BlockRange range) {
+  Volume& volume = file_.volume;
+  const uint64_t missing_count =
+      TRY(volume.run(caller_, Access::kRead, [&](Context& context) -> Result<uint64_t> {
+        const uint64_t count = range.end - range.first;
+        return count -
+               std::min<uint64_t>(count, TRY(load_mutable_file(context, file_)).record.block_count);
+      }));
+  const auto has_free_space = [&]() -> Result<bool> {
+    const Usage usage =
+        TRY(volume.run_with_channel(caller_.stop_token, load_heap_usage))[Heap::kData];
+    return missing_count <= usage.capacity - usage.used;
+  };
+  if (TRY(has_free_space())) return {};
+  if (const auto result = reclaim_pool(volume, caller_.stop_token, ReclaimScope::kOrphans);
+      !result) {
+    return translate_error(result.error(), caller_.stop_token);
+  }
+  if (TRY(has_free_space())) return {};
+  return make_error(ENOSPC, "the pool has fewer than {} free data blocks", missing_count);
+}
+
+Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
+  Inode inode;
+  uint64_t old_version = 0;
+  uint64_t end_block = 0;
+  const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
+    inode = TRY(load_mutable_file(context, file_));
+    old_version = inode.content_version;
+    const BlockRange reserved =
+        TRY(reserve_first_hole(context, inode, range, kBlocksPerTransaction));
+    const auto leaf = TRY(load_last_leaf(context, inode));
+    end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
+    return reserved;
+  };
+  while (range.first < range.end) {
+    const BlockRange reserved = TRY(file_.volume.run(caller_, Access::kWrite, reserve_next_hole));
+    append_range(reserved_ranges_, reserved);
+    range.first = reserved.end;
+    file_.advance_version({old_version, inode.content_version});
+  }
+  const uint64_t total_count = inode.record.block_count;
+  return BlockCounts{total_count,
+                     std::min(total_count, end_block - std::min(end_block, kSpareBlocks.first))};
+}
+
+Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Inode& inode,
+                               BlockRange range) {
+  const BlockCoverage coverage = TRY(get_coverage(context, inode, range));
+  // The spare blocks are known to cover `range` if all of it is unwritten, since reserving it added
+  // them. For written blocks, that is known only if this handle has reserved them.
+  return coverage.is_complete &&
+         (file.has_reserved_blocks || coverage.unwritten_count == range.end - range.first) &&
+         TRY(has_spare_blocks(context, inode));
+}
+
+Result<bool> has_spare_blocks(Context& context, const Inode& inode) {
+  const auto leaf = TRY(load_last_leaf(context, inode));
+  return !leaf.empty() && leaf.back().get_end_block() > kSpareBlocks.first;
+}
+
+// The absence of spare blocks proves nothing, since concurrent writes may have borrowed them all.
+// So unwritten blocks and `file.has_reserved_blocks` count too.
+Result<bool> may_use_reserved_blocks(Context& context, OpenFile& file, BlockRange range) {
+  const Inode inode = TRY(load_inode(context, file.get_inode_number()));
+  const BlockCoverage coverage = TRY(get_coverage(context, inode, range));
+  return coverage.is_complete && (coverage.unwritten_count > 0 || file.has_reserved_blocks ||
+                                  TRY(has_spare_blocks(context, inode)));
+}
+
+Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
+                                          const WriteBody& body) {
+  // The first and the last block are not borrowed: a concurrent write to their other bytes relies
+  // on them too.
+  const BlockRange inner_blocks =
+      blocks.end - blocks.first > 2 ? BlockRange{blocks.first + 1, blocks.end - 1} : BlockRange{};
+  // The write needs new extent nodes, its own blocks, and one block for zeroing the old end of the
+  // file if it grows.
+  const uint64_t required_count = kNodeBlockCount + blocks.end - blocks.first + 1;
+  const uint64_t min_spare_count = required_count - (inner_blocks.end - inner_blocks.first);
+  bool lacks_spare_blocks = false;
+  const auto write = [&](const WorkerLease& writer) -> Result<size_t> {
+    BlockLoan loan(file, writer);
+    // The spare blocks come first, since splitting an unwritten extent can take a new node.
+    uint64_t spare_count = TRY(loan.borrow_blocks(kSpareBlocks, min_spare_count));
+    const uint64_t inner_count =
+        spare_count > 0 ? TRY(loan.borrow_blocks(inner_blocks, required_count - min_spare_count))
+                        : 0;
+    spare_count +=
+        TRY(loan.borrow_blocks(kSpareBlocks, required_count - inner_count - spare_count));
+    lacks_spare_blocks = spare_count < std::min(required_count - inner_count, kMinSpareBlockCount);
+    if (spare_count == 0) return make_error(ENOSPC, "the pool has no space for the write");
+    return file.volume.run_reclamation(writer, caller, [&](Context& context) {
+      context.priority = Priority::kNormal;
+      BlockRange written_blocks;
+      return body(context, written_blocks);
+    });
+  };
+  const auto load_change_time = [&](Context& context) -> Result<Timestamp> {
+    const Inode inode = TRY(load_inode(context, file.get_inode_number()));
+    return TRY(load_times(context, inode))[kChangeTimeWord];
+  };
+  // Concurrent writes may have borrowed the spare blocks. Retry while the change time shows that
+  // they make progress, and for kLoanTimeout afterwards.
+  Environment& environment = file.volume.get_environment();
+  std::optional<Timestamp> previous_change_time;
+  std::chrono::nanoseconds deadline{};
+  while (true) {
+    Result<size_t> size = file.volume.run_with_worker(WorkerKind::kWriter, {}, write);
+    if (size || size.error().code != ENOSPC || !lacks_spare_blocks) return size;
+    const Timestamp change_time = TRY(file.volume.run(caller, Access::kRead, load_change_time));
+    if (std::exchange(previous_change_time, change_time) != change_time) {
+      deadline = environment.get_monotonic_time() + kLoanTimeout;
+    }
+    if (environment.get_monotonic_time() > deadline) return size;
+    if (caller.stop_token.stop_requested()) return make_error(EINTR);
+    environment.sleep_for(
+        std::chrono::microseconds(environment.generate_random() % kMaxLoanPollInterval.count()));
+  }
+}
+
+Result<void> trim_spare_blocks(Volume& volume, InodeNumber number) {
+  const BlockRange surplus =
+      TRY(volume.run({}, Access::kRead, [&](Context& context) -> Result<BlockRange> {
+        if (TRY(find_mapping_host(context, number))) return BlockRange{};
+        const Inode inode = TRY(load_inode(context, number));
+        const uint64_t unwritten_count =
+            TRY(get_coverage(context, inode, {0, kSpareBlocks.first})).unwritten_count;
+        const auto leaf = TRY(load_last_leaf(context, inode));
+        const uint64_t end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
+        if (unwritten_count == 0) return BlockRange{kSpareBlocks.first, end_block};
+        return BlockRange{get_spare_range(context.layout, unwritten_count).end, end_block};
+      }));
+  return free_range(volume, number, surplus);
+}
+
+}  // namespace poolfs

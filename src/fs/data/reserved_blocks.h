@@ -1,0 +1,83 @@
+// Blocks that a file holds for later writes, so that those succeed on a full pool.
+//
+// A write never stores into a file's own blocks (R1), so a reserved block is an unwritten extent
+// that the write first frees into its worker's reservation, and then allocates from there. The file
+// also has *spare blocks*, which are unwritten extents from block kMaxFileBlocks on. They provide
+// the new extent nodes, and the new copy of an overwritten block. A write borrows them in the same
+// way, and returns what it did not consume.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "fs/data/extent_tree.h"
+#include "fs/inode/open_file.h"
+
+namespace poolfs {
+
+// A file's spare blocks let a full pool overwrite this many blocks at once.
+inline constexpr uint64_t kOverwriteBlockCount = 8;
+
+// Reserves blocks in several transactions. Destruction frees them, unless keep_blocks() was called.
+class BlockReserver {
+ public:
+  BlockReserver(OpenFile& file, const Caller& caller) : file_(file), caller_(caller) {}
+  BlockReserver(const BlockReserver&) = delete;
+  BlockReserver& operator=(const BlockReserver&) = delete;
+  ~BlockReserver();
+
+  // Reserves the holes of `range` and the spare blocks, and copies its base image blocks.
+  Result<void> reserve_range(BlockRange range);
+  void keep_blocks() { reserved_ranges_.clear(); }
+
+ private:
+  struct BlockCounts {
+    uint64_t total_count = 0;
+    uint64_t spare_count = 0;
+  };
+
+  Result<void> check_free_space(BlockRange range);
+  // Returns the file's blocks as they are afterwards.
+  Result<BlockCounts> fill_holes(BlockRange range);
+
+  OpenFile& file_;
+  const Caller& caller_;
+  std::vector<BlockRange> reserved_ranges_;
+};
+
+// True if the write-back of `range` needs no BlockReserver.
+Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Inode& inode,
+                               BlockRange range);
+
+// An attempt of a write. It sets its second parameter to the blocks that it writes.
+using WriteBody = std::function<Result<size_t>(Context&, BlockRange&)>;
+
+Result<bool> has_spare_blocks(Context& context, const Inode& inode);
+// False if a write to `range` would use up blocks that are reserved for other writes.
+Result<bool> may_use_reserved_blocks(Context& context, OpenFile& file, BlockRange range);
+// Repeats a write that has failed with ENOSPC, with the file's reserved blocks.
+Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
+                                          const WriteBody& body);
+
+// Runs `body`, a WriteBody, as one transaction.
+template <typename Body>
+Result<size_t> run_write(OpenFile& file, const Caller& caller, const Body& body) {
+  while (true) {
+    BlockRange blocks;
+    bool has_reserve = false;
+    auto size = file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<size_t> {
+      Result<size_t> result = body(context, blocks);
+      has_reserve = !result && result.error().code == ENOSPC &&
+                    TRY(may_use_reserved_blocks(context, file, blocks));
+      return result;
+    });
+    if (size || size.error().code != ENOSPC || !has_reserve) return size;
+    size = write_into_reserved_blocks(file, caller, blocks, body);
+    if (get_retry_reason(size) != RetryReason::kNeedsPreparation) return size;
+  }
+}
+
+// Frees the spare blocks that the file's unwritten blocks do not need, unless it is mapped.
+Result<void> trim_spare_blocks(Volume& volume, InodeNumber number);
+
+}  // namespace poolfs

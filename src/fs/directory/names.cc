@@ -1,0 +1,203 @@
+#include "fs/directory/names.h"
+
+#include "fs/inode/permissions.h"
+#include "fs/listing/retained_names.h"
+#include "host/worker/removal_log.h"
+#include "txn/read_cache/recent_word.h"
+
+namespace poolfs {
+namespace {
+
+Result<std::optional<ImageEntry>> find_base_entry(Context& context, const Name& name) {
+  if (!is_base_inode(name.directory)) return std::nullopt;
+  Channel& channel = context.worker.channel;
+  const ImageInode directory = TRY(context.volume.read_base_inode(channel, name.directory));
+  if (directory.entry_count == 0) return std::nullopt;
+  return context.get_image().find_entry(channel, directory, name.text);
+}
+
+Result<void> update_counts(Context& context, const Lane& lane, Name& name, InodeNumber inode,
+                           uint32_t type, uint32_t serial_number) {
+  const int entry_count = int{inode != kNoInode} - int{name.exists()};
+  const int subdirectory_count = int{S_ISDIR(type)} - int{S_ISDIR(name.type)};
+  name.inode = inode;
+  name.type = type;
+  name.serial_number = serial_number;
+  return add_to_counts(context, lane, entry_count, subdirectory_count);
+}
+
+SlotIndex get_slot_hint(const Inode& inode) {
+  return inode.is_in_overlay() ? inode.entry.slot : SlotIndex{0};
+}
+
+// Writes the record for name.inode, at name.listing_position.
+Result<void> write_name_record(Context& context, const Lane& lane, Name& name) {
+  const NameRecord record{.parent = name.directory,
+                          .name_length = static_cast<uint8_t>(name.text.size()),
+                          .type = static_cast<uint8_t>(name.type >> kTypeShift),
+                          .listing_slot = static_cast<uint8_t>(name.listing_position.slot),
+                          .listing_page = name.listing_position.page,
+                          .inode = name.inode,
+                          .birth = lane.version,
+                          .serial_number = name.serial_number};
+  const auto bytes =
+      context.txn.build_record({get_bytes(record), std::as_bytes(std::span(name.text))});
+  const RecordReference reference =
+      TRY(context.get_allocator().write_record(bytes, Priority::kNormal));
+  if (bytes.size() <= kInodeSlotHintOffset) {
+    const auto hint = context.txn.allocate_bytes(sizeof(uint32_t));
+    copy_bytes(get_bytes(static_cast<uint32_t>(name.inode_slot)), hint);
+    context.txn.stage_write(TRY(reference.locate(context.layout)) + kInodeSlotHintOffset, hint);
+  }
+  TRY(store_listing_slot(context, name.listing_position, reference));
+  return store_entry(context.txn, name.entry, reference, bytes);
+}
+
+// Keeps the record of `name` available to the listings whose cut precedes its removal.
+Result<void> retire_name(Context& context, const Lane& lane, const Name& name) {
+  TRY(retain_name(context, name, lane.version));
+  return retire_record(context.worker, name.entry.reference, name.directory, lane.version);
+}
+
+// Writes the record of `name`. If it replaces one, it reuses that record's table slot and listing
+// slot.
+Result<void> store_name(Context& context, const Lane& lane, Name& name) {
+  TRY(count_record_changes(context, lane, 1, name.entry.is_present ? 1 : 0));
+  if (name.entry.is_present) {
+    TRY(retire_name(context, lane, name));
+  } else {
+    name.listing_position = TRY(allocate_listing_slot(context, lane));
+  }
+  return write_name_record(context, lane, name);
+}
+
+}  // namespace
+
+Result<Name> find_name(Context& context, const Inode& directory, std::string_view text,
+                       Lookahead lookahead) {
+  TRY(check_permission(context.caller, directory, X_OK));
+  if (text.empty()) return make_error(ENOENT);
+  if (text.size() > kMaxNameLength) return make_error(ENAMETOOLONG);
+  if (is_dot_or_dot_dot(text) || text.find('/') != std::string_view::npos ||
+      text.find('\0') != std::string_view::npos) {
+    return make_error(EINVAL);
+  }
+  Name name;
+  name.directory = directory.record.number;
+  name.text = text;
+  name.cache_tree = directory.record.cache_tree;
+  // A directory that is not in the overlay has no name records, so a reader skips the table. A
+  // writer still scans, because inserting the name needs its bucket version (R5).
+  if (directory.is_in_overlay() || (context.txn.get_worker() && !directory.is_sealed)) {
+    name.entry = TRY(find_entry(context.txn, {RecordKind::kName, name.directory, text}, lookahead));
+  }
+  if (name.entry.is_present) {
+    const NameRecord record = TRY(decode_name(name.entry.record)).record;
+    name.inode = record.inode;
+    name.type = uint32_t{record.type} << kTypeShift;
+    name.serial_number = record.serial_number;
+    name.listing_position = {record.listing_page, record.listing_slot};
+  } else if (const auto base_entry = TRY(find_base_entry(context, name))) {
+    name.inode = base_entry->inode;
+    name.type = base_entry->type;
+    name.serial_number = get_base_serial_number(base_entry->inode);
+  }
+  return name;
+}
+
+Result<Inode> load_named_inode(Context& context, const Name& name) {
+  if (!name.exists()) {
+    context.cache_event = {name.cache_tree, CacheEvent::kMiss};
+    return make_error(ENOENT);
+  }
+  auto inode = load_inode(context, name.inode);
+  // A concurrent unlink or rename can cause this between the two loads. The name's slot then fails
+  // validation and the attempt is repeated, so only real damage returns EIO.
+  if (inode ? inode->record.is_orphan() || (inode->record.mode & S_IFMT) != name.type
+            : inode.error().code == ESTALE) {
+    return make_error(EIO, "an entry of directory {} refers to the invalid inode {}",
+                      to_integer(name.directory), to_integer(name.inode));
+  }
+  // A file that is older than its tree has `cache_tree` 0, but a recount has added it to the tree's
+  // usage. So its removal must be subtracted from that tree.
+  if (inode && inode->record.cache_tree == 0 && inode->record.link_count == 1) {
+    inode->stored_usage.tree = name.cache_tree;
+  }
+  return inode;
+}
+
+Result<void> prefetch_name_change(Context& context, const Name& name) {
+  if (!name.entry.is_present) return {};
+  prefetch_listing_slot(context, name.listing_position);
+  return prefetch_ring(context.txn);
+}
+
+Result<void> bind_name(Context& context, const Lane& lane, Name& name, const Inode& inode) {
+  TRY(update_counts(context, lane, name, inode.record.number, inode.record.mode & S_IFMT,
+                    inode.record.get_serial_number()));
+  name.inode_slot = get_slot_hint(inode);
+  return store_name(context, lane, name);
+}
+
+Result<void> remove_name(Context& context, const Lane& lane, Name& name) {
+  TRY(update_counts(context, lane, name, kNoInode, 0, 0));
+  if (TRY(find_base_entry(context, name))) return store_name(context, lane, name);
+  TRY(count_record_changes(context, lane, 0, 1));
+  TRY(retire_name(context, lane, name));
+  TRY(free_listing_slot(context, name.listing_position));
+  return remove_entry(context.txn, name.entry);
+}
+
+Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
+                       const Lane& target_lane, Name& target, const Inode& inode) {
+  target.inode_slot = get_slot_hint(inode);
+  if (source.directory != target.directory || target.exists() || target.entry.is_present ||
+      TRY(find_base_entry(context, source))) {
+    TRY(update_counts(context, target_lane, target, source.inode, source.type,
+                      source.serial_number));
+    TRY(store_name(context, target_lane, target));
+    return remove_name(context, source_lane, source);
+  }
+  // The target takes over the source's listing slot, so no count and no page header changes.
+  target.inode = source.inode;
+  target.type = source.type;
+  target.serial_number = source.serial_number;
+  target.listing_position = source.listing_position;
+  TRY(count_record_changes(context, target_lane, 1, 1));
+  TRY(write_name_record(context, target_lane, target));
+  TRY(retire_name(context, source_lane, source));
+  return remove_entry(context.txn, source.entry);
+}
+
+void refresh_link_drop(Context& context, const Name& name, const Inode& inode) {
+  if (name.entry.is_present && context.volume.is_remote()) {
+    refresh_listing_slot(context, name.listing_position);
+  }
+  if (inode.record.link_count > 1) {
+    refresh_times(context, inode);
+  } else if (inode.is_in_overlay()) {
+    prefetch_reclaim_bit(context.txn, inode.entry.slot);
+  }
+}
+
+// Another host's listing page changes often, so its cached words are probably stale and would fail
+// the commit. They are trusted only if the reclaim word and the listing slot are both cached, which
+// suggests that a Lookahead::kRemoval lookup has just fetched them.
+void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) {
+  const Channel& channel = context.worker.channel;
+  const bool has_hints =
+      channel.is_remote() && name.entry.is_present && inode.is_in_overlay() &&
+      find_recent_word(channel, get_reclaim_word(context.layout, inode.entry.slot)) &&
+      has_listing_slot_hint(context, name.listing_position, name.entry.reference);
+  if (!has_hints) refresh_link_drop(context, name, inode);
+}
+
+Result<void> drop_link(Context& context, Inode& inode) {
+  --inode.record.link_count;
+  TRY(store_inode(context, inode));
+  // An orphan's change time is not updated. Each touch writes that word, so replacing a popular
+  // file would conflict with its readers.
+  return inode.record.is_orphan() ? Result<void>() : update_change_time(context, inode);
+}
+
+}  // namespace poolfs

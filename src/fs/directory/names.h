@@ -1,0 +1,49 @@
+// The entries of a directory: an overlay record, or else the base image's entry.
+#pragma once
+
+#include "fs/directory/listing_pages.h"
+
+namespace poolfs {
+
+// What a name in a directory refers to, within one attempt.
+struct Name {
+  InodeNumber directory{};
+  std::string_view text;
+  InodeNumber inode = kNoInode;
+  uint32_t type = 0;  // The S_IFMT bits.
+  uint32_t serial_number = 0;
+  uint16_t cache_tree = 0;  // Of `directory`.
+  SlotIndex inode_slot{};   // Only for writing the record: see kInodeSlotHintOffset.
+  TableEntry entry;
+  ListingPosition listing_position;  // If `entry` is present.
+
+  bool exists() const { return inode != kNoInode; }
+};
+
+inline bool is_dot_or_dot_dot(std::string_view text) { return text == "." || text == ".."; }
+
+// Checks the search permission and the syntax of `text`, which must not be "." or "..".
+Result<Name> find_name(Context& context, const Inode& directory, std::string_view text,
+                       Lookahead lookahead = Lookahead::kMetadata);
+// Fails with ENOENT if the name does not exist.
+Result<Inode> load_named_inode(Context& context, const Name& name);
+// Announces the words that changing or removing `name` will list.
+Result<void> prefetch_name_change(Context& context, const Name& name);
+
+// Makes `name` refer to `inode`, which has its line unless it is a base inode.
+Result<void> bind_name(Context& context, const Lane& lane, Name& name, const Inode& inode);
+// Leaves a whiteout if the base image has the name.
+Result<void> remove_name(Context& context, const Lane& lane, Name& name);
+// Makes `target` refer to `inode`, which is that of `source`, and removes `source`.
+Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
+                       const Lane& target_lane, Name& target, const Inode& inode);
+
+// Announces the words that drop_link() will list.
+void prefetch_link_drop(Context& context, const Name& name, const Inode& inode);
+// Like prefetch_link_drop(), but also fetches the words that are cached.
+void refresh_link_drop(Context& context, const Name& name, const Inode& inode);
+// The inode becomes an orphan when it loses its last link. For a directory, the caller has called
+// require_removable_directory().
+Result<void> drop_link(Context& context, Inode& inode);
+
+}  // namespace poolfs

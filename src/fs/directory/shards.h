@@ -1,0 +1,62 @@
+// The shards of a directory. Each has its own version, time, counts and listing pages, so hosts
+// that use different shards write no common word.
+//
+// R6: every change of a directory's entries writes the time word of one shard, and the shard table
+// word if it adds a shard. So a transaction that writes all of those words conflicts with every
+// change in flight. Without that, a paused create could commit into a directory that was removed
+// meanwhile.
+//
+// A host shares an existing shard until it meets a conflict, so only a contended directory has
+// many. A remote host adds further shards if its own commits conflict.
+#pragma once
+
+#include "fs/inode/inode.h"
+
+namespace poolfs {
+
+// The lane that an attempt changes a directory through.
+struct Lane {
+  uint32_t line = 0;
+  LaneVersion version;  // Of this change.
+};
+
+inline PoolOffset get_lane_word(const Layout& layout, uint32_t line, LaneWord word) {
+  return get_word_address(layout.get_unit(Heap::kLine, line), word);
+}
+
+Result<std::span<const LaneTableEntry>> load_lanes(Context& context, const Inode& directory);
+// Replaces the lane table.
+Result<void> store_lanes(Context& context, const Inode& directory,
+                         std::span<const LaneTableEntry> lanes, Priority priority);
+
+// Announces the words of the lanes that enter_lane() may choose.
+Result<void> prefetch_usable_lanes(Context& context, const Inode& directory);
+// Starts a change of `directory`'s entries, once per attempt. Copies it up if need be.
+Result<Lane> enter_lane(Context& context, Inode& directory);
+Result<void> add_to_counts(Context& context, const Lane& lane, int entry_count,
+                           int subdirectory_count);
+// Advances the lane's version and record count. A listing derives from them how many name records
+// it must find, so every addition and removal of one is counted.
+Result<void> count_record_changes(Context& context, const Lane& lane, int added_count,
+                                  int removed_count);
+
+// For a commit that depends on the permissions of `directory` but changes none of its entries. Adds
+// a word to the write set that every change of those permissions writes too, so the commit cannot
+// follow a chmod that it has not seen (R2).
+Result<void> require_unchanged_permissions(Context& context, const Inode& directory);
+// Fails with EBUSY if `directory` is pinned, and with ENOTEMPTY if it has entries. Otherwise adds
+// the time word of each shard and the shard table word to the write set, so that a concurrent
+// insertion conflicts (R6).
+Result<void> require_removable_directory(Context& context, const Inode& directory);
+// The second step of a change of the directory's attributes. Writes the time word of every shard,
+// which fails each operation that has read the old attributes, and clears kRestamping. No new
+// operation passes that flag, so only the finitely many in flight can conflict, and this cannot
+// starve.
+Result<void> finish_restamping(Context& context, Inode& directory);
+
+// Combines the record, the times and the lanes of any inode.
+Result<Attributes> load_attributes(Context& context, const Inode& inode);
+// Announces the words that load_attributes() will load.
+Result<void> refresh_attributes(Context& context, const Inode& inode);
+
+}  // namespace poolfs

@@ -1,0 +1,255 @@
+#include "fs/inode/inode.h"
+
+#include "fs/eviction/budget.h"
+#include "fs/inode/last_use.h"
+
+namespace poolfs {
+namespace {
+
+Result<Inode> load_base_inode(Context& context, InodeNumber number) {
+  const ImageInode base = TRY(context.volume.read_base_inode(context.worker.channel, number));
+  const Attributes& attributes = base.attributes;
+  if (attributes.size > kMaxFileSize) {
+    return make_error(EIO, "base inode {} has {} bytes", to_integer(number), attributes.size);
+  }
+  Inode inode;
+  const bool is_directory = S_ISDIR(attributes.mode);
+  inode.record = {.number = number,
+                  .mode = static_cast<uint16_t>(attributes.mode),
+                  .uid = attributes.uid,
+                  .gid = attributes.gid,
+                  .link_count = is_directory ? 1 : attributes.link_count,
+                  .size = is_directory ? 0 : attributes.size,
+                  .parent = base.parent,
+                  .device = attributes.device};
+  inode.record.set_flag(kPinned, attributes.is_pinned);
+  inode.record.block_count = divide_up(inode.record.size, kBlockSize);
+  if (inode.record.size > 0) {
+    auto* extent = new (context.txn.allocate_bytes(sizeof(Extent)).data())
+        Extent{0, inode.record.block_count, to_integer(base.data_offset)};
+    inode.root = {extent, 1};
+  }
+  inode.is_sealed = attributes.is_sealed;
+  inode.is_pinned_by_image = attributes.is_pinned;
+  inode.initial_times = {attributes.access_time, attributes.modify_time, attributes.change_time};
+  return inode;
+}
+
+uint32_t get_time_word_count(const Inode& inode) {
+  return inode.is_directory() ? uint32_t{kLaneTableWord} : kWordsPerLine;
+}
+
+Result<void> allocate_line(Context& context, Inode& inode) {
+  inode.record.line = TRY(context.get_allocator().allocate_unit(Heap::kLine, Priority::kNormal));
+  context.txn.prefetch(get_inode_word(context.layout, inode, kAccessTimeWord), kWordsPerLine);
+  return {};
+}
+
+// For a record that replaces one in the data heap, whatever its size.
+Result<RecordReference> write_block_record(Context& context, std::span<const std::byte> bytes) {
+  const uint64_t unit =
+      TRY(context.get_allocator().allocate_unit(Heap::kData, Priority::kEmergency));
+  context.txn.stage_write(context.layout.get_unit(Heap::kData, unit), bytes);
+  return RecordReference(Heap::kData, unit, bytes.size());
+}
+
+}  // namespace
+
+Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry) {
+  const DecodedInode decoded = TRY(decode_inode(layout, entry.record));
+  return Inode{.record = decoded.record,
+               .root = decoded.root,
+               .entry = entry,
+               .has_reclaim_bit = decoded.record.needs_reclamation(),
+               .stored_usage = StoredUsage::make(decoded.record)};
+}
+
+Result<Inode> load_unsettled_inode(Context& context, InodeNumber number) {
+  Result<Inode> inode = make_error(ESTALE);
+  if (is_base_inode(number)) {
+    inode = load_base_inode(context, number);
+    if (!inode || inode->is_sealed) return inode;
+  }
+  const TableEntry entry = TRY(find_entry(context.txn, {RecordKind::kInode, number}));
+  if (!entry.is_present) {
+    if (inode) inode->entry = entry;
+    return inode;
+  }
+  const bool is_pinned_by_image = inode && inode->is_pinned_by_image;
+  inode = decode_inode_entry(context.layout, entry);
+  if (!inode) return inode;
+  if (context.cache_tree == 0) context.cache_tree = inode->record.cache_tree;
+  inode->is_pinned_by_image = is_pinned_by_image;
+  if (inode->record.has_flag(kDeleting) || inode->record.has_flag(kDeleted)) {
+    return make_error(ESTALE);
+  }
+  inode->content_version = static_cast<uint64_t>(
+      get_stamp(TRY(context.txn.load_original(get_inode_slot(context.layout, *inode)))));
+  return inode;
+}
+
+Result<Inode> load_inode(Context& context, InodeNumber number) {
+  auto inode = load_unsettled_inode(context, number);
+  if (inode && inode->record.has_flag(kRestamping)) {
+    return context.request_preparation(Preparation::kFinishRestamping, number);
+  }
+  return inode;
+}
+
+Result<Inode> load_directory(Context& context, InodeNumber number) {
+  auto inode = load_inode(context, number);
+  if (inode && !inode->is_directory()) return make_error(ENOTDIR);
+  return inode;
+}
+
+Inode create_inode(Context& context, uint32_t mode, uint32_t gid) {
+  // An inode number is a transaction ID of this worker: the successor of the ID of its previous
+  // creation, or for the first creation this attempt's ID. These strictly increase and never exceed
+  // the current ID, so no number repeats, even after a restart. The number is known one creation
+  // ahead, so prefetch_next_inode() can fetch its buckets.
+  const uint64_t stamp_number = kOverlayInodeBit | static_cast<uint64_t>(context.txn.get_stamp());
+  const InodeNumber number = std::exchange(get_worker_state(context.worker).next_inode_number,
+                                           InodeNumber{stamp_number + 1})
+                                 .value_or(InodeNumber{stamp_number});
+  const Timestamp time = context.get_time();
+  return {.record = {.number = number,
+                     .mode = static_cast<uint16_t>(mode),
+                     .uid = context.caller.uid,
+                     .gid = gid,
+                     .link_count = 1},
+          .root = {},
+          .entry = make_unique_entry(context.layout, {RecordKind::kInode, number}),
+          .initial_times = {time, time, time}};
+}
+
+void prefetch_new_inode(Context& context, const Inode& inode) {
+  for (const uint64_t bucket : {inode.entry.hash.home_bucket, inode.entry.hash.second_bucket}) {
+    context.txn.prefetch(context.layout.get_bucket(bucket), kWordsPerBucket);
+  }
+  if (const auto line = context.get_allocator().peek_unit(Heap::kLine))
+    context.txn.prefetch(context.layout.get_unit(Heap::kLine, *line), kWordsPerLine);
+}
+
+void prefetch_next_inode(Context& context) {
+  if (const auto number = get_worker_state(context.worker).next_inode_number)
+    prefetch_unique_entry(context.txn, {RecordKind::kInode, *number});
+  if (const auto line = context.get_allocator().peek_unit(Heap::kLine))
+    context.txn.refresh(context.layout.get_unit(Heap::kLine, *line), kWordsPerLine);
+}
+
+Result<void> store_inode(Context& context, Inode& inode) {
+  Allocator& allocator = context.get_allocator();
+  TRY(count_usage_change(context, inode));
+  const bool is_new = !inode.is_in_overlay();
+  const size_t size = sizeof(InodeRecord) + inode.root.size_bytes();
+  Priority priority = Priority::kNormal;
+  if (is_new) {
+    TRY(allocate_line(context, inode));
+  } else {
+    const bool is_same_heap = inode.entry.reference.get_heap() == Allocator::get_record_heap(size);
+    priority = is_same_heap ? Priority::kEmergency : context.priority;
+    TRY(allocator.free_record(inode.entry.reference));
+  }
+
+  const auto bytes = context.txn.build_record({get_bytes(inode.record), std::as_bytes(inode.root)});
+  // A record that shrinks stays in the data heap if the record heap is full.
+  const bool stays_in_block = !is_new && inode.entry.reference.get_heap() == Heap::kData &&
+                              priority == Priority::kNormal &&
+                              !TRY(allocator.try_require(Heap::kRecord, 1));
+  const RecordReference reference = TRY(stays_in_block ? write_block_record(context, bytes)
+                                                       : allocator.write_record(bytes, priority));
+  TRY(store_entry(context.txn, inode.entry, reference, bytes));
+
+  inode.content_version = static_cast<uint64_t>(context.txn.get_stamp());
+  if (is_new) {
+    for (const InodeWord word : {kAccessTimeWord, kModifyTimeWord, kChangeTimeWord}) {
+      TRY(context.txn.store(get_inode_word(context.layout, inode, word),
+                            inode.initial_times[word]));
+    }
+    if (!is_base_inode(inode.record.number)) TRY(store_last_use(context, inode));
+  }
+  const bool needs_reclamation = inode.record.needs_reclamation();
+  if (needs_reclamation != inode.has_reclaim_bit) {
+    TRY(set_reclaim_bit(context.txn, inode.entry.slot, needs_reclamation));
+    inode.has_reclaim_bit = needs_reclamation;
+    if (needs_reclamation) context.slot_to_reclaim = inode.entry.slot;
+  }
+  return {};
+}
+
+Result<void> restamp_orphan(Context& context, const Inode& inode) {
+  if (!inode.record.is_orphan()) return {};
+  if (!context.txn.get_worker()) return context.request_preparation(Preparation::kBorrowWriter);
+  return context.txn.list(get_inode_slot(context.layout, inode));
+}
+
+void prefetch_times(Context& context, const Inode& inode) {
+  if (!inode.is_in_overlay()) return;
+  context.txn.prefetch(get_inode_word(context.layout, inode, kAccessTimeWord),
+                       get_time_word_count(inode));
+}
+
+void refresh_times(Context& context, const Inode& inode) {
+  if (!inode.is_in_overlay()) return;
+  context.txn.refresh(get_inode_word(context.layout, inode, kAccessTimeWord),
+                      get_time_word_count(inode));
+}
+
+Result<InodeTimes> load_times(Context& context, const Inode& inode) {
+  if (!inode.is_in_overlay()) return inode.initial_times;
+  InodeTimes times{};
+  for (const InodeWord word : {kAccessTimeWord, kModifyTimeWord, kChangeTimeWord}) {
+    times[word] =
+        static_cast<Timestamp>(TRY(context.txn.load(get_inode_word(context.layout, inode, word))));
+  }
+  context.observe_change_time(times[kChangeTimeWord]);
+  return times;
+}
+
+Result<void> store_time(Context& context, Inode& inode, InodeWord word, Timestamp time) {
+  if (!inode.is_in_overlay()) TRY(store_inode(context, inode));
+  return context.txn.store(get_inode_word(context.layout, inode, word), time);
+}
+
+Result<Timestamp> get_next_change_time(Context& context, const Inode& inode) {
+  if (inode.is_in_overlay()) {
+    context.observe_change_time(static_cast<Timestamp>(
+        TRY(context.txn.load(get_inode_word(context.layout, inode, kChangeTimeWord)))));
+  }
+  return context.get_time();
+}
+
+Result<void> update_change_time(Context& context, Inode& inode) {
+  return store_time(context, inode, kChangeTimeWord, TRY(get_next_change_time(context, inode)));
+}
+
+Result<void> update_modify_time(Context& context, Inode& inode) {
+  TRY(store_time(context, inode, kModifyTimeWord, TRY(get_next_change_time(context, inode))));
+  TRY(store_last_use(context, inode));
+  return update_change_time(context, inode);
+}
+
+Attributes get_partial_attributes(const Inode& inode) {
+  const InodeRecord& record = inode.record;
+  return {.inode = record.number,
+          .serial_number = record.get_serial_number(),
+          .mode = record.mode,
+          .link_count = inode.is_directory() ? 2 * record.link_count : record.link_count,
+          .uid = record.uid,
+          .gid = record.gid,
+          .size = inode.is_directory() ? kBlockSize : record.size,
+          .block_count =
+              record.has_flag(kHasExcessBlocks)
+                  ? std::min<uint64_t>(record.block_count, divide_up(record.size, kBlockSize))
+                  : record.block_count,
+          .device = inode.is_directory() ? 0 : record.device,
+          .content_version = inode.content_version,
+          .is_sealed = inode.is_sealed,
+          .is_pinned = record.has_flag(kPinned),
+          .is_immutable = record.is_immutable(),
+          .is_independent = record.is_independent(),
+          .cache_tree = record.cache_tree,
+          .publish_directory = S_ISREG(record.mode) ? record.parent : kNoInode};
+}
+
+}  // namespace poolfs

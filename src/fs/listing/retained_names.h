@@ -1,0 +1,45 @@
+// Keeps removed name records for a listing that is so slow that the removal logs overflow. No
+// writer waits for it.
+//
+// The listing stores a RetentionRequest. Until its deadline, a transaction that removes a name
+// record of that directory also adds a copy to its worker's overflow tree, a tree of listing pages.
+// The listing reads these trees after its scan.
+//
+// The request is advisory. It is in no read set, a writer that lacks space ignores it, and any host
+// may free any copy at any time. A listing detects a missing record by its count, and retries.
+#pragma once
+
+#include <functional>
+
+#include "fs/directory/names.h"
+
+namespace poolfs {
+
+struct RemovedName {
+  DecodedName name;
+  LaneVersion death;
+};
+
+// Returns the request word without a round trip: on a remote host, as of its previous operation.
+Result<Word> peek_retention_request(Channel& channel);
+// Returns the CAS that requests retention. The batch that loads the cut must begin with it.
+Result<PoolOperation> make_retention_request(Context& context, InodeNumber directory,
+                                             std::chrono::nanoseconds retention_time);
+// Within the transaction that removes the record of `name`: copies it if a listing may need it.
+Result<void> retain_name(Context& context, const Name& name, LaneVersion death);
+
+// Returns the root of the retention tree of each worker of `host`, or of the pool.
+Result<std::vector<LaneRoot>> load_retention_roots(Channel& channel,
+                                                   std::optional<HostIndex> host = std::nullopt);
+// Calls `visit_names` with successive parts of all workers' copies, which are valid for that call.
+Result<void> visit_retained_names(
+    Channel& channel, const std::function<void(std::span<const RemovedName>)>& visit_names);
+
+// Frees all workers' copies that hold units of `heaps` into the reservation of `writer`. Returns
+// false if there were none.
+Result<bool> release_retained_names(Volume& volume, const std::stop_token& stop_token,
+                                    const WorkerLease& writer, const HeapSet& heaps);
+// Periodic: frees this host's expired copies, and those that other hosts have failed to free.
+Result<void> release_expired_names(Volume& volume, const std::stop_token& stop_token);
+
+}  // namespace poolfs

@@ -1,0 +1,258 @@
+#include "fs/listing/snapshot_builder.h"
+
+#include <algorithm>
+
+#include "fs/listing/listing_scan.h"
+#include "fs/listing/retained_names.h"
+#include "host/worker/removal_log.h"
+#include "image/image_format.h"
+
+namespace poolfs {
+namespace {
+
+// An update reads the removal logs instead of scanning all pages only if they have gained at most
+// this many entries, or at most as many as the directory has records.
+constexpr uint64_t kMinRingEntryLimit = 256;
+
+// The entries of a base directory are ordered by bucket, so these keys ascend with `entry_index`.
+uint64_t make_base_key(std::string_view name, uint32_t entry_count, uint32_t entry_index) {
+  return get_image_bucket_index(name, entry_count) << 32 | entry_index;
+}
+
+KeyedEntry make_keyed_entry(const DecodedName& name, uint64_t key, uint64_t slot_tag) {
+  return {key,
+          slot_tag,
+          {name.name, name.record.inode, uint32_t{name.record.type} << kTypeShift,
+           name.record.serial_number}};
+}
+
+uint64_t get_slot_key(const NameRecord& record) {
+  return make_slot_key(record.listing_page, record.listing_slot);
+}
+
+class SnapshotBuilder {
+ public:
+  SnapshotBuilder(Channel& channel, InodeNumber directory, SnapshotState& state)
+      : channel_(channel), directory_(directory), state_(state), cut_(state.cut) {}
+
+  // Drops the records that were removed between `previous.cut` and `cut_`. Returns false, and
+  // changes nothing, unless the removal logs still have every one of those removals.
+  Result<bool> remove_dead_records(const SnapshotState& previous) {
+    const uint64_t expected_death_count = cut_.count_deaths_since(previous.cut);
+    if (expected_death_count == 0 || previous.records.get_size() == 0) return true;
+    if (previous.rings.empty()) return false;
+    RecordBatch storage;
+    std::vector<KeyedEntry> removals;
+    uint64_t death_count = 0;
+    const uint64_t max_entry_count = std::max(cut_.record_count, kMinRingEntryLimit);
+    for (const auto& [name, death] : TRY(copy_retired_names(previous, max_entry_count, storage))) {
+      if (name.record.parent != directory_ || cut_.is_before(death)) continue;
+      ++death_count;
+      if (!previous.cut.is_before(name.record.birth))
+        removals.push_back({get_slot_key(name.record)});
+    }
+    if (death_count != expected_death_count) return false;
+    apply_changes(removals);
+    return true;
+  }
+
+  // Adds the records in the listing pages that existed at `cut_`. If `are_records_proven`, the same
+  // is known of all of `state_.records`, so their slots are skipped. Otherwise such a record stays
+  // only if its slot still holds the word that it was copied from.
+  Result<void> scan_pages(bool are_records_proven) {
+    std::vector<uint32_t> leaves = TRY(collect_leaf_pages(channel_, cut_.roots));
+    if (are_records_proven) {
+      std::erase_if(leaves, [&](uint32_t page) {
+        const uint64_t first_key = make_slot_key(page, 0);
+        return state_.records.count_range(first_key, first_key + PageHeader::kSlotCount) ==
+               PageHeader::kSlotCount;
+      });
+    }
+    uint64_t next_key = 0;
+    std::vector<KeyedEntry> changes;
+    TRY(scan_leaf_pages(channel_, leaves, kHasRecord, [&](auto slots) -> Result<void> {
+      changes.clear();
+      if (are_records_proven) {
+        std::erase_if(slots, [&](const ListedSlot& slot) { return has_record(slot.key); });
+      } else if (!slots.empty()) {
+        const uint64_t end_key = slots.back().key + 1;
+        changes = compare_with_slots(std::exchange(next_key, end_key), end_key, slots);
+      }
+      const CopiedRecords copies = TRY(copy_listed_records(channel_, std::move(slots)));
+      changes.reserve(changes.size() + copies.records.size());
+      for (const auto& [slot, bytes] : copies.records) {
+        const DecodedName name = TRY(decode_name(bytes));
+        if (is_born_by_cut(name))
+          changes.push_back(make_keyed_entry(name, slot.key, slot.word.tag));
+      }
+      apply_changes(changes);
+      return {};
+    }));
+    if (are_records_proven) return {};
+    std::vector<ListedSlot> no_slots;
+    changes = compare_with_slots(next_key, UINT64_MAX, no_slots);
+    apply_changes(changes);
+    return {};
+  }
+
+  Result<void> add_retired_names() {
+    RecordBatch storage;
+    add_removed_names(TRY(copy_retired_names(state_, UINT64_MAX, storage)));
+    return {};
+  }
+
+  void add_removed_names(std::span<const RemovedName> names) {
+    std::vector<KeyedEntry> additions;
+    for (const auto& [name, death] : names) {
+      const uint64_t key = get_slot_key(name.record);
+      if (is_born_by_cut(name) && cut_.is_before(death) && !has_record(key)) {
+        additions.push_back(make_keyed_entry(name, key, 0));
+      }
+    }
+    apply_changes(additions);
+  }
+
+ private:
+  bool is_born_by_cut(const DecodedName& name) const {
+    return name.record.parent == directory_ && !cut_.is_before(name.record.birth);
+  }
+  bool has_record(uint64_t key) const { return state_.records.count_range(key, key + 1) > 0; }
+
+  // Returns the removals of the records from `first_key` up to `end_key` whose slot has changed,
+  // and erases from `slots` those that have not.
+  std::vector<KeyedEntry> compare_with_slots(uint64_t first_key, uint64_t end_key,
+                                             std::vector<ListedSlot>& slots) const {
+    std::vector<KeyedEntry> removals;
+    auto slot = slots.begin();
+    for (const KeyedEntry& record : state_.records.copy_range(first_key, end_key)) {
+      while (slot != slots.end() && slot->key < record.key) ++slot;
+      if (slot != slots.end() && slot->key == record.key && slot->word.tag == record.slot_tag) {
+        slot->word = {};
+      } else {
+        removals.push_back({record.key});
+      }
+    }
+    std::erase_if(slots, [](const ListedSlot& other) { return other.word.value == 0; });
+    return removals;
+  }
+
+  // Of several `changes` with one key, the last one applies.
+  void apply_changes(std::vector<KeyedEntry>& changes) {
+    const auto apply_to_map = [](EntryMap& map, std::vector<KeyedEntry>& map_changes) {
+      if (!std::ranges::is_sorted(map_changes, {}, &KeyedEntry::key)) {
+        std::ranges::stable_sort(map_changes, {}, &KeyedEntry::key);
+      }
+      const auto duplicates =
+          std::ranges::unique(map_changes.rbegin(), map_changes.rend(), {}, &KeyedEntry::key);
+      map.apply_changes(std::span(map_changes).subspan(duplicates.size()));
+    };
+    // A base entry that a record hides never becomes visible again: removal leaves a whiteout.
+    std::vector<KeyedEntry> hidden_entries;
+    for (const KeyedEntry& change : changes) {
+      if (state_.base_entries.get_size() == 0) break;
+      const uint64_t first_key = make_base_key(change.entry.name, state_.base_entry_count, 0);
+      for (const KeyedEntry& base :
+           state_.base_entries.copy_range(first_key, first_key + UINT32_MAX)) {
+        if (base.entry.name == change.entry.name) hidden_entries.push_back({base.key});
+      }
+    }
+    apply_to_map(state_.base_entries, hidden_entries);
+    apply_to_map(state_.records, changes);
+  }
+
+  // Returns the logged records with this directory's tag that were removed after `origin.cut`. Tags
+  // can collide, so the caller checks the parent. Returns nothing if the logs have gained more than
+  // `max_entry_count` entries since then.
+  Result<std::vector<RemovedName>> copy_retired_names(const SnapshotState& origin,
+                                                      uint64_t max_entry_count,
+                                                      RecordBatch& storage) {
+    const Layout& layout = channel_.get_layout();
+    const std::vector<RingState> ends = TRY(load_ring_states(channel_));
+    std::vector<RingState> starts = origin.rings;
+    uint64_t entry_count = 0;
+    for (size_t worker = 0; worker < ends.size(); ++worker) {
+      uint64_t& start = starts[worker].head;
+      start = std::clamp(start, ends[worker].get_tail(), ends[worker].head);
+      entry_count += ends[worker].head - start;
+    }
+    std::vector<RemovedName> names;
+    if (entry_count > max_entry_count) return names;
+
+    struct RingEntry {
+      size_t worker;
+      uint64_t position;
+      LaneVersion death;
+    };
+    std::vector<RingEntry> entries;
+    const std::vector<RetiredRecord> records = TRY(load_retired_records(channel_, starts, ends));
+    auto record = records.begin();
+    for (size_t worker = 0; worker < ends.size(); ++worker) {
+      for (uint64_t position = starts[worker].head; position < ends[worker].head;
+           ++position, ++record) {
+        const LaneVersion death{record->death.value};
+        if (record->get_tag() == RetiredRecord::compute_tag(directory_) &&
+            origin.cut.is_before(death)) {
+          TRY(storage.add_record(layout, record->record.value));
+          entries.push_back({worker, position, death});
+        }
+      }
+    }
+    if (entries.empty()) return names;
+    std::vector<PoolOperation> reads = storage.make_reads();
+    TRY(channel_.execute_reads(reads));
+    // R3: a record is freed when the log's tail passes its entry, and may have been reused during
+    // the copy. So load the tails again, and drop those entries.
+    const std::vector<RingState> rings = TRY(load_ring_states(channel_));
+    for (size_t index = 0; index < entries.size(); ++index) {
+      const RingEntry& entry = entries[index];
+      const RingState& ring = rings[entry.worker];
+      if (entry.position < ring.get_tail() || entry.position >= ring.head) continue;
+      names.push_back({TRY(decode_name(RecordBatch::get_record(reads[index]))), entry.death});
+    }
+    return names;
+  }
+
+  Channel& channel_;
+  const InodeNumber directory_;
+  SnapshotState& state_;
+  const Cut& cut_;
+};
+
+}  // namespace
+
+Result<SnapshotState> load_base_snapshot(Channel& channel, const ImageReader& image,
+                                         const ImageInode& directory) {
+  const std::vector<DirectoryEntry> entries = TRY(image.list_entries(channel, directory));
+  std::vector<KeyedEntry> additions;
+  additions.reserve(entries.size());
+  for (const DirectoryEntry& entry : entries) {
+    additions.push_back({make_base_key(entry.name, directory.entry_count, additions.size()),
+                         0,
+                         {entry.name, entry.inode, entry.type, entry.serial_number}});
+  }
+  SnapshotState state{.base_entry_count = directory.entry_count};
+  state.base_entries.apply_changes(additions);
+  return state;
+}
+
+Result<SnapshotState> advance_snapshot(Channel& channel, InodeNumber directory,
+                                       const SnapshotState& previous, Cut cut,
+                                       std::vector<RingState> rings, bool has_requested_retention) {
+  SnapshotState state{std::move(cut), std::move(rings), previous.records, previous.base_entries,
+                      previous.base_entry_count};
+  SnapshotBuilder builder(channel, directory, state);
+  const bool are_records_proven = TRY(builder.remove_dead_records(previous));
+  if (!are_records_proven || !state.is_complete()) TRY(builder.scan_pages(are_records_proven));
+  // A record that existed at the snapshot version and that the scan missed has been removed since,
+  // so look in the removal logs.
+  if (!state.is_complete() && !state.rings.empty()) TRY(builder.add_retired_names());
+  if (!state.is_complete() && has_requested_retention) {
+    TRY(visit_retained_names(channel,
+                             std::bind_front(&SnapshotBuilder::add_removed_names, &builder)));
+  }
+  state.records.index_visible_entries();
+  state.base_entries.index_visible_entries();
+  return state;
+}
+
+}  // namespace poolfs

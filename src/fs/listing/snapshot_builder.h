@@ -1,0 +1,40 @@
+// Finds the name records that a directory had at a snapshot version V, and never delays a writer.
+// specs/listing.pml models the protocol, and docs/design.md has an example.
+//
+// Invariants:
+// 1. A record is added only with proof that it existed at V. Its insert version is not after V, and
+//    either it was seen in a listing slot after V was loaded, or its remove version is after V.
+// 2. The records that existed at V had different listing slots, so the slot is a key that removes
+//    duplicates.
+// 3. V includes the number of records. By 1 and 2, the snapshot is complete exactly if it has that
+//    many. So a removal log may drop any record at any time: that can only cause a retry.
+#pragma once
+
+#include "fs/listing/entry_map.h"
+#include "fs/listing/snapshot_version.h"
+
+namespace poolfs {
+
+struct SnapshotState {
+  Cut cut{};
+  // The positions of the removal logs, loaded before `cut`. So every removal after `cut` is logged
+  // at or after these heads. Empty if they were not loaded.
+  std::vector<RingState> rings{};
+  EntryMap records{};             // By make_slot_key(), with whiteouts.
+  EntryMap base_entries{};        // Those of the base image that none of `records` hides.
+  uint32_t base_entry_count = 0;  // Including the hidden ones.
+
+  bool is_complete() const { return records.get_size() == cut.record_count; }
+};
+
+// Returns the snapshot of `directory` from before its first change.
+Result<SnapshotState> load_base_snapshot(Channel& channel, const ImageReader& image,
+                                         const ImageInode& directory);
+
+// Returns the snapshot at `cut`, which may be incomplete. It shares what is unchanged with
+// `previous`, whose cut is not later and which may be incomplete too.
+Result<SnapshotState> advance_snapshot(Channel& channel, InodeNumber directory,
+                                       const SnapshotState& previous, Cut cut,
+                                       std::vector<RingState> rings, bool has_requested_retention);
+
+}  // namespace poolfs

@@ -1,0 +1,205 @@
+#include "fs/lock/lock_set.h"
+
+#include <algorithm>
+
+#include "host/host_table.h"
+
+namespace poolfs {
+namespace {
+
+constexpr size_t kMaxLockRecords = 32;
+
+Result<TableEntry> find_lock_record(Context& context, InodeNumber inode, size_t index) {
+  const auto name = static_cast<char>(index);
+  return find_entry(context.txn, {RecordKind::kLocks, inode, {&name, 1}});
+}
+
+bool conflicts_with(const LockEntry& lock, const LockEntry& request) {
+  return lock.state == LockState::kHeld && are_incompatible(lock, request) &&
+         !is_held_by_requester(lock, request);
+}
+
+// Replaces the owner's locks in the range of `request`, and merges neighbours of the same type.
+std::vector<LockEntry> apply_request(const LockVector& locks, const LockEntry& request) {
+  std::vector<LockEntry> result;
+  LockEntry merged = request;
+  for (const LockEntry& lock : locks) {
+    if (!is_held_by_requester(lock, request) || lock.last_byte + 1 < request.first_byte ||
+        request.last_byte + 1 < lock.first_byte) {
+      result.push_back(lock);
+    } else if (lock.type == request.type) {
+      merged.first_byte = std::min(merged.first_byte, lock.first_byte);
+      merged.last_byte = std::max(merged.last_byte, lock.last_byte);
+    } else {
+      if (lock.first_byte < request.first_byte)
+        result.emplace_back(lock).last_byte = request.first_byte - 1;
+      if (lock.last_byte > request.last_byte)
+        result.emplace_back(lock).first_byte = request.last_byte + 1;
+    }
+  }
+  if (request.type != LockType::kUnlock) result.push_back(merged);
+  return result;
+}
+
+Result<bool> has_space_for(Context& context, size_t lock_count) {
+  if (lock_count > kMaxLockRecords * kLocksPerRecord) return false;
+  PerHeap<uint32_t> unit_counts;
+  for (size_t start = 0; start < lock_count; start += kLocksPerRecord) {
+    const size_t count = std::min(lock_count - start, kLocksPerRecord);
+    ++unit_counts[Allocator::get_record_heap(sizeof(LockRecord) + count * sizeof(LockEntry))];
+  }
+  for (const Heap heap : kHeaps) {
+    if (unit_counts[heap] > 0 && !TRY(context.get_allocator().try_require(heap, unit_counts[heap])))
+      return false;
+  }
+  return true;
+}
+
+Result<void> remove_excess_queue_entries(Context& context, const LockSet& set, LockVector& locks) {
+  if (locks.size() <= set.locks.size() || std::ranges::none_of(locks, &LockEntry::is_queued) ||
+      TRY(has_space_for(context, locks.size()))) {
+    return {};
+  }
+  for (auto entry = locks.end(); entry != locks.begin() && locks.size() > set.locks.size();) {
+    if ((--entry)->is_queued()) entry = locks.erase(entry);
+  }
+  return {};
+}
+
+// Makes this host's record live again if it is expired, and then retries the attempt. After a
+// pause, the record stays expired until the next heartbeat, and any host could break a lock that
+// was granted in that time.
+Result<void> revive_expired_host(Context& context) {
+  const HostIndex index = context.host.get_index();
+  const Word word = TRY(context.txn.load_original(context.layout.get_host_word(index)));
+  const auto record = HostRecord::decode(word.value);
+  if (record.state != HostState::kExpired || record.incarnation != get_incarnation(context))
+    return {};
+  context.host.get_attachment().has_seen_expiry = true;
+  TRY(change_host_state(context.txn.get_channel(), index, word, HostState::kLive));
+  // The validation fails, and so replaces a remote host's cached copy of `word`. Otherwise the next
+  // attempt would find the expired record again.
+  TRY(context.txn.validate());
+  return request_retry(RetryReason::kConflict);
+}
+
+}  // namespace
+
+Result<LockSet> load_locks(Context& context, InodeNumber inode) {
+  LockSet set{inode, std::pmr::vector<TableEntry>(context.txn.get_arena()),
+              LockVector(context.txn.get_arena())};
+  while (set.entries.emplace_back(TRY(find_lock_record(context, inode, set.entries.size())))
+             .is_present) {
+    if (set.entries.size() > kMaxLockRecords) {
+      return make_error(EIO, "inode {} has too many lock records", to_integer(inode));
+    }
+    std::ranges::copy(TRY(decode_locks(context.layout, set.entries.back().record)),
+                      std::back_inserter(set.locks));
+  }
+  return set;
+}
+
+Result<void> store_locks(Context& context, LockSet& set, LockVector& locks) {
+  TRY(remove_excess_queue_entries(context, set, locks));
+  if (std::ranges::equal(locks, set.locks)) return {};
+  const size_t record_count = divide_up(locks.size(), kLocksPerRecord);
+  if (record_count > kMaxLockRecords) return make_error(ENOLCK);
+  Transaction& txn = context.txn;
+  for (size_t index = 0; index < set.entries.size(); ++index) {
+    TableEntry& entry = set.entries[index];
+    const bool was_present = entry.is_present;
+    if (was_present) TRY(context.get_allocator().free_record(entry.reference));
+    if (index < record_count) {
+      const LockRecord header{.inode = set.inode, .name = static_cast<char>(index)};
+      const auto part = std::span(locks).subspan(index * kLocksPerRecord);
+      const auto bytes = txn.build_record(
+          {get_bytes(header), std::as_bytes(part.first(std::min(part.size(), kLocksPerRecord)))});
+      const Priority priority =
+          locks.size() <= set.locks.size() ? Priority::kEmergency : Priority::kNormal;
+      TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, priority)),
+                      bytes));
+    } else if (was_present) {
+      TRY(remove_entry(txn, entry));
+    }
+    // The first lock record has its reclaim bit set, so that sweeps find it and remove the locks of
+    // dead hosts.
+    if (index == 0 && was_present != entry.is_present)
+      TRY(set_reclaim_bit(txn, entry.slot, entry.is_present));
+  }
+  return {};
+}
+
+Result<HostState> load_owner_state(Context& context, const LockEntry& lock) {
+  if (lock.incarnation == get_incarnation(context)) return HostState::kLive;
+  const auto record =
+      HostRecord::decode(TRY(context.txn.load(context.layout.get_host_word(lock.host))));
+  return record.is_joined_as(lock.incarnation) ? record.state : HostState::kDead;
+}
+
+Result<LockVector> select_unabandoned_locks(Context& context, const LockSet& set) {
+  LockVector locks(context.txn.get_arena());
+  for (const LockEntry& lock : set.locks) {
+    if (TRY(load_owner_state(context, lock)) != HostState::kDead) locks.push_back(lock);
+  }
+  return locks;
+}
+
+LockEntry make_lock_entry(const Context& context, OpenFile& file, const FileLock& lock,
+                          LockKind kind) {
+  if (uint32_t no_number = 0; file.handle_number == no_number) {
+    file.handle_number.compare_exchange_strong(no_number, file.volume.generate_handle_number());
+  }
+  return {.incarnation = get_incarnation(context),
+          .owner = lock.owner,
+          .first_byte = lock.is_flock ? FileLock().first_byte : lock.first_byte,
+          .last_byte =
+              lock.is_flock ? FileLock().last_byte : std::min(lock.last_byte, FileLock().last_byte),
+          .handle = file.handle_number,
+          .pid = lock.pid,
+          .host = context.host.get_index(),
+          .type = lock.type,
+          .kind = kind};
+}
+
+Result<void> check_not_broken(const Context& context, const OpenFile& file, const LockSet& set) {
+  const bool is_fenced =
+      file.lock_incarnation != 0 && file.lock_incarnation != get_incarnation(context);
+  if (is_fenced || std::ranges::any_of(set.locks, [&](const LockEntry& lock) {
+        return lock.state == LockState::kBroken && is_set_through(lock, file);
+      })) {
+    return make_error(EIO, "a lock on inode {} was broken while this host was expired",
+                      to_integer(set.inode));
+  }
+  return {};
+}
+
+Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockVector& locks,
+                                                    const LockEntry& request) {
+  std::optional<LockEntry> conflict;
+  for (const LockEntry& lock : locks) {
+    if (!conflicts_with(lock, request)) continue;
+    if (TRY(load_owner_state(context, lock)) != HostState::kLive) continue;
+    if (lock.close_sequence == 0) return lock;
+    if (!conflict) conflict = lock;
+  }
+  return conflict;
+}
+
+Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,
+                           const LockEntry& request) {
+  if (request.type != LockType::kUnlock) TRY(revive_expired_host(context));
+  for (LockEntry& other : locks) {
+    if (!conflicts_with(other, request)) continue;
+    TRY(context.txn.list(context.layout.get_host_word(other.host)));
+    other.state = LockState::kBroken;
+  }
+  // Set this before the commit. Otherwise a concurrent write through `file` could skip
+  // check_handle_locks() although the lock exists.
+  if (request.type != LockType::kUnlock) file.lock_incarnation = request.incarnation;
+  const std::vector<LockEntry> result = apply_request(locks, request);
+  locks.resize(result.size());
+  std::ranges::copy(result, locks.begin());
+  return {};
+}
+
+}  // namespace poolfs

@@ -1,0 +1,64 @@
+// The lock records of one inode, and the rules that relate their entries.
+#pragma once
+
+#include "fs/inode/open_file.h"
+
+namespace poolfs {
+
+inline constexpr size_t kLocksPerRecord = (kBlockSize - sizeof(LockRecord)) / sizeof(LockEntry);
+
+using LockVector = std::pmr::vector<LockEntry>;
+
+// The locks of one inode, within one attempt.
+struct LockSet {
+  InodeNumber inode{};
+  std::pmr::vector<TableEntry> entries;  // The last one is not present.
+  LockVector locks;
+};
+
+Result<LockSet> load_locks(Context& context, InodeNumber inode);
+// `locks` may have up to kLocksPerRecord more entries than `set`. Removes its last queue entries if
+// there is no space for them, so that they never make a request fail.
+Result<void> store_locks(Context& context, LockSet& set, LockVector& locks);
+
+inline uint64_t get_incarnation(const Context& context) {
+  return context.host.get_attachment().incarnation;
+}
+// Returns kDead for any incarnation that has ended.
+Result<HostState> load_owner_state(Context& context, const LockEntry& lock);
+Result<LockVector> select_unabandoned_locks(Context& context, const LockSet& set);
+
+inline LockKind get_lock_kind(const FileLock& lock) {
+  return lock.is_flock ? LockKind::kFlock : LockKind::kRecord;
+}
+LockEntry make_lock_entry(const Context& context, OpenFile& file, const FileLock& lock,
+                          LockKind kind);
+
+// These two ignore the owners and the states.
+inline bool are_overlapping(const LockEntry& left, const LockEntry& right) {
+  return left.kind == right.kind && left.first_byte <= right.last_byte &&
+         right.first_byte <= left.last_byte;
+}
+inline bool are_incompatible(const LockEntry& lock, const LockEntry& request) {
+  return request.type != LockType::kUnlock && are_overlapping(lock, request) &&
+         (lock.type == LockType::kExclusive || request.type == LockType::kExclusive);
+}
+inline bool is_held_by_requester(const LockEntry& lock, const LockEntry& request) {
+  return lock.incarnation == request.incarnation && lock.owner == request.owner &&
+         lock.kind == request.kind && lock.state == LockState::kHeld;
+}
+inline bool is_set_through(const LockEntry& lock, const OpenFile& file) {
+  return lock.incarnation == file.lock_incarnation && lock.handle == file.handle_number;
+}
+
+Result<void> check_not_broken(const Context& context, const OpenFile& file, const LockSet& set);
+// Returns the oldest lock that a live host holds in conflict with `request`. Returns a lock whose
+// handle is being closed only if there is no other.
+Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockVector& locks,
+                                                    const LockEntry& request);
+// Applies a `request` that has no live conflict to `locks`, and breaks the conflicting locks of
+// expired hosts.
+Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,
+                           const LockEntry& request);
+
+}  // namespace poolfs

@@ -1,0 +1,216 @@
+#include "fs/lock/locks.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "fs/lock/lock_queue.h"
+#include "fs/lock/lock_set.h"
+
+namespace poolfs {
+namespace {
+
+// Bounds the wait for the host of a closed handle to release its locks.
+constexpr std::chrono::seconds kReleaseTimeout{2};
+
+// Returns the conflict that kept the lock from being set, if there is one.
+Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
+                                              const FileLock& lock, LockKind kind) {
+  LockSet set = TRY(load_locks(context, file.get_inode_number()));
+  if (lock.type != LockType::kUnlock) TRY(check_not_broken(context, file, set));
+  const LockEntry request = make_lock_entry(context, file, lock, kind);
+  if (const auto conflict = TRY(find_live_conflict(context, set.locks, request))) return conflict;
+  LockVector locks = TRY(select_unabandoned_locks(context, set));
+  TRY(grant_request(context, file, locks, request));
+  TRY(store_locks(context, set, locks));
+  return std::nullopt;
+}
+
+// Repeats an unlock that an outage has failed, once the server is back. Programs do not retry an
+// unlock or a close(), so the lock would otherwise stay held.
+void defer_unlock(const OpenFile& file, const FileLock& lock, LockKind kind) {
+  file.volume.defer_transaction(
+      fmt::format("release the lock of kind {} and owner {:x} on bytes {} to {} of inode {}",
+                  static_cast<int>(kind), lock.owner, lock.first_byte, lock.last_byte,
+                  to_integer(file.get_inode_number())),
+      [attributes = file.attributes, lock, kind](Context& context) -> Result<void> {
+        // `file` may be closed by now, and any handle can release an owner's locks.
+        OpenFile handle(context.volume, O_PATH);
+        handle.attributes = attributes;
+        TRY(try_set_lock(context, handle, lock, kind));
+        return {};
+      });
+}
+
+Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& caller,
+                                                  const FileLock& lock, LockKind kind) {
+  auto conflict = file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
+    return try_set_lock(context, file, lock, kind);
+  });
+  if (!conflict && conflict.error().is_outage && lock.type == LockType::kUnlock) {
+    defer_unlock(file, lock, kind);
+  }
+  return !conflict && conflict.error().code == ENOSPC ? make_error(ENOLCK) : conflict;
+}
+
+// Repeats `find_conflict` while `should_retry` accepts the conflict and the time that has passed.
+template <typename Finder, typename Predicate>
+Result<std::optional<LockEntry>> wait_for_no_conflict(OpenFile& file, const Caller& caller,
+                                                      const Finder& find_conflict,
+                                                      const Predicate& should_retry) {
+  Environment& environment = file.volume.get_environment();
+  const auto start_time = environment.get_monotonic_time();
+  for (auto wait = kMinLockPollInterval;; wait = std::min(2 * wait, kMaxLockPollInterval)) {
+    const std::optional<LockEntry> conflict = TRY(find_conflict());
+    if (!conflict || !should_retry(*conflict, environment.get_monotonic_time() - start_time)) {
+      return conflict;
+    }
+    if (caller.stop_token.stop_requested()) return make_error(EINTR);
+    environment.sleep_for(wait);
+  }
+}
+
+// Like `find_conflict`, but never reports a lock whose last close() returned before this call. The
+// kernel reports the last close late, so each close sets `close_sequence`, and this waits up to
+// kReleaseTimeout for such a lock to disappear. A changed `close_sequence` means that the handle
+// was closed again, so the earlier close was not its last.
+template <typename Finder>
+Result<std::optional<LockEntry>> find_lasting_conflict(OpenFile& file, const Caller& caller,
+                                                       const Finder& find_conflict) {
+  std::optional<LockEntry> previous;
+  const auto is_closing = [&](const LockEntry& lock, std::chrono::nanoseconds elapsed) {
+    const bool has_outlived_close = previous && previous->incarnation == lock.incarnation &&
+                                    previous->handle == lock.handle &&
+                                    previous->close_sequence != lock.close_sequence;
+    previous = lock;
+    return lock.close_sequence != 0 && !has_outlived_close && elapsed < kReleaseTimeout;
+  };
+  return wait_for_no_conflict(file, caller, find_conflict, is_closing);
+}
+
+}  // namespace
+
+Result<void> check_handle_locks(Context& context, OpenFile& file) {
+  if (file.lock_incarnation == 0) return {};
+  const LockSet set = TRY(load_locks(context, file.get_inode_number()));
+  TRY(check_not_broken(context, file, set));
+  if (!context.txn.get_worker() || set.locks.empty()) return {};
+  return context.txn.list(context.layout.get_slot(set.entries.front().slot));
+}
+
+Result<void> release_handle_locks(OpenFile& file) {
+  const auto release = [inode = file.get_inode_number(), incarnation = file.lock_incarnation.load(),
+                        handle = file.handle_number.load()](Context& context) -> Result<void> {
+    LockSet set = TRY(load_locks(context, inode));
+    LockVector locks(set.locks, context.txn.get_arena());
+    std::erase_if(locks, [&](const LockEntry& lock) {
+      return lock.incarnation == incarnation && lock.handle == handle;
+    });
+    return store_locks(context, set, locks);
+  };
+  Result<void> result = file.volume.run({}, Access::kCoordinate, release);
+  if (result || !result.error().is_outage) return result;
+  file.volume.defer_transaction(
+      fmt::format("release the locks of handle {}", file.handle_number.load()), release);
+  return {};
+}
+
+Result<void> remove_abandoned_locks(Context& context, InodeNumber inode) {
+  LockSet set = TRY(load_locks(context, inode));
+  LockVector locks = TRY(select_unabandoned_locks(context, set));
+  return store_locks(context, set, locks);
+}
+
+Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber inode) {
+  for (const LockEntry& lock :
+       TRY(select_unabandoned_locks(context, TRY(load_locks(context, inode))))) {
+    if (lock.kind == LockKind::kMapping && lock.state == LockState::kHeld) return lock.host;
+  }
+  return std::nullopt;
+}
+
+Result<void> check_not_running(Context& context, const Inode& inode) {
+  if ((inode.record.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) return {};
+  const LockSet set = TRY(load_locks(context, inode.record.number));
+  for (const LockEntry& lock : set.locks) {
+    if (lock.kind != LockKind::kExecution || lock.incarnation == get_incarnation(context)) continue;
+    if (TRY(load_owner_state(context, lock)) == HostState::kLive) {
+      return make_error(ETXTBSY, "host {} is running the file", static_cast<uint32_t>(lock.host));
+    }
+  }
+  return {};
+}
+
+Result<void> File::set_lock(const Caller& caller, const FileLock& lock, bool should_wait) {
+  if (!lock.is_flock && lock.first_byte > std::min(lock.last_byte, FileLock().last_byte))
+    return make_error(EINVAL);
+  if (should_wait && lock.type != LockType::kUnlock) {
+    return LockQueue::wait_for_lock(*this, lock, caller.stop_token);
+  }
+  const auto try_lock = [&] {
+    return run_lock_request(*state_, caller, lock, get_lock_kind(lock));
+  };
+  if (TRY(find_lasting_conflict(*state_, caller, try_lock))) return make_error(EAGAIN);
+  return {};
+}
+
+Result<std::optional<FileLock>> File::find_conflicting_lock(const Caller& caller,
+                                                            const FileLock& lock) {
+  uint64_t incarnation = 0;
+  const auto find_conflict = [&](Context& context) -> Result<std::optional<LockEntry>> {
+    incarnation = get_incarnation(context);
+    return find_live_conflict(context, TRY(load_locks(context, state_->get_inode_number())).locks,
+                              make_lock_entry(context, *state_, lock, get_lock_kind(lock)));
+  };
+  const std::optional<LockEntry> conflict = TRY(find_lasting_conflict(
+      *state_, caller, [&] { return state_->volume.run(caller, Access::kRead, find_conflict); }));
+  if (!conflict) return std::nullopt;
+  return FileLock{conflict->type,       lock.is_flock,
+                  conflict->owner,      conflict->incarnation == incarnation ? conflict->pid : 0,
+                  conflict->first_byte, conflict->last_byte};
+}
+
+Result<void> File::set_closing(const Caller& caller, bool is_closing) {
+  if (state_->lock_incarnation == 0) return {};
+  return state_->volume.run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
+    LockSet set = TRY(load_locks(context, state_->get_inode_number()));
+    LockVector locks(set.locks, context.txn.get_arena());
+    for (LockEntry& lock : locks) {
+      if (!is_set_through(lock, *state_)) continue;
+      lock.close_sequence = is_closing ? lock.close_sequence % UINT8_MAX + 1 : 0;
+    }
+    return store_locks(context, set, locks);
+  });
+}
+
+Result<void> File::mark_running(const Caller& caller) {
+  const FileLock mark{.type = LockType::kShared,
+                      .owner = reinterpret_cast<uintptr_t>(state_.get())};
+  TRY(run_lock_request(*state_, caller, mark, LockKind::kExecution));
+  return {};
+}
+
+// The holder may have called munmap(), which the kernel does not report, so every conflict waits up
+// to kReleaseTimeout. Meanwhile this changes the inode's content version, which makes the holder
+// check whether it still needs its mapping lock.
+Result<void> File::claim_mapping(const Caller& caller) {
+  const auto restamp_inode = [&](Context& context) -> Result<void> {
+    return list_entry(context.txn, TRY(load_inode(context, state_->get_inode_number())).entry);
+  };
+  const auto try_claim = [&]() -> Result<std::optional<LockEntry>> {
+    const FileLock claim{.type = LockType::kExclusive,
+                         .owner = reinterpret_cast<uintptr_t>(state_.get())};
+    const auto holder = TRY(run_lock_request(*state_, caller, claim, LockKind::kMapping));
+    if (holder) TRY(state_->volume.run(caller, Access::kCoordinate, restamp_inode));
+    return holder;
+  };
+  const auto conflict = TRY(wait_for_no_conflict(
+      *state_, caller, try_claim, [](const LockEntry&, std::chrono::nanoseconds elapsed) {
+        return elapsed < kReleaseTimeout;
+      }));
+  if (!conflict) return {};
+  return make_error(EBUSY, "host {} has a writable mapping of the file with st_ino {}",
+                    static_cast<uint32_t>(conflict->host), state_->attributes.serial_number);
+}
+
+}  // namespace poolfs

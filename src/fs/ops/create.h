@@ -1,0 +1,14 @@
+#pragma once
+
+#include "fs/directory/names.h"
+
+namespace poolfs {
+
+// Starts the cache misses of creating `text` in `parent`.
+void prefetch_creation(Context& context, InodeNumber parent, std::string_view text);
+// Checks the permission to create in `directory`, and returns the new inode, not yet stored.
+Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_t mode);
+// Stores a new `inode` under `name`, and returns its attributes.
+Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, Inode& inode);
+
+}  // namespace poolfs

@@ -1,0 +1,205 @@
+// read, write, fallocate and lseek.
+#include <fcntl.h>
+
+#include "fs/data/file_data.h"
+#include "fs/data/reserved_blocks.h"
+#include "fs/eviction/evictor.h"
+#include "fs/inode/last_use.h"
+#include "fs/lock/locks.h"
+#include "fs/ops/set_attributes.h"
+
+namespace poolfs {
+namespace {
+
+// Calls `transfer` with each atomic part of `size` bytes, until one is short or fails.
+template <typename Transfer>
+Result<size_t> transfer_in_parts(size_t size, const Transfer& transfer) {
+  size_t total = 0;
+  do {
+    const size_t part_size = std::min(size - total, kMaxAtomicWriteSize);
+    Result<size_t> count = transfer(total, part_size);
+    // After an outage, the failed part may have been written. A short count would claim that it was
+    // not, so return the error.
+    if (!count) return total > 0 && !count.error().is_outage ? total : count;
+    total += *count;
+    if (*count < part_size) break;
+  } while (total < size);
+  return total;
+}
+
+Result<VersionChange> store_changed_inode(Context& context, Inode& inode) {
+  const uint64_t old_version = inode.content_version;
+  TRY(store_modified_inode(context, inode));
+  return VersionChange{old_version, inode.content_version};
+}
+
+Result<size_t> read_part(OpenFile& file, const Caller& caller, uint64_t offset,
+                         std::span<std::byte> buffer) {
+  return file.volume.run(caller, Access::kRead, [&](Context& context) -> Result<size_t> {
+    return read_open_file(context, file, TRY(load_open_file(context, file)), offset, buffer);
+  });
+}
+
+Result<size_t> read_immutable_part(OpenFile& file, const Caller& caller, uint64_t offset,
+                                   std::span<std::byte> buffer) {
+  std::call_once(file.read_ahead_creation, [&file] {
+    file.read_ahead = std::make_unique<ReadAhead>(
+        file.attributes.size, file.volume.get_read_ahead_budget(),
+        [&file](uint64_t chunk_offset, std::span<std::byte> chunk, const std::stop_token& token) {
+          return read_part(file, {.stop_token = token}, chunk_offset, chunk);
+        });
+  });
+  const size_t count = TRY(file.read_ahead->read_prefix(offset, buffer, caller.stop_token));
+  const uint64_t end = offset + count;
+  // Return if read-ahead has served the whole request. A read of an empty file goes on to
+  // read_part(), which sets its access time.
+  if (end > 0 && (count == buffer.size() || end >= file.attributes.size)) return count;
+  return count + TRY(read_part(file, caller, end, buffer.subspan(count)));
+}
+
+// Appends if there is no `offset`.
+Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<uint64_t> offset,
+                          std::span<const std::byte> data, std::optional<uint64_t> required_size) {
+  if (!file.is_writable()) return make_error(EBADF);
+  if (data.empty()) return 0;
+  return transfer_in_parts(data.size(), [&](size_t start, size_t size) {
+    VersionChange change;
+    const auto write_part = [&](Context& context, BlockRange& blocks) -> Result<size_t> {
+      Inode inode = TRY(load_mutable_file(context, file));
+      if (context.worker.channel.is_remote()) prefetch_times(context, inode);
+      if (required_size && *required_size + start != inode.record.size) {
+        return make_error(ECANCELED);
+      }
+      const uint64_t position = offset ? *offset + start : inode.record.size;
+      if (position >= kMaxFileSize) return make_error(EFBIG);
+      const auto part = data.subspan(start, std::min<uint64_t>(size, kMaxFileSize - position));
+      blocks = get_block_range(position, position + part.size());
+      TRY(write_data(context, inode, position, part, DataLifetime::kOperation));
+      change = TRY(store_changed_inode(context, inode));
+      return part.size();
+    };
+    file.volume.get_evictor().wait_while_throttled(caller.stop_token);
+    Result<size_t> count = run_write(file, caller, write_part);
+    if (count && (offset || required_size)) file.advance_version(change);
+    return count;
+  });
+}
+
+Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, uint64_t end) {
+  while (offset < end) {
+    VersionChange change;
+    offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
+      Inode inode = TRY(load_mutable_file(context, file));
+      // If another host has the file mapped for writing, it may have pages of this range whose
+      // write-back relies on their blocks. So the blocks stay reserved.
+      const auto claimer = TRY(find_mapping_host(context, file.get_inode_number()));
+      const bool is_mapped_elsewhere = claimer && *claimer != context.host.get_index();
+      const uint64_t next_offset = TRY(punch_hole(
+          context, inode, offset, end, is_mapped_elsewhere ? OldBlocks::kKeep : OldBlocks::kFree));
+      change = TRY(store_changed_inode(context, inode));
+      return next_offset;
+    }));
+    file.advance_version(change);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<size_t> read_open_file(Context& context, const OpenFile& file, const Inode& inode,
+                              uint64_t offset, std::span<std::byte> buffer) {
+  refresh_times(context, inode);
+  const size_t count = TRY(read_data(context, inode, offset, buffer));
+  if (!file.has_no_access_time) note_read(context, inode);
+  return count;
+}
+
+File::File(std::unique_ptr<OpenFile> state) : state_(std::move(state)) {}
+File::File(File&& other) noexcept = default;
+File& File::operator=(File&& other) noexcept = default;
+File::~File() = default;
+
+const Attributes& File::get_initial_attributes() const { return state_->attributes; }
+
+bool File::was_created() const { return state_->was_created; }
+
+void File::track_content_version(std::atomic<uint64_t>& version) {
+  state_->tracked_version = &version;
+}
+
+Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::byte> buffer) {
+  if (!state_->is_readable()) return make_error(EBADF);
+  // A handle that has set a lock bypasses the caches, because its reads must fail once the lock is
+  // broken.
+  const bool can_use_copies = state_->attributes.is_immutable && state_->lock_incarnation == 0 &&
+                              state_->volume.is_remote();
+  if (can_use_copies) {
+    ContentCache& cache = state_->volume.get_content_cache();
+    if (const auto count = cache.read_content(state_->get_inode_number(), offset, buffer))
+      return *count;
+  }
+  return transfer_in_parts(buffer.size(), [&](size_t start, size_t size) {
+    const auto read = can_use_copies ? read_immutable_part : read_part;
+    return read(*state_, caller, offset + start, buffer.subspan(start, size));
+  });
+}
+
+Result<size_t> File::write(const Caller& caller, uint64_t offset, std::span<const std::byte> data) {
+  return write_file(*state_, caller, offset, data, std::nullopt);
+}
+
+Result<size_t> File::append(const Caller& caller, std::span<const std::byte> data,
+                            std::optional<uint64_t> required_size) {
+  return write_file(*state_, caller, std::nullopt, data, required_size);
+}
+
+Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uint64_t length) {
+  const bool is_punch = (mode & FALLOC_FL_PUNCH_HOLE) != 0;
+  if (length == 0) return make_error(EINVAL);
+  if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE)) != 0) return make_error(EOPNOTSUPP);
+  if (!state_->is_writable()) return make_error(EBADF);
+  if (length > kMaxFileSize || offset > kMaxFileSize - length) return make_error(EFBIG);
+  const uint64_t end = offset + length;
+  if (is_punch) return punch_range(*state_, caller, offset, end);
+  BlockReserver reserver(*state_, caller);
+  TRY(reserver.reserve_range(get_block_range(offset, end)));
+  VersionChange change;
+  TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
+    Inode inode = TRY(load_mutable_file(context, *state_));
+    if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
+    change = TRY(store_changed_inode(context, inode));
+    return 0;
+  }));
+  state_->advance_version(change);
+  reserver.keep_blocks();
+  return {};
+}
+
+Result<uint64_t> File::seek(const Caller& caller, uint64_t offset, int whence) {
+  if (whence != SEEK_DATA && whence != SEEK_HOLE) return make_error(EINVAL);
+  return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<uint64_t> {
+    const Inode inode = TRY(load_open_file(context, *state_));
+    const uint64_t size = inode.record.size;
+    if (offset >= size) return make_error(ENXIO);
+    if (whence == SEEK_DATA) {
+      auto extent = TRY(find_next_extent(context, inode, offset / kBlockSize));
+      while (extent && extent->is_unwritten()) {
+        extent = TRY(find_next_extent(context, inode, extent->get_end_block()));
+      }
+      if (!extent || extent->first_block * kBlockSize >= size) return make_error(ENXIO);
+      return std::max(offset, extent->first_block * kBlockSize);
+    }
+    uint64_t block = offset / kBlockSize;
+    // Each window is twice the previous one, so the time is proportional to the distance.
+    for (uint64_t window = 1; block * kBlockSize < size; window *= 2) {
+      const uint64_t end_block = block + window;
+      for (const Extent& extent : TRY(find_extents(context, inode, {block, end_block}))) {
+        if (extent.first_block <= block && !extent.is_unwritten()) block = extent.get_end_block();
+      }
+      if (block < end_block) break;
+    }
+    return std::clamp(block * kBlockSize, offset, size);
+  });
+}
+
+}  // namespace poolfs

@@ -1,0 +1,125 @@
+// lookup, stat, access and readlink.
+#include "fs/ops/lookup.h"
+
+#include "fs/data/file_data.h"
+#include "fs/directory/names.h"
+#include "fs/inode/last_use.h"
+#include "fs/inode/permissions.h"
+
+namespace poolfs {
+namespace {
+
+Result<Name> look_up_name(Context& context, InodeNumber parent, std::string_view text) {
+  prefetch_entry(context.txn, {RecordKind::kName, parent, text});
+  return find_name(context, TRY(load_directory(context, parent)), text);
+}
+
+}  // namespace
+
+Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view text) {
+  if (!is_dot_or_dot_dot(text))
+    return load_named_inode(context, TRY(look_up_name(context, parent, text)));
+  const Inode directory = TRY(load_directory(context, parent));
+  TRY(check_permission(context.caller, directory, X_OK));
+  if (text == ".") return directory;
+  if (directory.record.is_orphan()) return make_error(ENOENT);
+  return load_directory(context, directory.record.parent);
+}
+
+Result<std::span<const Word>> sample_times(Context& context, const Inode& inode) {
+  if (!inode.is_in_overlay()) return std::span<const Word>();
+  return context.txn.sample(get_inode_word(context.layout, inode, kAccessTimeWord), kWordsPerLine);
+}
+
+Result<Attributes> make_lookup_attributes(Context& context, const Inode& inode,
+                                          std::span<const Word> times) {
+  if (!inode.is_in_overlay()) return load_attributes(context, inode);
+  Attributes attributes = get_partial_attributes(inode);
+  attributes.access_time = static_cast<Timestamp>(times[kAccessTimeWord].value);
+  attributes.modify_time = static_cast<Timestamp>(times[kModifyTimeWord].value);
+  attributes.change_time = static_cast<Timestamp>(times[kChangeTimeWord].value);
+  return attributes;
+}
+
+Result<Attributes> get_lookup_attributes(Context& context, const Inode& inode) {
+  return inode.is_sealed ? load_attributes(context, inode) : get_partial_attributes(inode);
+}
+
+Result<Attributes> FileSystem::lookup(const Caller& caller, InodeNumber parent,
+                                      std::string_view name) {
+  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<Attributes> {
+    if (is_dot_or_dot_dot(name)) {
+      return load_attributes(context, TRY(look_up_inode(context, parent, name)));
+    }
+    const Inode inode = TRY(look_up_inode(context, parent, name));
+    const auto times = TRY(sample_times(context, inode));
+    TRY(context.txn.validate());
+    return make_lookup_attributes(context, inode, times);
+  });
+}
+
+Result<Attributes> FileSystem::get_attributes(const Caller& caller, InodeNumber inode) {
+  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<Attributes> {
+    return load_attributes(context, TRY(load_inode(context, inode)));
+  });
+}
+
+Result<void> FileSystem::update_content_states(const Caller& caller,
+                                               std::span<ContentState> states) {
+  constexpr size_t kMaxBatchSize = 2048;
+  std::vector<Word> words(states.size());
+  std::vector<PoolOperation> loads;
+  for (size_t index = 0; index < states.size(); ++index) {
+    if (!states[index].content_version) continue;
+    loads.push_back(
+        PoolOperation::make_load(PoolOffset{states[index].word_address}, {&words[index], 1}));
+  }
+  for (size_t start = 0; start < loads.size(); start += kMaxBatchSize) {
+    TRY(volume_->run_with_channel(caller.stop_token, [&](Channel& channel) {
+      return channel.execute_reads(
+          std::span(loads).subspan(start, std::min(kMaxBatchSize, loads.size() - start)));
+    }));
+  }
+  for (size_t index = 0; index < states.size(); ++index) {
+    ContentState& state = states[index];
+    if (state.content_version && is_clean(words[index]) &&
+        get_stamp(words[index]) == Stamp{state.word_stamp}) {
+      continue;
+    }
+    const auto load_state = [&](Context& context) -> Result<ContentState> {
+      const Inode inode = TRY(load_unsettled_inode(context, state.inode));
+      // A base inode has no slot to watch. Its first change inserts it into the overlay, which
+      // changes its home bucket's version (R5).
+      const PoolOffset address = inode.is_in_overlay() ? get_inode_slot(context.layout, inode)
+                                                       : get_overwrite_guard(context.layout, inode);
+      const Stamp stamp = get_stamp(TRY(context.txn.load_original(address)));
+      return ContentState{state.inode, inode.content_version, inode.record.size,
+                          to_integer(address), static_cast<uint64_t>(stamp)};
+    };
+    state = volume_->run(caller, Access::kRead, load_state).value_or(ContentState{state.inode});
+  }
+  return {};
+}
+
+Result<void> FileSystem::check_access(const Caller& caller, InodeNumber inode, int mask) {
+  if ((mask & ~(R_OK | W_OK | X_OK)) != 0) return make_error(EINVAL);
+  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<void> {
+    TRY(check_permission(caller, TRY(load_inode(context, inode)), mask));
+    if ((mask & W_OK) != 0 && volume_->is_read_only()) return make_error(EROFS);
+    return {};
+  });
+}
+
+Result<std::string> FileSystem::read_symlink(const Caller& caller, InodeNumber inode_number) {
+  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<std::string> {
+    const Inode inode = TRY(load_inode(context, inode_number));
+    if (!S_ISLNK(inode.record.mode)) return make_error(EINVAL);
+    std::string target(std::min(inode.record.size, kMaxSymlinkLength), '\0');
+    refresh_times(context, inode);
+    TRY(read_data(context, inode, 0, std::as_writable_bytes(std::span(target))));
+    note_read(context, inode);
+    return target;
+  });
+}
+
+}  // namespace poolfs

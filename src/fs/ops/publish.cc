@@ -1,0 +1,221 @@
+// Files that get their name only once they are complete.
+#include <fcntl.h>
+
+#include "fs/cache_tree/cache_trees.h"
+#include "fs/data/file_data.h"
+#include "fs/eviction/evictor.h"
+#include "fs/inode/last_use.h"
+#include "fs/inode/permissions.h"
+#include "fs/ops/create.h"
+#include "fs/ops/lookup.h"
+#include "fs/ops/overwrite_detector.h"
+#include "fs/runtime/joined_volume.h"
+#include "host/worker/removal_log.h"
+#include "poolfs/restorer.h"
+
+namespace poolfs {
+namespace {
+
+// The name that a publication binds, and the file that it replaces.
+struct Target {
+  Name name;
+  std::optional<Inode> replaced{};
+};
+
+Result<Target> find_target(Context& context, const Inode& directory, std::string_view text,
+                           PublishCondition condition) {
+  if (is_dot_or_dot_dot(text)) return make_error(EISDIR);
+  TRY(prefetch_ring(context.txn));
+  Target target{TRY(find_name(context, directory, text, Lookahead::kRemoval))};
+  TRY(check_may_create(context.caller, directory));
+  if (target.name.exists()) {
+    target.replaced = TRY(load_named_inode(context, target.name));
+    TRY(check_may_remove(context.caller, directory, *target.replaced));
+    if (target.replaced->is_directory()) return make_error(EISDIR);
+    // This replacement depends on the name's existence, so it changes the bucket version.
+    // OverwriteDetector then orders no other publication before it.
+    if (!condition.allows_missing) TRY(invalidate_guard(context.txn, target.name.entry));
+  }
+  if (!(target.replaced ? condition.allows_existing : condition.allows_missing)) {
+    return make_error(ECANCELED);
+  }
+  return target;
+}
+
+// Stores `inode` under the name of `target`, and drops the link of the file that it replaces.
+Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode) {
+  TRY(store_inode(context, inode));
+  const Lane lane = TRY(enter_lane(context, directory));
+  if (target.replaced) TRY(drop_link(context, *target.replaced));
+  TRY(bind_name(context, lane, target.name, inode));
+  context.cache_event = CacheEvent::make(CacheEvent::kStore, inode.record);
+  prefetch_next_inode(context);
+  return inode.record.number;
+}
+
+// The content is staged first, so that a remote host sends it beside the lookup of the name.
+Result<InodeNumber> publish_content(Context& context, Inode& directory, std::string_view text,
+                                    uint32_t mode, std::span<const std::byte> content,
+                                    PublishCondition condition, OverwriteDetector* detector) {
+  Inode inode = TRY(make_child_inode(context, directory, S_IFREG | (mode & ALLPERMS)));
+  if (!content.empty()) TRY(write_data(context, inode, 0, content, DataLifetime::kOperation));
+  prefetch_new_inode(context, inode);
+  Target target = TRY(find_target(context, directory, text, condition));
+  if (detector != nullptr && target.replaced &&
+      TRY(detector->is_overwritten(context, directory, target.name))) {
+    return make_error(EALREADY);  // A success would commit the allocations.
+  }
+  mark_published_file(inode, directory);
+  return bind_target(context, directory, target, inode);
+}
+
+Result<void> add_first_link(Context& context, Inode& inode) {
+  if (!inode.record.is_unnamed()) return make_error(EINVAL, "the file has had a name");
+  prefetch_times(context, inode);
+  inode.record.link_count = 1;
+  inode.record.set_flag(kUnnamed, false);
+  return update_change_time(context, inode);
+}
+
+void restore_permissions(InodeRecord& record, const Attributes& attributes) {
+  record.mode = (record.mode & S_IFMT) | (attributes.mode & ALLPERMS);
+  record.uid = attributes.uid;
+  record.gid = attributes.gid;
+}
+
+Result<void> restore_times(Context& context, Inode& inode, const Attributes& attributes) {
+  TRY(store_time(context, inode, kAccessTimeWord, attributes.access_time));
+  TRY(store_time(context, inode, kModifyTimeWord, attributes.modify_time));
+  return store_time(context, inode, kLastUseWord, attributes.last_use_time);
+}
+
+Result<InodeNumber> bind_restored_file(Context& context, Inode& directory, std::string_view name,
+                                       Inode& inode, const Attributes& attributes) {
+  Target target = TRY(find_target(context, directory, name, {}));
+  restore_permissions(inode.record, attributes);
+  inode.record.parent = attributes.publish_directory;
+  assign_cache_tree(inode, directory, attributes.is_immutable);
+  TRY(bind_target(context, directory, target, inode));
+  TRY(restore_times(context, inode, attributes));
+  return inode.record.number;
+}
+
+}  // namespace
+
+Result<InodeNumber> FileSystem::publish_file(const Caller& caller, InodeNumber parent,
+                                             std::string_view name, uint32_t mode,
+                                             std::span<const std::byte> content,
+                                             PublishCondition condition) {
+  if (content.size() > kMaxWholeFileSize) return make_error(EFBIG);
+  volume_->get_evictor().wait_while_throttled(caller.stop_token);
+  return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    prefetch_creation(context, parent, name);
+    Inode directory = TRY(load_directory(context, parent));
+    return publish_content(context, directory, name, mode, content, condition, nullptr);
+  });
+}
+
+Result<InodeNumber> FileSystem::publish_entry(const Caller& caller, InodeNumber start,
+                                              std::string_view path,
+                                              std::span<const std::byte> content,
+                                              PublishCondition condition) {
+  if (content.size() > kMaxWholeFileSize) return make_error(EFBIG);
+  volume_->get_evictor().wait_while_throttled(caller.stop_token);
+  OverwriteDetector detector;
+  const bool may_skip_commit = condition.allows_missing && volume_->is_remote();
+  auto result = volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    auto [directory, name] = TRY(find_parent(context, path, start));
+    if (name.empty() || path.ends_with('/')) return make_error(EISDIR);
+    if (directory.record.cache_tree == 0) return make_error(EXDEV);
+    prefetch_creation(context, directory.record.number, name);
+    return publish_content(context, directory, name, directory.record.mode & DEFFILEMODE, content,
+                           condition, may_skip_commit ? &detector : nullptr);
+  });
+  return !result && result.error().code == EALREADY ? kNoInode : result;
+}
+
+// The file is an orphan from its creation. Its hazard slot is set before the commit, so any
+// reclaimer that can see the orphan also sees that it is open (R9).
+Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber directory,
+                                             uint32_t mode) {
+  auto file = std::make_unique<OpenFile>(*volume_, O_RDWR);
+  file->was_created = true;
+  TRY(volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+    Inode inode = TRY(make_child_inode(context, TRY(load_directory(context, directory)),
+                                       S_IFREG | (mode & ALLPERMS)));
+    inode.record.link_count = 0;
+    inode.record.set_flag(kUnnamed);
+    TRY(store_inode(context, inode));
+    prefetch_next_inode(context);
+    file->attributes = TRY(load_attributes(context, inode));
+    return file->protect_inode(context, inode);
+  }));
+  return File(std::move(file));
+}
+
+// Storing the inode writes its table slot, so a reclaimer that has loaded it as an orphan
+// conflicts.
+Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std::string_view name,
+                                  PublishCondition condition) {
+  return state_->volume.run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    Inode directory = TRY(load_directory(context, parent));
+    Target target = TRY(find_target(context, directory, name, condition));
+    Inode inode = TRY(load_open_file(context, *state_));
+    TRY(add_first_link(context, inode));
+    TRY(store_last_use(context, inode));
+    mark_published_file(inode, directory);
+    return bind_target(context, directory, target, inode);
+  });
+}
+
+Result<std::unique_ptr<Restorer>> Restorer::join(std::shared_ptr<Pool> pool) {
+  auto attachment = TRY(attach_pool(std::move(pool), get_system_environment()));
+  auto joined = TRY(JoinedVolume::join(std::move(attachment), {}));
+  return std::unique_ptr<Restorer>(new Restorer(std::move(joined)));
+}
+
+Restorer::Restorer(std::unique_ptr<JoinedVolume> joined) : joined_(std::move(joined)) {}
+Restorer::~Restorer() = default;
+
+Result<InodeNumber> Restorer::create_file(InodeNumber parent, std::string_view name,
+                                          const Attributes& attributes,
+                                          std::span<const std::byte> content) {
+  if (content.size() > kMaxWholeFileSize) return make_error(EFBIG);
+  joined_->volume.get_evictor().wait_while_throttled({});
+  return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    prefetch_creation(context, parent, name);
+    Inode directory = TRY(load_directory(context, parent));
+    Inode inode = TRY(make_child_inode(context, directory, S_IFREG));
+    if (!content.empty()) TRY(write_data(context, inode, 0, content, DataLifetime::kOperation));
+    prefetch_new_inode(context, inode);
+    return bind_restored_file(context, directory, name, inode, attributes);
+  });
+}
+
+Result<InodeNumber> Restorer::publish_file(InodeNumber file, InodeNumber parent,
+                                           std::string_view name, const Attributes& attributes) {
+  return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    Inode directory = TRY(load_directory(context, parent));
+    Inode inode = TRY(load_inode(context, file));
+    // The host that had it open has expired.
+    if (inode.record.has_flag(kDeleting) || inode.record.has_flag(kDeleted)) {
+      return make_error(ESTALE);
+    }
+    TRY(add_first_link(context, inode));
+    return bind_restored_file(context, directory, name, inode, attributes);
+  });
+}
+
+Result<void> Restorer::set_node_attributes(InodeNumber node, const Attributes& attributes) {
+  return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<void> {
+    Inode inode = TRY(load_inode(context, node));
+    if (inode.is_directory()) return make_error(EISDIR);
+    TRY(check_not_sealed(inode));
+    restore_permissions(inode.record, attributes);
+    TRY(store_inode(context, inode));
+    TRY(update_change_time(context, inode));
+    return restore_times(context, inode, attributes);
+  });
+}
+
+}  // namespace poolfs

@@ -1,0 +1,149 @@
+#include <algorithm>
+
+#include "fs/cache_tree/cache_trees.h"
+#include "fs/directory/ancestors.h"
+#include "fs/directory/names.h"
+#include "fs/inode/last_use.h"
+#include "fs/inode/permissions.h"
+
+namespace poolfs {
+namespace {
+
+// The source or the target of a rename.
+struct Side {
+  Inode& directory;
+  Name name;
+  std::optional<Inode> inode{};
+  bool freezes_new_inode = false;  // The inode that gets this name becomes immutable.
+
+  bool is_directory() const { return inode && inode->is_directory(); }
+};
+
+// True if the inode of `side` is the directory of `other`, or one of its ancestors.
+Result<bool> is_ancestor(Context& context, const Side& side, const Side& other) {
+  if (!side.is_directory() || &side.directory == &other.directory) return false;
+  const auto ancestors = TRY(load_ancestors(context, other.directory));
+  return std::ranges::find(ancestors, side.name.inode) != ancestors.end();
+}
+
+Result<void> check_may_move(const Caller& caller, const Side& side, const Side& other) {
+  if (!side.inode) return {};
+  if (side.inode->record.has_flag(kPinned)) return make_error(EBUSY);
+  if (!side.is_directory() || &side.directory == &other.directory) return {};
+  // Moving a directory to another parent changes its "..", which needs write permission.
+  TRY(check_permission(caller, *side.inode, W_OK));
+  return check_cache_tree_boundary(*side.inode, side.directory, other.directory);
+}
+
+Result<void> check_rename(Context& context, const Side& source, const Inode& source_inode,
+                          const Side& target, RenameMode mode) {
+  const Caller& caller = context.caller;
+  TRY(check_may_remove(caller, source.directory, source_inode));
+  TRY(target.inode ? check_may_remove(caller, target.directory, *target.inode)
+                   : check_may_create(caller, target.directory));
+  const bool replaces = target.inode && mode != RenameMode::kExchange;
+  if (replaces && source.is_directory() != target.is_directory()) {
+    return make_error(source.is_directory() ? ENOTDIR : EISDIR);
+  }
+  TRY(check_may_move(caller, source, target));
+  if (!replaces) return check_may_move(caller, target, source);
+  return target.is_directory() ? require_removable_directory(context, *target.inode)
+                               : Result<void>();
+}
+
+// Updates `inode` for its new name, that of `destination`.
+Result<void> move_inode(Context& context, Inode& inode, const Side& destination) {
+  const Inode& parent = destination.directory;
+  if (inode.is_directory()) {
+    // R2: every move of a directory writes this word. Otherwise "a into b" and "b into a" could
+    // both pass is_ancestor() and commit, which would form a cycle. The word's new transaction ID
+    // also tells the mounts that a directory has a new path.
+    TRY(context.txn.list(context.layout.get_directory_move_word()));
+    // The record is stored even if it is unchanged. A concurrent pin writes the same table slot, so
+    // a pinned directory is never renamed.
+    inode.record.parent = parent.record.number;
+    set_short_name(inode, destination.name.text);
+    TRY(store_inode(context, inode));
+  } else if (assign_cache_tree(inode, parent, destination.freezes_new_inode)) {
+    TRY(store_inode(context, inode));
+  }
+  TRY(update_change_time(context, inode));
+  return store_last_use(context, inode);
+}
+
+Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMode mode) {
+  TRY(prefetch_name_change(context, source.name));
+  TRY(prefetch_name_change(context, target.name));
+  Inode& source_inode = source.inode.emplace(TRY(load_named_inode(context, source.name)));
+  if (target.name.exists() && mode == RenameMode::kNoReplace) return make_error(EEXIST);
+  if (target.name.exists() || mode == RenameMode::kExchange) {
+    target.inode = TRY(load_named_inode(context, target.name));
+  }
+  if (TRY(is_ancestor(context, source, target))) return make_error(EINVAL);
+  if (TRY(is_ancestor(context, target, source))) {
+    return make_error(mode == RenameMode::kExchange ? EINVAL : ENOTEMPTY);
+  }
+  if (source.name.inode == target.name.inode) return {};
+  prefetch_times(context, source_inode);
+  if (target.inode) prefetch_link_drop(context, target.name, *target.inode);
+  TRY(check_rename(context, source, source_inode, target, mode));
+  target.freezes_new_inode =
+      TRY(should_freeze_file(context, source_inode, target.directory, target.name.text));
+  source.freezes_new_inode =
+      target.inode && mode == RenameMode::kExchange &&
+      TRY(should_freeze_file(context, *target.inode, source.directory, source.name.text));
+  context.cache_event = {.tree = target.name.cache_tree,
+                         .kind = target.freezes_new_inode ? CacheEvent::kStore : CacheEvent::kNone,
+                         .cancels_miss = !target.inode && context.caller.looks_up_new_names,
+                         .size = source_inode.record.size};
+
+  const Lane source_lane = TRY(enter_lane(context, source.directory));
+  const Lane target_lane = &source.directory == &target.directory
+                               ? source_lane
+                               : TRY(enter_lane(context, target.directory));
+  TRY(move_inode(context, source_inode, target));
+  if (target.inode && mode == RenameMode::kExchange) {
+    // An exchange keeps the replaced file visible, so it changes both bucket versions.
+    // OverwriteDetector then orders no publication before it.
+    for (const Side* side : {&source, &target})
+      TRY(invalidate_guard(context.txn, side->name.entry));
+    TRY(move_inode(context, *target.inode, source));
+    TRY(bind_name(context, target_lane, target.name, source_inode));
+    return bind_name(context, source_lane, source.name, *target.inode);
+  }
+  if (target.inode) {
+    TRY(release_cache_tree(context, *target.inode, target.directory));
+    TRY(drop_link(context, *target.inode));
+  }
+  return move_name(context, source_lane, source.name, target_lane, target.name, source_inode);
+}
+
+}  // namespace
+
+Result<uint64_t> FileSystem::get_directory_rename_version(const Caller& caller) {
+  return volume_->run_with_channel(caller.stop_token, [](Channel& channel) -> Result<uint64_t> {
+    return TRY(load_word(channel, channel.get_layout().get_directory_move_word())).tag;
+  });
+}
+
+Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
+                                std::string_view source_name, InodeNumber target_parent,
+                                std::string_view target_name, RenameMode mode,
+                                const RenameCondition& condition) {
+  if (is_dot_or_dot_dot(source_name) || is_dot_or_dot_dot(target_name)) return make_error(EBUSY);
+  return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+    prefetch_entry(context.txn, {RecordKind::kName, target_parent, target_name});
+    Inode source_directory = TRY(load_directory(context, source_parent));
+    std::optional<Inode> other_directory;
+    if (target_parent != source_parent)
+      other_directory = TRY(load_directory(context, target_parent));
+    Inode& target_directory = other_directory ? *other_directory : source_directory;
+    Side source{source_directory, TRY(find_name(context, source_directory, source_name))};
+    Side target{target_directory,
+                TRY(find_name(context, target_directory, target_name, Lookahead::kInsertion))};
+    if (condition && !condition(source.name.inode, target.name.inode)) return make_error(ESTALE);
+    return rename_entry(context, source, target, mode);
+  });
+}
+
+}  // namespace poolfs

@@ -1,0 +1,86 @@
+#include "fs/reclaim/free_inode.h"
+
+#include "fs/data/file_data.h"
+#include "fs/directory/listing_pages.h"
+
+namespace poolfs {
+namespace {
+
+constexpr size_t kMaxFreedLanes = 32;
+constexpr int kMaxFreedWhiteouts = 15;
+
+// Zeroes and frees the four words of `line`. A free line must be 0, and the new transaction IDs
+// fail every update of the line that is still in flight (R1).
+Result<void> free_line(Context& context, uint32_t line) {
+  for (uint32_t index = 0; index < kWordsPerLine; ++index) {
+    TRY(context.txn.store(get_word_address(context.layout.get_unit(Heap::kLine, line), index), 0));
+  }
+  return context.get_allocator().free_range(Heap::kLine, line, 1);
+}
+
+// Frees one whiteout of a removed directory's `lane`. Returns false if it has none.
+Result<bool> free_whiteout(Context& context, const LaneTableEntry& lane) {
+  const auto record = TRY(copy_any_listed_record(context, lane.line));
+  if (!record) return false;
+  const DecodedName name = TRY(decode_name(*record));
+  TableEntry entry = TRY(find_entry(context.txn, TRY(decode_key(*record))));
+  if (!entry.is_present || name.record.inode != kNoInode) {
+    return make_error(EIO, "the removed directory {} has an entry", to_integer(name.record.parent));
+  }
+  TRY(free_listing_slot(context, {name.record.listing_page, name.record.listing_slot}));
+  TRY(context.get_allocator().free_record(entry.reference));
+  TRY(remove_entry(context.txn, entry));
+  return true;
+}
+
+// Returns true if nothing is left.
+Result<bool> free_lanes(Context& context, const Inode& directory) {
+  auto lanes = TRY(load_lanes(context, directory));
+  const size_t old_lane_count = lanes.size();
+  int whiteout_count = 0;
+  while (!lanes.empty() && old_lane_count - lanes.size() < kMaxFreedLanes &&
+         whiteout_count < kMaxFreedWhiteouts) {
+    context.txn.prefetch(get_lane_word(context.layout, lanes.back().line, kLaneVersionWord),
+                         kWordsPerLine);
+    if (TRY(free_whiteout(context, lanes.back()))) {
+      ++whiteout_count;
+    } else {
+      TRY(free_line(context, lanes.back().line));
+      lanes = lanes.first(lanes.size() - 1);
+    }
+  }
+  if (lanes.size() < old_lane_count)
+    TRY(store_lanes(context, directory, lanes, Priority::kEmergency));
+  return lanes.empty();
+}
+
+// Returns true if nothing is left.
+Result<bool> free_data(Context& context, Inode& inode) {
+  inode.record.size = 0;
+  TRY(trim_excess_blocks(context, inode));
+  return inode.root.empty();
+}
+
+}  // namespace
+
+Result<bool> free_orphan(Context& context, Inode& inode) {
+  if (!TRY(inode.is_directory() ? free_lanes(context, inode) : free_data(context, inode))) {
+    if (!inode.record.has_flag(kDeleting)) TRY(list_overwrite_guard(context, inode));
+    inode.record.set_flag(kDeleting);
+    TRY(store_inode(context, inode));
+    return false;
+  }
+  TRY(free_line(context, inode.record.line));
+  if (is_base_inode(inode.record.number)) {
+    // Without a whiteout, a stale handle would find the inode in the base image again.
+    inode.record = {.number = inode.record.number, .flags = kDeleted, .mode = inode.record.mode};
+    TRY(store_inode(context, inode));
+    return true;
+  }
+  TRY(set_reclaim_bit(context.txn, inode.entry.slot, false));
+  TRY(context.get_allocator().free_record(inode.entry.reference));
+  TRY(remove_entry(context.txn, inode.entry));
+  return true;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,19 @@
+// Finds the table slots whose reclaim bit is set.
+#pragma once
+
+#include "txn/connection/reconnecting_connection.h"
+
+namespace poolfs {
+
+struct SlotWord {
+  SlotIndex slot{};
+  Word word;
+};
+
+// Returns the slots whose bits are set in up to `word_count` words of the reclaim bitmap.
+Result<std::vector<SlotIndex>> scan_reclaim_bitmap(Channel& channel, uint64_t first_word = 0,
+                                                   uint64_t word_count = UINT32_MAX);
+// Returns each of `slots` that is not empty, once and in ascending order.
+Result<std::vector<SlotWord>> load_used_slots(Channel& channel, std::span<const SlotIndex> slots);
+
+}  // namespace poolfs

@@ -1,0 +1,273 @@
+#include "fs/reclaim/reclaim.h"
+
+#include <algorithm>
+
+#include "fs/data/file_data.h"
+#include "fs/listing/retained_names.h"
+#include "fs/lock/locks.h"
+#include "fs/reclaim/free_inode.h"
+#include "host/worker/removal_log.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint64_t kWordsPerSweepStep = 2048;
+constexpr uint64_t kWordsPerRemoteSweepStep = 512;
+// A transaction takes on no further inode once its frees may need this many reservation slots.
+constexpr size_t kMaxFreedSlots = 128;
+// It also stops once it frees 1 / kMaxFreedDivisor of the data heap. Freed blocks go to the
+// worker's reservation, where other hosts cannot allocate them.
+constexpr uint64_t kMaxFreedDivisor = 256;
+
+enum class Outcome {
+  kSkipped,  // The slot holds nothing to reclaim.
+  kDeferred,
+  kUnfinished,
+  kFinished,
+};
+
+Result<std::vector<SlotWord>> load_slots(Volume& volume, const std::stop_token& stop_token,
+                                         std::span<const SlotIndex> slots) {
+  return volume.run_with_channel(stop_token,
+                                 [&](Channel& channel) { return load_used_slots(channel, slots); });
+}
+
+// Returns the `candidates` whose slot is unchanged since the previous sweep step. Their own hosts
+// have reclaimed nearly all others by now.
+Result<std::vector<SlotWord>> select_unchanged_slots(Volume& volume,
+                                                     const std::stop_token& stop_token,
+                                                     const std::vector<SlotWord>& candidates) {
+  std::vector<SlotIndex> slots(candidates.size());
+  std::ranges::transform(candidates, slots.begin(), &SlotWord::slot);
+  auto words = TRY(load_slots(volume, stop_token, slots));
+  auto candidate = candidates.begin();
+  std::erase_if(words, [&](const SlotWord& current) {
+    candidate = std::ranges::find(candidate, candidates.end(), current.slot, &SlotWord::slot);
+    return candidate->word != current.word;
+  });
+  return words;
+}
+
+Result<Outcome> reclaim_inode(Context& context, Inode& inode, const Word& scanned_word,
+                              std::span<const InodeNumber> protected_inodes) {
+  if (!inode.record.needs_reclamation()) return Outcome::kSkipped;
+  // R9: the hazard scan is valid only for the slot word that was loaded before it. If the slot has
+  // changed, a host may have opened the inode since. An inode with kDeleting and blocks beyond the
+  // size cannot be read, and need no scan.
+  const bool is_scanned =
+      TRY(context.txn.load_original(get_inode_slot(context.layout, inode))) == scanned_word;
+  if (inode.record.has_flag(kDeleting) ||
+      (is_scanned && inode.record.is_orphan() &&
+       !std::ranges::binary_search(protected_inodes, inode.record.number))) {
+    return TRY(free_orphan(context, inode)) ? Outcome::kFinished : Outcome::kUnfinished;
+  }
+  if (!inode.record.has_flag(kHasExcessBlocks)) return Outcome::kDeferred;
+  TRY(trim_excess_blocks(context, inode));
+  TRY(store_inode(context, inode));
+  return inode.record.needs_reclamation() ? Outcome::kUnfinished : Outcome::kFinished;
+}
+
+Result<void> prefetch_group(Transaction& txn, std::span<const SlotWord> group) {
+  for (const SlotWord& slot : group) {
+    if (txn.get_channel().is_remote()) txn.refresh(txn.get_layout().get_slot(slot.slot));
+    prefetch_reclaim_bit(txn, slot.slot);
+    txn.prefetch_record(RecordReference(slot.word.value));
+  }
+  std::pmr::vector<Transaction::GuardedRecord> records(txn.get_arena());
+  for (const SlotWord& slot : group) {
+    const PoolOffset address = txn.get_layout().get_slot(slot.slot);
+    if (const uint64_t value = TRY(txn.load(address)))
+      records.push_back({address, RecordReference(value)});
+  }
+  return txn.fetch_records(records);
+}
+
+// Deals with a prefix of `group` in one transaction, and returns an outcome for each of its slots.
+Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const SlotWord> group,
+                                           std::span<const InodeNumber> protected_inodes) {
+  Transaction& txn = context.txn;
+  TRY(prefetch_group(txn, group));
+  std::vector<Outcome> outcomes;
+  std::pmr::vector<std::optional<Inode>> inodes(txn.get_arena());
+  inodes.reserve(group.size());
+  for (const SlotWord& slot : group) {
+    const TableEntry entry = TRY(load_entry_at(txn, slot.slot));
+    if (!entry.is_present) {
+      inodes.emplace_back();
+      continue;
+    }
+    const EntryKey key = TRY(decode_key(entry.record));
+    std::optional<Inode> inode;
+    if (key.kind == RecordKind::kInode) inode = TRY(decode_inode_entry(context.layout, entry));
+    // Only files without extent nodes share a transaction. A directory, a larger file or a lock
+    // record may need most of the write set.
+    const bool is_alone = !inode || inode->is_directory() || inode->record.tree_height > 0;
+    if (is_alone && !inodes.empty()) break;
+    if (!inode) {
+      if (key.kind == RecordKind::kLocks) TRY(remove_abandoned_locks(context, key.owner));
+      return std::vector{Outcome::kSkipped};
+    }
+    txn.refresh(get_inode_word(context.layout, *inode, kAccessTimeWord), kWordsPerLine);
+    inodes.push_back(inode);
+    if (is_alone) break;
+  }
+  const Allocator& allocator = context.get_allocator();
+  const uint64_t max_block_count = context.layout.get_unit_count(Heap::kData) / kMaxFreedDivisor;
+  for (std::optional<Inode>& inode : inodes) {
+    const Word& scanned_word = group[outcomes.size()].word;
+    outcomes.push_back(inode ? TRY(reclaim_inode(context, *inode, scanned_word, protected_inodes))
+                             : Outcome::kSkipped);
+    if (allocator.get_freed_slot_count() >= kMaxFreedSlots ||
+        allocator.count_freed_units(Heap::kData) > max_block_count) {
+      break;
+    }
+  }
+  return outcomes;
+}
+
+// Takes one step on each slot. Without `writer`, each transaction borrows one.
+Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_token,
+                                   std::span<const SlotWord> slots, ReclaimProgress& progress,
+                                   const WorkerLease* writer = nullptr) {
+  if (slots.empty()) return {};
+  const auto protected_inodes = TRY(volume.run_with_channel(stop_token, [&](Channel& channel) {
+    return load_protected_inodes(channel, volume.get_hazards());
+  }));
+  const Caller caller{.stop_token = stop_token};
+  size_t group_size = volume.is_remote() ? 24 : 8;
+  while (!slots.empty()) {
+    const auto group = slots.first(std::min(slots.size(), group_size));
+    const auto reclaim_on_worker = [&](const WorkerLease& lease) -> Result<std::vector<Outcome>> {
+      auto result = TRY(volume.run_reclamation(lease, caller, [&](Context& context) {
+        // Halve the group after each conflict. A large group shares reclaim bitmap words with many
+        // other transactions, and could conflict for ever.
+        const size_t count = group.size() >> std::min(context.txn.get_conflict_count(), 8U);
+        return reclaim_group(context, group.first(std::max<size_t>(count, 1)), protected_inodes);
+      }));
+      TRY(lease.worker.allocator->return_surplus());
+      return result;
+    };
+    auto outcomes = writer ? reclaim_on_worker(*writer)
+                           : volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token,
+                                                    reclaim_on_worker);
+    if (!outcomes &&
+        (outcomes.error().code == EINTR || get_retry_reason(outcomes) == RetryReason::kFenced)) {
+      return tl::make_unexpected(outcomes.error());
+    }
+    if (!outcomes && std::exchange(group_size, 1) > 1) continue;
+    if (!outcomes) {
+      if (outcomes.error().code != ENOSPC && !progress.first_error)
+        progress.first_error = outcomes.error();
+      outcomes = std::vector{Outcome::kSkipped};
+    }
+    for (const Outcome outcome : *outcomes) {
+      if (outcome == Outcome::kDeferred) progress.deferred_slots.push_back(slots.front().slot);
+      if (outcome == Outcome::kUnfinished) progress.unfinished_slots.push_back(slots.front().slot);
+      if (outcome == Outcome::kFinished) ++progress.finished_count;
+      slots = slots.subspan(1);
+    }
+  }
+  return {};
+}
+
+Result<void> reclaim_slots(Volume& volume, const std::stop_token& stop_token,
+                           std::span<const SlotIndex> slots, ReclaimProgress& progress) {
+  for (size_t start = 0; start < slots.size(); start += kSlotsPerHazardScan) {
+    const auto part = slots.subspan(start, std::min(slots.size() - start, kSlotsPerHazardScan));
+    std::vector<SlotIndex> pending(part.begin(), part.end());
+    while (!pending.empty()) {
+      TRY(reclaim_scanned_slots(volume, stop_token, TRY(load_slots(volume, stop_token, pending)),
+                                progress));
+      pending = std::exchange(progress.unfinished_slots, {});
+    }
+  }
+  return {};
+}
+
+Result<void> report_progress(Volume& volume, const ReclaimProgress& progress) {
+  volume.add_reclaimed_inodes(progress.finished_count);
+  if (progress.first_error) return tl::make_unexpected(*progress.first_error);
+  return {};
+}
+
+}  // namespace
+
+Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop_token& stop_token,
+                                                 const WorkerLease& writer,
+                                                 std::span<const SlotIndex> slots) {
+  ReclaimProgress progress;
+  TRY(reclaim_scanned_slots(volume, stop_token, TRY(load_slots(volume, stop_token, slots)),
+                            progress, &writer));
+  volume.add_reclaimed_inodes(progress.finished_count);
+  return progress;
+}
+
+Result<void> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_token,
+                                 std::chrono::nanoseconds grace_period) {
+  OrphanQueue& queue = volume.get_orphans();
+  ReclaimProgress progress;
+  TRY(reclaim_slots(volume, stop_token,
+                    queue.take_due(volume.get_environment().get_monotonic_time(), grace_period),
+                    progress));
+  for (const SlotIndex slot : progress.deferred_slots) queue.push(slot);
+  return report_progress(volume, progress);
+}
+
+Result<void> reclaim_pool(Volume& volume, const std::stop_token& stop_token, ReclaimScope scope) {
+  std::vector<RingState> rings;
+  if (scope == ReclaimScope::kEverything) {
+    TRY(volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token, [&](const auto& lease) {
+      return release_retained_names(volume, stop_token, lease, kAllHeaps);
+    }));
+    rings = TRY(volume.run_with_channel(stop_token, load_ring_states));
+  }
+  for (uint32_t owner = 0; owner < rings.size(); ++owner) {
+    if (rings[owner].count == 0) continue;
+    TRY(volume.run_with_worker(
+        WorkerKind::kBackgroundWriter, stop_token,
+        [&](const WorkerLease& lease) { return release_ring(lease.worker, WorkerIndex{owner}); }));
+  }
+  TRY(reclaim_own_orphans(volume, stop_token, {}));
+  const auto slots = TRY(volume.run_with_channel(
+      stop_token, [](Channel& channel) { return scan_reclaim_bitmap(channel); }));
+  ReclaimProgress progress;
+  TRY(reclaim_slots(volume, stop_token, slots, progress));
+  TRY(return_reservations(volume, stop_token));
+  return report_progress(volume, progress);
+}
+
+Result<bool> return_reservations(Volume& volume, const std::stop_token& stop_token,
+                                 const HeapSet& heaps) {
+  bool has_returned = false;
+  WorkerPool& workers = volume.get_workers();
+  for (size_t index = 0; index < workers.get_writer_count(); ++index) {
+    const auto lease = workers.try_borrow_worker(index, stop_token);
+    if (!lease || !lease->worker.allocator->has_returnable_units(heaps)) continue;
+    has_returned = true;
+    auto result = lease->worker.allocator->return_reservation(heaps);
+    // The recovery of a fenced incarnation returns its reservations.
+    if (!result && get_retry_reason(result) != RetryReason::kFenced)
+      return tl::make_unexpected(result.error());
+  }
+  return has_returned;
+}
+
+Result<void> advance_sweep(Volume& volume, const std::stop_token& stop_token, OrphanSweep& sweep) {
+  ReclaimProgress progress;
+  const auto candidates =
+      TRY(select_unchanged_slots(volume, stop_token, std::exchange(sweep.candidates, {})));
+  TRY(reclaim_scanned_slots(volume, stop_token, candidates, progress));
+  TRY(reclaim_slots(volume, stop_token, std::exchange(progress.unfinished_slots, {}), progress));
+
+  const uint64_t word_count = volume.is_remote() ? kWordsPerRemoteSweepStep : kWordsPerSweepStep;
+  const uint64_t step_count = divide_up(volume.get_layout().get_reclaim_word_count(), word_count);
+  sweep.step =
+      (sweep.step ? *sweep.step + 1 : volume.get_environment().generate_random()) % step_count;
+  const auto slots = TRY(volume.run_with_channel(stop_token, [&](Channel& channel) {
+    return scan_reclaim_bitmap(channel, *sweep.step * word_count, word_count);
+  }));
+  sweep.candidates = TRY(load_slots(volume, stop_token, slots));
+  return report_progress(volume, progress);
+}
+
+}  // namespace poolfs

@@ -1,0 +1,145 @@
+#include "fs/reclaim/space_search.h"
+
+#include <algorithm>
+#include <random>
+
+#include "fs/eviction/evictor.h"
+#include "fs/listing/retained_names.h"
+#include "fs/reclaim/reclaim.h"
+#include "host/worker/removal_log.h"
+
+namespace poolfs {
+namespace {
+
+// Each step takes twice as many orphans as the previous one. Smaller steps fragment the data heap.
+constexpr size_t kFirstStepSize = 96;
+constexpr size_t kFirstEvictionStepSize = 32;
+
+// Each retry_*() returns true once the operation has its result.
+class SpaceSearch {
+ public:
+  SpaceSearch(Volume& volume, const std::stop_token& stop_token, const WorkerLease& writer,
+              uint16_t cache_tree, const std::function<bool()>& retry_operation)
+      : volume_(volume),
+        stop_token_(stop_token),
+        writer_(writer),
+        cache_tree_(cache_tree),
+        retry_operation_(retry_operation) {}
+
+  Result<void> run_search() {
+    // Once the operation has enough of one heap, it may find another exhausted. So search again for
+    // as long as `exhausted_heaps_` grows.
+    for (std::optional<HeapSet> searched_heaps;
+         !searched_heaps || searched_heaps->values != exhausted_heaps_.values;) {
+      searched_heaps = exhausted_heaps_;
+      if (TRY(retry_with_each_source())) return {};
+    }
+    // The search has failed. Return the units that it has freed, which may suffice for a smaller
+    // request.
+    TRY(allocator_.return_reservation(exhausted_heaps_));
+    if (first_error_) return tl::make_unexpected(*first_error_);
+    return {};
+  }
+
+ private:
+  bool retry_operation() {
+    // The transactions of the search itself reset this.
+    allocator_.set_skips_full_scan(skips_full_scan_);
+    if (retry_operation_()) return true;
+    for (const Heap heap : kHeaps) exhausted_heaps_[heap] |= allocator_.get_exhausted_heaps()[heap];
+    lacks_records_ = allocator_.get_exhausted_heaps()[Heap::kRecord];
+    return false;
+  }
+
+  // The sources are in the order of their cost to other hosts.
+  Result<bool> retry_with_each_source() {
+    if ((TRY(return_reservations(volume_, stop_token_, exhausted_heaps_)) && retry_operation()) ||
+        TRY(retry_with_orphans(volume_.get_orphans().copy_slots())) ||
+        TRY(retry_with_eviction(EvictionScope::kUnprotectedTrees)) ||
+        (std::exchange(skips_full_scan_, false) && retry_operation()) ||
+        TRY(retry_with_all_orphans()) || TRY(retry_with_retained_names()) ||
+        TRY(retry_with_retired_records()) || TRY(retry_with_eviction(EvictionScope::kOwnTree))) {
+      return true;
+    }
+    // Make a last attempt: other hosts may have freed orphans during this search, which then did
+    // not find them.
+    TRY(return_reservations(volume_, stop_token_, exhausted_heaps_));
+    return retry_operation();
+  }
+
+  Result<bool> retry_with_all_orphans() {
+    Channel& channel = writer_.worker.channel;
+    auto slots = TRY(scan_reclaim_bitmap(channel));
+    // Take the orphans in random order, so that concurrent searches of other hosts rarely conflict.
+    std::ranges::shuffle(slots, std::minstd_rand(channel.generate_random()));
+    return retry_with_orphans(std::move(slots));
+  }
+
+  Result<bool> retry_with_orphans(std::vector<SlotIndex> slots) {
+    for (size_t step_size = kFirstStepSize; !slots.empty();
+         step_size = std::min(2 * step_size, kSlotsPerHazardScan)) {
+      const size_t count = std::min(step_size, slots.size());
+      const ReclaimProgress progress = TRY(
+          reclaim_into_reservation(volume_, stop_token_, writer_, std::span(slots).last(count)));
+      if (!first_error_) first_error_ = progress.first_error;
+      const size_t remaining_count = slots.size() - count;
+      slots.resize(remaining_count);
+      std::ranges::copy(progress.unfinished_slots, std::back_inserter(slots));
+      const bool has_progress = progress.finished_count > 0 || slots.size() > remaining_count;
+      if (has_progress && retry_operation()) return true;
+    }
+    return false;
+  }
+
+  Result<bool> retry_with_eviction(EvictionScope scope) {
+    Evictor& evictor = volume_.get_evictor();
+    for (size_t step_size = kFirstEvictionStepSize; TRY(evictor.evict_for_operation(
+             stop_token_, writer_, cache_tree_, scope, exhausted_heaps_[Heap::kData], step_size));
+         step_size = std::min(2 * step_size, kSlotsPerHazardScan)) {
+      if (retry_operation()) return true;
+    }
+    return false;
+  }
+
+  Result<bool> retry_with_retained_names() {
+    return TRY(release_retained_names(volume_, stop_token_, writer_, exhausted_heaps_)) &&
+           retry_operation();
+  }
+
+  // Frees the records in the removal logs, but only if records are exhausted. It can restart
+  // listings, and a full data heap is when `prune` needs its listings to finish.
+  Result<bool> retry_with_retired_records() {
+    if (!lacks_records_) return false;
+    const auto rings = TRY(load_ring_states(writer_.worker.channel));
+    const uint64_t first_owner = writer_.worker.channel.generate_random();
+    for (size_t index = 0; index < rings.size() && lacks_records_; ++index) {
+      const auto owner = static_cast<uint32_t>((first_owner + index) % rings.size());
+      if (rings[owner].count > 0 && TRY(release_ring(writer_.worker, WorkerIndex{owner})) > 0 &&
+          retry_operation()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Volume& volume_;
+  const std::stop_token& stop_token_;
+  const WorkerLease& writer_;
+  const uint16_t cache_tree_;
+  const std::function<bool()>& retry_operation_;
+  Allocator& allocator_ = *writer_.worker.allocator;
+  bool skips_full_scan_ = allocator_.skips_full_scan();
+  HeapSet exhausted_heaps_ = allocator_.get_exhausted_heaps();  // In any attempt of the operation.
+  bool lacks_records_ = exhausted_heaps_[Heap::kRecord];        // In its latest attempt.
+  std::optional<Error> first_error_;  // Of a damaged orphan. It replaces ENOSPC.
+};
+
+}  // namespace
+
+Result<void> search_for_space(Volume& volume, const std::stop_token& stop_token,
+                              const WorkerLease& writer, uint16_t cache_tree,
+                              const std::function<bool()>& retry_operation) {
+  return SpaceSearch(volume, stop_token, writer, cache_tree, retry_operation).run_search();
+}
+
+}  // namespace poolfs

@@ -1,0 +1,39 @@
+// What calls leave for the end of an outage of the memory server.
+#include <spdlog/spdlog.h>
+
+#include "common/thread/abortable_wait.h"
+#include "fs/runtime/volume.h"
+
+namespace poolfs {
+
+void Volume::defer_transaction(const std::string& description,
+                               std::function<Result<void>(Context&)> body) {
+  const std::scoped_lock lock(mutex_);
+  if (!deferred_descriptions_.insert(description).second) return;
+  deferred_transactions_.add_task([this, description,
+                                   body = std::move(body)](const std::stop_token& stop_token) {
+    auto result = run_with_worker(WorkerKind::kWriter, stop_token, [&](const WorkerLease& lease) {
+      Preparation preparation;
+      return run_on_worker(lease, {.stop_token = stop_token}, Access::kCoordinate, preparation,
+                           body);
+    });
+    if (!result && is_temporary(result.error())) return result;
+    if (!result) spdlog::warn("cannot {}: {}", description, describe_error(result.error()));
+    const std::scoped_lock task_lock(mutex_);
+    deferred_descriptions_.erase(description);
+    return Result<void>();
+  });
+}
+
+Result<void> Volume::run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token) {
+  const Result<void> result =
+      tasks.run_tasks([&] { return is_stopped_or_aborted(stop_token); }, stop_token);
+  return result ? result : translate_error(result.error(), stop_token);
+}
+
+Result<void> Volume::finish_deferred_work(const std::stop_token& stop_token) {
+  TRY(run_deferred_tasks(deferred_transactions_, stop_token));
+  return run_deferred_tasks(deferred_cleanups_, stop_token);
+}
+
+}  // namespace poolfs

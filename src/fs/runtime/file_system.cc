@@ -1,0 +1,61 @@
+// The members of FileSystem that are not operations on files.
+#include "fs/reclaim/reclaim.h"
+#include "fs/reclaim/space_usage.h"
+#include "fs/runtime/joined_volume.h"
+
+namespace poolfs {
+
+Result<std::unique_ptr<FileSystem>> FileSystem::join(std::shared_ptr<Pool> pool,
+                                                     const FileSystemOptions& options) {
+  Environment& environment =
+      options.environment != nullptr ? *options.environment : get_system_environment();
+  auto joined = TRY(JoinedVolume::join(TRY(attach_pool(std::move(pool), environment)), options));
+  return std::unique_ptr<FileSystem>(new FileSystem(std::move(joined)));
+}
+
+FileSystem::FileSystem(std::unique_ptr<JoinedVolume> joined)
+    : joined_(std::move(joined)), volume_(&joined_->volume) {}
+FileSystem::~FileSystem() = default;
+
+Result<SpaceUsage> FileSystem::get_space_usage(const Caller& caller) {
+  return volume_->run_with_channel(caller.stop_token, load_space_usage);
+}
+
+Result<void> FileSystem::reclaim_space(ReclaimScope scope) {
+  const Result<void> result = reclaim_pool(*volume_, {}, scope);
+  return result ? result : translate_error(result.error(), {});
+}
+
+Result<void> FileSystem::run_maintenance() { return joined_->maintenance.run_all_tasks(); }
+
+void FileSystem::begin_leave() { volume_->get_membership().begin_leave(); }
+
+Timestamp FileSystem::get_time() const { return volume_->get_clock().get_time(); }
+
+uint64_t FileSystem::get_counter(Counter counter) const {
+  if (counter == Counter::kReclaimedInodes) return volume_->get_reclaimed_inode_count();
+  return volume_->get_membership().get_counter(counter);
+}
+
+uint32_t FileSystem::get_host_index() const {
+  return static_cast<uint32_t>(volume_->get_membership().get_host_index());
+}
+
+bool FileSystem::is_remote() const { return volume_->is_remote(); }
+
+std::vector<ServerStatus> FileSystem::get_server_statuses() const {
+  return volume_->get_membership().get_attachment().pool->get_server_statuses();
+}
+
+Result<void> FileSystem::set_description(std::string_view description) {
+  Membership& membership = volume_->get_membership();
+  membership.set_description(description);
+  Result<void> result = membership.write_description({});
+  if (result || !result.error().is_outage || membership.is_leaving()) return result;
+  // A mount sets its description when programs already use it. An error would end the mount, so the
+  // write is deferred until the outage is over.
+  volume_->defer_cleanup(std::bind_front(&Membership::write_description, &membership));
+  return {};
+}
+
+}  // namespace poolfs

@@ -1,0 +1,187 @@
+#include "fs/runtime/maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/thread/interruptible_sleep.h"
+#include "fs/eviction/evictor.h"
+#include "fs/inode/last_use.h"
+#include "fs/listing/retained_names.h"
+#include "fs/reclaim/reclaim.h"
+#include "host/clock/clock_synchronizer.h"
+
+namespace poolfs {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kReclaimInterval{100};
+constexpr milliseconds kEvictionInterval{50};
+// An orphan is freed only after this time. Another host may have looked up its name just before the
+// removal, and its open or stat would get ESTALE.
+constexpr milliseconds kGracePeriod{400};
+constexpr milliseconds kSweepInterval{1000};
+
+// Holds `flag` unless another thread does.
+class ExclusiveSection {
+ public:
+  explicit ExclusiveSection(std::atomic<bool>& flag)
+      : flag_(flag), is_entered_(!flag.exchange(true)) {}
+  ExclusiveSection(const ExclusiveSection&) = delete;
+  ExclusiveSection& operator=(const ExclusiveSection&) = delete;
+  ~ExclusiveSection() {
+    if (is_entered_) flag_ = false;
+  }
+
+  bool is_entered() const { return is_entered_; }
+
+ private:
+  std::atomic<bool>& flag_;
+  bool is_entered_;
+};
+
+// Ignores kFenced: the recovery of the fenced incarnation returns the space of its workers.
+Result<void> translate_worker_result(const Result<void>& result,
+                                     const std::stop_token& stop_token) {
+  if (result || get_retry_reason(result) == RetryReason::kFenced) return {};
+  return translate_error(result.error(), stop_token);
+}
+
+std::jthread start_periodic_thread(const char* name,
+                                   std::function<std::chrono::nanoseconds()> get_interval,
+                                   std::function<Result<void>(const std::stop_token&)> task) {
+  return std::jthread([name, get_interval = std::move(get_interval),
+                       task = std::move(task)](const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), name);
+    std::string logged_message;
+    while (!stop_token.stop_requested()) {
+      const auto result = task(stop_token);
+      // The pool logs an outage once.
+      if (!result && !stop_token.stop_requested() && !result.error().is_outage &&
+          describe_error(result.error()) != logged_message) {
+        logged_message = describe_error(result.error());
+        spdlog::error("{}: {}", name, logged_message);
+      }
+      sleep_unless_stopped(get_interval(), stop_token);
+    }
+  });
+}
+
+}  // namespace
+
+void Maintenance::start_threads() {
+  const auto get_heartbeat_interval = [this] {
+    return Monitor::get_poll_interval(volume_.get_layout());
+  };
+  threads_.push_back(start_periodic_thread("heartbeat", get_heartbeat_interval,
+                                           std::bind_front(&Maintenance::send_heartbeat, this)));
+  const auto get_watch_interval = [this] {
+    return Monitor::get_watch_interval(volume_.get_layout(), volume_.is_remote());
+  };
+  threads_.push_back(start_periodic_thread("monitor", get_watch_interval,
+                                           std::bind_front(&Maintenance::watch_hosts, this)));
+  const auto get_reclaim_interval = [] { return kReclaimInterval; };
+  threads_.push_back(start_periodic_thread("reclaimer", get_reclaim_interval,
+                                           std::bind_front(&Maintenance::run_reclaimer, this)));
+  const auto get_eviction_interval = [] { return kEvictionInterval; };
+  const auto run_evictor = [this](const std::stop_token& stop_token) {
+    return volume_.get_evictor().run_rounds(stop_token, /*is_scheduled=*/true);
+  };
+  threads_.push_back(start_periodic_thread("evictor", get_eviction_interval, run_evictor));
+  const auto get_time_until_tick = [this] {
+    return ClockSynchronizer::get_time_until_tick(volume_.get_clock(),
+                                                  volume_.get_environment().generate_random());
+  };
+  // The first call precedes the first tick, and start_clock() has just done its work.
+  const auto run_tick = [this, is_first = true](const auto& stop_token) mutable {
+    return std::exchange(is_first, false) ? Result<void>() : exchange_time(stop_token, true);
+  };
+  threads_.push_back(start_periodic_thread("clock", get_time_until_tick, run_tick));
+}
+
+Result<void> Maintenance::start_tasks(bool has_threads) {
+  TRY(volume_.run_with_channel({}, [&](Channel& channel) {
+    return ClockSynchronizer(volume_.get_clock(), channel).start_clock(has_threads);
+  }));
+  TRY(send_heartbeat({}));
+  if (has_threads) start_threads();
+  return {};
+}
+
+Result<void> Maintenance::run_all_tasks() {
+  TRY(send_heartbeat({}));
+  TRY(watch_hosts({}));
+  TRY(exchange_time({}, false));
+  TRY(run_reclaimer({}));
+  return volume_.get_evictor().run_rounds({}, /*is_scheduled=*/false);
+}
+
+Result<void> Maintenance::finish_work() {
+  TRY(volume_.finish_deferred_work({}));
+  save_overdue_accesses(volume_, {}, {});
+  if (const auto result = reclaim_own_orphans(volume_, {}, {}); !result) {
+    spdlog::warn("cannot reclaim orphans: {}", describe_error(result.error()));
+  }
+  if (const auto result = volume_.get_evictor().report_final_usage(); !result) {
+    spdlog::warn("cannot report the usage of cache trees: {}", describe_error(result.error()));
+  }
+  return {};
+}
+
+Result<void> Maintenance::send_heartbeat(const std::stop_token& stop_token) {
+  const ExclusiveSection section(is_sending_heartbeat_);
+  return section.is_entered() ? membership_.send_heartbeat(stop_token) : Result<void>();
+}
+
+Result<void> Maintenance::exchange_time(const std::stop_token& stop_token, bool can_wait) {
+  return volume_.run_with_channel(stop_token, [&](Channel& channel) {
+    return ClockSynchronizer(volume_.get_clock(), channel).exchange_time(can_wait);
+  });
+}
+
+Result<void> Maintenance::watch_hosts(const std::stop_token& stop_token) {
+  const ExclusiveSection section(is_monitoring_);
+  if (!section.is_entered()) return {};
+  return volume_.run_with_channel(
+      stop_token, [this](Channel& channel) { return monitor_.watch_hosts(channel); });
+}
+
+// R9: while this host was expired or fenced, a reclaimer may have skipped its hazard slots, and may
+// still be about to free an open orphan. Invalidating the table slot of each fails that
+// transaction.
+Result<void> Maintenance::protect_open_inodes(const std::stop_token& stop_token) {
+  const Caller caller{.stop_token = stop_token};
+  for (const InodeNumber number : volume_.get_hazards().copy_slots()) {
+    if (number == kNoInode) continue;
+    auto result = volume_.run(caller, Access::kRead, [&](Context& context) -> Result<void> {
+      return restamp_orphan(context, TRY(load_inode(context, number)));
+    });
+    if (!result && result.error().code != ESTALE) return result;
+  }
+  return {};
+}
+
+Result<void> Maintenance::run_reclaimer(const std::stop_token& stop_token) {
+  const ExclusiveSection section(is_reclaiming_);
+  if (!section.is_entered()) return {};
+  if (membership_.get_unprotected_flag().exchange(false)) {
+    if (auto result = protect_open_inodes(stop_token); !result) {
+      membership_.get_unprotected_flag() = true;
+      return result;
+    }
+  }
+  TRY(volume_.finish_deferred_work(stop_token));
+  if (volume_.is_remote())
+    TRY(translate_worker_result(volume_.get_workers().adjust_reservations(stop_token), stop_token));
+  save_overdue_accesses(volume_, stop_token);
+  TRY(reclaim_own_orphans(volume_, stop_token, kGracePeriod));
+  const auto now = volume_.get_environment().get_monotonic_time();
+  if (now < next_sweep_time_) return {};
+  next_sweep_time_ = now + kSweepInterval;
+  volume_.get_snapshot_cache().drop_idle_snapshots();
+  TRY(advance_sweep(volume_, stop_token, sweep_));
+  TRY(release_expired_names(volume_, stop_token));
+  return translate_worker_result(volume_.get_workers().release_idle_workers(stop_token),
+                                 stop_token);
+}
+
+}  // namespace poolfs

@@ -1,0 +1,42 @@
+// A host's periodic work. The heartbeat has its own thread, so that no other work can delay it.
+#pragma once
+
+#include "fs/runtime/volume.h"
+#include "host/monitor.h"
+
+namespace poolfs {
+
+class Maintenance {
+ public:
+  explicit Maintenance(Volume& volume) : volume_(volume) {}
+
+  // Must be called after the join. Unless `has_threads`, the caller must call run_all_tasks()
+  // periodically.
+  Result<void> start_tasks(bool has_threads);
+  // Runs each task once, except those that another thread is running.
+  Result<void> run_all_tasks();
+  void stop_threads() { threads_.clear(); }
+  // Runs the deferred work, saves pending access times, frees this host's orphans and reports its
+  // cache usage. Call it before leaving.
+  Result<void> finish_work();
+
+ private:
+  void start_threads();
+  Result<void> send_heartbeat(const std::stop_token& stop_token);
+  Result<void> watch_hosts(const std::stop_token& stop_token);
+  Result<void> exchange_time(const std::stop_token& stop_token, bool can_wait);
+  Result<void> run_reclaimer(const std::stop_token& stop_token);
+  Result<void> protect_open_inodes(const std::stop_token& stop_token);
+
+  Volume& volume_;
+  Membership& membership_ = volume_.get_membership();
+  std::atomic<bool> is_sending_heartbeat_ = false;
+  std::atomic<bool> is_monitoring_ = false;
+  Monitor monitor_{membership_.get_attachment(), volume_.get_clock()};
+  std::atomic<bool> is_reclaiming_ = false;
+  std::chrono::nanoseconds next_sweep_time_{};
+  OrphanSweep sweep_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace poolfs

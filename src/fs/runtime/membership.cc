@@ -1,0 +1,165 @@
+#include "fs/runtime/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/thread/abortable_wait.h"
+#include "common/thread/interruptible_sleep.h"
+
+namespace poolfs {
+namespace {
+
+constexpr std::chrono::milliseconds kJoinWait{1};
+// A host that cannot reach its server within this time stays in the pool, like one that crashed.
+constexpr std::chrono::seconds kLeaveTimeout{10};
+
+}  // namespace
+
+tl::unexpected<Error> translate_error(const Error& error, const std::stop_token& stop_token) {
+  if (error.retry_reason != RetryReason::kNone) return make_error(EIO, "{}", error.message);
+  const bool is_aborted = error.code == EINTR && !stop_token.stop_requested();
+  if (!is_aborted && error.code != ETIMEDOUT) return tl::make_unexpected(error);
+  return tl::make_unexpected(Error{.code = EIO,
+                                   .message = is_aborted ? "the call was aborted" : error.message,
+                                   .is_outage = true});
+}
+
+Membership::Membership(std::unique_ptr<Attachment> attachment,
+                       std::function<Result<void>(Host&)> register_host)
+    : attachment_(std::move(attachment)),
+      register_host_(std::move(register_host)),
+      workers_(attachment_->layout, get_environment()),
+      hazards_(attachment_->layout.get_geometry().hazard_slots_per_host) {}
+
+Membership::~Membership() = default;
+
+Result<void> Membership::add_incarnation(const std::stop_token& stop_token) {
+  Channel channel(*attachment_);
+  if (stop_token.stop_possible()) channel.exchange_stop_token(&stop_token);
+  auto host = TRY(Host::join(channel));
+  TRY(register_host_(*host));
+
+  // The files that a fenced incarnation had open keep their hazard slots.
+  const std::vector<InodeNumber> inodes = hazards_.copy_slots();
+  if (!inodes.empty()) {
+    Channel& host_channel = host->get_monitor_channel();
+    TRY(host->raise_hazard_count(host_channel, inodes.size() - 1));
+    auto write =
+        PoolOperation::make_write(attachment_->layout.get_hazard_slot(host->get_index(), 0),
+                                  std::as_bytes(std::span(inodes)));
+    TRY(host_channel.execute_private_writes({&write, 1}));
+  }
+  std::unique_lock lock(mutex_);
+  const std::string description = description_;
+  lock.unlock();
+  if (!description.empty()) TRY(host->write_info(host->get_monitor_channel(), description));
+  lock.lock();
+  workers_.set_latest_host(*incarnations_.emplace_back(std::move(host), clock_).host);
+  are_open_inodes_unprotected_ = !inodes.empty();
+  return {};
+}
+
+Result<void> Membership::rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token) {
+  if (is_leaving_) return make_error(EIO, "this host was fenced or cannot reach its server");
+  while (is_joining_.exchange(true)) {
+    if (is_stopped_or_aborted(stop_token)) return translate_error({EINTR, {}}, stop_token);
+    get_environment().sleep_for(kJoinWait);
+  }
+  Result<void> result;
+  if (std::unique_lock lock(mutex_);
+      incarnations_.back().host->get_attachment().incarnation == fenced_incarnation) {
+    lock.unlock();
+    result = add_incarnation(stop_token);
+    if (result)
+      spdlog::warn("this host was fenced, and rejoined {}", attachment_->pool->get_location());
+  }
+  is_joining_ = false;
+  if (result || get_retry_reason(result) == RetryReason::kFenced) return {};
+  if (result.error().code == EINTR || result.error().code == ETIMEDOUT) {
+    return translate_error(result.error(), stop_token);
+  }
+  return make_error(EIO, "cannot join the pool again: {}", describe_error(result.error()));
+}
+
+void Membership::destroy_fenced_incarnation() {
+  const std::scoped_lock lock(mutex_);
+  Incarnation& oldest = incarnations_.front();
+  if (incarnations_.size() == 1 || !workers_.skip_free_workers(oldest.next_worker_index)) return;
+  for (size_t index = 0; index < kCounterCount; ++index) {
+    fenced_counts_[index] += oldest.host->get_counter(static_cast<Counter>(index));
+  }
+  incarnations_.pop_front();
+}
+
+HostIndex Membership::get_host_index() {
+  const std::scoped_lock lock(mutex_);
+  return incarnations_.back().host->get_index();
+}
+
+uint64_t Membership::get_counter(Counter counter) {
+  const std::scoped_lock lock(mutex_);
+  uint64_t total = fenced_counts_[static_cast<size_t>(counter)];
+  for (const Incarnation& incarnation : incarnations_)
+    total += incarnation.host->get_counter(counter);
+  return total;
+}
+
+void Membership::begin_leave() {
+  if (is_leaving_.exchange(true) || !attachment_->pool->is_remote() ||
+      &get_environment() != &get_system_environment())
+    return;
+  leave_timer_ = std::jthread([this](const std::stop_token& stop_token) {
+    if (sleep_unless_stopped(kLeaveTimeout, stop_token)) attachment_->abort_source.request_stop();
+  });
+}
+
+Result<void> Membership::send_heartbeat(const std::stop_token& stop_token) {
+  destroy_fenced_incarnation();
+  std::unique_lock lock(mutex_);
+  Incarnation& incarnation = incarnations_.back();
+  lock.unlock();
+
+  Channel& channel = incarnation.host->get_monitor_channel();
+  channel.exchange_stop_token(&stop_token);
+  auto result = incarnation.heartbeat_sender.send_heartbeat(hazards_);
+  if (result && incarnation.heartbeat_sender.take_expiry()) {
+    spdlog::warn("this host had expired, and is live again");
+    are_open_inodes_unprotected_ = true;
+  }
+  channel.exchange_stop_token(nullptr);
+  const Attachment& attachment = channel.get_attachment();
+  if (attachment.is_fenced) return rejoin(attachment.incarnation, stop_token);
+  return result ? result : translate_error(result.error(), stop_token);
+}
+
+void Membership::set_description(std::string_view description) {
+  const std::scoped_lock lock(mutex_);
+  description_ = description;
+}
+
+Result<void> Membership::write_description(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  const std::string description = description_;
+  lock.unlock();
+  return run_with_worker(WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) {
+    return lease.host.write_info(lease.worker.channel, description);
+  });
+}
+
+void Membership::leave(const std::function<Result<void>()>& finish_work) {
+  if (incarnations_.empty()) return;
+  Channel& channel = incarnations_.back().host->get_monitor_channel();
+  Result<void> result;
+  if (channel.has_original_pool()) {
+    result = finish_work().and_then([this] { return incarnations_.back().host->leave(); });
+  }
+  // If the pool has been replaced, no host will recover this one and remove its state file, so
+  // remove it here. The test is repeated because leaving may have been the first access to notice.
+  if (!channel.has_original_pool()) {
+    get_environment().remove_liveness_evidence(channel.get_attachment().incarnation);
+  } else if (!result) {
+    spdlog::warn("cannot leave {}: {}; other hosts will recover this host's space",
+                 attachment_->pool->get_location(), describe_error(result.error()));
+  }
+}
+
+}  // namespace poolfs

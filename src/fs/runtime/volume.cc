@@ -1,0 +1,49 @@
+#include "fs/runtime/volume.h"
+
+#include "fs/data/file_data.h"
+#include "fs/directory/shards.h"
+#include "fs/eviction/evictor.h"
+
+namespace poolfs {
+
+Volume::Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& options,
+               SpaceSearchFunction* search_for_space)
+    : options_(options),
+      search_for_space_(search_for_space),
+      membership_(std::move(attachment),
+                  [this](Host& host) {
+                    return options_.caches_pinned_names ? unpin_counter_.register_host(host)
+                                                        : Result<void>();
+                  }),
+      evictor_(std::make_unique<Evictor>(*this)) {}
+
+Volume::~Volume() = default;
+
+Result<void> Volume::join_pool() {
+  Channel channel(membership_.get_attachment());
+  image_ = TRY(ImageReader::open(channel, get_layout().get_image(),
+                                 is_remote() ? options_.image_cache_size : 0));
+  base_root_ = TRY(image_->read_inode(channel, kRootInode));
+  TRY(membership_.get_attachment().identity->acquire_use_mark());
+  return membership_.add_incarnation({});
+}
+
+Result<void> Volume::prepare(const Caller& caller, const Preparation& preparation, Access& access) {
+  if (preparation.kind == Preparation::kBorrowWriter) {
+    access = Access::kCoordinate;
+    return {};
+  }
+  auto result = run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
+    context.priority = Priority::kEmergency;
+    Inode inode = TRY(load_unsettled_inode(context, preparation.inode));
+    if (inode.record.has_flag(kRestamping)) return finish_restamping(context, inode);
+    if (!inode.record.has_flag(kHasExcessBlocks)) return {};
+    TRY(trim_excess_blocks(context, inode));
+    return store_inode(context, inode);
+  });
+  // If the inode has been freed meanwhile, let the operation retry: its name may refer to another
+  // inode by now.
+  return !result && result.error().code == ESTALE ? Result<void>() : result;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,39 @@
+// What the file system remembers between the operations of one worker.
+#pragma once
+
+#include <unordered_map>
+
+#include "host/worker/worker.h"
+
+namespace poolfs {
+
+// The index and the line of this host's shard, valid while the shard table word at `table_address`
+// holds `table_word`. After any change, the word never holds that again (R1).
+struct LaneHint {
+  Word table_word;
+  PoolOffset table_address{};
+  uint32_t index = 0;
+  uint32_t line = 0;
+};
+
+// What a worker saw at its first removals while the retention request word held `request_word`: the
+// head of its ring, and the lane versions of each directory.
+struct RetentionBounds {
+  Word request_word;
+  uint64_t ring_head = 0;
+  std::unordered_map<InodeNumber, std::vector<uint64_t>> lane_versions{};
+};
+
+struct WorkerState final : Worker::Extension {
+  std::array<LaneHint, 31> lane_hints{};  // By the directory's line.
+  RetentionBounds retention_bounds;
+  std::optional<InodeNumber> next_inode_number;
+};
+
+inline WorkerState& get_worker_state(Worker& worker) {
+  if (!worker.extension) [[unlikely]]
+    worker.extension = std::make_unique<WorkerState>();
+  return static_cast<WorkerState&>(*worker.extension);
+}
+
+}  // namespace poolfs

@@ -1,0 +1,153 @@
+#include "overlay/dependent_reads.h"
+
+#include <bit>
+
+namespace poolfs {
+namespace {
+
+using Source = Snapshot::Source;
+
+// The bytes to read from each of a file's first extents.
+constexpr std::array<size_t, 4> kExtentPrefixSizes = {128 << 10, 64 << 10, 32 << 10, 16 << 10};
+
+// Takes the index from `bit_count` bits at byte `position` of a record.
+constexpr Dependency select_index(size_t position, uint8_t bit_count, uint16_t scale) {
+  return {.index_scale = scale,
+          .first_candidate = static_cast<uint16_t>(position / kWordSize),
+          .index = {static_cast<uint8_t>(position % kWordSize * 8), bit_count}};
+}
+
+// Loads the first slot of either bucket that has the fingerprint of `hash`.
+Source add_matching_slot(Snapshot& snapshot, std::span<const PoolOperation, 2> bucket_loads,
+                         const KeyHash& hash) {
+  const std::array buckets = {snapshot.add_scan(bucket_loads[0]),
+                              snapshot.add_scan(bucket_loads[1])};
+  Source slot;
+  for (uint32_t position = 0; position < buckets.size(); ++position) {
+    const Dependency match{
+        .expected_value = static_cast<uint32_t>(make_slot_tag(hash.fingerprint, position)),
+        .index_scale = kWordSize,
+        .first_candidate = 1,
+        .candidate_count = kSlotsPerBucket,
+        .condition = {RecordReference::kBitCount, 64 - RecordReference::kBitCount}};
+    slot = snapshot.add_dependent_words(buckets[position], match, bucket_loads[position].offset, 1);
+  }
+  return {slot.index, 1};
+}
+
+// Reads the start of each of the first extents in the inode record. If those are index entries,
+// their block count is 0, so the server skips the reads.
+void add_content(Snapshot& snapshot, Source inode_slot, Source inode_record) {
+  for (size_t index = 0; index < kExtentPrefixSizes.size(); ++index) {
+    const size_t position = sizeof(InodeRecord) + index * sizeof(Extent);
+    Dependency extent = select_index(position + offsetof(Extent, target), 63, 1);
+    extent.count = {offsetof(Extent, block_count) * 8, 32};
+    extent.count_scale = kBlockSize;
+    snapshot.add_dependent_bytes(inode_record, extent, kExtentPrefixSizes[index], inode_slot);
+  }
+}
+
+void add_removal_words(Snapshot& snapshot, const Layout& layout, Source name_record) {
+  snapshot.add_dependent_words(
+      name_record, select_index(offsetof(NameRecord, listing_page), 32, kUnitSizes[Heap::kPage]),
+      layout.get_unit(Heap::kPage, 0), kWordsPerPage);
+  constexpr int kShift = std::countr_zero(kSlotsPerReclaimWord);
+  Dependency reclaim_word = select_index(kInodeSlotHintOffset, 32 - kShift, kWordSize);
+  reclaim_word.index.first_bit += kShift;
+  snapshot.add_dependent_words(name_record, reclaim_word, layout.get_reclaim_word(0), 1);
+}
+
+// Returns the step that reads the record of a name.
+std::optional<Source> add_lookup(Snapshot& snapshot, const Layout& layout,
+                                 std::span<const PoolOperation, 2> bucket_loads, RecordKind kind,
+                                 const KeyHash& hash, Lookahead lookahead) {
+  Source slot = add_matching_slot(snapshot, bucket_loads, hash);
+  std::optional<Source> name_record;
+  if (kind == RecordKind::kName) {
+    name_record = snapshot.add_record(slot, Heap::kRecord, true);
+    if (lookahead >= Lookahead::kRemoval) add_removal_words(snapshot, layout, *name_record);
+    slot = snapshot.add_dependent_words(*name_record,
+                                        select_index(kInodeSlotHintOffset, 32, kWordSize),
+                                        layout.get_slot(SlotIndex{0}), 1);
+  }
+  snapshot.add_record(slot, Heap::kData);
+  const Source record{snapshot.add_record(slot, Heap::kRecord).index, 1};
+  if (kind == RecordKind::kName || kind == RecordKind::kInode) {
+    snapshot.add_dependent_words(
+        record, select_index(offsetof(InodeRecord, line), 32, kUnitSizes[Heap::kLine]),
+        layout.get_unit(Heap::kLine, 0), kWordsPerLine);
+    if (lookahead == Lookahead::kContent) add_content(snapshot, slot, record);
+  }
+  return name_record;
+}
+
+void add_inode_slot_hint(Transaction& txn, const Snapshot& snapshot,
+                         std::optional<Source> name_record) {
+  const Layout& layout = txn.get_layout();
+  const auto unit = name_record ? snapshot.get_output(*name_record) : std::span<const std::byte>();
+  if (unit.empty()) return;
+  const uint32_t inode_slot = view_as_array<uint32_t>(unit.subspan(kInodeSlotHintOffset)).front();
+  if (inode_slot % kWordsPerBucket == 0 || inode_slot >= layout.get_table_word_count()) return;
+  const EntryKey inode_key{RecordKind::kInode, view_as_array<NameRecord>(unit).front().inode};
+  const KeyHash inode_hash = KeyHash::compute(layout.get_geometry(), inode_key);
+  const auto* loaded = snapshot.find_word(layout.get_slot(SlotIndex{inode_slot}));
+  if (loaded != nullptr &&
+      get_slot_tag(loaded->word.value) / kProbePositionCount == inode_hash.fingerprint) {
+    txn.get_channel().get_attachment().slot_hints.insert(inode_hash.hint_hash,
+                                                         SlotIndex{inode_slot});
+  }
+}
+
+void add_key_slot_hint(Transaction& txn, const KeyHash& hash, uint32_t position,
+                       std::span<const Word> words) {
+  const uint64_t bucket = hash.get_bucket(txn.get_layout().get_geometry(), position);
+  for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
+    if (get_slot_tag(words[index].value) != make_slot_tag(hash.fingerprint, position)) continue;
+    txn.get_channel().get_attachment().slot_hints.insert(
+        hash.hint_hash, SlotIndex{bucket * kWordsPerBucket + index});
+  }
+}
+
+}  // namespace
+
+Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
+                                 RecordKind kind, const KeyHash& hash, Lookahead lookahead) {
+  // Add the home bucket's version to the snapshot. For an inode it is the overwrite guard, and for
+  // a name OverwriteDetector compares it.
+  if (kind == RecordKind::kInode || lookahead >= Lookahead::kRemoval)
+    txn.refresh(bucket_loads[0].offset);
+  Snapshot& snapshot = txn.begin_snapshot();
+  const auto name_record =
+      add_lookup(snapshot, txn.get_layout(), bucket_loads, kind, hash, lookahead);
+  TRY(txn.fetch_snapshot());
+  add_inode_slot_hint(txn, snapshot, name_record);
+  return {};
+}
+
+Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys) {
+  const Layout& layout = txn.get_layout();
+  struct Lookup {
+    KeyHash hash;
+    std::array<std::array<Word, kWordsPerBucket>, 2> buckets;
+    std::optional<Source> name_record;
+  };
+  std::pmr::vector<Lookup> lookups(keys.size(), txn.get_arena());
+  Snapshot& snapshot = txn.begin_snapshot();
+  for (size_t index = 0; index < keys.size(); ++index) {
+    auto& [hash, buckets, name_record] = lookups[index];
+    hash = KeyHash::compute(layout.get_geometry(), keys[index]);
+    const std::array loads = {
+        PoolOperation::make_load(layout.get_bucket(hash.home_bucket), buckets[0]),
+        PoolOperation::make_load(layout.get_bucket(hash.second_bucket), buckets[1])};
+    name_record = add_lookup(snapshot, layout, loads, keys[index].kind, hash, Lookahead::kMetadata);
+  }
+  TRY(txn.fetch_snapshot());
+  for (const auto& [hash, buckets, name_record] : lookups) {
+    for (const uint32_t position : {0, 1})
+      add_key_slot_hint(txn, hash, position, buckets[position]);
+    add_inode_slot_hint(txn, snapshot, name_record);
+  }
+  return {};
+}
+
+}  // namespace poolfs

@@ -1,0 +1,202 @@
+#include "pool/integrity/dirty_flag.h"
+
+#include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "common/os/boot_id.h"
+#include "pool/mapped/file_lock.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint64_t kInUse = 1;
+constexpr unsigned kFileHashBits = 32;
+
+uint32_t hash_text(const std::string& text) { return XXH32(text.data(), text.size(), 0); }
+
+// A file on tmpfs cannot outlive a boot, and its boot hash is 0. Containers that have boot IDs of
+// their own can therefore share it. Returns 0 only for a device.
+Result<uint64_t> compute_identity(const FileDescriptor& file) {
+  struct statx status {};
+  struct statfs file_system {};
+  if (statx(file.get(), "", AT_EMPTY_PATH, STATX_TYPE | STATX_INO | STATX_BTIME, &status) != 0 ||
+      fstatfs(file.get(), &file_system) != 0) {
+    return make_system_error("cannot read the status of the pool file");
+  }
+  if (S_ISCHR(status.stx_mode)) return 0;
+  const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
+  if (!has_birth_time) status.stx_btime = {};
+  const uint64_t boot_hash =
+      file_system.f_type == TMPFS_MAGIC && has_birth_time ? 0 : hash_text(TRY(read_boot_id())) | 1;
+  const uint32_t file_hash =
+      hash_text(fmt::format("{} {} {} {} {}", status.stx_dev_major, status.stx_dev_minor,
+                            status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec));
+  return boot_hash << kFileHashBits | std::max(file_hash, 1U);
+}
+
+uint64_t get_generation(const Word& mark) { return mark.value >> 1; }
+
+// Returns null if `mark` is clear, or was set for this very file since the latest boot.
+const char* find_identity_mismatch(const Word& mark, uint64_t identity) {
+  if ((mark.value & kInUse) == 0) return nullptr;
+  const uint64_t marked_boot = mark.tag >> kFileHashBits;
+  const uint64_t current_boot = identity >> kFileHashBits;
+  if (marked_boot != current_boot && marked_boot != 0 && current_boot != 0) {
+    return "was in use when its machine lost power or restarted, or when it was copied from "
+           "another machine";
+  }
+  return mark.tag == identity && identity != 0 ? nullptr : "is a copy of a pool that was in use";
+}
+
+tl::unexpected<Error> make_refusal(const MappedPool& pool, const char* cause) {
+  return make_error(EUCLEAN,
+                    "{0}: the pool {1}, so parts of it may be older than others; make a new "
+                    "pool, or check and accept this one with `poolfs fsck --accept {0}`",
+                    pool.get_location(), cause);
+}
+
+// Checks the identity and invariant 3. Both generations only rise, so the order of the three loads
+// keeps a concurrent holder from causing a refusal.
+Result<Word> load_valid_mark(const MappedPool& pool, uint64_t identity, const Word& reference) {
+  const PoolMemory& memory = pool.get_memory();
+  const PoolOffset trailer_offset{reference.value};
+  Word earlier_trailer;
+  Word later_trailer;
+  const bool is_in_range = memory.try_load(trailer_offset, earlier_trailer);
+  const Word mark = TRY(memory.load_word(kUseMarkOffset));
+  memory.try_load(trailer_offset, later_trailer);
+  if (const char* cause = find_identity_mismatch(mark, identity)) return make_refusal(pool, cause);
+  if (reference != Word{} && (!is_in_range || later_trailer.tag != reference.tag ||
+                              earlier_trailer.value > get_generation(mark) ||
+                              later_trailer.value + 1 < get_generation(mark))) {
+    return make_refusal(pool, "is a copy of a pool that changed meanwhile, or an incomplete copy");
+  }
+  return mark;
+}
+
+Result<void> check_pool_origin(const MappedPool& pool, uint64_t identity, const Word& reference) {
+  const uint64_t published_generation = TRY(find_published_generation(pool));
+  if (published_generation <= get_generation(TRY(load_valid_mark(pool, identity, reference)))) {
+    return {};
+  }
+  return make_refusal(pool, "is a copy of a pool that was in use");
+}
+
+// Does nothing if another holder was first.
+Result<void> raise_trailer(const PoolMemory& memory, const Word& reference, const Word& mark) {
+  if (reference == Word{}) return {};
+  const uint64_t generation = get_generation(mark);
+  TRY(memory.swap_word(PoolOffset{reference.value}, {generation - 1, reference.tag},
+                       {generation, reference.tag}));
+  return {};
+}
+
+// Keeps the mark if it no longer equals `mark`.
+Result<void> sync_and_clear_mark(const MappedPool& pool, const Word& mark) {
+  TRY(pool.sync_prefix(pool.get_size()));
+  TRY(pool.get_memory().swap_word(kUseMarkOffset, mark, {.value = mark.value & ~kInUse}));
+  return pool.sync_prefix(to_integer(kUseMarkOffset) + sizeof(Word));
+}
+
+}  // namespace
+
+Result<std::shared_ptr<UseMark>> UseMark::acquire(const MappedPool& pool, bool is_exclusive) {
+  FileDescriptor file = TRY(pool.reopen_file());
+  if (!TRY(try_set_file_lock(file, is_exclusive ? F_WRLCK : F_RDLCK, LockByte::kUseMark))) {
+    return make_error(EBUSY, "{}: {}", pool.get_location(),
+                      is_exclusive
+                          ? "a mount has mapped the file; unmount it, and mount the pool by its URL"
+                          : "`poolfs fsck --accept` holds the pool, or a replica's server does; "
+                            "wait until it has ended");
+  }
+  const uint64_t identity = TRY(compute_identity(file));
+  const Word reference = TRY(pool.get_memory().load_word(kTrailerReferenceOffset));
+  TRY(check_pool_origin(pool, identity, reference));
+  auto mark = std::make_shared<UseMark>(pool, std::move(file), identity, reference);
+  if (!mark->is_device()) mark->slot_ = TRY(HolderSlot::acquire(pool));
+  TRY(mark->raise_generation());
+  TRY(pool.sync_prefix(to_integer(kUseMarkOffset) + sizeof(Word)));
+  return mark;
+}
+
+Result<void> UseMark::raise_generation() {
+  const PoolMemory& memory = pool_.get_memory();
+  while (true) {
+    const Word mark = TRY(load_valid_mark(pool_, identity_, trailer_reference_));
+    if ((latest_value_ != 0 && !has_own_mark()) || (slot_ && !slot_->is_intact())) {
+      return make_error(ESTALE);
+    }
+    // The holder that stored `mark` may have been paused or killed before it raised the trailer.
+    TRY(raise_trailer(memory, trailer_reference_, mark));
+    Word new_mark{.value = (get_generation(mark) + 1) << 1 | (is_device() ? 0 : kInUse),
+                  .tag = identity_};
+    if (!TRY(memory.swap_word(kUseMarkOffset, mark, new_mark))) {
+      // Another holder's raise after the load of `mark` serves this holder too. A retry would never
+      // succeed for a thread that takes longer than a renewal period from that load to the CAS.
+      new_mark = TRY(load_valid_mark(pool_, identity_, trailer_reference_));
+      if (new_mark.tag != identity_ || get_generation(new_mark) <= get_generation(mark)) continue;
+    }
+    latest_value_ = new_mark.value;
+    // If the kernel lacks the memory for the lock, the next period extends it.
+    if (slot_) std::ignore = slot_->publish_generation(get_generation(new_mark));
+    return raise_trailer(memory, trailer_reference_, new_mark);
+  }
+}
+
+bool UseMark::renew_mark(uint64_t period) {
+  if (raise_generation()) {
+    renewed_period_ = period;
+  } else {
+    if (slot_) slot_->unregister_futex();
+    is_overwritten_ = true;
+  }
+  return !is_overwritten_;
+}
+
+Result<void> UseMark::release() {
+  if (latest_value_ == 0 || is_overwritten_ || !renew_mark(0) || is_device()) return {};
+  slot_.reset();
+  TRY(try_set_file_lock(file_, F_UNLCK, LockByte::kUseMark));
+  const Word mark = TRY(pool_.get_memory().load_word(kUseMarkOffset));
+  if (TRY(is_locked_elsewhere(file_, LockByte::kUseMark))) return {};
+  return sync_and_clear_mark(pool_, mark);
+}
+
+UseMark::~UseMark() {
+  if (const auto result = release(); !result) {
+    spdlog::warn("{} stays marked as in use: {}", pool_.get_location(),
+                 describe_error(result.error()));
+  }
+}
+
+std::vector<PoolOperation> make_trailer_stores(uint64_t pool_size, PoolOffset offset, uint64_t id,
+                                               uint64_t generation) {
+  if (to_integer(offset) + sizeof(Word) > pool_size) return {};
+  return {PoolOperation::make_store(offset, {generation, id}),
+          PoolOperation::make_store(kTrailerReferenceOffset, {to_integer(offset), id})};
+}
+
+Result<void> check_use_mark(const MappedPool& pool) {
+  return check_pool_origin(pool, TRY(compute_identity(pool.get_file())),
+                           TRY(pool.get_memory().load_word(kTrailerReferenceOffset)));
+}
+
+Result<void> reset_use_mark(const MappedPool& pool, PoolOffset trailer_offset,
+                            uint64_t trailer_id) {
+  const PoolMemory& memory = pool.get_memory();
+  // No identity matches this mark, so an interrupted call leaves the pool refused.
+  const Word mark{.value = TRY(memory.load_word(kUseMarkOffset)).value | kInUse};
+  auto batch =
+      make_trailer_stores(pool.get_size(), trailer_offset, trailer_id, get_generation(mark));
+  batch.insert(batch.begin(), PoolOperation::make_store(kUseMarkOffset, mark));
+  TRY(memory.execute(batch));
+  clear_holder_slots(pool);
+  return sync_and_clear_mark(pool, mark);
+}
+
+}  // namespace poolfs

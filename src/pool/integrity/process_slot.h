@@ -1,0 +1,64 @@
+// Proof, in the content of a pool file, that a process which could store to it has ended. A slot is
+// a robust futex (see set_robust_list(2)), so the kernel itself records the end, also after
+// SIGKILL.
+//
+// Invariants:
+// 1. A slot holds a thread ID before its process stores anything else, and until the process can no
+//    longer commit. A copy that read the slot meanwhile keeps that ID, whatever file it is written
+//    to.
+// 2. The process locks a byte range of its slot for longer than that. A slot with a thread ID and
+// no
+//    lock is therefore no content that any process left behind in this file.
+// 3. The range grows with the generation of the use mark, and after it. A range that is longer than
+//    the generation proves that an older copy was written under the process, even if it is paused.
+#pragma once
+
+#include <linux/futex.h>
+
+#include <thread>
+
+#include "pool/mapped/mapped_pool.h"
+
+namespace poolfs {
+
+inline constexpr PoolOffset kHolderSlotsOffset{512};
+inline constexpr uint32_t kHolderSlotCount = 128;
+
+class HolderSlot {
+ public:
+  // Returns null if other processes hold all slots.
+  static Result<std::unique_ptr<HolderSlot>> acquire(const MappedPool& pool);
+
+  HolderSlot(const MappedPool& pool, FileDescriptor file, uint32_t index)
+      : pool_(pool), file_(std::move(file)), index_(index) {}
+  HolderSlot(const HolderSlot&) = delete;
+  HolderSlot& operator=(const HolderSlot&) = delete;
+  ~HolderSlot();
+
+  // These three are thread-safe.
+  bool is_intact() const;
+  Result<void> publish_generation(uint64_t generation) const;
+  // Keeps the kernel from changing the slot, which now belongs to a copy that may have the same ID.
+  void unregister_futex();
+
+ private:
+  Result<void> register_futex();
+
+  const MappedPool& pool_;
+  const FileDescriptor file_;  // An open file description of its own, for the lock.
+  const uint32_t index_;
+  uint32_t thread_id_ = 0;
+  robust_list_head list_head_{};
+  robust_list list_entry_{};
+  // Only sleeps. A thread has one robust list, which in other threads belongs to the C library.
+  std::jthread owner_thread_;
+};
+
+// Returns the highest generation that the holders of the occupied slots have published, or
+// UINT64_MAX if such a slot has no holder.
+Result<uint64_t> find_published_generation(const MappedPool& pool);
+
+// No process may hold a slot.
+void clear_holder_slots(const MappedPool& pool);
+
+}  // namespace poolfs

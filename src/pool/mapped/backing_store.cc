@@ -1,0 +1,62 @@
+#include "pool/mapped/backing_store.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <linux/mman.h>
+#include <sys/mman.h>
+#include <sys/statfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+#include <tuple>
+
+#include "common/thread/parallel_tasks.h"
+#include "pool/mapped/memory_mapping.h"
+
+namespace poolfs {
+namespace {
+
+// Clearing pages is limited by memory bandwidth beyond this many threads.
+constexpr unsigned kMaxThreadCount = 8;
+
+// A default tmpfs ignores MADV_HUGEPAGE but honours MADV_COLLAPSE, and every process that maps the
+// file later gets the huge pages too. See journal/huge-pages.md. Stops at the first refusal: small
+// pages cost only speed.
+void allocate_huge_pages(int descriptor, std::span<std::byte> bytes) {
+  const auto collapse_page = [&](size_t index) -> Result<void> {
+    const uint64_t offset = index * kHugePageSize;
+    // The kernel collapses only a range that has at least one page.
+    if (fallocate(descriptor, 0, static_cast<off_t>(offset), 1) != 0 ||
+        (madvise(&bytes[offset], kHugePageSize, MADV_COLLAPSE) != 0 && errno != EAGAIN)) {
+      return make_error(errno);
+    }
+    return {};
+  };
+  std::ignore = run_parallel_tasks(bytes.size() / kHugePageSize,
+                                   std::min(std::thread::hardware_concurrency(), kMaxThreadCount),
+                                   collapse_page);
+}
+
+}  // namespace
+
+Result<void> allocate_backing_store(int descriptor, uint64_t size) {
+  const std::string context = fmt::format("cannot allocate {} bytes", size);
+  struct statfs file_system {};
+  if (fstatfs(descriptor, &file_system) != 0) return make_system_error(context);
+  const uint64_t available_size = file_system.f_bavail * static_cast<uint64_t>(file_system.f_bsize);
+  // A tmpfs without a size limit reports no blocks.
+  if (file_system.f_blocks != 0 && size > available_size) {
+    return make_error(ENOSPC, "{}: the file system has only {} bytes free", context,
+                      available_size);
+  }
+  if (ftruncate(descriptor, static_cast<off_t>(size)) != 0) return make_system_error(context);
+  if (file_system.f_type == TMPFS_MAGIC && size >= kHugePageSize) {
+    const MemoryMapping mapping = TRY(MemoryMapping::map_file(descriptor, size, kHugePageSize));
+    allocate_huge_pages(descriptor, mapping.get_bytes());
+  }
+  if (fallocate(descriptor, 0, 0, static_cast<off_t>(size)) != 0) return make_system_error(context);
+  return {};
+}
+
+}  // namespace poolfs

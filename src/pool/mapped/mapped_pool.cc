@@ -1,0 +1,155 @@
+#include "pool/mapped/mapped_pool.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "pool/integrity/dirty_flag.h"
+#include "pool/integrity/replica_record.h"
+#include "pool/mapped/backing_store.h"
+#include "pool/mapped/dax_device.h"
+#include "pool/mapped/file_lock.h"
+
+namespace poolfs {
+namespace {
+
+class MappedConnection final : public PoolConnection {
+ public:
+  explicit MappedConnection(const PoolMemory& memory) : memory_(memory) {}
+
+  Result<size_t> execute(std::span<PoolOperation> batch,
+                         const std::stop_token& /*stop_token*/) override {
+    return memory_.execute(batch);
+  }
+  Result<void> reconnect(const std::stop_token& /*stop_token*/) override { return {}; }
+  const PoolMemory* get_memory() const override { return &memory_; }
+
+ private:
+  PoolMemory memory_;
+};
+
+bool is_replica(const PoolMemory& memory) {
+  return load_replica_record(memory).state != FileState::kUnreplicated;
+}
+
+Result<std::shared_ptr<MappedPool>> map_pool(const std::string& location, FileDescriptor file,
+                                             const MappedPoolOptions& options) {
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return make_system_error("cannot read the file status");
+  DaxGeometry geometry{.size = static_cast<uint64_t>(status.st_size), .alignment = kHugePageSize};
+  const bool is_device = S_ISCHR(status.st_mode);
+  if (is_device) {
+    geometry = TRY(read_dax_geometry(
+        fmt::format("/sys/dev/char/{}:{}", major(status.st_rdev), minor(status.st_rdev))));
+  } else if (!S_ISREG(status.st_mode)) {
+    return make_error(ENODEV, "a pool must be a regular file or a DAX device");
+  } else if (geometry.size == 0) {
+    return make_error(EINVAL, "the file is empty; create a pool with poolfs mkfs");
+  }
+  const bool has_write_back = is_device || options.is_write_back_forced;
+  TRY(check_cpu_features(has_write_back));
+
+  if (!TRY(try_set_file_lock(file, F_RDLCK, LockByte::kMapping))) {
+    return make_error(EBUSY, "`poolfs upgrade` is running; wait until it ends");
+  }
+  MemoryMapping mapping = TRY(MemoryMapping::map_file(file.get(), geometry.size,
+                                                      std::max(geometry.alignment, kHugePageSize)));
+  return std::make_shared<MappedPool>(location, std::move(file), std::move(mapping),
+                                      has_write_back);
+}
+
+Result<std::shared_ptr<MappedPool>> add_location(Result<std::shared_ptr<MappedPool>> pool,
+                                                 const std::string& location) {
+  if (pool) return pool;
+  return make_error(pool.error().code, "{}: {}", location, describe_error(pool.error()));
+}
+
+}  // namespace
+
+Result<std::shared_ptr<MappedPool>> MappedPool::open_path(const std::filesystem::path& path,
+                                                          const MappedPoolOptions& options) {
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOCTTY));
+  if (!file.is_valid() && errno == EISDIR) {
+    return make_error(EISDIR, "{}: is a directory, not a pool; `findmnt` shows the pool of a mount",
+                      path.string());
+  }
+  if (!file.is_valid()) return make_system_error(path.string());
+  return add_location(map_pool(path, std::move(file), options), path);
+}
+
+Result<std::shared_ptr<MappedPool>> MappedPool::create_file(const std::filesystem::path& path,
+                                                            uint64_t size) {
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file.is_valid()) return make_system_error(path.string());
+  auto pool = allocate_backing_store(file.get(), size).and_then([&] {
+    return map_pool(path, std::move(file), {});
+  });
+  if (!pool) unlink(path.c_str());
+  return add_location(std::move(pool), path);
+}
+
+MappedPool::MappedPool(std::string location, FileDescriptor file, MemoryMapping mapping,
+                       bool has_write_back)
+    : location_(std::move(location)),
+      file_(std::move(file)),
+      mapping_(std::move(mapping)),
+      memory_(mapping_.get_bytes(), has_write_back) {}
+
+std::unique_ptr<PoolConnection> MappedPool::create_connection(uint64_t /*incarnation*/) {
+  return std::make_unique<MappedConnection>(memory_);
+}
+
+Result<void> MappedPool::revoke_incarnation(uint64_t /*incarnation*/) {
+  return make_error(ENOTSUP,
+                    "{}: only the memory server can revoke a remote host; use its tcp:// URL",
+                    location_);
+}
+
+Result<std::shared_ptr<UseMark>> MappedPool::acquire_use_mark() {
+  if (!is_replica(memory_)) return UseMark::acquire(*this);
+  return make_error(
+      EINVAL,
+      "{0}: is one copy of a replicated pool; serve it with --peer or --machines, and "
+      "use its URL. `poolfs fsck --accept {0}` makes it a pool of its own",
+      location_);
+}
+
+Result<bool> MappedPool::is_device() const {
+  struct stat status {};
+  if (fstat(file_.get(), &status) != 0) return make_system_error(location_);
+  return S_ISCHR(status.st_mode);
+}
+
+Result<FileDescriptor> MappedPool::reopen_file() const {
+  const std::string path = fmt::format("/proc/self/fd/{}", file_.get());
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file.is_valid()) return make_system_error(location_);
+  return file;
+}
+
+Result<void> MappedPool::sync_prefix(uint64_t size) const {
+  if (TRY(is_device()) || msync(mapping_.get_bytes().data(), size, MS_SYNC) == 0) return {};
+  return make_system_error(fmt::format("cannot write {} to its storage", location_));
+}
+
+Result<bool> MappedPool::is_open_elsewhere() const {
+  return is_locked_elsewhere(file_, LockByte::kMapping);
+}
+
+Result<void> MappedPool::acquire_exclusive_lock() const {
+  if (TRY(try_set_file_lock(file_, F_WRLCK, LockByte::kMapping))) return {};
+  return make_error(EBUSY, "{}: in use by a mount or a server on this machine; stop it first",
+                    location_);
+}
+
+Result<FileDescriptor> MappedPool::acquire_server_lock() const {
+  FileDescriptor file = TRY(reopen_file());
+  if (TRY(try_set_file_lock(file, F_WRLCK, LockByte::kServer))) return file;
+  return make_error(EBUSY, "{}: another memory server holds this pool; stop it first", location_);
+}
+
+}  // namespace poolfs

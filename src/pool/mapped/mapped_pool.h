@@ -1,0 +1,68 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "common/os/file_descriptor.h"
+#include "pool/mapped/memory_mapping.h"
+#include "pool/mapped/pool_memory.h"
+#include "pool/pool.h"
+
+namespace poolfs {
+
+struct MappedPoolOptions {
+  // Writes back modified cache lines for a file too, as is always done for a DAX device. A file
+  // gains nothing, since its page cache dies with the machine: turn this on only to test or measure
+  // the DAX path. See journal/cache-line-write-back.md.
+  bool is_write_back_forced = false;
+};
+
+// A pool file or DAX device in this process's address space. Connections must not outlive it.
+class MappedPool final : public Pool {
+ public:
+  // Takes constant time: pages are mapped on first use.
+  static Result<std::shared_ptr<MappedPool>> open_path(const std::filesystem::path& path,
+                                                       const MappedPoolOptions& options = {});
+  // Creates a zero-filled file with mode 0600 and allocates all its backing store, so that a full
+  // file system cannot raise SIGBUS later. Fails with EEXIST if `path` exists, and leaves no file
+  // behind on another failure.
+  static Result<std::shared_ptr<MappedPool>> create_file(const std::filesystem::path& path,
+                                                         uint64_t size);
+
+  MappedPool(std::string location, FileDescriptor file, MemoryMapping mapping, bool has_write_back);
+
+  const std::string& get_location() const override { return location_; }
+  uint64_t get_size() const override { return memory_.get_size(); }
+  bool is_remote() const override { return false; }
+  std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
+  Result<void> revoke_incarnation(uint64_t incarnation) override;
+  Result<std::shared_ptr<UseMark>> acquire_use_mark() override;
+
+  const PoolMemory& get_memory() const { return memory_; }
+  std::span<std::byte> get_mapped_bytes() const { return mapping_.get_bytes(); }
+  const FileDescriptor& get_file() const { return file_; }
+  Result<bool> is_device() const;
+  // Returns a new open file description, whose locks end when it is closed.
+  Result<FileDescriptor> reopen_file() const;
+  // Writes the first `size` bytes of a pool file to its storage. Does nothing for a device.
+  Result<void> sync_prefix(uint64_t size) const;
+
+  // True if another MappedPool on this machine, in any process, has the same file or device open.
+  Result<bool> is_open_elsewhere() const;
+  // Fails with EBUSY if is_open_elsewhere(). Otherwise nothing else on this machine can open the
+  // pool until this object is destroyed.
+  Result<void> acquire_exclusive_lock() const;
+
+  // Returns the holder of the lock that admits one memory server. Fails with EBUSY while another
+  // server holds it, even a paused one. Mapped hosts are not excluded.
+  Result<FileDescriptor> acquire_server_lock() const;
+
+ private:
+  std::string location_;
+  FileDescriptor file_;
+  MemoryMapping mapping_;
+  PoolMemory memory_;
+};
+
+}  // namespace poolfs

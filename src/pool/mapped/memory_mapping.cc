@@ -1,0 +1,32 @@
+#include "pool/mapped/memory_mapping.h"
+
+#include <sys/mman.h>
+
+#include <memory>
+
+#include "common/thread/thread_sanitizer.h"
+
+namespace poolfs {
+
+Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment) {
+  size_t reserved_size = size + alignment;
+  const std::string error_context = fmt::format("cannot map {} bytes", size);
+  MemoryMapping mapping(TRY(MappedMemory::create(
+      reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, error_context)));
+  void* address = mapping.reservation_.get_address();
+
+  std::align(alignment, size, address, reserved_size);
+  if (mmap(address, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0) ==
+      MAP_FAILED) {
+    return make_system_error(error_context);
+  }
+  mapping.bytes_ = {static_cast<std::byte*>(address), size};
+  // A reader copies pool bytes while they may be reused, and validates them afterwards.
+  ignore_data_races(mapping.bytes_);
+  // Both are hints. A core dump must not contain every user's files.
+  madvise(address, size, MADV_HUGEPAGE);
+  madvise(address, size, MADV_DONTDUMP);
+  return mapping;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <utility>
+
+#include "common/os/mapped_memory.h"
+
+namespace poolfs {
+
+inline constexpr uint64_t kHugePageSize = uint64_t{2} << 20;
+
+// Owns a shared, writable mapping that asks for huge pages.
+class MemoryMapping {
+ public:
+  // Maps the first `size` bytes of `descriptor` at a multiple of `alignment`.
+  static Result<MemoryMapping> map_file(int descriptor, uint64_t size, uint64_t alignment);
+
+  std::span<std::byte> get_bytes() const { return bytes_; }
+
+ private:
+  explicit MemoryMapping(MappedMemory reservation) : reservation_(std::move(reservation)) {}
+
+  MappedMemory reservation_;  // `bytes_` and the inaccessible padding around it.
+  std::span<std::byte> bytes_;
+};
+
+}  // namespace poolfs

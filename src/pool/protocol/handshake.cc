@@ -1,0 +1,163 @@
+#include "pool/protocol/handshake.h"
+
+#include <sodium.h>
+
+#include <fstream>
+#include <string>
+#include <string_view>
+
+namespace poolfs {
+namespace {
+
+constexpr size_t kMinTokenSize = 16;
+constexpr size_t kMaxTokenFileSize = 4096;
+
+enum class Role : uint8_t { kClient = 1, kServer };
+
+template <WireValue... Fields>
+Proof compute_proof(const TokenKey& key, const Fields&... fields) {
+  crypto_auth_hmacsha256_state state;
+  crypto_auth_hmacsha256_init(&state, key.data(), key.size());
+  (crypto_auth_hmacsha256_update(&state, reinterpret_cast<const uint8_t*>(&fields), sizeof(fields)),
+   ...);
+  Proof proof{};
+  crypto_auth_hmacsha256_final(&state, proof.data());
+  return proof;
+}
+
+Proof compute_client_proof(const TokenKey& key, const Challenge& challenge, const Hello& hello) {
+  return compute_proof(key, Role::kClient, challenge, hello.version, hello.identity,
+                       hello.latest_point, hello.nonce);
+}
+
+bool is_equal_proof(const Proof& left, const Proof& right) {
+  return crypto_verify_32(left.data(), right.data()) == 0;
+}
+
+Nonce generate_nonce() {
+  Nonce nonce{};
+  randombytes_buf(nonce.data(), nonce.size());
+  return nonce;
+}
+
+// Reads only the field that every protocol version has at this position.
+Result<void> check_version(FrameReader& reader) {
+  const auto version = TRY(reader.read_value<uint64_t>());
+  if (version == kProtocolVersion) return {};
+  return make_error(EPROTONOSUPPORT,
+                    "the peer speaks protocol version {}, and this poolfs version {}; upgrade the "
+                    "older one",
+                    version, kProtocolVersion);
+}
+
+tl::unexpected<Error> make_refusal_error(RefusalCause cause) {
+  if (cause == RefusalCause::kPoolOverwritten) {
+    return make_error(ESTALE,
+                      "the server's pool was overwritten with an older copy or another pool while "
+                      "it was served, and the server must be restarted");
+  }
+  if (cause == RefusalCause::kNotPrimary)
+    return make_error(kNotPrimary, "the replica is not the primary");
+  if (cause == RefusalCause::kWrongUser) {
+    return make_error(EACCES,
+                      "a server without a token admits only root and the owner of its pool; run as "
+                      "one of them, or give both sides the same --token-file");
+  }
+  return make_error(EACCES,
+                    "the server refused the token; give --token-file the same token as the server, "
+                    "or omit it if the server has none");
+}
+
+}  // namespace
+
+Result<std::string> read_token(const std::filesystem::path& token_file) {
+  std::string content(kMaxTokenFileSize + 1, '\0');
+  std::ifstream stream(token_file, std::ios::binary);
+  stream.read(content.data(), std::ssize(content));
+  if (!stream.is_open() || stream.bad()) {
+    return make_system_error(fmt::format("token file {}", token_file.string()));
+  }
+  content.resize(static_cast<size_t>(stream.gcount()));
+  const bool is_too_long = content.size() > kMaxTokenFileSize;
+
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  constexpr std::string_view kWhiteSpace = " \t\r\n";
+  std::string_view token = content;
+  if (token.starts_with(kByteOrderMark)) token.remove_prefix(kByteOrderMark.size());
+  token = token.substr(0, token.find_last_not_of(kWhiteSpace) + 1);
+  token.remove_prefix(std::min(token.find_first_not_of(kWhiteSpace), token.size()));
+  if (is_too_long || token.size() < kMinTokenSize) {
+    return make_error(
+        EINVAL,
+        "token file {}: a token must have {} to {} bytes; create one with `head -c 32 "
+        "/dev/urandom | base64`",
+        token_file.string(), kMinTokenSize, kMaxTokenFileSize);
+  }
+  return std::string(token);
+}
+
+Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
+  if (sodium_init() < 0) return make_error(EIO, "cannot initialize libsodium");
+  if (token_file.empty()) return derive_token_key("");
+  return read_token(token_file).map(derive_token_key);
+}
+
+TokenKey derive_token_key(std::string_view token) {
+  TokenKey key{};
+  crypto_hash_sha256(key.data(), reinterpret_cast<const uint8_t*>(token.data()), token.size());
+  return key;
+}
+
+uint64_t generate_random_id() {
+  uint64_t id = 0;
+  while (id == 0) randombytes_buf(&id, sizeof(id));
+  return id;
+}
+
+Challenge make_challenge() { return {.nonce = generate_nonce()}; }
+
+Result<Challenge> decode_challenge(const Frame& frame) {
+  FrameReader reader(frame.body);
+  if (TRY(reader.read_value<decltype(Challenge::magic)>()) != Challenge{}.magic) {
+    return make_error(EPROTO, "the challenge has a wrong magic number");
+  }
+  TRY(check_version(reader));
+  return decode_message<Challenge>(FrameType::kChallenge, frame);
+}
+
+Hello make_hello(const TokenKey& key, const Challenge& challenge,
+                 const ConnectionIdentity& identity, const HistoryPoint& latest_point) {
+  Hello hello{.identity = identity, .latest_point = latest_point, .nonce = generate_nonce()};
+  hello.proof = compute_client_proof(key, challenge, hello);
+  return hello;
+}
+
+Result<Hello> verify_hello(const TokenKey& key, const Challenge& challenge, const Frame& frame) {
+  TRY(expect_frame_type(frame, FrameType::kHello));
+  FrameReader reader(frame.body);
+  TRY(check_version(reader));
+  const auto hello = TRY(decode_message<Hello>(FrameType::kHello, frame));
+  if (!is_equal_proof(hello.proof, compute_client_proof(key, challenge, hello))) {
+    return make_error(EACCES, "the client has a wrong token");
+  }
+  return hello;
+}
+
+Welcome sign_welcome(const TokenKey& key, const Hello& hello, Welcome welcome) {
+  welcome.proof = compute_proof(key, Role::kServer, hello, welcome.pool_size, welcome.run_id,
+                                welcome.retained_position, welcome.epoch);
+  return welcome;
+}
+
+Result<Welcome> verify_welcome(const TokenKey& key, const Hello& hello, const Frame& frame) {
+  if (frame.type == FrameType::kRefusal) {
+    return make_refusal_error(TRY(decode_message<RefusalCause>(FrameType::kRefusal, frame)));
+  }
+  const auto welcome = TRY(decode_message<Welcome>(FrameType::kWelcome, frame));
+  if (!is_equal_proof(welcome.proof, sign_welcome(key, hello, welcome).proof)) {
+    return make_error(EACCES, "the server could not prove that it has the token");
+  }
+  return welcome;
+}
+
+}  // namespace poolfs

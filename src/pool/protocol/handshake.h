@@ -1,0 +1,87 @@
+// Mutual challenge and response between a client and the memory server.
+//
+// The handshake also runs without a token, with a well-known key: the fresh nonce then still keeps
+// the recorded bytes of an old connection from being accepted on a new one.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+
+#include "pool/integrity/batch_history.h"
+#include "pool/protocol/wire_format.h"
+
+namespace poolfs {
+
+inline constexpr uint64_t kProtocolVersion = 3;
+
+using TokenKey = std::array<uint8_t, 32>;
+using Nonce = std::array<uint8_t, 32>;
+using Proof = std::array<uint8_t, 32>;
+
+// Only a primary admits kBatches. Every value other than kControl means kBatches.
+enum class ConnectionPurpose : uint64_t { kControl = UINT64_MAX - 1, kBatches };
+
+// Names one TCP connection.
+struct ConnectionIdentity {
+  uint64_t incarnation = 0;
+  uint64_t connection_id = 0;  // Random, and new in every attempt to connect.
+  // A connection of the same incarnation, which the server closes before it answers, or 0.
+  uint64_t replaced_id = 0;
+  ConnectionPurpose purpose = ConnectionPurpose::kBatches;
+};
+
+// `magic` and `version` stay first in every protocol version.
+struct Challenge {
+  std::array<char, 8> magic{'p', 'o', 'o', 'l', 'f', 's', 'm', 's'};
+  uint64_t version = kProtocolVersion;
+  Nonce nonce{};
+};
+
+struct Hello {
+  uint64_t version = kProtocolVersion;
+  ConnectionIdentity identity;
+  HistoryPoint latest_point;
+  Nonce nonce{};
+  Proof proof{};
+};
+
+struct Welcome {
+  uint64_t pool_size = 0;
+  uint64_t run_id = 0;
+  uint64_t retained_position = 0;  // The pool's last position for the run that the hello names.
+  uint64_t epoch = 0;  // Changes when the server restarts or revokes the incarnation. Never 0.
+  Proof proof{};
+};
+
+// The body of a refusal.
+enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritten, kNotPrimary };
+
+inline constexpr int kNotPrimary = EREMOTE;
+
+static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 120 && sizeof(Welcome) == 64);
+
+TokenKey derive_token_key(std::string_view token);
+// Returns the content of a token file, without surrounding white space.
+Result<std::string> read_token(const std::filesystem::path& token_file);
+// Hashes the token. An empty path gives the well-known key.
+Result<TokenKey> load_token_key(const std::filesystem::path& token_file);
+
+// Never returns 0.
+uint64_t generate_random_id();
+
+Challenge make_challenge();
+Result<Challenge> decode_challenge(const Frame& frame);
+
+Hello make_hello(const TokenKey& key, const Challenge& challenge,
+                 const ConnectionIdentity& identity, const HistoryPoint& latest_point = {});
+// Fails with EACCES if the client has another token.
+Result<Hello> verify_hello(const TokenKey& key, const Challenge& challenge, const Frame& frame);
+
+// Returns `welcome` with its proof.
+Welcome sign_welcome(const TokenKey& key, const Hello& hello, Welcome welcome);
+// Fails with ESTALE if the server's pool was overwritten, with kNotPrimary if it is a replica other
+// than the primary, and with EACCES for another refusal or if the server has another token.
+Result<Welcome> verify_welcome(const TokenKey& key, const Hello& hello, const Frame& frame);
+
+}  // namespace poolfs

@@ -1,0 +1,109 @@
+// The messages that a host exchanges with the replicas of a member. See docs/replication.md.
+#pragma once
+
+#include <string>
+
+#include "pool/integrity/replica_record.h"
+#include "pool/protocol/wire_format.h"
+
+namespace poolfs {
+
+// Set in the epoch of a replica's welcome.
+inline constexpr uint64_t kReplicaEpochFlag = uint64_t{1} << 63;
+inline constexpr size_t kMaxControlBodySize = 4096;
+
+enum class ReplicaRole : uint8_t {
+  kUnassigned,  // Has no ticket: it has just started, or has withdrawn.
+  kJoining,     // Receives a log, and has no ticket yet.
+  kBackup,
+  kCandidate,  // A backup that has closed its log, and claims its ticket.
+  kPrimary,
+  kSuspended,     // A former primary, which has lost its ticket or is handing over.
+  kUnreplicated,  // A server that was started without a peer.
+};
+
+// Why a backup asks for the primary's role.
+enum class HandoverReason : uint8_t { kNone, kHostsCutOff, kMove };
+
+// Zero while a replica has no file.
+struct MemberIdentity {
+  uint64_t pool_id = 0;
+  uint64_t file_size = 0;
+  uint32_t member_index = 0;
+  uint32_t member_count = 0;
+
+  bool operator==(const MemberIdentity&) const = default;
+  bool is_known() const { return file_size != 0; }
+};
+
+// A replica appends its own address.
+struct StatusRequest {
+  uint64_t request_id = 0;  // Of a replica: its `state_id`.
+  uint64_t process_id = 0;  // 0 from a host.
+  uint64_t is_stalled = 0;  // Of a host: its calls wait for the primary.
+};
+
+struct ReplicaStatusFields {
+  uint64_t request_id = 0;
+  uint64_t process_id = 0;  // Random, and the run ID of the process's arbiter.
+  uint64_t state_id = 0;    // Random, and new with each change of the role.
+  MemberIdentity identity{};
+  ReplicaRecord record{};
+  ReplicaRole role = ReplicaRole::kUnassigned;
+  HandoverReason handover_reason = HandoverReason::kNone;
+  uint8_t is_claiming = 0;
+  uint8_t has_valid_ticket = 0;  // Its log is open, and the ticket's arbiter answers.
+  uint32_t failover_count = 0;   // How often this process became sole while it had a ticket.
+  // Of a primary: its open logs, or 0.
+  uint64_t backup_log_id = 0;
+  uint64_t join_log_id = 0;
+  // Of the target of the latest join: the bytes that equal the primary's, and those it received.
+  uint64_t synchronized_bytes = 0;
+  uint64_t copied_bytes = 0;
+
+  bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
+  bool can_accept_log() const {
+    return record.state <= FileState::kSole &&
+           (role == ReplicaRole::kUnassigned || role == ReplicaRole::kSuspended ||
+            is_claiming != 0);
+  }
+  // Only such a replica replaces one that works. The replaced one is complete, and stays a spare.
+  bool is_newcomer() const {
+    return role == ReplicaRole::kUnassigned && record.state == FileState::kIncomplete;
+  }
+};
+
+struct ReplicaStatus : ReplicaStatusFields {
+  std::vector<std::string> peer_addresses{};  // Of the other replicas that answer this one.
+};
+
+// The answer to a promotion is a status.
+struct Promotion {
+  uint64_t state_id = 0;
+  uint64_t max_term = 0;  // Of all replicas that the operator has reached.
+};
+
+// Precedes the operations of a kRoutedBatch. If `log_id` is the primary's log to its backup, the
+// result is sent at once, and is valid only with the backup's answers:
+// - kLoggedResult needs kApplied.
+// - kCleanResult, for a batch that read only acknowledged bytes and cannot write, needs kCurrent in
+//   answer to a query that the host sent after its call began.
+struct BackupRoute {
+  uint64_t log_id = 0;
+  uint64_t subscriber_id = 0;  // The ID of the host's connection to the backup.
+};
+
+// The body of a kBackupQuery is a log ID.
+enum class BackupAnswer : uint8_t { kObsolete, kCurrent, kApplied };
+
+ByteBuffer encode_status(const ReplicaStatus& status);
+Result<ReplicaStatus> decode_status(const Frame& frame);
+
+const char* get_role_name(ReplicaRole role);
+const char* get_file_state_name(FileState state);
+
+// Fails with EINVAL, and names the difference, unless the server with `status` is a replica of the
+// member `expected`. An unknown identity matches every other.
+Result<void> check_same_member(const MemberIdentity& expected, const ReplicaStatusFields& status);
+
+}  // namespace poolfs

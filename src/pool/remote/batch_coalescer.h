@@ -1,0 +1,65 @@
+// Sends concurrent batches as one request while the network or the server has a queue. A batch that
+// finds room in the congestion window is sent at once, by itself and without a copy.
+//
+// Invariants:
+// 1. All members of a group have the same epoch, and get the same `broken_socket_id`. So each one
+//    keeps the invariants of socket_pool.h.
+// 2. No member returns before the request has ended, since that uses its buffers. A stop request of
+//    one member therefore ends the request, and the others get ECONNRESET.
+// 3. A request leaves the window after a few round-trip times, so a stalled socket delays only the
+//    batches that it carries.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "pool/remote/congestion_window.h"
+#include "pool/remote/socket_pool.h"
+
+namespace poolfs {
+
+// Thread-safe.
+class BatchCoalescer {
+ public:
+  // Makes one round trip with these operations, in this epoch.
+  using RequestFunction =
+      std::function<RequestOutcome(std::span<PoolOperation>, uint64_t, const std::stop_token&)>;
+
+  explicit BatchCoalescer(RequestFunction execute_request)
+      : execute_request_(std::move(execute_request)) {}
+
+  RequestOutcome execute_batch(std::span<PoolOperation> batch, uint64_t epoch,
+                               const std::stop_token& stop_token);
+
+ private:
+  using Clock = CongestionWindow::Clock;
+  using Lock = std::unique_lock<std::mutex>;
+  struct Group;
+
+  // Returns a time in the past if a request may be sent now.
+  Clock::time_point get_next_send_time() const;
+  // These three take `lock` locked, and leave it unlocked.
+  RequestOutcome execute_in_group(Lock& lock, std::span<PoolOperation> batch,
+                                  const std::stop_token& stop_token);
+  RequestOutcome send_group_when_due(Lock& lock, Group& group);
+  RequestOutcome send_request(Lock& lock, std::span<PoolOperation> operations, size_t batch_count,
+                              uint64_t epoch, const std::stop_token& stop_token);
+
+  const RequestFunction execute_request_;
+
+  std::mutex mutex_;
+  CongestionWindow window_;
+  std::vector<Clock::time_point> send_times_;  // Of the requests in flight, in ascending order.
+  size_t batch_count_ = 0;                     // In flight or in `next_group_`.
+  Clock::time_point last_send_time_{};
+  std::shared_ptr<Group> next_group_;
+  // The threads that the last reply woke usually send again at once. A request that fills the
+  // window waits for them until `gather_deadline_`, since each would otherwise wait for a whole
+  // round trip.
+  Clock::time_point gather_deadline_{};
+};
+
+}  // namespace poolfs

@@ -1,0 +1,120 @@
+#include "pool/remote/remote_pool.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "pool/protocol/batch_codec.h"
+#include "pool/remote/batch_coalescer.h"
+
+namespace poolfs {
+
+// What the connections of one incarnation share.
+struct RemotePool::Transport {
+  Transport(ServerConnector& connector, uint64_t incarnation) : sockets(connector, incarnation) {}
+
+  SocketPool sockets;
+  BatchCoalescer coalescer{
+      [this](std::span<PoolOperation> operations, uint64_t epoch, const std::stop_token& token) {
+        return sockets.finish_request(sockets.start_request(operations, epoch, token), operations,
+                                      token);
+      }};
+};
+
+// R11: a batch is sent at most once. After any failure, nothing is sent before reconnect().
+class RemotePool::Connection final : public PoolConnection {
+ public:
+  Connection(std::shared_ptr<Transport> transport, uint64_t pool_size)
+      : transport_(std::move(transport)), pool_size_(pool_size) {}
+
+  Result<size_t> execute(std::span<PoolOperation> batch,
+                         const std::stop_token& stop_token) override {
+    if (!TRY(needs_request(batch))) return batch.size();
+    return accept_outcome(transport_->coalescer.execute_batch(batch, epoch_, stop_token));
+  }
+
+  // Bypasses the coalescer: a group could not be sent while its members wait for other servers.
+  void start_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) override {
+    if (!needs_request(batch).value_or(false)) return;
+    started_request_ = transport_->sockets.start_request(batch, epoch_, stop_token);
+  }
+
+  Result<size_t> finish_batch(std::span<PoolOperation> batch,
+                              const std::stop_token& stop_token) override {
+    auto request = std::exchange(started_request_, std::nullopt);
+    if (!request) return execute(batch, stop_token);
+    return accept_outcome(
+        transport_->sockets.finish_request(std::move(*request), batch, stop_token));
+  }
+
+  Result<void> reconnect(const std::stop_token& stop_token) override {
+    is_broken_ = true;
+    epoch_ = TRY(transport_->sockets.reconnect(epoch_, broken_socket_id_, stop_token));
+    broken_socket_id_ = 0;
+    is_broken_ = false;
+    return {};
+  }
+
+ private:
+  static bool is_prefetch(const PoolOperation& operation) {
+    return operation.kind == PoolOperation::Kind::kPrefetch;
+  }
+
+  // An invalid batch fails here, where it breaks no socket and no other batch of a group.
+  Result<bool> needs_request(std::span<const PoolOperation> batch) const {
+    if (is_broken_) return make_error(ECONNRESET);
+    if (std::ranges::all_of(batch, is_prefetch)) return false;
+    TRY(validate_batch(batch, pool_size_));
+    TRY(check_batch_limits(batch));
+    return true;
+  }
+
+  Result<size_t> accept_outcome(RequestOutcome outcome) {
+    is_broken_ = !outcome.result;
+    broken_socket_id_ = outcome.broken_socket_id;
+    return std::move(outcome.result);
+  }
+
+  const std::shared_ptr<Transport> transport_;
+  const uint64_t pool_size_;
+  bool is_broken_ = true;
+  uint64_t epoch_ = 0;
+  uint64_t broken_socket_id_ = 0;
+  std::optional<SocketPool::StartedRequest> started_request_;
+};
+
+Result<std::shared_ptr<RemotePool>> RemotePool::open_url(const std::string& url,
+                                                         const RemotePoolOptions& options) {
+  return open_url(url, TRY(load_token_key(options.token_file)), options);
+}
+
+Result<std::shared_ptr<RemotePool>> RemotePool::open_url(const std::string& url,
+                                                         const TokenKey& key,
+                                                         const RemotePoolOptions& options) {
+  auto pool = std::make_shared<RemotePool>(url, key, options);
+  TRY(pool->connector_.open_first_socket());
+  return pool;
+}
+
+std::unique_ptr<PoolConnection> RemotePool::create_connection(uint64_t incarnation) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(transports_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Transport> transport = transports_[incarnation].lock();
+  if (!transport) {
+    transport = std::make_shared<Transport>(connector_, incarnation);
+    transports_[incarnation] = transport;
+  }
+  return std::make_unique<Connection>(std::move(transport), get_size());
+}
+
+Result<void> RemotePool::revoke_incarnation(uint64_t incarnation) {
+  if (incarnation == 0) return make_error(EINVAL, "incarnation 0 belongs to no host");
+  const ReplicaLocator::WaitScope wait = connector_.begin_wait();
+  RunSocket connection = TRY(connector_.open_socket({.connection_id = generate_random_id()}, {}));
+  ByteBuffer request;
+  encode_message(FrameType::kRevoke, incarnation, request);
+  return expect_frame_type(
+      TRY(connection.socket.exchange_frames(request, kMaxHandshakeBodySize, {})),
+      FrameType::kRevokeResult);
+}
+
+}  // namespace poolfs

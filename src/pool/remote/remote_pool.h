@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "pool/pool.h"
+#include "pool/remote/server_connector.h"
+
+namespace poolfs {
+
+// A pool behind a memory server. The PoolConnections of one incarnation share their sockets
+// (socket_pool.h) and, under congestion, their requests (batch_coalescer.h). They must not outlive
+// the pool.
+class RemotePool final : public Pool {
+ public:
+  // Fails at once if the server is unreachable or has another token. Later outages are waited for.
+  static Result<std::shared_ptr<RemotePool>> open_url(const std::string& url,
+                                                      const RemotePoolOptions& options = {});
+  // The same with the `key` of options.token_file, which may be a pipe that can be read only once.
+  static Result<std::shared_ptr<RemotePool>> open_url(const std::string& url, const TokenKey& key,
+                                                      const RemotePoolOptions& options);
+
+  RemotePool(std::string url, const TokenKey& key, const RemotePoolOptions& options)
+      : connector_(std::move(url), key, options) {}
+
+  const std::string& get_location() const override { return connector_.get_url(); }
+  uint64_t get_size() const override { return connector_.get_pool_size(); }
+  bool is_remote() const override { return true; }
+  HistoryPoint get_latest_point() const override { return connector_.get_latest_point(); }
+  std::vector<ServerStatus> get_server_statuses() override { return {connector_.get_status()}; }
+  std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
+  Result<void> revoke_incarnation(uint64_t incarnation) override;
+
+ private:
+  class Connection;
+  struct Transport;
+
+  ServerConnector connector_;
+  std::mutex mutex_;
+  std::map<uint64_t, std::weak_ptr<Transport>> transports_;  // By incarnation.
+};
+
+}  // namespace poolfs

@@ -1,0 +1,87 @@
+#include "pool/remote/replicas/backup_sockets.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+namespace poolfs {
+namespace {
+
+// Below the servers' failover timeout, so that a silent backup delays no call any longer than that.
+constexpr int kAnswerTimeoutMilliseconds = 300;
+constexpr size_t kAnswerFrameSize = kFrameHeaderSize + sizeof(BackupAnswer);
+constexpr size_t kSpareSocketCount = 2;
+constexpr std::chrono::seconds kMaxIdleTime{60};
+
+}  // namespace
+
+Result<BackupSocket> BackupSocket::open_socket(const std::string& address, const TokenKey& key,
+                                               uint64_t log_id, const std::stop_token& stop_token) {
+  const BackupRoute route{log_id, generate_random_id()};
+  return BackupSocket(TRY(open_control_socket(address, key, route.subscriber_id, stop_token)),
+                      route);
+}
+
+void BackupSocket::send_query() {
+  has_query_ = true;
+  // After a failure, no answer arrives either.
+  std::ignore =
+      send_all(socket_.get_descriptor(), make_frame(FrameType::kBackupQuery, route_.log_id));
+}
+
+Result<void> BackupSocket::confirm_result(FrameType result_type, int primary_socket) {
+  const bool is_logged = result_type == FrameType::kLoggedResult;
+  const size_t query_count = std::exchange(has_query_, false) ? 1 : 0;
+  if (!is_logged && query_count == 0) return make_error(EPROTO);
+  std::array<std::byte, 2 * kAnswerFrameSize> buffer{};
+  const size_t expected_size = (query_count + (is_logged ? 1 : 0)) * kAnswerFrameSize;
+  for (size_t size = 0; size < expected_size;) {
+    std::array<pollfd, 2> requests{
+        {{socket_.get_descriptor(), POLLIN, 0}, {primary_socket, POLLIN, 0}}};
+    poll(requests.data(), requests.size(), kAnswerTimeoutMilliseconds);
+    const ssize_t received_size =
+        recv(socket_.get_descriptor(), &buffer[size], expected_size - size, MSG_DONTWAIT);
+    if (received_size <= 0) return make_error(ECONNRESET);
+    size += static_cast<size_t>(received_size);
+    std::span<const std::byte> bytes = std::span(buffer).first(size);
+    while (const std::optional<Frame> frame = TRY(take_frame(bytes))) {
+      const auto answer = TRY(decode_message<BackupAnswer>(FrameType::kBackupAnswer, *frame));
+      if (answer == BackupAnswer::kObsolete) return make_error(ESTALE);
+    }
+  }
+  return {};
+}
+
+std::optional<BackupSocket> BackupSocketPool::take_socket() {
+  const std::scoped_lock lock(mutex_);
+  if (sockets_.empty()) return std::nullopt;
+  BackupSocket socket = std::move(sockets_.back().socket);
+  sockets_.pop_back();
+  return socket;
+}
+
+void BackupSocketPool::return_socket(BackupSocket socket) {
+  const std::scoped_lock lock(mutex_);
+  if (socket.get_route().log_id != log_id_) return;
+  sockets_.push_back({std::move(socket), std::chrono::steady_clock::now()});
+}
+
+void BackupSocketPool::select_log(uint64_t log_id) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(log_id_, log_id) != log_id) sockets_.clear();
+  if (sockets_.size() > 2 * kSpareSocketCount &&
+      std::chrono::steady_clock::now() - sockets_.front().return_time > kMaxIdleTime) {
+    sockets_.pop_front();
+  }
+}
+
+bool BackupSocketPool::has_log() {
+  const std::scoped_lock lock(mutex_);
+  return log_id_ != 0;
+}
+
+bool BackupSocketPool::needs_socket() {
+  const std::scoped_lock lock(mutex_);
+  return log_id_ != 0 && sockets_.size() < kSpareSocketCount;
+}
+
+}  // namespace poolfs

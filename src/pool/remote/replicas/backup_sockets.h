@@ -1,0 +1,57 @@
+// A host's connections to the backup of a member. Through them it confirms the primary's results
+// itself, so that a read takes one round trip and a write one and a half, instead of two each. See
+// BackupRoute, and journal/replication-latency.md.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "pool/remote/replicas/control_client.h"
+
+namespace poolfs {
+
+// Serves one request at a time, and has no unread answer between requests.
+class BackupSocket {
+ public:
+  static Result<BackupSocket> open_socket(const std::string& address, const TokenKey& key,
+                                          uint64_t log_id, const std::stop_token& stop_token);
+
+  const BackupRoute& get_route() const { return route_; }
+  // For a batch that cannot write.
+  void send_query();
+  // Waits briefly for the answers that a result of `result_type` needs, or until `primary_socket`
+  // is closed. After a failure the result is unconfirmed, and this socket unusable.
+  Result<void> confirm_result(FrameType result_type, int primary_socket);
+
+ private:
+  BackupSocket(ClientSocket socket, const BackupRoute& route)
+      : socket_(std::move(socket)), route_(route) {}
+
+  ClientSocket socket_;
+  BackupRoute route_;
+  bool has_query_ = false;
+};
+
+// The idle sockets. No request waits for one to be opened: it can leave the wait to the primary.
+// Thread-safe.
+class BackupSocketPool {
+ public:
+  std::optional<BackupSocket> take_socket();
+  void return_socket(BackupSocket socket);
+  // Closes the sockets of other logs, and one that has long been idle. 0 means no backup.
+  void select_log(uint64_t log_id);
+  bool has_log();
+  bool needs_socket();
+
+ private:
+  struct IdleSocket {
+    BackupSocket socket;
+    std::chrono::steady_clock::time_point return_time;
+  };
+
+  std::mutex mutex_;
+  uint64_t log_id_ = 0;
+  std::deque<IdleSocket> sockets_;  // The most recently used last.
+};
+
+}  // namespace poolfs

@@ -1,0 +1,38 @@
+// Connections that carry no batches. A server admits them in every role.
+#pragma once
+
+#include "pool/protocol/replica_protocol.h"
+#include "pool/remote/client_socket.h"
+
+namespace poolfs {
+
+inline constexpr std::chrono::seconds kControlTimeout{2};
+
+Result<ClientSocket> open_control_socket(std::string_view address, const TokenKey& key,
+                                         uint64_t connection_id, const std::stop_token& stop_token,
+                                         std::chrono::milliseconds timeout = kControlTimeout);
+
+// Connects at its first request, and after each failure.
+class ControlClient {
+ public:
+  ControlClient(std::string address, const TokenKey& key,
+                std::chrono::milliseconds timeout = kControlTimeout)
+      : address_(std::move(address)), key_(key), timeout_(timeout) {}
+
+  // The reply is valid until the next call.
+  Result<Frame> exchange_frames(std::span<const std::byte> request,
+                                const std::stop_token& stop_token = {});
+  Result<ReplicaStatus> fetch_status(const StatusRequest& request = {},
+                                     const std::stop_token& stop_token = {});
+  // Of the latest connection.
+  const std::string& get_numeric_address() const { return numeric_address_; }
+
+ private:
+  std::string address_;
+  TokenKey key_;
+  std::chrono::milliseconds timeout_;
+  std::optional<ClientSocket> socket_;
+  std::string numeric_address_;
+};
+
+}  // namespace poolfs

@@ -1,0 +1,209 @@
+#include "pool/remote/replicas/replica_locator.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace poolfs {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kStallTimeout{100};
+constexpr milliseconds kFastPollPeriod{20};
+// While there is no backup. A replacement is announced for longer before its peer may be stopped.
+constexpr milliseconds kDegradedPollPeriod{50};
+constexpr milliseconds kSlowPollPeriod{1000};
+// After the first primary has answered, the other listed addresses get this long to contradict it.
+constexpr milliseconds kFirstStatusTimeout{200};
+
+const ReplicaStatus* get_status(const auto& server) {
+  return server.status && *server.status ? &**server.status : nullptr;
+}
+
+}  // namespace
+
+ReplicaLocator::ReplicaLocator(const std::vector<std::string>& addresses, const TokenKey& key)
+    : key_(key) {
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& address : addresses) add_server(address, true);
+}
+
+ReplicaLocator::~ReplicaLocator() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stop_source_.request_stop();
+  }
+  for (Server& server : servers_) server.poller.join();
+}
+
+void ReplicaLocator::add_server(const std::string& address, bool is_listed) {
+  if (stop_source_.stop_requested() ||
+      std::ranges::find(servers_, address, &Server::address) != servers_.end()) {
+    return;
+  }
+  Server& server = servers_.emplace_back(Server{address, is_listed});
+  server.poller = std::jthread([this, &server] { run_poller(server, stop_source_.get_token()); });
+}
+
+Result<void> ReplicaLocator::wait_for_first_primary(Clock::duration timeout) {
+  const auto are_all_polled = [this] {
+    return std::ranges::all_of(
+        servers_, [](const Server& server) { return server.status || !server.is_listed; });
+  };
+  std::unique_lock lock(mutex_);
+  status_received_.wait_for(lock, timeout, [&] {
+    return primary_ != nullptr || !identity_check_ ||
+           (are_all_polled() && std::ranges::none_of(servers_, get_status<Server>));
+  });
+  status_received_.wait_for(lock, kFirstStatusTimeout, are_all_polled);
+  TRY(identity_check_);
+  if (primary_ == nullptr) return describe_servers();
+  return {};
+}
+
+Result<ReplicaLocator::Primary> ReplicaLocator::find_primary() {
+  const std::scoped_lock lock(mutex_);
+  if (primary_ == nullptr) return describe_servers();
+  return Primary{primary_->numeric_address, obsolete_source_.get_token()};
+}
+
+tl::unexpected<Error> ReplicaLocator::describe_servers() const {
+  std::vector<std::string> descriptions;
+  for (const Server& server : servers_) {
+    std::string description = "no answer";
+    if (const ReplicaStatus* status = get_status(server)) {
+      description = fmt::format("{}, file {}", get_role_name(status->role),
+                                get_file_state_name(status->record.state));
+    } else if (server.status) {
+      description = describe_error(server.status->error());
+    }
+    if (should_poll(server)) descriptions.push_back(server.address + ": " + description);
+  }
+  return make_error(EHOSTDOWN, "no replica is the primary ({})", fmt::join(descriptions, "; "));
+}
+
+void ReplicaLocator::search_primary(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  ++search_count_;
+  work_added_.notify_all();
+  status_received_.wait_for(lock, stop_token, kFastPollPeriod,
+                            [this, previous = primary_] { return primary_ != previous; });
+}
+
+ReplicaLocator::WaitScope ReplicaLocator::begin_wait() {
+  if (wait_count_ == 0) record_progress();
+  ++wait_count_;
+  return WaitScope(this);
+}
+
+bool ReplicaLocator::is_stalled() const {
+  return wait_count_ != 0 && Clock::now() - progress_time_.load() > kStallTimeout;
+}
+
+std::optional<BackupSocket> ReplicaLocator::take_backup_socket() {
+  std::optional<BackupSocket> socket = backup_sockets_.take_socket();
+  if (backup_sockets_.needs_socket()) work_added_.notify_all();
+  return socket;
+}
+
+// An announced address is polled while it answers or is still announced, unless an earlier address
+// reaches the same process.
+bool ReplicaLocator::should_poll(const Server& server) const {
+  if (server.is_listed || &server == primary_ || &server == backup_) return true;
+  const ReplicaStatus* own_status = get_status(server);
+  for (const Server& other : servers_) {
+    const ReplicaStatus* status = get_status(other);
+    if (status == nullptr) continue;
+    if (own_status == nullptr) {
+      if (std::ranges::count(status->peer_addresses, server.address) != 0) return true;
+    } else if (status->process_id == own_status->process_id) {
+      return &other == &server;
+    }
+  }
+  return primary_ == nullptr || get_status(*primary_) == nullptr;
+}
+
+milliseconds ReplicaLocator::choose_poll_period() {
+  if (primary_ == nullptr || is_stalled()) return kFastPollPeriod;
+  return backup_sockets_.has_log() ? kSlowPollPeriod : kDegradedPollPeriod;
+}
+
+void ReplicaLocator::run_poller(Server& server, const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "replica-poll");
+  ControlClient client(server.address, key_);
+  Clock::time_point poll_time{};
+  uint64_t search_count = 0;
+  const auto needs_socket = [&] { return backup_ == &server && backup_sockets_.needs_socket(); };
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    if (poll_time != Clock::time_point()) {
+      work_added_.wait_for(lock, stop_token, std::min(choose_poll_period(), kStallTimeout),
+                           [&] { return search_count != search_count_ || needs_socket(); });
+    }
+    const bool is_due = std::exchange(search_count, search_count_) != search_count_ ||
+                        Clock::now() - poll_time >= choose_poll_period();
+    if (is_due) poll_time = Clock::now();
+    const bool is_polled = is_due && should_poll(server);
+    lock.unlock();
+    if (is_polled) poll_server(server, client, stop_token);
+    open_backup_socket(server, stop_token);
+  }
+}
+
+void ReplicaLocator::poll_server(Server& server, ControlClient& client,
+                                 const std::stop_token& stop_token) {
+  Result<ReplicaStatus> status = client.fetch_status({.is_stalled = is_stalled()}, stop_token);
+  const std::scoped_lock lock(mutex_);
+  if (status) {
+    if (!identity_.is_known()) identity_ = status->identity;
+    if (const Result<void> check = check_same_member(identity_, *status); !check) {
+      const auto error = make_error(EINVAL, "{} {}", server.address, check.error().message);
+      if (server.is_listed) identity_check_ = error;
+      status = error;
+    }
+  }
+  if (status) {
+    server.numeric_address = client.get_numeric_address();
+    for (const std::string& address : status->peer_addresses) add_server(address, false);
+  }
+  server.status = std::move(status);
+  select_roles(server);
+  status_received_.notify_all();
+}
+
+void ReplicaLocator::select_roles(const Server& server) {
+  const ReplicaStatus* status = get_status(server);
+  if (status != nullptr && status->role == ReplicaRole::kBackup) {
+    if (backup_ == nullptr || server.is_listed) backup_ = &server;
+    if (backup_ == &server) backup_sockets_.select_log(status->record.log_id);
+  } else if (backup_ == &server) {
+    backup_ = nullptr;
+    backup_sockets_.select_log(0);
+  }
+  if (status == nullptr) return;  // The primary may only be slow.
+
+  const bool is_primary = status->role == ReplicaRole::kPrimary;
+  const bool is_better = primary_ == nullptr || status->record.term > primary_term_ ||
+                         (status->record.term == primary_term_ && get_status(*primary_) == nullptr);
+  const bool is_changed = primary_ == &server ? !is_primary : is_primary && is_better;
+  if (is_changed) {
+    if (is_primary && primary_term_ != 0) spdlog::info("{} is the primary now", server.address);
+    primary_ = is_primary ? &server : nullptr;
+    std::exchange(obsolete_source_, {}).request_stop();
+  }
+  if (primary_ == &server) primary_term_ = status->record.term;
+}
+
+void ReplicaLocator::open_backup_socket(const Server& server, const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  if (backup_ != &server || !backup_sockets_.needs_socket()) return;
+  const uint64_t log_id = get_status(server)->record.log_id;
+  lock.unlock();
+  if (auto socket = BackupSocket::open_socket(server.numeric_address, key_, log_id, stop_token)) {
+    backup_sockets_.return_socket(std::move(*socket));
+  } else {
+    record_backup_failure();
+  }
+}
+
+}  // namespace poolfs

@@ -1,0 +1,92 @@
+// Finds the primary and the backup of a replicated member (rules 11 and 19 of docs/replication.md).
+//
+// A thread for each known address polls its status: slowly, in order to learn of new addresses, and
+// fast while calls make no progress or there is no backup. A wrong choice costs only time, because
+// a replica that is no longer the primary cannot get a reply confirmed.
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <thread>
+
+#include "pool/remote/replicas/backup_sockets.h"
+
+namespace poolfs {
+
+// Thread-safe.
+class ReplicaLocator {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  struct Primary {
+    std::string address;               // Numeric.
+    std::stop_token obsolete_token{};  // Stops when that server is known not to be the primary.
+  };
+
+  struct WaitEnder {
+    void operator()(ReplicaLocator* locator) const { --locator->wait_count_; }
+  };
+  // Exists while a call waits for the primary.
+  using WaitScope = std::unique_ptr<ReplicaLocator, WaitEnder>;
+
+  ReplicaLocator(const std::vector<std::string>& addresses, const TokenKey& key);
+  ~ReplicaLocator();
+
+  // Waits up to `timeout` for a primary, unless no replica answers. Fails if the addresses belong
+  // to different members.
+  Result<void> wait_for_first_primary(Clock::duration timeout);
+  // Never waits. The error describes each replica.
+  Result<Primary> find_primary();
+  // Polls at once, and waits briefly for another primary.
+  void search_primary(const std::stop_token& stop_token);
+
+  WaitScope begin_wait();
+  void record_progress() { progress_time_.store(Clock::now(), std::memory_order_relaxed); }
+
+  std::optional<BackupSocket> take_backup_socket();
+  void return_backup_socket(BackupSocket socket) {
+    backup_sockets_.return_socket(std::move(socket));
+  }
+  // No request uses the backup until its next status.
+  void record_backup_failure() { backup_sockets_.select_log(0); }
+
+ private:
+  struct Server {
+    std::string address;
+    bool is_listed = false;  // In the URL. Otherwise a replica has announced it.
+    std::optional<Result<ReplicaStatus>> status{};  // Empty until the first poll has ended.
+    std::string numeric_address{};
+    std::jthread poller{};
+  };
+
+  void run_poller(Server& server, const std::stop_token& stop_token);
+  void poll_server(Server& server, ControlClient& client, const std::stop_token& stop_token);
+  void open_backup_socket(const Server& server, const std::stop_token& stop_token);
+  bool is_stalled() const;
+  // These require `mutex_`.
+  void add_server(const std::string& address, bool is_listed);
+  bool should_poll(const Server& server) const;
+  std::chrono::milliseconds choose_poll_period();
+  void select_roles(const Server& server);
+  tl::unexpected<Error> describe_servers() const;
+
+  const TokenKey key_;
+  std::atomic<uint32_t> wait_count_ = 0;
+  std::atomic<Clock::time_point> progress_time_{};
+  BackupSocketPool backup_sockets_;
+
+  std::mutex mutex_;
+  std::condition_variable_any work_added_;
+  std::condition_variable_any status_received_;
+  uint64_t search_count_ = 0;
+  MemberIdentity identity_;
+  Result<void> identity_check_;  // The first mismatch.
+  const Server* primary_ = nullptr;
+  uint32_t primary_term_ = 0;
+  std::stop_source obsolete_source_;
+  const Server* backup_ = nullptr;
+  std::stop_source stop_source_;
+  std::list<Server> servers_;
+};
+
+}  // namespace poolfs

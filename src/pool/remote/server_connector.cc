@@ -1,0 +1,165 @@
+#include "pool/remote/server_connector.h"
+
+#include <algorithm>
+
+#include "common/exponential_backoff.h"
+#include "common/net/socket_address.h"
+#include "common/thread/interruptible_sleep.h"
+#include "pool/pool_url.h"
+
+namespace poolfs {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kMinRetryDelay{2};
+constexpr milliseconds kMaxRetryDelay{250};
+// One probe of a replicated member outlasts a failover, so that no backoff is added to that.
+constexpr milliseconds kReplicaProbeDuration{2000};
+
+// One stalled connection must be replaced well before calls fail.
+milliseconds choose_stall_timeout(const RemotePoolOptions& options) {
+  constexpr milliseconds kMaxStallTimeout{5000};
+  return options.stall_timeout.value_or(
+      std::clamp(options.reconnect_timeout.value_or(milliseconds::max()) / 2, milliseconds(1),
+                 kMaxStallTimeout));
+}
+
+}  // namespace
+
+void RunSocket::add_interrupter(const std::stop_token& token) {
+  interrupters.push_back(std::make_unique<Interrupter>(
+      token, [descriptor = socket.get_descriptor()] { shutdown(descriptor, SHUT_RDWR); }));
+}
+
+ServerConnector::ServerConnector(std::string url, const TokenKey& key,
+                                 const RemotePoolOptions& options)
+    : url_(std::move(url)),
+      key_(key),
+      stall_timeout_(choose_stall_timeout(options)),
+      outages_(url_, options.reconnect_timeout, stall_timeout_,
+               std::bind_front(&ServerConnector::probe_server, this)) {}
+
+void ServerConnector::record_failed_request(const Error& error) {
+  // After any other error, the reconnection shows at once whether the server is gone.
+  if (error.code != ETIMEDOUT) return;
+  outages_.record_failure({error.code, fmt::format("{}: {}", url_, describe_error(error))},
+                          stall_timeout_);
+}
+
+ReplicaLocator::WaitScope ServerConnector::begin_wait() const {
+  ReplicaLocator* locator = locator_;
+  return locator != nullptr ? locator->begin_wait() : nullptr;
+}
+
+Result<void> ServerConnector::start_locator() {
+  const std::scoped_lock lock(address_mutex_);
+  if (owned_locator_) return {};
+  owned_locator_ = std::make_unique<ReplicaLocator>(TRY(parse_pool_url(url_)).members[0], key_);
+  locator_ = owned_locator_.get();
+  return {};
+}
+
+Result<void> ServerConnector::open_first_socket() {
+  const auto try_connection = [this] {
+    return open_socket({.connection_id = generate_random_id()}, {}).map([](const RunSocket&) {});
+  };
+  if (TRY(parse_pool_url(url_)).members[0].size() > 1) {
+    TRY(start_locator());
+  } else if (Result<void> result = try_connection(); locator_ == nullptr) {
+    return result;
+  }
+  if (const auto result = get_locator()->wait_for_first_primary(stall_timeout_); !result) {
+    return make_error(result.error().code, "{}: {}", url_, result.error().message);
+  }
+  return probe_server({});
+}
+
+Result<RunSocket> ServerConnector::open_socket(const ConnectionIdentity& identity,
+                                               const std::stop_token& stop_token) {
+  if (outages_.has_outage()) return make_error(ETIMEDOUT, "{}: the server is unreachable", url_);
+  std::unique_lock lock(address_mutex_);
+  const std::string address = address_;
+  lock.unlock();
+  const auto start_time = OutageTracker::Clock::now();
+  Result<RunSocket> socket = connect_to_member(address, identity, stop_token);
+  if (!socket && pool_size_ != 0 && socket.error().code != ESTALE && !stop_token.stop_requested()) {
+    outages_.record_failure(socket.error(), OutageTracker::Clock::now() - start_time);
+  }
+  return socket;
+}
+
+// A server that was restarted with a wrong token or version is waited for too: the operator can
+// correct that. Each connection finds ESTALE by itself.
+Result<void> ServerConnector::probe_server(const std::stop_token& stop_token) {
+  const ReplicaLocator::WaitScope wait = begin_wait();
+  const auto deadline = OutageTracker::Clock::now() + kReplicaProbeDuration;
+  while (true) {
+    auto socket = connect_to_member(url_, {.connection_id = generate_random_id()}, stop_token);
+    if (socket || socket.error().code == ESTALE) return {};
+    if (!wait || stop_token.stop_requested() || OutageTracker::Clock::now() > deadline) {
+      return tl::make_unexpected(std::move(socket.error()));
+    }
+    wait->search_primary(stop_token);
+  }
+}
+
+Result<RunSocket> ServerConnector::connect_to_member(const std::string& address,
+                                                     const ConnectionIdentity& identity,
+                                                     const std::stop_token& stop_token) {
+  const ReplicaLocator::WaitScope wait = begin_wait();
+  if (!wait) {
+    Result<RunSocket> socket = connect_to(address, identity, stop_token);
+    if (socket ? (socket->epoch & kReplicaEpochFlag) != 0 : socket.error().code == kNotPrimary) {
+      TRY(start_locator());
+    }
+    return socket;
+  }
+  const auto primary = wait->find_primary();
+  if (!primary) return make_error(primary.error().code, "{}: {}", url_, primary.error().message);
+  std::stop_source attempt;
+  const auto end_attempt = [&attempt] { attempt.request_stop(); };
+  const std::stop_callback on_stop(stop_token, end_attempt);
+  const std::stop_callback on_failover(primary->obsolete_token, end_attempt);
+  RunSocket socket = TRY(connect_to(primary->address, identity, attempt.get_token()));
+  socket.add_interrupter(primary->obsolete_token);
+  return socket;
+}
+
+Result<RunSocket> ServerConnector::connect_to(const std::string& address,
+                                              const ConnectionIdentity& identity,
+                                              const std::stop_token& stop_token) {
+  auto result = [&]() -> Result<RunSocket> {
+    ClientSocket socket = TRY(ClientSocket::connect_to(address, stall_timeout_, stop_token));
+    if (auto peer_address = socket.get_peer_address()) {
+      const std::scoped_lock lock(address_mutex_);
+      address_ = std::move(*peer_address);
+    }
+    const HistoryPoint point = history_.get_latest_point();
+    const Welcome welcome = TRY(socket.authenticate(key_, identity, stop_token, point));
+    if (pool_size_ == 0) pool_size_ = welcome.pool_size;
+    if (welcome.pool_size != pool_size_) {
+      return make_error(ESTALE, "the server now has another pool, of {} bytes instead of {}",
+                        welcome.pool_size, pool_size_);
+    }
+    TRY(history_.accept_run(point, welcome.run_id, welcome.retained_position));
+    return RunSocket{std::move(socket), welcome.run_id, welcome.epoch};
+  }();
+  if (!result)
+    return make_error(result.error().code, "{}: {}", url_, describe_error(result.error()));
+  result->add_interrupter(outages_.get_timeout_token());
+  return result;
+}
+
+Result<RunSocket> ServerConnector::wait_for_socket(ConnectionIdentity& identity,
+                                                   const std::stop_token& stop_token) {
+  for (ExponentialBackoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
+    TRY(outages_.wait_for_server(stop_token));
+    identity.connection_id = generate_random_id();
+    Result<RunSocket> socket = open_socket(identity, stop_token);
+    if (socket || socket.error().code == ESTALE) return socket;
+    sleep_unless_stopped(backoff.take_delay(), stop_token);
+  }
+}
+
+}  // namespace poolfs

@@ -1,0 +1,188 @@
+#include "pool/remote/socket_pool.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+#include "pool/protocol/batch_codec.h"
+
+namespace poolfs {
+namespace {
+
+constexpr std::chrono::seconds kMaxIdleTime{60};
+
+tl::unexpected<Error> make_epoch_error() {
+  return make_error(ECONNRESET, "the server has restarted, or has revoked this host");
+}
+
+}  // namespace
+
+Result<uint64_t> SocketPool::reconnect(uint64_t failed_epoch, uint64_t broken_socket_id,
+                                       const std::stop_token& stop_token) {
+  if (const auto epoch = find_usable_epoch(failed_epoch, broken_socket_id)) return *epoch;
+  const SingleFlight::Attempt attempt = reconnection_.begin_or_await_attempt(stop_token);
+  if (const auto epoch = find_usable_epoch(failed_epoch, broken_socket_id)) return *epoch;
+  ConnectionIdentity identity{.incarnation = incarnation_, .replaced_id = broken_socket_id};
+  RunSocket connection = TRY(connector_.wait_for_socket(identity, stop_token));
+  const uint64_t epoch = connection.epoch;
+  release_socket(adopt_socket(std::move(connection), identity));
+  const std::scoped_lock lock(mutex_);
+  if (failed_epoch != 0 && failed_epoch != epoch) ended_epoch_ = failed_epoch;
+  return epoch;
+}
+
+std::optional<uint64_t> SocketPool::find_usable_epoch(uint64_t failed_epoch,
+                                                      uint64_t broken_socket_id) {
+  const std::scoped_lock lock(mutex_);
+  const bool may_still_execute = broken_socket_id != 0 && failed_epoch != ended_epoch_;
+  if (may_still_execute || !is_healthy_ || epoch_ == failed_epoch) return std::nullopt;
+  return epoch_;
+}
+
+SocketPool::StartedRequest SocketPool::start_request(std::span<const PoolOperation> operations,
+                                                     uint64_t epoch,
+                                                     const std::stop_token& stop_token) {
+  if (stop_token.stop_requested()) return {make_error(EINTR)};
+  Result<SocketLease> lease = acquire_socket(epoch, stop_token);
+  if (!lease) return {tl::make_unexpected(std::move(lease.error()))};
+  Socket& socket = lease->front();
+  ReplicaLocator::WaitScope wait = connector_.begin_wait();
+  std::optional<BackupSocket> backup = wait ? wait->take_backup_socket() : std::nullopt;
+  const BackupRoute* route = backup ? &backup->get_route() : nullptr;
+  Result<void> status = encode_batch(operations, socket.request, route).and_then([&] {
+    // Batches share a request only while the link has a queue.
+    if (std::ranges::any_of(operations, is_separator)) compress_frame(socket.request);
+    socket.buffers.assign({{socket.request.data(), socket.request.size()}});
+    append_bulk_buffers(operations, PoolOperation::Kind::kWrite, socket.buffers);
+    return socket.connection.socket.send_buffers(socket.buffers, stop_token);
+  });
+  release_buffer(socket.request);
+  if (backup && std::ranges::none_of(operations, &PoolOperation::can_write)) backup->send_query();
+  return {std::move(status), std::move(*lease), std::move(wait), std::move(backup)};
+}
+
+RequestOutcome SocketPool::finish_request(StartedRequest request,
+                                          std::span<PoolOperation> operations,
+                                          const std::stop_token& stop_token) {
+  Result<size_t> result =
+      request.status.and_then([&] { return receive_result(request, operations, stop_token); });
+  // A stop request shuts the socket down, even if the reply has already arrived.
+  const bool is_stopped = stop_token.stop_requested();
+  if (result) {
+    if (!is_stopped) release_socket(std::move(request.lease));
+    return {std::move(result)};
+  }
+  const uint64_t socket_id =
+      request.lease.empty() ? 0 : request.lease.front().identity.connection_id;
+  if (is_stopped) return {make_error(EINTR), socket_id};
+  if (socket_id == 0) return {make_error(ECONNRESET, "{}", describe_error(result.error()))};
+  connector_.record_failed_request(result.error());
+  // After a partition, each idle socket could cost another stall timeout.
+  close_idle_sockets(request.lease.front().connection.epoch);
+  return {make_error(ECONNRESET, "{}: {}", connector_.get_url(), describe_error(result.error())),
+          socket_id};
+}
+
+Result<size_t> SocketPool::receive_result(StartedRequest& request,
+                                          std::span<PoolOperation> operations,
+                                          const std::stop_token& stop_token) {
+  Socket& socket = request.lease.front();
+  RunSocket& connection = socket.connection;
+  socket.buffers.clear();
+  append_bulk_buffers(operations, PoolOperation::Kind::kRead, socket.buffers);
+  Frame frame = TRY(connection.socket.receive_reply(socket.buffers, kMaxFrameBodySize, stop_token));
+  const FrameType result_type = frame.type;
+  const bool is_provisional = request.backup && (result_type == FrameType::kCleanResult ||
+                                                 result_type == FrameType::kLoggedResult);
+  if (is_provisional) frame.type = FrameType::kBatchResult;
+  const uint64_t position = TRY(decode_batch_result(frame, operations));
+  if (is_provisional) {
+    TRY(confirm_result(request, result_type, stop_token));
+  } else if (request.backup) {
+    request.wait->record_backup_failure();  // The primary has closed that log.
+  }
+  if (!connector_.record_reply({connection.run_id, position})) {
+    return make_error(ECONNRESET, "the result is from a previous server process");
+  }
+  connection.socket.release_frame();
+  return find_failed_index(operations);
+}
+
+Result<void> SocketPool::confirm_result(StartedRequest& request, FrameType result_type,
+                                        const std::stop_token& stop_token) {
+  ClientSocket& socket = request.lease.front().connection.socket;
+  if (request.backup && request.backup->confirm_result(result_type, socket.get_descriptor())) {
+    request.wait->return_backup_socket(std::move(*request.backup));
+    return {};
+  }
+  request.wait->record_backup_failure();
+  // The primary holds the result of an empty batch until every earlier batch is safe.
+  ByteBuffer empty_batch;
+  TRY(encode_batch({}, empty_batch));
+  return expect_frame_type(
+      TRY(socket.exchange_frames(empty_batch, kMaxControlBodySize, stop_token)),
+      FrameType::kBatchResult);
+}
+
+Result<SocketPool::SocketLease> SocketPool::acquire_socket(uint64_t epoch,
+                                                           const std::stop_token& stop_token) {
+  SocketLease lease = TRY(take_idle_socket(epoch));
+  if (!lease.empty()) return lease;
+  const ConnectionIdentity identity{.incarnation = incarnation_,
+                                    .connection_id = generate_random_id()};
+  Result<RunSocket> connection = connector_.open_socket(identity, stop_token);
+  // A server that is out of descriptors still serves the established connections.
+  if (!connection) lease = TRY(take_idle_socket(epoch));
+  if (!lease.empty()) return lease;
+  lease = adopt_socket(TRY(std::move(connection)), identity);
+  if (lease.front().connection.epoch == epoch) return lease;
+  release_socket(std::move(lease));
+  return make_epoch_error();
+}
+
+Result<SocketPool::SocketLease> SocketPool::take_idle_socket(uint64_t epoch) {
+  SocketLease lease;
+  const std::scoped_lock lock(mutex_);
+  if (epoch != epoch_) return make_epoch_error();
+  // The scheduler moves a thread towards the CPU that wakes it, so sockets that alternate between
+  // CPUs gather all their threads on a few (journal/transport-speed.md).
+  auto socket = std::ranges::find(idle_sockets_, sched_getcpu(), &Socket::last_cpu);
+  if (socket == idle_sockets_.end()) socket = idle_sockets_.begin();
+  if (socket == idle_sockets_.end()) return lease;
+  lease.splice(lease.end(), idle_sockets_, socket);
+  return lease;
+}
+
+// Two handshakes can return in the wrong order. `epoch_` is then obsolete until the next request
+// fails, since the server has closed every socket of that epoch.
+SocketPool::SocketLease SocketPool::adopt_socket(RunSocket connection,
+                                                 const ConnectionIdentity& identity) {
+  SocketLease lease;
+  lease.push_back({.connection = std::move(connection), .identity = identity});
+  const uint64_t epoch = lease.front().connection.epoch;
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(epoch_, epoch) != epoch) idle_sockets_.clear();
+  is_healthy_ = true;
+  return lease;
+}
+
+// Whatever remains in `lease` is closed after the mutex is released.
+void SocketPool::release_socket(SocketLease lease) {
+  lease.front().last_cpu = sched_getcpu();
+  const auto now = lease.front().release_time = std::chrono::steady_clock::now();
+  const std::scoped_lock lock(mutex_);
+  if (lease.front().connection.epoch != epoch_) return;
+  idle_sockets_.splice(idle_sockets_.begin(), lease);
+  if (now - idle_sockets_.back().release_time > kMaxIdleTime) {
+    lease.splice(lease.end(), idle_sockets_, std::prev(idle_sockets_.end()));
+  }
+}
+
+void SocketPool::close_idle_sockets(uint64_t epoch) {
+  const std::scoped_lock lock(mutex_);
+  if (epoch != epoch_) return;
+  is_healthy_ = false;
+  idle_sockets_.clear();
+}
+
+}  // namespace poolfs

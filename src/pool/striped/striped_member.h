@@ -1,0 +1,75 @@
+// A connection to one member of a striped pool, and the checks that it is the right member.
+//
+// A member that was replaced by an older copy is consistent in itself, but not with the others.
+// Member 0 therefore holds a *witness* for each other member, and each of those holds one for
+// member 0: the word {position, run ID} of the latest batch of the subject on which the holder
+// depends.
+//
+// Invariants:
+// 1. A batch raises the witness before it stores anything that depends on the subject: a commit
+//    depends on its data, and data depends on the batch that allocated its blocks.
+// 2. The run ID of a witness changes only by the CAS of verify_all_witnesses(), after the subject's
+// history
+//    was found to contain the witness.
+// 3. Raising fails if the run ID differs. So a commit that was delayed past a restart of the
+// subject
+//    cannot publish data that the restart has lost.
+#pragma once
+
+#include "pool/striped/striped_layout.h"
+
+namespace poolfs {
+
+constexpr PoolOffset get_witness_address(uint32_t subject_index) {
+  return PoolOffset{1024} + subject_index * sizeof(Word);
+}
+
+// Forwards to a connection, and remembers whether that needs reconnect().
+class MemberConnection {
+ public:
+  MemberConnection(Pool& pool, uint64_t incarnation)
+      : pool_(pool), connection_(pool.create_connection(incarnation)) {}
+
+  const std::string& get_location() const { return pool_.get_location(); }
+  // The run of the member's server at the latest ensure_connected().
+  uint64_t get_run_id() const { return run_id_; }
+  // Returns the word {position, run ID} of the latest batch whose result this process has received.
+  // Like the batches, fails with ECONNRESET if that belongs to another run than get_run_id().
+  Result<Word> get_latest_word();
+
+  Result<size_t> execute_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) {
+    return check_result(connection_->execute(batch, stop_token));
+  }
+  void start_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) {
+    connection_->start_batch(batch, stop_token);
+  }
+  Result<size_t> finish_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) {
+    return check_result(connection_->finish_batch(batch, stop_token));
+  }
+  Result<void> load_words(PoolOffset address, std::span<Word> words,
+                          const std::stop_token& stop_token);
+  void require_reconnection() { is_connected_ = false; }
+  Result<void> ensure_connected(const std::stop_token& stop_token);
+
+ private:
+  Result<size_t> check_result(Result<size_t> result);
+
+  Pool& pool_;
+  std::unique_ptr<PoolConnection> connection_;
+  uint64_t run_id_ = 0;
+  bool is_connected_ = false;
+};
+
+// Fails with ESTALE unless each member has every batch on which another depends.
+Result<void> verify_all_witnesses(std::span<MemberConnection> members,
+                                  const std::stop_token& stop_token);
+
+// Makes `member` accept the other members in any state. No server may be running.
+Result<void> clear_witnesses(const PoolMemory& member);
+
+// Does not validate the label. It is zero in a pool that is not striped.
+Result<MemberLabel> fetch_label(Pool& member);
+// Reads the labels of `members`. Fails unless they are all members of one pool, in its order.
+Result<StripeGeometry> read_stripe_geometry(std::span<const std::shared_ptr<Pool>> members);
+
+}  // namespace poolfs

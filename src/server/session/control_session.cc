@@ -1,0 +1,52 @@
+#include "server/session/control_session.h"
+
+namespace poolfs {
+
+ControlSession::ControlSession(ServerProcess& process, ReplicaDriver* replica,
+                               uint64_t connection_id, const Waker& waker)
+    : process_(process), replica_(replica), add_due_answer_([this, waker] {
+        ++due_answer_count_;
+        waker();
+      }) {
+  if (replica_ != nullptr) replica_->add_subscriber(connection_id, add_due_answer_);
+}
+
+ControlSession::~ControlSession() {
+  if (replica_ == nullptr) return;
+  replica_->remove_waker(add_due_answer_);
+  if (log_id_ != 0) replica_->handle_closed_log(log_id_);
+}
+
+Result<void> ControlSession::receive_frames(ByteStream& stream, ByteBuffer& output) {
+  std::span<const std::byte>& bytes =
+      input_.add_received_bytes(TRY(stream.receive_bytes(input_.get_free_space())));
+  while (log_id_ == 0) {
+    std::span<const std::byte> remainder = bytes;
+    const std::optional<Frame> frame = TRY(take_frame(remainder));
+    if (!frame) return {};
+    if (frame->type == FrameType::kLogBegin && replica_ != nullptr) break;
+    append_to_buffer(output, TRY(handle_request(*frame)));
+    bytes = remainder;
+  }
+  append_to_buffer(output, TRY(replica_->receive_log(log_id_, bytes)));
+  return {};
+}
+
+void ControlSession::append_due_answers(ByteBuffer& output) {
+  for (uint64_t count = due_answer_count_.exchange(0); count != 0; --count) {
+    append_to_buffer(output, make_frame(FrameType::kBackupAnswer, BackupAnswer::kApplied));
+  }
+}
+
+Result<ByteBuffer> ControlSession::handle_request(const Frame& request) {
+  if (request.type == FrameType::kArbiterRequest) {
+    const std::scoped_lock lock(process_.arbiter_mutex);
+    return process_.arbiter.handle_request(request);
+  }
+  if (replica_ != nullptr) return replica_->handle_request(request);
+  TRY(expect_frame_type(request, FrameType::kStatusRequest));
+  return encode_status(
+      {{.process_id = process_.arbiter.get_run_id(), .role = ReplicaRole::kUnreplicated}});
+}
+
+}  // namespace poolfs

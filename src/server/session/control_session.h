@@ -1,0 +1,45 @@
+#pragma once
+
+#include "server/replica_driver.h"
+#include "server/replication/arbiter.h"
+#include "server/server_statistics.h"
+#include "server/session/byte_stream.h"
+#include "server/session/stream_buffer.h"
+
+namespace poolfs {
+
+// What the servers of one process share.
+struct ServerProcess {
+  ServerStatistics statistics;
+  std::mutex arbiter_mutex;
+  Arbiter arbiter{generate_random_id()};  // Its run ID identifies the process.
+};
+
+// The server's side of an authenticated connection with ConnectionPurpose::kControl. It carries
+// either requests of hosts and replicas, or one log.
+class ControlSession {
+ public:
+  // `replica` is null in a server without a peer.
+  ControlSession(ServerProcess& process, ReplicaDriver* replica, uint64_t connection_id,
+                 const Waker& waker);
+  ControlSession(const ControlSession&) = delete;
+  ControlSession& operator=(const ControlSession&) = delete;
+  ~ControlSession();
+
+  // Appends the replies to `output`. After an error, close the connection.
+  Result<void> receive_frames(ByteStream& stream, ByteBuffer& output);
+  // Appends each BackupAnswer::kApplied for which the waker has run.
+  void append_due_answers(ByteBuffer& output);
+
+ private:
+  Result<ByteBuffer> handle_request(const Frame& request);
+
+  ServerProcess& process_;
+  ReplicaDriver* const replica_;
+  std::atomic<uint64_t> due_answer_count_ = 0;
+  const Waker add_due_answer_;
+  StreamBuffer input_;
+  uint64_t log_id_ = 0;
+};
+
+}  // namespace poolfs

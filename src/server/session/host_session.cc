@@ -1,0 +1,206 @@
+#include "server/session/host_session.h"
+
+#include <spdlog/spdlog.h>
+
+namespace poolfs {
+namespace {
+
+// A decoded batch can take 640 KiB, too much to keep for each connection.
+thread_local std::unique_ptr<BatchExecution> spare_execution;
+
+}  // namespace
+
+bool ServerContext::is_pool_intact() {
+  if (history.is_intact() && (!use_mark || use_mark->is_intact())) return true;
+  if (!is_overwrite_logged.exchange(true)) {
+    spdlog::error(
+        "the pool was overwritten with an older copy or another pool while it was served; every "
+        "client is refused from now on; restart the server, and mount the pool again");
+  }
+  return false;
+}
+
+Session::Session(ServerContext& context, std::function<void()> on_close, Result<void> admission,
+                 Waker waker)
+    : context_(context),
+      admission_(std::move(admission)),
+      gate_(std::move(on_close)),
+      waker_(std::move(waker)) {
+  encode_message(FrameType::kChallenge, challenge_, output_);
+  ++context_.statistics.connection_count;
+}
+
+Session::~Session() {
+  if (run_id_ != 0) context_.replica->remove_waker(waker_);
+  if (identity_) context_.registry.remove_session(*identity_, gate_);
+  --context_.statistics.connection_count;
+}
+
+Result<void> Session::transfer_bytes(ByteStream& stream) {
+  Result<void> result;
+  if (required_sequence_ != 0) {
+    TRY(poll_held_reply());
+    // Only the end of the connection may arrive before the reply.
+    std::byte byte{};
+    if (required_sequence_ != 0 && TRY(stream.receive_bytes({&byte, 1})) != 0) {
+      return make_error(EPROTO, "bytes follow a frame that has not been answered");
+    }
+  } else if (control_) {
+    control_->append_due_answers(output_);
+    if (output_.empty()) result = control_->receive_frames(stream, output_);
+  } else {
+    if (!execution_ && output_.empty()) result = receive_frame(stream);
+    if (result && execution_) result = continue_batch(stream);
+    if (result && required_sequence_ != 0) result = poll_held_reply();
+  }
+  // After an error, the output is a refusal.
+  const Result<void> sent = has_output() ? send_output(stream) : Result<void>();
+  return result ? sent : result;
+}
+
+Result<void> Session::poll_held_reply() {
+  if (TRY(context_.replica->is_reply_released(run_id_, required_sequence_, waker_))) {
+    required_sequence_ = 0;
+  }
+  return {};
+}
+
+Result<void> Session::receive_frame(ByteStream& stream) {
+  const size_t size = TRY(stream.receive_bytes(assembler_.get_free_space()));
+  const size_t max_body_size = is_authenticated() ? kMaxFrameBodySize : kMaxHandshakeBodySize;
+  const std::optional<Frame> frame = TRY(assembler_.add_received_bytes(size, max_body_size));
+  if (!frame) return {};
+  if (is_authenticated() && frame->type != FrameType::kRevoke) return begin_batch(*frame);
+  TRY(check_trailing_size(*frame));
+  TRY(is_authenticated() ? handle_revoke(*frame) : handle_hello(*frame));
+  context_.statistics.received_bytes += kFrameHeaderSize + frame->body.size();
+  context_.statistics.sent_bytes += output_.size();
+  assembler_.discard_frame();
+  return {};
+}
+
+Result<void> Session::send_output(ByteStream& stream) {
+  for (ByteBuffer* buffer : {&bulk_output_, &output_}) {
+    if (buffer->empty()) continue;
+    sent_size_ +=
+        TRY(stream.send_bytes(std::span(*buffer).subspan(sent_size_), buffer != &output_));
+    if (sent_size_ < buffer->size()) break;
+    sent_size_ = 0;
+    release_buffer(*buffer);
+  }
+  return {};
+}
+
+tl::unexpected<Error> Session::refuse_hello(RefusalCause cause, const Error& error) {
+  encode_message(FrameType::kRefusal, cause, output_);
+  return tl::make_unexpected(error);
+}
+
+Result<void> Session::handle_hello(const Frame& frame) {
+  const Result<Hello> hello = verify_hello(context_.key, challenge_, frame);
+  if (!hello && hello.error().code == EACCES) {
+    return refuse_hello(RefusalCause::kWrongToken, hello.error());
+  }
+  const ConnectionIdentity identity = TRY(hello).identity;
+  if (!admission_) return refuse_hello(RefusalCause::kWrongUser, admission_.error());
+  Welcome welcome;
+  if (identity.purpose == ConnectionPurpose::kControl) {
+    control_ = std::make_unique<ControlSession>(*context_.process, context_.replica.get(),
+                                                identity.connection_id, waker_);
+  } else {
+    welcome = TRY(admit_host(*hello));
+  }
+  encode_message(FrameType::kWelcome, sign_welcome(context_.key, *hello, welcome), output_);
+  return {};
+}
+
+Result<Welcome> Session::admit_host(const Hello& hello) {
+  if (!context_.is_pool_intact()) {
+    return refuse_hello(RefusalCause::kPoolOverwritten, {ECANCELED, {}});
+  }
+  Welcome welcome{
+      .pool_size = context_.memory.get_size(),
+      .run_id = context_.history.get_run_id(),
+      .retained_position = TRY(context_.history.find_last_position(hello.latest_point.run_id)),
+      .epoch = TRY(context_.registry.add_session(hello.identity, gate_))};
+  identity_ = hello.identity;
+  if (context_.replica) {
+    const auto admission = context_.replica->admit_host(hello.latest_point.run_id);
+    if (!admission) return refuse_hello(RefusalCause::kNotPrimary, admission.error());
+    welcome.run_id = run_id_ = admission->run_id;
+    welcome.retained_position = admission->retained_position;
+    // Each run has epochs of its own, like a new process.
+    welcome.epoch = (welcome.epoch + run_id_) | kReplicaEpochFlag;
+    required_sequence_ = admission->required_sequence;
+  }
+  if (welcome.retained_position < hello.latest_point.position) {
+    spdlog::warn(
+        "incarnation {:016x} has seen batch {}, which this pool lacks: the pool is an older copy "
+        "or was replaced, and that host must mount it again",
+        hello.identity.incarnation, hello.latest_point.position);
+  }
+  return welcome;
+}
+
+Result<void> Session::begin_batch(Frame frame) {
+  route_ = {};
+  if (frame.type == FrameType::kRoutedBatch) {
+    FrameReader reader(frame.body);
+    route_ = TRY(reader.read_value<BackupRoute>());
+    frame.type = FrameType::kBatch;
+    frame.body = reader.read_remainder();
+  }
+  execution_ = spare_execution ? std::move(spare_execution) : std::make_unique<BatchExecution>();
+  return execution_->decode_request(context_.memory, frame, output_);
+}
+
+Result<bool> Session::execute_batch(ByteStream& stream) {
+  if (!TRY(execution_->execute_operations(stream, bulk_output_))) return false;
+  execution_->finish_result(TRY(context_.history.advance_position()));
+  return true;
+}
+
+Result<bool> Session::execute_replicated_batch(ByteStream& stream) {
+  if (!TRY(execution_->buffer_bulk_data(stream))) return false;
+  const ReplyPlan plan =
+      TRY(context_.replica->execute_batch(run_id_, execution_->get_operations(), route_, [&] {
+        return execution_->execute_operations(stream, bulk_output_).map([](bool) {});
+      }));
+  execution_->finish_result(plan.position, plan.type);
+  required_sequence_ = plan.required_sequence;
+  return true;
+}
+
+// After an error `execution_` stays set, so that its partial result is never sent.
+Result<void> Session::continue_batch(ByteStream& stream) {
+  const auto start_time = std::chrono::steady_clock::now();
+  if (!context_.is_pool_intact()) return make_error(ECANCELED);
+  bool is_finished = false;
+  TRY(gate_.run_if_open([&]() -> Result<void> {
+    is_finished = TRY(context_.replica ? execute_replicated_batch(stream) : execute_batch(stream));
+    return {};
+  }));
+  if (!is_finished) return {};
+  ServerStatistics& statistics = context_.statistics;
+  statistics.batch_latencies.record_latency(0, std::chrono::steady_clock::now() - start_time);
+  ++statistics.batch_count;
+  statistics.operation_count += execution_->get_operations().size();
+  statistics.received_bytes += execution_->get_request_size();
+  statistics.sent_bytes += execution_->get_reply_size();
+  spare_execution = std::move(execution_);
+  assembler_.discard_frame();
+  return {};
+}
+
+Result<void> Session::handle_revoke(const Frame& frame) {
+  const auto incarnation = TRY(decode_message<uint64_t>(FrameType::kRevoke, frame));
+  if (incarnation == 0) return make_error(EPROTO, "incarnation 0 cannot be revoked");
+  const size_t closed_count = context_.registry.revoke_incarnation(incarnation);
+  if (context_.replica) required_sequence_ = TRY(context_.replica->append_barrier(run_id_));
+  ++context_.statistics.revocation_count;
+  spdlog::info("revoked incarnation {:016x}, which had {} connections", incarnation, closed_count);
+  FrameWriter(output_, FrameType::kRevokeResult).finish_frame();
+  return {};
+}
+
+}  // namespace poolfs

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "pool/integrity/dirty_flag.h"
+#include "pool/mapped/pool_memory.h"
+#include "pool/protocol/handshake.h"
+#include "pool/protocol/wire_format.h"
+#include "server/server_statistics.h"
+#include "server/session/batch_execution.h"
+#include "server/session/control_session.h"
+#include "server/session/session_registry.h"
+
+namespace poolfs {
+
+// What all sessions of one server share.
+struct ServerContext {
+  // False, for good, once the pool has been overwritten under the server. Logs the first failure.
+  bool is_pool_intact();
+
+  PoolMemory memory;
+  TokenKey key;
+  std::shared_ptr<UseMark> use_mark{};  // Null for an unformatted pool.
+  BatchHistory history{};
+  std::atomic<bool> is_overwrite_logged = false;
+  SessionRegistry registry{};
+  std::shared_ptr<ServerProcess> process = std::make_shared<ServerProcess>();
+  ServerStatistics& statistics = process->statistics;
+  // Null unless the pool is replicated. It then has the use mark and the history.
+  std::unique_ptr<ReplicaDriver> replica{};
+};
+
+// The server's side of the protocol on one connection, without the socket. A batch starts only
+// after its whole frame has arrived and is valid, so a cut or malformed frame changes nothing.
+class Session {
+ public:
+  // Leaves the challenge in the output. `on_close` runs on any thread, when the connection has been
+  // replaced or revoked. If `admission` is an error, the hello is refused.
+  Session(
+      ServerContext& context, std::function<void()> on_close, Result<void> admission = {},
+      Waker waker = [] {});
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  bool is_authenticated() const { return identity_ || control_; }
+
+  // Receives, executes and answers at most one request, as far as that needs no wait. After an
+  // error, close the connection.
+  Result<void> transfer_bytes(ByteStream& stream);
+  // If true, the next transfer only sends. That bounds the memory of a peer that does not read.
+  bool has_output() const { return !execution_ && required_sequence_ == 0 && !output_.empty(); }
+
+ private:
+  Result<void> receive_frame(ByteStream& stream);
+  Result<void> handle_hello(const Frame& frame);
+  Result<Welcome> admit_host(const Hello& hello);
+  tl::unexpected<Error> refuse_hello(RefusalCause cause, const Error& error);
+  Result<void> begin_batch(Frame frame);
+  Result<void> continue_batch(ByteStream& stream);
+  Result<bool> execute_batch(ByteStream& stream);
+  Result<bool> execute_replicated_batch(ByteStream& stream);
+  Result<void> poll_held_reply();
+  Result<void> handle_revoke(const Frame& frame);
+  Result<void> send_output(ByteStream& stream);
+
+  ServerContext& context_;
+  const Result<void> admission_;
+  Challenge challenge_ = make_challenge();
+  std::optional<ConnectionIdentity> identity_;
+  ExecutionGate gate_;
+  FrameAssembler assembler_;
+  std::unique_ptr<BatchExecution> execution_;  // Between calls, only while it waits for bulk data.
+  ByteBuffer bulk_output_;                     // Precedes `output_`.
+  ByteBuffer output_;
+  size_t sent_size_ = 0;  // Of the first of these two that is not empty.
+
+  const Waker waker_;
+  std::unique_ptr<ControlSession> control_;  // Takes over after the hello of a control connection.
+  // Of a host's connection to a replica.
+  uint64_t run_id_ = 0;
+  BackupRoute route_;
+  uint64_t required_sequence_ = 0;  // Not 0 while the output is held.
+};
+
+}  // namespace poolfs

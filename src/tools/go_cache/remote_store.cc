@@ -1,0 +1,130 @@
+#include "tools/go_cache/remote_store.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <cstring>
+
+namespace poolfs::go_cache {
+namespace {
+
+// Few directories, because a host's first request in each takes further round trips.
+std::string get_object_path(const Digest& action_id) {
+  const std::string name = format_hex(action_id);
+  return fmt::format("{}/{}", name.front(), name);
+}
+
+std::string get_successors_path(const Digest& action_id) {
+  return get_object_path(action_id) + ".next";
+}
+
+// Copies the start of `source` to `destination`, and removes the copied bytes from both spans.
+void transfer_bytes(std::span<const std::byte>& source, std::span<std::byte>& destination) {
+  const size_t size = std::min(source.size(), destination.size());
+  std::memcpy(destination.data(), source.data(), size);
+  source = source.subspan(size);
+  destination = destination.subspan(size);
+}
+
+}  // namespace
+
+std::optional<Entry> RemoteStore::download_entry(const Digest& action_id) {
+  const Result<Entry> entry = try_download_entry(action_id);
+  if (entry) return *entry;
+  report_failure(entry.error());
+  return std::nullopt;
+}
+
+void RemoteStore::upload_entry(const Digest& action_id, const Entry& entry) {
+  const std::string path = local_store_.get_output_path(entry);
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) return report_failure(make_system_error(path).value());
+  const size_t mapping_size = std::max<size_t>(entry.output_size, 1);
+  const auto content = MappedMemory::create(mapping_size, PROT_READ, MAP_SHARED, file.get(), path);
+  if (!content) return report_failure(content.error());
+  upload_object(get_object_path(action_id), {std::as_bytes(std::span(&entry, 1)),
+                                             content->get_bytes().first(entry.output_size)});
+}
+
+void RemoteStore::refresh_entry(const Digest& action_id, const Entry& entry) {
+  const Result<void> result = send_request("HEAD", get_object_path(action_id));
+  if (result) return;
+  if (result.error().code == ENOENT) return upload_entry(action_id, entry);
+  report_failure(result.error());
+}
+
+std::vector<Digest> RemoteStore::download_successors(const Digest& action_id) {
+  std::vector<Digest> successors(kMaxSuccessorCount);
+  std::span<std::byte> unused_bytes = std::as_writable_bytes(std::span(successors));
+  const Result<void> result =
+      send_request("GET", get_successors_path(action_id), {}, [&](Connection::Bytes part) {
+        transfer_bytes(part, unused_bytes);
+        return Result<void>();
+      });
+  if (!result) report_failure(result.error());
+  successors.resize(kMaxSuccessorCount - unused_bytes.size() / sizeof(Digest));
+  return successors;
+}
+
+void RemoteStore::upload_successors(const Digest& action_id, std::span<const Digest> successors) {
+  upload_object(get_successors_path(action_id), {std::as_bytes(successors)});
+}
+
+Result<Entry> RemoteStore::try_download_entry(const Digest& action_id) {
+  Entry entry;
+  std::span<std::byte> missing_header = std::as_writable_bytes(std::span(&entry, 1));
+  std::unique_ptr<LocalStore::PartialOutput> output;
+  TRY(send_request("GET", get_object_path(action_id), {},
+                   [&](Connection::Bytes part) -> Result<void> {
+                     transfer_bytes(part, missing_header);
+                     if (!missing_header.empty()) return {};
+                     if (!output) output = TRY(local_store_.create_output());
+                     return output->append_bytes(part);
+                   }));
+  if (!output || entry.magic != Entry::kMagic || entry.output_size != output->size) {
+    return make_error(EBADMSG, "{}/{} is not an entry of Go's cache", url_.path,
+                      get_object_path(action_id));
+  }
+  TRY(local_store_.add_entry(action_id, entry, *output));
+  return entry;
+}
+
+void RemoteStore::upload_object(const std::string& path,
+                                std::initializer_list<Connection::Bytes> body_parts) {
+  if (!is_writable_) return;
+  const Result<void> result = send_request("PUT", path, body_parts);
+  if (result) return;
+  if (result.error().code == ENOENT) {
+    return report_failure({EINVAL, fmt::format("PUT {}/{}: status 404", url_.path, path)});
+  }
+  if (result.error().code == EACCES) is_writable_ = false;
+  report_failure(result.error());
+}
+
+Result<void> RemoteStore::send_request(std::string_view method, const std::string& path,
+                                       std::initializer_list<Connection::Bytes> body_parts,
+                                       const Connection::BodyHandler& on_body) {
+  if (!is_available_) return make_error(ENOTCONN);
+  std::unique_ptr<Connection> connection;
+  if (const std::scoped_lock lock(mutex_); !idle_connections_.empty()) {
+    connection = std::move(idle_connections_.back());
+    idle_connections_.pop_back();
+  }
+  if (!connection) connection = std::make_unique<Connection>(url_, options_);
+  Result<void> result = connection->send_request(method, path, body_parts, on_body);
+  const std::scoped_lock lock(mutex_);
+  idle_connections_.push_back(std::move(connection));
+  return result;
+}
+
+void RemoteStore::report_failure(const Error& error) {
+  if (error.code == ENOENT) return;
+  const bool is_outage = error.code == ENOTCONN || error.code == EIO;
+  if (is_outage && !is_available_.exchange(false)) return;
+  const std::scoped_lock lock(mutex_);
+  if (!reported_error_codes_.insert(error.code).second) return;
+  std::fprintf(stderr, "poolfs go-cache: warning: %s%s\n", describe_error(error).c_str(),
+               is_outage ? "; continuing without the shared cache" : "");
+}
+
+}  // namespace poolfs::go_cache

@@ -1,0 +1,56 @@
+// Go's entries on an HTTP listener. One object holds an entry and its output, so a hit is one
+// request, and eviction cannot separate the two.
+#pragma once
+
+#include <atomic>
+#include <set>
+
+#include "common/net/http_connection.h"
+#include "tools/go_cache/local_store.h"
+
+namespace poolfs::go_cache {
+
+inline constexpr size_t kMaxSuccessorCount = 64;
+
+// No failure reaches the build: each kind is printed once. After an outage, or a request that timed
+// out, no further request is sent. Thread-safe.
+class RemoteStore {
+ public:
+  RemoteStore(http::Url url, http::ClientOptions options, LocalStore& local_store)
+      : url_(std::move(url)), options_(std::move(options)), local_store_(local_store) {}
+
+  // Adds the entry to the local store.
+  std::optional<Entry> download_entry(const Digest& action_id);
+
+  // These two require that the local store has pinned the entry's output.
+  void upload_entry(const Digest& action_id, const Entry& entry);
+  // Records a use of the object for eviction, or uploads it if it is absent.
+  void refresh_entry(const Digest& action_id, const Entry& entry);
+
+  // See downloader.h. An absent list is empty.
+  std::vector<Digest> download_successors(const Digest& action_id);
+  void upload_successors(const Digest& action_id, std::span<const Digest> successors);
+
+ private:
+  using Connection = http::ClientConnection;
+
+  Result<Entry> try_download_entry(const Digest& action_id);
+  void upload_object(const std::string& path, std::initializer_list<Connection::Bytes> body_parts);
+  Result<void> send_request(std::string_view method, const std::string& path,
+                            std::initializer_list<Connection::Bytes> body_parts = {},
+                            const Connection::BodyHandler& on_body = {});
+  // Ignores ENOENT.
+  void report_failure(const Error& error);
+
+  const http::Url url_;
+  const http::ClientOptions options_;
+  LocalStore& local_store_;
+  std::atomic<bool> is_available_ = true;
+  std::atomic<bool> is_writable_ = true;
+
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_connections_;
+  std::set<int> reported_error_codes_;
+};
+
+}  // namespace poolfs::go_cache

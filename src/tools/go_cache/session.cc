@@ -1,0 +1,106 @@
+#include "tools/go_cache/session.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "tools/go_cache/downloader.h"
+#include "tools/go_cache/protocol.h"
+
+namespace poolfs::go_cache {
+namespace {
+
+constexpr size_t kRequestThreadCount = 16;
+constexpr size_t kBackgroundThreadCount = 16;
+
+class Session {
+ public:
+  Session(std::ostream& output, LocalStore& local_store, RemoteStore& remote_store)
+      : output_(output), local_store_(local_store), remote_store_(remote_store) {}
+
+  Result<void> serve_requests(std::istream& input) {
+    std::optional<Request> request = TRY(read_request(input));
+    for (; request && request->command != "close"; request = TRY(read_request(input))) {
+      dispatch_request(std::move(*request));
+    }
+    request_threads_.join();
+    downloader_.cancel_prefetches();
+    downloader_.upload_successor_lists();
+    background_threads_.join();
+    if (request) send_response(format_close_response(request->id));
+    return {};
+  }
+
+ private:
+  void dispatch_request(Request request) {
+    downloader_.record_use(request.action_id, request.command == "put");
+    if (request.command == "get") return serve_get(request.id, request.action_id);
+    post(request_threads_, [this, request = std::move(request)] {
+      const Result<void> result =
+          request.command == "put"
+              ? serve_put(request)
+              : make_error(ENOSYS, "the command '{}' is not get, put or close", request.command);
+      if (!result) send_response(format_error_response(request.id, result.error()));
+    });
+  }
+
+  void serve_get(int64_t id, const Digest& action_id) {
+    if (const std::optional<Entry> entry = local_store_.find_entry(action_id)) {
+      send_entry(id, *entry);
+      if (downloader_.has_requested(action_id)) return downloader_.prefetch_successors(action_id);
+      post(background_threads_,
+           [this, action_id, entry = *entry] { remote_store_.refresh_entry(action_id, entry); });
+      return;
+    }
+    post(request_threads_, [this, id, action_id] {
+      const std::optional<Entry> entry = downloader_.download_entry(action_id);
+      entry ? send_entry(id, *entry) : send_response(format_miss_response(id));
+    });
+    downloader_.prefetch_successors(action_id);
+  }
+
+  Result<void> serve_put(const Request& request) {
+    const std::vector<uint8_t> body = TRY(decode_body(request));
+    const std::chrono::nanoseconds time = std::chrono::system_clock::now().time_since_epoch();
+    const Entry entry{
+        .output_id = request.output_id, .output_size = body.size(), .store_time = time.count()};
+    const auto output = TRY(local_store_.create_output());
+    TRY(output->append_bytes(std::as_bytes(std::span(body))));
+    TRY(local_store_.add_entry(request.action_id, entry, *output));
+    send_entry(request.id, entry);
+    post(background_threads_, [this, action_id = request.action_id, entry] {
+      remote_store_.upload_entry(action_id, entry);
+    });
+    return {};
+  }
+
+  void send_entry(int64_t id, const Entry& entry) {
+    send_response(format_entry_response(id, entry, local_store_.get_output_path(entry)));
+  }
+
+  void send_response(std::string_view response) {
+    const std::scoped_lock lock(output_mutex_);
+    output_ << response << '\n' << std::flush;
+  }
+
+  std::mutex output_mutex_;
+  std::ostream& output_;
+  LocalStore& local_store_;
+  RemoteStore& remote_store_;
+  Downloader downloader_{local_store_, remote_store_, [this](std::function<void()> task) {
+                           post(background_threads_, std::move(task));
+                         }};
+  // For uploads and prefetches. The request threads post to these, so they are destroyed first.
+  boost::asio::thread_pool background_threads_{kBackgroundThreadCount};
+  boost::asio::thread_pool request_threads_{kRequestThreadCount};
+};
+
+}  // namespace
+
+Result<void> serve_session(std::istream& input, std::ostream& output, LocalStore& local_store,
+                           RemoteStore& remote_store) {
+  // Go continues while the threads start.
+  output << kCapabilitiesResponse << '\n' << std::flush;
+  return Session(output, local_store, remote_store).serve_requests(input);
+}
+
+}  // namespace poolfs::go_cache

@@ -1,0 +1,278 @@
+#include "tools/prune/cache_tree.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <cstring>
+#include <filesystem>
+#include <memory>
+#include <set>
+#include <span>
+
+#include "common/timestamp.h"
+#include "frontend/mount_api/mount_points.h"
+#include "fs/cache_tree/cache_entries.h"
+#include "tools/prune/directory_cursor.h"
+#include "tools/prune/empty_directories.h"
+#include "tools/prune/traversal_queue.h"
+
+namespace poolfs::prune {
+namespace {
+
+constexpr size_t kFilesPerTask = 512;
+// Removal by another host gives ESTALE as well as ENOENT.
+tl::unexpected<Error> make_lookup_error(int code) {
+  const bool is_gone = code == ESTALE || code == ENOTDIR || code == ELOOP || code == EXDEV;
+  return make_error(is_gone ? ENOENT : code);
+}
+
+// Calls `visit_entry` with each entry but "." and "..".
+Result<void> read_entries(int directory_fd, const std::function<void(const dirent&)>& visit_entry) {
+  FileDescriptor descriptor(fcntl(directory_fd, F_DUPFD_CLOEXEC, 0));
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(
+      descriptor.is_valid() ? fdopendir(descriptor.get()) : nullptr, closedir);
+  if (!stream) return make_error(errno);
+  descriptor.release();
+  while (true) {
+    errno = 0;
+    const dirent* entry = readdir(stream.get());
+    if (entry == nullptr) return errno == 0 ? Result<void>() : make_lookup_error(errno);
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") visit_entry(*entry);
+  }
+}
+
+void assign_state(CacheFile& file, const fuse::EntryState& state) {
+  file.state = {.inode = state.inode,
+                .access_time = state.access_time,
+                .modify_time = state.modify_time,
+                .change_time = state.change_time,
+                .max_last_use_time = state.last_use_time};
+  file.last_use_time = estimate_last_use(
+      {state.access_time, state.modify_time, state.change_time, state.last_use_time},
+      state.pool_time);
+  file.block_count = state.block_count;
+  file.link_count = state.link_count;
+  file.is_published = state.is_published;
+}
+
+void append_files(const CacheDirectory& directory, std::vector<CacheFile>& files) {
+  for (const char* name = directory.names.c_str(); *name != '\0'; name += strlen(name) + 1) {
+    files.push_back({.directory = &directory, .name = name, .state = {}});
+  }
+}
+
+void assign_preorder_indices(std::deque<CacheDirectory>& directories) {
+  std::vector<size_t> subtree_sizes(directories.size(), 1);
+  // The first loop leaves each index relative to that of the parent.
+  for (size_t index = directories.size() - 1; index > 0; --index) {
+    size_t& parent_size = subtree_sizes[directories[index].parent->index];
+    directories[index].preorder_index = parent_size;
+    parent_size += subtree_sizes[index];
+  }
+  for (CacheDirectory& directory : directories) {
+    if (directory.parent != nullptr) directory.preorder_index += directory.parent->preorder_index;
+  }
+}
+
+// Moves the names that are no cache entries from the sorted `tree.files` to `tree.other_files`.
+void separate_other_files(CacheTree& tree) {
+  std::optional<CacheFile> largest_file;
+  for (std::span<CacheFile> files = tree.files; !files.empty();) {
+    const std::span<CacheFile> names = take_inode(files);
+    const auto other = std::ranges::find_if(names, [](const auto& name) { return !name.is_entry; });
+    if (other == names.end()) continue;
+    ++tree.other_files.count;
+    tree.other_files.byte_count += other->block_count * kBlockSize;
+    if (!largest_file || other->block_count > largest_file->block_count) largest_file = *other;
+    // Evicting the inode's entries frees no block.
+    for (CacheFile& name : names) name.block_count = 0;
+  }
+  if (largest_file) tree.other_files.largest_path = largest_file->get_path();
+  std::erase_if(tree.files, [](const CacheFile& file) { return !file.is_entry; });
+}
+
+class TreeScanner {
+ public:
+  TreeScanner(int root_fd, size_t thread_count, const ScanObserver& observer)
+      : root_fd_(root_fd), thread_count_(thread_count), observer_(observer) {}
+
+  Result<CacheTree> scan_tree() {
+    const std::filesystem::path root_path = TRY(get_absolute_path(root_fd_));
+    root_name_ = root_path.filename();
+    root_parent_name_ = root_path.parent_path().filename();
+    mount_points_ = TRY(find_mount_points(root_fd_));
+    TraversalQueue queue(tree_.directories.emplace_back());
+    TRY(run_tasks_with_cursors(root_fd_, thread_count_, thread_count_, [&](size_t, auto& cursor) {
+      return queue.visit_directories([&](CacheDirectory& directory, TraversalQueue::Stack& stack) {
+        return skip_local_error(directory, scan_directory(cursor, directory, stack));
+      });
+    }));
+    assign_preorder_indices(tree_.directories);
+    mark_removable_directories(tree_.directories);
+    TRY(scan_large_directories());
+    std::erase_if(tree_.files, [](const CacheFile& file) { return file.link_count == 0; });
+    std::ranges::sort(tree_.files, {}, [](const CacheFile& file) {
+      return std::pair(file.last_use_time, file.state.inode);
+    });
+    separate_other_files(tree_);
+    return std::move(tree_);
+  }
+
+ private:
+  // Reports a local error, and passes on any other.
+  Result<void> skip_local_error(const CacheDirectory& directory, Result<void> result) const {
+    if (result || result.error().code == ENOENT) return {};
+    if (!is_local_error(result.error())) return result;
+    observer_.report_failure(directory.get_path(), result.error());
+    return {};
+  }
+
+  // Leaves the files of a large directory to scan_large_directories().
+  Result<void> scan_directory(DirectoryCursor& cursor, CacheDirectory& directory,
+                              TraversalQueue::Stack& stack) {
+    const int descriptor = TRY(cursor.open_directory(directory));
+    const fuse::EntryState state = TRY(read_entry_state(descriptor, "."));
+    directory.inode = state.inode;
+    directory.change_time = get_directory_time(state);
+    directory.mode = state.mode;
+    directory.uid = state.uid;
+    directory.cache_tree = state.cache_tree;
+    directory.is_independent = state.is_independent;
+    size_t file_count = 0;
+    TRY(read_entries(descriptor, [&](const dirent& entry) {
+      ++directory.entry_count;
+      if (entry.d_type == DT_DIR) {
+        stack.push_back(&add_directory(directory, entry.d_name));
+      } else if (entry.d_ino >= kFirstOverlaySerialNumber &&
+                 (mount_points_.empty() ||
+                  !mount_points_.contains(directory.get_path() + entry.d_name))) {
+        directory.names.append(entry.d_name).push_back('\0');
+        ++file_count;
+      }
+    }));
+
+    std::vector<CacheFile> files;
+    if (file_count <= kFilesPerTask) append_files(directory, files);
+    if (!files.empty()) TRY(read_file_states(cursor, files));
+    const std::scoped_lock lock(mutex_);
+    tree_.files.insert(tree_.files.end(), files.begin(), files.end());
+    if (file_count > kFilesPerTask) large_directories_.push_back(&directory);
+    total_file_count_ += file_count;
+    return {};
+  }
+
+  CacheDirectory& add_directory(const CacheDirectory& parent, const char* name) {
+    const std::scoped_lock lock(mutex_);
+    tree_.directories.push_back({.name = name,
+                                 .index = tree_.directories.size(),
+                                 .depth = parent.depth + 1,
+                                 .parent = &parent});
+    return tree_.directories.back();
+  }
+
+  std::string_view get_name(const CacheDirectory* directory) const {
+    if (directory == nullptr) return root_parent_name_;
+    return directory->parent == nullptr ? root_name_ : directory->name;
+  }
+
+  bool is_cache_entry(const CacheFile& file, const fuse::EntryState& state) const {
+    return classify_cache_entry({.parent_name = get_name(file.directory->parent),
+                                 .directory_name = get_name(file.directory),
+                                 .file_name = file.name,
+                                 .file_mode = state.mode,
+                                 .is_directory_independent = file.directory->is_independent,
+                                 .is_published = file.is_published}) != CacheEntryKind::kNone;
+  }
+
+  // `files` are in one directory. One that is gone or of a special type keeps a link count of 0.
+  Result<void> read_file_states(DirectoryCursor& cursor, std::span<CacheFile> files) const {
+    const int descriptor = TRY(cursor.open_directory(*files[0].directory));
+    for (CacheFile& file : files) {
+      const Result<fuse::EntryState> state = read_entry_state(descriptor, file.name);
+      if (!state && state.error().code != ENOENT) return tl::make_unexpected(state.error());
+      if (!state || (!S_ISREG(state->mode) && !S_ISLNK(state->mode))) continue;
+      assign_state(file, *state);
+      file.is_entry = is_cache_entry(file, *state);
+    }
+    observer_.report_scanned_files(files.size());
+    return {};
+  }
+
+  // Spreads the files of each directory over all threads.
+  Result<void> scan_large_directories() {
+    std::ranges::sort(large_directories_, {}, &CacheDirectory::preorder_index);
+    tree_.files.reserve(total_file_count_);
+    std::vector<std::span<CacheFile>> tasks;
+    for (const CacheDirectory* directory : large_directories_) {
+      const size_t first = tree_.files.size();
+      append_files(*directory, tree_.files);
+      for (size_t index = first; index < tree_.files.size(); index += kFilesPerTask) {
+        tasks.emplace_back(&tree_.files[index],
+                           std::min(kFilesPerTask, tree_.files.size() - index));
+      }
+    }
+    return run_tasks_with_cursors(root_fd_, tasks.size(), thread_count_,
+                                  [&](size_t index, DirectoryCursor& cursor) {
+                                    return skip_local_error(*tasks[index][0].directory,
+                                                            read_file_states(cursor, tasks[index]));
+                                  });
+  }
+
+  int root_fd_;
+  size_t thread_count_;
+  const ScanObserver& observer_;
+  std::string root_name_;
+  std::string root_parent_name_;
+  std::set<std::string> mount_points_;
+  std::mutex mutex_;  // Guards the next three members during the traversal.
+  CacheTree tree_;
+  std::vector<const CacheDirectory*> large_directories_;
+  size_t total_file_count_ = 0;
+};
+
+}  // namespace
+
+std::string CacheDirectory::get_path() const {
+  std::string path;
+  for (const CacheDirectory* directory = this; directory->depth > 0;
+       directory = directory->parent) {
+    path.append("/").append(directory->name.rbegin(), directory->name.rend());
+  }
+  std::ranges::reverse(path);
+  return path;
+}
+
+Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer) {
+  return TreeScanner(root_fd, thread_count, observer).scan_tree();
+}
+
+Result<FileDescriptor> open_directory_at(int parent_fd, const char* path, int flags) {
+  const open_how how = {.flags = static_cast<uint64_t>(flags | O_DIRECTORY | O_CLOEXEC),
+                        .mode = 0,
+                        .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+  FileDescriptor descriptor(
+      static_cast<int>(syscall(SYS_openat2, parent_fd, path, &how, sizeof how)));
+  if (!descriptor.is_valid()) return make_lookup_error(errno);
+  return descriptor;
+}
+
+Result<fuse::EntryState> read_entry_state(int directory_fd, std::string_view name) {
+  auto state = fuse::get_entry_state(directory_fd, name);
+  if (!state) return make_lookup_error(state.error().code);
+  return state;
+}
+
+Timestamp get_directory_time(const fuse::EntryState& state) {
+  return discard_future_time(std::max<Timestamp>(std::min(state.modify_time, state.change_time), 0),
+                             state.pool_time);
+}
+
+bool is_local_error(const Error& error) {
+  return error.code == EACCES || error.code == EPERM || error.code == EIO;
+}
+
+}  // namespace poolfs::prune

@@ -1,0 +1,97 @@
+// The files below the directory that prune works on.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/os/file_descriptor.h"
+#include "frontend/mount_api/ioctl.h"
+
+namespace poolfs::prune {
+
+struct CacheDirectory {
+  std::string name;     // Empty for the root.
+  std::string names{};  // Of its files, each NUL-terminated.
+  size_t entry_count = 0;
+  size_t index = 0;                        // In CacheTree::directories.
+  size_t depth = 0;                        // 0 for the root.
+  size_t preorder_index = 0;               // In a depth-first traversal of the tree.
+  const CacheDirectory* parent = nullptr;  // Null for the root.
+  InodeNumber inode{};                     // 0 if the directory could not be listed.
+  Timestamp change_time = 0;               // From get_directory_time().
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint16_t cache_tree = 0;
+  bool is_independent = false;
+  bool is_removable = false;  // Once it is empty.
+
+  // Relative to the root: empty, or with a trailing slash.
+  std::string get_path() const;
+};
+
+// One name of a regular file or symbolic link, as the scan saw it.
+struct CacheFile {
+  const CacheDirectory* directory = nullptr;
+  const char* name = nullptr;
+  UnlinkCondition state;
+  Timestamp last_use_time = 0;  // In pool time, and never later than the scan.
+  uint32_t block_count = 0;
+  uint32_t link_count = 0;
+  bool is_published = false;
+  bool is_entry = false;
+
+  std::string get_path() const { return directory->get_path() + name; }
+};
+
+// Removes the names of the first inode from `files`, and returns them.
+template <typename File>
+std::span<File> take_inode(std::span<File>& files) {
+  size_t count = 1;
+  while (count < files.size() && files[count].state.inode == files[0].state.inode) ++count;
+  return std::exchange(files, files.subspan(count)).first(count);
+}
+
+// The inodes that have a name that is no cache entry.
+struct OtherFiles {
+  uint64_t count = 0;
+  uint64_t byte_count = 0;
+  std::string largest_path{};
+};
+
+struct CacheTree {
+  std::deque<CacheDirectory> directories;  // Parents precede their children.
+  // The cache entries, least recently used first, in an order on which all hosts agree. The names
+  // of one inode are adjacent.
+  std::vector<CacheFile> files;
+  OtherFiles other_files;
+};
+
+// Both are called from any thread.
+struct ScanObserver {
+  std::function<void(size_t file_count)> report_scanned_files;  // Since the last call.
+  std::function<void(const std::string& path, const Error& error)> report_failure;
+};
+
+// Leaves out the files of the base image, other mounts, and what symbolic links point to. A
+// directory that cannot be read is reported and skipped.
+Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer);
+
+// `flags` is O_RDONLY or O_PATH. Fails with ENOENT if the directory is gone, or if `path` has a
+// symbolic link or a mount point.
+Result<FileDescriptor> open_directory_at(int parent_fd, const char* path, int flags);
+
+// Fails with ENOENT if `name` is gone.
+Result<fuse::EntryState> read_entry_state(int directory_fd, std::string_view name);
+
+// The time of the latest change of a directory, which `touch` can lower but not raise.
+Timestamp get_directory_time(const fuse::EntryState& state);
+
+// True if `error` concerns one file or directory, so that pruning can continue without it.
+bool is_local_error(const Error& error);
+
+}  // namespace poolfs::prune

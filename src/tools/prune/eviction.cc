@@ -1,0 +1,97 @@
+#include "tools/prune/eviction.h"
+
+#include <thread>
+
+#include "common/bits.h"
+#include "frontend/mount_api/ioctl.h"
+#include "tools/prune/directory_cursor.h"
+
+namespace poolfs::prune {
+namespace {
+
+constexpr size_t kVictimsPerTask = 256;
+// The kernel reports the last close of a file to its daemon after close(2) has returned.
+constexpr std::chrono::milliseconds kCloseDelay{100};
+
+// Keeps the write token of the previous name's directory.
+class NameRemover {
+ public:
+  explicit NameRemover(DirectoryCursor& cursor) : cursor_(cursor) {}
+
+  Result<void> remove_name(const CacheFile& file) {
+    const CacheDirectory* previous_directory = std::exchange(directory_, nullptr);
+    const int descriptor = TRY(cursor_.open_directory(*file.directory));
+    directory_ = file.directory;
+    if (directory_ != previous_directory) control_ = fuse::DirectoryControl(descriptor);
+    UnlinkCondition condition = file.state;
+    // Removing one hard link sets the change time of the others. A use still shows in the other
+    // times.
+    if (file.link_count > 1) {
+      condition.change_time = TRY(read_entry_state(descriptor, file.name)).change_time;
+    }
+    return control_.unlink_if_unchanged(file.name, condition);
+  }
+
+ private:
+  DirectoryCursor& cursor_;
+  const CacheDirectory* directory_ = nullptr;
+  fuse::DirectoryControl control_{-1};
+};
+
+Result<EvictionOutcome> evict_inode(NameRemover& remover, std::span<const CacheFile> names) {
+  EvictionOutcome outcome = EvictionOutcome::kAlreadyGone;
+  for (const CacheFile& name : names) {
+    const Result<void> result = remover.remove_name(name);
+    if (result) {
+      outcome = EvictionOutcome::kRemoved;
+      continue;
+    }
+    const int code = result.error().code;
+    if (code == ECANCELED || code == EISDIR) return EvictionOutcome::kChanged;
+    if (code == EBUSY) return EvictionOutcome::kOpen;
+    if (code != ENOENT && code != ESTALE) return tl::make_unexpected(result.error());
+  }
+  return outcome;
+}
+
+Result<void> try_victims(int root_fd, std::span<Victim> victims, size_t thread_count,
+                         const std::function<void(const Victim&)>& report_victim) {
+  const size_t task_count = divide_up(victims.size(), kVictimsPerTask);
+  const auto run_task = [&](size_t task_index, DirectoryCursor& cursor) -> Result<void> {
+    NameRemover remover(cursor);
+    const size_t end = std::min(victims.size(), (task_index + 1) * kVictimsPerTask);
+    for (size_t index = task_index * kVictimsPerTask; index < end; ++index) {
+      Victim& victim = victims[index];
+      const Result<EvictionOutcome> outcome = evict_inode(remover, victim.names);
+      if (!outcome && !is_local_error(outcome.error())) return tl::make_unexpected(outcome.error());
+      victim.outcome = outcome.value_or(EvictionOutcome::kFailed);
+      if (!outcome) victim.error = outcome.error();
+      report_victim(victim);
+    }
+    return {};
+  };
+  return run_tasks_with_cursors(root_fd, task_count, thread_count, run_task);
+}
+
+}  // namespace
+
+Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thread_count,
+                           int retry_count,
+                           const std::function<void(const Victim&)>& report_victim) {
+  // Opening a directory costs more requests than a removal.
+  std::ranges::stable_sort(
+      victims, {}, [](const Victim& victim) { return victim.names[0].directory->preorder_index; });
+  const auto is_settled = [](const Victim& victim) {
+    return victim.outcome != EvictionOutcome::kOpen;
+  };
+  for (; retry_count > 0; --retry_count) {
+    TRY(try_victims(root_fd, victims, thread_count, [&](const Victim& victim) {
+      if (is_settled(victim)) report_victim(victim);
+    }));
+    std::erase_if(victims, is_settled);
+    if (!victims.empty()) std::this_thread::sleep_for(kCloseDelay);
+  }
+  return try_victims(root_fd, victims, thread_count, report_victim);
+}
+
+}  // namespace poolfs::prune

@@ -1,0 +1,292 @@
+#include "tools/prune/pruner.h"
+
+#include <fcntl.h>
+
+#include <thread>
+
+#include "common/units.h"
+#include "frontend/mount_api/ioctl.h"
+
+namespace poolfs::prune {
+namespace {
+
+// The pause between periodic scans, as a multiple of the duration of a scan.
+constexpr int kScanPauseFactor = 9;
+// Ends a pass whose target stays unmet while other hosts keep publishing.
+constexpr int kMaxScansPerPass = 3;
+// Only in the first pass: a watching pruner must keep up with the writers, and will scan again.
+constexpr int kOpenFileRetryCount = 3;
+// An empty directory is removed at this age, or at the maximum age of files if that is lower.
+constexpr std::chrono::milliseconds kMaxEmptyDirectoryAge = std::chrono::hours(1);
+// A publisher has created its file by then. This age applies if at least kMinExcessDirectoryCount
+// empty directories hold a scarce resource.
+constexpr std::chrono::milliseconds kMinEmptyDirectoryAge = std::chrono::seconds(1);
+constexpr size_t kMinExcessDirectoryCount = 32;
+
+Result<Timestamp> get_pool_time(int directory_fd) {
+  return TRY(fuse::get_entry_state(directory_fd, ".")).pool_time;
+}
+
+Result<FileDescriptor> open_root(const std::filesystem::path& path) {
+  FileDescriptor root(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!root.is_valid()) return make_error(errno);
+  const Result<Timestamp> time = get_pool_time(root.get());
+  if (time) return root;
+  const int code = time.error().code;
+  if (code == ENOTTY || code == ENOSYS) {
+    return make_error(code, "not on a poolfs mount of this version");
+  }
+  return make_error(code);
+}
+
+}  // namespace
+
+Pruner::Pruner(PruneOptions options, PruneObserver observer)
+    : options_(std::move(options)), observer_(std::move(observer)) {}
+
+Result<PruneReport> Pruner::run_pass() {
+  // Open only during a pass, so that a watching pruner does not keep the mount busy.
+  const FileDescriptor root = TRY(open_root(options_.directory));
+  std::string unmet_target = TRY(scan_and_evict(root.get()));
+  is_first_pass_ = false;
+  const std::lock_guard lock(mutex_);
+  report_.other_files = scan_.tree.other_files;
+  report_.unmet_target = std::move(unmet_target);
+  return std::exchange(report_, {});
+}
+
+// Files that an old scan lacks are newer than those it has, so its order is still right. But only
+// a scan that started in this pass can show that nothing is left.
+Result<std::string> Pruner::scan_and_evict(int root_fd) {
+  const bool is_scan_allowed = Clock::now() >= scan_.next_scan_time;
+  const bool was_exhausted = std::exchange(is_exhausted_, false);
+  bool should_scan =
+      background_scan_.valid()
+          ? background_scan_.wait_for(Clock::duration(0)) == std::future_status::ready
+          : is_scan_allowed && (options_.max_size || options_.max_age);
+  for (int scan_count = 0;; should_scan = true) {
+    if (should_scan) {
+      scan_count += background_scan_.valid() ? 0 : 1;
+      TRY(replace_scan());
+    }
+    const std::string target = TRY(evict_to_targets(root_fd));
+    if (target.empty()) return "";
+    if (scan_count == 0) {
+      is_exhausted_ = was_exhausted && !is_scan_allowed;
+      if (is_exhausted_) return "";
+      continue;
+    }
+    const std::lock_guard lock(mutex_);
+    // Another scan would report the same failures again.
+    is_exhausted_ = outdated_victim_count_ == 0 || report_.failure_count > 0;
+    if (!is_exhausted_ && scan_count < kMaxScansPerPass) continue;
+    if (!is_exhausted_)
+      return "files are published or used as fast as they are evicted, and " + target;
+    if (kept_victim_count_ > 0) return "the remaining files are open or protected, and " + target;
+    if (!skipped_files_.empty()) return target + ", and the remaining files hold none of those";
+    return "no file is left to evict, but " + target;
+  }
+}
+
+Result<void> Pruner::prefetch_scan() {
+  const SpaceUsage usage = TRY(fuse::get_space_usage(TRY(open_root(options_.directory)).get()));
+  const double fraction = TRY(get_min_free_fraction(usage));
+  if (SpaceDeficit(usage, std::min(2 * fraction, 1.0)).find_scarce_resource() == nullptr) {
+    is_scan_outdated_ = true;
+    return {};
+  }
+  const bool is_half_used = 2 * remaining_files_.size() < scan_.tree.files.size();
+  const bool is_useless = is_scan_outdated_ || scan_.tree.files.empty();
+  if ((is_half_used || (is_useless && Clock::now() >= scan_.next_scan_time)) &&
+      !background_scan_.valid()) {
+    background_scan_ = std::async(std::launch::async, &Pruner::scan_tree, this);
+  }
+  return {};
+}
+
+Result<Pruner::Scan> Pruner::scan_tree() {
+  const auto start_time = Clock::now();
+  const auto report_scanned_files = [&](size_t file_count) {
+    const std::lock_guard lock(mutex_);
+    report_.scanned_count += file_count;
+    observer_.report_progress(report_);
+  };
+  const auto report_failure = [&](const std::string& path, const Error& error) {
+    const std::lock_guard lock(mutex_);
+    record_failure(path, error);
+  };
+  const FileDescriptor root = TRY(open_root(options_.directory));
+  CacheTree tree = TRY(
+      scan_cache_tree(root.get(), options_.thread_count, {report_scanned_files, report_failure}));
+  const auto end_time = Clock::now();
+  return Scan{std::move(tree), end_time + kScanPauseFactor * (end_time - start_time)};
+}
+
+Result<void> Pruner::replace_scan() {
+  earlier_writable_path_ = get_writable_path();
+  writable_directory_ = nullptr;
+  remaining_files_ = {};
+  skipped_files_.clear();
+  empty_directories_ = {};
+  outdated_victim_count_ = kept_victim_count_ = 0;
+  scan_ = {};
+  scan_ = TRY(background_scan_.valid() ? background_scan_.get() : scan_tree());
+  is_scan_outdated_ = false;
+  remaining_files_ = scan_.tree.files;
+  empty_directories_ = EmptyDirectories(scan_.tree);
+  tree_bytes_ = scan_.tree.other_files.byte_count;
+  for (std::span<const CacheFile> files = remaining_files_; !files.empty();) {
+    tree_bytes_ += Victim{take_inode(files)}.get_byte_count();
+  }
+  return {};
+}
+
+Result<std::string> Pruner::evict_to_targets(int root_fd) {
+  SpaceDeficit deficit;
+  while (true) {
+    deficit = TRY(measure_deficit(root_fd));
+    if (TRY(remove_directories(root_fd, deficit.is_metadata_scarce()))) continue;
+    const std::vector<Victim> victims = select_victims(deficit, TRY(get_pool_time(root_fd)));
+    if (victims.empty()) break;
+    if (options_.is_dry_run) {
+      for (const Victim& victim : victims) record_victim({victim.names, EvictionOutcome::kRemoved});
+      outdated_victim_count_ = 0;
+      break;
+    }
+    TRY(evict_victims(root_fd, victims, options_.thread_count,
+                      is_first_pass_ ? kOpenFileRetryCount : 0,
+                      [&](const Victim& victim) { record_victim(victim); }));
+  }
+
+  if (const char* resource = deficit.find_scarce_resource()) {
+    return fmt::format("the pool still has too few free {}", resource);
+  }
+  if (tree_bytes_ <= options_.max_size.value_or(tree_bytes_)) return "";
+  return fmt::format("the files still take {}", format_size(tree_bytes_));
+}
+
+Result<bool> Pruner::remove_directories(int root_fd, bool is_metadata_scarce) {
+  if (options_.is_dry_run || empty_directories_.get_count() == 0) return false;
+  const bool has_excess =
+      is_metadata_scarce && empty_directories_.get_count() >= kMinExcessDirectoryCount;
+  const std::chrono::nanoseconds min_age =
+      has_excess ? kMinEmptyDirectoryAge
+                 : std::clamp(options_.max_age.value_or(kMaxEmptyDirectoryAge),
+                              kMinEmptyDirectoryAge, kMaxEmptyDirectoryAge);
+  // A single pass would otherwise evict files in place of directories that are a moment too new.
+  if (has_excess && is_first_pass_ && outdated_victim_count_ == 0 &&
+      empty_directories_.find_latest_change_time() >
+          TRY(get_pool_time(root_fd)) - min_age.count()) {
+    std::this_thread::sleep_for(min_age);
+  }
+  const uint64_t count = TRY(empty_directories_.remove_directories(
+      root_fd, TRY(get_pool_time(root_fd)) - min_age.count(), options_.thread_count));
+  const std::lock_guard lock(mutex_);
+  report_.removed_directory_count += count;
+  return count > 0;
+}
+
+std::string Pruner::get_writable_path() const {
+  return writable_directory_ != nullptr ? writable_directory_->get_path() : earlier_writable_path_;
+}
+
+// A user who may not write to the root sends the request through a directory below it.
+Result<void> Pruner::reclaim_space(int root_fd, ReclaimScope scope) const {
+  auto result = fuse::reclaim_space(root_fd, scope);
+  const auto is_denied = [&] {
+    const int code = result ? 0 : result.error().code;
+    return code == EACCES || code == ENOENT || code == ENAMETOOLONG;
+  };
+  if (!is_denied()) return result;
+  for (std::filesystem::path path = get_writable_path(); is_denied() && !path.empty();
+       path = path.parent_path()) {
+    result = open_directory_at(root_fd, path.c_str(), O_RDONLY).and_then([&](auto directory) {
+      return fuse::reclaim_space(directory.get(), scope);
+    });
+  }
+  return is_denied() ? Result<void>() : result;
+}
+
+Result<double> Pruner::get_min_free_fraction(const SpaceUsage& usage) const {
+  const uint64_t capacity = usage.data_blocks.capacity * kBlockSize;
+  if (options_.min_free_bytes >= capacity) {
+    return make_error(EINVAL, "--min-free {} is not below the pool's data capacity of {}",
+                      format_size(options_.min_free_bytes), format_size(capacity));
+  }
+  return std::max(options_.min_free_fraction,
+                  static_cast<double>(options_.min_free_bytes) / static_cast<double>(capacity));
+}
+
+Result<SpaceDeficit> Pruner::measure_deficit(int root_fd) const {
+  const SpaceUsage usage = TRY(fuse::get_space_usage(root_fd));
+  const double fraction = TRY(get_min_free_fraction(usage));
+  const SpaceDeficit deficit(usage, fraction);
+  if (deficit.find_scarce_resource() == nullptr || options_.is_dry_run) return deficit;
+  // Releasing retired records restarts the listings of all hosts, so it is done only if it helps.
+  TRY(reclaim_space(root_fd, deficit.is_scarce(&SpaceUsage::records) ? ReclaimScope::kEverything
+                                                                     : ReclaimScope::kOrphans));
+  return SpaceDeficit(TRY(fuse::get_space_usage(root_fd)), fraction);
+}
+
+std::vector<Victim> Pruner::select_victims(SpaceDeficit& deficit, Timestamp now) {
+  std::vector<Victim> victims;
+  uint64_t kept_bytes = tree_bytes_;
+  const auto exceeds_size_or_age = [&](const CacheFile& file) {
+    return kept_bytes > options_.max_size.value_or(kept_bytes) ||
+           (options_.max_age && std::chrono::nanoseconds(file.last_use_time) <=
+                                    std::chrono::nanoseconds(now) - *options_.max_age);
+  };
+  const auto try_select = [&](const Victim& victim) {
+    if (!exceeds_size_or_age(victim.names[0]) && !deficit.is_reduced_by(victim.names)) return false;
+    victims.push_back(victim);
+    deficit.subtract_file(victim.names);
+    kept_bytes -= victim.get_byte_count();
+    return true;
+  };
+  for (const Victim& victim : std::exchange(skipped_files_, {})) {
+    if (!try_select(victim)) skipped_files_.push_back(victim);
+  }
+  while (!remaining_files_.empty() &&
+         (deficit.find_scarce_resource() != nullptr || exceeds_size_or_age(remaining_files_[0]))) {
+    const Victim victim{take_inode(remaining_files_)};
+    if (!try_select(victim)) skipped_files_.push_back(victim);
+  }
+  return victims;
+}
+
+void Pruner::record_victim(const Victim& victim) {
+  const std::lock_guard lock(mutex_);
+  switch (victim.outcome) {
+    case EvictionOutcome::kRemoved:
+      ++report_.removed_count;
+      report_.removed_bytes += victim.get_byte_count();
+      for (const CacheFile& name : victim.names) observer_.report_removal(name);
+      writable_directory_ = victim.names[0].directory;
+      [[fallthrough]];
+    case EvictionOutcome::kAlreadyGone:
+      tree_bytes_ -= victim.get_byte_count();
+      empty_directories_.subtract_victim(victim);
+      ++outdated_victim_count_;
+      break;
+    case EvictionOutcome::kChanged:
+      ++report_.changed_count;
+      ++outdated_victim_count_;
+      break;
+    case EvictionOutcome::kOpen:
+      ++report_.changed_count;
+      ++kept_victim_count_;
+      break;
+    case EvictionOutcome::kFailed:
+      ++kept_victim_count_;
+      record_failure(victim.names[0].get_path(), victim.error);
+      break;
+  }
+  observer_.report_progress(report_);
+}
+
+void Pruner::record_failure(const std::string& path, const Error& error) {
+  ++report_.failure_count;
+  observer_.report_failure(path, error);
+}
+
+}  // namespace poolfs::prune

@@ -1,0 +1,22 @@
+// `poolfs serve --machines`: every machine runs the same command. Machine K has replica 0 of member
+// K and replica 1 of the previous member, and is an arbiter for the others.
+#pragma once
+
+#include "tools/replicas/replica_service.h"
+
+namespace poolfs {
+
+struct RingOptions {
+  std::vector<std::string> machines;  // HOST or HOST:PORT.
+  std::string own_machine;            // By default, the one whose address this machine has.
+  // Formats member 0 at a path. If set, the ring creates a pool when no machine has any file.
+  std::function<Result<void>(const std::filesystem::path&)> make_first_member;
+};
+
+std::filesystem::path get_replica_path(const std::filesystem::path& path, uint32_t replica_index);
+
+// Returns this machine's two replicas, with the path and the other settings of `common_options`.
+Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
+    const RingOptions& ring, const ReplicaServiceOptions& common_options, const TokenKey& key);
+
+}  // namespace poolfs

@@ -1,0 +1,211 @@
+#include "tools/replicas/replica_service.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/utsname.h>
+
+#include "admin/pool_member.h"
+#include "common/thread/interruptible_sleep.h"
+#include "pool/pool_url.h"
+#include "pool/remote/remote_pool.h"
+#include "tools/replicas/replica_storage.h"
+
+namespace poolfs {
+namespace {
+
+constexpr std::chrono::milliseconds kMaintenancePeriod{20};
+constexpr std::chrono::milliseconds kCreationRetryDelay{200};
+constexpr std::chrono::seconds kWarningPeriod{10};
+constexpr std::chrono::seconds kFirstWarningDelay{3};
+
+Result<std::string> choose_own_address(const ReplicaServiceOptions& options) {
+  if (!options.own_address.empty()) return options.own_address;
+  const auto [host, port] = TRY(split_address(options.server.listen_address));
+  if (host != "0.0.0.0" && host != "::") return options.server.listen_address;
+  utsname names{};
+  uname(&names);
+  return fmt::format("{}:{}", names.nodename, port);
+}
+
+// A replica's other machines are also the arbiters of the other replicas of this process. So a
+// replacement machine with a new name becomes known as an arbiter.
+void update_arbiters(ReplicaService& service,
+                     std::span<const std::unique_ptr<ReplicaService>> services) {
+  std::vector<std::string> addresses;
+  for (const auto& other : services) {
+    if (other.get() == &service) continue;
+    other->visit_server([&](MemoryServer& server) {
+      for (const Peer& peer : server.get_replica()->list_responsive_peers()) {
+        addresses.push_back(peer.address);
+      }
+    });
+  }
+  std::ranges::copy(service.get_options().arbiter_addresses, std::back_inserter(addresses));
+  service.visit_server(
+      [&](MemoryServer& server) { server.get_replica()->set_arbiters(addresses); });
+}
+
+}  // namespace
+
+Result<void> ReplicaService::restart_server() {
+  const std::scoped_lock lock(mutex_);
+  server_.reset();
+  std::error_code error;
+  had_file_ = exists(options_.path, error);
+  const auto stored = TRY(open_replica_file(options_.path));
+  const MemberIdentity& identity = stored.file.identity;
+  const uint32_t expected_index = options_.member_index.value_or(identity.member_index);
+  if (identity.is_known() && identity.member_index != expected_index) {
+    return make_error(EINVAL, "{}: is member {}, but --machines gives this path member {}",
+                      options_.path.string(), identity.member_index, expected_index);
+  }
+  const std::string own_address = TRY(choose_own_address(options_));
+  ReplicaConfiguration configuration{
+      .name = options_.path.string(),
+      .options = {.own_address = own_address, .peer_address = options_.peer_address},
+      .file = stored.file,
+      .mark_file_replicated = [pool = stored.pool] {
+        return set_replication_feature(*pool, true);
+      }};
+  configuration.options.prefers_primary_role = options_.prefers_primary_role;
+  configuration.options.timeout_tick_count =
+      static_cast<uint32_t>(options_.failover_timeout / kTickPeriod);
+  configuration.options.max_sent_chunk_count =
+      std::max<uint64_t>(options_.copy_window_size / configuration.options.chunk_size, 1);
+  server_ = TRY(MemoryServer::start_replica(stored.pool, options_.server, key_, configuration));
+  server_->get_replica()->set_arbiters(options_.arbiter_addresses);
+  return {};
+}
+
+void ReplicaService::visit_server(const std::function<void(MemoryServer&)>& visit) {
+  const std::scoped_lock lock(mutex_);
+  if (server_) visit(*server_);
+}
+
+Result<void> ReplicaService::maintain_replica() {
+  if (!server_) return restart_server();
+  ReplicaDriver& replica = *server_->get_replica();
+  const ReplicaStatus status = replica.get_status();
+  const std::vector<Peer> peers = replica.list_responsive_peers();
+  report_wait(status, peers);
+  if (status.role != ReplicaRole::kUnassigned) return {};
+  TRY(check_configured_peer(status, peers));
+  if (status.record.state <= FileState::kSole) return {};
+  std::error_code error;
+  if (server_->has_pool() || had_file_ != exists(options_.path, error)) return restart_server();
+
+  for (const Peer& peer : peers) {
+    const ReplicaRole role = peer.status->role;
+    if ((role == ReplicaRole::kPrimary || role == ReplicaRole::kBackup) &&
+        check_peer(status, *peer.status)) {
+      return prepare_file(peer);
+    }
+  }
+  const auto lacks_file = [](const Peer& peer) {
+    return peer.status->record.state == FileState::kAbsent;
+  };
+  if (options_.create_member && status.record.state == FileState::kAbsent && !peers.empty() &&
+      std::ranges::all_of(peers, lacks_file)) {
+    return create_member();
+  }
+  return {};
+}
+
+Result<void> ReplicaService::create_member() {
+  Result<void> result = options_.create_member();
+  if (result || result.error().code != EAGAIN) return result;
+  if (std::exchange(creation_obstacle_, result.error().message) != result.error().message) {
+    spdlog::info("{}: {}", options_.path.string(), creation_obstacle_);
+  }
+  std::this_thread::sleep_for(kCreationRetryDelay);
+  return {};
+}
+
+Result<void> ReplicaService::check_peer(const ReplicaStatus& status,
+                                        const ReplicaStatusFields& peer) const {
+  if (peer.process_id == status.process_id) return make_error(EINVAL, "is this process itself");
+  const uint32_t expected_index = options_.member_index.value_or(peer.identity.member_index);
+  if (peer.identity.is_known() && peer.identity.member_index != expected_index) {
+    return make_error(EINVAL,
+                      "has member {} instead of member {}; list --machines in the same order on "
+                      "every machine",
+                      peer.identity.member_index, expected_index);
+  }
+  return check_same_member(status.identity, peer);
+}
+
+Result<void> ReplicaService::check_configured_peer(const ReplicaStatus& status,
+                                                   std::span<const Peer> peers) {
+  Result<void> result = server_->get_replica()->get_link_result(options_.peer_address);
+  const int code = result ? 0 : result.error().code;
+  was_peer_absent_ |= code == ECONNREFUSED || code == ETIMEDOUT || code == EHOSTUNREACH;
+  if (code != EACCES && code != EPROTO && code != EPROTONOSUPPORT) {
+    const auto peer = std::ranges::find(peers, options_.peer_address, &Peer::address);
+    result = peer == peers.end() ? Result<void>() : check_peer(status, *peer->status);
+  }
+  if (result) return {};
+  // Of two servers that disagree, only the later one exits.
+  return make_error(was_peer_absent_ ? EAGAIN : result.error().code, "{}: peer {}: {}",
+                    options_.path.string(), options_.peer_address, result.error().message);
+}
+
+Result<void> ReplicaService::prepare_file(const Peer& peer) {
+  const auto member = RemotePool::open_url(format_member_url({peer.address}), key_,
+                                           {.reconnect_timeout = std::chrono::seconds(2)});
+  const Result<Superblock> superblock =
+      member.and_then([](const auto& pool) { return fetch_unchecked_superblock(*pool); });
+  if (!superblock) {
+    spdlog::warn("{}: {}; retrying", options_.path.string(), describe_error(superblock.error()));
+    return {};
+  }
+  const uint64_t file_size = (*member)->get_size();
+  if (make_member_identity(*superblock, file_size) != peer.status->identity) return {};
+  TRY(prepare_replica_file(options_.path, *superblock, file_size));
+  return restart_server();
+}
+
+void ReplicaService::report_wait(const ReplicaStatus& status, std::span<const Peer> peers) {
+  const auto now = std::chrono::steady_clock::now();
+  const auto is_serving = [](const Peer& peer) { return peer.status->is_serving(); };
+  // A primary that begins to claim the ticket keeps its state ID.
+  if (std::exchange(waiting_state_id_, status.state_id) != status.state_id || status.is_serving() ||
+      std::ranges::any_of(peers, is_serving)) {
+    report_time_ = now + kFirstWarningDelay;
+  }
+  if (now < report_time_ || status.record.state == FileState::kAbsent) return;
+  report_time_ = now + 6 * kWarningPeriod;
+  spdlog::warn(
+      "{}: cannot prove that its file is the latest, and waits for {}; if that copy is lost, see "
+      "`poolfs promote --help`",
+      options_.path.string(), options_.peer_address);
+}
+
+Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> services,
+                               const std::stop_token& stop_token) {
+  std::stop_source stop_source;
+  const std::stop_callback forwarder(stop_token, [&] { stop_source.request_stop(); });
+  std::atomic<bool> has_had_role = false;
+  Result<void> first_failure;
+  const auto maintain_service = [&](ReplicaService& service) {
+    std::chrono::milliseconds delay = kMaintenancePeriod;
+    while (sleep_unless_stopped(delay, stop_source.get_token())) {
+      update_arbiters(service, services);
+      service.visit_server([&](MemoryServer& server) {
+        if (server.get_replica()->get_status().role != ReplicaRole::kUnassigned)
+          has_had_role = true;
+      });
+      const Result<void> result = service.maintain_replica();
+      delay = result ? kMaintenancePeriod : kWarningPeriod;
+      if (!result && (has_had_role || result.error().code == EAGAIN)) {
+        spdlog::error("{}", describe_error(result.error()));
+      } else if (!result && stop_source.request_stop()) {
+        first_failure = result;
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (const auto& service : services) threads.emplace_back(maintain_service, std::ref(*service));
+  threads.clear();
+  return first_failure;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,25 @@
+// The file of a replica, before its server has it.
+#pragma once
+
+#include "format/superblock.h"
+#include "pool/mapped/mapped_pool.h"
+#include "server/replication/replica_file.h"
+
+namespace poolfs {
+
+struct StoredReplica {
+  std::shared_ptr<MappedPool> pool{};  // Null if the file is absent or damaged.
+  ReplicaFile file{};
+};
+
+MemberIdentity make_member_identity(const Superblock& superblock, uint64_t file_size);
+
+// Changes nothing. A file that has no bytes, or starts with zeros, counts as absent.
+Result<StoredReplica> open_replica_file(const std::filesystem::path& path);
+
+// Turns an absent or damaged file into an incomplete replica of the member that has `superblock`
+// and `file_size`. Fails with EEXIST, and changes nothing, if the file may hold anything else.
+Result<void> prepare_replica_file(const std::filesystem::path& path, const Superblock& superblock,
+                                  uint64_t file_size);
+
+}  // namespace poolfs

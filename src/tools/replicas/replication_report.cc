@@ -1,0 +1,140 @@
+#include "tools/replicas/replication_report.h"
+
+#include <future>
+
+#include "pool/remote/replicas/control_client.h"
+
+namespace poolfs {
+namespace {
+
+const ReplicaStatus* find_status(const MemberReport& member, const auto& predicate) {
+  for (const ReplicaReport& replica : member.replicas) {
+    if (replica.status && predicate(*replica.status)) return &*replica.status;
+  }
+  return nullptr;
+}
+
+// Within a term, both files have every confirmed change. The order then selects the replica that
+// would proceed without an operator.
+auto compute_rank(const ReplicaReport& replica) {
+  const ReplicaStatus status = replica.status.value_or(ReplicaStatus());
+  return std::tuple(replica.status && status.record.is_complete(), status.record.term,
+                    status.role != ReplicaRole::kUnassigned, status.record.state);
+}
+
+Result<void> check_latest(const MemberReport& member, const ReplicaReport& latest) {
+  for (const auto& [address, status] : member.replicas) {
+    if (!status) return make_error(EHOSTDOWN, "{}: {}", address, describe_error(status.error()));
+    if (!status->record.is_complete()) {
+      return make_error(ENODATA, "the file of {} is {}", address,
+                        get_file_state_name(status->record.state));
+    }
+    if (address != latest.address && status->role != ReplicaRole::kUnassigned) {
+      return make_error(EBUSY, "{} can still win its ticket until its server is restarted",
+                        address);
+    }
+    if (address != latest.address && latest.status->record.term == 0) {
+      return make_error(ENODATA, "neither file has been a replica, so they cannot be compared");
+    }
+  }
+  const uint64_t partner_id = latest.status->record.partner_id;
+  const auto is_partner = [&](const auto& status) {
+    return status.record.replica_id == partner_id;
+  };
+  if (find_status(member, is_partner) != nullptr) return {};
+  return make_error(ENODATA, "the last partner of {} is not in the URL", latest.address);
+}
+
+}  // namespace
+
+const ReplicaStatus* MemberReport::find_primary() const {
+  return find_status(*this, std::mem_fn(&ReplicaStatus::is_serving));
+}
+
+const ReplicaStatus* MemberReport::find_backup() const {
+  const ReplicaStatus* primary = find_primary();
+  return find_status(*this, [&](const ReplicaStatus& status) {
+    return primary != nullptr && status.role == ReplicaRole::kBackup &&
+           status.record.log_id == primary->backup_log_id;
+  });
+}
+
+uint32_t MemberReport::get_copy_count() const {
+  return (find_primary() != nullptr ? 1 : 0) + (find_backup() != nullptr ? 1 : 0);
+}
+
+bool MemberReport::is_redundant() const {
+  return get_copy_count() == 2 && find_primary()->has_valid_ticket != 0 &&
+         find_backup()->has_valid_ticket != 0 &&
+         find_backup()->handover_reason != HandoverReason::kMove;
+}
+
+MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKey& key) {
+  MemberReport member;
+  MemberAddresses known_addresses = addresses;
+  for (size_t index = 0; index < known_addresses.size(); ++index) {
+    const std::string address = known_addresses[index];
+    const auto status = ControlClient(address, key, std::chrono::seconds(1)).fetch_status();
+    const auto is_same = [&](const auto& other) { return other.state_id == status->state_id; };
+    if (status && find_status(member, is_same) != nullptr) continue;
+    if (status || index < addresses.size()) member.replicas.push_back({address, status});
+    if (!status) continue;
+    for (const std::string& peer : status->peer_addresses) {
+      if (std::ranges::count(known_addresses, peer) == 0) known_addresses.push_back(peer);
+    }
+  }
+  return member;
+}
+
+std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKey& key) {
+  std::vector<std::future<MemberReport>> futures;
+  for (const MemberAddresses& addresses : url.members) {
+    futures.push_back(std::async(std::launch::async, fetch_member_report, addresses, key));
+  }
+  std::vector<MemberReport> members;
+  size_t member_count = futures.size();
+  for (auto& future : futures) {
+    const ReplicaStatus* status =
+        find_status(members.emplace_back(future.get()),
+                    [](const ReplicaStatus& candidate) { return candidate.identity.is_known(); });
+    if (url.is_ring && status != nullptr) {
+      member_count = std::min<size_t>(member_count, status->identity.member_count);
+    }
+  }
+  members.resize(member_count);
+  return members;
+}
+
+Result<std::pair<std::string, Promotion>> plan_promotion(const MemberReport& member,
+                                                         bool is_forced) {
+  const ReplicaReport& latest = *std::ranges::max_element(member.replicas, {}, compute_rank);
+  if (!latest.status || !latest.status->record.is_complete()) {
+    return make_error(ENODATA,
+                      "no running replica has a complete file; `poolfs status` shows each one");
+  }
+  Promotion promotion{.state_id = latest.status->state_id};
+  for (const auto& [address, status] : member.replicas) {
+    if (!status) continue;
+    if (const auto check = check_same_member(latest.status->identity, *status); !check) {
+      return make_error(EINVAL, "{} {}", address, check.error().message);
+    }
+    promotion.max_term = std::max<uint64_t>(promotion.max_term, status->record.term);
+  }
+  if (const Result<void> check = check_latest(member, latest); !check && !is_forced) {
+    return make_error(check.error().code,
+                      "{}; if no other copy is running or later, --force promotes {}",
+                      check.error().message, latest.address);
+  }
+  return std::pair(latest.address, promotion);
+}
+
+Result<std::string> promote_replica(const MemberReport& member, const TokenKey& key,
+                                    bool is_forced) {
+  const auto [address, promotion] = TRY(plan_promotion(member, is_forced));
+  ControlClient client(address, key);
+  const Frame reply = TRY(client.exchange_frames(make_frame(FrameType::kPromotion, promotion)));
+  if (TRY(decode_status(reply)).is_serving()) return address;
+  return make_error(EAGAIN, "{} has a primary, or has just changed its role", address);
+}
+
+}  // namespace poolfs

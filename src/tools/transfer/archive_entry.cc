@@ -1,0 +1,63 @@
+#include "tools/transfer/archive_entry.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <cstdlib>
+
+#include "common/os/file_descriptor.h"
+#include "common/thread/parallel_tasks.h"
+
+namespace poolfs {
+
+Result<ContentBuffer> ContentBuffer::create(uint64_t size) {
+  ContentBuffer buffer;
+  if (size <= kMaxMemorySize) {
+    buffer.memory_.resize(size);
+    buffer.bytes_ = buffer.memory_;
+    return buffer;
+  }
+  const char* variable = secure_getenv("TMPDIR");
+  const std::string directory = variable != nullptr && *variable != '\0' ? variable : "/tmp";
+  const std::string context = fmt::format("cannot buffer {} bytes in TMPDIR={}", size, directory);
+  std::string path = directory + "/poolfs-XXXXXX";
+  const FileDescriptor file(mkostemp(path.data(), O_CLOEXEC));
+  if (!file.is_valid() || unlink(path.c_str()) != 0) return make_system_error(context);
+  errno = posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+  if (errno != 0) return make_system_error(context);
+  buffer.mapping_ = std::make_unique<MappedMemory>(
+      TRY(MappedMemory::create(size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), context)));
+  buffer.bytes_ = buffer.mapping_->get_bytes();
+  return buffer;
+}
+
+Result<void> ContentBuffer::visit_chunks(
+    size_t thread_count,
+    const std::function<Result<size_t>(uint64_t, std::span<std::byte>)>& visit) const {
+  const size_t chunk_count = (bytes_.size() + kMaxAtomicWriteSize - 1) / kMaxAtomicWriteSize;
+  return run_parallel_tasks(chunk_count, thread_count, [&](size_t index) -> Result<void> {
+    const size_t offset = index * kMaxAtomicWriteSize;
+    TRY(visit(offset,
+              bytes_.subspan(offset, std::min(kMaxAtomicWriteSize, bytes_.size() - offset))));
+    return {};
+  });
+}
+
+std::string_view get_entry_parent(std::string_view path) { return path.substr(0, path.rfind('/')); }
+
+std::string_view get_entry_name(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+bool is_entry_path_valid(std::string_view path) {
+  for (; path.find('/') != std::string_view::npos; path = get_entry_parent(path)) {
+    const std::string_view name = get_entry_name(path);
+    if (name.empty() || name == "." || name == "..") return false;
+  }
+  return path == kRootEntryPath;
+}
+
+Result<void> add_entry_path(std::string_view path, const Result<void>& result) {
+  if (result) return {};
+  return make_error(result.error().code, "{}: {}", path, describe_error(result.error()));
+}
+
+}  // namespace poolfs

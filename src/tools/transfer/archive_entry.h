@@ -1,0 +1,54 @@
+// One entry of the stream that `poolfs export` writes.
+#pragma once
+
+#include <vector>
+
+#include "common/os/mapped_memory.h"
+#include "poolfs/types.h"
+
+namespace poolfs {
+
+inline constexpr std::string_view kRootEntryPath = ".";
+// Hides the round trips of a remote host. A mapped one is limited by its processors.
+constexpr size_t get_transfer_thread_count(bool is_remote) { return is_remote ? 64 : 8; }
+
+// The content of one file. Above kMaxMemorySize, it is in an unnamed file in $TMPDIR.
+class ContentBuffer {
+ public:
+  static constexpr uint64_t kMaxMemorySize = uint64_t{16} << 20;
+
+  static Result<ContentBuffer> create(uint64_t size);
+  std::span<std::byte> get_bytes() const { return bytes_; }
+  void shrink_to(size_t size) { bytes_ = bytes_.first(size); }
+  // Calls `visit(offset, chunk)` for each kMaxAtomicWriteSize bytes, and ignores its count.
+  Result<void> visit_chunks(
+      size_t thread_count,
+      const std::function<Result<size_t>(uint64_t, std::span<std::byte>)>& visit) const;
+
+ private:
+  std::vector<std::byte> memory_;
+  std::unique_ptr<MappedMemory> mapping_;
+  std::span<std::byte> bytes_;
+};
+
+struct ArchiveEntry {
+  std::string path{};  // kRootEntryPath, or its parent's path, "/" and a name.
+  Attributes attributes{};
+  bool is_published = false;  // Attributes::publish_directory is the parent of `path`.
+  bool is_tree_root = false;
+  uint64_t max_size = 0;  // This and `label` are those of the cache tree, for its root.
+  std::string label{};
+  std::string symlink_target{};
+  bool is_hard_link = false;  // A further name of the previous entry.
+  bool is_trailer = false;    // The last entry, which repeats the root.
+  ContentBuffer content{};
+};
+
+std::string_view get_entry_parent(std::string_view path);
+std::string_view get_entry_name(std::string_view path);
+// False if `path` is absolute, or has a component after the first that is empty, "." or "..".
+bool is_entry_path_valid(std::string_view path);
+// Starts the message of an error with `path`.
+Result<void> add_entry_path(std::string_view path, const Result<void>& result);
+
+}  // namespace poolfs

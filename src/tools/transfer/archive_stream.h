@@ -1,0 +1,41 @@
+// The pax encoding of ArchiveEntry. docs/export.md describes it.
+#pragma once
+
+#include "tools/transfer/archive_entry.h"
+
+struct archive;
+
+namespace poolfs {
+
+using ArchiveHandle = std::unique_ptr<archive, int (*)(archive*)>;
+
+class ArchiveWriter {
+ public:
+  static Result<ArchiveWriter> open(int descriptor);
+  // The trailer also flushes and ends the stream.
+  Result<void> write_entry(const ArchiveEntry& entry);
+
+ private:
+  explicit ArchiveWriter(ArchiveHandle handle) : handle_(std::move(handle)) {}
+
+  ArchiveHandle handle_;
+  uint64_t checksum_ = 0;  // Of the previous entry.
+  std::string link_target_;
+  Result<void> status_;  // libarchive must not be called after a failure.
+};
+
+class ArchiveReader {
+ public:
+  static Result<ArchiveReader> open(int descriptor);
+  // Returns only an entry whose path and checksum are valid. The end of the stream is an error, so
+  // the caller stops at the trailer.
+  Result<ArchiveEntry> read_entry();
+
+ private:
+  explicit ArchiveReader(ArchiveHandle handle) : handle_(std::move(handle)) {}
+
+  ArchiveHandle handle_;
+  uint64_t checksum_ = 0;  // Of the previous entry.
+};
+
+}  // namespace poolfs

@@ -1,0 +1,27 @@
+#include "txn/connection/pool_identity.h"
+
+#include <spdlog/spdlog.h>
+
+namespace poolfs {
+
+static_assert(to_integer(PoolIdentity::kHashSeedOffset) % sizeof(Word) == 0);
+
+Result<void> PoolIdentity::acquire_use_mark() {
+  if (!hash_seed_) return {};
+  use_mark_ = TRY(pool_->acquire_use_mark());
+  return {};
+}
+
+void PoolIdentity::record_loss(const std::string& cause) {
+  std::call_once(first_loss_, [&] {
+    error_ = {EIO, cause + "; every call fails from now on; unmount the pool and mount it again"};
+    is_lost_.store(true, std::memory_order_release);
+    spdlog::error("{}", error_.message);
+  });
+}
+
+void PoolIdentity::record_replacement() {
+  record_loss(pool_->get_location() + ": mkfs or a copy has replaced the pool by another pool");
+}
+
+}  // namespace poolfs

@@ -1,0 +1,205 @@
+// Each test puts another host's operation between two requests of one system call.
+#include <sys/uio.h>
+
+#include <future>
+
+#include "fuse/fixtures.h"
+
+namespace poolfs::test {
+namespace {
+
+class KernelRaceTest : public ObservedMountTest {
+ protected:
+  void SetUp() override {
+    ObservedMountTest::SetUp();
+    if (!IsSkipped()) start_hosts();
+  }
+
+  void run_before_first(uint32_t opcode, const std::string& name,
+                        const std::function<void()>& action) {
+    observed_->set_hook(opcode, name, [this, action] {
+      observed_->set_hook(0, "", nullptr);
+      action();
+    });
+  }
+
+  // Opens "file", which the other host creates after the kernel has found no such name.
+  int open_after_remote_create(int flags) {
+    run_before_first(FUSE_CREATE, "", [this] { write_file(remote_ / "file", "remote"); });
+    return run_in_process([&] { return try_open(local_ / "file", O_WRONLY | O_CREAT | flags); });
+  }
+
+  // Before every request with `opcode`, the other host replaces "file" and frees the old inode.
+  // `call` must succeed nevertheless.
+  int count_stale_replies(uint32_t opcode, const std::function<int()>& call) {
+    const auto replace_file = [this] {
+      mknod((remote_ / "new").c_str(), S_IFREG | 0644, 0);
+      rename(remote_ / "new", remote_ / "file");
+      reclaim_orphans(remote_);
+    };
+    replace_file();
+    observed_->set_hook(opcode, "", replace_file);
+    const int previous_count = observed_->get_stale_reply_count();
+    EXPECT_EQ(run_in_process(call), 0);
+    return observed_->get_stale_reply_count() - previous_count;
+  }
+};
+
+TEST_P(KernelRaceTest, RenameThatLosesBetweenItsLookupsFails) {
+  write_file(remote_ / "x", "content");
+  run_before_first(FUSE_LOOKUP, "y", [this] { rename(remote_ / "x", remote_ / "y"); });
+  EXPECT_EQ(run_in_process([&] {
+              return get_call_errno(std::rename((local_ / "x").c_str(), (local_ / "y").c_str()));
+            }),
+            ENOENT);
+  EXPECT_EQ(read_file(remote_ / "y"), "content");
+}
+
+TEST_P(KernelRaceTest, CreateThatLosesOpensTheExistingFile) {
+  EXPECT_EQ(open_after_remote_create(0), 0);
+  EXPECT_EQ(read_file(remote_ / "file"), "remote");
+}
+
+TEST_P(KernelRaceTest, CreateThatLosesAppliesTruncation) {
+  EXPECT_EQ(open_after_remote_create(O_TRUNC), 0);
+  EXPECT_EQ(read_file(remote_ / "file"), "");
+}
+
+TEST_P(KernelRaceTest, ExclusiveCreateThatLosesFails) {
+  EXPECT_EQ(open_after_remote_create(O_EXCL | O_TRUNC), EEXIST);
+  EXPECT_EQ(read_file(remote_ / "file"), "remote");
+}
+
+TEST_P(KernelRaceTest, CreateThatLosesToAnotherFileTypeBehavesAsIfItCameLater) {
+  const auto create = [&](const char* name) {
+    return run_in_process([&] { return try_open(local_ / name, O_WRONLY | O_CREAT | O_NONBLOCK); });
+  };
+  run_before_first(FUSE_CREATE, "", [this] { create_symlink("target", remote_ / "link"); });
+  EXPECT_EQ(create("link"), 0);
+  EXPECT_TRUE(is_regular_file(remote_ / "target"));
+  run_before_first(FUSE_CREATE, "", [this] { create_directory(remote_ / "directory"); });
+  EXPECT_EQ(create("directory"), EISDIR);
+  run_before_first(FUSE_CREATE, "", [this] { mkfifo((remote_ / "fifo").c_str(), 0644); });
+  EXPECT_EQ(create("fifo"), ENXIO);
+}
+
+TEST_P(KernelRaceTest, InodeFreedAfterItsLookupIsHeldForTheRetry) {
+  const Path file = local_ / "file";
+  const auto open_for_reading = [&] { return try_open(file, O_RDONLY); };
+  const auto stat_file = [&] { return try_stat(file); };
+  const auto set_times = [&] {
+    return get_call_errno(utimensat(AT_FDCWD, file.c_str(), nullptr, 0));
+  };
+  EXPECT_EQ(count_stale_replies(FUSE_OPEN, open_for_reading), 1);
+  EXPECT_EQ(count_stale_replies(FUSE_GETATTR, stat_file), 1);
+  EXPECT_EQ(count_stale_replies(FUSE_OPEN, [&] { return try_open(file, O_RDWR); }), 1);
+  EXPECT_EQ(count_stale_replies(FUSE_SETATTR, set_times), 1);
+}
+
+TEST_P(KernelRaceTest, AppendIgnoresTheKernelsStaleOffset) {
+  write_file(remote_ / "log", "one ");
+  run_before_first(FUSE_WRITE, "",
+                   [this] { write_all(open_file(remote_ / "log", O_WRONLY | O_APPEND), "two "); });
+  EXPECT_EQ(run_in_process([&] {
+              write_all(open_file(local_ / "log", O_WRONLY | O_APPEND), "three");
+              return 0;
+            }),
+            0);
+  EXPECT_EQ(read_file(remote_ / "log"), "one two three");
+}
+
+TEST_P(KernelRaceTest, ObjectIsCompleteBeforeItsReleaseArrives) {
+  bind_to_current_cpu();
+  std::promise<void> checked;
+  run_before_first(FUSE_RELEASE, "", [future = checked.get_future().share()] { future.wait(); });
+  EXPECT_EQ(run_in_process([&] {
+              publish_file(local_ / "object", "content");
+              return 0;
+            }),
+            0);
+  EXPECT_EQ(read_file(remote_ / "object"), "content");
+  checked.set_value();
+}
+
+// The kernel still has outer/inner, held by a descriptor, when it meets inner/outer.
+TEST_P(KernelRaceTest, DirectoriesInvertedByAnotherHostResolve) {
+  create_directories(remote_ / "outer/inner");
+  write_file(remote_ / "outer/file", "content");
+  run_before_first(FUSE_LOOKUP, "outer_moved", [this] {
+    rename(remote_ / "outer/inner", remote_ / "inner");
+    rename(remote_ / "outer", remote_ / "inner/outer_moved");
+  });
+  EXPECT_EQ(run_in_process([&] {
+              const FileDescriptor inner = open_file(local_ / "outer/inner", O_RDONLY);
+              if (faccessat(inner.get(), "outer_moved/file", R_OK, 0) != 0) return errno;
+              return try_stat(local_ / "inner/outer_moved/file");
+            }),
+            0);
+}
+
+// The kernel believes that it removed the directory which the other host has only moved aside.
+TEST_P(KernelRaceTest, DirectoryThatEscapedARemovalIsUsableUnderItsOldName) {
+  create_directory(remote_ / "directory");
+  run_before_first(FUSE_RMDIR, "", [this] {
+    rename(remote_ / "directory", remote_ / "aside");
+    create_directory(remote_ / "directory");
+  });
+  EXPECT_EQ(run_in_process([&] {
+              const FileDescriptor held = open_file(local_ / "directory", O_RDONLY);
+              if (rmdir((local_ / "directory").c_str()) != 0) return errno;
+              rename(remote_ / "aside", remote_ / "directory");
+              return try_open(local_ / "directory/file", O_WRONLY | O_CREAT);
+            }),
+            0);
+}
+
+TEST_P(KernelRaceTest, WorkingDirectoryFollowsALocalRename) {
+  create_directories(remote_ / "old/child");
+  EXPECT_EQ(run_in_process([&] {
+              current_path(local_ / "old/child");
+              rename(local_ / "old", local_ / "new");
+              get_status(local_ / "new/child");
+              return std::filesystem::current_path() == local_ / "new/child" ? 0 : 1;
+            }),
+            0);
+}
+
+// A test for a lock can wait for a RELEASE.
+TEST_P(KernelRaceTest, OtherRequestsAreServedDuringATestForALock) {
+  write_file(remote_ / "file", "");
+  bind_to_current_cpu();
+  run_before_first(FUSE_GETLK, "", [this] {
+    EXPECT_EQ(run_in_process([&] { return try_stat(local_ / "file"); }), 0);
+  });
+  EXPECT_EQ(run_in_process([&] {
+              return set_record_lock(open_file(local_ / "file", O_RDWR), F_GETLK, F_WRLCK);
+            }),
+            0);
+}
+
+POOLFS_INSTANTIATE_MOUNT_TEST(KernelRaceTest);
+
+// The hook needs a second thread during a LOOKUP, which only a remote host has.
+using OverlappingLookupTest = KernelRaceTest;
+
+TEST_P(OverlappingLookupTest, AppendFollowsASizeThatTheKernelHasDropped) {
+  write_file(remote_ / "log", "first,");
+  ASSERT_EQ(run_in_process([&] { return try_stat(local_ / "log"); }), 0);
+  run_before_first(FUSE_LOOKUP, "log", [this] {
+    EXPECT_EQ(run_in_process([&] { return try_stat(local_ / "log"); }), 0);
+    write_all(open_file(remote_ / "log", O_WRONLY | O_APPEND), "second,");
+  });
+  EXPECT_EQ(run_in_process([&] {
+              std::string record = "third";
+              const iovec part{record.data(), record.size()};
+              return get_call_errno(
+                  pwritev2(open_file(local_ / "log", O_WRONLY).get(), &part, 1, 0, RWF_APPEND));
+            }),
+            0);
+  EXPECT_EQ(read_file(remote_ / "log"), "first,second,third");
+}
+
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(OverlappingLookupTest, get_remote_transports());
+
+}  // namespace
+}  // namespace poolfs::test
