@@ -14,7 +14,7 @@
 mtype = { LINKED, ORPHAN, FREED, LIVE, EXPIRED }
 
 mtype entry = LINKED;
-byte entry_stamp;
+byte entry_transaction_id;
 mtype host = LIVE;
 bool is_in_slot;   /* The hazard slot holds the inode number. */
 bool is_slot_used; /* The used count covers the slot. */
@@ -28,9 +28,9 @@ end:
   d_step { has_buffered_store -> is_in_slot = true; has_buffered_store = false }
 }
 
-inline load_entry() { atomic { state = entry; stamp = entry_stamp } }
+inline load_entry() { atomic { state = entry; transaction_id = entry_transaction_id } }
 
-/* The no-op changes the stamp, which fails every reclaimer that scanned the slots earlier. */
+/* The no-op changes the transaction ID, which fails every reclaimer that scanned the slots earlier. */
 inline protect_inode() {
   do
   :: load_entry();
@@ -39,7 +39,7 @@ inline protect_inode() {
      :: state == ORPHAN ->
         atomic {
           if
-          :: entry_stamp == stamp -> entry_stamp++; break
+          :: entry_transaction_id == transaction_id -> entry_transaction_id++; break
           :: else
           fi
         }
@@ -51,7 +51,7 @@ inline protect_inode() {
 
 active proctype Opener() {
   mtype state;
-  byte stamp;
+  byte transaction_id;
   load_entry();
 #ifndef DEFECT_LATE_HAZARD_COUNT
   is_slot_used = true; /* By CAS. */
@@ -70,7 +70,7 @@ active proctype Opener() {
 }
 
 active proctype Unlinker() {
-  d_step { entry = ORPHAN; entry_stamp++ }
+  d_step { entry = ORPHAN; entry_transaction_id++ }
 }
 
 /* Expiry can happen at any time, since no safety property depends on the lease. */
@@ -82,7 +82,7 @@ end:
 
 active proctype Maintenance() {
   mtype state;
-  byte stamp;
+  byte transaction_id;
 end:
   do
   :: atomic { host == EXPIRED -> is_reviving = true;
@@ -122,7 +122,7 @@ inline scan_hazard_slots() {
 
 active [RECLAIMER_COUNT] proctype Reclaimer() {
   mtype state, host_state;
-  byte stamp;
+  byte transaction_id;
   bool is_held;
 #ifdef DEFECT_CACHED_HOST_RECORD
   host_state = host;
@@ -136,10 +136,10 @@ active [RECLAIMER_COUNT] proctype Reclaimer() {
 #endif
   d_step {
     if
-    :: state == ORPHAN && !is_held && entry_stamp == stamp ->
+    :: state == ORPHAN && !is_held && entry_transaction_id == transaction_id ->
        assert(!(is_open && host == LIVE && !is_reviving));
        entry = FREED;
-       entry_stamp++
+       entry_transaction_id++
     :: else
     fi
   }

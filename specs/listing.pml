@@ -1,64 +1,64 @@
 /*
- * The listing of src/fs/listing/snapshot_builder.cc finds only records that existed at its cut, and has
- * them all if it has as many as the cut counts, while writers create, remove and rename, allocate
- * lanes and wrap their retire rings. It finds them all if no ring dropped a record, or if the
+ * The listing of src/fs/listing/snapshot_builder.cc finds only records that existed at its snapshot version, and has
+ * them all if it has as many as the snapshot version counts, while writers create, remove and rename, allocate
+ * shards and wrap their removal logs. It finds them all if no removal log dropped a record, or if the
  * writers retained every record.
  *
  * verify: -DOPERATION_COUNT=3 -DRING_CAPACITY=1
  * verify: -DOPERATION_COUNT=3 -DRING_CAPACITY=2
  * verify: -DOPERATION_COUNT=3 -DRING_CAPACITY=1 -DHAS_RETENTION
  *
- * A transaction is one step, as transaction.pml justifies. Writer i uses lane i and ring i; lane 1
+ * A transaction is one step, as transaction.pml justifies. Writer i uses shard i and removal log i; shard 1
  * is allocated by its first use. Sets of records are bit masks, and record 0 means none.
  *
  * The listing starts from the snapshot of the initial state, with or without its record. That is
- * the induction step: every attempt leaves a subset of the records of its cut.
+ * the induction step: every attempt leaves a subset of the records of its snapshot version.
  */
 #ifndef OPERATION_COUNT
 #define OPERATION_COUNT 2 /* In total; at most 5. */
 #endif
-#ifndef RING_CAPACITY
-#define RING_CAPACITY 1
+#ifndef REMOVAL_LOG_CAPACITY
+#define REMOVAL_LOG_CAPACITY 1
 #endif
 #define WRITER_COUNT 2
 #define SLOT_COUNT 2
 #define RECORD_COUNT 8
 #define BIT(record) (1 << (record))
 
-/* An event is a lane and the version that the change gave to it. */
-#define EVENT(lane, version) ((lane) * 16 + (version))
-#define IS_AT_OR_BEFORE_CUT(event) ((event) % 16 <= cut[(event) / 16])
-#define RING_INDEX(ring, position) ((ring) * RING_CAPACITY + (position) % RING_CAPACITY)
+/* An event is a shard and the version that the change gave to it. */
+#define EVENT(shard, version) ((shard) * 16 + (version))
+#define IS_AT_OR_BEFORE_SNAPSHOT_VERSION(event) ((event) % 16 <= snapshot_version[(event) / 16])
+#define REMOVAL_LOG_INDEX(removal_log, position) ((removal_log) * REMOVAL_LOG_CAPACITY + (position) % REMOVAL_LOG_CAPACITY)
 #define INITIAL_RECORD_COUNT 1
-#define IS_COMPLETE ((snapshot[0] != 0) + (snapshot[1] != 0) == cut_record_count)
+#define IS_COMPLETE ((snapshot[0] != 0) + (snapshot[1] != 0) == snapshot_record_count)
 
 byte slots[SLOT_COUNT];
-byte births[RECORD_COUNT], record_slots[RECORD_COUNT];
-byte lanes[WRITER_COUNT];
+byte insert_versions[RECORD_COUNT], record_slots[RECORD_COUNT];
+byte shards[WRITER_COUNT];
 short record_counts[WRITER_COUNT];
-byte lane_count = 1;
+byte shard_count = 1;
 byte heads[WRITER_COUNT], tails[WRITER_COUNT];
-byte ring_records[WRITER_COUNT * RING_CAPACITY], ring_deaths[WRITER_COUNT * RING_CAPACITY];
-byte retained_deaths[RECORD_COUNT]; /* 0 for a record that is in no retention tree. */
+byte removal_log_records[WRITER_COUNT * REMOVAL_LOG_CAPACITY], removal_log_remove_versions[WRITER_COUNT * REMOVAL_LOG_CAPACITY];
+byte retained_remove_versions[RECORD_COUNT]; /* 0 for a record that is in no overflow tree. */
 byte next_record = 2, operation_count;
 
 /* Ghost state. */
 byte live_records, freed_records;
 
-inline release_oldest(ring) {
-  freed_records = freed_records | BIT(ring_records[RING_INDEX(ring, tails[ring])]);
-  tails[ring]++
+inline release_oldest(removal_log) {
+  freed_records = freed_records | BIT(removal_log_records[REMOVAL_LOG_INDEX(removal_log, tails[removal_log])]);
+  tails[removal_log]++
 }
 
 inline remove_entry(writer, slot) {
-  if :: heads[writer] - tails[writer] == RING_CAPACITY -> release_oldest(writer) :: else fi;
-  ring_records[RING_INDEX(writer, heads[writer])] = slots[slot];
-  ring_deaths[RING_INDEX(writer, heads[writer])] = event;
+  if :: heads[writer] - tails[writer] == REMOVAL_LOG_CAPACITY -> release_oldest(writer) :: else fi;
+  removal_log_records[REMOVAL_LOG_INDEX(writer, heads[writer])] = slots[slot];
+  removal_log_remove_versions[REMOVAL_LOG_INDEX(writer, heads[writer])] = event;
 #ifdef HAS_RETENTION
-  retained_deaths[slots[slot]] = event;
+  retained_remove_versions[slots[slot]] = event;
 #endif
   heads[writer]++;
-  lanes[writer]++;
+  shards[writer]++;
   record_counts[writer]--;
   live_records = live_records & ~BIT(slots[slot]);
   slots[slot] = 0
@@ -66,9 +66,9 @@ inline remove_entry(writer, slot) {
 
 inline insert_entry(writer, slot) {
   slots[slot] = next_record;
-  births[next_record] = event;
+  insert_versions[next_record] = event;
   record_slots[next_record] = slot;
-  lanes[writer]++;
+  shards[writer]++;
   record_counts[writer]++;
   live_records = live_records | BIT(next_record);
   next_record++
@@ -82,8 +82,8 @@ end:
        operation_count < OPERATION_COUNT ->
        select (slot : 0 .. SLOT_COUNT - 1);
        operation_count++;
-       event = EVENT(writer, lanes[writer] + 1);
-       if :: writer == lane_count -> lane_count++ :: else fi;
+       event = EVENT(writer, shards[writer] + 1);
+       if :: writer == shard_count -> shard_count++ :: else fi;
        if
        :: slots[slot] == 0 -> insert_entry(writer, slot)
        :: slots[slot] != 0 -> remove_entry(writer, slot)
@@ -104,21 +104,21 @@ inline copy_record(index) {
   is_garbage[index] = is_garbage[index] || (freed_records & BIT(record)) != 0
 }
 
-/* Adds the records of `ring` from `first_position` on to `earlier_deaths` or `later_deaths`. */
-inline copy_ring(ring, first_position) {
+/* Adds the records of `removal_log` from `first_position` on to `earlier_remove_versions` or `later_remove_versions`. */
+inline copy_removal_log(removal_log, first_position) {
   d_step {
-    position = (first_position > tails[ring] -> first_position : tails[ring]);
+    position = (first_position > tails[removal_log] -> first_position : tails[removal_log]);
     start_position = position;
-    end_position = heads[ring]
+    end_position = heads[removal_log]
   }
   do
   :: position == end_position -> break
   :: else ->
      d_step {
-       record = ring_records[RING_INDEX(ring, position)];
+       record = removal_log_records[REMOVAL_LOG_INDEX(removal_log, position)];
        copied_records[position - start_position] = record;
-       copied_deaths[position - start_position] = ring_deaths[RING_INDEX(ring, position)];
-       is_garbage[position - start_position] = position + RING_CAPACITY < heads[ring]
+       copied_remove_versions[position - start_position] = removal_log_remove_versions[REMOVAL_LOG_INDEX(removal_log, position)];
+       is_garbage[position - start_position] = position + REMOVAL_LOG_CAPACITY < heads[removal_log]
      }
      d_step { copy_record(position - start_position); position++; record = 0 }
   od;
@@ -130,45 +130,45 @@ inline copy_ring(ring, first_position) {
        record = copied_records[position - start_position];
        if
 #ifndef DEFECT_NO_TAIL_CHECK
-       :: position < tails[ring]
+       :: position < tails[removal_log]
 #endif
        :: else ->
           assert(!is_garbage[position - start_position]);
           if
-          :: IS_AT_OR_BEFORE_CUT(copied_deaths[position - start_position]) ->
-             earlier_deaths = earlier_deaths | BIT(record);
-             earlier_death_count++
-          :: else -> later_deaths = later_deaths | BIT(record)
+          :: IS_AT_OR_BEFORE_SNAPSHOT_VERSION(copied_remove_versions[position - start_position]) ->
+             earlier_remove_versions = earlier_remove_versions | BIT(record);
+             earlier_removal_count++
+          :: else -> later_remove_versions = later_remove_versions | BIT(record)
           fi
        fi;
        is_garbage[position - start_position] = false;
        copied_records[position - start_position] = 0;
-       copied_deaths[position - start_position] = 0
+       copied_remove_versions[position - start_position] = 0
     od;
     position = 0; start_position = 0; end_position = 0; record = 0
   }
 }
 
-/* The previous cut has version 0 in each lane, and its rings were empty. */
+/* The previous snapshot version has version 0 in each shard, and its removal logs were empty. */
 inline remove_dead_records() {
-  copy_ring(0, 0);
-  copy_ring(1, 0);
+  copy_removal_log(0, 0);
+  copy_removal_log(1, 0);
   d_step {
-#ifdef DEFECT_NO_DEATH_COUNT
+#ifdef DEFECT_NO_REMOVE_VERSION_COUNT
     are_records_proven = true;
 #else
     are_records_proven =
-        2 * earlier_death_count == cut[0] + cut[1] - (cut_record_count - INITIAL_RECORD_COUNT);
+        2 * earlier_removal_count == snapshot_version[0] + snapshot_version[1] - (snapshot_record_count - INITIAL_RECORD_COUNT);
 #endif
-    snapshot[1] = (are_records_proven && (earlier_deaths & BIT(1)) != 0 -> 0 : snapshot[1]);
-    earlier_deaths = 0; earlier_death_count = 0; later_deaths = 0
+    snapshot[1] = (are_records_proven && (earlier_remove_versions & BIT(1)) != 0 -> 0 : snapshot[1]);
+    earlier_remove_versions = 0; earlier_removal_count = 0; later_remove_versions = 0
   }
 }
 
 inline add_record() {
   if
-#ifndef DEFECT_NO_BIRTH_FILTER
-  :: !IS_AT_OR_BEFORE_CUT(births[record])
+#ifndef DEFECT_NO_INSERT_VERSION_FILTER
+  :: !IS_AT_OR_BEFORE_SNAPSHOT_VERSION(insert_versions[record])
 #endif
   :: else -> snapshot[record_slots[record]] = record
   fi
@@ -202,12 +202,12 @@ inline scan_slot(slot) {
 
 inline add_removed_records() {
   atomic {
-#ifdef DEFECT_NO_DEATH_FILTER
-    later_deaths = later_deaths | earlier_deaths;
+#ifdef DEFECT_NO_REMOVE_VERSION_FILTER
+    later_remove_versions = later_remove_versions | earlier_remove_versions;
 #endif
     for (record : 1 .. RECORD_COUNT - 1) {
       if
-      :: (later_deaths & BIT(record)) != 0 || !IS_AT_OR_BEFORE_CUT(retained_deaths[record]) ->
+      :: (later_remove_versions & BIT(record)) != 0 || !IS_AT_OR_BEFORE_SNAPSHOT_VERSION(retained_remove_versions[record]) ->
          add_record()
       :: else
       fi
@@ -217,31 +217,31 @@ inline add_removed_records() {
 
 /* A repeated collect is the same as a listing that starts later, which the search also covers. */
 proctype Lister() {
-  byte first_positions[WRITER_COUNT], cut[WRITER_COUNT], cut_lane_count;
-  short cut_record_count;
-  byte snapshot[SLOT_COUNT], copied_records[RING_CAPACITY], copied_deaths[RING_CAPACITY];
+  byte first_positions[WRITER_COUNT], snapshot_version[WRITER_COUNT], snapshot_shard_count;
+  short snapshot_record_count;
+  byte snapshot[SLOT_COUNT], copied_records[REMOVAL_LOG_CAPACITY], copied_remove_versions[REMOVAL_LOG_CAPACITY];
   byte record, position, start_position, end_position, expected;
-  byte earlier_deaths, earlier_death_count, later_deaths;
-  bool are_records_proven, is_garbage[RING_CAPACITY];
+  byte earlier_remove_versions, earlier_removal_count, later_remove_versions;
+  bool are_records_proven, is_garbage[REMOVAL_LOG_CAPACITY];
 
-#ifndef DEFECT_HEADS_AFTER_CUT
+#ifndef DEFECT_HEADS_AFTER_SNAPSHOT_VERSION
   first_positions[0] = heads[0];
   first_positions[1] = heads[1];
 #endif
-  cut_lane_count = lane_count;
-  d_step { cut[0] = lanes[0]; cut_record_count = record_counts[0] }
+  snapshot_shard_count = shard_count;
+  d_step { snapshot_version[0] = shards[0]; snapshot_record_count = record_counts[0] }
   d_step {
-    cut[1] = (cut_lane_count > 1 -> lanes[1] : 0);
-    cut_record_count = cut_record_count + (cut_lane_count > 1 -> record_counts[1] : 0);
+    snapshot_version[1] = (snapshot_shard_count > 1 -> shards[1] : 0);
+    snapshot_record_count = snapshot_record_count + (snapshot_shard_count > 1 -> record_counts[1] : 0);
     expected = live_records
   }
 #ifndef DEFECT_SINGLE_COLLECT
-  if :: lanes[0] != cut[0] -> goto done :: else fi;
+  if :: shards[0] != snapshot_version[0] -> goto done :: else fi;
 #endif
-#ifndef DEFECT_IGNORE_NEW_LANES
-  if :: lane_count != cut_lane_count -> goto done :: else fi;
+#ifndef DEFECT_IGNORE_NEW_SHARDS
+  if :: shard_count != snapshot_shard_count -> goto done :: else fi;
 #endif
-#ifdef DEFECT_HEADS_AFTER_CUT
+#ifdef DEFECT_HEADS_AFTER_SNAPSHOT_VERSION
   first_positions[0] = heads[0];
   first_positions[1] = heads[1];
 #endif
@@ -251,8 +251,8 @@ proctype Lister() {
   if
   :: IS_COMPLETE
   :: else ->
-     copy_ring(0, first_positions[0]);
-     copy_ring(1, first_positions[1]);
+     copy_removal_log(0, first_positions[0]);
+     copy_removal_log(1, first_positions[1]);
      add_removed_records()
   fi;
   d_step {

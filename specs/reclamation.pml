@@ -21,14 +21,14 @@ mtype = { EMPTY, LINKED, ORPHAN, DELETING }
 
 /* One table slot, and the inode record that it refers to. */
 mtype entry = LINKED;
-byte entry_inode = 1, entry_blocks = ALL_BLOCKS, entry_stamp;
+byte entry_inode = 1, entry_blocks = ALL_BLOCKS, entry_transaction_id;
 bool has_reclaim_bit;
 
 byte free_blocks, reserved_blocks;
 byte contents[3] = 1; /* By block mask: the inode whose bytes the block holds. */
 
 inline load_entry() {
-  d_step { state = entry; inode = entry_inode; blocks = entry_blocks; stamp = entry_stamp }
+  d_step { state = entry; inode = entry_inode; blocks = entry_blocks; transaction_id = entry_transaction_id }
 }
 
 inline check_invariants() {
@@ -39,10 +39,10 @@ inline check_invariants() {
 
 inline unlink_inode() {
 #ifdef DEFECT_SEPARATE_RECLAIM_BIT
-  d_step { entry = ORPHAN; entry_stamp++; check_invariants() }
+  d_step { entry = ORPHAN; entry_transaction_id++; check_invariants() }
   has_reclaim_bit = true
 #else
-  d_step { entry = ORPHAN; entry_stamp++; has_reclaim_bit = true; check_invariants() }
+  d_step { entry = ORPHAN; entry_transaction_id++; has_reclaim_bit = true; check_invariants() }
 #endif
 }
 
@@ -59,7 +59,7 @@ end_reserve:
 end_create:
   d_step {
     entry == EMPTY ->
-    entry = LINKED; entry_inode = 2; entry_blocks = reserved_blocks; entry_stamp++;
+    entry = LINKED; entry_inode = 2; entry_blocks = reserved_blocks; entry_transaction_id++;
     reserved_blocks = 0;
     check_invariants()
   }
@@ -68,7 +68,7 @@ end_create:
 
 active proctype Reader() {
   mtype state;
-  byte inode, blocks, stamp, content;
+  byte inode, blocks, transaction_id, content;
   load_entry();
   if
   :: inode == 1 && (state == LINKED || state == ORPHAN) ->
@@ -76,7 +76,7 @@ active proctype Reader() {
 #ifdef DEFECT_NO_READ_VALIDATION
      assert(content == 1)
 #else
-     assert(entry_stamp != stamp || content == 1)
+     assert(entry_transaction_id != transaction_id || content == 1)
 #endif
   :: else
   fi
@@ -85,7 +85,7 @@ active proctype Reader() {
 #ifdef DEFECT_ENTRY_NOT_LISTED
 #define IS_ENTRY_UNCHANGED true
 #else
-#define IS_ENTRY_UNCHANGED (entry_stamp == stamp)
+#define IS_ENTRY_UNCHANGED (entry_transaction_id == transaction_id)
 #endif
 
 #ifdef DEFECT_TRUST_RECLAIM_BIT
@@ -98,7 +98,7 @@ inline free_next_block() {
   assert(entry != LINKED && (free_blocks & LOWEST_BLOCK(blocks)) == 0);
   free_blocks = free_blocks | LOWEST_BLOCK(blocks);
   entry_blocks = blocks - LOWEST_BLOCK(blocks);
-  entry_stamp++;
+  entry_transaction_id++;
   if
   :: entry_blocks == 0 -> entry = EMPTY; has_reclaim_bit = false
 #ifndef DEFECT_NO_DELETING_FLAG
@@ -110,7 +110,7 @@ inline free_next_block() {
 
 active [RECLAIMER_COUNT] proctype Reclaimer() {
   mtype state;
-  byte inode, blocks, stamp, round;
+  byte inode, blocks, transaction_id, round;
   for (round : 1 .. ROUND_COUNT) {
 end:
     has_reclaim_bit;
@@ -121,7 +121,7 @@ end:
       :: else
       fi;
       check_invariants();
-      state = 0; inode = 0; blocks = 0; stamp = 0
+      state = 0; inode = 0; blocks = 0; transaction_id = 0
     }
   }
 }

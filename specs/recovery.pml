@@ -6,7 +6,7 @@
  * verify: -DIS_REMOTE=1
  *
  * A recoverer joins as the next owner of the record and leaves again, so each Host process stands for
- * a mount or a recoverer. transaction.pml covers the settlement of the previous owner's descriptor.
+ * a mount or a recoverer. transaction.pml covers the recovery of the previous owner's descriptor.
  * Incarnation i is process i.
  */
 #ifdef DEFECT_INCARNATION_NOT_COMPARED

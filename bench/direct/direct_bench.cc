@@ -1,4 +1,4 @@
-// The calls of direct::Client, without the preloaded library.
+// The calls of run::Client, without the preloaded library.
 #include <benchmark/benchmark.h>
 
 #include <random>

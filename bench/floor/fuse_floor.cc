@@ -126,7 +126,7 @@ Result<void> serve_floor(const std::string& mount_point, TransportChoice choice,
   const auto path = TRY(prepare_mount_point(mount_point, options));
   const auto mount = TRY(KernelMount::create(path, options));
   FloorHandler handler(is_pinned);
-  const auto session = TRY(Session::start(*mount, handler, choice));
+  const auto session = TRY(KernelSession::start(*mount, handler, choice));
   session->wait_for_end(TRY(open_termination_event()).get());
   return {};
 }

@@ -113,7 +113,8 @@ class File {
   Result<void> mark_running(const Caller& caller);
 
   // The next three serve a writable memory mapping.
-  // Claims the file for this host until the handle closes, or fails with EBUSY after 2 s.
+  // Takes the file's mapping lock for this host until the handle closes, or fails with EBUSY after
+  // 2 s.
   Result<void> claim_mapping(const Caller& caller);
   // Reads up to kMaxAtomicWriteSize bytes, and reserves their blocks without setting the mtime.
   Result<size_t> read_mapped_range(const Caller& caller, uint64_t offset,
@@ -142,7 +143,7 @@ enum class PathPurpose : uint8_t {
   kStat,    // It needs the result of get_attributes().
   kRead,    // The call opens the last path, if that is a regular file that the caller may read.
   kAccess,  // It needs to know whether check_access() succeeds for the last path.
-  kRemove,  // It will remove or replace the name. The call fetches hints for that.
+  kRemove,  // It will remove or replace the name. The call fetches cached words for that.
 };
 
 struct PathQuery {
@@ -175,9 +176,9 @@ struct ContentState {
   InodeNumber inode{};
   std::optional<uint64_t> content_version{};  // Empty if the inode could not be loaded.
   uint64_t size = 0;
-  // The word that every change of the inode restamps.
+  // The word that every change of the inode invalidates.
   uint64_t word_address = 0;
-  uint64_t word_stamp = 0;
+  uint64_t word_transaction_id = 0;
 };
 
 // One host of a pool. Thread-safe. Every operation is linearizable across all hosts, checks POSIX

@@ -188,7 +188,7 @@ inline constexpr size_t kNamesPerListingPage = 15;
 struct SpaceUsage {
   Usage data_blocks;    // kBlockSize bytes each.
   Usage records;        // One per inode and one per name.
-  Usage word_lines;     // One per inode and one per directory lane.
+  Usage word_lines;     // One per inode and one per directory shard.
   Usage listing_pages;  // One per kNamesPerListingPage names of a directory.
   Usage table_slots;    // One per inode and one per name; `used` is sampled in a large table.
 };

@@ -11,13 +11,13 @@ namespace {
 
 // The hosts of a copy may still use the original. The dead records therefore name no incarnation,
 // so that their recovery does not remove the liveness evidence of those hosts.
-Result<void> declare_all_hosts_dead(Channel& channel) {
-  Environment& environment = channel.get_attachment().environment;
-  const auto hosts = TRY(load_host_table(channel));
+Result<void> declare_all_hosts_dead(ReconnectingConnection& connection) {
+  Environment& environment = connection.get_pool_context().environment;
+  const auto hosts = TRY(load_host_table(connection));
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
     if (record.state == HostState::kFree) continue;
-    TRY(reset_host_record(channel, HostIndex{index}, hosts[index].record_word));
+    TRY(reset_host_record(connection, HostIndex{index}, hosts[index].record_word));
     if (environment.probe_liveness(record.incarnation) == Liveness::kGone) {
       environment.remove_liveness_evidence(record.incarnation);
     }
@@ -29,7 +29,7 @@ Result<void> declare_all_hosts_dead(Channel& channel) {
 
 Result<void> check_clean_shutdown(const std::shared_ptr<Pool>& pool) {
   const auto* mapped_pool = dynamic_cast<const MappedPool*>(pool.get());
-  return mapped_pool == nullptr ? Result<void>() : check_use_mark(*mapped_pool);
+  return mapped_pool == nullptr ? Result<void>() : check_dirty_flag(*mapped_pool);
 }
 
 Result<void> accept_pool(const std::shared_ptr<Pool>& pool) {
@@ -39,31 +39,32 @@ Result<void> accept_pool(const std::shared_ptr<Pool>& pool) {
   }
   // A file lock cannot show whether another machine uses a device. So only a device that is being
   // refused may be accepted, since its hosts stop by themselves.
-  if (TRY(mapped_pool->is_device()) && check_use_mark(*mapped_pool)) {
+  if (TRY(mapped_pool->is_device()) && check_dirty_flag(*mapped_pool)) {
     return make_error(EINVAL, "{}: the device is not refused, and other machines may be using it",
                       pool->get_location());
   }
   const FileDescriptor lock_holder = TRY(mapped_pool->reopen_file());
-  if (!TRY(try_set_file_lock(lock_holder, F_WRLCK, LockByte::kUseMark))) {
+  if (!TRY(try_set_file_lock(lock_holder, F_WRLCK, LockByte::kDirtyFlag))) {
     return make_error(EBUSY, "{}: in use by a mount or a server; stop it first",
                       pool->get_location());
   }
   const std::optional<MemberLabel> label = read_member_label(*pool);
-  const auto attachment =
+  const auto pool_context =
       TRY((label ? attach_member : attach_pool)(pool, get_system_environment()));
-  Channel channel(*attachment);
+  ReconnectingConnection connection(*pool_context);
   if (load_replica_record(mapped_pool->get_memory()).state == FileState::kIncomplete) {
     return make_error(EINVAL, "{}: is a replica that had not caught up; accept the other copy",
                       pool->get_location());
   }
-  // The mark is cleared last, so that an interrupted call leaves the pool refused.
+  // The flag is cleared last, so that an interrupted call leaves the pool refused.
   TRY(clear_batch_history(mapped_pool->get_memory()));
-  if (label) TRY(clear_witnesses(mapped_pool->get_memory()));
-  if (!label || label->member_index == 0) TRY(declare_all_hosts_dead(channel));
+  if (label) TRY(clear_high_water_marks(mapped_pool->get_memory()));
+  if (!label || label->member_index == 0) TRY(declare_all_hosts_dead(connection));
   store_replica_record(mapped_pool->get_memory(), {});
   TRY(set_replication_feature(*mapped_pool, false));
-  return reset_use_mark(*mapped_pool, label ? label->get_trailer() : attachment->layout.get_end(),
-                        channel.generate_random());
+  return reset_dirty_flag(*mapped_pool,
+                          label ? label->get_trailer() : pool_context->layout.get_end(),
+                          connection.generate_random());
 }
 
 }  // namespace poolfs

@@ -8,17 +8,18 @@ constexpr int kObservedPollCount = 4;
 
 // Nothing can stop a mapped host from storing, so fencing one that still runs would corrupt the
 // pool.
-Result<void> check_not_running(Channel& channel, uint32_t host_index, const HostRecord& record) {
-  Environment& environment = channel.get_attachment().environment;
+Result<void> check_not_running(ReconnectingConnection& connection, uint32_t host_index,
+                               const HostRecord& record) {
+  Environment& environment = connection.get_pool_context().environment;
   const Liveness liveness = environment.probe_liveness(record.incarnation);
   if (liveness == Liveness::kGone) return {};
   if (liveness == Liveness::kRunning) {
     return make_error(
         EBUSY, "host {} is a process on this machine that still exists; kill it first", host_index);
   }
-  const Word heartbeat = TRY(load_heartbeats(channel))[host_index];
-  environment.sleep_for(kObservedPollCount * Monitor::get_poll_interval(channel.get_layout()));
-  if (TRY(load_heartbeats(channel))[host_index] != heartbeat) {
+  const Word heartbeat = TRY(load_heartbeats(connection))[host_index];
+  environment.sleep_for(kObservedPollCount * Monitor::get_poll_interval(connection.get_layout()));
+  if (TRY(load_heartbeats(connection))[host_index] != heartbeat) {
     return make_error(EBUSY, "host {} still sends heartbeats; power it off first", host_index);
   }
   return {};
@@ -28,13 +29,13 @@ Result<void> check_not_running(Channel& channel, uint32_t host_index, const Host
 
 Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
                         Environment& environment) {
-  const auto attachment = TRY(attach_pool(pool, environment));
-  Channel channel(*attachment);
-  const auto hosts = TRY(load_host_table(channel));
+  const auto pool_context = TRY(attach_pool(pool, environment));
+  ReconnectingConnection connection(*pool_context);
+  const auto hosts = TRY(load_host_table(connection));
   if (host_index >= hosts.size() || hosts[host_index].get_record().state == HostState::kFree) {
     return make_error(ENOENT, "{} has no host {}", pool->get_location(), host_index);
   }
-  TRY(attachment->identity->acquire_use_mark());
+  TRY(pool_context->identity->acquire_dirty_flag());
   const HostIndex index{host_index};
   const HostRecord record = hosts[host_index].get_record();
   const bool is_invalid = record.state == kInvalidHostState;
@@ -44,18 +45,18 @@ Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
                       host_index);
   }
   if (is_invalid || (record.is_joined() && !record.is_remote)) {
-    TRY(check_not_running(channel, host_index, record));
+    TRY(check_not_running(connection, host_index, record));
   }
   if (is_invalid) {
     if (pool->is_remote() && record.incarnation != 0)
       TRY(pool->revoke_incarnation(record.incarnation));
-    if (!TRY(reset_host_record(channel, index, hosts[host_index].record_word))) {
+    if (!TRY(reset_host_record(connection, index, hosts[host_index].record_word))) {
       return make_error(EAGAIN, "host record {} has changed meanwhile; check `poolfs status`",
                         host_index);
     }
   }
-  TRY(declare_dead(channel, index, record.incarnation));
-  TRY(Host::recover(channel, index));
+  TRY(declare_dead(connection, index, record.incarnation));
+  TRY(Host::recover(connection, index));
   return {};
 }
 

@@ -14,10 +14,10 @@ std::optional<MemberLabel> read_member_label(Pool& pool) {
   return superblock->label;
 }
 
-Result<std::unique_ptr<Attachment>> attach_member(std::shared_ptr<Pool> member,
-                                                  Environment& environment) {
+Result<std::unique_ptr<PoolContext>> attach_member(std::shared_ptr<Pool> member,
+                                                   Environment& environment) {
   const Layout layout = TRY(decode_superblock(*member, TRY(fetch_unchecked_superblock(*member))));
-  return std::make_unique<Attachment>(std::move(member), layout, environment, true);
+  return std::make_unique<PoolContext>(std::move(member), layout, environment, true);
 }
 
 Result<void> set_replication_feature(const MappedPool& member, bool is_replicated) {

@@ -9,8 +9,8 @@ namespace poolfs {
 std::optional<MemberLabel> read_member_label(Pool& pool);
 
 // Like attach_pool(). The layout is valid only for member 0, and there only outside the data heap.
-Result<std::unique_ptr<Attachment>> attach_member(std::shared_ptr<Pool> member,
-                                                  Environment& environment);
+Result<std::unique_ptr<PoolContext>> attach_member(std::shared_ptr<Pool> member,
+                                                   Environment& environment);
 
 class MappedPool;
 // Changes the bit and the checksum in one system call, which a kill cannot divide.

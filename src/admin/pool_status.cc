@@ -19,9 +19,9 @@ std::string read_text(const std::array<char, kSize>& text) {
   return {text.data(), strnlen(text.data(), kSize)};
 }
 
-Result<void> add_host_details(Channel& channel, std::span<const HostWords> hosts,
+Result<void> add_host_details(ReconnectingConnection& connection, std::span<const HostWords> hosts,
                               std::span<const OwnerWord> owner_words, HostStatus& status) {
-  const Layout& layout = channel.get_layout();
+  const Layout& layout = connection.get_layout();
   const HostIndex host{status.index};
   HostInfo info;
   std::deque<std::array<Word, kReservationSlotCount>> reservations;
@@ -33,7 +33,7 @@ Result<void> add_host_details(Channel& channel, std::span<const HostWords> hosts
                                              reservations.emplace_back()));
   }
   status.writer_count = reservations.size();
-  TRY(channel.execute_reads(batch));
+  TRY(connection.execute_reads(batch));
   if (info.incarnation != hosts[status.index].get_record().incarnation) info = {};
   status.host_name = read_text(info.host_name);
   status.pid = info.pid;
@@ -44,7 +44,7 @@ Result<void> add_host_details(Channel& channel, std::span<const HostWords> hosts
       status.reserved_bytes += uint64_t{kUnitSizes[units.heap]} * std::popcount(units.mask);
     }
   }
-  status.open_file_count = TRY(read_hazard_slots(channel, hosts, [&](uint32_t index) {
+  status.open_file_count = TRY(read_hazard_slots(connection, hosts, [&](uint32_t index) {
                              return index == status.index;
                            })).size();
   return {};
@@ -52,15 +52,15 @@ Result<void> add_host_details(Channel& channel, std::span<const HostWords> hosts
 
 // The reclaim bitmap also marks truncated and locked files. The copies are not validated, so an
 // entry that changes meanwhile may be miscounted.
-Result<uint64_t> count_orphans(Channel& channel) {
-  const Layout& layout = channel.get_layout();
-  const auto slots = TRY(scan_reclaim_bitmap(channel));
+Result<uint64_t> count_orphans(ReconnectingConnection& connection) {
+  const Layout& layout = connection.get_layout();
+  const auto slots = TRY(scan_reclaim_bitmap(connection));
   RecordBatch records;
-  for (const SlotWord& slot : TRY(load_used_slots(channel, slots))) {
+  for (const SlotWord& slot : TRY(load_used_slots(connection, slots))) {
     TRY(records.add_record(layout, slot.word.value));
   }
   auto batch = records.make_reads();
-  TRY(channel.execute_reads(batch));
+  TRY(connection.execute_reads(batch));
   return std::ranges::count_if(batch, [&](const PoolOperation& read) {
     const auto inode = decode_inode(layout, RecordBatch::get_record(read));
     return inode && inode->record.is_orphan();
@@ -70,20 +70,20 @@ Result<uint64_t> count_orphans(Channel& channel) {
 }  // namespace
 
 Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
-  const auto attachment = TRY(attach_pool(pool, get_system_environment()));
-  Channel channel(*attachment);
-  const Geometry& geometry = attachment->layout.get_geometry();
+  const auto pool_context = TRY(attach_pool(pool, get_system_environment()));
+  ReconnectingConnection connection(*pool_context);
+  const Geometry& geometry = pool_context->layout.get_geometry();
   PoolStatus status;
   status.format_version = kFormatVersion;
   status.pool_size = geometry.pool_size;
   status.image_size = geometry.image_size;
   status.max_hosts = geometry.max_hosts;
   status.lease = std::chrono::milliseconds(geometry.lease_milliseconds);
-  status.space = TRY(load_space_usage(channel));
-  status.probe_length_histogram = TRY(sample_table(channel)).probe_length_histogram;
-  status.orphan_count = TRY(count_orphans(channel));
+  status.space = TRY(load_space_usage(connection));
+  status.probe_length_histogram = TRY(sample_table(connection)).probe_length_histogram;
+  status.orphan_count = TRY(count_orphans(connection));
   TreeIndexCache index_cache;
-  const auto txn = std::make_unique<Transaction>(channel, std::nullopt);
+  const auto txn = std::make_unique<Transaction>(connection, std::nullopt);
   // Ignore an error, so that `status` still shows the hosts of a damaged pool.
   for (const CacheTree& tree :
        load_cache_trees(*txn, index_cache).value_or(std::vector<CacheTree>())) {
@@ -92,13 +92,13 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
 
   Word clock_word;
   auto load =
-      PoolOperation::make_load(ClockWord::get_address(attachment->layout), {&clock_word, 1});
-  TRY(channel.execute_reads({&load, 1}));
+      PoolOperation::make_load(ClockWord::get_address(pool_context->layout), {&clock_word, 1});
+  TRY(connection.execute_reads({&load, 1}));
   status.time = ClockWord::decode(clock_word.value).time;
 
-  const auto hosts = TRY(load_host_table(channel));
-  const auto heartbeats = TRY(load_heartbeats(channel));
-  const auto owner_words = TRY(load_all_owner_words(channel));
+  const auto hosts = TRY(load_host_table(connection));
+  const auto heartbeats = TRY(load_heartbeats(connection));
+  const auto owner_words = TRY(load_all_owner_words(connection));
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
     if (record.state == HostState::kFree) continue;
@@ -110,7 +110,7 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
     const auto heartbeat = Heartbeat::decode(heartbeats[index]);
     host.heartbeat_time = heartbeat.wall_time;
     host.clock_skew = std::chrono::nanoseconds(heartbeat.get_skew());
-    TRY(add_host_details(channel, hosts, owner_words, host));
+    TRY(add_host_details(connection, hosts, owner_words, host));
   }
   return status;
 }

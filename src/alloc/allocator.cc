@@ -29,8 +29,9 @@ Allocator::Allocator(Transaction& txn)
 }
 
 Result<void> Allocator::load_reservation() {
-  TRY(load_words(txn_.get_channel(), layout_.get_reservation_word(worker_, 0), words_));
-  const bool has_check_codes = TRY(check_reservation(txn_.get_channel(), words_, txn_.get_stamp()));
+  TRY(load_words(txn_.get_connection(), layout_.get_reservation_word(worker_, 0), words_));
+  const bool has_check_codes =
+      TRY(check_reservation(txn_.get_connection(), words_, txn_.get_transaction_id()));
   const auto set_used_slots = [this]() -> Result<void> {
     for (uint32_t slot = 0; slot < kReservationSlotCount; ++slot) {
       if (words_[slot].value != 0) set_slot(slot, remove_check_code(words_[slot].value));
@@ -71,12 +72,12 @@ Result<void> Allocator::begin_attempt() {
   // the next CAS must expect. They are loaded into a copy, so that a failed load leaves `words_`
   // clean.
   std::vector<Word> words(staged_limit_);
-  TRY(load_words(txn_.get_channel(), layout_.get_reservation_word(worker_, 0), words));
+  TRY(load_words(txn_.get_connection(), layout_.get_reservation_word(worker_, 0), words));
   if (!std::ranges::equal(words, std::span(words_).first(words.size()), {}, &Word::value,
                           &Word::value)) {
     // Only this worker changes the values, so they are damaged. End the incarnation: the host joins
     // again, and the recovery of this record reports the damage.
-    txn_.get_channel().get_attachment().is_fenced = true;
+    txn_.get_connection().get_pool_context().is_fenced = true;
     return request_retry(RetryReason::kFenced);
   }
   std::ranges::copy(words, words_.begin());
@@ -87,7 +88,8 @@ Result<void> Allocator::begin_attempt() {
 void Allocator::end_attempt(bool is_committed) {
   for (const uint32_t slot : changed_slots_) {
     if (is_committed) {
-      words_[slot] = make_word(add_check_code(values_[slot]), txn_.get_stamp(), WordState::kClean);
+      words_[slot] =
+          make_word(add_check_code(values_[slot]), txn_.get_transaction_id(), WordState::kClean);
     } else {
       set_slot(slot, remove_check_code(words_[slot].value));
     }
@@ -133,10 +135,10 @@ Result<uint32_t> Allocator::add_units(const Reservation& units) {
     return slot;
   }
   // Prefer a slot that this attempt has emptied: its word is already in the write set.
-  const auto listed_slot =
+  const auto written_slot =
       std::ranges::find_if(changed_slots_, [this](uint32_t index) { return values_[index] == 0; });
-  const uint32_t empty_slot = listed_slot != changed_slots_.end()
-                                  ? *listed_slot
+  const uint32_t empty_slot = written_slot != changed_slots_.end()
+                                  ? *written_slot
                                   : std::ranges::find(values, 0U) - values.begin();
   if (empty_slot == kReservationSlotCount) {
     return make_error(EIO, "a transaction needs more than {} reservations", kReservationSlotCount);
@@ -150,11 +152,11 @@ Result<void> Allocator::require(Heap heap, uint32_t count, Priority priority) {
       count + (priority == Priority::kNormal ? kEmergencyUnitCounts[heap] : 0);
   if (held_counts_[heap] >= required_count) return {};
   if (is_exhausted_[heap]) {
-    txn_.get_channel().add_count(kNoSpaceCounters[heap]);
+    txn_.get_connection().add_count(kNoSpaceCounters[heap]);
     return make_error(ENOSPC, "the pool has no free {}", kHeapNames[heap]);
   }
-  shortage_heap_ = heap;
-  shortage_count_ = required_count - held_counts_[heap];
+  exhausted_heap_ = heap;
+  missing_unit_count_ = required_count - held_counts_[heap];
   return request_retry(RetryReason::kReservationEmpty);
 }
 
@@ -208,7 +210,7 @@ Result<uint64_t> Allocator::allocate_unit(Heap heap, Priority priority) {
   return take_range(heap, 1).first_unit;
 }
 
-std::optional<uint64_t> Allocator::peek_unit(Heap heap) {
+std::optional<uint64_t> Allocator::get_next_unit(Heap heap) {
   if (held_counts_[heap] == 0) return std::nullopt;
   const auto units = Reservation::decode(values_[find_slot(heap)]);
   return uint64_t{units.bitmap_index} * kUnitsPerBitmapWord + std::countr_zero(units.mask);

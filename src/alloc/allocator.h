@@ -3,8 +3,8 @@
 // Invariants:
 // 1. R7: a unit is free in the bitmap, in one reservation, or owned by one structure. It moves
 //    between them only in a transaction.
-// 2. A transaction allocates from the worker's reservation and frees into it, so it lists no bitmap
-//    word, and workers do not conflict over space. Separate transactions refill and return.
+// 2. A transaction allocates from the worker's reservation and frees into it, so it writes no
+//    bitmap word, and workers do not conflict over space. Separate transactions refill and return.
 // 3. A unit that an attempt frees is not allocated by the same attempt: staged bytes are written
 //    before the commit, while the unit is still reachable.
 // 4. R8: only Priority::kEmergency may take the last kEmergencyUnitCounts units of a reservation.
@@ -32,7 +32,7 @@ struct UnitRange {
 };
 
 // Sums the usage words of all workers.
-Result<PerHeap<Usage>> load_heap_usage(Channel& channel);
+Result<PerHeap<Usage>> load_heap_usage(ReconnectingConnection& connection);
 
 class Allocator {
  public:
@@ -51,7 +51,7 @@ class Allocator {
     while (true) {
       auto result = run_with_reservation(body);
       if (get_retry_reason(result) != RetryReason::kReservationEmpty) return result;
-      TRY(refill(shortage_heap_, shortage_count_));
+      TRY(refill(exhausted_heap_, missing_unit_count_));
     }
   }
 
@@ -84,7 +84,7 @@ class Allocator {
   UnitRange take_range(Heap heap, uint32_t max_count);
   Result<uint64_t> allocate_unit(Heap heap, Priority priority);
   // Returns the unit that allocate_unit() would return.
-  std::optional<uint64_t> peek_unit(Heap heap);
+  std::optional<uint64_t> get_next_unit(Heap heap);
   Result<void> free_range(Heap heap, uint64_t first_unit, uint64_t count);
 
   static Heap get_record_heap(size_t size) {
@@ -175,8 +175,8 @@ class Allocator {
   PerHeap<std::optional<uint64_t>> cursors_;  // The bitmap word at which a refill starts.
   HeapSet is_nearly_full_;                    // At the latest refill that loaded the usage.
   HeapSet is_exhausted_;
-  Heap shortage_heap_{};
-  uint32_t shortage_count_ = 0;
+  Heap exhausted_heap_{};
+  uint32_t missing_unit_count_ = 0;
 };
 
 }  // namespace poolfs

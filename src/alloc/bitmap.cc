@@ -37,13 +37,13 @@ uint32_t select_low_bits(uint32_t mask, uint32_t count) {
 
 }  // namespace
 
-Result<PerHeap<Usage>> load_heap_usage(Channel& channel) {
-  const Layout& layout = channel.get_layout();
+Result<PerHeap<Usage>> load_heap_usage(ReconnectingConnection& connection) {
+  const Layout& layout = connection.get_layout();
   std::vector<Word> words(layout.get_worker_count() * kHeaps.size());
   auto loads = make_worker_loads(
       words, [&](WorkerIndex worker) { return layout.get_usage_word(worker, Heap{}); },
       kHeaps.size());
-  TRY(load_batch_or_damage(channel, loads));
+  TRY(load_batch_or_damage(connection, loads));
   PerHeap<Usage> usage;
   for (const Heap heap : kHeaps) {
     uint64_t sum = 0;
@@ -83,7 +83,7 @@ Result<void> Allocator::take_from_bitmap(Heap heap, uint32_t required_count, uin
       const uint32_t mask =
           select_low_bits(~static_cast<uint32_t>(word.value), target_count - held_counts_[heap]);
       if (mask == 0) continue;
-      TRY(txn_.observe(address, word));
+      TRY(txn_.add_to_read_set(address, word));
       TRY(txn_.store(address, word.value | mask));
       TRY(add_units({heap, static_cast<uint32_t>(first_index + index), mask}));
       TRY(add_usage(heap, std::popcount(mask)));
@@ -99,10 +99,10 @@ Result<void> Allocator::take_from_bitmap(Heap heap, uint32_t required_count, uin
 Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
   const uint32_t required_count = held_counts_[heap] + missing_count;
   const uint64_t bitmap_word_count = layout_.get_bitmap_word_count(heap);
-  Channel& channel = txn_.get_channel();
+  ReconnectingConnection& connection = txn_.get_connection();
   for (int failed_count = 0;
        failed_count < kRandomProbeCount && (skips_full_scan_ || !is_nearly_full_[heap]);) {
-    if (!cursors_[heap]) cursors_[heap] = channel.generate_random() % bitmap_word_count;
+    if (!cursors_[heap]) cursors_[heap] = connection.generate_random() % bitmap_word_count;
     const uint32_t previous_count = held_counts_[heap];
     TRY(take_from_bitmap(heap, required_count, kProbeWordCount));
     const bool has_failed = held_counts_[heap] == previous_count;
@@ -117,7 +117,7 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
     is_exhausted_[heap] = true;
     return {};
   }
-  const Usage usage = TRY(load_heap_usage(channel))[heap];
+  const Usage usage = TRY(load_heap_usage(connection))[heap];
   const uint64_t free_count = usage.capacity - usage.used;
   is_nearly_full_[heap] = free_count <= usage.capacity / kNearlyFullDivisor;
   if (free_count >= required_count - held_counts_[heap]) {

@@ -6,15 +6,17 @@ namespace poolfs {
 namespace {
 
 // The most that can be checked without codes: the bitmap must show the units as allocated.
-Result<bool> is_allocated(Channel& channel, const Reservation& units) {
-  const PoolOffset address = channel.get_layout().get_bitmap_word(units.heap, units.bitmap_index);
-  return (TRY(load_word(channel, address)).value & units.mask) == units.mask;
+Result<bool> is_allocated(ReconnectingConnection& connection, const Reservation& units) {
+  const PoolOffset address =
+      connection.get_layout().get_bitmap_word(units.heap, units.bitmap_index);
+  return (TRY(load_word(connection, address)).value & units.mask) == units.mask;
 }
 
 }  // namespace
 
-Result<bool> check_reservation(Channel& channel, std::span<const Word> words, Stamp latest_stamp) {
-  const WorkerIndex worker = get_stamp_worker(latest_stamp);
+Result<bool> check_reservation(ReconnectingConnection& connection, std::span<const Word> words,
+                               TransactionId latest_transaction_id) {
+  const WorkerIndex worker = get_transaction_worker(latest_transaction_id);
   const bool has_codes = std::ranges::any_of(
       words, [](const Word& word) { return remove_check_code(word.value) != word.value; });
   // A stray copy of another slot has a valid code. It shows as a duplicate, since a worker has at
@@ -22,7 +24,8 @@ Result<bool> check_reservation(Channel& channel, std::span<const Word> words, St
   std::vector<uint64_t> bitmap_words;
   for (size_t slot = 0; slot < words.size(); ++slot) {
     const Word& word = words[slot];
-    if (get_stamp_worker(get_stamp(word)) == worker && get_stamp(word) > latest_stamp) {
+    if (get_transaction_worker(get_transaction_id(word)) == worker &&
+        get_transaction_id(word) > latest_transaction_id) {
       return make_error(EIO, "the status word of worker {} is older than its reservation {}",
                         static_cast<uint32_t>(worker), slot);
     }
@@ -33,10 +36,10 @@ Result<bool> check_reservation(Channel& channel, std::span<const Word> words, St
     // the tag.
     const bool is_valid =
         units.mask != 0 && word.tag != 0 &&
-        units.bitmap_index < channel.get_layout().get_bitmap_word_count(units.heap) &&
+        units.bitmap_index < connection.get_layout().get_bitmap_word_count(units.heap) &&
         std::ranges::find(bitmap_words, bitmap_word) == bitmap_words.end() &&
         (has_codes ? word.value == add_check_code(units.encode())
-                   : TRY(is_allocated(channel, units)));
+                   : TRY(is_allocated(connection, units)));
     if (!is_valid) {
       return make_error(EIO, "reservation {} of worker {} has the invalid value {:#x}", slot,
                         static_cast<uint32_t>(worker), word.value);

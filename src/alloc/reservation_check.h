@@ -21,7 +21,8 @@ constexpr uint64_t add_check_code(uint64_t value) {
 }
 
 // Fails with EIO unless `words`, the reservation of the worker whose latest transaction has
-// `latest_stamp`, is intact. Returns false if it has no check codes yet.
-Result<bool> check_reservation(Channel& channel, std::span<const Word> words, Stamp latest_stamp);
+// `latest_transaction_id`, is intact. Returns false if it has no check codes yet.
+Result<bool> check_reservation(ReconnectingConnection& connection, std::span<const Word> words,
+                               TransactionId latest_transaction_id);
 
 }  // namespace poolfs

@@ -93,13 +93,13 @@ Result<void> MountDaemon::start_fuse_session(const Attributes& root) {
   pool_handler_.emplace(*file_system_, root, *mount_);
   run_service_.emplace(
       *file_system_, *pool_handler_,
-      direct::MountProperties{mount_->get_device_number(), mount_options.should_allow_other,
-                              mount_options.has_kernel_permissions()});
+      run::MountProperties{mount_->get_device_number(), mount_options.should_allow_other,
+                           mount_options.has_kernel_permissions()});
   count_export_.emplace(*monitor_, [this] { return run_service_->get_call_counts(); });
   bypass_handler_.emplace(*file_system_, *pool_handler_, *run_service_);
   timed_handler_.emplace(*bypass_handler_, options_.metrics_address.empty() ? nullptr : &latencies_,
                          monitor_->get_error_counts());
-  session_ = TRY(fuse::Session::start(*mount_, *timed_handler_, options_.transport));
+  session_ = TRY(fuse::KernelSession::start(*mount_, *timed_handler_, options_.transport));
   return {};
 }
 

@@ -50,11 +50,11 @@ class MountDaemon {
   std::unique_ptr<MountMonitor> monitor_;
   std::unique_ptr<fuse::KernelMount> mount_;
   std::optional<fuse::PoolHandler> pool_handler_;
-  std::optional<direct::ControlService> run_service_;
-  std::optional<direct::CountExport> count_export_;
+  std::optional<run::ControlService> run_service_;
+  std::optional<run::CountExport> count_export_;
   std::optional<fuse::BypassHandler> bypass_handler_;
   std::optional<fuse::TimedHandler> timed_handler_;
-  std::unique_ptr<fuse::Session> session_;
+  std::unique_ptr<fuse::KernelSession> session_;
   std::vector<std::unique_ptr<http::Server>> http_servers_;
 };
 

@@ -1,4 +1,4 @@
-// The words that carry the pool time. No transaction lists them.
+// The words that carry the pool time. No transaction writes them.
 #pragma once
 
 #include <algorithm>

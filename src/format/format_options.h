@@ -17,11 +17,11 @@ struct FormatOptions {
   // Tests shrink these, to reach overflow, reuse and exhaustion quickly.
   uint32_t workers_per_host = 0;
   uint32_t hazard_slots_per_host = 0;
-  uint32_t ring_capacity = 0;     // At least 2.
-  uint32_t fingerprint_bits = 0;  // 1 to 19.
-  uint32_t extent_fanout = 0;     // 4 to 240.
-  uint64_t bucket_count = 0;      // 15 slots each; at least 2.
-  uint64_t record_count = 0;      // Each heap size is rounded up to a multiple of 32.
+  uint32_t removal_log_capacity = 0;  // At least 2.
+  uint32_t fingerprint_bits = 0;      // 1 to 19.
+  uint32_t extent_fanout = 0;         // 4 to 240.
+  uint64_t bucket_count = 0;          // 15 slots each; at least 2.
+  uint64_t record_count = 0;          // Each heap size is rounded up to a multiple of 32.
   uint64_t word_line_count = 0;
   uint64_t listing_page_count = 0;
   uint64_t data_block_count = 0;

@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kMiB = uint64_t{1} << 20;
 constexpr uint64_t kMaxPoolSize = uint64_t{1} << 43;
 constexpr uint64_t kMaxEntries = uint64_t{1} << 29;
-// Stamps have 14 bits for the worker, and the last index is reserved.
+// Transaction IDs have 14 bits for the worker, and the last index is reserved.
 constexpr uint64_t kMaxWorkerCount = (1 << 14) - 1;
 constexpr uint64_t kMinDataBlocks = 64;
 // Two entries per file: the table and the records outlast the data down to 8 KiB per file.
@@ -30,7 +30,7 @@ Result<void> check_ranges(const Geometry& geometry) {
   TRY(check_range("the worker count per host", geometry.workers_per_host, 1,
                   std::min<uint64_t>(64, kMaxWorkerCount / geometry.max_hosts)));
   TRY(check_range("the hazard slot count", geometry.hazard_slots_per_host, 1, 1 << 18));
-  TRY(check_range("the ring capacity", geometry.ring_capacity, 2, 1 << 15));
+  TRY(check_range("the removal log capacity", geometry.removal_log_capacity, 2, 1 << 15));
   TRY(check_range("the fingerprint size", geometry.fingerprint_bits, 1, kMaxFingerprintBits));
   TRY(check_range("the extent fanout", geometry.extent_fanout, 4, 240));
   TRY(check_range("the bucket count", geometry.bucket_count, 2, kMaxEntries / 8));
@@ -58,7 +58,7 @@ Layout::Layout(const Geometry& geometry, bool is_striped)
       host_area_size_(round_up(kHostInfoSize + geometry.hazard_slots_per_host * sizeof(InodeNumber),
                                kUnitSizes[Heap::kLine])),
       words_per_worker_(round_up(
-          kWorkerHeaderWords + kReservationSlotCount + uint64_t{2} * geometry.ring_capacity,
+          kWorkerHeaderWords + kReservationSlotCount + uint64_t{2} * geometry.removal_log_capacity,
           kWordsPerLine)) {
   const auto append_region = [this](uint64_t size, uint64_t alignment = kUnitSizes[Heap::kPage]) {
     const PoolOffset start{round_up(to_integer(end_), alignment)};
@@ -124,8 +124,9 @@ Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options)
   geometry.hazard_slots_per_host = choose_count(
       options.hazard_slots_per_host, std::clamp<uint64_t>(size_per_host / 2048, 4096, 1 << 18));
   const uint64_t worker_count = uint64_t{geometry.max_hosts} * geometry.workers_per_host;
-  geometry.ring_capacity = choose_count(
-      options.ring_capacity, std::clamp<uint64_t>(entry_count / (worker_count * 4), 16, 4096));
+  geometry.removal_log_capacity =
+      choose_count(options.removal_log_capacity,
+                   std::clamp<uint64_t>(entry_count / (worker_count * 4), 16, 4096));
   geometry.fingerprint_bits = choose_count(options.fingerprint_bits, kMaxFingerprintBits);
   geometry.extent_fanout = choose_count(options.extent_fanout, 64);
   // The table is at most 85% full when the records run out.

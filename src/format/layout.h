@@ -3,7 +3,7 @@
 //   superblock | base image | record heap | data heap | host areas | descriptors | words
 //
 // `words` holds the global, host and worker words, the bitmaps, the line and page heaps, and last
-// the overlay table, so that the highest address of a transaction is a table slot if it lists one.
+// the overlay table, so that the highest address of a transaction is a table slot if it writes one.
 // In a striped pool the data heap follows the words, as pool/striped/striped_layout.h requires.
 #pragma once
 
@@ -53,7 +53,7 @@ inline constexpr PerHeap<uint32_t> kEmergencyUnitCounts = {{4, 6, 0, 0}};
 
 enum class HostIndex : uint32_t {};
 enum class WorkerIndex : uint32_t {};
-// The index of a word in the overlay table. Multiples of kWordsPerBucket are guards.
+// The index of a word in the overlay table. Multiples of kWordsPerBucket are bucket versions.
 enum class SlotIndex : uint64_t {};
 
 struct Geometry {
@@ -66,7 +66,7 @@ struct Geometry {
   uint32_t max_hosts = 0;
   uint32_t workers_per_host = 0;
   uint32_t hazard_slots_per_host = 0;
-  uint32_t ring_capacity = 0;
+  uint32_t removal_log_capacity = 0;
   uint32_t fingerprint_bits = 0;
   uint32_t extent_fanout = 0;
 };
@@ -125,7 +125,7 @@ class Layout {
   PoolOffset get_directory_move_word() const { return get_global_word(0); }
   // Counts the removed pins. See fs/ops/pin.h.
   PoolOffset get_pin_word() const { return get_global_word(10); }
-  // The cache tree index that was tried last. Creating or removing a tree lists it.
+  // The cache tree index that was tried last. Creating or removing a tree writes it.
   PoolOffset get_cache_tree_word() const { return get_global_word(6); }
 
   // Two words per host: its record, then the count of hazard slots that may be in use.
@@ -151,13 +151,11 @@ class Layout {
            static_cast<uint64_t>(worker) * kMaxTransactionWords * kDescriptorEntrySize;
   }
   PoolOffset get_status_word(WorkerIndex worker) const { return get_worker_word(worker, 0); }
-  PoolOffset get_ring_word(WorkerIndex worker) const { return get_worker_word(worker, 1); }
+  PoolOffset get_removal_log_word(WorkerIndex worker) const { return get_worker_word(worker, 1); }
   // See host/worker/worker_ownership.h.
   PoolOffset get_owner_word(WorkerIndex worker) const { return get_worker_word(worker, 2); }
-  // Holds a LaneRoot. See fs/listing/retained_names.h.
-  PoolOffset get_retention_root_word(WorkerIndex worker) const {
-    return get_worker_word(worker, 3);
-  }
+  // Holds a ShardRoot. See fs/listing/retained_names.h.
+  PoolOffset get_overflow_root_word(WorkerIndex worker) const { return get_worker_word(worker, 3); }
   // The units that `worker` took from the bitmap minus those that it returned, modulo 2^64.
   PoolOffset get_usage_word(WorkerIndex worker, Heap heap) const {
     return get_worker_word(worker, kWordsPerLine + static_cast<uint64_t>(heap));
@@ -165,10 +163,10 @@ class Layout {
   PoolOffset get_reservation_word(WorkerIndex worker, uint64_t slot) const {
     return get_worker_word(worker, kWorkerHeaderWords + slot);
   }
-  // The first of the two words of the ring entry at `position`.
-  PoolOffset get_ring_entry(WorkerIndex worker, uint64_t position) const {
-    return get_reservation_word(worker,
-                                kReservationSlotCount + 2 * (position % geometry_.ring_capacity));
+  // The first of the two words of the removal log entry at `position`.
+  PoolOffset get_removal_log_entry(WorkerIndex worker, uint64_t position) const {
+    return get_reservation_word(
+        worker, kReservationSlotCount + 2 * (position % geometry_.removal_log_capacity));
   }
 
   uint64_t get_table_word_count() const { return geometry_.bucket_count * kWordsPerBucket; }

@@ -77,7 +77,7 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
   if (record.kind != RecordKind::kInode || !is_valid_type(record.mode) ||
       record.size > (S_ISLNK(record.mode) ? kMaxSymlinkLength : kMaxFileSize) ||
       record.line >= layout.get_unit_count(Heap::kLine) ||
-      (record.has_flag(kRestamping) && !S_ISDIR(record.mode)) ||
+      (record.has_flag(kInvalidating) && !S_ISDIR(record.mode)) ||
       (record.is_unnamed() && (record.link_count != 0 || record.is_immutable())) ||
       (record.has_flag(kImmutable) && !S_ISREG(record.mode) && !S_ISDIR(record.mode))) {
     return make_error(EIO, "the record of inode {} is invalid", to_integer(record.number));
@@ -100,19 +100,19 @@ Result<DecodedName> decode_name(std::span<const std::byte> bytes) {
   return DecodedName{record, key.name};
 }
 
-Result<std::span<const LaneTableEntry>> decode_lane_table(const Layout& layout,
-                                                          std::span<const std::byte> bytes) {
-  auto lanes = view_as_array<LaneTableEntry>(bytes);
-  if (lanes.size() > kMaxLaneCount)
-    return make_error(EIO, "a directory has {} lanes", lanes.size());
+Result<std::span<const ShardTableEntry>> decode_shard_table(const Layout& layout,
+                                                            std::span<const std::byte> bytes) {
+  auto shards = view_as_array<ShardTableEntry>(bytes);
+  if (shards.size() > kMaxDirectoryShardCount)
+    return make_error(EIO, "a directory has {} shards", shards.size());
   uint32_t highest_line = 0;
-  for (const LaneTableEntry& lane : lanes) highest_line = std::max(highest_line, lane.line);
+  for (const ShardTableEntry& shard : shards) highest_line = std::max(highest_line, shard.line);
   TRY(locate_unit(layout, Heap::kLine, highest_line));
-  return lanes.back().owner == 0 ? lanes.first(lanes.size() - 1) : lanes;
+  return shards.back().owner == 0 ? shards.first(shards.size() - 1) : shards;
 }
 
-Result<uint64_t> decode_lane_version(uint64_t value) {
-  if (value >> 55 != 0) return make_error(EIO, "a lane has the invalid version {}", value);
+Result<uint64_t> decode_shard_version(uint64_t value) {
+  if (value >> 55 != 0) return make_error(EIO, "a shard has the invalid version {}", value);
   return value;
 }
 

@@ -68,8 +68,8 @@ std::optional<uint64_t> find_data_unit(const Layout& layout, const Extent& exten
 
 enum InodeFlag : uint8_t {
   kPinned = 1,
-  kRestamping = 2,       // R6: operations that checked the previous attributes may still commit.
-  kClearsLaneTimes = 4,  // With kRestamping: utimens has overridden the lanes' times.
+  kInvalidating = 2,      // R6: operations that checked the previous attributes may still commit.
+  kClearsShardTimes = 4,  // With kInvalidating: utimens has overridden the shards' times.
   kUnnamed = 4,          // Of a regular file: an orphan that has never had a name, and may get one.
   kHasExcessBlocks = 8,  // Blocks beyond the size await reclamation.
   kDeleting = 16,        // No host has it open, and it is being freed in steps.
@@ -136,18 +136,18 @@ struct DecodedInode {
 };
 Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byte> bytes);
 
-// {lane: 8, version: 56}: the instant at which a directory entry was added or removed.
-struct LaneVersion {
+// {shard: 8, version: 56}: the instant at which a directory entry was added or removed.
+struct ShardVersion {
   uint64_t value = 0;
 
-  static LaneVersion make(uint64_t lane, uint64_t version) { return {lane << 56 | version}; }
-  uint64_t get_lane() const { return value >> 56; }
+  static ShardVersion make(uint64_t shard, uint64_t version) { return {shard << 56 | version}; }
+  uint64_t get_shard_index() const { return value >> 56; }
   uint64_t get_version() const { return extract_bits(value, 0, 56); }
 };
-inline constexpr uint32_t kMaxLaneCount = 256;
+inline constexpr uint32_t kMaxDirectoryShardCount = 256;
 
-// Checks the value of a lane's version word.
-Result<uint64_t> decode_lane_version(uint64_t value);
+// Checks the value of a shard's version word.
+Result<uint64_t> decode_shard_version(uint64_t value);
 
 // Followed by the name.
 struct NameRecord {
@@ -158,7 +158,7 @@ struct NameRecord {
   uint8_t listing_slot = 0;
   uint32_t listing_page = 0;
   InodeNumber inode{};
-  LaneVersion birth{};
+  ShardVersion insert_version{};
   uint32_t serial_number = 0;  // Of `inode`, so that a listing loads no inode. 0 in a whiteout.
   uint32_t reserved_checksum = 0;
 };
@@ -175,15 +175,15 @@ struct DecodedName {
 };
 Result<DecodedName> decode_name(std::span<const std::byte> bytes);
 
-// A directory's lane table is a record that holds only these. A lane's index never changes.
-struct LaneTableEntry {
+// A directory's shard table is a record that holds only these. A shard's index never changes.
+struct ShardTableEntry {
   uint32_t line = 0;
-  uint32_t owner = 0;  // 1 + the host index modulo kMaxLaneCount, or 0 in the padding.
+  uint32_t owner = 0;  // 1 + the host index modulo kMaxDirectoryShardCount, or 0 in the padding.
 };
-static_assert(sizeof(LaneTableEntry) == 8 && offsetof(LaneTableEntry, owner) == 4);
+static_assert(sizeof(ShardTableEntry) == 8 && offsetof(ShardTableEntry, owner) == 4);
 
-Result<std::span<const LaneTableEntry>> decode_lane_table(const Layout& layout,
-                                                          std::span<const std::byte> bytes);
+Result<std::span<const ShardTableEntry>> decode_shard_table(const Layout& layout,
+                                                            std::span<const std::byte> bytes);
 
 // The locks of an inode fill records whose one-byte names count up from 0.
 struct LockRecord {

@@ -41,12 +41,12 @@ struct RetentionRequest {
   }
 };
 
-// Marks a leaf slot of a retention tree that holds a RecordReference.
+// Marks a leaf slot of an overflow tree that holds a RecordReference.
 inline constexpr uint64_t kHasRetainedName = uint64_t{1} << 61;
 
 // Begins the record of such a slot, and is followed by the bytes of the removed name record.
 struct RetainedHeader {
-  LaneVersion death;
+  ShardVersion remove_version;
   Timestamp deadline = 0;
 };
 static_assert(sizeof(RetainedHeader) == RecordReference::kSizeGranularity &&

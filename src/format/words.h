@@ -8,32 +8,34 @@
 namespace poolfs {
 
 // {worker: 14, sequence: 48}. Names one transaction, and is never reused.
-enum class Stamp : uint64_t {};
+enum class TransactionId : uint64_t {};
 inline constexpr unsigned kSequenceBits = 48;
-// Stamps a word that was swapped by itself, without a descriptor.
+// Identifies a word that was swapped by itself, without a descriptor.
 inline constexpr WorkerIndex kNoWorker{(1 << 14) - 1};
 
-constexpr Stamp make_stamp(WorkerIndex worker, uint64_t sequence) {
-  return Stamp{static_cast<uint64_t>(worker) << kSequenceBits |
-               (sequence & make_mask(kSequenceBits))};
+constexpr TransactionId make_transaction_id(WorkerIndex worker, uint64_t sequence) {
+  return TransactionId{static_cast<uint64_t>(worker) << kSequenceBits |
+                       (sequence & make_mask(kSequenceBits))};
 }
-constexpr WorkerIndex get_stamp_worker(Stamp stamp) {
-  return WorkerIndex{static_cast<uint32_t>(static_cast<uint64_t>(stamp) >> kSequenceBits)};
+constexpr WorkerIndex get_transaction_worker(TransactionId transaction_id) {
+  return WorkerIndex{static_cast<uint32_t>(static_cast<uint64_t>(transaction_id) >> kSequenceBits)};
 }
-constexpr uint64_t get_stamp_sequence(Stamp stamp) {
-  return extract_bits(static_cast<uint64_t>(stamp), 0, kSequenceBits);
+constexpr uint64_t get_transaction_sequence(TransactionId transaction_id) {
+  return extract_bits(static_cast<uint64_t>(transaction_id), 0, kSequenceBits);
 }
 
 enum class WordState : uint8_t { kClean, kPending, kCommitted };
 
-constexpr Word make_word(uint64_t value, Stamp stamp, WordState state) {
-  return {value, static_cast<uint64_t>(stamp) << 2 | static_cast<uint64_t>(state)};
+constexpr Word make_word(uint64_t value, TransactionId transaction_id, WordState state) {
+  return {value, static_cast<uint64_t>(transaction_id) << 2 | static_cast<uint64_t>(state)};
 }
-constexpr Stamp get_stamp(const Word& word) { return Stamp{word.tag >> 2}; }
+constexpr TransactionId get_transaction_id(const Word& word) {
+  return TransactionId{word.tag >> 2};
+}
 inline constexpr uint64_t kWordStateMask = 3;
 constexpr bool is_clean(const Word& word) { return (word.tag & kWordStateMask) == 0; }
 
-// A status word has the stamp of its worker's latest transaction, and the value {done: 1, count:
+// A status word has the ID of its worker's latest transaction, and the value {done: 1, count:
 // 32}.
 inline constexpr uint64_t kStatusDone = uint64_t{1} << 32;
 
@@ -74,12 +76,12 @@ class RecordReference {
   uint64_t value_ = 0;
 };
 
-// Marks a listing slot, ring entry or lane table word that holds a RecordReference.
+// Marks a listing slot, removal log entry or shard table word that holds a RecordReference.
 inline constexpr uint64_t kHasRecord = uint64_t{1} << 63;
 
 // A table slot: {fingerprint: 19, probe position: 5, record: 40}. Records in the table have at
-// least 32 bytes, so the value of a used slot is never 0. Bit p of a guard is set while a key of
-// that home bucket is at probe position p.
+// least 32 bytes, so the value of a used slot is never 0. Bit p of a bucket version is set while a
+// key of that home bucket is at probe position p.
 inline constexpr uint32_t kProbePositionCount = 32;
 inline constexpr uint32_t kFirstOverflowPosition = 2;
 
@@ -110,12 +112,14 @@ struct Reservation {
   }
 };
 
-// {head: 48, count: 16}: a retire ring holds the positions from get_tail() up to `head`.
-struct RingState {
+// {head: 48, count: 16}: a removal log holds the positions from get_tail() up to `head`.
+struct RemovalLogState {
   uint64_t head = 0;
   uint64_t count = 0;
 
-  static RingState decode(uint64_t value) { return {value >> 16, extract_bits(value, 0, 16)}; }
+  static RemovalLogState decode(uint64_t value) {
+    return {value >> 16, extract_bits(value, 0, 16)};
+  }
   uint64_t encode() const { return head << 16 | count; }
   uint64_t get_tail() const { return head - count; }
 };
@@ -157,21 +161,26 @@ enum InodeWord : uint8_t {
   kAccessTimeWord,
   kModifyTimeWord,
   kChangeTimeWord,
-  kLaneTableWord,                 // Of a directory.
-  kLastUseWord = kLaneTableWord,  // Of any other inode.
+  kShardTableWord,                 // Of a directory.
+  kLastUseWord = kShardTableWord,  // Of any other inode.
 };
 
-// The words of a lane's line. The version advances by 1 for each name record that is added or
-// removed through the lane. The time is 0 if there is none.
-enum LaneWord : uint8_t { kLaneVersionWord, kLaneTimeWord, kLaneEntryCountWord, kLaneRootWord };
+// The words of a shard's line. The version advances by 1 for each name record that is added or
+// removed through the shard. The time is 0 if there is none.
+enum ShardWord : uint8_t {
+  kShardVersionWord,
+  kShardTimeWord,
+  kShardEntryCountWord,
+  kShardRootWord
+};
 
-// `entry_count` + 2^32 * `record_count`, modulo 2^64. Only the sum of the kLaneEntryCountWord of
-// all lanes of a directory has a meaning.
-struct LaneCounts {
+// `entry_count` + 2^32 * `record_count`, modulo 2^64. Only the sum of the kShardEntryCountWord of
+// all shards of a directory has a meaning.
+struct ShardCounts {
   int32_t entry_count = 0;   // The visible entries, minus those of the base directory.
   int32_t record_count = 0;  // The name records, whiteouts included.
 
-  static LaneCounts decode(uint64_t sum) {
+  static ShardCounts decode(uint64_t sum) {
     const auto entry_count = static_cast<int32_t>(sum);
     return {entry_count, static_cast<int32_t>((sum - entry_count) >> 32)};
   }
@@ -179,14 +188,14 @@ struct LaneCounts {
 };
 
 // {subdirectory count: 31, height: 4, page: 29}. Both parts change rarely, so stat can validate it.
-struct LaneRoot {
+struct ShardRoot {
   static constexpr unsigned kSubdirectoryBits = 31;
 
   uint32_t page = 0;
   uint32_t height = 0;              // 0 for no listing page, 1 if `page` is a leaf.
-  uint32_t subdirectory_count = 0;  // Modulo 2^31: only the sum over all lanes has a meaning.
+  uint32_t subdirectory_count = 0;  // Modulo 2^31: only the sum over all shards has a meaning.
 
-  static LaneRoot decode(uint64_t value) {
+  static ShardRoot decode(uint64_t value) {
     return {static_cast<uint32_t>(extract_bits(value, 0, 29)),
             static_cast<uint32_t>(extract_bits(value, 29, 4)), static_cast<uint32_t>(value >> 33)};
   }
@@ -205,7 +214,7 @@ struct PageHeader {
   uint32_t used_mask = 0;
   uint32_t full_mask = 0;  // Slots with no room below them. Equal to `used_mask` in a leaf.
   uint32_t parent_slot = 0;
-  // A page. If `is_root`: the line of a lane, or a worker if `parent_slot` is kWorkerSlot.
+  // A page. If `is_root`: the line of a shard, or a worker if `parent_slot` is kWorkerSlot.
   uint32_t parent = 0;
   bool is_root = false;
 

@@ -34,25 +34,26 @@ void HazardTable::release_uncleared_slot(HazardSlot& slot) {
 
 // The slots leave `free_slots_` while they are being cleared. Otherwise an open could take one and
 // set it, and the clearing write could arrive later and remove that protection.
-Result<void> HazardTable::clear_slots(Channel& channel, std::vector<PoolOperation> batch) {
+Result<void> HazardTable::clear_slots(ReconnectingConnection& connection,
+                                      std::vector<PoolOperation> batch) {
   static constexpr InodeNumber kEmptySlot{};
   std::unique_lock lock(mutex_);
   // An abandoned batch may still set a slot. A heartbeat does not wait for such batches, so its
   // clearing write could come first, and the slot would stay set for ever.
-  const bool can_clear = channel.get_attachment().abandoned_writes->is_empty();
+  const bool can_clear = connection.get_pool_context().abandoned_writes->is_empty();
   const auto uncleared_range = std::ranges::partition(
       free_slots_, [&](const HazardSlot* slot) { return !(can_clear && slot->is_uncleared); });
   const std::vector slots(uncleared_range.begin(), uncleared_range.end());
   free_slots_.resize(free_slots_.size() - slots.size());
   clearing_count_ += slots.size();
   lock.unlock();
-  const HostIndex host = channel.get_attachment().host.value_or(HostIndex{});
+  const HostIndex host = connection.get_pool_context().host.value_or(HostIndex{});
   for (const HazardSlot* slot : slots) {
     batch.push_back(PoolOperation::make_write(
-        channel.get_layout().get_hazard_slot(host, slot->index), get_bytes(kEmptySlot)));
+        connection.get_layout().get_hazard_slot(host, slot->index), get_bytes(kEmptySlot)));
   }
   if (batch.empty()) return {};
-  Result<void> result = channel.execute_private_writes(batch);
+  Result<void> result = connection.execute_private_writes(batch);
   for (HazardSlot* slot : slots) result ? release_slot(*slot) : release_uncleared_slot(*slot);
   lock.lock();
   clearing_count_ -= slots.size();
@@ -68,9 +69,9 @@ std::vector<InodeNumber> HazardTable::copy_slots() {
 }
 
 Result<std::vector<InodeNumber>> read_hazard_slots(
-    Channel& channel, std::span<const HostWords> hosts,
+    ReconnectingConnection& connection, std::span<const HostWords> hosts,
     const std::function<bool(uint32_t)>& is_selected) {
-  const Layout& layout = channel.get_layout();
+  const Layout& layout = connection.get_layout();
   const auto get_count = [&](uint32_t host) -> uint64_t {
     if (!is_selected(host)) return 0;
     return std::min<uint64_t>(hosts[host].hazard_count.value,
@@ -88,7 +89,7 @@ Result<std::vector<InodeNumber>> read_hazard_slots(
                                              std::as_writable_bytes(output.first(count))));
     output = output.subspan(count);
   }
-  TRY(channel.execute_reads(reads));
+  TRY(connection.execute_reads(reads));
   std::erase(inodes, InodeNumber{});
   return inodes;
 }
@@ -96,10 +97,11 @@ Result<std::vector<InodeNumber>> read_hazard_slots(
 // A hazard slot that is being written can be read torn, which hides its inode. That is safe (R9):
 // the opener validates the inode's table slot afterwards, finds an orphan, and invalidates that
 // slot, which fails the caller's transaction.
-Result<std::vector<InodeNumber>> load_protected_inodes(Channel& channel, HazardTable& own_hazards) {
-  TRY(own_hazards.clear_slots(channel));
-  const auto hosts = TRY(load_host_table(channel));
-  auto inodes = TRY(read_hazard_slots(channel, hosts, [&](uint32_t host) {
+Result<std::vector<InodeNumber>> load_protected_inodes(ReconnectingConnection& connection,
+                                                       HazardTable& own_hazards) {
+  TRY(own_hazards.clear_slots(connection));
+  const auto hosts = TRY(load_host_table(connection));
+  auto inodes = TRY(read_hazard_slots(connection, hosts, [&](uint32_t host) {
     return hosts[host].get_record().state == HostState::kLive;
   }));
   std::ranges::sort(inodes);

@@ -29,9 +29,10 @@ class HazardTable {
   // Frees `slot` without writing to the pool. Its old inode stays protected until the slot's next
   // user overwrites it, or clear_slots() clears it.
   void release_uncleared_slot(HazardSlot& slot);
-  // Sends `batch`, which writes to the private area of the channel's host, followed by the writes
-  // that clear the uncleared slots. Sends nothing if both are empty.
-  Result<void> clear_slots(Channel& channel, std::vector<PoolOperation> batch = {});
+  // Sends `batch`, which writes to the private area of the connection's host, followed by the
+  // writes that clear the uncleared slots. Sends nothing if both are empty.
+  Result<void> clear_slots(ReconnectingConnection& connection,
+                           std::vector<PoolOperation> batch = {});
   // Returns the content of each slot that has ever been used.
   std::vector<InodeNumber> copy_slots();
 
@@ -45,11 +46,12 @@ class HazardTable {
 
 // Returns the occupied hazard slots of the hosts whose index `is_selected` accepts.
 Result<std::vector<InodeNumber>> read_hazard_slots(
-    Channel& channel, std::span<const HostWords> hosts,
+    ReconnectingConnection& connection, std::span<const HostWords> hosts,
     const std::function<bool(uint32_t)>& is_selected);
 
 // Returns, sorted, the inodes that the unexpired hosts have open. The caller has already loaded the
 // entries that it intends to free.
-Result<std::vector<InodeNumber>> load_protected_inodes(Channel& channel, HazardTable& own_hazards);
+Result<std::vector<InodeNumber>> load_protected_inodes(ReconnectingConnection& connection,
+                                                       HazardTable& own_hazards);
 
 }  // namespace poolfs

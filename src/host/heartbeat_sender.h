@@ -19,7 +19,7 @@ class HeartbeatSender {
   bool take_expiry() { return std::exchange(was_expired_, false); }
 
  private:
-  Result<void> renew_lease(Channel& channel, HazardTable& hazards);
+  Result<void> renew_lease(ReconnectingConnection& connection, HazardTable& hazards);
 
   Host& host_;
   PoolClock& clock_;

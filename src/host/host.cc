@@ -20,14 +20,14 @@ constexpr int kMaxRecordWaitCount = 50;
 constexpr uint64_t kNameLeaseVersionBit = 1;
 
 // Declares dead every host whose process on this machine is gone.
-Result<void> declare_gone_hosts(Channel& channel) {
-  const auto hosts = TRY(load_host_table(channel));
+Result<void> declare_gone_hosts(ReconnectingConnection& connection) {
+  const auto hosts = TRY(load_host_table(connection));
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
     if (record.state == HostState::kFenced ||
-        (record.is_joined() && channel.get_attachment().environment.probe_liveness(
+        (record.is_joined() && connection.get_pool_context().environment.probe_liveness(
                                    record.incarnation) == Liveness::kGone)) {
-      TRY(declare_dead(channel, HostIndex{index}, record.incarnation));
+      TRY(declare_dead(connection, HostIndex{index}, record.incarnation));
     }
   }
   return {};
@@ -35,7 +35,8 @@ Result<void> declare_gone_hosts(Channel& channel) {
 
 // Refuses to join beside a host of a version with name leases. It caches names that this host
 // renames without waiting, and removes pins that this host's kernel relies on.
-Result<void> check_host_versions(const Channel& channel, std::span<const HostWords> hosts) {
+Result<void> check_host_versions(const ReconnectingConnection& connection,
+                                 std::span<const HostWords> hosts) {
   const auto older_host = std::ranges::find_if(hosts, [](const HostWords& words) {
     const HostRecord record = words.get_record();
     return record.is_joined() && (record.incarnation & kNameLeaseVersionBit) != 0;
@@ -44,7 +45,7 @@ Result<void> check_host_versions(const Channel& channel, std::span<const HostWor
   return make_error(EBUSY,
                     "{}: host {} runs an older version of poolfs, which cannot share a pool with "
                     "this one; unmount it, or fence it if it is gone",
-                    channel.get_attachment().pool->get_location(), older_host - hosts.begin());
+                    connection.get_pool_context().pool->get_location(), older_host - hosts.begin());
 }
 
 // Prefers a dead record, whose space is otherwise unavailable.
@@ -58,77 +59,79 @@ std::optional<HostIndex> select_record(std::span<const HostWords> hosts,
   return std::nullopt;
 }
 
-void log_damaged_record(const Channel& channel, HostIndex index, std::string_view cause) {
+void log_damaged_record(const ReconnectingConnection& connection, HostIndex index,
+                        std::string_view cause) {
   spdlog::warn("{}: skipping the damaged host record {}: {}; `poolfs fsck` lists all damage",
-               channel.get_attachment().pool->get_location(), static_cast<uint32_t>(index), cause);
+               connection.get_pool_context().pool->get_location(), static_cast<uint32_t>(index),
+               cause);
 }
 
 }  // namespace
 
-Host::Host(const Channel& channel, HostIndex index, uint64_t incarnation,
+Host::Host(const ReconnectingConnection& connection, HostIndex index, uint64_t incarnation,
            std::unique_ptr<LivenessLock> liveness_lock)
     : index_(index),
       liveness_lock_(std::move(liveness_lock)),
-      attachment_(channel.get_attachment(), index, incarnation),
-      monitor_channel_(attachment_),
-      workers_(attachment_, index) {}
+      pool_context_(connection.get_pool_context(), index, incarnation),
+      monitor_connection_(pool_context_),
+      workers_(pool_context_, index) {}
 
-Result<std::unique_ptr<Host>> Host::claim(Channel& channel, HostIndex index, const Word& word,
-                                          std::string_view description) {
-  Environment& environment = channel.get_attachment().environment;
+Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, HostIndex index,
+                                          const Word& word, std::string_view description) {
+  Environment& environment = connection.get_pool_context().environment;
   const uint64_t incarnation =
       (extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 2) &
       ~kNameLeaseVersionBit;
   // Lock the state file before claiming the record. After a crash at any later point, other
   // processes find the file unlocked, which proves that the record's owner is gone.
   auto liveness_lock = TRY(environment.acquire_liveness_lock(incarnation));
-  const PoolOffset address = channel.get_layout().get_host_word(index);
-  const HostRecord record{HostState::kLive, channel.is_remote(), incarnation};
+  const PoolOffset address = connection.get_layout().get_host_word(index);
+  const HostRecord record{HostState::kLive, connection.is_remote(), incarnation};
   // Disable interrupts. A CAS whose wait was interrupted could still run, and leave a live record
   // without a process.
-  const std::stop_token* stop_token = channel.exchange_stop_token(nullptr);
-  auto new_word = swap_word(channel, address, word, record.encode()).and_then([&](bool) {
-    return load_word(channel, address);
+  const std::stop_token* stop_token = connection.exchange_stop_token(nullptr);
+  auto new_word = swap_word(connection, address, word, record.encode()).and_then([&](bool) {
+    return load_word(connection, address);
   });
-  channel.exchange_stop_token(stop_token);
+  connection.exchange_stop_token(stop_token);
   if (!HostRecord::decode(TRY(std::move(new_word)).value).is_joined_as(incarnation)) {
     environment.remove_liveness_evidence(incarnation);
     return nullptr;
   }
-  auto host = std::make_unique<Host>(channel, index, incarnation, std::move(liveness_lock));
+  auto host = std::make_unique<Host>(connection, index, incarnation, std::move(liveness_lock));
   auto heartbeat =
-      PoolOperation::make_store(channel.get_layout().get_heartbeat(index),
+      PoolOperation::make_store(connection.get_layout().get_heartbeat(index),
                                 Heartbeat{.wall_time = environment.get_wall_time()}.encode(0));
-  TRY(host->monitor_channel_.execute_private_writes({&heartbeat, 1}));
-  if (const auto damage = TRY(host->workers_.take_over_writers(host->monitor_channel_))) {
-    log_damaged_record(channel, index, describe_error(*damage));
+  TRY(host->monitor_connection_.execute_private_writes({&heartbeat, 1}));
+  if (const auto damage = TRY(host->workers_.take_over_writers(host->monitor_connection_))) {
+    log_damaged_record(connection, index, describe_error(*damage));
     TRY(host->leave());
     return make_error(EUCLEAN);
   }
   TRY(host->clear_hazards());
-  TRY(host->write_info(host->monitor_channel_, description));
+  TRY(host->write_info(host->monitor_connection_, description));
   return host;
 }
 
-Result<std::unique_ptr<Host>> Host::join(Channel& channel) {
-  std::vector<bool> is_damaged(channel.get_layout().get_geometry().max_hosts);
+Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
+  std::vector<bool> is_damaged(connection.get_layout().get_geometry().max_hosts);
   for (int wait_count = 0;;) {
-    TRY(channel.verify_pool_identity());
-    TRY(declare_gone_hosts(channel));
-    const auto hosts = TRY(load_host_table(channel));
+    TRY(connection.verify_pool_identity());
+    TRY(declare_gone_hosts(connection));
+    const auto hosts = TRY(load_host_table(connection));
     // Check again after loading the records. A later mkfs gives them new transaction IDs, so the
     // CAS in claim() cannot succeed in another pool.
-    TRY(channel.verify_pool_identity());
-    TRY(check_host_versions(channel, hosts));
+    TRY(connection.verify_pool_identity());
+    TRY(check_host_versions(connection, hosts));
     for (uint32_t index = 0; index < hosts.size(); ++index) {
       if (hosts[index].get_record().state != kInvalidHostState || is_damaged[index]) continue;
       is_damaged[index] = true;
-      log_damaged_record(channel, HostIndex{index},
+      log_damaged_record(connection, HostIndex{index},
                          "its state is invalid, and `poolfs fence` resets it");
     }
     const std::optional<HostIndex> index = select_record(hosts, is_damaged);
     if (!index && ++wait_count <= kMaxRecordWaitCount) {
-      channel.get_attachment().environment.sleep_for(kRecordWait);
+      connection.get_pool_context().environment.sleep_for(kRecordWait);
       continue;
     }
     if (!index) {
@@ -137,19 +140,19 @@ Result<std::unique_ptr<Host>> Host::join(Channel& channel) {
           EUSERS,
           "{}: all {} host records are in use{}; fence a host that is gone, or make a "
           "pool with a higher --max-hosts",
-          channel.get_attachment().pool->get_location(), hosts.size(),
+          connection.get_pool_context().pool->get_location(), hosts.size(),
           damaged_count == 0 ? "" : fmt::format(" or damaged ({})", damaged_count));
     }
-    auto host = claim(channel, *index, hosts[static_cast<uint32_t>(*index)].record_word, "");
+    auto host = claim(connection, *index, hosts[static_cast<uint32_t>(*index)].record_word, "");
     if (host ? *host != nullptr : host.error().code != EUCLEAN) return host;
     if (!host) is_damaged[static_cast<uint32_t>(*index)] = true;
   }
 }
 
-Result<bool> Host::recover(Channel& channel, HostIndex index) {
-  const Word word = TRY(load_word(channel, channel.get_layout().get_host_word(index)));
+Result<bool> Host::recover(ReconnectingConnection& connection, HostIndex index) {
+  const Word word = TRY(load_word(connection, connection.get_layout().get_host_word(index)));
   if (HostRecord::decode(word.value).state != HostState::kDead) return false;
-  auto claimed_host = claim(channel, index, word, "recovering a dead host");
+  auto claimed_host = claim(connection, index, word, "recovering a dead host");
   if (!claimed_host && claimed_host.error().code == EUCLEAN) return true;
   const auto host = TRY(std::move(claimed_host));
   if (!host) return false;
@@ -160,54 +163,55 @@ Result<bool> Host::recover(Channel& channel, HostIndex index) {
 // Zeroes the hazard slots below the count, and then the count. That order keeps every slot beyond
 // the count 0, even after a crash.
 Result<void> Host::clear_hazards() {
-  const Layout& layout = attachment_.layout;
+  const Layout& layout = pool_context_.layout;
   while (true) {
     const Word count =
-        TRY(load_word_or_damage(monitor_channel_, layout.get_hazard_count_word(index_)));
+        TRY(load_word_or_damage(monitor_connection_, layout.get_hazard_count_word(index_)));
     if (count.value == 0 && is_clean(count)) return {};
     const std::vector<InodeNumber> zeros(
         std::min<uint64_t>(count.value, layout.get_geometry().hazard_slots_per_host));
     auto write = PoolOperation::make_write(layout.get_hazard_slot(index_, 0),
                                            std::as_bytes(std::span(zeros)));
-    if (!zeros.empty()) TRY(monitor_channel_.execute_private_writes({&write, 1}));
-    TRY(swap_word(monitor_channel_, layout.get_hazard_count_word(index_), count, 0));
+    if (!zeros.empty()) TRY(monitor_connection_.execute_private_writes({&write, 1}));
+    TRY(swap_word(monitor_connection_, layout.get_hazard_count_word(index_), count, 0));
   }
 }
 
-Result<void> Host::raise_hazard_count(Channel& channel, uint32_t slot) {
-  const Layout& layout = attachment_.layout;
+Result<void> Host::raise_hazard_count(ReconnectingConnection& connection, uint32_t slot) {
+  const Layout& layout = pool_context_.layout;
   while (hazard_count_ <= slot) {
-    const Word count = TRY(load_word(channel, layout.get_hazard_count_word(index_)));
+    const Word count = TRY(load_word(connection, layout.get_hazard_count_word(index_)));
     if (count.value > slot) {
       hazard_count_ = static_cast<uint32_t>(std::min<uint64_t>(count.value, UINT32_MAX));
       break;
     }
-    TRY(swap_word(channel, layout.get_hazard_count_word(index_), count,
+    TRY(swap_word(connection, layout.get_hazard_count_word(index_), count,
                   std::min(std::max(std::bit_ceil(slot + 1), kMinHazardCount),
                            layout.get_geometry().hazard_slots_per_host)));
   }
   return {};
 }
 
-Result<void> Host::write_info(Channel& channel, std::string_view description) {
-  HostInfo info{.incarnation = attachment_.incarnation, .pid = static_cast<uint32_t>(getpid())};
+Result<void> Host::write_info(ReconnectingConnection& connection, std::string_view description) {
+  HostInfo info{.incarnation = pool_context_.incarnation, .pid = static_cast<uint32_t>(getpid())};
   gethostname(info.host_name.data(), info.host_name.size() - 1);
   description.copy(info.description.data(), info.description.size() - 1);
-  auto write = PoolOperation::make_write(attachment_.layout.get_host_info(index_), get_bytes(info));
-  return channel.execute_private_writes({&write, 1});
+  auto write =
+      PoolOperation::make_write(pool_context_.layout.get_host_info(index_), get_bytes(info));
+  return connection.execute_private_writes({&write, 1});
 }
 
 Result<void> Host::leave() {
   TRY(workers_.release_writers());
-  monitor_channel_.exchange_stop_token(nullptr);
+  monitor_connection_.exchange_stop_token(nullptr);
   TRY(clear_hazards());
-  const PoolOffset address = attachment_.layout.get_host_word(index_);
+  const PoolOffset address = pool_context_.layout.get_host_word(index_);
   Result<void> result;
   while (result) {
     result = [&]() -> Result<void> {
-      const Word word = TRY(load_word(monitor_channel_, address));
-      if (!attachment_.confirm_membership(word)) return request_retry(RetryReason::kFenced);
-      TRY(swap_word(monitor_channel_, address, word, 0));
+      const Word word = TRY(load_word(monitor_connection_, address));
+      if (!pool_context_.confirm_membership(word)) return request_retry(RetryReason::kFenced);
+      TRY(swap_word(monitor_connection_, address, word, 0));
       return {};
     }();
   }
@@ -217,7 +221,7 @@ Result<void> Host::leave() {
 }
 
 uint64_t Host::get_counter(Counter counter) const {
-  return monitor_channel_.get_count(counter) + workers_.get_counter(counter);
+  return monitor_connection_.get_count(counter) + workers_.get_counter(counter);
 }
 
 }  // namespace poolfs

@@ -11,43 +11,43 @@ namespace poolfs {
 
 class Host {
  public:
-  // Claims a dead or free record, and skips those whose workers are damaged. `channel` belongs to
-  // no host.
-  static Result<std::unique_ptr<Host>> join(Channel& channel);
+  // Claims a dead or free record, and skips those whose workers are damaged. `connection` belongs
+  // to no host.
+  static Result<std::unique_ptr<Host>> join(ReconnectingConnection& connection);
   // Frees what the host holds if it is dead. Returns false if it is not, or if another host was
   // first.
-  static Result<bool> recover(Channel& channel, HostIndex index);
+  static Result<bool> recover(ReconnectingConnection& connection, HostIndex index);
 
-  Host(const Channel& channel, HostIndex index, uint64_t incarnation,
+  Host(const ReconnectingConnection& connection, HostIndex index, uint64_t incarnation,
        std::unique_ptr<LivenessLock> liveness_lock);
 
   // Returns the host's space and frees its record. No worker may be in use.
   Result<void> leave();
 
   HostIndex get_index() const { return index_; }
-  Attachment& get_attachment() { return attachment_; }
+  PoolContext& get_pool_context() { return pool_context_; }
   uint64_t get_counter(Counter counter) const;
 
   WorkerSet& get_workers() { return workers_; }
   // For the heartbeat, which must not wait for a worker.
-  Channel& get_monitor_channel() { return monitor_channel_; }
+  ReconnectingConnection& get_monitor_connection() { return monitor_connection_; }
 
-  Result<void> write_info(Channel& channel, std::string_view description);
+  Result<void> write_info(ReconnectingConnection& connection, std::string_view description);
   // R9: makes reclaimers scan the hazard slots up to and including `slot`.
-  Result<void> raise_hazard_count(Channel& channel, uint32_t slot);
+  Result<void> raise_hazard_count(ReconnectingConnection& connection, uint32_t slot);
 
  private:
   // Returns null if another process has claimed the record. If a worker is damaged, logs the cause,
   // frees the record again, and fails with EUCLEAN.
-  static Result<std::unique_ptr<Host>> claim(Channel& channel, HostIndex index, const Word& word,
-                                             std::string_view description);
+  static Result<std::unique_ptr<Host>> claim(ReconnectingConnection& connection, HostIndex index,
+                                             const Word& word, std::string_view description);
   Result<void> clear_hazards();
 
   const HostIndex index_;
   // Declared before the connections, so that it is released after them.
   const std::unique_ptr<LivenessLock> liveness_lock_;
-  Attachment attachment_;
-  Channel monitor_channel_;
+  PoolContext pool_context_;
+  ReconnectingConnection monitor_connection_;
   WorkerSet workers_;
   std::atomic<uint32_t> hazard_count_ = 0;  // At most the count in the pool.
 };

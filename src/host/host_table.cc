@@ -21,52 +21,56 @@ HostRecord decode_host_record(const Word& word) {
   return record;
 }
 
-Result<std::vector<HostWords>> load_host_table(Channel& channel) {
-  std::vector<HostWords> hosts(channel.get_layout().get_geometry().max_hosts);
-  auto load = PoolOperation::make_load(channel.get_layout().get_host_word(HostIndex{0}),
+Result<std::vector<HostWords>> load_host_table(ReconnectingConnection& connection) {
+  std::vector<HostWords> hosts(connection.get_layout().get_geometry().max_hosts);
+  auto load = PoolOperation::make_load(connection.get_layout().get_host_word(HostIndex{0}),
                                        {reinterpret_cast<Word*>(hosts.data()), 2 * hosts.size()});
-  TRY(load_batch_or_damage(channel, {&load, 1}));
+  TRY(load_batch_or_damage(connection, {&load, 1}));
   return hosts;
 }
 
-Result<std::vector<Word>> load_heartbeats(Channel& channel) {
-  std::vector<Word> heartbeats(channel.get_layout().get_geometry().max_hosts);
+Result<std::vector<Word>> load_heartbeats(ReconnectingConnection& connection) {
+  std::vector<Word> heartbeats(connection.get_layout().get_geometry().max_hosts);
   auto load =
-      PoolOperation::make_load(channel.get_layout().get_heartbeat(HostIndex{0}), heartbeats);
-  TRY(channel.execute_reads({&load, 1}));
+      PoolOperation::make_load(connection.get_layout().get_heartbeat(HostIndex{0}), heartbeats);
+  TRY(connection.execute_reads({&load, 1}));
   return heartbeats;
 }
 
-Result<bool> change_host_state(Channel& channel, HostIndex host, const Word& expected,
-                               HostState state) {
+Result<bool> change_host_state(ReconnectingConnection& connection, HostIndex host,
+                               const Word& expected, HostState state) {
   auto record = HostRecord::decode(expected.value);
   record.state = state;
-  return swap_word(channel, channel.get_layout().get_host_word(host), expected, record.encode());
+  return swap_word(connection, connection.get_layout().get_host_word(host), expected,
+                   record.encode());
 }
 
-Result<bool> reset_host_record(Channel& channel, HostIndex host, const Word& expected) {
-  return swap_word(channel, channel.get_layout().get_host_word(host), expected,
+Result<bool> reset_host_record(ReconnectingConnection& connection, HostIndex host,
+                               const Word& expected) {
+  return swap_word(connection, connection.get_layout().get_host_word(host), expected,
                    HostRecord{.state = HostState::kDead}.encode());
 }
 
-Result<bool> declare_dead(Channel& channel, HostIndex host, uint64_t incarnation) {
-  Attachment& attachment = channel.get_attachment();
+Result<bool> declare_dead(ReconnectingConnection& connection, HostIndex host,
+                          uint64_t incarnation) {
+  PoolContext& pool_context = connection.get_pool_context();
   while (true) {
-    const Word word = TRY(load_word_or_damage(channel, channel.get_layout().get_host_word(host)));
+    const Word word =
+        TRY(load_word_or_damage(connection, connection.get_layout().get_host_word(host)));
     const HostRecord record = decode_host_record(word);
     if (record.state == kInvalidHostState) return false;
     if (record.is_joined_as(incarnation)) {
       // A remote host becomes `fenced` first. Its last batch may still be in the network, so it is
       // not `dead` until the server has revoked its connections (R10).
-      TRY(change_host_state(channel, host, word,
+      TRY(change_host_state(connection, host, word,
                             record.is_remote ? HostState::kFenced : HostState::kDead));
       continue;
     }
-    attachment.environment.remove_liveness_evidence(incarnation);
+    pool_context.environment.remove_liveness_evidence(incarnation);
     if (record.incarnation != incarnation || record.state != HostState::kFenced) return true;
-    if (!channel.is_remote()) return false;
-    TRY(attachment.pool->revoke_incarnation(incarnation));
-    TRY(change_host_state(channel, host, word, HostState::kDead));
+    if (!connection.is_remote()) return false;
+    TRY(pool_context.pool->revoke_incarnation(incarnation));
+    TRY(change_host_state(connection, host, word, HostState::kDead));
   }
 }
 

@@ -27,20 +27,21 @@ struct HostWords {
 };
 static_assert(sizeof(HostWords) == 2 * kWordSize);
 
-Result<std::vector<HostWords>> load_host_table(Channel& channel);
+Result<std::vector<HostWords>> load_host_table(ReconnectingConnection& connection);
 // Returns an encoded Heartbeat for each host.
-Result<std::vector<Word>> load_heartbeats(Channel& channel);
+Result<std::vector<Word>> load_heartbeats(ReconnectingConnection& connection);
 
 // Returns false if the record no longer held `expected`, or if the outcome is unknown.
-Result<bool> change_host_state(Channel& channel, HostIndex host, const Word& expected,
-                               HostState state);
+Result<bool> change_host_state(ReconnectingConnection& connection, HostIndex host,
+                               const Word& expected, HostState state);
 
 // Moves the record to `dead` without any evidence or revocation, and forgets its incarnation.
-Result<bool> reset_host_record(Channel& channel, HostIndex host, const Word& expected);
+Result<bool> reset_host_record(ReconnectingConnection& connection, HostIndex host,
+                               const Word& expected);
 
 // Moves the record of `incarnation` to `dead`, given evidence that its process is gone. A remote
-// host's record stays `fenced` unless `channel` reaches the memory server. Returns true if the
+// host's record stays `fenced` unless `connection` reaches the memory server. Returns true if the
 // incarnation is dead or has been recovered.
-Result<bool> declare_dead(Channel& channel, HostIndex host, uint64_t incarnation);
+Result<bool> declare_dead(ReconnectingConnection& connection, HostIndex host, uint64_t incarnation);
 
 }  // namespace poolfs

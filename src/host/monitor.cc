@@ -22,9 +22,9 @@ nanoseconds get_lease(const Layout& layout) {
   return std::chrono::milliseconds(layout.get_geometry().lease_milliseconds);
 }
 
-Result<void> recover_host(Channel& channel, HostIndex index) {
-  if (TRY(Host::recover(channel, index))) {
-    channel.add_count(Counter::kRecoveredHosts);
+Result<void> recover_host(ReconnectingConnection& connection, HostIndex index) {
+  if (TRY(Host::recover(connection, index))) {
+    connection.add_count(Counter::kRecoveredHosts);
     spdlog::info("recovered the space of dead host {}", static_cast<uint32_t>(index));
   }
   return {};
@@ -32,12 +32,12 @@ Result<void> recover_host(Channel& channel, HostIndex index) {
 
 }  // namespace
 
-Monitor::Monitor(const Attachment& attachment, PoolClock& clock)
+Monitor::Monitor(const PoolContext& pool_context, PoolClock& clock)
     : clock_(clock),
-      environment_(attachment.environment),
-      lease_(get_lease(attachment.layout)),
+      environment_(pool_context.environment),
+      lease_(get_lease(pool_context.layout)),
       previous_poll_time_(environment_.get_monotonic_time()),
-      observations_(attachment.layout.get_geometry().max_hosts) {}
+      observations_(pool_context.layout.get_geometry().max_hosts) {}
 
 nanoseconds Monitor::get_poll_interval(const Layout& layout) {
   return std::min<nanoseconds>(get_lease(layout) / kPollsPerLease, kMaxPollInterval);
@@ -48,18 +48,18 @@ nanoseconds Monitor::get_watch_interval(const Layout& layout, bool is_remote) {
                                is_remote ? kMaxRemoteWatchInterval : kMaxPollInterval);
 }
 
-Result<void> Monitor::watch_hosts(Channel& channel) {
-  const auto hosts = TRY(load_host_table(channel));
-  const auto heartbeats = TRY(load_heartbeats(channel));
+Result<void> Monitor::watch_hosts(ReconnectingConnection& connection) {
+  const auto hosts = TRY(load_host_table(connection));
+  const auto heartbeats = TRY(load_heartbeats(connection));
   const nanoseconds now = environment_.get_monotonic_time();
   const nanoseconds interval =
       std::min(now - std::exchange(previous_poll_time_, now), lease_ / kMinPollsBeforeExpiry);
 
   Result<void> first_failure =
-      ClockSynchronizer(clock_, channel).follow_majority(hosts, heartbeats);
+      ClockSynchronizer(clock_, connection).follow_majority(hosts, heartbeats);
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
-    if (HostIndex{index} == channel.get_attachment().host || record.state == HostState::kFree)
+    if (HostIndex{index} == connection.get_pool_context().host || record.state == HostState::kFree)
       continue;
     Observation& observation = observations_[index];
     if (record.is_joined() &&
@@ -67,26 +67,27 @@ Result<void> Monitor::watch_hosts(Channel& channel) {
       observation = {record.encode(), heartbeats[index]};
       continue;
     }
-    observation.still_duration += interval;
-    auto result = handle_still_host(channel, HostIndex{index}, hosts[index].record_word,
-                                    observation.still_duration);
+    observation.heartbeat_age += interval;
+    auto result = handle_missed_heartbeat(connection, HostIndex{index}, hosts[index].record_word,
+                                          observation.heartbeat_age);
     if (first_failure) first_failure = std::move(result);
   }
   return first_failure;
 }
 
-Result<void> Monitor::handle_still_host(Channel& channel, HostIndex index, const Word& word,
-                                        nanoseconds still_duration) {
+Result<void> Monitor::handle_missed_heartbeat(ReconnectingConnection& connection, HostIndex index,
+                                              const Word& word, nanoseconds heartbeat_age) {
   const auto record = HostRecord::decode(word.value);
   const bool is_revocable = record.state == HostState::kExpired && record.is_remote &&
-                            channel.is_remote() &&
-                            still_duration >= kLeasesBeforeRevocation * lease_;
+                            connection.is_remote() &&
+                            heartbeat_age >= kLeasesBeforeRevocation * lease_;
   if (!record.is_joined() || is_revocable ||
       environment_.probe_liveness(record.incarnation) == Liveness::kGone) {
-    if (TRY(declare_dead(channel, index, record.incarnation))) TRY(recover_host(channel, index));
-  } else if (record.state == HostState::kLive && still_duration >= lease_ &&
-             TRY(change_host_state(channel, index, word, HostState::kExpired))) {
-    channel.add_count(Counter::kExpiredHosts);
+    if (TRY(declare_dead(connection, index, record.incarnation)))
+      TRY(recover_host(connection, index));
+  } else if (record.state == HostState::kLive && heartbeat_age >= lease_ &&
+             TRY(change_host_state(connection, index, word, HostState::kExpired))) {
+    connection.add_count(Counter::kExpiredHosts);
     spdlog::warn("host {} has expired: its heartbeat stood still for the lease",
                  static_cast<uint32_t>(index));
   }

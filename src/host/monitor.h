@@ -8,7 +8,7 @@ namespace poolfs {
 // Watches the heartbeats of the other hosts.
 class Monitor {
  public:
-  Monitor(const Attachment& attachment, PoolClock& clock);
+  Monitor(const PoolContext& pool_context, PoolClock& clock);
 
   static std::chrono::nanoseconds get_poll_interval(const Layout& layout);
   // Watching the other hosts reads 48 bytes for each host record, so a remote host does it less
@@ -17,17 +17,17 @@ class Monitor {
 
   // Expires the hosts whose heartbeat has not changed for a lease, and recovers those that are
   // provably dead. Also adjusts the pool time to the wall clocks of the live hosts.
-  Result<void> watch_hosts(Channel& channel);
+  Result<void> watch_hosts(ReconnectingConnection& connection);
 
  private:
   struct Observation {
     uint64_t record = 0;
     Word heartbeat;
-    std::chrono::nanoseconds still_duration{};
+    std::chrono::nanoseconds heartbeat_age{};
   };
 
-  Result<void> handle_still_host(Channel& channel, HostIndex index, const Word& word,
-                                 std::chrono::nanoseconds still_duration);
+  Result<void> handle_missed_heartbeat(ReconnectingConnection& connection, HostIndex index,
+                                       const Word& word, std::chrono::nanoseconds heartbeat_age);
 
   PoolClock& clock_;
   Environment& environment_;

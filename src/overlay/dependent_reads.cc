@@ -60,12 +60,13 @@ void add_removal_words(Snapshot& snapshot, const Layout& layout, Source name_rec
 // Returns the step that reads the record of a name.
 std::optional<Source> add_lookup(Snapshot& snapshot, const Layout& layout,
                                  std::span<const PoolOperation, 2> bucket_loads, RecordKind kind,
-                                 const KeyHash& hash, Lookahead lookahead) {
+                                 const KeyHash& hash, DependentReadScope read_scope) {
   Source slot = add_matching_slot(snapshot, bucket_loads, hash);
   std::optional<Source> name_record;
   if (kind == RecordKind::kName) {
     name_record = snapshot.add_record(slot, Heap::kRecord, true);
-    if (lookahead >= Lookahead::kRemoval) add_removal_words(snapshot, layout, *name_record);
+    if (read_scope >= DependentReadScope::kRemoval)
+      add_removal_words(snapshot, layout, *name_record);
     slot = snapshot.add_dependent_words(*name_record,
                                         select_index(kInodeSlotHintOffset, 32, kWordSize),
                                         layout.get_slot(SlotIndex{0}), 1);
@@ -76,7 +77,7 @@ std::optional<Source> add_lookup(Snapshot& snapshot, const Layout& layout,
     snapshot.add_dependent_words(
         record, select_index(offsetof(InodeRecord, line), 32, kUnitSizes[Heap::kLine]),
         layout.get_unit(Heap::kLine, 0), kWordsPerLine);
-    if (lookahead == Lookahead::kContent) add_content(snapshot, slot, record);
+    if (read_scope == DependentReadScope::kContent) add_content(snapshot, slot, record);
   }
   return name_record;
 }
@@ -93,8 +94,8 @@ void add_inode_slot_hint(Transaction& txn, const Snapshot& snapshot,
   const auto* loaded = snapshot.find_word(layout.get_slot(SlotIndex{inode_slot}));
   if (loaded != nullptr &&
       get_slot_tag(loaded->word.value) / kProbePositionCount == inode_hash.fingerprint) {
-    txn.get_channel().get_attachment().slot_hints.insert(inode_hash.hint_hash,
-                                                         SlotIndex{inode_slot});
+    txn.get_connection().get_pool_context().slot_hints.insert(inode_hash.hint_hash,
+                                                              SlotIndex{inode_slot});
   }
 }
 
@@ -103,22 +104,24 @@ void add_key_slot_hint(Transaction& txn, const KeyHash& hash, uint32_t position,
   const uint64_t bucket = hash.get_bucket(txn.get_layout().get_geometry(), position);
   for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
     if (get_slot_tag(words[index].value) != make_slot_tag(hash.fingerprint, position)) continue;
-    txn.get_channel().get_attachment().slot_hints.insert(
+    txn.get_connection().get_pool_context().slot_hints.insert(
         hash.hint_hash, SlotIndex{bucket * kWordsPerBucket + index});
   }
 }
 
 }  // namespace
 
-Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
-                                 RecordKind kind, const KeyHash& hash, Lookahead lookahead) {
+Result<void> scan_with_dependent_reads(Transaction& txn,
+                                       std::span<const PoolOperation, 2> bucket_loads,
+                                       RecordKind kind, const KeyHash& hash,
+                                       DependentReadScope read_scope) {
   // Add the home bucket's version to the snapshot. For an inode it is the overwrite guard, and for
   // a name OverwriteDetector compares it.
-  if (kind == RecordKind::kInode || lookahead >= Lookahead::kRemoval)
+  if (kind == RecordKind::kInode || read_scope >= DependentReadScope::kRemoval)
     txn.refresh(bucket_loads[0].offset);
   Snapshot& snapshot = txn.begin_snapshot();
   const auto name_record =
-      add_lookup(snapshot, txn.get_layout(), bucket_loads, kind, hash, lookahead);
+      add_lookup(snapshot, txn.get_layout(), bucket_loads, kind, hash, read_scope);
   TRY(txn.fetch_snapshot());
   add_inode_slot_hint(txn, snapshot, name_record);
   return {};
@@ -139,7 +142,8 @@ Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys) {
     const std::array loads = {
         PoolOperation::make_load(layout.get_bucket(hash.home_bucket), buckets[0]),
         PoolOperation::make_load(layout.get_bucket(hash.second_bucket), buckets[1])};
-    name_record = add_lookup(snapshot, layout, loads, keys[index].kind, hash, Lookahead::kMetadata);
+    name_record =
+        add_lookup(snapshot, layout, loads, keys[index].kind, hash, DependentReadScope::kMetadata);
   }
   TRY(txn.fetch_snapshot());
   for (const auto& [hash, buckets, name_record] : lookups) {

@@ -1,5 +1,5 @@
 // The dependent reads with which a remote host gets a key's record, and what that leads to, in the
-// batch that scans the key's buckets. They only fill the snapshot and the hints.
+// batch that scans the key's buckets. They only fill the snapshot and the cached words.
 #pragma once
 
 #include "overlay/key_hash.h"
@@ -7,7 +7,7 @@
 
 namespace poolfs {
 
-enum class Lookahead : uint8_t {
+enum class DependentReadScope : uint8_t {
   kMetadata,  // The record, the inode that it names, and that inode's line.
   // With this value and the following ones, the lookup scans even if it has cached the name of a
   // regular file. Another host may have replaced the file, and validating the cached name would
@@ -21,8 +21,10 @@ enum class Lookahead : uint8_t {
 };
 
 // Runs `bucket_loads`, which are those of the probe positions 0 and 1 of `hash`.
-Result<void> scan_with_lookahead(Transaction& txn, std::span<const PoolOperation, 2> bucket_loads,
-                                 RecordKind kind, const KeyHash& hash, Lookahead lookahead);
+Result<void> scan_with_dependent_reads(Transaction& txn,
+                                       std::span<const PoolOperation, 2> bucket_loads,
+                                       RecordKind kind, const KeyHash& hash,
+                                       DependentReadScope read_scope);
 // Runs the scans of many keys in one batch, so that their lookups need no further one.
 Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys);
 

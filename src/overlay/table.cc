@@ -21,7 +21,7 @@ struct Bucket {
   }
 };
 
-PoolOffset get_guard(const Transaction& txn, const KeyHash& hash) {
+PoolOffset get_bucket_version_address(const Transaction& txn, const KeyHash& hash) {
   return txn.get_layout().get_bucket(hash.home_bucket);
 }
 
@@ -48,15 +48,16 @@ Result<void> resolve_slots(Transaction& txn, Bucket& bucket) {
 // loaded. With a later version, an insertion during the scan could go unnoticed (R5). With a
 // `kind`, a remote host also fetches the record that it is looking for.
 Result<Word> load_candidates(Transaction& txn, const KeyHash& hash, std::array<Bucket, 2>& buckets,
-                             std::optional<RecordKind> kind = {}, Lookahead lookahead = {}) {
+                             std::optional<RecordKind> kind = {},
+                             DependentReadScope read_scope = {}) {
   const PoolOperation second_load = prepare_load(txn, hash, 1, buckets[1]);
   const std::array loads = {PoolOperation::make_prefetch(second_load.offset, kBucketSize),
                             prepare_load(txn, hash, 0, buckets[0]), second_load};
-  TRY(kind && txn.get_channel().is_remote()
-          ? scan_with_lookahead(txn, std::span(loads).last<2>(), *kind, hash, lookahead)
+  TRY(kind && txn.get_connection().is_remote()
+          ? scan_with_dependent_reads(txn, std::span(loads).last<2>(), *kind, hash, read_scope)
           : txn.execute_loads(loads));
   while (!is_clean(buckets[0].words[0])) {
-    TRY(txn.resolve(get_guard(txn, hash), buckets[0].words[0]));
+    TRY(txn.resolve(get_bucket_version_address(txn, hash), buckets[0].words[0]));
     TRY(txn.execute_loads(loads));
   }
   for (Bucket& bucket : buckets) TRY(resolve_slots(txn, bucket));
@@ -88,17 +89,17 @@ Result<bool> match_bucket(Transaction& txn, const EntryKey& key, const Bucket& b
     const Word& word = bucket.words[index];
     if (get_slot_tag(word.value) != tag || word.value == 0) continue;
     const SlotIndex slot = bucket.get_slot(index);
-    TRY(txn.observe(txn.get_layout().get_slot(slot), word));
+    TRY(txn.add_to_read_set(txn.get_layout().get_slot(slot), word));
     if (!TRY(match_slot(txn, key, slot, entry))) continue;
-    txn.get_channel().get_attachment().slot_hints.insert(entry.hash.hint_hash, slot);
+    txn.get_connection().get_pool_context().slot_hints.insert(entry.hash.hint_hash, slot);
     return true;
   }
   return false;
 }
 
-Result<bool> match_overflow(Transaction& txn, const EntryKey& key, uint64_t guard_value,
+Result<bool> match_overflow(Transaction& txn, const EntryKey& key, uint64_t bucket_version_value,
                             TableEntry& entry) {
-  auto positions = static_cast<uint32_t>(guard_value & ~make_mask(kFirstOverflowPosition));
+  auto positions = static_cast<uint32_t>(bucket_version_value & ~make_mask(kFirstOverflowPosition));
   if (positions == 0) return false;
   std::pmr::vector<Bucket> buckets(std::popcount(positions), txn.get_arena());
   std::pmr::vector<PoolOperation> loads(txn.get_arena());
@@ -106,8 +107,8 @@ Result<bool> match_overflow(Transaction& txn, const EntryKey& key, uint64_t guar
     loads.push_back(prepare_load(txn, entry.hash, std::countr_zero(positions), bucket));
     positions &= positions - 1;
   }
-  txn.get_channel().add_count(Counter::kOverflowProbes, buckets.size());
-  txn.get_channel().add_count(Counter::kBucketsRead, buckets.size());
+  txn.get_connection().add_count(Counter::kOverflowProbes, buckets.size());
+  txn.get_connection().add_count(Counter::kBucketsRead, buckets.size());
   TRY(txn.execute_loads(loads));
   for (Bucket& bucket : buckets) {
     TRY(resolve_slots(txn, bucket));
@@ -128,11 +129,11 @@ void choose_free_slot(Transaction& txn, std::span<const Bucket> buckets, TableEn
     for (; std::popcount(free_mask) > most_free_count; free_mask &= free_mask - 1) {
       const int index = std::countr_zero(free_mask);
       const PoolOffset address = txn.get_layout().get_slot(bucket.get_slot(index));
-      if (txn.is_listed(address)) continue;
+      if (txn.is_in_write_set(address)) continue;
       most_free_count = std::popcount(free_mask);
       entry.slot = bucket.get_slot(index);
       entry.position = bucket.position;
-      txn.add_word_hint(address, bucket.words[index]);
+      txn.cache_word(address, bucket.words[index]);
     }
   }
 }
@@ -143,7 +144,7 @@ Result<void> find_free_slot(Transaction& txn, TableEntry& entry) {
   choose_free_slot(txn, buckets, entry);
   for (uint32_t position = kFirstOverflowPosition; entry.slot == SlotIndex{0}; ++position) {
     if (position == kProbePositionCount) {
-      txn.get_channel().add_count(Counter::kNoTableSpace);
+      txn.get_connection().add_count(Counter::kNoTableSpace);
       return make_error(ENOSPC, "the pool's overlay table has no free slot");
     }
     const PoolOperation load = prepare_load(txn, entry.hash, position, buckets[0]);
@@ -156,13 +157,13 @@ Result<void> find_free_slot(Transaction& txn, TableEntry& entry) {
 
 // Returns nothing unless every slot of both candidate buckets has a hint.
 std::optional<std::array<Bucket, 2>> find_hinted_buckets(Transaction& txn, const KeyHash& hash) {
-  HintCache* hints = txn.get_channel().get_attachment().hints.get();
-  if (hints == nullptr) return std::nullopt;
+  MetadataCache* metadata_cache = txn.get_connection().get_pool_context().metadata_cache.get();
+  if (metadata_cache == nullptr) return std::nullopt;
   std::array<Bucket, 2> buckets;
   for (uint32_t position = 0; position < buckets.size(); ++position) {
     const PoolOffset address = prepare_load(txn, hash, position, buckets[position]).offset;
     for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
-      const auto word = hints->words.find(get_word_address(address, index));
+      const auto word = metadata_cache->words.find(get_word_address(address, index));
       if (!word) return std::nullopt;
       buckets[position].words[index] = *word;
     }
@@ -184,7 +185,7 @@ bool has_fingerprint(const Bucket& bucket, const KeyHash& hash) {
 // The free slot is a guess. If it is wrong, the same batch has fetched both buckets for the second
 // attempt. Returns false if the caller must scan.
 bool assume_absence(Transaction& txn, TableEntry& entry) {
-  if (!txn.get_channel().is_remote() || txn.get_conflict_count() > 1) return false;
+  if (!txn.get_connection().is_remote() || txn.get_conflict_count() > 1) return false;
   const Layout& layout = txn.get_layout();
   if (const auto buckets = find_hinted_buckets(txn, entry.hash)) {
     if (has_fingerprint(buckets->front(), entry.hash) ||
@@ -192,19 +193,19 @@ bool assume_absence(Transaction& txn, TableEntry& entry) {
       return false;
     choose_free_slot(txn, *buckets, entry);
   } else {
-    const uint64_t choice = txn.get_channel().generate_random() % (2 * kSlotsPerBucket);
+    const uint64_t choice = txn.get_connection().generate_random() % (2 * kSlotsPerBucket);
     entry.position = choice % 2;
     entry.slot =
         SlotIndex{entry.hash.get_bucket(layout.get_geometry(), entry.position) * kWordsPerBucket +
                   1 + choice / 2};
   }
-  const PoolOffset guard = get_guard(txn, entry.hash);
-  if (entry.slot == SlotIndex{0} || txn.is_in_read_set(guard) ||
+  const PoolOffset bucket_version = get_bucket_version_address(txn, entry.hash);
+  if (entry.slot == SlotIndex{0} || txn.is_in_read_set(bucket_version) ||
       txn.is_in_read_set(layout.get_slot(entry.slot)) ||
-      find_recent_word(txn.get_channel(), guard).value_or(Word{}).value != 0) {
+      find_recent_word(txn.get_connection(), bucket_version).value_or(Word{}).value != 0) {
     return false;
   }
-  txn.assume_value(guard, 0);  // No key of this home is at an overflow position.
+  txn.assume_value(bucket_version, 0);  // No key of this home is at an overflow position.
   for (const uint32_t position : {0, 1}) {
     const PoolOffset bucket =
         layout.get_bucket(entry.hash.get_bucket(layout.get_geometry(), position));
@@ -224,7 +225,7 @@ Result<void> claim_slot(Transaction& txn, TableEntry& entry) {
     if (const auto buckets = find_hinted_buckets(txn, entry.hash))
       choose_free_slot(txn, *buckets, entry);
   }
-  if (entry.slot == SlotIndex{0} || txn.is_listed(layout.get_slot(entry.slot))) {
+  if (entry.slot == SlotIndex{0} || txn.is_in_write_set(layout.get_slot(entry.slot))) {
     TRY(find_free_slot(txn, entry));
   }
   if (TRY(txn.load(layout.get_slot(entry.slot))) != 0) {
@@ -234,18 +235,19 @@ Result<void> claim_slot(Transaction& txn, TableEntry& entry) {
   }
   const bool is_overflow = entry.position >= kFirstOverflowPosition;
   if (entry.is_guarded || is_overflow) {
-    const PoolOffset guard = get_guard(txn, entry.hash);
-    TRY(txn.store(guard, TRY(txn.load(guard)) | uint64_t{is_overflow} << entry.position));
+    const PoolOffset bucket_version = get_bucket_version_address(txn, entry.hash);
+    TRY(txn.store(bucket_version,
+                  TRY(txn.load(bucket_version)) | uint64_t{is_overflow} << entry.position));
   }
-  txn.get_channel().get_attachment().slot_hints.insert(entry.hash.hint_hash, entry.slot);
+  txn.get_connection().get_pool_context().slot_hints.insert(entry.hash.hint_hash, entry.slot);
   return {};
 }
 
-bool should_use_slot_hint(Transaction& txn, SlotIndex slot, Lookahead lookahead) {
+bool should_use_slot_hint(Transaction& txn, SlotIndex slot, DependentReadScope read_scope) {
   const PoolOffset address = txn.get_layout().get_slot(slot);
-  if (!txn.get_channel().is_remote() || txn.is_in_read_set(address)) return true;
-  const auto hint = txn.find_record_hint(address);
-  if (!hint || lookahead < Lookahead::kLastName) return hint.has_value();
+  if (!txn.get_connection().is_remote() || txn.is_in_read_set(address)) return true;
+  const auto hint = txn.find_cached_record(address);
+  if (!hint || read_scope < DependentReadScope::kLastName) return hint.has_value();
   const auto name = decode_name(hint->bytes);
   return name && !S_ISREG(uint32_t{name->record.type} << kTypeShift);
 }
@@ -255,25 +257,25 @@ bool should_use_slot_hint(Transaction& txn, SlotIndex slot, Lookahead lookahead)
 bool is_probably_absent(Transaction& txn, std::optional<SlotIndex> hinted_slot,
                         const KeyHash& hash) {
   if (!hinted_slot) return true;
-  const auto word = find_recent_word(txn.get_channel(), txn.get_layout().get_slot(*hinted_slot));
+  const auto word = find_recent_word(txn.get_connection(), txn.get_layout().get_slot(*hinted_slot));
   return word &&
          (word->value == 0 || get_slot_tag(word->value) / kProbePositionCount != hash.fingerprint);
 }
 
-std::string encode_hint_key(const EntryKey& key) {
+std::string encode_cache_key(const EntryKey& key) {
   return fmt::format("{} {} {}", static_cast<int>(key.kind), to_integer(key.owner), key.name);
 }
 
 // Uses a cached absence of `key` only if another round trip follows and validates it: a commit, or
 // the lookup of a base inode. A plain miss scans, which takes one round trip like a validation, and
 // cannot be stale.
-Result<bool> match_absence_hint(Transaction& txn, const EntryKey& key, TableEntry& entry) {
-  HintCache* hints = txn.get_channel().get_attachment().hints.get();
-  if (hints == nullptr || !(txn.get_worker() || is_base_inode(key.owner))) return false;
-  const auto absence = hints->absences.find(encode_hint_key(key));
-  const PoolOffset guard = get_guard(txn, entry.hash);
-  if (!absence || hints->words.find(guard) != absence->guard) return false;
-  TRY(txn.observe(guard, absence->guard));
+Result<bool> match_cached_absence(Transaction& txn, const EntryKey& key, TableEntry& entry) {
+  MetadataCache* metadata_cache = txn.get_connection().get_pool_context().metadata_cache.get();
+  if (metadata_cache == nullptr || !(txn.get_worker() || is_base_inode(key.owner))) return false;
+  const auto absence = metadata_cache->absences.find(encode_cache_key(key));
+  const PoolOffset bucket_version = get_bucket_version_address(txn, entry.hash);
+  if (!absence || metadata_cache->words.find(bucket_version) != absence->guard) return false;
+  TRY(txn.add_to_read_set(bucket_version, absence->guard));
   entry.slot = absence->free_slot;
   entry.position = absence->position;
   return true;
@@ -301,41 +303,44 @@ void prefetch_unique_entry(Transaction& txn, const EntryKey& key) {
   txn.refresh(layout.get_bucket(hash.second_bucket), kWordsPerBucket);
 }
 
-Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key, Lookahead lookahead) {
-  Channel& channel = txn.get_channel();
+Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key,
+                              DependentReadScope read_scope) {
+  ReconnectingConnection& connection = txn.get_connection();
   TableEntry entry = make_unique_entry(txn.get_layout(), key);
   entry.is_guarded = true;
-  const auto hinted_slot = channel.get_attachment().slot_hints.find(entry.hash.hint_hash);
-  if (hinted_slot && should_use_slot_hint(txn, *hinted_slot, lookahead) &&
+  const auto hinted_slot = connection.get_pool_context().slot_hints.find(entry.hash.hint_hash);
+  if (hinted_slot && should_use_slot_hint(txn, *hinted_slot, read_scope) &&
       TRY(match_slot(txn, key, *hinted_slot, entry))) {
     return entry;
   }
-  if (TRY(match_absence_hint(txn, key, entry))) return entry;
-  if (lookahead == Lookahead::kInsertion && is_probably_absent(txn, hinted_slot, entry.hash) &&
-      assume_absence(txn, entry))
+  if (TRY(match_cached_absence(txn, key, entry))) return entry;
+  if (read_scope == DependentReadScope::kInsertion &&
+      is_probably_absent(txn, hinted_slot, entry.hash) && assume_absence(txn, entry))
     return entry;
 
   const size_t read_set_size = txn.get_read_set_size();
-  channel.add_count(Counter::kTableLookups);
-  channel.add_count(Counter::kBucketsRead, 2);
+  connection.add_count(Counter::kTableLookups);
+  connection.add_count(Counter::kBucketsRead, 2);
   std::array<Bucket, 2> buckets;
-  const Word guard = TRY(load_candidates(txn, entry.hash, buckets, key.kind, lookahead));
+  const Word bucket_version = TRY(load_candidates(txn, entry.hash, buckets, key.kind, read_scope));
   for (const Bucket& bucket : buckets) {
     if (TRY(match_bucket(txn, key, bucket, entry))) return entry;
   }
-  if (TRY(match_overflow(txn, key, guard.value, entry))) return entry;
+  if (TRY(match_overflow(txn, key, bucket_version.value, entry))) return entry;
 
   // If the scan added the slot of another key with this fingerprint, that word may be newer than
   // the instant of the miss, and the body may use it later. The read set then needs a validation.
-  const PoolOffset guard_address = get_guard(txn, entry.hash);
-  TRY(txn.get_read_set_size() == read_set_size ? txn.observe_guard(guard_address, guard)
-                                               : txn.observe(guard_address, guard));
+  const PoolOffset bucket_version_address = get_bucket_version_address(txn, entry.hash);
+  TRY(txn.get_read_set_size() == read_set_size
+          ? txn.add_bucket_version_to_read_set(bucket_version_address, bucket_version)
+          : txn.add_to_read_set(bucket_version_address, bucket_version));
   choose_free_slot(txn, buckets, entry);
   // The absence of an overlay inode is not cached. Its insertion does not write the bucket version,
   // so the cached absence would still validate afterwards.
-  const auto& hints = channel.get_attachment().hints;
-  if (hints && (key.kind != RecordKind::kInode || is_base_inode(key.owner))) {
-    hints->absences.insert(encode_hint_key(key), {guard, entry.slot, entry.position});
+  const auto& metadata_cache = connection.get_pool_context().metadata_cache;
+  if (metadata_cache && (key.kind != RecordKind::kInode || is_base_inode(key.owner))) {
+    metadata_cache->absences.insert(encode_cache_key(key),
+                                    {bucket_version, entry.slot, entry.position});
   }
   return entry;
 }
@@ -351,16 +356,16 @@ Result<TableEntry> load_entry_at(Transaction& txn, SlotIndex slot) {
 }
 
 Result<void> list_entry(Transaction& txn, const TableEntry& entry) {
-  return txn.list(entry.is_present ? txn.get_layout().get_slot(entry.slot)
-                                   : get_guard(txn, entry.hash));
+  return txn.add_to_write_set(entry.is_present ? txn.get_layout().get_slot(entry.slot)
+                                               : get_bucket_version_address(txn, entry.hash));
 }
 
 Result<Word> load_guard(Transaction& txn, const TableEntry& entry) {
-  return txn.load_original(get_guard(txn, entry.hash));
+  return txn.load_original(get_bucket_version_address(txn, entry.hash));
 }
 
 Result<void> invalidate_guard(Transaction& txn, const TableEntry& entry) {
-  return txn.list(get_guard(txn, entry.hash));
+  return txn.add_to_write_set(get_bucket_version_address(txn, entry.hash));
 }
 
 Result<void> store_entry(Transaction& txn, TableEntry& entry, RecordReference reference,
@@ -371,7 +376,7 @@ Result<void> store_entry(Transaction& txn, TableEntry& entry, RecordReference re
   entry.record = record;
   const PoolOffset address = txn.get_layout().get_slot(entry.slot);
   const uint64_t tag = make_slot_tag(entry.hash.fingerprint, entry.position);
-  txn.add_copy_hint(address, TRY(reference.locate(txn.get_layout())), record);
+  txn.cache_copy(address, TRY(reference.locate(txn.get_layout())), record);
   return txn.store(address, tag << RecordReference::kBitCount | reference.get_value());
 }
 
@@ -381,16 +386,17 @@ Result<void> remove_entry(Transaction& txn, TableEntry& entry) {
   entry.is_present = false;
   if (entry.position < kFirstOverflowPosition) return {};
 
-  const PoolOffset guard = get_guard(txn, entry.hash);
+  const PoolOffset bucket_version = get_bucket_version_address(txn, entry.hash);
   const PoolOffset bucket = layout.get_bucket(static_cast<uint64_t>(entry.slot) / kWordsPerBucket);
-  txn.refresh(guard);
+  txn.refresh(bucket_version);
   txn.refresh(bucket, kWordsPerBucket);
-  TRY(txn.list(guard));
+  TRY(txn.add_to_write_set(bucket_version));
   for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
     if (get_slot_position(TRY(txn.load(get_word_address(bucket, index)))) == entry.position)
       return {};
   }
-  return txn.store(guard, TRY(txn.load(guard)) & ~(uint64_t{1} << entry.position));
+  return txn.store(bucket_version,
+                   TRY(txn.load(bucket_version)) & ~(uint64_t{1} << entry.position));
 }
 
 void prefetch_reclaim_bit(Transaction& txn, SlotIndex slot) {

@@ -20,7 +20,7 @@ namespace poolfs {
 struct TableEntry {
   KeyHash hash;
   bool is_present = false;
-  bool is_guarded = false;  // An insertion must list the guard.
+  bool is_guarded = false;  // An insertion must write the bucket version.
   uint32_t position = 0;
   SlotIndex slot{};  // If absent: a slot that was free, or 0.
   RecordReference reference;
@@ -30,7 +30,7 @@ struct TableEntry {
 // Starts the cache misses of a lookup of `key`.
 void prefetch_entry(Transaction& txn, const EntryKey& key);
 Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key,
-                              Lookahead lookahead = Lookahead::kMetadata);
+                              DependentReadScope read_scope = DependentReadScope::kMetadata);
 // Returns an absent entry without a scan. Only for a key that no other transaction can insert,
 // which is the number of a new inode.
 TableEntry make_unique_entry(const Layout& layout, const EntryKey& key);

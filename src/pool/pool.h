@@ -202,9 +202,9 @@ struct HistoryPoint {
 };
 
 class PoolMemory;
-class UseMark;
+class DirtyFlag;
 
-// An ordered channel to the pool, used by one thread at a time.
+// An ordered connection to the pool, used by one thread at a time.
 class PoolConnection {
  public:
   virtual ~PoolConnection() = default;
@@ -269,8 +269,8 @@ class Pool {
   virtual Result<void> revoke_incarnation(uint64_t incarnation) = 0;
 
   // For a formatted pool, before the first store. Returns null unless the pool is mapped: a memory
-  // server holds the mark for its clients.
-  virtual Result<std::shared_ptr<UseMark>> acquire_use_mark() { return nullptr; }
+  // server holds the flag for its clients.
+  virtual Result<std::shared_ptr<DirtyFlag>> acquire_dirty_flag() { return nullptr; }
 };
 
 // Copies bytes from the pool, and waits through broken connections.

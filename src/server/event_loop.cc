@@ -61,7 +61,7 @@ struct EventLoop::Connection {
   }
 
   AcceptedSocket accepted;  // Outlives `session`, whose gate refers to the socket.
-  Session session;
+  HostSession session;
   Clock::time_point handshake_deadline;
   uint32_t watched_events = 0;
   ConnectionList* list = nullptr;

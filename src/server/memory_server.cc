@@ -51,7 +51,7 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<Mapped
   TRY(server->open_port(options));
   if (options.is_formatted) {
     ServerContext& context = server->context_;
-    context.use_mark = TRY(server->pool_->acquire_use_mark());
+    context.dirty_flag = TRY(server->pool_->acquire_dirty_flag());
     TRY(context.history.begin_run(context.memory, generate_random_id()));
   }
   TRY(server->start_threads(options));
@@ -65,8 +65,8 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start_replica(
   TRY(server->open_port(options));
   ServerContext& context = server->context_;
   configuration.options.process_id = context.process->arbiter.get_run_id();
-  auto use_mark = server->pool_ ? TRY(UseMark::acquire(*server->pool_, true)) : nullptr;
-  context.replica = std::make_unique<ReplicaDriver>(configuration, key, std::move(use_mark));
+  auto dirty_flag = server->pool_ ? TRY(DirtyFlag::acquire(*server->pool_, true)) : nullptr;
+  context.replica = std::make_unique<ReplicaDriver>(configuration, key, std::move(dirty_flag));
   context.replica->start_timer();
   TRY(server->start_threads(options));
   return server;

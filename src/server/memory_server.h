@@ -16,7 +16,7 @@ struct ServerOptions {
   std::filesystem::path token_file{};             // Required unless the address is loopback.
   unsigned thread_count = 0;                      // 0 selects one for each core, up to 16.
   HandshakeLimits handshake_limits{};
-  // True if the pool has a valid superblock, whose page then holds the use mark and the batch
+  // True if the pool has a valid superblock, whose page then holds the dirty flag and the batch
   // history. Otherwise the server stores nothing of its own.
   bool is_formatted = false;
   std::shared_ptr<ServerProcess> process{};  // Null selects a new one.
@@ -26,7 +26,7 @@ struct ServerOptions {
 class MemoryServer {
  public:
   // Returns once the server listens. Fails with EBUSY if another server holds the pool, and with
-  // EUCLEAN as check_use_mark() does. With a null `pool`, the server is only an arbiter.
+  // EUCLEAN as check_dirty_flag() does. With a null `pool`, the server is only an arbiter.
   static Result<std::unique_ptr<MemoryServer>> start(std::shared_ptr<MappedPool> pool,
                                                      const ServerOptions& options);
   // `pool` is null unless `configuration.file` has its memory.

@@ -11,7 +11,7 @@ namespace poolfs {
 class ReplicaDriver::Lock {
  public:
   explicit Lock(ReplicaDriver& driver) : driver_(driver), lock_(driver.mutex_) {
-    if (driver.use_mark_ && !driver.use_mark_->is_intact()) driver.replica_.discard_file();
+    if (driver.dirty_flag_ && !driver.dirty_flag_->is_intact()) driver.replica_.discard_file();
   }
   ~Lock() { driver_.wake_released_sessions(); }
 
@@ -32,10 +32,10 @@ class ReplicaDriver::Stream final : public LogStream {
 };
 
 ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const TokenKey& key,
-                             std::shared_ptr<UseMark> use_mark)
+                             std::shared_ptr<DirtyFlag> dirty_flag)
     : configuration_(configuration),
       key_(key),
-      use_mark_(std::move(use_mark)),
+      dirty_flag_(std::move(dirty_flag)),
       replica_(configuration.options, configuration.file, *this) {}
 
 void ReplicaDriver::start_timer() {

@@ -30,9 +30,9 @@ class ReplicaDriver : private ReplicaEnvironment {
     uint64_t required_sequence = 0;
   };
 
-  // `use_mark` is null if there is no file.
+  // `dirty_flag` is null if there is no file.
   ReplicaDriver(const ReplicaConfiguration& configuration, const TokenKey& key,
-                std::shared_ptr<UseMark> use_mark);
+                std::shared_ptr<DirtyFlag> dirty_flag);
   ~ReplicaDriver() override { close_links(); }
 
   void start_timer();
@@ -96,7 +96,7 @@ class ReplicaDriver : private ReplicaEnvironment {
 
   const ReplicaConfiguration configuration_;
   const TokenKey key_;
-  const std::shared_ptr<UseMark> use_mark_;
+  const std::shared_ptr<DirtyFlag> dirty_flag_;
 
   std::mutex mutex_;
   bool are_links_closed_ = false;

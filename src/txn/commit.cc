@@ -22,9 +22,9 @@ void Transaction::stage_write(PoolOffset offset, std::span<const std::byte> byte
   staged_writes_.push_back({offset, bytes});
 }
 
-void Transaction::add_copy_hint(PoolOffset guard, PoolOffset offset,
-                                std::span<const std::byte> bytes) {
-  if (hints_ != nullptr) staged_copies_.push_back({guard, offset, bytes});
+void Transaction::cache_copy(PoolOffset guard, PoolOffset offset,
+                             std::span<const std::byte> bytes) {
+  if (metadata_cache_ != nullptr) staged_copies_.push_back({guard, offset, bytes});
 }
 
 void Transaction::stage_hazard(PoolOffset hazard_slot, uint64_t value) {
@@ -53,17 +53,19 @@ size_t Transaction::append_commit(auto& batch) {
   // The CASes check the write set anyway. A remote host also compares it first: that refreshes
   // every stale cached word in one round trip, and places no write intent that would need a
   // rollback.
-  append_comparisons(batch, hints_ != nullptr);
+  append_comparisons(batch, metadata_cache_ != nullptr);
   const size_t comparison_end = batch.size();
   if (entries_.empty()) return comparison_end;
   for (const StagedWrite& write : staged_writes_)
     batch.push_back(PoolOperation::make_write(write.offset, write.bytes));
-  const Stamp stamp = get_stamp();
-  batch.push_back(PoolOperation::make_store(get_layout().get_status_word(get_stamp_worker(stamp)),
-                                            make_word(entries_.size(), stamp, WordState::kClean)));
-  batch.push_back(PoolOperation::make_write(get_layout().get_descriptor(get_stamp_worker(stamp)),
-                                            std::as_bytes(std::span(entries_))));
-  append_commit_operations(batch, get_layout(), stamp, entries_, 0);
+  const TransactionId transaction_id = get_transaction_id();
+  batch.push_back(PoolOperation::make_store(
+      get_layout().get_status_word(get_transaction_worker(transaction_id)),
+      make_word(entries_.size(), transaction_id, WordState::kClean)));
+  batch.push_back(
+      PoolOperation::make_write(get_layout().get_descriptor(get_transaction_worker(transaction_id)),
+                                std::as_bytes(std::span(entries_))));
+  append_commit_operations(batch, get_layout(), transaction_id, entries_, 0);
   if (final_load_) batch.push_back(PoolOperation(*final_load_));
   return comparison_end;
 }
@@ -73,31 +75,31 @@ size_t Transaction::append_commit(auto& batch) {
     if (failed_index < comparison_end) return CommitProgress::kComparisonFailed;
     return failed_index < batch_size ? CommitProgress::kCasFailed : CommitProgress::kCompleted;
   };
-  if (memory_ != nullptr && channel_.is_ready()) {
-    channel_.add_count(Counter::kBatches);
+  if (memory_ != nullptr && connection_.is_ready()) {
+    connection_.add_count(Counter::kBatches);
     BatchExecutor executor(*memory_);
     const size_t comparison_end = append_commit(executor);
     if (executor.has_invalid_access()) {
-      channel_.get_attachment().is_fenced = true;
+      connection_.get_pool_context().is_fenced = true;
       return make_error(EIO, "a commit accessed memory outside the pool");
     }
     return get_progress(executor.get_failed_index(), comparison_end, executor.size());
   }
   batch_ = assumptions_;
   append_prefetches();
-  data_writes_.append_writes(batch_, channel_);
+  data_writes_.append_writes(batch_, connection_);
   const size_t comparison_end = append_commit(batch_);
-  const size_t failed_index = TRY(channel_.execute_writes(batch_));
+  const size_t failed_index = TRY(connection_.execute_writes(batch_));
   data_writes_.record_sent_writes();
   if (failed_index < assumptions_.size()) data_writes_.forget_sent_writes();  // They were skipped.
-  update_hints();
+  update_cache();
   return get_progress(failed_index, comparison_end, batch_.size());
 }
 
 Result<void> Transaction::commit() {
   entries_.clear();
   for (const Access& access : accesses_) {
-    if (!access.is_listed) continue;
+    if (!access.is_in_write_set) continue;
     entries_.push_back({access.original, access.address, access.value});
     if (memory_ != nullptr) memory_->prefetch_for_cas(access.address);
   }
@@ -109,12 +111,13 @@ Result<void> Transaction::commit() {
 
   std::ranges::sort(entries_, {}, &DescriptorEntry::address);
   if (!entries_.empty()) {
-    TRY(announcement_.wait_for_others(entries_));
-    if (hints_ != nullptr)
-      refresh(Announcement::get_address(get_layout()), Announcement::kWordCount);
+    TRY(priority_request_.wait_for_others(entries_));
+    if (metadata_cache_ != nullptr)
+      refresh(PriorityRequest::get_address(get_layout()), PriorityRequest::kWordCount);
   }
   auto progress = execute_commit();
-  has_failed_comparisons_ = hints_ != nullptr && progress == CommitProgress::kComparisonFailed;
+  has_failed_comparisons_ =
+      metadata_cache_ != nullptr && progress == CommitProgress::kComparisonFailed;
   stored_hazard_ = progress ? staged_hazard_ : Hazard{};
   if (progress) {
     if (*progress == CommitProgress::kComparisonFailed)
@@ -130,25 +133,25 @@ Result<void> Transaction::commit() {
     // result.
     if (final_load_) *static_cast<Word*>(final_load_->output) = {};
     // From here on the transaction may commit, so no interrupt may end the wait for its outcome.
-    const std::stop_token* stop_token = channel_.exchange_stop_token(nullptr);
+    const std::stop_token* stop_token = connection_.exchange_stop_token(nullptr);
     auto outcome = resolve_commit(!progress);
-    channel_.exchange_stop_token(stop_token);
+    connection_.exchange_stop_token(stop_token);
     if (!outcome && get_retry_reason(outcome) != RetryReason::kConflict) {
       abandon_commit();
       if (outcome.error().code == ETIMEDOUT) return outcome;
-      channel_.get_attachment().is_fenced = true;
+      connection_.get_pool_context().is_fenced = true;
       return make_error(EIO, "the outcome of a commit is unknown: {}",
                         describe_error(outcome.error()));
     }
     TRY(std::move(outcome));
   }
-  channel_.add_count(Counter::kCommits);
-  update_hints_after_commit();
+  connection_.add_count(Counter::kCommits);
+  update_cache_after_commit();
   return {};
 }
 
 void Transaction::abandon_commit() {
-  channel_.abandon_commit(get_stamp_worker(get_stamp()));
+  connection_.abandon_commit(get_transaction_worker(get_transaction_id()));
   has_abandoned_commit_ = true;
 }
 
@@ -156,43 +159,45 @@ void Transaction::abandon_commit() {
 // a helper may have executed the same CAS first. So this drives the transaction to its end, and
 // then tests kStatusDone in the worker's status word.
 Result<void> Transaction::resolve_commit(bool is_connection_broken) {
-  const Stamp stamp = get_stamp();
-  const PoolOffset status_address = get_layout().get_status_word(get_stamp_worker(stamp));
+  const TransactionId transaction_id = get_transaction_id();
+  const PoolOffset status_address =
+      get_layout().get_status_word(get_transaction_worker(transaction_id));
   if (is_connection_broken) {
     // R11: an unknown prefix of the batch has run. Its order is payload, status word, descriptor,
     // CASes. If the status word lacks this transaction's ID, no CAS has run, and a retry is safe.
     // Otherwise the payload is complete, but the descriptor may be torn, so it is written again.
-    if (poolfs::get_stamp(TRY(load_word(channel_, status_address))) != stamp) {
+    if (poolfs::get_transaction_id(TRY(load_word(connection_, status_address))) != transaction_id) {
       return request_retry(RetryReason::kConflict);
     }
-    auto write = PoolOperation::make_write(get_layout().get_descriptor(get_stamp_worker(stamp)),
-                                           std::as_bytes(std::span(entries_)));
-    TRY(channel_.execute_private_writes({&write, 1}));
+    auto write = PoolOperation::make_write(
+        get_layout().get_descriptor(get_transaction_worker(transaction_id)),
+        std::as_bytes(std::span(entries_)));
+    TRY(connection_.execute_private_writes({&write, 1}));
   }
-  TRY(drive_transaction(channel_, stamp, entries_));
-  if ((TRY(load_word(channel_, status_address)).value & kStatusDone) != 0) return {};
+  TRY(drive_transaction(connection_, transaction_id, entries_));
+  if ((TRY(load_word(connection_, status_address)).value & kStatusDone) != 0) return {};
 
-  channel_.add_count(Counter::kRollbacks);
+  connection_.add_count(Counter::kRollbacks);
   was_rolled_back_ = true;
   for (const DescriptorEntry& entry : entries_) {
-    if (hints_ != nullptr) hints_->words.erase(entry.address);
+    if (metadata_cache_ != nullptr) metadata_cache_->words.erase(entry.address);
   }
   return request_retry(RetryReason::kConflict);
 }
 
-void Transaction::update_hints_after_commit() {
-  if (hints_ == nullptr) return;
+void Transaction::update_cache_after_commit() {
+  if (metadata_cache_ == nullptr) return;
   const auto get_new_word = [this](uint64_t value) {
-    return make_word(value, get_stamp(), WordState::kClean);
+    return make_word(value, get_transaction_id(), WordState::kClean);
   };
   for (const DescriptorEntry& entry : entries_) {
-    hints_->words.insert(entry.address, get_new_word(entry.new_value));
+    metadata_cache_->words.insert(entry.address, get_new_word(entry.new_value));
   }
   for (const StagedCopy& copy : staged_copies_) {
-    if (!is_listed(copy.guard)) continue;
-    hints_->copies.insert(copy.offset, {copy.guard,
-                                        get_new_word(find_access(copy.guard)->value),
-                                        {copy.bytes.begin(), copy.bytes.end()}});
+    if (!is_in_write_set(copy.guard)) continue;
+    metadata_cache_->copies.insert(copy.offset, {copy.guard,
+                                                 get_new_word(find_access(copy.guard)->value),
+                                                 {copy.bytes.begin(), copy.bytes.end()}});
   }
 }
 

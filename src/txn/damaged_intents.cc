@@ -5,9 +5,10 @@
 namespace poolfs {
 namespace {
 
-Result<void> resolve_unless_damaged(Channel& channel, PoolOffset address, Word& word) {
+Result<void> resolve_unless_damaged(ReconnectingConnection& connection, PoolOffset address,
+                                    Word& word) {
   while (!is_clean(word)) {
-    auto result = resolve_word(channel, address, word);
+    auto result = resolve_word(connection, address, word);
     if (result || result.error().code != EIO) {
       word = TRY(std::move(result));
       break;
@@ -15,7 +16,7 @@ Result<void> resolve_unless_damaged(Channel& channel, PoolOffset address, Word& 
     // EIO means a damaged word or a lost pool. Only in the second case does a plain load fail too.
     const Word previous_word = word;
     auto load = PoolOperation::make_load(address, {&word, 1});
-    TRY(channel.execute_reads({&load, 1}));
+    TRY(connection.execute_reads({&load, 1}));
     if (word == previous_word) break;
   }
   return {};
@@ -23,19 +24,20 @@ Result<void> resolve_unless_damaged(Channel& channel, PoolOffset address, Word& 
 
 }  // namespace
 
-Result<Word> load_word_or_damage(Channel& channel, PoolOffset address) {
+Result<Word> load_word_or_damage(ReconnectingConnection& connection, PoolOffset address) {
   Word word;
   auto load = PoolOperation::make_load(address, {&word, 1});
-  TRY(load_batch_or_damage(channel, {&load, 1}));
+  TRY(load_batch_or_damage(connection, {&load, 1}));
   return word;
 }
 
-Result<void> load_batch_or_damage(Channel& channel, std::span<PoolOperation> loads) {
-  TRY(channel.execute_reads(loads));
+Result<void> load_batch_or_damage(ReconnectingConnection& connection,
+                                  std::span<PoolOperation> loads) {
+  TRY(connection.execute_reads(loads));
   for (const PoolOperation& load : loads) {
     const std::span words(static_cast<Word*>(load.output), load.length / kWordSize);
     for (size_t index = 0; index < words.size(); ++index) {
-      TRY(resolve_unless_damaged(channel, get_word_address(load.offset, index), words[index]));
+      TRY(resolve_unless_damaged(connection, get_word_address(load.offset, index), words[index]));
     }
   }
   return {};

@@ -7,8 +7,9 @@
 
 namespace poolfs {
 
-Result<Word> load_word_or_damage(Channel& channel, PoolOffset address);
+Result<Word> load_word_or_damage(ReconnectingConnection& connection, PoolOffset address);
 // `loads` has only operations of kind kLoad.
-Result<void> load_batch_or_damage(Channel& channel, std::span<PoolOperation> loads);
+Result<void> load_batch_or_damage(ReconnectingConnection& connection,
+                                  std::span<PoolOperation> loads);
 
 }  // namespace poolfs

@@ -21,8 +21,8 @@ class DataWrites {
   }
 
   // Appends this attempt's writes that the pool lacks, and returns false if there are none.
-  bool append_writes(std::vector<PoolOperation>& batch, const Channel& channel) {
-    const uint64_t count = channel.get_count(Counter::kReconnects);
+  bool append_writes(std::vector<PoolOperation>& batch, const ReconnectingConnection& connection) {
+    const uint64_t count = connection.get_count(Counter::kReconnects);
     if (std::exchange(reconnect_count_, count) != count) sent_writes_.clear();
     const size_t old_size = batch.size();
     for (const Write& write : staged_writes_) {

@@ -9,9 +9,9 @@ namespace {
 
 using std::chrono::nanoseconds;
 
-// The value of an announcement is {log2 of the timeout: 7, three address hashes: 19 each}.
+// The value of a priority request is {log2 of the timeout: 7, three address hashes: 19 each}.
 constexpr unsigned kHashBits = 19;
-constexpr unsigned kTimeoutShift = kHashBits * kMaxAnnouncedWordCount;
+constexpr unsigned kTimeoutShift = kHashBits * kMaxPriorityWordCount;
 constexpr int kMaxPublishAttempts = 8;
 constexpr int kPollsPerTimeout = 64;
 
@@ -22,7 +22,7 @@ uint64_t hash_address(PoolOffset address) {
 
 nanoseconds decode_timeout(uint64_t value) {
   return std::min(nanoseconds(int64_t{1} << ((value >> kTimeoutShift) % 32)),
-                  kMaxAnnouncementTimeout);
+                  kMaxPriorityRequestTimeout);
 }
 
 bool has_address(uint64_t value, PoolOffset address) {
@@ -35,68 +35,69 @@ bool has_address(uint64_t value, PoolOffset address) {
 }  // namespace
 
 // CASes `address` from `expected` to `value`. Returns the new word, or the one that failed the CAS.
-Result<Word> Announcement::swap_value(PoolOffset address, const Word& expected, uint64_t value) {
-  Attachment& attachment = channel_.get_attachment();
-  const Stamp stamp = make_stamp(kNoWorker, attachment.environment.generate_random());
-  auto swap =
-      PoolOperation::make_cas(address, expected, make_word(value, stamp, WordState::kClean));
-  TRY(channel_.execute({&swap, 1}));
+Result<Word> PriorityRequest::swap_value(PoolOffset address, const Word& expected, uint64_t value) {
+  PoolContext& pool_context = connection_.get_pool_context();
+  const TransactionId transaction_id =
+      make_transaction_id(kNoWorker, pool_context.environment.generate_random());
+  auto swap = PoolOperation::make_cas(address, expected,
+                                      make_word(value, transaction_id, WordState::kClean));
+  TRY(connection_.execute({&swap, 1}));
   const bool is_swapped = swap.observed == expected;
   if (is_swapped && value != 0) word_ = swap.desired;
   const Word word = is_swapped ? swap.desired : swap.observed;
-  if (attachment.hints) attachment.hints->update_word(address, word);
+  if (pool_context.metadata_cache) pool_context.metadata_cache->update_word(address, word);
   return word;
 }
 
-Result<Word> Announcement::wait_for_end(PoolOffset address, const Word& word) {
-  Environment& environment = channel_.get_attachment().environment;
+Result<Word> PriorityRequest::wait_for_end(PoolOffset address, const Word& word) {
+  Environment& environment = connection_.get_pool_context().environment;
   const nanoseconds timeout = decode_timeout(word.value);
   const nanoseconds deadline = environment.get_monotonic_time() + timeout;
   for (int count = 0; count < kPollsPerTimeout && environment.get_monotonic_time() < deadline;
        ++count) {
-    if (channel_.is_stop_requested()) return make_error(EINTR);
+    if (connection_.is_stop_requested()) return make_error(EINTR);
     Word current;
     auto load = PoolOperation::make_load(address, {&current, 1});
-    TRY(channel_.execute({&load, 1}));
+    TRY(connection_.execute({&load, 1}));
     if (current != word) return current;
     environment.sleep_for(timeout / kPollsPerTimeout);
   }
   return swap_value(address, word, 0);
 }
 
-Result<void> Announcement::publish_words(std::span<const PoolOffset> addresses,
-                                         nanoseconds timeout) {
-  uint64_t value = std::bit_width<uint64_t>(std::min(timeout, kMaxAnnouncementTimeout).count());
-  for (size_t index = 0; index < kMaxAnnouncedWordCount; ++index) {
+Result<void> PriorityRequest::publish_words(std::span<const PoolOffset> addresses,
+                                            nanoseconds timeout) {
+  uint64_t value = std::bit_width<uint64_t>(std::min(timeout, kMaxPriorityRequestTimeout).count());
+  for (size_t index = 0; index < kMaxPriorityWordCount; ++index) {
     value = value << kHashBits | (index < addresses.size() ? hash_address(addresses[index]) : 0);
   }
   // The first contended address selects the request word. So operations that lose the same address
   // compete for one request word, and get priority one after another.
   const PoolOffset address =
-      get_address(channel_.get_layout(), hash_address(addresses.front()) % kWordCount);
+      get_address(connection_.get_layout(), hash_address(addresses.front()) % kWordCount);
   if (is_published() && address != address_) withdraw_words();
   address_ = address;
-  Word current = is_published() ? word_ : find_recent_word(channel_, address).value_or(Word{});
-  const Word previous_announcement = std::exchange(word_, {});
+  Word current = is_published() ? word_ : find_recent_word(connection_, address).value_or(Word{});
+  const Word previous_priority_request = std::exchange(word_, {});
   for (int attempt = 0; attempt < kMaxPublishAttempts && !is_published(); ++attempt) {
-    const bool is_free = current.value == 0 || current == previous_announcement;
+    const bool is_free = current.value == 0 || current == previous_priority_request;
     current = TRY(is_free ? swap_value(address, current, value) : wait_for_end(address, current));
   }
-  if (is_published()) channel_.add_count(Counter::kAnnouncements);
+  if (is_published()) connection_.add_count(Counter::kAnnouncements);
   return {};
 }
 
 // An error is ignored: the first waiter whose timeout ends clears the request.
-void Announcement::withdraw_words() {
+void PriorityRequest::withdraw_words() {
   std::ignore = swap_value(address_, std::exchange(word_, {}), 0);
 }
 
 // Reading the request words costs no round trip: each commit of a remote host refreshes its cached
 // copies.
-Result<void> Announcement::wait_for_others(std::span<const DescriptorEntry> entries) {
+Result<void> PriorityRequest::wait_for_others(std::span<const DescriptorEntry> entries) {
   for (uint32_t index = 0; index < kWordCount && !is_published(); ++index) {
-    const PoolOffset address = get_address(channel_.get_layout(), index);
-    const Word word = find_recent_word(channel_, address).value_or(Word{});
+    const PoolOffset address = get_address(connection_.get_layout(), index);
+    const Word word = find_recent_word(connection_, address).value_or(Word{});
     if (word.value == 0) [[likely]]
       continue;
     if (std::ranges::any_of(entries, [&](const DescriptorEntry& entry) {

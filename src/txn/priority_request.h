@@ -1,33 +1,35 @@
 // Bounds the retries of an operation that is slower than its competitors.
 //
-// After a few conflicts, the operation *announces* the words that it keeps losing, and a timeout.
-// A transaction that is about to change one of them first waits until the announcement ends.
+// After a few conflicts, the operation *requests priority* for the words that it keeps losing, and
+// a timeout. A transaction that is about to change one of them first waits until the priority
+// request ends.
 //
 // Invariants:
-// 1. No safety property depends on an announcement. It is in no read set.
-// 2. P3: nobody waits longer than the timeout, which is at most kMaxAnnouncementTimeout. The first
-//    waiter whose timeout ends removes the announcement of a dead or paused host.
+// 1. No safety property depends on a priority request. It is in no read set.
+// 2. P3: nobody waits longer than the timeout, which is at most kMaxPriorityRequestTimeout. The
+//    first waiter whose timeout ends removes the priority request of a dead or paused host.
 #pragma once
 
 #include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 
-inline constexpr std::chrono::nanoseconds kMaxAnnouncementTimeout{1 << 28};
-inline constexpr size_t kMaxAnnouncedWordCount = 3;
+inline constexpr std::chrono::nanoseconds kMaxPriorityRequestTimeout{1 << 28};
+inline constexpr size_t kMaxPriorityWordCount = 3;
 
 // Belongs to one Transaction.
-class Announcement {
+class PriorityRequest {
  public:
   static constexpr uint32_t kWordCount = 4;
   static PoolOffset get_address(const Layout& layout, uint32_t index = 0) {
     return layout.get_global_word(12 + index);
   }
 
-  explicit Announcement(Channel& channel) : channel_(channel) {}
+  explicit PriorityRequest(ReconnectingConnection& connection) : connection_(connection) {}
 
   bool is_published() const { return word_.value != 0; }
-  // Replaces this operation's announcement. May give up, if other operations keep announcing.
+  // Replaces this operation's priority request. May give up, if other operations keep requesting
+  // priority.
   Result<void> publish_words(std::span<const PoolOffset> addresses,
                              std::chrono::nanoseconds timeout);
   void withdraw_words();
@@ -41,7 +43,7 @@ class Announcement {
   Result<Word> wait_for_end(PoolOffset address, const Word& word);
   Result<Word> swap_value(PoolOffset address, const Word& expected, uint64_t value);
 
-  Channel& channel_;
+  ReconnectingConnection& connection_;
   PoolOffset address_{};
   Word word_;
 };

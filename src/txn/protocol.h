@@ -1,11 +1,13 @@
 // Multi-word compare-and-swap with helping. specs/transaction.pml models this file.
 //
 // Invariants:
-// 1. R1: every change of a word gives it a stamp that it never had, so a delayed CAS fails.
+// 1. R1: every change of a word gives it a transaction ID that it never had, so a delayed CAS
+//    fails.
 // 2. Entries are sorted by address. The last is the primary, and the CAS on it is the commit.
-// 3. The primary stays kCommitted until the status word says done and every mark is gone.
+// 3. The primary stays kCommitted until the status word says done and every write intent is gone.
 // 4. A worker stores its status word before its entries, and only once its previous transaction has
-//    left no mark. A copy of the entries is therefore valid if the status word still has the stamp.
+//    left no write intent. A copy of the entries is therefore valid if the status word still has
+//    the transaction ID.
 #pragma once
 
 #include <vector>
@@ -15,27 +17,30 @@
 namespace poolfs {
 
 // Completes or rolls back a published transaction. The owner and every helper run this.
-Result<void> drive_transaction(Channel& channel, Stamp stamp,
+Result<void> drive_transaction(ReconnectingConnection& connection, TransactionId transaction_id,
                                std::span<const DescriptorEntry> entries);
 
 // Returns a clean word that `address` held after it held `word`, helping if need be.
-Result<Word> resolve_word(Channel& channel, PoolOffset address, Word word);
+Result<Word> resolve_word(ReconnectingConnection& connection, PoolOffset address, Word word);
 
 // Resolves every word of a range that was just loaded.
-Result<void> resolve_words(Channel& channel, PoolOffset address, std::span<Word> words);
+Result<void> resolve_words(ReconnectingConnection& connection, PoolOffset address,
+                           std::span<Word> words);
 
 // These return only clean words.
-Result<Word> load_word(Channel& channel, PoolOffset address);
-Result<void> load_words(Channel& channel, PoolOffset address, std::span<Word> words);
+Result<Word> load_word(ReconnectingConnection& connection, PoolOffset address);
+Result<void> load_words(ReconnectingConnection& connection, PoolOffset address,
+                        std::span<Word> words);
 // Runs a batch of reads and loads, and then resolves every loaded word.
-Result<void> load_batch(Channel& channel, std::span<PoolOperation> batch);
+Result<void> load_batch(ReconnectingConnection& connection, std::span<PoolOperation> batch);
 
-// Changes one word without a descriptor, under a random stamp. Returns false if the word differed
-// from `expected`, or if the outcome is unknown: the caller then loads it again.
-Result<bool> swap_word(Channel& channel, PoolOffset address, Word expected, uint64_t value);
+// Changes one word without a descriptor, under a random transaction ID. Returns false if the word
+// differed from `expected`, or if the outcome is unknown: the caller then loads it again.
+Result<bool> swap_word(ReconnectingConnection& connection, PoolOffset address, Word expected,
+                       uint64_t value);
 
-// Removes every mark of the latest transaction of `worker`, whose previous owner is dead. Returns
-// the sequence number of that transaction.
-Result<uint64_t> settle_worker(Channel& channel, WorkerIndex worker);
+// Removes every write intent of the latest transaction of `worker`, whose previous owner is dead.
+// Returns the sequence number of that transaction.
+Result<uint64_t> recover_worker(ReconnectingConnection& connection, WorkerIndex worker);
 
 }  // namespace poolfs

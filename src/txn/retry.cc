@@ -30,35 +30,36 @@ constexpr int kTimeoutPerElapsedTime = 4;
 // Requests priority for the words of the read set that have changed. A request holds three, and the
 // highest addresses are preferred: those are table slots, which every change of an inode or a name
 // has in its write set.
-Result<void> Transaction::announce_conflicts(nanoseconds timeout) {
+Result<void> Transaction::request_priority(nanoseconds timeout) {
   std::pmr::vector<PoolOffset> addresses(get_arena());
   for (const Access& access : accesses_) {
-    if (find_recent_word(channel_, access.address) != access.original) {
+    if (find_recent_word(connection_, access.address) != access.original) {
       addresses.push_back(access.address);
     }
   }
   if (addresses.empty()) return {};
   std::ranges::sort(addresses, std::greater());
-  return announcement_.publish_words(addresses, timeout);
+  return priority_request_.publish_words(addresses, timeout);
 }
 
 Result<void> Transaction::back_off() {
-  channel_.add_count(Counter::kRetries);
-  if (channel_.is_stop_requested()) return make_error(EINTR);
-  const BackoffPolicy& policy = hints_ != nullptr ? kRemoteBackoff : kMappedBackoff;
-  Environment& environment = channel_.get_attachment().environment;
+  connection_.add_count(Counter::kRetries);
+  if (connection_.is_stop_requested()) return make_error(EINTR);
+  const BackoffPolicy& policy = metadata_cache_ != nullptr ? kRemoteBackoff : kMappedBackoff;
+  Environment& environment = connection_.get_pool_context().environment;
   if (++conflict_count_ == 1) first_conflict_time_ = environment.get_monotonic_time();
-  if (conflict_count_ >= policy.max_conflict_count || announcement_.is_published() ||
+  if (conflict_count_ >= policy.max_conflict_count || priority_request_.is_published() ||
       (conflict_count_ >= policy.min_conflict_count &&
-       channel_.generate_random() % policy.max_conflict_count == 0)) {
-    auto result = announce_conflicts(kTimeoutPerElapsedTime *
-                                     (environment.get_monotonic_time() - first_conflict_time_));
-    if (announcement_.is_published() || (!result && !is_retryable(result.error()))) return result;
+       connection_.generate_random() % policy.max_conflict_count == 0)) {
+    auto result = request_priority(kTimeoutPerElapsedTime *
+                                   (environment.get_monotonic_time() - first_conflict_time_));
+    if (priority_request_.is_published() || (!result && !is_retryable(result.error())))
+      return result;
   }
   if (conflict_count_ % policy.attempts_per_sleep != 0) return {};
   const uint32_t exponent = std::min(conflict_count_ / policy.attempts_per_sleep - 1, 20U);
   const nanoseconds window = std::min(policy.initial_window * (1 << exponent), policy.max_window);
-  environment.sleep_for(nanoseconds(channel_.generate_random() % window.count()));
+  environment.sleep_for(nanoseconds(connection_.generate_random() % window.count()));
   return {};
 }
 

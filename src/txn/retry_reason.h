@@ -12,7 +12,7 @@ enum class RetryReason : uint8_t {
   kConnectionBroken,  // run_transaction(): any prefix of the batch has run.
   kReservationEmpty,  // Allocator::run() refills the reservation.
   kFenced,            // Membership::run_with_worker() joins as a new incarnation.
-  kNeedsPreparation,  // Volume::run() first does what the attempt has requested.
+  kNeedsRetryAction,  // Volume::run() first does what the attempt has requested.
 };
 
 // Only `retry_reason` tells these errors apart, so no errno of a system call is taken for one.

@@ -7,10 +7,10 @@
 
 namespace poolfs {
 
-Transaction::Transaction(Channel& channel, std::optional<WorkerIndex> worker)
-    : channel_(channel),
-      memory_(channel.get_memory()),
-      hints_(channel.get_attachment().hints.get()),
+Transaction::Transaction(ReconnectingConnection& connection, std::optional<WorkerIndex> worker)
+    : connection_(connection),
+      memory_(connection.get_memory()),
+      metadata_cache_(connection.get_pool_context().metadata_cache.get()),
       worker_(worker) {}
 
 void Transaction::begin_attempt() {
@@ -30,9 +30,9 @@ void Transaction::begin_attempt() {
 }
 
 Result<Transaction::Access*> Transaction::fetch_access(PoolOffset address) {
-  if (hints_ != nullptr) return &add_access(address, TRY(fetch_remote_word(address)));
+  if (metadata_cache_ != nullptr) return &add_access(address, TRY(fetch_remote_word(address)));
   is_validated_ = false;
-  return &add_access(address, TRY(load_word(channel_, address)));
+  return &add_access(address, TRY(load_word(connection_, address)));
 }
 
 Result<Word> Transaction::fetch_remote_word(PoolOffset address) {
@@ -42,7 +42,7 @@ Result<Word> Transaction::fetch_remote_word(PoolOffset address) {
           return load.offset <= address && address < load.offset + load.length;
         });
     if (!awaits_refresh) {
-      if (const auto hint = hints_->words.find(address)) {
+      if (const auto hint = metadata_cache_->words.find(address)) {
         is_validated_ = false;
         return *hint;
       }
@@ -71,17 +71,17 @@ Result<void> Transaction::fetch_snapshot() {
 Result<Word> Transaction::resolve(PoolOffset address, const Word& word) {
   if (is_clean(word)) return word;
   is_validated_ = false;
-  return resolve_word(channel_, address, word);
+  return resolve_word(connection_, address, word);
 }
 
-Result<uint64_t> Transaction::peek(PoolOffset address) {
+Result<uint64_t> Transaction::load_unvalidated(PoolOffset address) {
   // The fetched copy qualifies only if the read set was valid at the end of the same batch.
   // Otherwise it could be older than a word of the read set.
   if (const auto* loaded = snapshot_.find_word(address); loaded != nullptr && is_validated_) {
     return TRY(resolve(address, loaded->word)).value;
   }
   is_validated_ = false;
-  return TRY(load_word(channel_, address)).value;
+  return TRY(load_word(connection_, address)).value;
 }
 
 Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t word_count) {
@@ -92,10 +92,10 @@ Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t w
     if (is_validated_) words[index] = loaded->word;
   }
   if (is_validated_) return words;
-  if (hints_ != nullptr) {
+  if (metadata_cache_ != nullptr) {
     prefetches_.push_back(PoolOperation::make_load(address, words));
   } else {
-    TRY(load_words(channel_, address, words));
+    TRY(load_words(connection_, address, words));
   }
   return words;
 }
@@ -103,17 +103,17 @@ Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t w
 void Transaction::store_private(PoolOffset address, const Word& original, uint64_t value) {
   Access& access = accesses_.emplace_back(address, original);
   access.value = value;
-  access.is_listed = true;
+  access.is_in_write_set = true;
 }
 
-Result<void> Transaction::observe(PoolOffset address, const Word& word) {
+Result<void> Transaction::add_to_read_set(PoolOffset address, const Word& word) {
   const auto* loaded = snapshot_.find_word(address);
   is_validated_ = is_validated_ && loaded != nullptr && loaded->is_stable && loaded->word == word;
-  return observe_guard(address, word);
+  return add_bucket_version_to_read_set(address, word);
 }
 
-Result<void> Transaction::observe_guard(PoolOffset address, const Word& word) {
-  add_word_hint(address, word);
+Result<void> Transaction::add_bucket_version_to_read_set(PoolOffset address, const Word& word) {
+  cache_word(address, word);
   const Access* access = find_access(address);
   if (access == nullptr) {
     add_access(address, word);
@@ -124,9 +124,9 @@ Result<void> Transaction::observe_guard(PoolOffset address, const Word& word) {
 }
 
 void Transaction::assume_value(PoolOffset address, uint64_t value) {
-  const Stamp stamp =
-      make_stamp(kNoWorker, channel_.get_attachment().environment.generate_random());
-  const Word word = make_word(value, stamp, WordState::kClean);
+  const TransactionId transaction_id =
+      make_transaction_id(kNoWorker, connection_.get_pool_context().environment.generate_random());
+  const Word word = make_word(value, transaction_id, WordState::kClean);
   assumptions_.push_back(PoolOperation::make_retag(address, word, kWordStateMask));
   add_access(address, word);
   is_validated_ = false;
@@ -142,14 +142,15 @@ std::span<Word> Transaction::allocate_words(size_t count) {
 }
 
 void Transaction::prefetch(PoolOffset address, uint32_t word_count) {
-  if (hints_ == nullptr) return prefetch_memory({address, word_count * kWordSize});
+  if (metadata_cache_ == nullptr) return prefetch_memory({address, word_count * kWordSize});
   for (uint32_t index = 0; index < word_count; ++index) {
-    if (!hints_->words.find(get_word_address(address, index))) return refresh(address, word_count);
+    if (!metadata_cache_->words.find(get_word_address(address, index)))
+      return refresh(address, word_count);
   }
 }
 
 void Transaction::refresh(PoolOffset address, uint32_t word_count) {
-  if (hints_ == nullptr) return prefetch_memory({address, word_count * kWordSize});
+  if (metadata_cache_ == nullptr) return prefetch_memory({address, word_count * kWordSize});
   for (const PoolOperation& load : prefetches_) {
     if (load.offset == address && load.length >= word_count * kWordSize) return;
   }
@@ -160,19 +161,19 @@ void Transaction::append_prefetches() {
   batch_.insert(batch_.end(), prefetches_.begin(), prefetches_.end());
 }
 
-void Transaction::update_hints() {
-  if (hints_ == nullptr) return;
+void Transaction::update_cache() {
+  if (metadata_cache_ == nullptr) return;
   for (const PoolOperation& load : prefetches_) {
     for (size_t index = 0; index < load.length / kWordSize; ++index) {
-      hints_->update_word(get_word_address(load.offset, index),
-                          static_cast<Word*>(load.output)[index]);
+      metadata_cache_->update_word(get_word_address(load.offset, index),
+                                   static_cast<Word*>(load.output)[index]);
     }
   }
   prefetches_.clear();
   for (const PoolOperation& operation : batch_) {
     if (operation.kind == PoolOperation::Kind::kCompare &&
         operation.observed != operation.expected) {
-      hints_->update_word(operation.offset, operation.observed);
+      metadata_cache_->update_word(operation.offset, operation.observed);
     }
   }
 }
@@ -184,7 +185,7 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   const size_t assumption_count = assumptions_.size();
   batch_.insert(batch_.begin(), assumptions_.begin(), assumptions_.end());
   assumptions_.clear();
-  const bool writes_data = data_writes_.append_writes(batch_, channel_);
+  const bool writes_data = data_writes_.append_writes(batch_, connection_);
   append_hazard(batch_);
   const size_t first_comparison = batch_.size();
   append_comparisons(batch_, true);
@@ -192,19 +193,19 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
     for (PoolOperation& comparison : std::span(batch_).subspan(first_comparison)) {
       comparison.desired = validation_version_;
     }
-  } else if (hints_ != nullptr) {
-    validation_version_ = channel_.get_version();
+  } else if (metadata_cache_ != nullptr) {
+    validation_version_ = connection_.get_version();
   }
   snapshot_.clear_results();
   if (stores_hazard) stored_hazard_ = {};
-  const size_t failed_index = TRY(stores_hazard || writes_data ? channel_.execute_writes(batch_)
-                                                               : channel_.execute(batch_));
+  const size_t failed_index = TRY(stores_hazard || writes_data ? connection_.execute_writes(batch_)
+                                                               : connection_.execute(batch_));
   if (stores_hazard) stored_hazard_ = staged_hazard_;
   if (writes_data) data_writes_.record_sent_writes();
   if (failed_index < assumption_count) data_writes_.forget_sent_writes();  // They were skipped.
   if (kind == ReadBatch::kSnapshot)
-    snapshot_.collect_results(std::span(batch_).subspan(assumption_count), *hints_);
-  update_hints();
+    snapshot_.collect_results(std::span(batch_).subspan(assumption_count), *metadata_cache_);
+  update_cache();
   is_validated_ = failed_index == batch_.size();
   if (!is_validated_) return request_retry(RetryReason::kConflict);
   return {};
@@ -212,9 +213,9 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
 
 Result<void> Transaction::execute_loads(std::span<const PoolOperation> loads) {
   batch_.assign(loads.begin(), loads.end());
-  if (hints_ == nullptr) {
+  if (metadata_cache_ == nullptr) {
     is_validated_ = false;
-    return channel_.execute_reads(batch_);
+    return connection_.execute_reads(batch_);
   }
   append_prefetches();
   return finish_read_batch();
@@ -223,7 +224,7 @@ Result<void> Transaction::execute_loads(std::span<const PoolOperation> loads) {
 Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
                                                 std::span<const PoolOperation> reads) {
   const Word guard_word = TRY(load_original(guard));
-  if (hints_ != nullptr) {
+  if (metadata_cache_ != nullptr) {
     batch_.clear();
     for (const PoolOperation& read : reads) {
       const std::span output(static_cast<std::byte*>(read.output), read.length);
@@ -240,7 +241,8 @@ Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
   batch_.assign(reads.begin(), reads.end());
   if (!find_access(guard)->is_compared) return finish_read_batch();
   batch_.push_back(PoolOperation::make_compare(guard, guard_word));
-  if (TRY(channel_.execute(batch_)) != batch_.size()) return request_retry(RetryReason::kConflict);
+  if (TRY(connection_.execute(batch_)) != batch_.size())
+    return request_retry(RetryReason::kConflict);
   if (accesses_.size() == 1) is_validated_ = true;
   return {};
 }
@@ -253,19 +255,19 @@ Result<void> Transaction::restrict_validation(std::span<const PoolOffset> guards
   return {};
 }
 
-std::optional<CopyHint> Transaction::find_copy_hint(PoolOffset guard, const Word& guard_word,
-                                                    PoolOffset offset) const {
-  if (hints_ == nullptr) return std::nullopt;
-  auto hint = hints_->copies.find(offset);
+std::optional<CachedCopy> Transaction::find_cached_copy(PoolOffset guard, const Word& guard_word,
+                                                        PoolOffset offset) const {
+  if (metadata_cache_ == nullptr) return std::nullopt;
+  auto hint = metadata_cache_->copies.find(offset);
   if (hint && (hint->guard_address != guard || hint->guard != guard_word)) hint.reset();
   return hint;
 }
 
-std::optional<CopyHint> Transaction::find_record_hint(PoolOffset slot) {
-  const auto word = hints_->words.find(slot);
+std::optional<CachedCopy> Transaction::find_cached_record(PoolOffset slot) {
+  const auto word = metadata_cache_->words.find(slot);
   if (!word) return std::nullopt;
   const auto offset = RecordReference(word->value).locate(get_layout());
-  return offset ? find_copy_hint(slot, *word, *offset) : std::nullopt;
+  return offset ? find_cached_copy(slot, *word, *offset) : std::nullopt;
 }
 
 Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, PoolOffset offset,
@@ -275,7 +277,7 @@ Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, P
   }
   const std::span<std::byte> copy = allocate_bytes(size);
   const Word guard_word = TRY(load_original(guard));
-  if (const auto hint = find_copy_hint(guard, guard_word, offset);
+  if (const auto hint = find_cached_copy(guard, guard_word, offset);
       hint && hint->bytes.size() >= size) {
     std::copy_n(hint->bytes.begin(), size, copy.begin());
     return copy;
@@ -287,20 +289,20 @@ Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, P
   }
   const auto read = PoolOperation::make_read(offset, copy);
   TRY(execute_guarded_reads(guard, {&read, 1}));
-  if (hints_ != nullptr) {
-    hints_->copies.insert(offset, {guard, guard_word, {copy.begin(), copy.end()}});
+  if (metadata_cache_ != nullptr) {
+    metadata_cache_->copies.insert(offset, {guard, guard_word, {copy.begin(), copy.end()}});
   }
   return copy;
 }
 
 Result<void> Transaction::fetch_records(std::span<const GuardedRecord> records) {
-  if (hints_ == nullptr || records.size() < 2) return {};
+  if (metadata_cache_ == nullptr || records.size() < 2) return {};
   RecordBatch batch;
   std::pmr::vector<PoolOffset> guards(get_arena());
   for (const auto& [guard, reference] : records) {
     const PoolOffset offset = TRY(reference.locate(get_layout()));
     if (std::ranges::count(staged_writes_, offset, &StagedWrite::offset) > 0 ||
-        find_copy_hint(guard, TRY(load_original(guard)), offset)) {
+        find_cached_copy(guard, TRY(load_original(guard)), offset)) {
       continue;
     }
     TRY(batch.add_record(get_layout(), reference.get_value()));
@@ -312,8 +314,8 @@ Result<void> Transaction::fetch_records(std::span<const GuardedRecord> records) 
   for (size_t index = 0; index < guards.size(); ++index) {
     const auto copy = RecordBatch::get_record(reads[index]);
     const Word guard_word = TRY(load_original(guards[index]));
-    hints_->copies.insert(reads[index].offset,
-                          {guards[index], guard_word, {copy.begin(), copy.end()}});
+    metadata_cache_->copies.insert(reads[index].offset,
+                                   {guards[index], guard_word, {copy.begin(), copy.end()}});
   }
   return {};
 }

@@ -26,13 +26,15 @@ namespace poolfs {
 class Transaction {
  public:
   // Without a `worker`, the transaction is read-only: its write set must stay empty.
-  Transaction(Channel& channel, std::optional<WorkerIndex> worker);
+  Transaction(ReconnectingConnection& connection, std::optional<WorkerIndex> worker);
 
-  Channel& get_channel() const { return channel_; }
-  const Layout& get_layout() const { return channel_.get_layout(); }
+  ReconnectingConnection& get_connection() const { return connection_; }
+  const Layout& get_layout() const { return connection_.get_layout(); }
   const std::optional<WorkerIndex>& get_worker() const { return worker_; }
-  // The stamp that this attempt commits with.
-  Stamp get_stamp() const { return make_stamp(worker_.value_or(kNoWorker), sequence_); }
+  // The transaction ID that this attempt commits with.
+  TransactionId get_transaction_id() const {
+    return make_transaction_id(worker_.value_or(kNoWorker), sequence_);
+  }
   // Continues after the latest transaction of the worker's previous owner.
   void set_sequence(uint64_t sequence) { sequence_ = sequence; }
   // The attempts of the current run_transaction that have failed.
@@ -63,7 +65,7 @@ class Transaction {
     Access* access = find_or_load_access(address);
     if (access == nullptr) access = TRY(fetch_access(address));
     access->value = value;
-    access->is_listed = true;
+    access->is_in_write_set = true;
     return {};
   }
   // Like store() without the load, for a word that only this worker changes and that holds
@@ -72,24 +74,24 @@ class Transaction {
   // Adds a word to the write set with its value unchanged. The commit then fails if the word has
   // changed. It also gives the word a new transaction ID, which fails every other transaction that
   // has read it.
-  Result<void> list(PoolOffset address) { return store(address, TRY(load(address))); }
+  Result<void> add_to_write_set(PoolOffset address) { return store(address, TRY(load(address))); }
   // Adds a clean word that the caller has loaded to the read set. Fails with kConflict if the read
   // set has another word for `address`.
-  Result<void> observe(PoolOffset address, const Word& word);
-  // Like observe(), for the bucket version that was loaded before a scan that found no match. The
-  // read set must not have grown during the scan. The key was then absent at some instant of the
-  // scan (R4), so this word alone makes no further validation necessary.
-  Result<void> observe_guard(PoolOffset address, const Word& word);
+  Result<void> add_to_read_set(PoolOffset address, const Word& word);
+  // Like add_to_read_set(), for the bucket version that was loaded before a scan that found no
+  // match. The read set must not have grown during the scan. The key was then absent at some
+  // instant of the scan (R4), so this word alone makes no further validation necessary.
+  Result<void> add_bucket_version_to_read_set(PoolOffset address, const Word& word);
   size_t get_read_set_size() const { return accesses_.size(); }
   bool is_in_read_set(PoolOffset address) { return find_access(address) != nullptr; }
-  bool is_listed(PoolOffset address) {
+  bool is_in_write_set(PoolOffset address) {
     const Access* access = find_access(address);
-    return access != nullptr && access->is_listed;
+    return access != nullptr && access->is_in_write_set;
   }
   // Caches a clean word that the caller has loaded, so that a remote host's later load() needs no
   // round trip.
-  void add_word_hint(PoolOffset address, const Word& word) {
-    if (hints_ != nullptr) hints_->words.insert(address, word);
+  void cache_word(PoolOffset address, const Word& word) {
+    if (metadata_cache_ != nullptr) metadata_cache_->words.insert(address, word);
   }
 
   // The next two functions let a remote host commit without first loading a word. Its next batch
@@ -104,7 +106,7 @@ class Transaction {
   // `mask`.
   void assume_no_match(Region words, uint64_t value, uint64_t mask);
 
-  // Announces that words will be loaded. A remote host fetches those that it has no hint for with
+  // Declares that words will be loaded. A remote host fetches those that it has not cached with
   // its next batch.
   void prefetch(PoolOffset address, uint32_t word_count = 1);
   // Like prefetch(), but also fetches words that are cached. For words that other hosts change
@@ -122,7 +124,7 @@ class Transaction {
   // Loads a word without adding it to the read set, so its changes cause no conflict. If the
   // attempt validates, the word had the returned value at an instant at which the read set so far
   // was current. Call refresh() first to save a round trip.
-  Result<uint64_t> peek(PoolOffset address);
+  Result<uint64_t> load_unvalidated(PoolOffset address);
 
   // If the previous attempt's commit failed in its comparisons, returns the word that it found at
   // `address`. Returns nothing on a mapped host, and after any further batch.
@@ -161,7 +163,7 @@ class Transaction {
   Result<void> fetch_records(std::span<const GuardedRecord> records);
 
   // Returns the record that a remote host last saw in `slot`.
-  std::optional<CopyHint> find_record_hint(PoolOffset slot);
+  std::optional<CachedCopy> find_cached_record(PoolOffset slot);
   // For a remote host: the caller adds steps to the snapshot, and fetch_snapshot() runs them in one
   // batch that also validates the read set. An attempt that then uses only the snapshot's stable
   // words and bytes needs no further validation.
@@ -174,11 +176,11 @@ class Transaction {
   // The same for `bytes` that stay unchanged until run_transaction returns. A remote host sends
   // them with its next batch, and only once.
   void stage_data(PoolOffset offset, std::span<const std::byte> bytes) {
-    hints_ != nullptr ? data_writes_.add_write(offset, bytes) : stage_write(offset, bytes);
+    metadata_cache_ != nullptr ? data_writes_.add_write(offset, bytes) : stage_write(offset, bytes);
   }
   // After the commit, caches the staged `bytes` as reachable from `guard`, which must be in the
   // write set.
-  void add_copy_hint(PoolOffset guard, PoolOffset offset, std::span<const std::byte> bytes);
+  void cache_copy(PoolOffset guard, PoolOffset offset, std::span<const std::byte> bytes);
   // R9: makes the next batch store `value` in `hazard_slot` and execute a memory fence, before it
   // validates the read set. In the reverse order, a reclaimer could free the inode between the
   // validation and the store.
@@ -196,7 +198,7 @@ class Transaction {
     data_writes_.forget_sent_writes();
   }
   void end_operation() {
-    if (announcement_.is_published()) announcement_.withdraw_words();
+    if (priority_request_.is_published()) priority_request_.withdraw_words();
   }
   // True if the previous attempt was rolled back. The words of its write set then have their old
   // values, but may have new transaction IDs.
@@ -213,7 +215,7 @@ class Transaction {
     Word original;
     PoolOffset address;
     uint64_t value;
-    bool is_listed = false;
+    bool is_in_write_set = false;
     bool is_compared = true;
   };
   struct StagedWrite {
@@ -264,20 +266,20 @@ class Transaction {
   Result<Access*> fetch_access(PoolOffset address);
   Result<Word> fetch_remote_word(PoolOffset address);
   // Returns a copy that is valid while `guard` holds `guard_word`.
-  std::optional<CopyHint> find_copy_hint(PoolOffset guard, const Word& guard_word,
-                                         PoolOffset offset) const;
+  std::optional<CachedCopy> find_cached_copy(PoolOffset guard, const Word& guard_word,
+                                             PoolOffset offset) const;
   std::span<Word> allocate_words(size_t count);
   void append_prefetches();
-  void append_comparisons(auto& batch, bool includes_listed) const {
+  void append_comparisons(auto& batch, bool includes_write_set) const {
     for (const Access& access : accesses_) {
-      if (access.is_compared && (includes_listed || !access.is_listed)) {
+      if (access.is_compared && (includes_write_set || !access.is_in_write_set)) {
         batch.push_back(PoolOperation::make_compare(access.address, access.original));
       }
     }
   }
   size_t append_commit(auto& batch);
   Result<CommitProgress> execute_commit();
-  void update_hints();
+  void update_cache();
   void append_hazard(auto& batch) const {
     if (!needs_hazard_store()) return;
     batch.push_back(
@@ -291,17 +293,17 @@ class Transaction {
   Result<void> finish_read_batch(ReadBatch kind = ReadBatch::kLoads);
   Result<void> resolve_commit(bool is_connection_broken);
   void abandon_commit();
-  void update_hints_after_commit();
-  Result<void> announce_conflicts(std::chrono::nanoseconds timeout);
+  void update_cache_after_commit();
+  Result<void> request_priority(std::chrono::nanoseconds timeout);
 
-  Channel& channel_;
+  ReconnectingConnection& connection_;
   const PoolMemory* const memory_;
-  HintCache* const hints_;
+  MetadataCache* const metadata_cache_;
   std::optional<WorkerIndex> worker_;
   uint64_t sequence_ = 0;
   uint32_t conflict_count_ = 0;
   std::chrono::nanoseconds first_conflict_time_{};
-  Announcement announcement_{channel_};
+  PriorityRequest priority_request_{connection_};
   bool was_rolled_back_ = false;
   bool has_failed_comparisons_ = false;  // `batch_` is a commit that ended at them.
   bool has_abandoned_commit_ = false;

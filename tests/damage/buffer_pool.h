@@ -27,7 +27,7 @@ class BufferPool final : public Pool {
 
   const PoolContent& get_content() const { return content_; }
   std::span<std::byte> get_bytes() { return std::as_writable_bytes(std::span(content_)); }
-  // Selects the library's code for remote hosts, with its hints.
+  // Selects the library's code for remote hosts, with its cached words.
   void set_remote(bool is_remote) { is_remote_ = is_remote; }
   // `observer` runs once, right after the next commit CAS and before its cleanup.
   void observe_next_commit(std::function<void()> observer) { observer_ = std::move(observer); }

@@ -15,13 +15,13 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
-// The offset of the mark in docs/format.md.
-constexpr PoolOffset kMarkOffset{2048};
+// The offset of the flag in docs/format.md.
+constexpr PoolOffset kFlagOffset{2048};
 
-Word load_mark(const std::string& path) {
-  Word mark;
-  REQUIRE(MappedPool::open_path(path))->get_memory().try_load(kMarkOffset, mark);
-  return mark;
+Word load_flag(const std::string& path) {
+  Word flag;
+  REQUIRE(MappedPool::open_path(path))->get_memory().try_load(kFlagOffset, flag);
+  return flag;
 }
 
 void store_word(const std::string& path, PoolOffset offset, const Word& word) {
@@ -29,7 +29,7 @@ void store_word(const std::string& path, PoolOffset offset, const Word& word) {
   REQUIRE(REQUIRE(MappedPool::open_path(path))->get_memory().execute({&store, 1}));
 }
 
-class UseMarkTest : public ServedPoolFixture {
+class DirtyFlagTest : public ServedPoolFixture {
  protected:
   void expect_refusal(const std::string& path, const char* cause) const {
     const auto names_cause = AllOf(HasSubstr(cause), HasSubstr("poolfs fsck --accept " + path));
@@ -72,9 +72,9 @@ class UseMarkTest : public ServedPoolFixture {
 
   // The first write may fall into the renewal period of the previous batch.
   void write_until_renewal(const TestHost& host) const {
-    const Word mark = load_mark(path_);
+    const Word flag = load_flag(path_);
     ASSERT_TRUE(
-        wait_until([&] { return host.write_file("file", "content") && load_mark(path_) != mark; }));
+        wait_until([&] { return host.write_file("file", "content") && load_flag(path_) != flag; }));
   }
 
   // The fixture's directory is on tmpfs, and this path in the build directory.
@@ -84,14 +84,14 @@ class UseMarkTest : public ServedPoolFixture {
   bool is_copy_torn_ = false;
 };
 
-TEST_F(UseMarkTest, CopyOfAServedPoolIsRefusedUntilItIsAccepted) {
+TEST_F(DirtyFlagTest, CopyOfAServedPoolIsRefusedUntilItIsAccepted) {
   start_server();
   copy_pool();
   expect_refusal(copy_path_, "is a copy of a pool that was in use");
   expect_acceptance(copy_path_);
 }
 
-TEST_F(UseMarkTest, AcceptingACopyLeavesTheHostsOfTheOriginalAlone) {
+TEST_F(DirtyFlagTest, AcceptingACopyLeavesTheHostsOfTheOriginalAlone) {
   const TestHost host = join_host(path_);
   copy_pool();
   expect_refusal(copy_path_, "is a copy of a pool that was in use");
@@ -101,7 +101,7 @@ TEST_F(UseMarkTest, AcceptingACopyLeavesTheHostsOfTheOriginalAlone) {
               HasSubstr("still exists"));
 }
 
-TEST_F(UseMarkTest, LiveCopyOverTheSameInodeIsRefusedAfterACleanStop) {
+TEST_F(DirtyFlagTest, LiveCopyOverTheSameInodeIsRefusedAfterACleanStop) {
   start_server();
   copy_pool();
   stop_server(SIGTERM);
@@ -111,7 +111,7 @@ TEST_F(UseMarkTest, LiveCopyOverTheSameInodeIsRefusedAfterACleanStop) {
 }
 
 // The server executes no batch, so the copy differs from the killed server's pool only by the kill.
-TEST_F(UseMarkTest, LiveCopyOverTheSameInodeIsRefusedAfterAnImmediateKill) {
+TEST_F(DirtyFlagTest, LiveCopyOverTheSameInodeIsRefusedAfterAnImmediateKill) {
   for (const char* restore_command :
        {R"(cp "$1" "$2")", R"(cp --archive "$1" "$2")", R"(cat "$1" 1<>"$2")"}) {
     SCOPED_TRACE(restore_command);
@@ -124,7 +124,7 @@ TEST_F(UseMarkTest, LiveCopyOverTheSameInodeIsRefusedAfterAnImmediateKill) {
   }
 }
 
-TEST_F(UseMarkTest, RestoreThatReplacesAttributesAndTimesIsRefusedAfterACleanStop) {
+TEST_F(DirtyFlagTest, RestoreThatReplacesAttributesAndTimesIsRefusedAfterACleanStop) {
   start_server();
   run_shell_checked(R"(cp --archive "$1" "$2")", {path_, copy_path_});
   stop_server(SIGTERM);
@@ -132,7 +132,7 @@ TEST_F(UseMarkTest, RestoreThatReplacesAttributesAndTimesIsRefusedAfterACleanSto
   expect_refusal(path_, "is a copy of a pool that was in use");
 }
 
-TEST_F(UseMarkTest, RestoreIsRefusedWithoutExtendedAttributes) {
+TEST_F(DirtyFlagTest, RestoreIsRefusedWithoutExtendedAttributes) {
   start_server();
   copy_pool();
   stop_server(SIGTERM);
@@ -145,7 +145,7 @@ TEST_F(UseMarkTest, RestoreIsRefusedWithoutExtendedAttributes) {
   expect_refusal(path_, "is a copy of a pool that was in use");
 }
 
-TEST_F(UseMarkTest, CopyThatBeganBeforeAUseIsRefused) {
+TEST_F(DirtyFlagTest, CopyThatBeganBeforeAUseIsRefused) {
   const std::string idle_content = read_file(path_);
   std::optional<TestHost> host = join_host(path_);
   REQUIRE(host->write_file("file", "content"));
@@ -157,7 +157,7 @@ TEST_F(UseMarkTest, CopyThatBeganBeforeAUseIsRefused) {
   expect_refusal(path_, "changed meanwhile");
 }
 
-TEST_F(UseMarkTest, CopyThatBeganAfterAKillAndOverlappedARestartIsRefused) {
+TEST_F(DirtyFlagTest, CopyThatBeganAfterAKillAndOverlappedARestartIsRefused) {
   start_server();
   stop_server(SIGKILL);
   const std::string killed_content = read_file(path_);
@@ -169,7 +169,7 @@ TEST_F(UseMarkTest, CopyThatBeganAfterAKillAndOverlappedARestartIsRefused) {
   expect_acceptance(path_);
 }
 
-TEST_F(UseMarkTest, InterruptedCopyOfAnIdlePoolIsRefused) {
+TEST_F(DirtyFlagTest, InterruptedCopyOfAnIdlePoolIsRefused) {
   const std::string older_content = read_file(path_);
   REQUIRE(join_host(path_).write_file("file", "content"));
   for (const std::string& target : {older_content, std::string(older_content.size(), '\0')}) {
@@ -178,7 +178,7 @@ TEST_F(UseMarkTest, InterruptedCopyOfAnIdlePoolIsRefused) {
   }
 }
 
-TEST_F(UseMarkTest, TornCopyUnderAPausedServerIsRefusedAfterItsKill) {
+TEST_F(DirtyFlagTest, TornCopyUnderAPausedServerIsRefusedAfterItsKill) {
   start_server();
   const std::string earlier_content = read_file(path_);
   write_until_renewal(join_host(url_));
@@ -189,7 +189,7 @@ TEST_F(UseMarkTest, TornCopyUnderAPausedServerIsRefusedAfterItsKill) {
   expect_refusal(path_, "changed meanwhile");
 }
 
-TEST_F(UseMarkTest, LiveCopyUnderAnIdleHostIsRefusedBeforeAndAfterTheHostNotices) {
+TEST_F(DirtyFlagTest, LiveCopyUnderAnIdleHostIsRefusedBeforeAndAfterTheHostNotices) {
   std::optional<TestHost> host = join_host(path_);
   copy_pool();
   write_until_renewal(*host);
@@ -200,32 +200,32 @@ TEST_F(UseMarkTest, LiveCopyUnderAnIdleHostIsRefusedBeforeAndAfterTheHostNotices
   expect_refusal(path_, "is a copy of a pool that was in use");
 }
 
-TEST_F(UseMarkTest, UserKilledBetweenTheMarkAndTheTrailerNeedsNoOperator) {
+TEST_F(DirtyFlagTest, UserKilledBetweenTheFlagAndTheTrailerNeedsNoOperator) {
   for (int count = 0; count < 3; ++count) {
     start_server();
     stop_server(SIGKILL);
-    const Word mark = load_mark(path_);
-    store_word(path_, kMarkOffset, {mark.value + 2, mark.tag});
+    const Word flag = load_flag(path_);
+    store_word(path_, kFlagOffset, {flag.value + 2, flag.tag});
   }
   EXPECT_OK(join_host(path_).write_file("file", "content"));
 }
 
 // A file on tmpfs does not depend on the boot ID.
-TEST_F(UseMarkTest, MarkOfAnotherBootIsRefused) {
+TEST_F(DirtyFlagTest, FlagOfAnotherBootIsRefused) {
   const std::string& path = disk_path_;
   std::filesystem::copy_file(path_, path);
-  Word mark;
+  Word flag;
   {
     const TestHost host = join_host(path);
-    mark = load_mark(path);
+    flag = load_flag(path);
   }
-  const bool has_boot_hash = mark.tag >> 32 != 0;
-  store_word(path, kMarkOffset, {mark.value, mark.tag ^ uint64_t{2} << 32});
+  const bool has_boot_hash = flag.tag >> 32 != 0;
+  store_word(path, kFlagOffset, {flag.value, flag.tag ^ uint64_t{2} << 32});
   expect_refusal(path, has_boot_hash ? "lost power" : "is a copy");
   expect_acceptance(path);
 }
 
-TEST_F(UseMarkTest, OnlyTheLastUserClearsTheMark) {
+TEST_F(DirtyFlagTest, OnlyTheLastUserClearsTheFlag) {
   std::optional<TestHost> host = join_host(path_);
   start_server();
   stop_server(SIGTERM);
@@ -242,7 +242,7 @@ TEST_F(UseMarkTest, OnlyTheLastUserClearsTheMark) {
   EXPECT_EQ(REQUIRE(join_host(path_).read_file("file")), "content");
 }
 
-TEST_F(UseMarkTest, KilledUserNeedsNoOperator) {
+TEST_F(DirtyFlagTest, KilledUserNeedsNoOperator) {
   start_server();
   REQUIRE(join_host(url_).write_file("file", "content"));
   stop_server(SIGKILL);
@@ -255,7 +255,7 @@ TEST_F(UseMarkTest, KilledUserNeedsNoOperator) {
 }
 
 // The kernel must then resolve a write fault for the dying thread.
-TEST_F(UseMarkTest, UserKilledAfterWriteBackNeedsNoOperator) {
+TEST_F(DirtyFlagTest, UserKilledAfterWriteBackNeedsNoOperator) {
   std::filesystem::copy_file(path_, disk_path_);
   server_ = spawn_poolfs({"serve", disk_path_, "--listen", url_});
   wait_for_server_url(*server_);
@@ -264,32 +264,32 @@ TEST_F(UseMarkTest, UserKilledAfterWriteBackNeedsNoOperator) {
   EXPECT_OK(join_host(disk_path_).write_file("file", "content"));
 }
 
-TEST_F(UseMarkTest, MoreUsersThanHolderSlotsShareTheFile) {
+TEST_F(DirtyFlagTest, MoreUsersThanProcessSlotsShareTheFile) {
   const auto pool = REQUIRE(open_pool(path_));
-  std::vector<std::shared_ptr<UseMark>> marks(kHolderSlotCount);
-  for (auto& mark : marks) mark = REQUIRE(pool->acquire_use_mark());
+  std::vector<std::shared_ptr<DirtyFlag>> flags(kProcessSlotCount);
+  for (auto& flag : flags) flag = REQUIRE(pool->acquire_dirty_flag());
   REQUIRE(join_host(path_).write_file("file", "content"));
-  marks.clear();
+  flags.clear();
   copy_pool();
   EXPECT_EQ(REQUIRE(join_host(copy_path_).read_file("file")), "content");
 }
 
-TEST_F(UseMarkTest, ConcurrentUsersNeverLoseTheMark) {
+TEST_F(DirtyFlagTest, ConcurrentUsersNeverLoseTheFlag) {
   std::vector<std::jthread> threads;
   for (int index = 0; index < 4; ++index) {
     threads.emplace_back([this] {
       for (int count = 0; count < 100; ++count) {
         const TestHost host = join_host(path_);
-        EXPECT_EQ(load_mark(path_).value & 1, 1);
+        EXPECT_EQ(load_flag(path_).value & 1, 1);
         EXPECT_OK(host.get_attributes(""));
       }
     });
   }
   threads.clear();
-  EXPECT_EQ(load_mark(path_).value & 1, 0);
+  EXPECT_EQ(load_flag(path_).value & 1, 0);
 }
 
-TEST_F(UseMarkTest, PoolInUseOrDamagedIsNotAccepted) {
+TEST_F(DirtyFlagTest, PoolInUseOrDamagedIsNotAccepted) {
   start_server();
   EXPECT_THAT(run_poolfs({"fsck", "--accept", path_}).standard_error, HasSubstr("stop it first"));
   EXPECT_THAT(run_poolfs({"fsck", "--accept", url_}).standard_error, HasSubstr("by its path"));

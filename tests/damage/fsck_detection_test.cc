@@ -45,9 +45,9 @@ Damage edit_name(const char* path, const std::function<void(NameRecord&)>& edit)
   };
 }
 
-Damage add_to_lane_word(const char* path, LaneWord word, uint64_t amount) {
+Damage add_to_shard_word(const char* path, ShardWord word, uint64_t amount) {
   return [=](const PoolEditor& pool) {
-    pool.get_value(pool.find_lane_word(path, word)) += amount;
+    pool.get_value(pool.find_shard_word(path, word)) += amount;
     return name_inode(pool.get_name(path).inode);
   };
 }
@@ -102,8 +102,9 @@ std::vector<DamageCase> list_space_damage() {
        }},
       {"OverfullRing",
        [](const PoolEditor& pool) {
-         pool.get_value(pool.get_layout().get_ring_word(WorkerIndex{3})) = RingState{9, 9}.encode();
-         return "retire ring";
+         pool.get_value(pool.get_layout().get_removal_log_word(WorkerIndex{3})) =
+             RemovalLogState{9, 9}.encode();
+         return "removal log";
        }},
       {"InvalidHostState",
        [](const PoolEditor& pool) {
@@ -175,9 +176,10 @@ std::vector<DamageCase> list_namespace_damage() {
        }},
       {"EntryOfFileClaimsDirectory",
        edit_name("files/empty", [](auto& name) { name.type = S_IFDIR >> kTypeShift; })},
-      {"InvalidLaneVersion", add_to_lane_word("many", kLaneVersionWord, uint64_t{1} << 56)},
+      {"InvalidLaneVersion", add_to_shard_word("many", kShardVersionWord, uint64_t{1} << 56)},
       {"WrongListingSlot", edit_name("many/1", [](auto& name) { name.listing_slot ^= 1; })},
-      {"BirthInTheFuture", edit_name("many/1", [](auto& name) { name.birth.value += 1000; })},
+      {"BirthInTheFuture",
+       edit_name("many/1", [](auto& name) { name.insert_version.value += 1000; })},
       {"ChangedName", edit_name("many/10", [](auto& name) { name.name_length = 1; })},
       {"WrongSerialNumberOfFile",
        [](const PoolEditor& pool) {
@@ -187,9 +189,9 @@ std::vector<DamageCase> list_namespace_damage() {
       {"WrongSerialNumberOfDirectory", edit_name("a/b", [](auto& name) { ++name.serial_number; })},
       {"WrongSerialNumberOfBaseFile",
        edit_name("base_link", [](auto& name) { ++name.serial_number; })},
-      {"WrongEntryCount", add_to_lane_word("many", kLaneEntryCountWord, 1)},
+      {"WrongEntryCount", add_to_shard_word("many", kShardEntryCountWord, 1)},
       {"WrongSubdirectoryCount",
-       add_to_lane_word("a", kLaneRootWord, LaneRoot{.subdirectory_count = 1}.encode())},
+       add_to_shard_word("a", kShardRootWord, ShardRoot{.subdirectory_count = 1}.encode())},
       {"DirectoryCycle",
        [](const PoolEditor& pool) {
          NameRecord& root_entry = pool.get_name("a");

@@ -91,10 +91,10 @@ TEST_F(HostRecordTest, EveryFlippedBitOfAFreeRecordsReservationIsSkipped) {
 
 TEST_F(HostRecordTest, OtherDamagedWordsOfAFreeRecordAreSkipped) {
   const std::vector<std::pair<PoolOffset, unsigned>> flips = {
-      {layout_.get_ring_word(free_worker_), 0},
-      {layout_.get_ring_word(free_worker_), 15},
-      {layout_.get_ring_word(free_worker_), kFirstStateBit},
-      {layout_.get_ring_entry(free_worker_, 1), kFirstStateBit},
+      {layout_.get_removal_log_word(free_worker_), 0},
+      {layout_.get_removal_log_word(free_worker_), 15},
+      {layout_.get_removal_log_word(free_worker_), kFirstStateBit},
+      {layout_.get_removal_log_entry(free_worker_, 1), kFirstStateBit},
       {layout_.get_usage_word(free_worker_, Heap::kData), kFirstStateBit}};
   for (const auto& [word, bit] : flips) {
     SCOPED_TRACE(fmt::format("offset {}, bit {}", to_integer(word), bit));
@@ -113,10 +113,11 @@ TEST_F(HostRecordTest, DamagedOwnerWordIsReported) {
   }
 }
 
-// Its next owner would repeat stamps, and with them inode numbers.
+// Its next owner would repeat transaction IDs, and with them inode numbers.
 TEST_F(HostRecordTest, StatusWordWithALowerSequenceIsSkipped) {
   const PoolOffset status = layout_.get_status_word(free_worker_);
-  const uint64_t sequence = get_stamp_sequence(get_stamp(editor_.get_object<Word>(status)));
+  const uint64_t sequence =
+      get_transaction_sequence(get_transaction_id(editor_.get_object<Word>(status)));
   flip_bit(status, kFirstStateBit + 2 + std::countr_zero(sequence));
   expect_service(kFreeHost);
   EXPECT_THAT(list_errors(), Contains(HasSubstr("status word of worker")));
@@ -141,9 +142,11 @@ TEST_F(HostRecordTest, InvalidRecordIsSkippedUntilItIsFenced) {
 
 TEST_F(HostRecordTest, FencingFreesARecordWithADamagedWorker) {
   const WorkerIndex worker = layout_.get_worker(HostIndex{0}, 0);
-  const auto ring = RingState::decode(editor_.get_value(layout_.get_ring_word(worker)));
-  for (const auto& [word, bit] : {std::pair(layout_.get_reservation_word(worker, 40), 3U),
-                                  {layout_.get_ring_entry(worker, ring.get_tail()), 30U}}) {
+  const auto removal_log =
+      RemovalLogState::decode(editor_.get_value(layout_.get_removal_log_word(worker)));
+  for (const auto& [word, bit] :
+       {std::pair(layout_.get_reservation_word(worker, 40), 3U),
+        {layout_.get_removal_log_entry(worker, removal_log.get_tail()), 30U}}) {
     reset_pool();
     flip_bit(word, bit);
     EXPECT_OK(fence_host(pool_, 0, environment_));

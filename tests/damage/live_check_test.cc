@@ -52,7 +52,7 @@ void change_random_path(const TestHost& host, std::mt19937_64& random) {
 using LiveCheckTest = LibraryTest;
 
 TEST_P(LiveCheckTest, ReportsNoErrorWhileHostsWriteJoinAndLeave) {
-  create_pool({.size = 16 << 20, .format = {.ring_capacity = 4, .extent_fanout = 4}});
+  create_pool({.size = 16 << 20, .format = {.removal_log_capacity = 4, .extent_fanout = 4}});
   std::atomic<uint64_t> operation_count = 0;
   std::vector<std::jthread> writers;
   for (uint64_t seed = 0; seed < 3; ++seed) {

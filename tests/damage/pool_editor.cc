@@ -46,11 +46,11 @@ Extent& PoolEditor::get_root_extent(const std::filesystem::path& path, size_t in
                             (sizeof(InodeRecord) + index * sizeof(Extent)));
 }
 
-PoolOffset PoolEditor::find_lane_word(const std::filesystem::path& path, LaneWord word) const {
+PoolOffset PoolEditor::find_shard_word(const std::filesystem::path& path, ShardWord word) const {
   const PoolOffset line = layout_.get_unit(Heap::kLine, get_inode(path).line);
-  const auto& lane =
-      get_object<LaneTableEntry>(locate_record(get_word_address(line, kLaneTableWord)));
-  return get_word_address(layout_.get_unit(Heap::kLine, lane.line), word);
+  const auto& shard =
+      get_object<ShardTableEntry>(locate_record(get_word_address(line, kShardTableWord)));
+  return get_word_address(layout_.get_unit(Heap::kLine, shard.line), word);
 }
 
 void PoolEditor::flip_bitmap_bit(Heap heap, uint64_t unit) const {

@@ -26,8 +26,8 @@ class PoolEditor {
   NameRecord& get_name(const std::filesystem::path& path) const;
   InodeRecord& get_inode(const std::filesystem::path& path) const;
   Extent& get_root_extent(const std::filesystem::path& path, size_t index) const;
-  // Returns a word of the first lane of a directory.
-  PoolOffset find_lane_word(const std::filesystem::path& path, LaneWord word) const;
+  // Returns a word of the first shard of a directory.
+  PoolOffset find_shard_word(const std::filesystem::path& path, ShardWord word) const;
 
   void flip_bitmap_bit(Heap heap, uint64_t unit) const;
   uint64_t find_free_unit(Heap heap) const;

@@ -35,11 +35,11 @@ class ReformatTest : public testing::Test {
     return content;
   }
   void set_host_state(const TestHost& host, HostState state) {
-    const auto attachment = REQUIRE(attach_pool(device_, environment_));
-    Channel channel(*attachment);
+    const auto pool_context = REQUIRE(attach_pool(device_, environment_));
+    ReconnectingConnection connection(*pool_context);
     const uint32_t index = host->get_host_index();
-    const HostWords words = REQUIRE(load_host_table(channel))[index];
-    ASSERT_TRUE(REQUIRE(change_host_state(channel, HostIndex{index}, words.record_word, state)));
+    const HostWords words = REQUIRE(load_host_table(connection))[index];
+    ASSERT_TRUE(REQUIRE(change_host_state(connection, HostIndex{index}, words.record_word, state)));
     environment_.remove_liveness_evidence(words.get_record().incarnation);
   }
 
@@ -96,11 +96,11 @@ TEST_F(ReformatTest, FencedHostThatResumesStopsWithoutAStore) {
 
 // A joiner can pause between loading a free record and swapping it.
 TEST_F(ReformatTest, DelayedClaimFailsInAPoolWithTheSameLayout) {
-  const auto attachment = REQUIRE(attach_pool(device_, environment_));
-  Channel channel(*attachment);
-  const Word free_word = REQUIRE(load_host_table(channel))[3].record_word;
+  const auto pool_context = REQUIRE(attach_pool(device_, environment_));
+  ReconnectingConnection connection(*pool_context);
+  const Word free_word = REQUIRE(load_host_table(connection))[3].record_word;
   REQUIRE(make_pool_in_place(device_, {.max_hosts = 4, .should_overwrite = true}));
-  auto claim = PoolOperation::make_cas(attachment->layout.get_host_word(HostIndex{3}), free_word,
+  auto claim = PoolOperation::make_cas(pool_context->layout.get_host_word(HostIndex{3}), free_word,
                                        {.value = 1}, true);
   EXPECT_EQ(REQUIRE(device_->get_memory().execute({&claim, 1})), 0);
 }

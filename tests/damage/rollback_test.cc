@@ -83,7 +83,8 @@ TEST_F(RollbackTest, FencedHostNeverReadsAnotherFileThroughAnOldHandle) {
   File file = REQUIRE(reader.open("x", O_RDONLY));
   restart_server_on_copy();
   REQUIRE(fence_host(REQUIRE(open_pool(url_)), reader->get_host_index()));
-  // The second takes the record of the lost writer, and repeats its stamps and inode numbers.
+  // The second takes the record of the lost writer, and repeats its transaction IDs and inode
+  // numbers.
   const std::array new_hosts = {join_host(url_), join_host(url_)};
   REQUIRE(new_hosts[1].write_file("y", "y"));
   const Result<std::string> content = read_to_end(file);

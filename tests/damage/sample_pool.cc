@@ -31,7 +31,7 @@ void format_sample_pool(const std::shared_ptr<Pool>& pool, Environment& environm
                                  .is_zero_filled = true,
                                  .workers_per_host = 2,
                                  .hazard_slots_per_host = 16,
-                                 .ring_capacity = 4,
+                                 .removal_log_capacity = 4,
                                  .extent_fanout = 4,
                                  .bucket_count = 24,
                                  .record_count = 640,
@@ -77,7 +77,7 @@ void create_files(const TestHost& host) {
   }
 }
 
-// Gives a directory two lanes and a listing index, and makes the retire rings wrap.
+// Gives a directory two shards and a listing index, and makes the removal logs wrap.
 void create_directories(const TestHost& first, const TestHost& second) {
   for (const char* path : {"a", "a/b", "a/b/c", "pinned", "many", "moves"}) {
     REQUIRE(first.make_directory(path));

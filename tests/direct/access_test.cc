@@ -35,7 +35,7 @@ void enter_mount_namespace() {
   check_call(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr), "MS_SLAVE");
 }
 
-class DirectAccessTest : public DirectTest {
+class ChannelAccessTest : public ChannelTest {
  protected:
   void SetUp() override {
     if (geteuid() != 0) GTEST_SKIP() << "switching users needs root";
@@ -47,20 +47,20 @@ class DirectAccessTest : public DirectTest {
   }
 };
 
-TEST_P(DirectAccessTest, CallsHaveTheUserAndGroupsOfTheProcess) {
+TEST_P(ChannelAccessTest, CallsHaveTheUserAndGroupsOfTheProcess) {
   check_in_process([&] {
     switch_user({kGroup});
     TestClient client(mount_);
     EXPECT_EQ(client.try_open(from_root("group")), 0);
-    EXPECT_EQ(client.check_access(from_root("group"), W_OK), kDeclined);
+    EXPECT_EQ(client.check_access(from_root("group"), W_OK), kFallback);
   });
   check_in_process([&] {
     switch_user();
-    EXPECT_EQ(TestClient(mount_).try_open(from_root("group")), kDeclined);
+    EXPECT_EQ(TestClient(mount_).try_open(from_root("group")), kFallback);
   });
 }
 
-TEST_P(DirectAccessTest, NodeIdDoesNotBypassSearchPermission) {
+TEST_P(ChannelAccessTest, NodeIdDoesNotBypassSearchPermission) {
   const uint64_t shared_id = get_node_id(mount_ / "shared");
   const uint64_t inner_id = get_node_id(mount_ / "private/inner");
   check_in_process([&] {
@@ -68,12 +68,12 @@ TEST_P(DirectAccessTest, NodeIdDoesNotBypassSearchPermission) {
     switch_user();
     TestClient client(mount_);
     EXPECT_EQ(client.try_stat({shared_id, "file"}), 0);
-    EXPECT_EQ(client.try_stat({inner_id, "file"}), kDeclined);
+    EXPECT_EQ(client.try_stat({inner_id, "file"}), kFallback);
     EXPECT_FALSE(client.request_grant(inner_directory.get()));
   });
 }
 
-TEST_P(DirectAccessTest, BindMountOfASubdirectoryGetsNoSession) {
+TEST_P(ChannelAccessTest, BindMountOfASubdirectoryGetsNoSession) {
   const TemporaryDirectory bind_mount;
   check_in_process([&] {
     const Path& path = bind_mount.get_path();
@@ -83,7 +83,7 @@ TEST_P(DirectAccessTest, BindMountOfASubdirectoryGetsNoSession) {
   });
 }
 
-TEST_P(DirectAccessTest, RestrictedProcessGetsNoSession) {
+TEST_P(ChannelAccessTest, RestrictedProcessGetsNoSession) {
   const auto check_hidden_directory = [&, path = mount_ / "shared"] {
     EXPECT_TRUE(TestClient(mount_).is_connected());
     check_call(mount("none", path.c_str(), "tmpfs", 0, nullptr), path);
@@ -100,7 +100,7 @@ TEST_P(DirectAccessTest, RestrictedProcessGetsNoSession) {
   });
 }
 
-TEST_P(DirectAccessTest, RootWithoutCapabilitiesGetsNoSession) {
+TEST_P(ChannelAccessTest, RootWithoutCapabilitiesGetsNoSession) {
   EXPECT_TRUE(TestClient(mount_).is_connected());
   check_in_process([&] {
     __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
@@ -112,7 +112,7 @@ TEST_P(DirectAccessTest, RootWithoutCapabilitiesGetsNoSession) {
   });
 }
 
-TEST_P(DirectAccessTest, DescriptorGetsExactlyTheAccessOfItsHandle) {
+TEST_P(ChannelAccessTest, DescriptorGetsExactlyTheAccessOfItsHandle) {
   check_in_process([&] {
     switch_user();
     TestClient client(mount_);
@@ -133,7 +133,7 @@ TEST_P(DirectAccessTest, DescriptorGetsExactlyTheAccessOfItsHandle) {
 }
 
 // Root enters a domain without no_new_privs.
-TEST_P(DirectAccessTest, LandlockDomainThatRestrictsReadsGetsNoSession) {
+TEST_P(ChannelAccessTest, LandlockDomainThatRestrictsReadsGetsNoSession) {
   check_in_process([&] {
     const landlock_ruleset_attr rules{LANDLOCK_ACCESS_FS_READ_FILE};
     const long rules_fd = syscall(SYS_landlock_create_ruleset, &rules, sizeof(rules), 0);
@@ -148,19 +148,19 @@ TEST_P(DirectAccessTest, LandlockDomainThatRestrictsReadsGetsNoSession) {
   });
 }
 
-TEST_P(DirectAccessTest, UserAtTheHandleLimitDoesNotAffectAnother) {
+TEST_P(ChannelAccessTest, UserAtTheHandleLimitDoesNotAffectAnother) {
   TestClient client(mount_);
-  for (size_t count = direct::UserQuotas().handles.limit; count > 0; --count) {
+  for (size_t count = run::UserQuotas().handles.limit; count > 0; --count) {
     client.open_handle("shared/file");
   }
-  EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file")), kDeclined);
+  EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file")), kFallback);
   check_in_process([&] {
     switch_user();
     EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file")), 0);
   });
 }
 
-INSTANTIATE_DIRECT_TEST(DirectAccessTest);
+INSTANTIATE_CHANNEL_TEST(ChannelAccessTest);
 
 }  // namespace
 }  // namespace poolfs::test

@@ -1,4 +1,4 @@
-// The results of direct calls, as seen through the same mount and through another.
+// The results of emulated calls, as seen through the same mount and through another.
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
@@ -7,7 +7,7 @@
 namespace poolfs::test {
 namespace {
 
-class DirectCallTest : public DirectTest {
+class ChannelCallTest : public ChannelTest {
  protected:
   void SetUp() override {
     start_cluster();
@@ -17,7 +17,7 @@ class DirectCallTest : public DirectTest {
   std::optional<TestClient> client_;
 };
 
-TEST_P(DirectCallTest, SeesTheChangesOfEveryMount) {
+TEST_P(ChannelCallTest, SeesTheChangesOfEveryMount) {
   EXPECT_EQ(client_->fetch_object("object"), std::nullopt);
   for (const Path& mount : {mount_, other_mount_}) {
     for (const char* content : {"first", "the second"}) {
@@ -27,12 +27,12 @@ TEST_P(DirectCallTest, SeesTheChangesOfEveryMount) {
     std::filesystem::remove(mount / "object");
     EXPECT_EQ(client_->fetch_object("object"), std::nullopt);
   }
-  direct::CallCounts counts = get_call_counts(mount_);
-  EXPECT_THAT(counts.counts[static_cast<size_t>(CallRoute::kDeclined)], testing::Each(0));
+  run::CallCounts counts = get_call_counts(mount_);
+  EXPECT_THAT(counts.counts[static_cast<size_t>(CallRoute::kFallback)], testing::Each(0));
   EXPECT_EQ(counts.get_count(CallRoute::kChannel, Operation::kRead), 4);
 }
 
-TEST_P(DirectCallTest, ReadCountsAsAnAccess) {
+TEST_P(ChannelCallTest, ReadCountsAsAnAccess) {
   const std::string content = "text";
   client_->publish_object("file", content);
   const std::array<timespec, 2> times{{{1000, 0}, {2000, 0}}};
@@ -48,7 +48,7 @@ TEST_P(DirectCallTest, ReadCountsAsAnAccess) {
       wait_until([&] { return get_status(other_mount_ / "file").st_atime == status.st_atime; }));
 }
 
-TEST_P(DirectCallTest, StatusEqualsThatOfTheMount) {
+TEST_P(ChannelCallTest, StatusEqualsThatOfTheMount) {
   std::string content(2 * kMebibyte + 5, '\0');
   for (size_t index = 0; index < content.size(); ++index) content[index] = index % 251;
   write_file(mount_ / "file", content);
@@ -73,7 +73,7 @@ TEST_P(DirectCallTest, StatusEqualsThatOfTheMount) {
   }
 }
 
-TEST_P(DirectCallTest, ResolvesOnlyPathsThatStayBelowTheirStart) {
+TEST_P(ChannelCallTest, ResolvesOnlyPathsThatStayBelowTheirStart) {
   run_shell_checked(R"(cd "$1"; mkdir -p a/b lib; echo text >lib/file; ln -s a/b inner
                        ln -s ../../lib/file a/b/link; ln -s /lib absolute; ln -s loop loop
                        ln -s missing dangling; ln -s .. outside)",
@@ -88,31 +88,31 @@ TEST_P(DirectCallTest, ResolvesOnlyPathsThatStayBelowTheirStart) {
   }
   for (const char* path :
        {"..", "a/../..", "absolute", "loop", "outside", "lib/file/", "lib/file/x"}) {
-    EXPECT_EQ(client_->try_stat(from_root(path)), kDeclined) << path;
+    EXPECT_EQ(client_->try_stat(from_root(path)), kFallback) << path;
   }
   EXPECT_EQ(client_->try_stat({get_node_id(mount_ / "a"), "b"}), 0);
-  EXPECT_EQ(client_->try_stat({get_node_id(mount_ / "a"), "b/link"}), kDeclined);
+  EXPECT_EQ(client_->try_stat({get_node_id(mount_ / "a"), "b/link"}), kFallback);
   Handle handle;
-  EXPECT_EQ(client_->open_file(from_root("a/b/link"), false, handle), kDeclined);
-  EXPECT_EQ(client_->try_open(from_root("a")), kDeclined);
+  EXPECT_EQ(client_->open_file(from_root("a/b/link"), false, handle), kFallback);
+  EXPECT_EQ(client_->try_open(from_root("a")), kFallback);
   EXPECT_EQ(client_->check_access(from_root("lib/file"), R_OK), 0);
-  EXPECT_EQ(client_->check_access(from_root("lib/file"), X_OK), kDeclined);
+  EXPECT_EQ(client_->check_access(from_root("lib/file"), X_OK), kFallback);
   std::string target(2, '\0');
   EXPECT_EQ(client_->read_link(from_root("inner"), target), 2);
   EXPECT_EQ(target, "a/");
   EXPECT_EQ(client_->read_link(from_root("lib"), target), -EINVAL);
 }
 
-TEST_P(DirectCallTest, DeclinesAnOpenOfAFileWithARecordLock) {
+TEST_P(ChannelCallTest, OpenOfAFileWithARecordLockFallsBack) {
   write_file(mount_ / "file", "text");
   const FileDescriptor file = open_file(mount_ / "file", O_RDONLY);
   EXPECT_EQ(client_->fetch_object("file"), "text");
   set_lock(file, LockKind::kRecord, F_RDLCK);
-  EXPECT_EQ(client_->try_open(from_root("file")), kDeclined);
+  EXPECT_EQ(client_->try_open(from_root("file")), kFallback);
 }
 
 // The daemon takes any fault through an O_RDWR descriptor for a store.
-TEST_P(DirectCallTest, DeclinesReadsOfAFileWithAWritableMapping) {
+TEST_P(ChannelCallTest, ReadsOfAFileWithAWritableMappingFallBack) {
   client_->publish_object("file", "old");
   client_->publish_object("unrelated", "text");
   Handle handle = client_->open_handle("file");
@@ -120,13 +120,13 @@ TEST_P(DirectCallTest, DeclinesReadsOfAFileWithAWritableMapping) {
   const Mapping mapping(file, 3, PROT_READ, MAP_PRIVATE);
   EXPECT_EQ(mapping.get_content(), "old");
   std::array<std::byte, 3> buffer{};
-  EXPECT_EQ(client_->read_file(handle, 0, buffer), kDeclined);
-  EXPECT_EQ(client_->try_stat(from_root("file")), kDeclined);
+  EXPECT_EQ(client_->read_file(handle, 0, buffer), kFallback);
+  EXPECT_EQ(client_->try_stat(from_root("file")), kFallback);
   EXPECT_EQ(client_->fetch_object("unrelated"), "text");
   client_->close_file(handle);
 }
 
-TEST_P(DirectCallTest, HandleOutlivesTheNameAndBecomesADescriptor) {
+TEST_P(ChannelCallTest, HandleOutlivesTheNameAndBecomesADescriptor) {
   write_file(other_mount_ / "file", "text");
   Handle handle = client_->open_handle("file");
   std::filesystem::remove(other_mount_ / "file");
@@ -141,7 +141,7 @@ TEST_P(DirectCallTest, HandleOutlivesTheNameAndBecomesADescriptor) {
   EXPECT_EQ(get_status(file).st_nlink, 0);
 }
 
-INSTANTIATE_DIRECT_TEST(DirectCallTest);
+INSTANTIATE_CHANNEL_TEST(ChannelCallTest);
 
 }  // namespace
 }  // namespace poolfs::test

@@ -4,20 +4,20 @@
 
 namespace poolfs::test {
 
-struct DirectConfiguration {
+struct ChannelConfiguration {
   const char* name;
   const char* pool_transport;
   const char* fuse_transport;
 };
-inline constexpr DirectConfiguration kMapped{"mmap_dev", "mmap", "dev"};
-inline constexpr DirectConfiguration kRemote{"tcp_auto", "tcp", "auto"};
+inline constexpr ChannelConfiguration kMapped{"mmap_dev", "mmap", "dev"};
+inline constexpr ChannelConfiguration kRemote{"tcp_auto", "tcp", "auto"};
 
-inline void PrintTo(const DirectConfiguration& configuration, std::ostream* stream) {
+inline void PrintTo(const ChannelConfiguration& configuration, std::ostream* stream) {
   *stream << configuration.name;
 }
 
-// Two mounts of one pool. Direct calls go to the first.
-class DirectTest : public testing::TestWithParam<DirectConfiguration> {
+// Two mounts of one pool. Emulated calls go to the first.
+class ChannelTest : public testing::TestWithParam<ChannelConfiguration> {
  protected:
   void start_cluster(std::vector<std::string> arguments = {}) {
     cluster_.emplace(MountTransports{GetParam().pool_transport, GetParam().fuse_transport},
@@ -33,6 +33,6 @@ class DirectTest : public testing::TestWithParam<DirectConfiguration> {
 
 }  // namespace poolfs::test
 
-#define INSTANTIATE_DIRECT_TEST(suite)                                 \
+#define INSTANTIATE_CHANNEL_TEST(suite)                                \
   INSTANTIATE_TEST_SUITE_P(, suite, testing::Values(kMapped, kRemote), \
                            testing::PrintToStringParamName())

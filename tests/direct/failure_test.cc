@@ -1,4 +1,4 @@
-// Processes and daemons that are killed or paused during direct calls.
+// Processes and daemons that are killed or paused during emulated calls.
 #include <csignal>
 #include <list>
 #include <random>
@@ -27,7 +27,7 @@ void run_cache_load(TestClient& client, uint64_t seed, uint64_t round_count) {
   }
 }
 
-class DirectFailureTest : public DirectTest {
+class ChannelFailureTest : public ChannelTest {
  protected:
   void SetUp() override { start_cluster(); }
 
@@ -50,7 +50,7 @@ class DirectFailureTest : public DirectTest {
   }
 };
 
-TEST_P(DirectFailureTest, PausedAndKilledProcessesBlockNobodyAndLeakNothing) {
+TEST_P(ChannelFailureTest, PausedAndKilledProcessesBlockNobodyAndLeakNothing) {
   const uint32_t writer_count = read_status().hosts[0].writer_count;
   for (uint64_t round = 0; round < 6; ++round) {
     std::list<ForkedProcess> processes;
@@ -71,7 +71,7 @@ TEST_P(DirectFailureTest, PausedAndKilledProcessesBlockNobodyAndLeakNothing) {
     }
   }
   EXPECT_TRUE(wait_until([&] {
-    const direct::CallCounts counts = get_call_counts(mount_);
+    const run::CallCounts counts = get_call_counts(mount_);
     return counts.session_count + counts.handle_count + counts.buffer_size == 0;
   }));
   EXPECT_TRUE(wait_until([&] {
@@ -82,16 +82,16 @@ TEST_P(DirectFailureTest, PausedAndKilledProcessesBlockNobodyAndLeakNothing) {
   }));
 }
 
-TEST_P(DirectFailureTest, CallsEndWhenTheDaemonIsKilled) {
+TEST_P(ChannelFailureTest, CallsEndWhenTheDaemonIsKilled) {
   TestClient client(mount_);
   std::list<ForkedProcess> processes;
   start_load_process(processes, 0);
   cluster_->kill_host(0);
   EXPECT_EQ(processes.front().wait_for_exit(), ForkedProcess::kExceptionStatus);
-  EXPECT_TRUE(wait_until([&] { return client.try_stat(from_root(".")) == kDeclined; }));
+  EXPECT_TRUE(wait_until([&] { return client.try_stat(from_root(".")) == kFallback; }));
 }
 
-TEST_P(DirectFailureTest, ChildDoesNotEndTheSessionOfItsParent) {
+TEST_P(ChannelFailureTest, ChildDoesNotEndTheSessionOfItsParent) {
   TestClient client(mount_);
   client.publish_object("file", "text");
   EXPECT_EQ(run_in_process([&] {
@@ -102,28 +102,28 @@ TEST_P(DirectFailureTest, ChildDoesNotEndTheSessionOfItsParent) {
   EXPECT_EQ(client.fetch_object("file"), "text");
 }
 
-TEST_P(DirectFailureTest, IdleSlotGivesUpItsThreadAndGetsAnother) {
-  direct::Connection connection;
+TEST_P(ChannelFailureTest, IdleSlotGivesUpItsThreadAndGetsAnother) {
+  run::DaemonConnection connection;
   ASSERT_EQ(connection.connect(open_file(mount_, O_PATH).get(), 0), 0);
-  EXPECT_TRUE(wait_until(
-      [&] { return connection.get_slot()->thread_state == direct::ThreadState::kAbsent; }));
-  direct::Call call{{.operation = Operation::kCheckAccess, .directory_id = FUSE_ROOT_ID},
+  EXPECT_TRUE(
+      wait_until([&] { return connection.get_slot()->thread_state == run::ThreadState::kAbsent; }));
+  run::RpcCall call{{.operation = Operation::kCheckAccess, .directory_id = FUSE_ROOT_ID},
                     "missing"};
   EXPECT_EQ(connection.run_call(call), -ENOENT);
   connection.disconnect();
 }
 
-TEST_P(DirectFailureTest, RandomStoresIntoAChannelAffectNoOtherSession) {
+TEST_P(ChannelFailureTest, RandomStoresIntoAChannelAffectNoOtherSession) {
   TestClient client(mount_);
-  direct::Connection connection;
+  run::DaemonConnection connection;
   ASSERT_EQ(connection.connect(open_file(mount_, O_PATH).get(), 0), 0);
   {
     const std::jthread thread([&](const std::stop_token& stop_token) {
       for (std::mt19937 random(1); !stop_token.stop_requested();) {
         const auto byte = static_cast<uint8_t>(random());
-        direct::Slot& slot = *connection.get_slot();
+        run::Slot& slot = *connection.get_slot();
         reinterpret_cast<volatile uint32_t*>(
-            &slot)[random() % (offsetof(direct::Slot, data) / sizeof(uint32_t))] =
+            &slot)[random() % (offsetof(run::Slot, data) / sizeof(uint32_t))] =
             random() >> random() % 32;
         if (random() % 1024 == 0) send(connection.get_descriptor(), &byte, 1, MSG_DONTWAIT);
       }
@@ -134,7 +134,7 @@ TEST_P(DirectFailureTest, RandomStoresIntoAChannelAffectNoOtherSession) {
   EXPECT_TRUE(wait_until([&] { return get_call_counts(mount_).session_count == 1; }));
 }
 
-INSTANTIATE_DIRECT_TEST(DirectFailureTest);
+INSTANTIATE_CHANNEL_TEST(ChannelFailureTest);
 
 }  // namespace
 }  // namespace poolfs::test

@@ -9,7 +9,7 @@
 namespace poolfs::test {
 namespace {
 
-using namespace direct;
+using namespace run;
 
 std::string generate_path(std::mt19937_64& random) {
   constexpr std::array kNames = {"f", "f", "f", "a", "a", "d", "p", "l", "m", "r", "..", ".", ""};
@@ -21,16 +21,16 @@ std::string generate_path(std::mt19937_64& random) {
 void append_request(std::mt19937_64& random, std::vector<uint8_t>& input) {
   const auto generate_id = [&] { return random() % 2 * (random() % kFuzzedInodeCount); };
   const std::string path = generate_path(random);
-  const Request request{.operation = random() % 4 == 0
-                                         ? Operation::kOpen
-                                         : static_cast<Operation>(random() % (kOperationCount + 1)),
-                        .size = static_cast<uint32_t>(random() % 300),
-                        .handle_id = random() % 3,
-                        .offset = random() >> random() % 64,
-                        .directory_id = generate_id(),
-                        .path_size = static_cast<uint16_t>(path.size()),
-                        .access_mask = static_cast<uint8_t>(random() % 8),
-                        .follows_last_link = static_cast<uint8_t>(random() % 2)};
+  const RpcRequest request{
+      .operation = random() % 4 == 0 ? Operation::kOpen
+                                     : static_cast<Operation>(random() % (kOperationCount + 1)),
+      .size = static_cast<uint32_t>(random() % 300),
+      .handle_id = random() % 3,
+      .offset = random() >> random() % 64,
+      .directory_id = generate_id(),
+      .path_size = static_cast<uint16_t>(path.size()),
+      .access_mask = static_cast<uint8_t>(random() % 8),
+      .follows_last_link = static_cast<uint8_t>(random() % 2)};
   input.resize(input.size() + sizeof(request) + kFuzzedDataSize);
   const auto bytes = std::span(input).last(sizeof(request) + kFuzzedDataSize);
   std::memcpy(bytes.data(), &request, sizeof(request));

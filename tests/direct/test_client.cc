@@ -6,7 +6,7 @@ namespace {
 int64_t require_success(int64_t result, std::string_view context) {
   if (result >= 0) return result;
   throw std::runtime_error(
-      fmt::format("{}: {}", context, result == kDeclined ? "declined" : get_errno_name(-result)));
+      fmt::format("{}: {}", context, result == kFallback ? "declined" : get_errno_name(-result)));
 }
 
 }  // namespace
@@ -21,20 +21,20 @@ uint64_t get_node_id(const Path& path) {
   return uint64_t{words[2]} << 32 | words[3];
 }
 
-direct::CallCounts get_call_counts(const Path& mount) {
-  return REQUIRE(direct::get_call_counts(open_file(mount, O_RDONLY).get()));
+run::CallCounts get_call_counts(const Path& mount) {
+  return REQUIRE(run::get_call_counts(open_file(mount, O_RDONLY).get()));
 }
 
 TestClient::TestClient(const Path& directory) : directory_(directory) {
   connect(test::open_file(directory, O_PATH).get(), 0);
 }
 
-int TestClient::try_stat(direct::Path path) {
+int TestClient::try_stat(run::Path path) {
   struct stat status {};
   return get_status(path, true, status);
 }
 
-int TestClient::try_open(direct::Path path) {
+int TestClient::try_open(run::Path path) {
   Handle handle;
   const int result = open_file(path, true, handle);
   if (result == 0) close_file(handle);
@@ -42,8 +42,8 @@ int TestClient::try_open(direct::Path path) {
 }
 
 bool TestClient::request_reopen(Handle& handle, const Path& directory) {
-  const auto name = make_control_name(direct::ControlKind::kReopen, prepare_reopen(handle).value());
-  return test::try_stat(directory / name.data()) == direct::kAcceptedErrno;
+  const auto name = make_control_name(run::ControlKind::kReopen, prepare_reopen(handle).value());
+  return test::try_stat(directory / name.data()) == run::kAcceptedErrno;
 }
 
 Handle TestClient::open_handle(std::string_view path) {

@@ -10,18 +10,18 @@
 
 namespace poolfs::test {
 
-using direct::CallRoute;
-using direct::Handle;
-using direct::kDeclined;
-using direct::Operation;
+using run::CallRoute;
+using run::Handle;
+using run::kFallback;
+using run::Operation;
 
-inline direct::Path from_root(std::string_view text) { return {FUSE_ROOT_ID, text}; }
+inline run::Path from_root(std::string_view text) { return {FUSE_ROOT_ID, text}; }
 
 uint64_t get_node_id(const Path& path);
-direct::CallCounts get_call_counts(const Path& mount);
+run::CallCounts get_call_counts(const Path& mount);
 
 // A Client that is connected to `directory` if the daemon accepts it.
-class TestClient : public direct::Client {
+class TestClient : public run::Client {
  public:
   explicit TestClient(const Path& directory);
   TestClient(const TestClient&) = delete;
@@ -29,13 +29,13 @@ class TestClient : public direct::Client {
   ~TestClient() { disconnect(); }
 
   bool is_connected() const { return get_descriptor() >= 0; }
-  int try_stat(direct::Path path);
+  int try_stat(run::Path path);
   // Opens and closes `path`.
-  int try_open(direct::Path path);
+  int try_open(run::Path path);
   // Looks up the reopen name of `handle` in `directory`. Returns whether the daemon accepts it.
   bool request_reopen(Handle& handle, const Path& directory);
 
-  // These throw if a call fails or is declined.
+  // These throw if a call fails or falls back.
   Handle open_handle(std::string_view path);
   std::string read_text(Handle& handle, size_t max_size = 1 << 16);
   // Uses the mount.

@@ -56,7 +56,7 @@ TEST_P(UpgradeCrashTest, SecondRunCompletesIt) {
   const UpgradeReport report =
       REQUIRE(upgrade_with_fencing(std::make_shared<ObservedPool>(pool, continue_on_copy)));
   EXPECT_GT(version1_count_, 0);
-  // A transaction writes at least a record, a descriptor, two marks and the commit.
+  // A transaction writes at least a record, a descriptor, two write intents and the commit.
   EXPECT_GT(incomplete_count_, 5 * report.rewritten_name_count);
   EXPECT_GT(report.rewritten_name_count, 0);
   RecordProperty("crash_point_count", std::to_string(crash_point));

@@ -60,8 +60,8 @@ ObservedMount::ObservedMount(const TestCluster& cluster, const MountTransports& 
           path_, {.source = "observed", .should_allow_other = should_allow_other}))),
       handler_(std::make_unique<fuse::PoolHandler>(
           *file_system_, REQUIRE(file_system_->get_attributes({}, kRootInode)), *mount_)),
-      session_(REQUIRE(fuse::Session::start(*mount_, *this,
-                                            fuse::get_transport_choices().at(transports.fuse)))) {}
+      session_(REQUIRE(fuse::KernelSession::start(
+          *mount_, *this, fuse::get_transport_choices().at(transports.fuse)))) {}
 
 void ObservedMount::set_hook(uint32_t opcode, const std::string& name,
                              const std::function<void()>& hook, HookTime time) {

@@ -78,7 +78,7 @@ class ObservedMount final : private fuse::RequestHandler {
   std::unique_ptr<FileSystem> file_system_;
   std::unique_ptr<fuse::KernelMount> mount_;
   std::unique_ptr<fuse::PoolHandler> handler_;
-  std::unique_ptr<fuse::Session> session_;
+  std::unique_ptr<fuse::KernelSession> session_;
 };
 
 // An ObservedMount at `local_`, and an ordinary host of the same pool at `remote_`.

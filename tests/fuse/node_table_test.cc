@@ -17,7 +17,7 @@ class NodeTableTest : public testing::Test {
  protected:
   uint64_t bind_directory(const BindingKey& key, const Attributes& directory,
                           uint64_t refused_id = 0) {
-    return tree_.bind_directory(key, directory, 1, DirectoryTree::Clock::now(), refused_id).node_id;
+    return tree_.bind_directory(key, directory, 1, DentryMirror::Clock::now(), refused_id).node_id;
   }
 
   std::string get_path(uint64_t node_id) {
@@ -27,7 +27,7 @@ class NodeTableTest : public testing::Test {
   }
 
   NodeTable table_{Attributes{.inode = kRootInode}};
-  DirectoryTree tree_{table_};
+  DentryMirror tree_{table_};
 };
 
 TEST_F(NodeTableTest, DirectoryKeepsItsNodeUnderANewName) {
@@ -69,7 +69,7 @@ TEST_F(NodeTableTest, MoveNeedsACheckUntilItIsConfirmed) {
   EXPECT_FALSE(tree_.needs_check(child, 1));
   EXPECT_TRUE(tree_.needs_check(child, 2));
   EXPECT_TRUE(
-      tree_.bind_directory({parent, "child"}, kSecondDirectory, 1, DirectoryTree::Clock::now(), 0)
+      tree_.bind_directory({parent, "child"}, kSecondDirectory, 1, DentryMirror::Clock::now(), 0)
           .is_move);
   EXPECT_THAT(tree_.collect_unchecked_nodes(1, 10), testing::ElementsAre(child));
   tree_.confirm_move(child);
@@ -78,20 +78,20 @@ TEST_F(NodeTableTest, MoveNeedsACheckUntilItIsConfirmed) {
 
 TEST_F(NodeTableTest, LookupThatOverlapsARenameHidesNoLaterMove) {
   const uint64_t parent = bind_directory(kFirstName, kFirstDirectory);
-  const auto look_up_child = [&](DirectoryTree::Clock::time_point start_time) {
+  const auto look_up_child = [&](DentryMirror::Clock::time_point start_time) {
     return tree_.bind_directory(kSecondName, kSecondDirectory, 1, start_time, 0);
   };
-  const auto start_time = DirectoryTree::Clock::now();
+  const auto start_time = DentryMirror::Clock::now();
   const uint64_t child = look_up_child(start_time).node_id;
   tree_.move_name(kSecondName, {parent, "child"}, RenameMode::kReplace);
   look_up_child(start_time);
   tree_.confirm_move(child);
-  EXPECT_TRUE(look_up_child(DirectoryTree::Clock::now()).is_move);
+  EXPECT_TRUE(look_up_child(DentryMirror::Clock::now()).is_move);
 
   tree_.confirm_move(child);
   tree_.unbind_name(kSecondName);
   tree_.move_name(kSecondName, {parent, "child"}, RenameMode::kReplace);
-  EXPECT_TRUE(look_up_child(DirectoryTree::Clock::now()).is_move);
+  EXPECT_TRUE(look_up_child(DentryMirror::Clock::now()).is_move);
 }
 
 TEST_F(NodeTableTest, SealedInodesTakeNoNode) {
@@ -100,7 +100,7 @@ TEST_F(NodeTableTest, SealedInodesTakeNoNode) {
   EXPECT_EQ(table_.count_nodes(), 0);
   const NodeInfo info = table_.get_info(get_primary_id(sealed));
   EXPECT_EQ(info.inode, sealed.inode);
-  EXPECT_TRUE(info.is_sealed && info.is_sealed_and_public);
+  EXPECT_TRUE(info.is_sealed && info.is_sealed_and_world_searchable);
 }
 
 TEST_F(NodeTableTest, OnlyNodesWithoutARecentLookupAreIdle) {

@@ -58,7 +58,7 @@ TEST_F(HttpTest, RoundTrips) {
   for (int count = 0; count < 2; ++count) EXPECT_EQ(measure_median("GET", "hit", 200), 1);
   EXPECT_EQ(measure_median("HEAD", "hit", 200), 1);
   EXPECT_EQ(measure_median("GET", "new", 404), 1);
-  EXPECT_LE(measure_median("PUT", "first", 201), 5) << "the host has not seen the lane";
+  EXPECT_LE(measure_median("PUT", "first", 201), 5) << "the host has not seen the shard";
   EXPECT_LE(measure_median("PUT", "second", 201), 2);
 }
 

@@ -45,7 +45,7 @@ void run_cache_step(const TestHost& host, std::mt19937_64& random) {
 class StressTest : public LibraryTest {
  protected:
   void SetUp() override {
-    create_pool({.size = 32 << 20, .format = {.ring_capacity = 4, .fingerprint_bits = 2}});
+    create_pool({.size = 32 << 20, .format = {.removal_log_capacity = 4, .fingerprint_bits = 2}});
   }
 
   int get_round_count() const { return GetParam() == Backend::kMapped ? 4000 : 300; }

@@ -67,7 +67,7 @@ void compare_with_tmpfs(const Seeds& seeds, Workload workload, Populate populate
   };
   VisibilityModel model(tmpfs.get_path(), reference.get_handles(), run_on_both);
   const auto compare_trees = [&](size_t host_index) {
-    model.save_stores_for(host_index);
+    model.flush_dirty_pages_for(host_index);
     history += fmt::format("read the tree on host {}\n", host_index);
     compare(subject.describe_tree(host_index), reference.describe_tree(0));
   };
@@ -145,7 +145,7 @@ class LibraryEquivalenceTest : public LibraryTest {
     check_sequences(GetParam() == Backend::kMapped ? 100 : 30, [&](const Seeds& seeds) {
       TearDown();
       create_pool({.size = 64 << 20,
-                   .format = {.ring_capacity = 4, .fingerprint_bits = 2, .extent_fanout = 4},
+                   .format = {.removal_log_capacity = 4, .fingerprint_bits = 2, .extent_fanout = 4},
                    .populate_base = populate});
       const std::vector hosts = {first_.use_protections(fuse::get_protection_level),
                                  second_.use_protections(fuse::get_protection_level)};
@@ -177,7 +177,7 @@ class MountEquivalenceTest : public MountTest {
   static void check_equivalence(Workload workload, Populate populate, int sequence_count) {
     const TemporaryDirectory base;
     populate(base.get_path());
-    uint64_t direct_call_count = 0;
+    uint64_t emulated_call_count = 0;
     check_sequences(sequence_count, [&](const Seeds& seeds) {
       const TestCluster cluster(GetParam(), {.extra_arguments = {"--base", base.get_path(),
                                                                  "--mount-option=--allow-other"}});
@@ -185,10 +185,10 @@ class MountEquivalenceTest : public MountTest {
                                  SystemCallHost(cluster.get_mount(1))};
       compare_with_tmpfs(seeds, workload, populate, hosts, [] {});
       if (is_preloaded()) fs::current_path("/");
-      if (is_preloaded()) direct_call_count += cluster.count_direct_calls(0);
+      if (is_preloaded()) emulated_call_count += cluster.count_emulated_calls(0);
     });
-    if (is_preloaded()) fmt::print("{} direct calls\n", direct_call_count);
-    EXPECT_GE(direct_call_count, is_preloaded() ? 1000 : 0);
+    if (is_preloaded()) fmt::print("{} emulated calls\n", emulated_call_count);
+    EXPECT_GE(emulated_call_count, is_preloaded() ? 1000 : 0);
   }
 };
 POOLFS_INSTANTIATE_MOUNT_TEST(MountEquivalenceTest);

@@ -287,7 +287,7 @@ void VisibilityModel::prepare_access(const Operation& operation, ino_t inode,
   const ByteRange pages = access.range.align_to_pages();
   if (host_indices_[file.storing_handle_index] != host_index &&
       (access.is_change ? pages : access.range).overlaps_any(file.unsaved_ranges)) {
-    save_stores(inode, operation.seed / 24);
+    flush_dirty_pages(inode, operation.seed / 24);
   }
   if (operation.kind == kLoad || operation.kind == kStore) prepare_fault(inode, host_index);
   if (access.uses_cache && (is_shared_store(operation) ? pages : access.range)
@@ -318,15 +318,15 @@ void VisibilityModel::prepare_fault(ino_t inode, size_t host_index) {
   }
 }
 
-void VisibilityModel::save_stores_for(size_t host_index) {
+void VisibilityModel::flush_dirty_pages_for(size_t host_index) {
   for (const auto& [inode, file] : files_) {
     if (!file.unsaved_ranges.empty() && host_indices_[file.storing_handle_index] != host_index) {
-      save_stores(inode, file.unsaved_ranges.back().end);
+      flush_dirty_pages(inode, file.unsaved_ranges.back().end);
     }
   }
 }
 
-void VisibilityModel::save_stores(ino_t inode, uint64_t seed) {
+void VisibilityModel::flush_dirty_pages(ino_t inode, uint64_t seed) {
   const size_t handle_index = files_[inode].storing_handle_index;
   if (seed % 4 == 3) {
     for (const auto& entry : std::filesystem::recursive_directory_iterator(tmpfs_)) {

@@ -30,7 +30,7 @@ class VisibilityModel {
   // Adapts `operation` to the open handles, and runs it after the calls that it requires.
   void run_operation(Operation operation);
   // Makes all stores visible to `host_index`.
-  void save_stores_for(size_t host_index);
+  void flush_dirty_pages_for(size_t host_index);
 
  private:
   static constexpr uint64_t kNoEnd = UINT64_MAX;
@@ -81,7 +81,7 @@ class VisibilityModel {
 
   void prepare_access(const Operation& operation, ino_t inode, const Access& access);
   void prepare_fault(ino_t inode, size_t host_index);
-  void save_stores(ino_t inode, uint64_t seed);
+  void flush_dirty_pages(ino_t inode, uint64_t seed);
   void run_on_handle(OperationKind kind, size_t handle_index, int flags = 0);
 
   Path tmpfs_;

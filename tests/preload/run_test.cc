@@ -7,12 +7,12 @@
 namespace poolfs::test {
 namespace {
 
-using direct::CallRoute;
-using direct::Operation;
+using run::CallRoute;
+using run::Operation;
 using testing::HasSubstr;
 
-direct::CallCounts get_call_counts(const Path& mount) {
-  return direct::get_call_counts(open_file(mount, O_RDONLY).get()).value();
+run::CallCounts get_call_counts(const Path& mount) {
+  return run::get_call_counts(open_file(mount, O_RDONLY).get()).value();
 }
 
 uint64_t count_served_calls(const Path& mount, Operation operation) {
@@ -52,7 +52,7 @@ class RunTest : public MountTest {
     }
   }
 
-  // Each sample file gets one served open, which shows that its descriptor was direct.
+  // Each sample file gets one served open, which shows that its descriptor was emulated.
   void check_samples(const std::string& name, uint64_t sample_count) {
     check_scenario(name, {{Operation::kOpen, sample_count}});
   }

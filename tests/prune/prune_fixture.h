@@ -23,9 +23,9 @@ class PruneFixture : public MountTest {
     cluster_ = &start_cluster(std::move(options));
     run_poolfs_checked({"cache", "create", get_cache()});
     if (is_independent) run_poolfs_checked({"cache", "create", "--independent", get_cache()});
-    attachment_ = REQUIRE(
+    pool_context_ = REQUIRE(
         attach_pool(REQUIRE(open_pool(cluster_->get_pool_location())), get_system_environment()));
-    channel_ = std::make_unique<Channel>(*attachment_);
+    connection_ = std::make_unique<ReconnectingConnection>(*pool_context_);
   }
 
   std::filesystem::path get_cache(int host_index = 0) const {
@@ -37,9 +37,10 @@ class PruneFixture : public MountTest {
     struct stat status {};
     ASSERT_EQ(lstat(path.c_str(), &status), 0) << path;
     const PoolOffset address = get_word_address(
-        attachment_->layout.get_unit(Heap::kLine, status.st_ino - kFirstOverlaySerialNumber),
+        pool_context_->layout.get_unit(Heap::kLine, status.st_ino - kFirstOverlaySerialNumber),
         kLastUseWord);
-    while (!REQUIRE(swap_word(*channel_, address, REQUIRE(load_word(*channel_, address)), time))) {
+    while (!REQUIRE(
+        swap_word(*connection_, address, REQUIRE(load_word(*connection_, address)), time))) {
     }
   }
 
@@ -101,8 +102,8 @@ class PruneFixture : public MountTest {
   }
 
   TestCluster* cluster_ = nullptr;
-  std::unique_ptr<Attachment> attachment_;
-  std::unique_ptr<Channel> channel_;
+  std::unique_ptr<PoolContext> pool_context_;
+  std::unique_ptr<ReconnectingConnection> connection_;
 };
 
 }  // namespace poolfs::test

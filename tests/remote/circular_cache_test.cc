@@ -13,8 +13,8 @@ std::span<const std::byte> get_key_bytes(const uint64_t& key) {
   return std::as_bytes(std::span(&key, 1));
 }
 
-TEST(HintLogTest, ReturnsOnlyTheLatestValueOfAKey) {
-  HintLog log(64, 32);
+TEST(CircularCacheTest, ReturnsOnlyTheLatestValueOfAKey) {
+  CircularCache log(64, 32);
   std::map<uint64_t, std::vector<std::byte>> expected_values;
   std::mt19937_64 random(1);
   int hit_count = 0;
@@ -37,8 +37,8 @@ TEST(HintLogTest, ReturnsOnlyTheLatestValueOfAKey) {
   EXPECT_GT(hit_count, 20'000);
 }
 
-TEST(HintLogTest, KeepsAKeyThatIsInUse) {
-  HintLog log(1024, 4);
+TEST(CircularCacheTest, KeepsAKeyThatIsInUse) {
+  CircularCache log(1024, 4);
   const uint64_t hot_key = 0;
   log.allocate_value(get_key_bytes(hot_key), 56);
   for (uint64_t key = 1; key < 10'000; ++key) {

@@ -8,7 +8,7 @@
 namespace poolfs::test {
 namespace {
 
-// The creates of one host in one directory change the same lane, so one of each round succeeds.
+// The creates of one host in one directory change the same shard, so one of each round succeeds.
 TEST(ConcurrentWritersTest, BorrowedWritersDoNotMultiplyTheBatchesInOneDirectory) {
   constexpr int kThreadCount = 64;
   constexpr int kFileCount = 3 * kThreadCount;

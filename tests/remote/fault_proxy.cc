@@ -121,7 +121,7 @@ bool FaultProxy::replay_on_new_connection() {
   const std::scoped_lock lock(mutex_);
   ClientSocket server = connect_raw_socket(server_address_);
   REQUIRE(server.exchange_frames({}, kMaxHandshakeBodySize, {}));
-  REQUIRE(server.exchange_frames(delayed_batch_.value().hello, kMaxHandshakeBodySize, {}));
+  REQUIRE(server.exchange_frames(delayed_batch_.value().client_hello, kMaxHandshakeBodySize, {}));
   return exchange_bytes(server, delayed_batch_->request, delayed_batch_->bulk_read_size)
       .has_value();
 }
@@ -153,7 +153,7 @@ void FaultProxy::accept_connections(const std::stop_token& stop_token) {
 Result<void> FaultProxy::relay_frames(int client, const std::stop_token& stop_token) {
   ClientSocket server = TRY(ClientSocket::connect_to(server_address_, kSocketTimeout, stop_token));
   FrameAssembler assembler;
-  ByteBuffer hello;
+  ByteBuffer client_hello;
   ByteBuffer request;
   ByteBuffer bulk_data;
   std::vector<PoolOperation> batch;
@@ -165,14 +165,15 @@ Result<void> FaultProxy::relay_frames(int client, const std::stop_token& stop_to
     TRY(send_all(client, reply));
     const Frame frame = TRY(receive_frame(client, assembler, kMaxFrameBodySize));
     request = encode_frame(frame);
-    if (frame.type == FrameType::kHello) hello = request;
+    if (frame.type == FrameType::kClientHello) client_hello = request;
     if (frame.type != FrameType::kBatch) continue;
     std::this_thread::sleep_for(delay_.load());
     TRY(receive_batch(client, frame, batch, bulk_data));
     append_to_buffer(request, bulk_data);
     if (const std::optional<Fault> fault = take_fault(batch)) {
-      return inject_fault(*fault, batch, client,
-                          {std::move(server), hello, request, get_bulk_size(batch, Kind::kRead)});
+      return inject_fault(
+          *fault, batch, client,
+          {std::move(server), client_hello, request, get_bulk_size(batch, Kind::kRead)});
     }
   }
 }

@@ -65,7 +65,7 @@ class FaultProxy {
  private:
   struct DelayedBatch {
     ClientSocket server;
-    ByteBuffer hello;
+    ByteBuffer client_hello;
     ByteBuffer request;
     size_t bulk_read_size = 0;
     size_t sent_size = 0;

@@ -222,7 +222,7 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
       fetch_object(index);
     };
     const uint64_t first_fetch_count = count_median_round_trips(fetch_new_object);
-    // The kernel looks a replaced name up twice. Its outdated hint must cost nothing more.
+    // The kernel looks a replaced name up twice. Its outdated cached word must cost nothing more.
     EXPECT_LE(count_median_round_trips(fetch_new_object), first_fetch_count + 1);
     const uint64_t repeated_fetch_count = count_median_round_trips(fetch_object);
     const auto count_exists = [&](const char* prefix, bool is_expected) {

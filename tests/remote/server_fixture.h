@@ -29,8 +29,8 @@ class ServerFixture : public testing::Test {
     std::string content(memory_->get_size(), '\0');
     auto read = PoolOperation::make_read({}, std::as_writable_bytes(std::span(content)));
     REQUIRE(memory_->get_memory().execute({&read, 1}));
-    // The server renews its use mark at any time.
-    if (options_.is_formatted) content.erase(to_integer(kUseMarkOffset), sizeof(Word));
+    // The server renews its dirty flag at any time.
+    if (options_.is_formatted) content.erase(to_integer(kDirtyFlagOffset), sizeof(Word));
     return content;
   }
 

@@ -11,7 +11,7 @@ namespace poolfs::test {
 namespace {
 
 constexpr size_t kRecordSize = 100;
-// Up to 16 conflicts precede an announcement. Its timeout grows with each further one.
+// Up to 16 conflicts precede a priority request. Its timeout grows with each further one.
 constexpr uint64_t kMaxRetryCount = 16 + 20;
 
 std::string make_record(uint64_t offset) { return fmt::format("{:099}\n", offset / kRecordSize); }
@@ -140,25 +140,25 @@ TEST_F(StarvationTest, ReadBesideAnOverwriterIsNeverTorn) {
   });
 }
 
-TEST_F(StarvationTest, AnnouncementOfADeadHostDelaysOneCommit) {
-  const auto attachment = REQUIRE(attach_pool(memory_, get_system_environment()));
-  Channel channel(*attachment);
-  const Layout& layout = attachment->layout;
-  const auto count_announcements = [&] {
-    std::array<Word, Announcement::kWordCount> words;
-    auto load = PoolOperation::make_load(Announcement::get_address(layout), words);
-    REQUIRE(channel.execute({&load, 1}));
+TEST_F(StarvationTest, PriorityRequestOfADeadHostDelaysOneCommit) {
+  const auto pool_context = REQUIRE(attach_pool(memory_, get_system_environment()));
+  ReconnectingConnection connection(*pool_context);
+  const Layout& layout = pool_context->layout;
+  const auto count_priority_requests = [&] {
+    std::array<Word, PriorityRequest::kWordCount> words;
+    auto load = PoolOperation::make_load(PriorityRequest::get_address(layout), words);
+    REQUIRE(connection.execute({&load, 1}));
     return words.size() - std::ranges::count(words, 0, &Word::value);
   };
   const uint32_t line = file_->get_initial_attributes().serial_number - kFirstOverlaySerialNumber;
   const PoolOffset change_time =
       get_word_address(layout.get_unit(Heap::kLine, line), kChangeTimeWord);
-  REQUIRE(Announcement(channel).publish_words({&change_time, 1}, std::chrono::hours(1)));
+  REQUIRE(PriorityRequest(connection).publish_words({&change_time, 1}, std::chrono::hours(1)));
 
   REQUIRE(fast_host_.write_file("other", "content"));
-  EXPECT_EQ(count_announcements(), 1);
+  EXPECT_EQ(count_priority_requests(), 1);
   REQUIRE(fast_host_.write_file("log", "content"));
-  EXPECT_EQ(count_announcements(), 0);
+  EXPECT_EQ(count_priority_requests(), 0);
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ void expect_refusal(const std::vector<std::string>& arguments, const std::string
 class ReplicaCommandTest : public PairFixture {
  protected:
   void expect_second_refused(const std::string& cause) {
-    // A server sets and clears the use mark, at both ends of a valid file.
+    // A server sets and clears the dirty flag, at both ends of a valid file.
     const auto read_content = [&] { return read_file(second_.path).substr(4096, 1 << 20); };
     const std::string superblock = read_file(second_.path).substr(0, 512);
     const std::string content = read_content();

@@ -1,5 +1,5 @@
 // What an operation does only after conflicts: a read validates the overwrite guard instead of the
-// inode's slot, and any operation announces the words that it keeps losing.
+// inode's slot, and any operation requests priority for the words that it keeps losing.
 #include "simulation/race_fixture.h"
 #include "txn/priority_request.h"
 
@@ -55,9 +55,9 @@ class ContendedScenario : public Scenario {
     execute_checked(survivor, make_transfer(kWrite, handle, 0, {7, 8 * kBlockSize}));
   }
 
-  size_t count_announcements() {
-    std::array<Word, Announcement::kWordCount> words;
-    const uint64_t offset = to_integer(Announcement::get_address(cluster.get_layout()));
+  size_t count_priority_requests() {
+    std::array<Word, PriorityRequest::kWordCount> words;
+    const uint64_t offset = to_integer(PriorityRequest::get_address(cluster.get_layout()));
     std::memcpy(words.data(), &cluster.get_simulator().get_memory()[offset], sizeof(words));
     return words.size() - std::ranges::count(words, 0, &Word::value);
   }
@@ -166,9 +166,9 @@ TEST_P(ContentionTest, PageFaultAndAppend) {
 
 POOLFS_INSTANTIATE_RACE_TEST(ContentionTest);
 
-// P3: the victim dies or pauses at each access after its announcement. A simulated mapped host sees
-// no announcement, since find_recent_word() needs real memory or hints.
-TEST(AnnouncementTest, StoppedAnnouncerDelaysOneCommit) {
+// P3: the victim dies or pauses at each access after its priority request. A simulated mapped host
+// sees no priority request, since find_recent_word() needs real memory or cached words.
+TEST(PriorityRequestTest, StoppedRequesterDelaysOneCommit) {
   for (const bool should_crash : {false, true}) {
     size_t abandoned_count = 0;
     bool is_paused = true;
@@ -177,14 +177,14 @@ TEST(AnnouncementTest, StoppedAnnouncerDelaysOneCommit) {
       is_paused = scenario.run_contended_victim(make_update(scenario.file, {.modify_time = 2}),
                                                 Counter::kAnnouncements, access_index);
       if (should_crash) scenario.cluster.crash_host(scenario.victim_host, CrashKind::kKill);
-      abandoned_count += scenario.count_announcements();
+      abandoned_count += scenario.count_priority_requests();
       scenario.run_as_survivor([&] {
         Process& process = scenario.survivor_host.process;
         const auto start_time = process.get_monotonic_time();
-        // A remote host learns of the announcement from its first commit.
+        // A remote host learns of the priority request from its first commit.
         for (int count = 0; count < 2; ++count) scenario.append_byte();
-        EXPECT_LE(process.get_monotonic_time() - start_time, kMaxAnnouncementTimeout * 33 / 32);
-        EXPECT_EQ(scenario.count_announcements(), 0) << access_index;
+        EXPECT_LE(process.get_monotonic_time() - start_time, kMaxPriorityRequestTimeout * 33 / 32);
+        EXPECT_EQ(scenario.count_priority_requests(), 0) << access_index;
       });
       const Result<Statistics> result = scenario.finish_scenario();
       ASSERT_TRUE(result) << access_index << ": " << describe_error(result.error());

@@ -1,4 +1,4 @@
-// Listings of a directory that changes faster than the retire rings can record.
+// Listings of a directory that changes faster than the removal logs can record.
 #include <gtest/gtest.h>
 
 #include "simulation/scenario.h"
@@ -15,7 +15,7 @@ class SimulatedListingTest : public testing::TestWithParam<bool> {
   // renames the entries, and then calls `interfere`. Returns the most restarts of one listing.
   static uint64_t list_during_renames(uint64_t seed,
                                       const std::function<void(Scenario&, Random&)>& interfere) {
-    // Enough for two equal collects of the lanes.
+    // Enough for two equal collects of the shards.
     constexpr uint64_t kMaxAccessesBetweenPauses = 160;
     constexpr int kMaxPauseCount = 400;
     Random random(seed);

@@ -15,14 +15,14 @@ constexpr FileLock kExclusiveLock{.type = LockType::kExclusive};
 void hand_over_lock(Process& process, File& file) {
   process.sleep_for(std::chrono::milliseconds(2));
   ASSERT_TRUE(file.set_lock({}, {}, false));
-  process.sleep_for(kTurnTimeout / 5);
+  process.sleep_for(kHandoffTimeout / 5);
   if (file.find_conflicting_lock({}, kExclusiveLock).value()) return;
   const auto start_time = process.get_monotonic_time();
   for (int round = 0; round < 3; ++round) {
     ASSERT_TRUE(file.set_lock({}, kExclusiveLock, true));
     ASSERT_TRUE(file.set_lock({}, {}, false));
   }
-  EXPECT_LT(process.get_monotonic_time() - start_time, 2 * kTurnTimeout);
+  EXPECT_LT(process.get_monotonic_time() - start_time, 2 * kHandoffTimeout);
 }
 
 using LockWaiterTest = testing::TestWithParam<std::tuple<bool, bool>>;

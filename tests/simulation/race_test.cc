@@ -19,15 +19,15 @@ using enum OperationKind;
 
 class RaceTest : public RaceFixture {
  protected:
-  // Runs the race on a directory without a lane, and on one with a lane.
+  // Runs the race on a directory without a shard, and on one with a shard.
   static void explore_directory_race(
       const std::function<Operation(Scenario&)>& make_victim_operation,
       const std::function<Operation(Scenario&)>& make_survivor_operation) {
-    for (const bool has_lane : {false, true}) {
+    for (const bool has_shard : {false, true}) {
       explore_race(
           [&](Scenario& scenario) {
             for (const OperationKind kind : {kMakeDirectory, kRemoveDirectory}) {
-              if (has_lane)
+              if (has_shard)
                 scenario.execute_checked(scenario.victim,
                                          make_operation(kind, scenario.empty_directory, "n0"));
             }
@@ -73,7 +73,7 @@ class RaceTest : public RaceFixture {
         [&](Scenario& scenario) { interfere(scenario, orphan); });
   }
 
-  static void revive_survivor(Scenario& scenario, InodeNumber orphan) {
+  static void renew_survivor_lease(Scenario& scenario, InodeNumber orphan) {
     scenario.cluster.run_maintenance(scenario.survivor_host);
     scenario.survivor.execute(make_operation(kGetAttributes, orphan));
   }
@@ -83,7 +83,7 @@ TEST_P(RaceTest, TwoCreationsOfOneName) {
   explore_directory_race(make_unprivileged_create, make_unprivileged_create);
 }
 
-// A touch does not list the inode's slot, but must report a removal that precedes its commit.
+// A touch does not write the inode's slot, but must report a removal that precedes its commit.
 TEST_P(RaceTest, TouchAndRemovalOfTheLastName) {
   explore_race(
       [](Scenario& scenario) {
@@ -107,7 +107,7 @@ TEST_P(RaceTest, InodeLookupBeforeItsCreation) {
     return scenario.execute_checked(scenario.victim, make_create(scenario.first_directory, name))
         .outcome.attributes.inode;
   };
-  // With some of the names, the creation lists the inode's guard by chance.
+  // With some of the names, the creation writes the inode's guard by chance.
   for (const char* name : {"n3", "n4"}) {
     Scenario earlier_run(GetParam());
     const InodeNumber inode = create_file(earlier_run, name);
@@ -149,7 +149,7 @@ TEST_P(RaceTest, CreationAndRmdir) {
   explore_directory_race(make_rmdir, make_unprivileged_create);
 }
 
-// The link count and the modification time come from different words of a lane.
+// The link count and the modification time come from different words of a shard.
 TEST_P(RaceTest, DirectoryAttributesAndMkdir) {
   explore_race(
       [](Scenario& scenario) {
@@ -292,7 +292,7 @@ TEST_P(RaceTest, OpenAndReclamation) {
 TEST_P(RaceTest, ReclamationAndReturnFromExpiry) {
   explore_reclamation_race(
       [](Scenario& scenario) { scenario.cluster.expire_other_hosts(scenario.victim_host); },
-      revive_survivor);
+      renew_survivor_lease);
 }
 
 // A mapped host that still runs refuses to be fenced, and then keeps its file.
@@ -302,7 +302,7 @@ TEST_P(RaceTest, ReclamationAndRejoinAfterFencing) {
         scenario.cluster.fence_records(&scenario.survivor_host.process,
                                        scenario.victim_host.process);
       },
-      revive_survivor);
+      renew_survivor_lease);
 }
 
 // A fenced remote host joins in a new record during its next call. An interrupt must not leave that
@@ -329,29 +329,29 @@ TEST(RejoinTest, InterruptAtEveryAccessAbandonsNoRecord) {
   EXPECT_GT(step_count, 20U);
 }
 
-// A rollback restamps listing slots without changing their values.
-TEST_P(RaceTest, ListingAndRestamping) {
+// A rollback invalidates listing slots without changing their values.
+TEST_P(RaceTest, ListingAndInvalidating) {
   explore_race(
       [](Scenario& scenario) {
         return scenario.make_victim_action(make_operation(kList, scenario.first_directory));
       },
       [](Scenario& scenario) {
         Process& process = scenario.survivor_host.process;
-        const auto attachment = REQUIRE(attach_pool(process.get_pool(), process));
-        Channel channel(*attachment);
-        const PoolOffset pages = attachment->layout.get_unit(Heap::kPage, 0);
-        std::vector<Word> words(attachment->layout.get_unit_count(Heap::kPage) * kWordsPerPage);
-        REQUIRE(load_words(channel, pages, words));
+        const auto pool_context = REQUIRE(attach_pool(process.get_pool(), process));
+        ReconnectingConnection connection(*pool_context);
+        const PoolOffset pages = pool_context->layout.get_unit(Heap::kPage, 0);
+        std::vector<Word> words(pool_context->layout.get_unit_count(Heap::kPage) * kWordsPerPage);
+        REQUIRE(load_words(connection, pages, words));
         for (size_t index = 0; index < words.size(); ++index) {
           const Word& word = words[index];
           if (word.value != 0)
-            REQUIRE(swap_word(channel, get_word_address(pages, index), word, word.value));
+            REQUIRE(swap_word(connection, get_word_address(pages, index), word, word.value));
         }
       });
 }
 
-// Reclamation frees the whiteouts that hide the base image's entries, and puts them in no ring. A
-// first change makes the listing restart and rely on the rings.
+// Reclamation frees the whiteouts that hide the base image's entries, and puts them in no removal
+// log. A first change makes the listing restart and rely on the removal logs.
 TEST_P(RaceTest, ListingAndReclamationOfBaseDirectory) {
   InodeNumber directory{};
   for (uint64_t second_pause = 0; second_pause < 128; second_pause += 8 * kSamplingPeriod) {
@@ -377,7 +377,7 @@ TEST_P(RaceTest, ListingAndReclamationOfBaseDirectory) {
   }
 }
 
-// A listing reads the retire rings only after its first scan has met a change, so this race needs
+// A listing reads the removal logs only after its first scan has met a change, so this race needs
 // several pauses. Their positions are random, as are the changes during each.
 TEST_P(RaceTest, ListingAndRepeatedChanges) {
   constexpr uint64_t kRunCount = 3000;

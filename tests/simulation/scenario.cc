@@ -17,7 +17,7 @@ Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
                           .member_count = member_count,
                           .workers_per_host = workers_per_host,
                           .hazard_slots_per_host = 16,
-                          .ring_capacity = 2,
+                          .removal_log_capacity = 2,
                           .fingerprint_bits = 2,
                           .extent_fanout = 4,
                           .bucket_count = 16,
@@ -55,7 +55,7 @@ void Scenario::create_tree() {
   }
 }
 
-bool Scenario::run_victim(const Preparation& prepare, uint64_t access_index, Action stop) {
+bool Scenario::run_victim(const RetryAction& prepare, uint64_t access_index, Action stop) {
   Process& process = victim_host.process;
   const Action action = prepare(*this);
   first_action_index = cluster.get_history().size();

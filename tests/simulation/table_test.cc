@@ -30,21 +30,21 @@ bool check_lookups_agree(bool is_remote, InodeNumber new_key, uint64_t access_in
       kPoolSize,
       {.max_hosts = 1, .workers_per_host = 1, .fingerprint_bits = 1, .bucket_count = 2}))));
   Process& controller = simulator.get_controller();
-  Attachment writer_attachment(controller.get_pool(), layout, controller);
-  Channel writer_channel(writer_attachment);
-  const auto writer = std::make_unique<Transaction>(writer_channel, WorkerIndex{0});
+  PoolContext writer_pool_context(controller.get_pool(), layout, controller);
+  ReconnectingConnection writer_connection(writer_pool_context);
+  const auto writer = std::make_unique<Transaction>(writer_connection, WorkerIndex{0});
   REQUIRE(run_transaction(*writer, [&]() -> Result<void> {
     // An insertion skips listed slots, so `new_key` can take one that a scan loads earlier.
     for (const uint64_t bucket : {0, 1})
-      TRY(writer->list(get_word_address(layout.get_bucket(bucket), 1)));
+      TRY(writer->add_to_write_set(get_word_address(layout.get_bucket(bucket), 1)));
     return store_key(*writer, kPresentKey, 0);
   }));
 
   Process& reader = simulator.add_process("reader");
   reader.spawn_fiber([&] {
-    Attachment attachment(reader.get_pool(), layout, reader);
-    Channel channel(attachment);
-    const auto txn = std::make_unique<Transaction>(channel, std::nullopt);
+    PoolContext pool_context(reader.get_pool(), layout, reader);
+    ReconnectingConnection connection(pool_context);
+    const auto txn = std::make_unique<Transaction>(connection, std::nullopt);
     const auto compare_lookups = [&]() -> Result<bool> {
       const bool is_inserted = TRY(find_entry(*txn, {RecordKind::kInode, new_key})).is_present;
       const TableEntry entry = TRY(find_entry(*txn, {RecordKind::kInode, kPresentKey}));

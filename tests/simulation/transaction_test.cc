@@ -32,9 +32,9 @@ class Bank {
   Process& start_worker(uint32_t index, uint64_t transfer_count) {
     Process& process = simulator_.add_process(fmt::format("worker{}", index));
     process.spawn_fiber([this, &process, index, transfer_count] {
-      Attachment attachment(process.get_pool(), layout_, process);
-      Channel channel(attachment);
-      const auto txn = std::make_unique<Transaction>(channel, WorkerIndex{index});
+      PoolContext pool_context(process.get_pool(), layout_, process);
+      ReconnectingConnection connection(pool_context);
+      const auto txn = std::make_unique<Transaction>(connection, WorkerIndex{index});
       for (uint64_t count = 0; count < transfer_count; ++count) {
         const uint64_t source = process.generate_random() % kAccountCount;
         if (!run_transaction(*txn, [&] { return transfer(*txn, index, source); })) return;
@@ -51,11 +51,11 @@ class Bank {
   // Returns the transfers of worker `index` that took effect, and checks the sum.
   uint64_t load_applied_count(uint32_t index) {
     Process& controller = simulator_.get_controller();
-    Attachment attachment(controller.get_pool(), layout_, controller);
-    Channel channel(attachment);
-    const auto txn = std::make_unique<Transaction>(channel, std::nullopt);
+    PoolContext pool_context(controller.get_pool(), layout_, controller);
+    ReconnectingConnection connection(pool_context);
+    const auto txn = std::make_unique<Transaction>(connection, std::nullopt);
     EXPECT_EQ(REQUIRE(run_transaction(*txn, [&] { return sum_accounts(*txn); })), 0);
-    return REQUIRE(load_word(channel, get_counter(index))).value;
+    return REQUIRE(load_word(connection, get_counter(index))).value;
   }
 
  private:
@@ -130,7 +130,7 @@ TEST_P(TransactionTest, OthersFinishWhileOneIsPausedAtAnyAccess) {
 // Long pauses let a helper outlive the transaction that it helps.
 TEST_P(TransactionTest, WorkersAlternateAtRandomAccesses) {
   constexpr uint64_t kTransferCount = 8;
-  constexpr uint64_t kMaxAccessesPerTurn = 48;
+  constexpr uint64_t kMaxAccessesPerTimeSlice = 48;
   for (uint64_t seed = 0; seed < 3000 && !HasFailure(); seed += kSamplingPeriod) {
     SCOPED_TRACE(seed);
     Random random(seed);
@@ -140,7 +140,7 @@ TEST_P(TransactionTest, WorkersAlternateAtRandomAccesses) {
     for (Process* worker : workers) worker->pause();
     while (std::ranges::any_of(workers, &Process::is_paused)) {
       for (Process* worker : workers) {
-        worker->call_before_access(random.generate_below(kMaxAccessesPerTurn),
+        worker->call_before_access(random.generate_below(kMaxAccessesPerTimeSlice),
                                    [worker] { worker->pause(); });
         worker->resume();
         ASSERT_TRUE(bank.get_simulator().run_fibers());

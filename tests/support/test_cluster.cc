@@ -134,10 +134,10 @@ pid_t TestCluster::get_host_pid(int host_index) const {
   return read_pid(get_mount(host_index) += ".pid");
 }
 
-uint64_t TestCluster::count_direct_calls(int host_index) const {
-  const direct::CallCounts counts =
-      direct::get_call_counts(test::open_file(get_mount(host_index), O_RDONLY).get()).value();
-  const auto& route_counts = counts.counts[static_cast<size_t>(direct::CallRoute::kChannel)];
+uint64_t TestCluster::count_emulated_calls(int host_index) const {
+  const run::CallCounts counts =
+      run::get_call_counts(test::open_file(get_mount(host_index), O_RDONLY).get()).value();
+  const auto& route_counts = counts.counts[static_cast<size_t>(run::CallRoute::kChannel)];
   return std::reduce(route_counts.begin(), route_counts.end());
 }
 

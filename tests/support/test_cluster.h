@@ -57,7 +57,7 @@ class TestCluster {
   pid_t get_host_pid(int host_index) const;
   pid_t get_server_pid() const;
   // The calls that `poolfs run` has served without FUSE since the host started.
-  uint64_t count_direct_calls(int host_index) const;
+  uint64_t count_emulated_calls(int host_index) const;
 
   // These return once the state has changed. A paused host blocks every access to its mount.
   void pause_host(int host_index) const;

@@ -19,7 +19,7 @@
 namespace poolfs::test {
 namespace {
 
-// Unlike make_pool(), accepts the options that shrink the table, rings and extent nodes.
+// Unlike make_pool(), accepts the options that shrink the table, removal logs and extent nodes.
 void create_pool_file(const std::filesystem::path& path, const TestPoolOptions& options) {
   const std::filesystem::path base_directory = path.parent_path() / "base";
   std::filesystem::create_directory(base_directory);
@@ -93,11 +93,11 @@ CheckReport TestPool::check_exactly() const {
 }
 
 void remove_host_state_files(const std::filesystem::path& pool_path) {
-  const auto attachment = open_pool(pool_path).and_then(
+  const auto pool_context = open_pool(pool_path).and_then(
       [](const auto& pool) { return attach_member(pool, get_system_environment()); });
-  if (!attachment) return;
-  Channel channel(**attachment);
-  for (const HostWords& host : load_host_table(channel).value_or(std::vector<HostWords>())) {
+  if (!pool_context) return;
+  ReconnectingConnection connection(**pool_context);
+  for (const HostWords& host : load_host_table(connection).value_or(std::vector<HostWords>())) {
     get_system_environment().remove_liveness_evidence(host.get_record().incarnation);
   }
 }

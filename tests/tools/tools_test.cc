@@ -25,7 +25,7 @@ class ToolTest : public MountTest {
          cluster.get_mount(0), cluster.get_mount(1), cluster.get_mount(2)});
     EXPECT_EQ(result.exit_status, 0) << result.standard_error;
     fmt::print("{}", result.standard_output);
-    EXPECT_TRUE(!is_preloaded || cluster.count_direct_calls(0) > 0);
+    EXPECT_TRUE(!is_preloaded || cluster.count_emulated_calls(0) > 0);
   }
 };
 

@@ -4,9 +4,9 @@
 namespace poolfs {
 
 uint16_t CheckPass::get_cache_tree(InodeNumber directory) const {
-  const auto facts = inodes_.find(directory);
-  if (facts == inodes_.end()) return 0;
-  const auto& record = facts->second.record;
+  const auto summary = inodes_.find(directory);
+  if (summary == inodes_.end()) return 0;
+  const auto& record = summary->second.record;
   return record && S_ISDIR(record->mode) && record->link_count > 0 ? record->cache_tree : 0;
 }
 

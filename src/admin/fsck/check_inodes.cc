@@ -5,30 +5,30 @@
 namespace poolfs {
 
 Result<std::vector<Word>> CheckPass::copy_record(RecordReference reference,
-                                                 UnitLedger::Category category) {
+                                                 OwnerCounts::Category category) {
   const PoolOffset offset = TRY(reference.locate(layout_));
-  TRY(ledger_.claim_record(reference, category));
+  TRY(owner_counts_.claim_record(reference, category));
   std::vector<Word> storage(reference.get_size() / kWordSize);
-  TRY(channel_.read_bytes(offset, std::as_writable_bytes(std::span(storage))));
+  TRY(connection_.read_bytes(offset, std::as_writable_bytes(std::span(storage))));
   return storage;
 }
 
 Result<void> CheckPass::account_inode(const DecodedInode& inode, RecordReference reference) {
   const InodeRecord& record = inode.record;
-  if (has_inode_facts(record.number, record.mode)) {
+  if (has_inode_summary(record.number, record.mode)) {
     inodes_[record.number].record = record;
   } else {
     files_.push_back({record.number, uint32_t{record.mode} & S_IFMT, record.get_serial_number(),
                       record.link_count});
   }
-  const UnitLedger::Category category =
+  const OwnerCounts::Category category =
       record.is_orphan() ? &HeapAccount::orphaned : &HeapAccount::live;
-  TRY(ledger_.claim_record(reference, category));
+  TRY(owner_counts_.claim_record(reference, category));
   if (record.has_flag(kDeleted)) return {};
   ++counts_.inode_count;
   counts_.orphan_count += record.is_orphan() ? 1 : 0;
-  TRY(ledger_.claim_units(Heap::kLine, record.line, 1, category));
-  if (S_ISDIR(record.mode)) TRY(account_lanes(record, category));
+  TRY(owner_counts_.claim_units(Heap::kLine, record.line, 1, category));
+  if (S_ISDIR(record.mode)) TRY(account_shards(record, category));
 
   BlockTotals totals;
   TRY(account_extents(inode.root, record.tree_height, category, totals));
@@ -44,7 +44,7 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, RecordReference
 }
 
 Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t height,
-                                        UnitLedger::Category category, BlockTotals& totals) {
+                                        OwnerCounts::Category category, BlockTotals& totals) {
   for (const Extent& extent : node) {
     if (extent.first_block < totals.end_block)
       return make_error(EIO, "extents overlap at block {}", extent.first_block);
@@ -60,7 +60,7 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
       continue;
     }
     if (const auto unit = find_data_unit(layout_, extent)) {
-      TRY(ledger_.claim_units(Heap::kData, *unit, extent.block_count, category));
+      TRY(owner_counts_.claim_units(Heap::kData, *unit, extent.block_count, category));
     }
     totals = {totals.block_count + extent.block_count, extent.get_end_block(),
               extent.is_unwritten() ? totals.written_end_block : extent.get_end_block()};
@@ -68,52 +68,53 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
   return {};
 }
 
-Result<void> CheckPass::account_lanes(const InodeRecord& directory, UnitLedger::Category category) {
+Result<void> CheckPass::account_shards(const InodeRecord& directory,
+                                       OwnerCounts::Category category) {
   const PoolOffset line = layout_.get_unit(Heap::kLine, directory.line);
   const uint64_t table_value =
-      TRY(load_word(channel_, get_word_address(line, kLaneTableWord))).value;
+      TRY(load_word(connection_, get_word_address(line, kShardTableWord))).value;
   if (table_value == 0) return {};
   const auto storage = TRY(copy_record(RecordReference(table_value), category));
-  InodeFacts& facts = inodes_[directory.number];
-  for (const LaneTableEntry& lane :
-       TRY(decode_lane_table(layout_, std::as_bytes(std::span(storage))))) {
-    TRY(ledger_.claim_units(Heap::kLine, lane.line, 1, category));
+  InodeSummary& summary = inodes_[directory.number];
+  for (const ShardTableEntry& shard :
+       TRY(decode_shard_table(layout_, std::as_bytes(std::span(storage))))) {
+    TRY(owner_counts_.claim_units(Heap::kLine, shard.line, 1, category));
     std::array<Word, kWordsPerLine> words;
-    TRY(load_words(channel_, layout_.get_unit(Heap::kLine, lane.line), words));
-    const auto root = LaneRoot::decode(words[kLaneRootWord].value);
-    facts.lane_versions.push_back(TRY(decode_lane_version(words[kLaneVersionWord].value)));
-    facts.lane_entry_count += words[kLaneEntryCountWord].value;
-    facts.lane_subdirectory_count += root.subdirectory_count;
+    TRY(load_words(connection_, layout_.get_unit(Heap::kLine, shard.line), words));
+    const auto root = ShardRoot::decode(words[kShardRootWord].value);
+    summary.shard_versions.push_back(TRY(decode_shard_version(words[kShardVersionWord].value)));
+    summary.shard_entry_count += words[kShardEntryCountWord].value;
+    summary.shard_subdirectory_count += root.subdirectory_count;
     if (root.height == 0) continue;
     TRY(account_page(directory.number, root.page, root.height,
-                     {.parent = lane.line, .is_root = true}, category));
+                     {.parent = shard.line, .is_root = true}, category));
   }
   return {};
 }
 
-Result<void> CheckPass::account_retention_trees() {
-  const std::vector<LaneRoot> roots = TRY(load_retention_roots(channel_));
+Result<void> CheckPass::account_overflow_trees() {
+  const std::vector<ShardRoot> roots = TRY(load_overflow_roots(connection_));
   for (uint32_t worker = 0; worker < roots.size(); ++worker) {
     if (roots[worker].height == 0) continue;
     TRY(account_page(kNoInode, roots[worker].page, roots[worker].height,
-                     make_retention_root_header(WorkerIndex{worker}), &HeapAccount::retired));
+                     make_overflow_root_header(WorkerIndex{worker}), &HeapAccount::retired));
   }
   return {};
 }
 
 Result<PageHeader> CheckPass::account_page(InodeNumber directory, uint64_t page, uint32_t height,
                                            const PageHeader& expected_link,
-                                           UnitLedger::Category category) {
-  TRY(ledger_.claim_units(Heap::kPage, page, 1, category));
+                                           OwnerCounts::Category category) {
+  TRY(owner_counts_.claim_units(Heap::kPage, page, 1, category));
   std::array<Word, kWordsPerPage> words;
-  TRY(load_words(channel_, layout_.get_unit(Heap::kPage, page), words));
+  TRY(load_words(connection_, layout_.get_unit(Heap::kPage, page), words));
   PageHeader expected = expected_link;
   for (uint32_t slot = 0; slot < PageHeader::kSlotCount; ++slot) {
     const uint64_t value = words[slot + 1].value;
     if (value == 0) continue;
     bool is_full = true;
     if (height == 1 && directory == kNoInode) {
-      TRY(ledger_.claim_record(RecordReference(value), category));
+      TRY(owner_counts_.claim_record(RecordReference(value), category));
     } else if (height == 1) {
       listing_slots_.push_back({page * kWordsPerPage + slot, value, directory});
     } else {
@@ -132,45 +133,45 @@ Result<PageHeader> CheckPass::account_page(InodeNumber directory, uint64_t page,
   return expected;
 }
 
-Result<void> CheckPass::check_inode(InodeNumber number, const InodeFacts& facts) {
-  if (!facts.record) return make_error(EIO, "its names have changed, but it has no record");
-  const InodeRecord& record = *facts.record;
+Result<void> CheckPass::check_inode(InodeNumber number, const InodeSummary& summary) {
+  if (!summary.record) return make_error(EIO, "its names have changed, but it has no record");
+  const InodeRecord& record = *summary.record;
   const bool is_directory = S_ISDIR(record.mode);
   ImageInode base;
-  if (is_base_inode(number)) base = TRY(image_.read_inode(channel_, number));
+  if (is_base_inode(number)) base = TRY(image_.read_inode(connection_, number));
   const int64_t base_name_count =
       is_directory && is_base_inode(number) ? 1 : base.attributes.link_count;
 
   // A base inode can seem to have more names than links: freeing a removed base directory also
   // frees the whiteouts that hid its entries. `lost_whiteout_count_` checks that the totals agree.
   const bool has_lost_whiteouts =
-      is_base_inode(number) && facts.name_count + base_name_count > record.link_count;
+      is_base_inode(number) && summary.name_count + base_name_count > record.link_count;
   if (has_lost_whiteouts) {
-    lost_whiteout_count_ += facts.name_count + base_name_count - record.link_count;
-  } else if (facts.name_count + base_name_count != record.link_count) {
+    lost_whiteout_count_ += summary.name_count + base_name_count - record.link_count;
+  } else if (summary.name_count + base_name_count != record.link_count) {
     return make_error(EIO, "it has {} names, but a link count of {}",
-                      facts.name_count + base_name_count, record.link_count);
+                      summary.name_count + base_name_count, record.link_count);
   }
   if (!is_directory) return {};
   if (record.has_flag(kDeleting) || record.has_flag(kDeleted)) {
-    lost_whiteout_count_ -= base.entry_count + facts.entry_count;
+    lost_whiteout_count_ -= base.entry_count + summary.entry_count;
     return {};
   }
-  const auto counts = LaneCounts::decode(facts.lane_entry_count);
+  const auto counts = ShardCounts::decode(summary.shard_entry_count);
   // Format 1, which needs `convert_record_`, has no record count.
-  if (counts.entry_count != facts.entry_count ||
-      (!convert_record_ && counts.record_count != facts.name_record_count) ||
-      extract_bits(facts.lane_subdirectory_count - facts.subdirectory_count, 0,
-                   LaneRoot::kSubdirectoryBits) != 0) {
-    return make_error(EIO, "the counts of its lanes do not match its entries");
+  if (counts.entry_count != summary.entry_count ||
+      (!convert_record_ && counts.record_count != summary.name_record_count) ||
+      extract_bits(summary.shard_subdirectory_count - summary.subdirectory_count, 0,
+                   ShardRoot::kSubdirectoryBits) != 0) {
+    return make_error(EIO, "the counts of its shards do not match its entries");
   }
   if (record.is_orphan()) {
-    return base.entry_count + facts.entry_count == 0
+    return base.entry_count + summary.entry_count == 0
                ? Result<void>()
                : make_error(EIO, "it is removed, but has entries");
   }
   if (record.parent !=
-      (facts.naming_directory != kNoInode ? facts.naming_directory : base.parent)) {
+      (summary.naming_directory != kNoInode ? summary.naming_directory : base.parent)) {
     return make_error(EIO, "its parent {} does not have its name", to_integer(record.parent));
   }
   TRY(check_directory_tree(record));
@@ -178,20 +179,20 @@ Result<void> CheckPass::check_inode(InodeNumber number, const InodeFacts& facts)
 }
 
 Result<void> CheckPass::check_reachable(InodeNumber directory) {
-  std::vector<InodeFacts*> chain;
+  std::vector<InodeSummary*> chain;
   for (uint64_t depth = 0; directory != kRootInode; ++depth) {
     if (depth > inodes_.size() + image_.get_inode_count())
       return make_error(EIO, "it is part of a cycle");
-    const auto facts = inodes_.find(directory);
-    if (facts == inodes_.end() || !facts->second.record) {
-      directory = TRY(image_.read_inode(channel_, directory)).parent;
+    const auto summary = inodes_.find(directory);
+    if (summary == inodes_.end() || !summary->second.record) {
+      directory = TRY(image_.read_inode(connection_, directory)).parent;
       continue;
     }
-    if (facts->second.is_reachable) break;
-    chain.push_back(&facts->second);
-    directory = facts->second.record->parent;
+    if (summary->second.is_reachable) break;
+    chain.push_back(&summary->second);
+    directory = summary->second.record->parent;
   }
-  for (InodeFacts* facts : chain) facts->is_reachable = true;
+  for (InodeSummary* summary : chain) summary->is_reachable = true;
   return {};
 }
 

@@ -15,7 +15,7 @@ Result<void> check_serial_number(uint32_t name_serial_number, uint32_t inode_ser
 }  // namespace
 
 Result<void> CheckPass::check_names() {
-  std::ranges::sort(names_, {}, [](const NameFacts& name) { return name.get_position(); });
+  std::ranges::sort(names_, {}, [](const NameSummary& name) { return name.get_position(); });
   std::ranges::sort(listing_slots_, {}, [](const ListingSlot& slot) { return slot.position; });
   auto listed = listing_slots_.begin();
   const auto report_slots_before = [&](uint64_t position) -> Result<void> {
@@ -27,7 +27,7 @@ Result<void> CheckPass::check_names() {
     }
     return {};
   };
-  for (const NameFacts& name : names_) {
+  for (const NameSummary& name : names_) {
     TRY(report_slots_before(name.get_position()));
     const bool is_listed = listed != listing_slots_.end() &&
                            listed->position == name.get_position() &&
@@ -42,23 +42,24 @@ Result<void> CheckPass::check_names() {
   return report_slots_before(UINT64_MAX);
 }
 
-Result<void> CheckPass::check_name(const NameFacts& name, bool is_listed) {
+Result<void> CheckPass::check_name(const NameSummary& name, bool is_listed) {
   const NameRecord& record = name.record;
   const uint32_t type = uint32_t{record.type} << kTypeShift;
-  if (!has_inode_facts(record.inode, type))
+  if (!has_inode_summary(record.inode, type))
     file_names_.push_back({record.inode, type, record.serial_number});
   if (!is_listed) return make_error(EIO, "it is missing from listing page {}", record.listing_page);
-  const InodeFacts& parent = inodes_[record.parent];
-  const bool has_valid_birth =
-      record.birth.get_lane() < parent.lane_versions.size() &&
-      record.birth.get_version() <= parent.lane_versions[record.birth.get_lane()];
+  const InodeSummary& parent = inodes_[record.parent];
+  const bool has_valid_insert_version =
+      record.insert_version.get_shard_index() < parent.shard_versions.size() &&
+      record.insert_version.get_version() <=
+          parent.shard_versions[record.insert_version.get_shard_index()];
   // Freeing a directory removes its shards in several transactions, so a remaining name may refer
   // to a shard that is gone.
-  if (!has_valid_birth && !(parent.record && parent.record->has_flag(kDeleting))) {
-    return make_error(EIO, "it was born after its lane's version");
+  if (!has_valid_insert_version && !(parent.record && parent.record->has_flag(kDeleting))) {
+    return make_error(EIO, "it was inserted after its shard's version");
   }
   if (record.inode == kNoInode) return check_serial_number(record.serial_number, 0);
-  if (!has_inode_facts(record.inode, type)) return {};
+  if (!has_inode_summary(record.inode, type)) return {};
   const auto& inode = inodes_[record.inode].record;
   if (!inode || (inode->mode & S_IFMT) != type) {
     return make_error(EIO, "the overlay has no such inode of its type");
@@ -67,7 +68,7 @@ Result<void> CheckPass::check_name(const NameFacts& name, bool is_listed) {
 }
 
 Result<void> CheckPass::check_file_links() {
-  const auto get_key = [](const FileFacts& file) { return std::pair(file.number, file.type); };
+  const auto get_key = [](const FileSummary& file) { return std::pair(file.number, file.type); };
   std::ranges::sort(files_, {}, get_key);
   std::ranges::sort(file_names_, {}, get_key);
   auto file = files_.begin();
@@ -75,18 +76,20 @@ Result<void> CheckPass::check_file_links() {
   while (file != files_.end() || name != file_names_.end()) {
     const bool has_record =
         file != files_.end() && (name == file_names_.end() || get_key(*file) <= get_key(*name));
-    const FileFacts facts = has_record ? *file++ : *name;
-    const auto describe_object = [&] { return fmt::format("inode {}", to_integer(facts.number)); };
+    const FileSummary summary = has_record ? *file++ : *name;
+    const auto describe_object = [&] {
+      return fmt::format("inode {}", to_integer(summary.number));
+    };
     uint64_t name_count = 0;
-    for (; name != file_names_.end() && get_key(*name) == get_key(facts); ++name) {
+    for (; name != file_names_.end() && get_key(*name) == get_key(summary); ++name) {
       ++name_count;
-      TRY(record_error(check_serial_number(name->serial_number, facts.serial_number), false,
+      TRY(record_error(check_serial_number(name->serial_number, summary.serial_number), false,
                        describe_object));
     }
-    if (name_count == facts.link_count) continue;
+    if (name_count == summary.link_count) continue;
     const auto error =
         has_record ? make_error(EIO, "it has {} names, but a link count of {}", name_count,
-                                facts.link_count)
+                                summary.link_count)
                    : make_error(EIO, "it has {} names, but no record of their type", name_count);
     TRY(record_error(error, false, describe_object));
   }

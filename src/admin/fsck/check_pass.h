@@ -23,17 +23,18 @@ using RecordConverter =
     std::function<Result<std::span<const std::byte>>(std::span<const std::byte>)>;
 
 // check_pool() for a pool whose superblock has been read. `convert_record` may be empty.
-Result<CheckReport> check_attached_pool(Attachment& attachment,
+Result<CheckReport> check_attached_pool(PoolContext& pool_context,
                                         const RecordConverter& convert_record);
 
 class CheckPass {
  public:
-  CheckPass(Channel& channel, const ImageReader& image, const RecordConverter& convert_record)
-      : channel_(channel),
-        layout_(channel.get_layout()),
+  CheckPass(ReconnectingConnection& connection, const ImageReader& image,
+            const RecordConverter& convert_record)
+      : connection_(connection),
+        layout_(connection.get_layout()),
         image_(image),
         convert_record_(convert_record),
-        ledger_(layout_) {}
+        owner_counts_(layout_) {}
 
   // Fails only if the pool cannot be read.
   Result<void> run();
@@ -42,19 +43,19 @@ class CheckPass {
  private:
   // What the pass has seen of a directory or a base inode. For a base inode, the counts of names
   // are differences from the base image.
-  struct InodeFacts {
+  struct InodeSummary {
     std::optional<InodeRecord> record;
     int64_t name_count = 0;
     InodeNumber naming_directory{};
     int64_t entry_count = 0;
     int64_t name_record_count = 0;
     int64_t subdirectory_count = 0;
-    uint64_t lane_entry_count = 0;
-    uint64_t lane_subdirectory_count = 0;
-    std::vector<uint64_t> lane_versions;
+    uint64_t shard_entry_count = 0;
+    uint64_t shard_subdirectory_count = 0;
+    std::vector<uint64_t> shard_versions;
     bool is_reachable = false;
   };
-  struct NameFacts {
+  struct NameSummary {
     NameRecord record;
     RecordReference reference;
 
@@ -62,8 +63,8 @@ class CheckPass {
       return uint64_t{record.listing_page} * kWordsPerPage + record.listing_slot;
     }
   };
-  // An inode that has no InodeFacts, or one name of such an inode.
-  struct FileFacts {
+  // An inode that has no InodeSummary, or one name of such an inode.
+  struct FileSummary {
     InodeNumber number{};
     uint32_t type = 0;
     uint32_t serial_number = 0;
@@ -80,7 +81,7 @@ class CheckPass {
     InodeNumber directory{};
   };
 
-  static bool has_inode_facts(InodeNumber number, uint32_t type) {
+  static bool has_inode_summary(InodeNumber number, uint32_t type) {
     return is_base_inode(number) || S_ISDIR(type);
   }
 
@@ -99,25 +100,25 @@ class CheckPass {
   Result<void> check_slot(SlotIndex slot, uint64_t value, std::span<const std::byte> record);
   Result<void> account_entry(SlotIndex slot, uint64_t value, std::span<const std::byte> record);
   Result<void> account_name(const DecodedName& name, RecordReference reference);
-  Result<void> check_guards_and_keys();
+  Result<void> check_bucket_versions_and_keys();
   Result<void> check_reclaim_bitmap();
 
   // check_inodes.cc
   Result<void> account_inode(const DecodedInode& inode, RecordReference reference);
-  Result<std::vector<Word>> copy_record(RecordReference reference, UnitLedger::Category category);
+  Result<std::vector<Word>> copy_record(RecordReference reference, OwnerCounts::Category category);
   Result<void> account_extents(std::span<const Extent> node, uint32_t height,
-                               UnitLedger::Category category, BlockTotals& totals);
-  Result<void> account_lanes(const InodeRecord& directory, UnitLedger::Category category);
-  Result<void> account_retention_trees();
-  // `directory` is kNoInode for a page of a retention tree.
+                               OwnerCounts::Category category, BlockTotals& totals);
+  Result<void> account_shards(const InodeRecord& directory, OwnerCounts::Category category);
+  Result<void> account_overflow_trees();
+  // `directory` is kNoInode for a page of an overflow tree.
   Result<PageHeader> account_page(InodeNumber directory, uint64_t page, uint32_t height,
-                                  const PageHeader& expected_link, UnitLedger::Category category);
-  Result<void> check_inode(InodeNumber number, const InodeFacts& facts);
+                                  const PageHeader& expected_link, OwnerCounts::Category category);
+  Result<void> check_inode(InodeNumber number, const InodeSummary& summary);
   Result<void> check_reachable(InodeNumber directory);
 
   // check_names.cc
   Result<void> check_names();
-  Result<void> check_name(const NameFacts& name, bool is_listed);
+  Result<void> check_name(const NameSummary& name, bool is_listed);
   Result<void> check_file_links();
 
   // check_cache_trees.cc
@@ -125,11 +126,11 @@ class CheckPass {
   Result<void> check_directory_tree(const InodeRecord& directory) const;
   Result<void> check_cache_tree_roots() const;
 
-  Channel& channel_;
+  ReconnectingConnection& connection_;
   const Layout& layout_;
   const ImageReader& image_;
   const RecordConverter& convert_record_;
-  UnitLedger ledger_;
+  OwnerCounts owner_counts_;
   std::vector<std::string> local_errors_;
   std::vector<std::string> global_errors_;
   CheckReport counts_;
@@ -138,15 +139,15 @@ class CheckPass {
   // directories.
   int64_t lost_whiteout_count_ = 0;
 
-  std::unordered_map<InodeNumber, InodeFacts> inodes_;
+  std::unordered_map<InodeNumber, InodeSummary> inodes_;
   std::unordered_map<uint16_t, InodeNumber> cache_tree_roots_;
-  std::vector<NameFacts> names_;
-  std::vector<FileFacts> files_;
-  std::vector<FileFacts> file_names_;
+  std::vector<NameSummary> names_;
+  std::vector<FileSummary> files_;
+  std::vector<FileSummary> file_names_;
   std::vector<ListingSlot> listing_slots_;
   std::vector<std::pair<uint64_t, uint64_t>> key_hashes_;
   // By bucket: the stored guard and the expected one, unless both are 0.
-  std::unordered_map<uint64_t, std::pair<uint64_t, uint64_t>> guards_;
+  std::unordered_map<uint64_t, std::pair<uint64_t, uint64_t>> bucket_versions_;
   std::vector<SlotIndex> slots_to_reclaim_;
 };
 

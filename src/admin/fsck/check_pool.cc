@@ -17,23 +17,23 @@ constexpr int kMaxPassCount = kIdleTimeout / kRetryDelay;
 
 // Equal results before and after a pass show that no transaction ran during it: each one changes
 // its status word before its first write intent, and again before its cleanup.
-Result<std::vector<Word>> load_status_words(Channel& channel) {
-  const Layout& layout = channel.get_layout();
+Result<std::vector<Word>> load_status_words(ReconnectingConnection& connection) {
+  const Layout& layout = connection.get_layout();
   std::vector<Word> words(layout.get_worker_count());
   auto loads =
       make_worker_loads(words, [&](WorkerIndex worker) { return layout.get_status_word(worker); });
-  TRY(channel.execute_reads(loads));
+  TRY(connection.execute_reads(loads));
   return words;
 }
 
-Result<void> check_hosts(Channel& channel) {
-  const auto hosts = TRY(load_host_table(channel));
+Result<void> check_hosts(ReconnectingConnection& connection) {
+  const auto hosts = TRY(load_host_table(connection));
   for (size_t index = 0; index < hosts.size(); ++index) {
     if (hosts[index].get_record().state > HostState::kDead) {
       return make_error(EIO, "host {} has an invalid state", index);
     }
   }
-  TRY(load_word(channel, channel.get_layout().get_directory_move_word()));
+  TRY(load_word(connection, connection.get_layout().get_directory_move_word()));
   return {};
 }
 
@@ -50,9 +50,9 @@ Result<void> CheckPass::add_error(const Error& error, bool is_local,
 }
 
 Result<void> CheckPass::run() {
-  TRY(record_error(check_hosts(channel_), true, [] { return "host table"; }));
+  TRY(record_error(check_hosts(connection_), true, [] { return "host table"; }));
   for (uint32_t host = 0; host < layout_.get_geometry().max_hosts; ++host) {
-    TRY(record_error(check_host_record(channel_, HostIndex{host}), false,
+    TRY(record_error(check_host_record(connection_, HostIndex{host}), false,
                      [&] { return fmt::format("host record {}", host); }));
   }
   const uint64_t bucket_count = layout_.get_geometry().bucket_count;
@@ -60,7 +60,7 @@ Result<void> CheckPass::run() {
     TRY(record_error(scan_buckets(bucket, std::min(bucket_count - bucket, kBucketsPerBatch)), true,
                      [&] { return fmt::format("table buckets from {}", bucket); }));
   }
-  TRY(record_error(check_guards_and_keys(), false, [] { return "overlay table"; }));
+  TRY(record_error(check_bucket_versions_and_keys(), false, [] { return "overlay table"; }));
   TRY(record_error(check_reclaim_bitmap(), false, [] { return "reclaim bitmap"; }));
   TRY(check_names());
   TRY(check_file_links());
@@ -74,11 +74,13 @@ Result<void> CheckPass::run() {
         make_error(EIO, "link counts differ from their names by {}", lost_whiteout_count_), false,
         [] { return "base inodes"; }));
   }
-  TRY(record_error(ledger_.claim_reservations(channel_), false, [] { return "reservations"; }));
-  TRY(record_error(ledger_.claim_retired_records(channel_), false, [] { return "retire rings"; }));
-  TRY(record_error(account_retention_trees(), false, [] { return "retention trees"; }));
+  TRY(record_error(owner_counts_.claim_reservations(connection_), false,
+                   [] { return "reservations"; }));
+  TRY(record_error(owner_counts_.claim_removed_records(connection_), false,
+                   [] { return "removal logs"; }));
+  TRY(record_error(account_overflow_trees(), false, [] { return "overflow trees"; }));
   for (const Heap heap : kHeaps) {
-    TRY(record_error(ledger_.compare_with_bitmap(channel_, heap), false,
+    TRY(record_error(owner_counts_.compare_with_bitmap(connection_, heap), false,
                      [&] { return fmt::format("{} heap", kHeapNames[heap]); }));
   }
   return {};
@@ -90,27 +92,28 @@ CheckReport CheckPass::make_report(bool is_exact) const {
   report.errors = local_errors_;
   if (report.is_exact)
     report.errors.insert(report.errors.end(), global_errors_.begin(), global_errors_.end());
-  report.data_blocks = ledger_.get_account(Heap::kData);
-  report.records = ledger_.get_account(Heap::kRecord);
-  report.word_lines = ledger_.get_account(Heap::kLine);
-  report.listing_pages = ledger_.get_account(Heap::kPage);
+  report.data_blocks = owner_counts_.get_account(Heap::kData);
+  report.records = owner_counts_.get_account(Heap::kRecord);
+  report.word_lines = owner_counts_.get_account(Heap::kLine);
+  report.listing_pages = owner_counts_.get_account(Heap::kPage);
   return report;
 }
 
-Result<CheckReport> check_attached_pool(Attachment& attachment,
+Result<CheckReport> check_attached_pool(PoolContext& pool_context,
                                         const RecordConverter& convert_record) {
-  Environment& environment = attachment.environment;
-  Channel channel(attachment);
-  const size_t cache_size = channel.is_remote() ? FileSystemOptions().image_cache_size : 0;
-  const auto image = TRY(ImageReader::open(channel, attachment.layout.get_image(), cache_size));
-  const Result<void> image_result = image->validate(channel);
+  Environment& environment = pool_context.environment;
+  ReconnectingConnection connection(pool_context);
+  const size_t cache_size = connection.is_remote() ? FileSystemOptions().image_cache_size : 0;
+  const auto image =
+      TRY(ImageReader::open(connection, pool_context.layout.get_image(), cache_size));
+  const Result<void> image_result = image->validate(connection);
 
   const auto deadline = environment.get_monotonic_time() + kIdleTimeout;
   for (int pass_count = 1;; ++pass_count) {
-    const auto status_words = TRY(load_status_words(channel));
-    CheckPass pass(channel, *image, convert_record);
+    const auto status_words = TRY(load_status_words(connection));
+    CheckPass pass(connection, *image, convert_record);
     TRY(pass.run());
-    CheckReport report = pass.make_report(TRY(load_status_words(channel)) == status_words);
+    CheckReport report = pass.make_report(TRY(load_status_words(connection)) == status_words);
     if (!image_result) report.errors.push_back(describe_error(image_result.error()));
     // Always allow a second pass: the first is inexact if it has itself completed a dead host's
     // transaction.
@@ -123,8 +126,8 @@ Result<CheckReport> check_attached_pool(Attachment& attachment,
 }
 
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& environment) {
-  const auto attachment = TRY(attach_pool(pool, environment));
-  return check_attached_pool(*attachment, {});
+  const auto pool_context = TRY(attach_pool(pool, environment));
+  return check_attached_pool(*pool_context, {});
 }
 
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool) {

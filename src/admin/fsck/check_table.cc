@@ -29,7 +29,7 @@ std::string describe_entry(SlotIndex slot, std::span<const std::byte> record) {
 
 Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_count) {
   std::vector<Word> words(bucket_count * kWordsPerBucket);
-  TRY(load_words(channel_, layout_.get_bucket(first_bucket), words));
+  TRY(load_words(connection_, layout_.get_bucket(first_bucket), words));
   RecordBatch records;
   std::vector<SlotIndex> slots;
   std::vector<PoolOperation> comparisons;
@@ -37,7 +37,7 @@ Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_coun
     if (words[index].value == 0) continue;
     const SlotIndex slot{first_bucket * kWordsPerBucket + index};
     if (index % kWordsPerBucket == 0) {
-      guards_[first_bucket + index / kWordsPerBucket].first = words[index].value;
+      bucket_versions_[first_bucket + index / kWordsPerBucket].first = words[index].value;
     } else if (const auto result = records.add_record(layout_, words[index].value)) {
       slots.push_back(slot);
       comparisons.push_back(PoolOperation::make_compare(layout_.get_slot(slot), words[index]));
@@ -47,7 +47,7 @@ Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_coun
   }
   std::vector<PoolOperation> batch = records.make_reads();
   batch.insert(batch.end(), comparisons.begin(), comparisons.end());
-  TRY(channel_.execute_reads(batch));
+  TRY(connection_.execute_reads(batch));
 
   for (size_t index = 0; index < slots.size(); ++index) {
     const PoolOperation& comparison = batch[slots.size() + index];
@@ -90,7 +90,7 @@ Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
     TRY(decode_inode(layout_, record));
   }
   if (position >= kFirstOverflowPosition)
-    guards_[hash.home_bucket].second |= uint64_t{1} << position;
+    bucket_versions_[hash.home_bucket].second |= uint64_t{1} << position;
   key_hashes_.emplace_back(hash.hint_hash,
                            hash.home_bucket << kMaxFingerprintBits | hash.fingerprint);
   return {};
@@ -106,7 +106,7 @@ Result<void> CheckPass::account_entry(SlotIndex slot, uint64_t value,
     if (inode.record.needs_reclamation()) slots_to_reclaim_.push_back(slot);
     return account_inode(inode, reference);
   }
-  TRY(ledger_.claim_record(reference, &HeapAccount::live));
+  TRY(owner_counts_.claim_record(reference, &HeapAccount::live));
   if (key.kind == RecordKind::kName) return account_name(TRY(decode_name(record)), reference);
   if (key.kind == RecordKind::kCacheTree && key.name.empty()) {
     const CacheTreeRecord tree = TRY(decode_cache_tree(record));
@@ -121,15 +121,15 @@ Result<void> CheckPass::account_name(const DecodedName& name, RecordReference re
   names_.push_back({record, reference});
   ++inodes_[record.parent].name_record_count;
   const auto count_name = [&](InodeNumber inode, uint32_t type, int count) {
-    if (has_inode_facts(inode, type)) inodes_[inode].name_count += count;
-    InodeFacts& parent = inodes_[record.parent];
+    if (has_inode_summary(inode, type)) inodes_[inode].name_count += count;
+    InodeSummary& parent = inodes_[record.parent];
     parent.entry_count += count;
     parent.subdirectory_count += S_ISDIR(type) ? count : 0;
   };
   std::optional<ImageEntry> hidden_entry;
   if (is_base_inode(record.parent)) {
-    hidden_entry = TRY(
-        image_.find_entry(channel_, TRY(image_.read_inode(channel_, record.parent)), name.name));
+    hidden_entry = TRY(image_.find_entry(
+        connection_, TRY(image_.read_inode(connection_, record.parent)), name.name));
   }
   if (hidden_entry) count_name(hidden_entry->inode, hidden_entry->type, -1);
   if (record.inode == kNoInode) {
@@ -142,12 +142,12 @@ Result<void> CheckPass::account_name(const DecodedName& name, RecordReference re
   return {};
 }
 
-Result<void> CheckPass::check_guards_and_keys() {
-  for (const auto& [bucket, guard] : guards_) {
-    if (guard.first != guard.second) {
-      return make_error(EIO,
-                        "the guard of bucket {} is {:#x}, but its overflow entries require {:#x}",
-                        bucket, guard.first, guard.second);
+Result<void> CheckPass::check_bucket_versions_and_keys() {
+  for (const auto& [bucket, bucket_version] : bucket_versions_) {
+    if (bucket_version.first != bucket_version.second) {
+      return make_error(
+          EIO, "the bucket version of bucket {} is {:#x}, but its overflow entries require {:#x}",
+          bucket, bucket_version.first, bucket_version.second);
     }
   }
   std::ranges::sort(key_hashes_);
@@ -161,7 +161,7 @@ Result<void> CheckPass::check_guards_and_keys() {
 }
 
 Result<void> CheckPass::check_reclaim_bitmap() {
-  const auto slots = TRY(scan_reclaim_bitmap(channel_, 0, layout_.get_reclaim_word_count()));
+  const auto slots = TRY(scan_reclaim_bitmap(connection_, 0, layout_.get_reclaim_word_count()));
   std::vector<SlotIndex> differences;
   std::ranges::set_symmetric_difference(slots, slots_to_reclaim_, std::back_inserter(differences));
   if (differences.empty()) return {};

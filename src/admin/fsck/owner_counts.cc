@@ -11,7 +11,7 @@ constexpr uint64_t kWordsPerBatch = 65536;
 
 }  // namespace
 
-UnitLedger::UnitLedger(const Layout& layout) : layout_(layout) {
+OwnerCounts::OwnerCounts(const Layout& layout) : layout_(layout) {
   for (const Heap heap : kHeaps) {
     accounts_[heap].capacity = layout.get_unit_count(heap);
     is_claimed_[heap].resize(layout.get_unit_count(heap));
@@ -19,8 +19,8 @@ UnitLedger::UnitLedger(const Layout& layout) : layout_(layout) {
   }
 }
 
-Result<void> UnitLedger::claim_units(Heap heap, uint64_t first_unit, uint64_t count,
-                                     Category category) {
+Result<void> OwnerCounts::claim_units(Heap heap, uint64_t first_unit, uint64_t count,
+                                      Category category) {
   TRY(locate_unit(layout_, heap, first_unit + count - 1));
   for (uint64_t unit = first_unit; unit < first_unit + count; ++unit) {
     if (is_claimed_[heap][unit])
@@ -32,7 +32,7 @@ Result<void> UnitLedger::claim_units(Heap heap, uint64_t first_unit, uint64_t co
   return {};
 }
 
-Result<void> UnitLedger::claim_reservations(Channel& channel) {
+Result<void> OwnerCounts::claim_reservations(ReconnectingConnection& connection) {
   constexpr uint32_t kWorkersPerBatch = kWordsPerBatch / kReservationSlotCount;
   for (uint32_t first = 0; first < layout_.get_worker_count(); first += kWorkersPerBatch) {
     const uint32_t count = std::min(layout_.get_worker_count() - first, kWorkersPerBatch);
@@ -43,7 +43,7 @@ Result<void> UnitLedger::claim_reservations(Channel& channel) {
           layout_.get_reservation_word(WorkerIndex{first + index}, 0),
           std::span(words).subspan(size_t{index} * kReservationSlotCount, kReservationSlotCount)));
     }
-    TRY(load_batch(channel, loads));
+    TRY(load_batch(connection, loads));
     for (const Word& word : words) {
       const auto units = Reservation::decode(word.value);
       if (units.mask == 0 && word.value != 0) return make_error(EIO, "a reservation has no units");
@@ -57,24 +57,26 @@ Result<void> UnitLedger::claim_reservations(Channel& channel) {
   return {};
 }
 
-Result<void> UnitLedger::claim_retired_records(Channel& channel) {
-  const auto rings = TRY(load_ring_states(channel));
-  std::vector<RingState> tails;
-  tails.reserve(rings.size());
-  for (const RingState& ring : rings) tails.push_back({ring.get_tail(), 0});
-  for (const RetiredRecord& retired : TRY(load_retired_records(channel, tails, rings))) {
+Result<void> OwnerCounts::claim_removed_records(ReconnectingConnection& connection) {
+  const auto removal_logs = TRY(load_removal_log_states(connection));
+  std::vector<RemovalLogState> tails;
+  tails.reserve(removal_logs.size());
+  for (const RemovalLogState& removal_log : removal_logs)
+    tails.push_back({removal_log.get_tail(), 0});
+  for (const RemovalLogEntry& retired :
+       TRY(load_removal_log_entries(connection, tails, removal_logs))) {
     TRY(claim_record(RecordReference(retired.record.value), &HeapAccount::retired));
   }
   return {};
 }
 
-Result<void> UnitLedger::compare_with_bitmap(Channel& channel, Heap heap) {
+Result<void> OwnerCounts::compare_with_bitmap(ReconnectingConnection& connection, Heap heap) {
   HeapAccount& account = accounts_[heap];
   Result<void> first_mismatch;
   std::vector<Word> words;
   for (uint64_t start = 0; start < layout_.get_bitmap_word_count(heap); start += kWordsPerBatch) {
     words.resize(std::min(layout_.get_bitmap_word_count(heap) - start, kWordsPerBatch));
-    TRY(load_words(channel, layout_.get_bitmap_word(heap, start), words));
+    TRY(load_words(connection, layout_.get_bitmap_word(heap, start), words));
     for (uint64_t index = 0; index < words.size() * kUnitsPerBitmapWord; ++index) {
       const uint64_t unit = start * kUnitsPerBitmapWord + index;
       const bool is_free = extract_bits(words[index / kUnitsPerBitmapWord].value,
@@ -88,22 +90,22 @@ Result<void> UnitLedger::compare_with_bitmap(Channel& channel, Heap heap) {
     }
   }
   TRY(std::move(first_mismatch));
-  const uint64_t used_count = TRY(load_heap_usage(channel))[heap].used;
+  const uint64_t used_count = TRY(load_heap_usage(connection))[heap].used;
   if (used_count != account.capacity - account.free) {
     return make_error(EIO, "the usage words count {} units, but the bitmap has {}", used_count,
                       account.capacity - account.free);
   }
-  return heap == Heap::kLine || heap == Heap::kPage ? check_unused_words(channel, heap)
+  return heap == Heap::kLine || heap == Heap::kPage ? check_unused_words(connection, heap)
                                                     : Result<void>();
 }
 
-Result<void> UnitLedger::check_unused_words(Channel& channel, Heap heap) {
+Result<void> OwnerCounts::check_unused_words(ReconnectingConnection& connection, Heap heap) {
   const uint64_t words_per_unit = kUnitSizes[heap] / kWordSize;
   const uint64_t word_count = layout_.get_unit_count(heap) * words_per_unit;
   std::vector<Word> words;
   for (uint64_t start = 0; start < word_count; start += kWordsPerBatch) {
     words.resize(std::min(word_count - start, kWordsPerBatch));
-    TRY(load_words(channel, get_word_address(layout_.get_unit(heap, 0), start), words));
+    TRY(load_words(connection, get_word_address(layout_.get_unit(heap, 0), start), words));
     for (uint64_t index = 0; index < words.size(); ++index) {
       if (words[index].value == 0) continue;
       const uint64_t unit = (start + index) / words_per_unit;

@@ -6,25 +6,25 @@
 namespace poolfs {
 
 // Counts the owners of every unit, to check R7.
-class UnitLedger {
+class OwnerCounts {
  public:
   using Category = uint64_t HeapAccount::*;
 
-  explicit UnitLedger(const Layout& layout);
+  explicit OwnerCounts(const Layout& layout);
 
   // Fails if a unit is outside its heap or already has an owner.
   Result<void> claim_units(Heap heap, uint64_t first_unit, uint64_t count, Category category);
   Result<void> claim_record(RecordReference record, Category category) {
     return claim_units(record.get_heap(), record.get_unit(), 1, category);
   }
-  Result<void> claim_reservations(Channel& channel);
-  Result<void> claim_retired_records(Channel& channel);
+  Result<void> claim_reservations(ReconnectingConnection& connection);
+  Result<void> claim_removed_records(ReconnectingConnection& connection);
   // Compares the claims with the bitmap and the usage words, and checks that unused words are 0.
-  Result<void> compare_with_bitmap(Channel& channel, Heap heap);
+  Result<void> compare_with_bitmap(ReconnectingConnection& connection, Heap heap);
   const HeapAccount& get_account(Heap heap) const { return accounts_[heap]; }
 
  private:
-  Result<void> check_unused_words(Channel& channel, Heap heap);
+  Result<void> check_unused_words(ReconnectingConnection& connection, Heap heap);
 
   const Layout& layout_;
   PerHeap<std::vector<bool>> is_claimed_;

@@ -13,11 +13,12 @@ bool may_still_store(const HostRecord& record, Environment& environment) {
   return record.is_remote || environment.probe_liveness(record.incarnation) != Liveness::kGone;
 }
 
-Result<void> check_hosts_are_gone(const Attachment& attachment, std::span<const HostWords> hosts) {
+Result<void> check_hosts_are_gone(const PoolContext& pool_context,
+                                  std::span<const HostWords> hosts) {
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
-    if (!may_still_store(record, attachment.environment)) continue;
-    const std::string& location = attachment.pool->get_location();
+    if (!may_still_store(record, pool_context.environment)) continue;
+    const std::string& location = pool_context.pool->get_location();
     return make_error(EBUSY,
                       "{0}: in use by host {1}, which is {2} and may only be paused; unmount it, "
                       "or power it off and run `poolfs fence {3} {1}`; `poolfs status` lists all "
@@ -31,13 +32,14 @@ Result<void> check_hosts_are_gone(const Attachment& attachment, std::span<const 
 // Gives each host record a new transaction ID, after the superblock was cleared. A joining host
 // loads a record, checks the superblock, and then CASes the record. So either its CAS fails, or the
 // one here does and reports it.
-Result<void> restamp_host_records(Channel& channel, std::span<const HostWords> hosts) {
+Result<void> invalidate_host_records(ReconnectingConnection& connection,
+                                     std::span<const HostWords> hosts) {
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const Word& word = hosts[index].record_word;
-    if (!TRY(swap_word(channel, channel.get_layout().get_host_word(HostIndex{index}), word,
+    if (!TRY(swap_word(connection, connection.get_layout().get_host_word(HostIndex{index}), word,
                        word.value))) {
       return make_error(EBUSY, "{}: in use by host {}, which has just joined; unmount it",
-                        channel.get_attachment().pool->get_location(), index);
+                        connection.get_pool_context().pool->get_location(), index);
     }
   }
   return {};
@@ -65,10 +67,10 @@ Result<void> invalidate_pool(const std::shared_ptr<MappedPool>& pool, Environmen
     layout = Layout::compute(superblock.geometry);
   }
   if (!layout) return {};
-  Attachment attachment(pool, *layout, environment);
-  Channel channel(attachment);
-  const auto hosts = TRY(load_host_table(channel));
-  if (auto result = check_hosts_are_gone(attachment, hosts); !result) {
+  PoolContext pool_context(pool, *layout, environment);
+  ReconnectingConnection connection(pool_context);
+  const auto hosts = TRY(load_host_table(connection));
+  if (auto result = check_hosts_are_gone(pool_context, hosts); !result) {
     const auto readable_pool = attach_pool(pool, environment);
     if (readable_pool) return result;
     return make_error(EBUSY,
@@ -79,7 +81,7 @@ Result<void> invalidate_pool(const std::shared_ptr<MappedPool>& pool, Environmen
   }
 
   TRY(write_superblock(*pool, {}));
-  if (auto result = restamp_host_records(channel, hosts); !result) {
+  if (auto result = invalidate_host_records(connection, hosts); !result) {
     TRY(write_superblock(*pool, superblock));
     return result;
   }

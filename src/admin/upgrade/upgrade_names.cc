@@ -22,13 +22,13 @@ struct Version1Name {
 
 // Calls `visit` for each format 1 name in the table. `visit` may replace that name.
 template <typename Visitor>
-Result<void> visit_version1_names(Channel& channel, const Visitor& visit) {
-  const Layout& layout = channel.get_layout();
+Result<void> visit_version1_names(ReconnectingConnection& connection, const Visitor& visit) {
+  const Layout& layout = connection.get_layout();
   const uint64_t bucket_count = layout.get_geometry().bucket_count;
   std::vector<Word> words;
   for (uint64_t bucket = 0; bucket < bucket_count; bucket += kBucketsPerBatch) {
     words.resize(std::min(bucket_count - bucket, kBucketsPerBatch) * kWordsPerBucket);
-    TRY(load_words(channel, layout.get_bucket(bucket), words));
+    TRY(load_words(connection, layout.get_bucket(bucket), words));
     RecordBatch records;
     std::vector<size_t> word_indices;
     for (size_t index = 0; index < words.size(); ++index) {
@@ -37,7 +37,7 @@ Result<void> visit_version1_names(Channel& channel, const Visitor& visit) {
       word_indices.push_back(index);
     }
     std::vector<PoolOperation> reads = records.make_reads();
-    TRY(channel.execute_reads(reads));
+    TRY(connection.execute_reads(reads));
     for (size_t index = 0; index < reads.size(); ++index) {
       const EntryKey key = TRY(decode_key(RecordBatch::get_record(reads[index])));
       if (key.kind != kVersion1NameKind) continue;
@@ -58,7 +58,7 @@ Result<uint32_t> load_serial_number(Transaction& txn, InodeNumber inode) {
   return TRY(decode_inode(txn.get_layout(), entry.record)).record.get_serial_number();
 }
 
-// Format 1 has no record count. Adds 1 to that of the lane whose tree has the leaf `page`.
+// Format 1 has no record count. Adds 1 to that of the shard whose tree has the leaf `page`.
 Result<void> count_name_record(Transaction& txn, uint32_t page) {
   const Layout& layout = txn.get_layout();
   for (uint32_t height = 1; height <= kMaxListingHeight; ++height) {
@@ -66,16 +66,16 @@ Result<void> count_name_record(Transaction& txn, uint32_t page) {
         PageHeader::decode(TRY(txn.load(TRY(locate_unit(layout, Heap::kPage, page)))));
     if (header.is_root) {
       const PoolOffset address = get_word_address(
-          TRY(locate_unit(layout, Heap::kLine, header.parent)), kLaneEntryCountWord);
-      return txn.store(address, TRY(txn.load(address)) + LaneCounts{.record_count = 1}.encode());
+          TRY(locate_unit(layout, Heap::kLine, header.parent)), kShardEntryCountWord);
+      return txn.store(address, TRY(txn.load(address)) + ShardCounts{.record_count = 1}.encode());
     }
     page = header.parent;
   }
   return make_error(EIO, "listing page {} has an invalid parent", page);
 }
 
-// The name keeps its table slot, its listing slot and its birth. No listing is in progress, so the
-// old record is freed without passing through a retire ring.
+// The name keeps its table slot, its listing slot and its insert version. No listing is in
+// progress, so the old record is freed without passing through a removal log.
 Result<void> rewrite_name(Worker& worker, const Version1Name& name) {
   Transaction& txn = worker.txn;
   TableEntry entry = TRY(load_entry_at(txn, name.slot));
@@ -104,9 +104,9 @@ Result<std::span<const std::byte>> convert_version1_record(Transaction& txn,
   return txn.build_record({get_bytes(header), std::as_bytes(std::span(key.name))});
 }
 
-Result<uint64_t> count_growing_names(Channel& channel) {
+Result<uint64_t> count_growing_names(ReconnectingConnection& connection) {
   uint64_t count = 0;
-  TRY(visit_version1_names(channel, [&](const Version1Name& name) -> Result<void> {
+  TRY(visit_version1_names(connection, [&](const Version1Name& name) -> Result<void> {
     count += name.is_growing ? 1 : 0;
     return {};
   }));
@@ -115,7 +115,7 @@ Result<uint64_t> count_growing_names(Channel& channel) {
 
 Result<uint64_t> rewrite_version1_names(Worker& worker) {
   uint64_t count = 0;
-  TRY(visit_version1_names(worker.channel, [&](const Version1Name& name) {
+  TRY(visit_version1_names(worker.connection, [&](const Version1Name& name) {
     ++count;
     return worker.allocator->run([&] { return rewrite_name(worker, name); });
   }));

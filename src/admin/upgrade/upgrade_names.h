@@ -10,7 +10,7 @@ Result<std::span<const std::byte>> convert_version1_record(Transaction& txn,
                                                            std::span<const std::byte> record);
 
 // Counts the format 1 names that outgrow a unit of the record heap, and so need a data block.
-Result<uint64_t> count_growing_names(Channel& channel);
+Result<uint64_t> count_growing_names(ReconnectingConnection& connection);
 
 // Replaces each format 1 name by one transaction, and returns their count. No other host may run.
 Result<uint64_t> rewrite_version1_names(Worker& worker);

@@ -28,18 +28,19 @@ constexpr FirstWord make_version2_word(UpgradeState state) {
 }
 
 // The fences order the write with the other steps.
-Result<void> write_fields(Channel& channel, size_t offset, std::span<const std::byte> bytes) {
+Result<void> write_fields(ReconnectingConnection& connection, size_t offset,
+                          std::span<const std::byte> bytes) {
   std::array batch = {PoolOperation::make_fence(),
                       PoolOperation::make_write(PoolOffset{offset}, bytes),
                       PoolOperation::make_fence()};
-  return channel.execute_private_writes(batch);
+  return connection.execute_private_writes(batch);
 }
 
-Result<void> swap_first_word(Channel& channel, const FirstWord& expected,
+Result<void> swap_first_word(ReconnectingConnection& connection, const FirstWord& expected,
                              const FirstWord& desired) {
   auto swap = PoolOperation::make_cas(PoolOffset{0}, std::bit_cast<Word>(expected),
                                       std::bit_cast<Word>(desired));
-  TRY(channel.execute({&swap, 1}));
+  TRY(connection.execute({&swap, 1}));
   if (swap.observed == swap.expected || swap.observed == swap.desired) return {};
   return make_error(EBUSY, "another `poolfs upgrade` has changed the superblock; run only one");
 }
@@ -60,25 +61,26 @@ Result<Layout> decode_any_superblock(const Pool& pool, const Superblock& superbl
   return decode_superblock(pool, encode_superblock(version1.geometry));
 }
 
-Result<void> begin_upgrade(Channel& channel) {
+Result<void> begin_upgrade(ReconnectingConnection& connection) {
   constexpr size_t kOffset = offsetof(Superblock, geometry);
-  const Superblock superblock = encode_superblock(channel.get_layout().get_geometry());
-  TRY(write_fields(channel, kOffset, get_bytes(superblock).subspan(kOffset)));
-  return swap_first_word(channel, {}, make_version2_word(UpgradeState::kCancellable));
+  const Superblock superblock = encode_superblock(connection.get_layout().get_geometry());
+  TRY(write_fields(connection, kOffset, get_bytes(superblock).subspan(kOffset)));
+  return swap_first_word(connection, {}, make_version2_word(UpgradeState::kCancellable));
 }
 
-Result<void> cancel_upgrade(Channel& channel) {
-  return swap_first_word(channel, make_version2_word(UpgradeState::kCancellable), {});
+Result<void> cancel_upgrade(ReconnectingConnection& connection) {
+  return swap_first_word(connection, make_version2_word(UpgradeState::kCancellable), {});
 }
 
-Result<void> commit_upgrade(Channel& channel) {
-  TRY(swap_first_word(channel, make_version2_word(UpgradeState::kCancellable),
+Result<void> commit_upgrade(ReconnectingConnection& connection) {
+  TRY(swap_first_word(connection, make_version2_word(UpgradeState::kCancellable),
                       make_version2_word(UpgradeState::kCommitted)));
-  return write_fields(channel, offsetof(Superblock, version1_fields), Superblock().version1_fields);
+  return write_fields(connection, offsetof(Superblock, version1_fields),
+                      Superblock().version1_fields);
 }
 
-Result<void> complete_upgrade(Channel& channel) {
-  return swap_first_word(channel, make_version2_word(UpgradeState::kCommitted),
+Result<void> complete_upgrade(ReconnectingConnection& connection) {
+  return swap_first_word(connection, make_version2_word(UpgradeState::kCommitted),
                          make_version2_word(UpgradeState::kComplete));
 }
 

@@ -22,9 +22,9 @@ namespace poolfs {
 Result<Layout> decode_any_superblock(const Pool& pool, const Superblock& superblock);
 
 // These fail with EBUSY if another upgrade has moved the pool to a different state.
-Result<void> begin_upgrade(Channel& channel);
-Result<void> cancel_upgrade(Channel& channel);
-Result<void> commit_upgrade(Channel& channel);
-Result<void> complete_upgrade(Channel& channel);
+Result<void> begin_upgrade(ReconnectingConnection& connection);
+Result<void> cancel_upgrade(ReconnectingConnection& connection);
+Result<void> commit_upgrade(ReconnectingConnection& connection);
+Result<void> complete_upgrade(ReconnectingConnection& connection);
 
 }  // namespace poolfs

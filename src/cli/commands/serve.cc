@@ -89,12 +89,12 @@ Result<int> serve_single_copy(const ServeArguments& arguments) {
   const auto pool = TRY(MappedPool::open_path(arguments.pool_path));
   ServerOptions options = arguments.options.server;
   // check-fabric needs a server for a zero-filled pool. Every other client refuses such a pool.
-  const auto attachment = attach_pool(pool, get_system_environment());
-  options.is_formatted = attachment || read_member_label(*pool);
+  const auto pool_context = attach_pool(pool, get_system_environment());
+  options.is_formatted = pool_context || read_member_label(*pool);
   if (!options.is_formatted) {
     const auto superblock = fetch_unchecked_superblock(*pool);
-    if (superblock && superblock->needs_upgrade()) return tl::make_unexpected(attachment.error());
-    spdlog::warn("{}", describe_error(attachment.error()));
+    if (superblock && superblock->needs_upgrade()) return tl::make_unexpected(pool_context.error());
+    spdlog::warn("{}", describe_error(pool_context.error()));
   }
   const auto server = TRY(MemoryServer::start(pool, options));
   return serve_until_stopped(arguments, server->get_url(), {});

@@ -14,7 +14,7 @@
 
 #ifdef __SANITIZE_THREAD__
 // ThreadSanitizer assumes one descriptor table, and so confuses the descriptors of the
-// MountClient, the PageInvalidator and inspections with those of other threads.
+// LoopbackClient, the PageInvalidator and inspections with those of other threads.
 extern "C" const char* __tsan_default_suppressions() {
   return "race:transport/mount_client.cc\nrace:send_notification\n"
          "race:transport/caller_inspection.cc";
@@ -28,7 +28,7 @@ constexpr std::chrono::milliseconds kExhaustionPollInterval{100};
 constexpr int kMaxExhaustedPollCount = 10;
 
 struct QueuedTask {
-  IsolatedThread::Task task;
+  UnsharedFilesThread::Task task;
   std::optional<Result<void>> result{};
 };
 
@@ -42,7 +42,7 @@ Result<void> isolate_descriptors(int kept_descriptor) {
 
 }  // namespace
 
-struct IsolatedThread::Queue {
+struct UnsharedFilesThread::Queue {
   void run_tasks(const Result<void>& isolation) {
     std::unique_lock lock(mutex);
     while (true) {
@@ -65,7 +65,7 @@ struct IsolatedThread::Queue {
   bool is_closed = false;
 };
 
-IsolatedThread::IsolatedThread(const char* name, int kept_descriptor)
+UnsharedFilesThread::UnsharedFilesThread(const char* name, int kept_descriptor)
     : queue_(std::make_shared<Queue>()) {
   std::promise<uint32_t> start;
   std::future<uint32_t> thread_id = start.get_future();
@@ -78,20 +78,20 @@ IsolatedThread::IsolatedThread(const char* name, int kept_descriptor)
   thread_id_ = thread_id.get();
 }
 
-IsolatedThread::~IsolatedThread() {
+UnsharedFilesThread::~UnsharedFilesThread() {
   const std::scoped_lock lock(queue_->mutex);
   queue_->is_closed = true;
   queue_->task_added.notify_one();
 }
 
-void IsolatedThread::start_task(Task task) {
+void UnsharedFilesThread::start_task(Task task) {
   const std::scoped_lock lock(queue_->mutex);
   queue_->tasks.push_back(std::make_shared<QueuedTask>(QueuedTask{std::move(task)}));
   queue_->task_added.notify_one();
 }
 
-Result<void> IsolatedThread::run_task(Task task, const std::stop_token& stop_token,
-                                      std::optional<std::chrono::milliseconds> timeout) {
+Result<void> UnsharedFilesThread::run_task(Task task, const std::stop_token& stop_token,
+                                           std::optional<std::chrono::milliseconds> timeout) {
   const auto queued = std::make_shared<QueuedTask>(QueuedTask{std::move(task)});
   const std::stop_token& abort_token = AbortScope::get_current_token();
   const std::stop_callback on_abort(abort_token, [this] {

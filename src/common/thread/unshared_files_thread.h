@@ -15,15 +15,15 @@ namespace poolfs {
 // No signal ends such a wait. If a killed daemon's last thread were in one and shared the
 // descriptor table, /dev/fuse would stay open, and the wait would never end. So this thread has a
 // table of its own, and nobody joins it. A task owns what it uses, and must not log.
-class IsolatedThread {
+class UnsharedFilesThread {
  public:
   using Task = std::function<Result<void>()>;
 
   // Of the process's descriptors, the thread has only `kept_descriptor`, if that is not -1.
-  IsolatedThread(const char* name, int kept_descriptor);
-  IsolatedThread(const IsolatedThread&) = delete;
-  IsolatedThread& operator=(const IsolatedThread&) = delete;
-  ~IsolatedThread();
+  UnsharedFilesThread(const char* name, int kept_descriptor);
+  UnsharedFilesThread(const UnsharedFilesThread&) = delete;
+  UnsharedFilesThread& operator=(const UnsharedFilesThread&) = delete;
+  ~UnsharedFilesThread();
 
   uint32_t get_thread_id() const { return thread_id_; }
   // The task still runs after `stop_token`, an abort (both EINTR) or `timeout` (ETIMEDOUT) has

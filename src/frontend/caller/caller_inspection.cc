@@ -18,7 +18,7 @@ constexpr size_t kMaxIdleInspectorCount = 16;
 // Each running inspection has a thread of its own, so that a blocked one delays no other.
 class InspectorPool {
  public:
-  using Inspector = std::shared_ptr<IsolatedThread>;
+  using Inspector = std::shared_ptr<UnsharedFilesThread>;
 
   // Never destroyed, since an inspection can outlast main().
   static InspectorPool& get_instance() {
@@ -44,7 +44,7 @@ class InspectorPool {
 
  private:
   static Result<Inspector> create_inspector() try {
-    auto inspector = std::make_shared<IsolatedThread>("fuse-inspect", -1);
+    auto inspector = std::make_shared<UnsharedFilesThread>("fuse-inspect", -1);
     // It has inherited the affinity of its creator, which may be bound to one CPU.
     const auto reset_affinity = []() -> Result<void> {
       cpu_set_t cpus;

@@ -20,7 +20,8 @@ inline constexpr std::chrono::seconds kAddressSpaceTimeout{30};
 // Fails if /proc is of another PID namespace, in which a request's thread ID names another process.
 Result<void> prepare_caller_inspection();
 
-// A function that runs on an IsolatedThread, whose rules apply to it. Copies refer to the same run.
+// A function that runs on an UnsharedFilesThread, whose rules apply to it. Copies refer to the same
+// run.
 class InspectionTask {
  public:
   static Result<InspectionTask> start(std::function<void()> inspect);

@@ -118,7 +118,7 @@ std::optional<T> classify_system_call(uint32_t thread_id, Function classify) {
     if (!call) return std::nullopt;
     return classify(*call);
   };
-  return run_inspection(kIntentTimeout, inspect).value_or(std::nullopt);
+  return run_inspection(kInspectionTimeout, inspect).value_or(std::nullopt);
 }
 
 bool can_read_kernel_stacks() {
@@ -179,18 +179,18 @@ bool is_io_uring_worker(uint32_t thread_id) {
 
 }  // namespace
 
-Result<WriteIntent> read_write_intent(uint32_t thread_id, uint32_t open_flags, uint64_t offset,
-                                      std::chrono::milliseconds timeout) {
+Result<WriteCallFlags> read_write_call_flags(uint32_t thread_id, uint32_t open_flags,
+                                             uint64_t offset, std::chrono::milliseconds timeout) {
   return run_inspection(timeout, [=] {
-    WriteIntent intent{is_thread_appending(thread_id, open_flags)};
-    if (intent.is_append) return intent;
+    WriteCallFlags call_flags{is_thread_appending(thread_id, open_flags)};
+    if (call_flags.is_append) return call_flags;
     for (const io_uring_sqe& entry : read_ring_transfers(thread_id)) {
-      intent.has_append_submission |= (entry.rw_flags & RWF_APPEND) != 0;
-      intent.has_no_append_submission |=
+      call_flags.has_append_submission |= (entry.rw_flags & RWF_APPEND) != 0;
+      call_flags.has_no_append_submission |=
           (entry.rw_flags & kNoAppendFlag) != 0 && entry.off <= offset &&
           (entry.off == offset || offset - entry.off < sum_buffer_sizes(thread_id, entry));
     }
-    return intent;
+    return call_flags;
   });
 }
 

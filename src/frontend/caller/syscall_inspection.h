@@ -20,10 +20,10 @@
 
 namespace poolfs {
 
-inline constexpr std::chrono::seconds kIntentTimeout{5};
+inline constexpr std::chrono::seconds kInspectionTimeout{5};
 
 // A WRITE has the flags of its descriptor, but not RWF_APPEND or RWF_NOAPPEND.
-struct WriteIntent {
+struct WriteCallFlags {
   std::optional<bool> is_append{};
   // Only if `is_append` is empty. A submission stays in an io_uring's memory until a later one
   // replaces it, so these show what the process has asked for recently.
@@ -31,8 +31,9 @@ struct WriteIntent {
   bool has_no_append_submission = false;  // That covers the offset.
 };
 
-Result<WriteIntent> read_write_intent(uint32_t thread_id, uint32_t open_flags, uint64_t offset,
-                                      std::chrono::milliseconds timeout = kIntentTimeout);
+Result<WriteCallFlags> read_write_call_flags(
+    uint32_t thread_id, uint32_t open_flags, uint64_t offset,
+    std::chrono::milliseconds timeout = kInspectionTimeout);
 // After a failed asynchronous write, the kernel sends the SETATTR of ftruncate() to its cached
 // size. `has_write_failed` says that this thread has had such a write.
 std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_failed);

@@ -17,7 +17,7 @@ constexpr uint64_t kTicksPerUpdate = 2;
 void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-cleanup");
   while (sleep_unless_stopped(kTickInterval, stop_token)) {
-    retry_guard_.advance_tick();
+    retry_inode_references_.advance_tick();
     threads_.advance_tick();
     mapped_reads_.advance_tick();
     // A kernel that refuses the notification forgets nodes when it needs their memory.

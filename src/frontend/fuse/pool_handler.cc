@@ -69,24 +69,24 @@ Reply PoolHandler::handle_request(Request& request) {
     return 0;
   }
   if (header.nodeid == 0) return make_error(ENOSYS);
-  Call call{request, make_caller(request), nodes_.get_info(header.nodeid), CachedSize::Clock::now(),
-            paths_.get_known_version()};
-  if (is_own_request(call)) call.caller.uid = 0;
+  RequestContext context{request, make_caller(request), nodes_.get_info(header.nodeid),
+                         CachedSize::Clock::now(), paths_.get_known_version()};
+  if (is_own_request(context)) context.caller.uid = 0;
   // /proc may show other credentials than those of the request, so a capability counts only where
   // the kernel checks permissions too. It checks none for an ioctl.
   if (has_kernel_permissions_ && header.opcode != FUSE_IOCTL) {
-    call.caller.has_capability = [thread_id = header.pid,
-                                  uid = header.uid](const CapabilityQuery& query) {
+    context.caller.has_capability = [thread_id = header.pid,
+                                     uid = header.uid](const CapabilityQuery& query) {
       return has_effective_capability(thread_id, uid, query.capability) &&
              has_id_mappings(thread_id, query.uid, query.gid);
     };
   }
-  continue_system_call(call);
-  Reply reply = call.deferred_error && header.opcode != FUSE_LOOKUP
-                    ? Reply(tl::make_unexpected(*call.deferred_error))
-                    : route_call(call);
+  continue_system_call(context);
+  Reply reply = context.deferred_error && header.opcode != FUSE_LOOKUP
+                    ? Reply(tl::make_unexpected(*context.deferred_error))
+                    : route_call(context);
   if (reply) return reply;
-  if (reply.error().code == ESTALE) retry_guard_.begin_retry(header.pid);
+  if (reply.error().code == ESTALE) retry_inode_references_.begin_retry(header.pid);
   if ((reply.error().code == EIO && !reply.error().is_outage) || reply.error().code == ESPIPE) {
     spdlog::error("FUSE request {} failed: {}", header.opcode, describe_error(reply.error()));
   }
@@ -94,88 +94,88 @@ Reply PoolHandler::handle_request(Request& request) {
 }
 
 // Relates the request to its thread's latest LOOKUP.
-void PoolHandler::continue_system_call(Call& call) {
-  const fuse_in_header& header = call.request.header;
+void PoolHandler::continue_system_call(RequestContext& context) {
+  const fuse_in_header& header = context.request.header;
   if (is_handle_request(header.opcode)) return;
   bool is_move_confirmed = false;
   threads_.access_record(header.pid, [&](ThreadRecord& record) {
     is_move_confirmed = record.moved_node_id == header.nodeid;
     if (is_move_confirmed) record.moved_node_id = 0;
     if (record.node_id != header.nodeid) return;
-    call.follows_lookup = std::exchange(record.is_node_unused, false);
-    call.deferred_error = std::exchange(record.deferred_error, std::nullopt);
+    context.follows_lookup = std::exchange(record.is_node_unused, false);
+    context.deferred_error = std::exchange(record.deferred_error, std::nullopt);
   });
   if (is_move_confirmed) directories_.confirm_move(header.nodeid);
 }
 
-Reply PoolHandler::route_call(const Call& call) {
-  Request& request = call.request;
+Reply PoolHandler::route_call(const RequestContext& context) {
+  Request& request = context.request;
   switch (request.header.opcode) {
     case FUSE_LOOKUP:
-      return look_up_name(call);
+      return look_up_name(context);
     case FUSE_MKDIR:
-      return make_directory(call);
+      return make_directory(context);
     case FUSE_MKNOD:
-      return make_node(call);
+      return make_node(context);
     case FUSE_SYMLINK:
-      return make_symlink(call);
+      return make_symlink(context);
     case FUSE_LINK:
-      return link_inode(call);
+      return link_inode(context);
     case FUSE_UNLINK:
     case FUSE_RMDIR:
-      return remove_entry(call);
+      return remove_entry(context);
     case FUSE_RENAME:
-      return rename_entry(call, request.take_arguments<fuse_rename_in>().newdir, 0);
+      return rename_entry(context, request.take_arguments<fuse_rename_in>().newdir, 0);
     case FUSE_RENAME2: {
       const auto arguments = request.take_arguments<fuse_rename2_in>();
-      return rename_entry(call, arguments.newdir, arguments.flags);
+      return rename_entry(context, arguments.newdir, arguments.flags);
     }
     case FUSE_GETATTR:
-      return get_attributes(call);
+      return get_attributes(context);
     case FUSE_SETATTR:
-      return set_attributes(call);
+      return set_attributes(context);
     case FUSE_ACCESS:
-      return check_access(call);
+      return check_access(context);
     case FUSE_READLINK:
-      return read_symlink(call);
+      return read_symlink(context);
     case FUSE_STATFS:
       return request.write_reply(
-          encode_space_usage(TRY(file_system_.get_space_usage(call.caller))));
+          encode_space_usage(TRY(file_system_.get_space_usage(context.caller))));
     case FUSE_IOCTL:
-      return run_ioctl(call);
+      return run_ioctl(context);
     case FUSE_SETXATTR:
-      return register_write_token(call);
+      return register_write_token(context);
     case FUSE_OPEN:
-      return open_file(call);
+      return open_file(context);
     case FUSE_CREATE:
     case FUSE_TMPFILE:
-      return create_file(call);
+      return create_file(context);
     case FUSE_READ:
-      return read_file(call);
+      return read_file(context);
     case FUSE_WRITE:
-      return write_file(call);
+      return write_file(context);
     case FUSE_FSYNC:
-      return sync_file(call);
+      return sync_file(context);
     case FUSE_FALLOCATE:
-      return allocate_range(call);
+      return allocate_range(context);
     case FUSE_LSEEK:
-      return seek_file(call);
+      return seek_file(context);
     case FUSE_COPY_FILE_RANGE:
-      return copy_range(call);
+      return copy_range(context);
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
-      return release_handle(call);
+      return release_handle(context);
     case FUSE_OPENDIR:
-      return open_directory(call);
+      return open_directory(context);
     case FUSE_READDIR:
-      return read_directory(call);
+      return read_directory(context);
     case FUSE_GETLK:
-      return find_conflicting_lock(call);
+      return find_conflicting_lock(context);
     case FUSE_SETLK:
     case FUSE_SETLKW:
-      return set_lock(call, request.header.opcode == FUSE_SETLKW);
+      return set_lock(context, request.header.opcode == FUSE_SETLKW);
     case FUSE_FLUSH:
-      return flush_file(call);
+      return flush_file(context);
     default:
       // The kernel stops asking. It then reports success for fsync of a directory, and EOPNOTSUPP
       // for extended attributes.

@@ -44,13 +44,13 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
  private:
   // A request, with its caller and the inode of its node.
-  struct Call {
+  struct RequestContext {
     Request& request;
     Caller caller;
     NodeInfo node;
     // These precede every access to the pool for this request.
     CachedSize::Clock::time_point start_time;
-    DirectoryTree::Version rename_version;
+    DentryMirror::Version rename_version;
     std::optional<Error> deferred_error{};  // Of the LOOKUP that returned the node.
     bool follows_lookup = false;  // The thread's previous request on the node was its LOOKUP.
 
@@ -63,11 +63,11 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   };
 
   static Caller make_caller(const Request& request);
-  Reply route_call(const Call& call);
+  Reply route_call(const RequestContext& context);
   void forget_nodes(Request& request);
-  void continue_system_call(Call& call);
-  bool is_own_request(const Call& call) const {
-    return client_.is_own_thread(call.request.header.pid);
+  void continue_system_call(RequestContext& context);
+  bool is_own_request(const RequestContext& context) const {
+    return client_.is_own_thread(context.request.header.pid);
   }
 
   // housekeeping.cc
@@ -76,78 +76,85 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Result<void> update_open_file(FileNode& file, const std::stop_token& stop_token);
 
   // lookup_requests.cc
-  Reply look_up_name(const Call& call);
-  Reply look_up_node(const Call& call, const BindingKey& key);
-  Reply reply_to_failed_lookup(const Call& call, const BindingKey& key, const Error& error);
-  Result<Attributes> find_child(const Call& call, const BindingKey& key,
+  Reply look_up_name(const RequestContext& context);
+  Reply look_up_node(const RequestContext& context, const BindingKey& key);
+  Reply reply_to_failed_lookup(const RequestContext& context, const BindingKey& key,
+                               const Error& error);
+  Result<Attributes> find_child(const RequestContext& context, const BindingKey& key,
                                 std::optional<Attributes>& parent);
-  Result<bool> is_name_cacheable(const Call& call, const Attributes& child,
+  Result<bool> is_name_cacheable(const RequestContext& context, const Attributes& child,
                                  std::optional<Attributes> parent);
-  bool is_lost_rename(const Call& call, const BindingKey& key, const Attributes& child);
+  bool is_rename_source_moved(const RequestContext& context, const BindingKey& key,
+                              const Attributes& child);
   // These count one lookup.
-  DirectoryTree::Binding bind_node(const Call& call, const BindingKey& key,
-                                   const Attributes& attributes);
-  std::shared_ptr<FileNode> add_lookup(const Call& call, uint64_t node_id,
+  DentryMirror::Binding bind_node(const RequestContext& context, const BindingKey& key,
+                                  const Attributes& attributes);
+  std::shared_ptr<FileNode> add_lookup(const RequestContext& context, uint64_t node_id,
                                        const Attributes& attributes);
-  Result<void> check_planted_file(const Call& call, const char* protection_name);
+  Result<void> check_sticky_protection(const RequestContext& context, const char* protection_name);
 
   // name_requests.cc
-  Reply reply_with_entry(const Call& call, const BindingKey& key, const Attributes& attributes);
-  Reply make_directory(const Call& call);
-  Reply make_node(const Call& call);
-  Reply make_symlink(const Call& call);
-  Reply link_inode(const Call& call);
-  Reply remove_entry(const Call& call);
-  Result<void> save_named_file(const Call& call, const BindingKey& key);
-  Reply rename_entry(const Call& call, uint64_t target_parent_id, uint32_t flags);
+  Reply reply_with_entry(const RequestContext& context, const BindingKey& key,
+                         const Attributes& attributes);
+  Reply make_directory(const RequestContext& context);
+  Reply make_node(const RequestContext& context);
+  Reply make_symlink(const RequestContext& context);
+  Reply link_inode(const RequestContext& context);
+  Reply remove_entry(const RequestContext& context);
+  Result<void> save_named_file(const RequestContext& context, const BindingKey& key);
+  Reply rename_entry(const RequestContext& context, uint64_t target_parent_id, uint32_t flags);
 
   // inode_requests.cc
-  Reply get_attributes(const Call& call);
-  Result<void> repair_path(const Call& call);
-  Reply set_attributes(const Call& call);
-  Result<Attributes> truncate_handle(const Call& call, Handle& handle, AttributeUpdate update);
-  Reply check_access(const Call& call);
-  Reply read_symlink(const Call& call);
+  Reply get_attributes(const RequestContext& context);
+  Result<void> repair_path(const RequestContext& context);
+  Reply set_attributes(const RequestContext& context);
+  Result<Attributes> truncate_handle(const RequestContext& context, Handle& handle,
+                                     AttributeUpdate update);
+  Reply check_access(const RequestContext& context);
+  Reply read_symlink(const RequestContext& context);
 
   // control_requests.cc
-  Reply run_ioctl(const Call& call);
-  Reply register_write_token(const Call& call);
+  Reply run_ioctl(const RequestContext& context);
+  Reply register_write_token(const RequestContext& context);
 
   // unpin_request.cc
-  Result<void> unpin_directory(const Call& call, std::string_view name);
-  Result<void> drop_pinned_names(const Call& call, InodeNumber directory);
+  Result<void> unpin_directory(const RequestContext& context, std::string_view name);
+  Result<void> drop_pinned_names(const RequestContext& context, InodeNumber directory);
   void restore_pinned_names(InodeNumber directory);
 
   // file_requests.cc
-  Reply open_file(const Call& call);
-  Reply create_file(const Call& call);
+  Reply open_file(const RequestContext& context);
+  Reply create_file(const RequestContext& context);
   Result<fuse_open_out> add_file_handle(File file, std::shared_ptr<FileNode> node, uint32_t flags);
-  Reply read_file(const Call& call);
-  Reply seek_file(const Call& call);
-  Reply release_handle(const Call& call);
+  Reply read_file(const RequestContext& context);
+  Reply seek_file(const RequestContext& context);
+  Reply release_handle(const RequestContext& context);
 
   // write_requests.cc
-  Reply write_file(const Call& call);
-  Result<size_t> write_in_order(const Call& call, Handle& handle, const fuse_write_in& arguments);
-  Result<void> wait_for_earlier_parts(const Call& call, FileNode& file,
+  Reply write_file(const RequestContext& context);
+  Result<size_t> write_in_order(const RequestContext& context, Handle& handle,
+                                const fuse_write_in& arguments);
+  Result<void> wait_for_earlier_parts(const RequestContext& context, FileNode& file,
                                       const fuse_write_in& arguments);
-  Result<size_t> write_or_append(const Call& call, Handle& handle, const fuse_write_in& arguments,
+  Result<size_t> write_or_append(const RequestContext& context, Handle& handle,
+                                 const fuse_write_in& arguments,
                                  std::unique_lock<std::timed_mutex>& append_lock, bool& is_moved);
-  static Reply sync_file(const Call& call);
-  Reply allocate_range(const Call& call);
-  Reply copy_range(const Call& call);
-  void invalidate_changed_pages(const Call& call, FileNode& file, uint64_t offset, uint64_t size);
+  static Reply sync_file(const RequestContext& context);
+  Reply allocate_range(const RequestContext& context);
+  Reply copy_range(const RequestContext& context);
+  void invalidate_changed_pages(const RequestContext& context, FileNode& file, uint64_t offset,
+                                uint64_t size);
 
   // directory_requests.cc
-  Reply open_directory(const Call& call);
-  Reply read_directory(const Call& call);
+  Reply open_directory(const RequestContext& context);
+  Reply read_directory(const RequestContext& context);
 
   // lock_requests.cc
-  Reply find_conflicting_lock(const Call& call);
-  Reply set_lock(const Call& call, bool should_wait);
+  Reply find_conflicting_lock(const RequestContext& context);
+  Reply set_lock(const RequestContext& context, bool should_wait);
   void defer_lock_request(Request& request, uint64_t handle_id, const FileLock& lock);
   Reply finish_locking(uint64_t handle_id, const FileLock& lock, const PrepareWait& prepare_wait);
-  Reply flush_file(const Call& call);
+  Reply flush_file(const RequestContext& context);
   Result<void> mark_locks_closing(Handle& handle, const Caller& caller);
 
   FileSystem& file_system_;
@@ -155,20 +162,20 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   const bool has_kernel_permissions_;
   const bool is_remote_;
   NodeTable nodes_;
-  DirectoryTree directories_{nodes_};
+  DentryMirror directories_{nodes_};
   ThreadTable threads_;
   LookupShortcuts shortcuts_{nodes_, directories_, threads_, device_, has_kernel_permissions_};
-  MountClient client_;
+  LoopbackClient client_;
   FileCache file_cache_;
   MappedReads mapped_reads_;
-  PathRepair paths_{file_system_, nodes_, directories_, client_};
+  DentryRevalidator paths_{file_system_, nodes_, directories_, client_};
   DirectoryLocks directory_locks_{file_system_, client_, paths_};
   HandleTable handles_;
   LockOwners lock_owners_;
   LockWaiters lock_waiters_;
   ClosingTasks closing_tasks_{file_system_};
   WriteTokens write_tokens_;
-  RetryGuard retry_guard_;
+  RetryInodeReferences retry_inode_references_;
   std::jthread housekeeping_thread_;
   std::jthread update_thread_;
 };

@@ -18,12 +18,12 @@ static_assert(static_cast<uint64_t>(kRootInode) == FUSE_ROOT_ID);
 inline constexpr uint64_t kAliasBit = uint64_t{1} << 63;
 // A sealed inode never changes, so the daemon keeps nothing about it but these bits.
 inline constexpr uint64_t kSealedBit = uint64_t{1} << 61;
-inline constexpr uint64_t kPublicBit = uint64_t{1} << 60;
+inline constexpr uint64_t kWorldSearchableBit = uint64_t{1} << 60;
 
 constexpr bool is_sealed_id(uint64_t node_id) { return node_id >> 61 == 1; }
 
 // Whether everyone may search the directory. A cached entry skips that check.
-constexpr bool is_public(const Attributes& directory) {
+constexpr bool is_world_searchable(const Attributes& directory) {
   constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
   return (directory.mode & kSearchBits) == kSearchBits;
 }
@@ -31,12 +31,12 @@ constexpr bool is_public(const Attributes& directory) {
 constexpr uint64_t get_primary_id(const Attributes& attributes) {
   const auto node_id = static_cast<uint64_t>(attributes.inode);
   if (!attributes.is_sealed || attributes.inode == kRootInode) return node_id;
-  return node_id | kSealedBit | (is_public(attributes) ? kPublicBit : 0);
+  return node_id | kSealedBit | (is_world_searchable(attributes) ? kWorldSearchableBit : 0);
 }
 
 // The inverse of get_primary_id().
 constexpr InodeNumber get_primary_inode(uint64_t node_id) {
-  return InodeNumber{is_sealed_id(node_id) ? node_id % kPublicBit : node_id};
+  return InodeNumber{is_sealed_id(node_id) ? node_id % kWorldSearchableBit : node_id};
 }
 
 // IDs with both of the highest bits belong to bypass_handler.cc. Below the overlay bit, no

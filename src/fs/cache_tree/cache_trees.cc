@@ -43,7 +43,7 @@ Result<void> store_directory_tree(Context& context, Inode& directory, uint16_t t
     directory.record.set_label({directory.record.get_label().short_name, /*is_independent=*/1});
   }
   if (directory.record.cache_tree == 0) directory.record.cache_tree = tree;
-  directory.record.set_flag(kRestamping);
+  directory.record.set_flag(kInvalidating);
   return store_inode(context, directory);
 }
 
@@ -147,7 +147,7 @@ CacheEntryKind get_cache_entry_kind(const InodeRecord& file, const InodeRecord& 
 
 Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
                                              const Inode& directory, std::string_view name) {
-  const Inode parent = TRY(load_unsettled_inode(context, directory.record.parent));
+  const Inode parent = TRY(load_unrecovered_inode(context, directory.record.parent));
   return get_cache_entry_kind(file.record, directory.record, parent.record.get_label(), name);
 }
 

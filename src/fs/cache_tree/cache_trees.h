@@ -1,8 +1,8 @@
 // Cache trees. See journal/cache-trees.md.
 //
 // Invariants:
-// 1. A directory's `cache_tree` and `is_independent` change only from 0, and with kRestamping (R6).
-//    So a change of its entries that has read the old values conflicts on its shard (R2).
+// 1. A directory's `cache_tree` and `is_independent` change only from 0, and with kInvalidating
+//    (R6). So a change of its entries that has read the old values conflicts on its shard (R2).
 // 2. A directory whose `cache_tree` is neither 0 nor its parent's is the root of that tree. The
 //    tree's CacheTreeRecord exists exactly as long as the root has a name.
 // 3. A directory with `cache_tree` 0 whose parent is in a tree keeps that parent. Otherwise it

@@ -49,7 +49,7 @@ class ContentCache {
 
   struct Shard {
     std::mutex mutex;
-    std::optional<HintLog> log;
+    std::optional<CircularCache> log;
   };
 
   Shard& get_shard(InodeNumber inode) {

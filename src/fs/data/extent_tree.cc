@@ -117,7 +117,7 @@ Result<void> replace_in_leaf(Context& context, Inode& inode, Node leaf, BlockRan
     if (removed.block_count == 0) continue;
     inode.record.block_count -= removed.block_count;
     if (!extent.is_unwritten() && removed.first_block < inode.record.size / kBlockSize) {
-      TRY(list_overwrite_guard(context, inode));
+      TRY(invalidate_overwrite_guard(context, inode));
     }
     if (const auto unit = find_data_unit(context.layout, extent);
         unit && old_blocks == OldBlocks::kFree) {
@@ -140,8 +140,8 @@ Result<void> write_nodes(Context& context, const Inode& inode, Node entries, Ext
         TRY(context.get_allocator().write_record(bytes, context.priority));
     // The next write probably changes the last of these nodes.
     if (index + 1 == node_count && inode.is_in_overlay()) {
-      context.txn.add_copy_hint(get_inode_slot(context.layout, inode),
-                                TRY(reference.locate(context.layout)), bytes);
+      context.txn.cache_copy(get_inode_slot(context.layout, inode),
+                             TRY(reference.locate(context.layout)), bytes);
     }
     output.push_back({node.front().first_block, 0, reference.get_value()});
   }
@@ -211,7 +211,7 @@ Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, N
   // at the end can make an earlier node the root, or the node that the next append frees.
   const bool is_append = range.first >= inode.record.size / kBlockSize && !new_extents.empty() &&
                          new_extents.front().first_block == range.first;
-  if (height > 0 && !is_append) TRY(list_overwrite_guard(context, inode));
+  if (height > 0 && !is_append) TRY(invalidate_overwrite_guard(context, inode));
   ExtentVector entries(context.txn.get_arena());
   entries.reserve(inode.root.size() + new_extents.size() + 1);
   TRY(replace_in_node(context, inode, inode.root, height, range, new_extents, old_blocks, entries));

@@ -19,7 +19,7 @@ Result<void> read_block_prefix(Context& context, const Inode& inode, uint64_t bl
     if (extent.is_unwritten()) continue;
     const PoolOffset source{extent.target + (block - extent.first_block) * kBlockSize};
     if (!find_data_unit(context.layout, extent)) {
-      return context.get_image().read_data(context.worker.channel, source, output);
+      return context.get_image().read_data(context.worker.connection, source, output);
     }
     copy_bytes(
         TRY(context.txn.copy_guarded(get_inode_slot(context.layout, inode), source, output.size())),
@@ -76,7 +76,7 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
       stage_bytes(target, bytes);
       // The next write probably continues in this block.
       if (inode.is_in_overlay()) {
-        context.txn.add_copy_hint(get_inode_slot(context.layout, inode), target, bytes);
+        context.txn.cache_copy(get_inode_slot(context.layout, inode), target, bytes);
       }
     }
     extents.push_back({static_cast<uint32_t>(block), units.count, to_integer(target)});
@@ -101,7 +101,7 @@ Result<void> zero_block_range(Context& context, Inode& inode, uint64_t new_size,
 Result<void> prepare_growth(Context& context, Inode& inode, uint64_t new_size,
                             std::optional<uint64_t> write_offset) {
   if (inode.record.has_flag(kHasExcessBlocks)) {
-    return context.request_preparation(Preparation::kTrimExcessBlocks, inode.record.number);
+    return context.request_retry_action(RetryAction::kTrimExcessBlocks, inode.record.number);
   }
   const uint64_t size = inode.record.size;
   if (write_offset && *write_offset / kBlockSize <= size / kBlockSize) return {};
@@ -180,7 +180,7 @@ Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
     if (find_data_unit(context.layout, extent)) {
       reads.push_back(PoolOperation::make_read(source, part));
     } else {
-      TRY(context.get_image().read_data(context.worker.channel, source, part));
+      TRY(context.get_image().read_data(context.worker.connection, source, part));
     }
   }
   fill_hole(end);
@@ -219,7 +219,7 @@ Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
   // A refill of the reservation takes two round trips, so an append to a large file reserves as
   // many blocks as the file has.
   if (offset == inode.record.size && offset >= kMinPreallocationSize &&
-      context.worker.channel.is_remote()) {
+      context.worker.connection.is_remote()) {
     context.get_allocator().expect_units(Heap::kData, offset / kBlockSize);
   }
   TRY(write_blocks(context, inode, new_size, offset, data, lifetime));
@@ -231,7 +231,8 @@ Result<void> resize_data(Context& context, Inode& inode, uint64_t size) {
   if (size > kMaxFileSize) return make_error(EFBIG);
   const bool is_growing = size > inode.record.size;
   if (is_growing) TRY(prepare_growth(context, inode, size, std::nullopt));
-  if (size / kBlockSize < inode.record.size / kBlockSize) TRY(list_overwrite_guard(context, inode));
+  if (size / kBlockSize < inode.record.size / kBlockSize)
+    TRY(invalidate_overwrite_guard(context, inode));
   inode.record.size = size;
   if (is_growing) return {};
   context.priority = Priority::kEmergency;

@@ -8,23 +8,23 @@ namespace poolfs {
 namespace {
 
 // Returns the stores in the `size` bytes from index `start`.
-MappedStores select_stores(const MappedStores& stores, size_t start, size_t size) {
+MappedStores select_dirty_range(const MappedStores& stores, size_t start, size_t size) {
   return {stores.offset + start, stores.original.subspan(start, size),
           stores.modified.subspan(start, size)};
 }
 
 // Drops the unchanged bytes at both ends.
-MappedStores trim_stores(const MappedStores& stores) {
+MappedStores trim_dirty_range(const MappedStores& stores) {
   const auto& [offset, original, modified] = stores;
   const size_t start = std::ranges::mismatch(original, modified).in1 - original.begin();
   size_t end = original.size();
   while (end > start && original[end - 1] == modified[end - 1]) --end;
-  return select_stores(stores, start, end - start);
+  return select_dirty_range(stores, start, end - start);
 }
 
-Result<void> save_stores(OpenFile& file, const Caller& caller,
-                         const MappedStores& untrimmed_stores) {
-  const MappedStores stores = trim_stores(untrimmed_stores);
+Result<void> flush_dirty_pages(OpenFile& file, const Caller& caller,
+                               const MappedStores& untrimmed_range) {
+  const MappedStores stores = trim_dirty_range(untrimmed_range);
   if (stores.modified.empty()) return {};
   VersionChange change;
   TRY(run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
@@ -83,14 +83,14 @@ Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& 
   if (!state_->is_writable()) return make_error(EBADF);
   const size_t size = stores.modified.size();
   if (size != stores.original.size() || size > kMaxAtomicWriteSize) return make_error(EINVAL);
-  Result<void> result = save_stores(*state_, caller, stores);
+  Result<void> result = flush_dirty_pages(*state_, caller, stores);
   if (result || result.error().code != ENOSPC) return result;
   // On a full pool, the spare blocks cover kOverwriteBlockCount blocks at a time. An unaligned part
   // touches one block more than its size.
   constexpr size_t kPartSize = (kOverwriteBlockCount - 1) * kBlockSize;
   for (size_t start = 0; start < size; start += kPartSize) {
-    TRY(save_stores(*state_, caller,
-                    select_stores(stores, start, std::min(size - start, kPartSize))));
+    TRY(flush_dirty_pages(*state_, caller,
+                          select_dirty_range(stores, start, std::min(size - start, kPartSize))));
   }
   return {};
 }

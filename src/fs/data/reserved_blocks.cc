@@ -61,7 +61,7 @@ Result<void> map_unwritten_blocks(Context& context, Inode& inode, BlockRange ran
 Result<BlockRange> reserve_first_hole(Context& context, Inode& inode, BlockRange range,
                                       uint64_t max_count) {
   if (inode.record.has_flag(kHasExcessBlocks)) {
-    return context.request_preparation(Preparation::kTrimExcessBlocks, inode.record.number);
+    return context.request_retry_action(RetryAction::kTrimExcessBlocks, inode.record.number);
   }
   uint64_t block = range.first;
   for (int count = 0; count < kMaxSkippedExtentCount && block < range.end; ++count) {
@@ -85,7 +85,7 @@ Result<BlockRange> reserve_first_hole(Context& context, Inode& inode, BlockRange
 Result<BlockRange> free_unwritten_blocks(Context& context, InodeNumber number, BlockRange range,
                                          uint64_t max_count) {
   context.priority = Priority::kEmergency;
-  Inode inode = TRY(load_unsettled_inode(context, number));
+  Inode inode = TRY(load_unrecovered_inode(context, number));
   const ExtentVector extents = TRY(find_extents(context, inode, range));
   const auto extent =
       std::find_if(extents.rbegin(), extents.rend(), std::mem_fn(&Extent::is_unwritten));
@@ -159,7 +159,7 @@ class BlockLoan {
     const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
       const uint64_t count = context.get_allocator().count_available_units(Heap::kData);
       if (count == 0) return BlockRange{range.end, range.end};
-      Inode inode = TRY(load_unsettled_inode(context, file_.get_inode_number()));
+      Inode inode = TRY(load_unrecovered_inode(context, file_.get_inode_number()));
       return reserve_first_hole(context, inode, range, std::min(count, max_count));
     };
     while (range.first < range.end && max_count > 0) {
@@ -225,7 +225,7 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
       }));
   const auto has_free_space = [&]() -> Result<bool> {
     const Usage usage =
-        TRY(volume.run_with_channel(caller_.stop_token, load_heap_usage))[Heap::kData];
+        TRY(volume.run_with_connection(caller_.stop_token, load_heap_usage))[Heap::kData];
     return missing_count <= usage.capacity - usage.used;
   };
   if (TRY(has_free_space())) return {};

@@ -73,7 +73,7 @@ Result<size_t> run_write(OpenFile& file, const Caller& caller, const Body& body)
     });
     if (size || size.error().code != ENOSPC || !has_reserve) return size;
     size = write_into_reserved_blocks(file, caller, blocks, body);
-    if (get_retry_reason(size) != RetryReason::kNeedsPreparation) return size;
+    if (get_retry_reason(size) != RetryReason::kNeedsRetryAction) return size;
   }
 }
 

@@ -17,7 +17,7 @@ struct Page {
 
 Result<Page> load_page(Context& context, uint64_t index) {
   const PoolOffset address = TRY(locate_unit(context.layout, Heap::kPage, index));
-  if (context.txn.get_channel().is_remote()) context.txn.prefetch(address, kWordsPerPage);
+  if (context.txn.get_connection().is_remote()) context.txn.prefetch(address, kWordsPerPage);
   return Page{static_cast<uint32_t>(index), address,
               PageHeader::decode(TRY(context.txn.load(address)))};
 }
@@ -32,7 +32,7 @@ Result<Page> allocate_page(Context& context, const PageHeader& header) {
   Allocator& allocator = context.get_allocator();
   Page page = TRY(load_page(context, TRY(allocator.allocate_unit(Heap::kPage, Priority::kNormal))));
   page.header = header;
-  if (const auto next_page = allocator.peek_unit(Heap::kPage)) {
+  if (const auto next_page = allocator.get_next_unit(Heap::kPage)) {
     context.txn.prefetch(context.layout.get_unit(Heap::kPage, *next_page), kWordsPerPage);
   }
   return page;
@@ -46,14 +46,15 @@ Result<void> store_header(Context& context, const Page& page) {
 Result<PoolOffset> locate_root_word(const Layout& layout, const PageHeader& root_header) {
   if (root_header.parent_slot == PageHeader::kWorkerSlot &&
       root_header.parent < layout.get_worker_count()) {
-    return layout.get_retention_root_word(WorkerIndex{root_header.parent});
+    return layout.get_overflow_root_word(WorkerIndex{root_header.parent});
   }
-  return get_word_address(TRY(locate_unit(layout, Heap::kLine, root_header.parent)), kLaneRootWord);
+  return get_word_address(TRY(locate_unit(layout, Heap::kLine, root_header.parent)),
+                          kShardRootWord);
 }
 
-Result<LaneRoot> load_root(Context& context, const PageHeader& root_header) {
+Result<ShardRoot> load_root(Context& context, const PageHeader& root_header) {
   const auto root =
-      LaneRoot::decode(TRY(context.txn.load(TRY(locate_root_word(context.layout, root_header)))));
+      ShardRoot::decode(TRY(context.txn.load(TRY(locate_root_word(context.layout, root_header)))));
   if (root.height > kMaxListingHeight)
     return make_error(EIO, "a listing tree has height {}", root.height);
   return root;
@@ -61,7 +62,7 @@ Result<LaneRoot> load_root(Context& context, const PageHeader& root_header) {
 
 Result<void> store_root(Context& context, const PageHeader& root_header, uint32_t page,
                         uint32_t height) {
-  const LaneRoot root{page, height, TRY(load_root(context, root_header)).subdirectory_count};
+  const ShardRoot root{page, height, TRY(load_root(context, root_header)).subdirectory_count};
   return context.txn.store(TRY(locate_root_word(context.layout, root_header)), root.encode());
 }
 
@@ -96,7 +97,7 @@ void refresh_next_leaf(Context& context, const Page& parent, uint32_t slot) {
   const uint32_t next_slot = std::countr_one(parent.header.full_mask | make_mask(slot + 1));
   if ((parent.header.used_mask >> next_slot & 1) == 0) return;
   const auto word =
-      find_recent_word(context.worker.channel, get_page_slot(parent.address, next_slot));
+      find_recent_word(context.worker.connection, get_page_slot(parent.address, next_slot));
   if (!word) return;
   if (const auto leaf = locate_unit(context.layout, Heap::kPage, word->value ^ kHasPage)) {
     context.txn.refresh(*leaf, kWordsPerPage);
@@ -140,7 +141,7 @@ Result<ListingPosition> insert_below(Context& context, Page& page, uint32_t heig
 // wraps around, and leaves the slot's index there.
 Result<ListingPosition> allocate_slot(Context& context, const PageHeader& root_header,
                                       uint64_t& index) {
-  const LaneRoot root = TRY(load_root(context, root_header));
+  const ShardRoot root = TRY(load_root(context, root_header));
   std::optional<Page> old_root;
   if (root.height > 0) {
     old_root = TRY(load_page(context, root.page));
@@ -167,23 +168,24 @@ Result<ListingPosition> allocate_slot(Context& context, const PageHeader& root_h
 // The first free slot is usually one that another host's eviction has just freed, so this host's
 // cached copy of that page is stale and the commit would fail. A remote host therefore continues
 // after its previous slot, unless the page heap is exhausted.
-Result<ListingPosition> allocate_listing_slot(Context& context, const Lane& lane) {
-  const PageHeader root_header{.parent = lane.line, .is_root = true};
+Result<ListingPosition> allocate_listing_slot(Context& context, const DirectoryShard& shard) {
+  const PageHeader root_header{.parent = shard.line, .is_root = true};
   uint64_t index = 0;
   if (!context.volume.is_remote() || context.get_allocator().get_exhausted_heaps()[Heap::kPage]) {
     return allocate_slot(context, root_header, index);
   }
-  std::atomic<uint32_t>& cursor = context.volume.get_shard_state(lane.line).listing_cursor;
+  std::atomic<uint32_t>& cursor = context.volume.get_shard_state(shard.line).listing_cursor;
   index = cursor;
   const ListingPosition position = TRY(allocate_slot(context, root_header, index));
   cursor = static_cast<uint32_t>(index);
   return position;
 }
 
-Result<ListingPosition> allocate_retention_slot(Context& context) {
+Result<ListingPosition> allocate_overflow_tree_slot(Context& context) {
   uint64_t index = 0;
   return allocate_slot(
-      context, make_retention_root_header(get_stamp_worker(context.txn.get_stamp())), index);
+      context, make_overflow_root_header(get_transaction_worker(context.txn.get_transaction_id())),
+      index);
 }
 
 Result<void> store_listing_slot(Context& context, ListingPosition position,
@@ -225,7 +227,8 @@ void prefetch_listing_slot(Context& context, ListingPosition position) {
 bool has_listing_slot_hint(Context& context, ListingPosition position, RecordReference record) {
   const auto page = locate_unit(context.layout, Heap::kPage, position.page);
   if (!page) return false;
-  const auto word = find_recent_word(context.worker.channel, get_page_slot(*page, position.slot));
+  const auto word =
+      find_recent_word(context.worker.connection, get_page_slot(*page, position.slot));
   return word && word->value == (kHasRecord | record.get_value());
 }
 
@@ -238,7 +241,7 @@ void refresh_listing_slot(Context& context, ListingPosition position) {
 
 Result<std::optional<std::span<const std::byte>>> copy_any_listed_record(Context& context,
                                                                          uint32_t line) {
-  const LaneRoot root = TRY(load_root(context, {.parent = line}));
+  const ShardRoot root = TRY(load_root(context, {.parent = line}));
   if (root.height == 0) return std::nullopt;
   Page page = TRY(load_page(context, root.page));
   for (uint32_t height = root.height;; --height) {

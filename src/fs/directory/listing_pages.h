@@ -1,4 +1,4 @@
-// Each lane has a tree of listing pages whose leaves refer to the directory's name records.
+// Each shard has a tree of listing pages whose leaves refer to the directory's name records.
 //
 // Invariants:
 // 1. A record keeps its page and slot, and a page keeps its parent, except that a root gains one.
@@ -22,23 +22,23 @@ inline PoolOffset get_page_slot(PoolOffset page, uint32_t slot) {
   return get_word_address(page, slot + 1);
 }
 
-inline PageHeader make_retention_root_header(WorkerIndex worker) {
+inline PageHeader make_overflow_root_header(WorkerIndex worker) {
   return {.parent_slot = PageHeader::kWorkerSlot,
           .parent = static_cast<uint32_t>(worker),
           .is_root = true};
 }
 
 // Marks a slot as used. The caller then stores a record in it.
-Result<ListingPosition> allocate_listing_slot(Context& context, const Lane& lane);
-// Like allocate_listing_slot(), in the retention tree of the attempt's worker.
-Result<ListingPosition> allocate_retention_slot(Context& context);
+Result<ListingPosition> allocate_listing_slot(Context& context, const DirectoryShard& shard);
+// Like allocate_listing_slot(), in the overflow tree of the attempt's worker.
+Result<ListingPosition> allocate_overflow_tree_slot(Context& context);
 Result<void> store_listing_slot(Context& context, ListingPosition position, RecordReference record);
 Result<void> free_listing_slot(Context& context, ListingPosition position);
 void prefetch_listing_slot(Context& context, ListingPosition position);
 void refresh_listing_slot(Context& context, ListingPosition position);
 bool has_listing_slot_hint(Context& context, ListingPosition position, RecordReference record);
 
-// Returns any used slot of the lane with `line`, and its record.
+// Returns any used slot of the shard with `line`, and its record.
 Result<std::optional<std::span<const std::byte>>> copy_any_listed_record(Context& context,
                                                                          uint32_t line);
 

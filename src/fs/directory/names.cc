@@ -10,20 +10,20 @@ namespace {
 
 Result<std::optional<ImageEntry>> find_base_entry(Context& context, const Name& name) {
   if (!is_base_inode(name.directory)) return std::nullopt;
-  Channel& channel = context.worker.channel;
-  const ImageInode directory = TRY(context.volume.read_base_inode(channel, name.directory));
+  ReconnectingConnection& connection = context.worker.connection;
+  const ImageInode directory = TRY(context.volume.read_base_inode(connection, name.directory));
   if (directory.entry_count == 0) return std::nullopt;
-  return context.get_image().find_entry(channel, directory, name.text);
+  return context.get_image().find_entry(connection, directory, name.entry_name);
 }
 
-Result<void> update_counts(Context& context, const Lane& lane, Name& name, InodeNumber inode,
-                           uint32_t type, uint32_t serial_number) {
+Result<void> update_counts(Context& context, const DirectoryShard& shard, Name& name,
+                           InodeNumber inode, uint32_t type, uint32_t serial_number) {
   const int entry_count = int{inode != kNoInode} - int{name.exists()};
   const int subdirectory_count = int{S_ISDIR(type)} - int{S_ISDIR(name.type)};
   name.inode = inode;
   name.type = type;
   name.serial_number = serial_number;
-  return add_to_counts(context, lane, entry_count, subdirectory_count);
+  return add_to_counts(context, shard, entry_count, subdirectory_count);
 }
 
 SlotIndex get_slot_hint(const Inode& inode) {
@@ -31,17 +31,17 @@ SlotIndex get_slot_hint(const Inode& inode) {
 }
 
 // Writes the record for name.inode, at name.listing_position.
-Result<void> write_name_record(Context& context, const Lane& lane, Name& name) {
+Result<void> write_name_record(Context& context, const DirectoryShard& shard, Name& name) {
   const NameRecord record{.parent = name.directory,
-                          .name_length = static_cast<uint8_t>(name.text.size()),
+                          .name_length = static_cast<uint8_t>(name.entry_name.size()),
                           .type = static_cast<uint8_t>(name.type >> kTypeShift),
                           .listing_slot = static_cast<uint8_t>(name.listing_position.slot),
                           .listing_page = name.listing_position.page,
                           .inode = name.inode,
-                          .birth = lane.version,
+                          .insert_version = shard.version,
                           .serial_number = name.serial_number};
   const auto bytes =
-      context.txn.build_record({get_bytes(record), std::as_bytes(std::span(name.text))});
+      context.txn.build_record({get_bytes(record), std::as_bytes(std::span(name.entry_name))});
   const RecordReference reference =
       TRY(context.get_allocator().write_record(bytes, Priority::kNormal));
   if (bytes.size() <= kInodeSlotHintOffset) {
@@ -53,43 +53,44 @@ Result<void> write_name_record(Context& context, const Lane& lane, Name& name) {
   return store_entry(context.txn, name.entry, reference, bytes);
 }
 
-// Keeps the record of `name` available to the listings whose cut precedes its removal.
-Result<void> retire_name(Context& context, const Lane& lane, const Name& name) {
-  TRY(retain_name(context, name, lane.version));
-  return retire_record(context.worker, name.entry.reference, name.directory, lane.version);
+// Keeps the record of `name` available to the listings whose snapshot version precedes its removal.
+Result<void> log_name_removal(Context& context, const DirectoryShard& shard, const Name& name) {
+  TRY(retain_name(context, name, shard.version));
+  return append_to_removal_log(context.worker, name.entry.reference, name.directory, shard.version);
 }
 
 // Writes the record of `name`. If it replaces one, it reuses that record's table slot and listing
 // slot.
-Result<void> store_name(Context& context, const Lane& lane, Name& name) {
-  TRY(count_record_changes(context, lane, 1, name.entry.is_present ? 1 : 0));
+Result<void> store_name(Context& context, const DirectoryShard& shard, Name& name) {
+  TRY(count_record_changes(context, shard, 1, name.entry.is_present ? 1 : 0));
   if (name.entry.is_present) {
-    TRY(retire_name(context, lane, name));
+    TRY(log_name_removal(context, shard, name));
   } else {
-    name.listing_position = TRY(allocate_listing_slot(context, lane));
+    name.listing_position = TRY(allocate_listing_slot(context, shard));
   }
-  return write_name_record(context, lane, name);
+  return write_name_record(context, shard, name);
 }
 
 }  // namespace
 
-Result<Name> find_name(Context& context, const Inode& directory, std::string_view text,
-                       Lookahead lookahead) {
+Result<Name> find_name(Context& context, const Inode& directory, std::string_view entry_name,
+                       DependentReadScope read_scope) {
   TRY(check_permission(context.caller, directory, X_OK));
-  if (text.empty()) return make_error(ENOENT);
-  if (text.size() > kMaxNameLength) return make_error(ENAMETOOLONG);
-  if (is_dot_or_dot_dot(text) || text.find('/') != std::string_view::npos ||
-      text.find('\0') != std::string_view::npos) {
+  if (entry_name.empty()) return make_error(ENOENT);
+  if (entry_name.size() > kMaxNameLength) return make_error(ENAMETOOLONG);
+  if (is_dot_or_dot_dot(entry_name) || entry_name.find('/') != std::string_view::npos ||
+      entry_name.find('\0') != std::string_view::npos) {
     return make_error(EINVAL);
   }
   Name name;
   name.directory = directory.record.number;
-  name.text = text;
+  name.entry_name = entry_name;
   name.cache_tree = directory.record.cache_tree;
   // A directory that is not in the overlay has no name records, so a reader skips the table. A
   // writer still scans, because inserting the name needs its bucket version (R5).
   if (directory.is_in_overlay() || (context.txn.get_worker() && !directory.is_sealed)) {
-    name.entry = TRY(find_entry(context.txn, {RecordKind::kName, name.directory, text}, lookahead));
+    name.entry =
+        TRY(find_entry(context.txn, {RecordKind::kName, name.directory, entry_name}, read_scope));
   }
   if (name.entry.is_present) {
     const NameRecord record = TRY(decode_name(name.entry.record)).record;
@@ -129,43 +130,44 @@ Result<Inode> load_named_inode(Context& context, const Name& name) {
 Result<void> prefetch_name_change(Context& context, const Name& name) {
   if (!name.entry.is_present) return {};
   prefetch_listing_slot(context, name.listing_position);
-  return prefetch_ring(context.txn);
+  return prefetch_removal_log(context.txn);
 }
 
-Result<void> bind_name(Context& context, const Lane& lane, Name& name, const Inode& inode) {
-  TRY(update_counts(context, lane, name, inode.record.number, inode.record.mode & S_IFMT,
+Result<void> bind_name(Context& context, const DirectoryShard& shard, Name& name,
+                       const Inode& inode) {
+  TRY(update_counts(context, shard, name, inode.record.number, inode.record.mode & S_IFMT,
                     inode.record.get_serial_number()));
   name.inode_slot = get_slot_hint(inode);
-  return store_name(context, lane, name);
+  return store_name(context, shard, name);
 }
 
-Result<void> remove_name(Context& context, const Lane& lane, Name& name) {
-  TRY(update_counts(context, lane, name, kNoInode, 0, 0));
-  if (TRY(find_base_entry(context, name))) return store_name(context, lane, name);
-  TRY(count_record_changes(context, lane, 0, 1));
-  TRY(retire_name(context, lane, name));
+Result<void> remove_name(Context& context, const DirectoryShard& shard, Name& name) {
+  TRY(update_counts(context, shard, name, kNoInode, 0, 0));
+  if (TRY(find_base_entry(context, name))) return store_name(context, shard, name);
+  TRY(count_record_changes(context, shard, 0, 1));
+  TRY(log_name_removal(context, shard, name));
   TRY(free_listing_slot(context, name.listing_position));
   return remove_entry(context.txn, name.entry);
 }
 
-Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
-                       const Lane& target_lane, Name& target, const Inode& inode) {
+Result<void> move_name(Context& context, const DirectoryShard& source_shard, Name& source,
+                       const DirectoryShard& target_shard, Name& target, const Inode& inode) {
   target.inode_slot = get_slot_hint(inode);
   if (source.directory != target.directory || target.exists() || target.entry.is_present ||
       TRY(find_base_entry(context, source))) {
-    TRY(update_counts(context, target_lane, target, source.inode, source.type,
+    TRY(update_counts(context, target_shard, target, source.inode, source.type,
                       source.serial_number));
-    TRY(store_name(context, target_lane, target));
-    return remove_name(context, source_lane, source);
+    TRY(store_name(context, target_shard, target));
+    return remove_name(context, source_shard, source);
   }
   // The target takes over the source's listing slot, so no count and no page header changes.
   target.inode = source.inode;
   target.type = source.type;
   target.serial_number = source.serial_number;
   target.listing_position = source.listing_position;
-  TRY(count_record_changes(context, target_lane, 1, 1));
-  TRY(write_name_record(context, target_lane, target));
-  TRY(retire_name(context, source_lane, source));
+  TRY(count_record_changes(context, target_shard, 1, 1));
+  TRY(write_name_record(context, target_shard, target));
+  TRY(log_name_removal(context, source_shard, source));
   return remove_entry(context.txn, source.entry);
 }
 
@@ -182,12 +184,12 @@ void refresh_link_drop(Context& context, const Name& name, const Inode& inode) {
 
 // Another host's listing page changes often, so its cached words are probably stale and would fail
 // the commit. They are trusted only if the reclaim word and the listing slot are both cached, which
-// suggests that a Lookahead::kRemoval lookup has just fetched them.
+// suggests that a DependentReadScope::kRemoval lookup has just fetched them.
 void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) {
-  const Channel& channel = context.worker.channel;
+  const ReconnectingConnection& connection = context.worker.connection;
   const bool has_hints =
-      channel.is_remote() && name.entry.is_present && inode.is_in_overlay() &&
-      find_recent_word(channel, get_reclaim_word(context.layout, inode.entry.slot)) &&
+      connection.is_remote() && name.entry.is_present && inode.is_in_overlay() &&
+      find_recent_word(connection, get_reclaim_word(context.layout, inode.entry.slot)) &&
       has_listing_slot_hint(context, name.listing_position, name.entry.reference);
   if (!has_hints) refresh_link_drop(context, name, inode);
 }

@@ -8,7 +8,7 @@ namespace poolfs {
 // What a name in a directory refers to, within one attempt.
 struct Name {
   InodeNumber directory{};
-  std::string_view text;
+  std::string_view entry_name;
   InodeNumber inode = kNoInode;
   uint32_t type = 0;  // The S_IFMT bits.
   uint32_t serial_number = 0;
@@ -20,25 +20,28 @@ struct Name {
   bool exists() const { return inode != kNoInode; }
 };
 
-inline bool is_dot_or_dot_dot(std::string_view text) { return text == "." || text == ".."; }
+inline bool is_dot_or_dot_dot(std::string_view entry_name) {
+  return entry_name == "." || entry_name == "..";
+}
 
-// Checks the search permission and the syntax of `text`, which must not be "." or "..".
-Result<Name> find_name(Context& context, const Inode& directory, std::string_view text,
-                       Lookahead lookahead = Lookahead::kMetadata);
+// Checks the search permission and the syntax of `entry_name`, which must not be "." or "..".
+Result<Name> find_name(Context& context, const Inode& directory, std::string_view entry_name,
+                       DependentReadScope read_scope = DependentReadScope::kMetadata);
 // Fails with ENOENT if the name does not exist.
 Result<Inode> load_named_inode(Context& context, const Name& name);
-// Announces the words that changing or removing `name` will list.
+// Prefetches the words that changing or removing `name` will write.
 Result<void> prefetch_name_change(Context& context, const Name& name);
 
 // Makes `name` refer to `inode`, which has its line unless it is a base inode.
-Result<void> bind_name(Context& context, const Lane& lane, Name& name, const Inode& inode);
+Result<void> bind_name(Context& context, const DirectoryShard& shard, Name& name,
+                       const Inode& inode);
 // Leaves a whiteout if the base image has the name.
-Result<void> remove_name(Context& context, const Lane& lane, Name& name);
+Result<void> remove_name(Context& context, const DirectoryShard& shard, Name& name);
 // Makes `target` refer to `inode`, which is that of `source`, and removes `source`.
-Result<void> move_name(Context& context, const Lane& source_lane, Name& source,
-                       const Lane& target_lane, Name& target, const Inode& inode);
+Result<void> move_name(Context& context, const DirectoryShard& source_shard, Name& source,
+                       const DirectoryShard& target_shard, Name& target, const Inode& inode);
 
-// Announces the words that drop_link() will list.
+// Prefetches the words that drop_link() will write.
 void prefetch_link_drop(Context& context, const Name& name, const Inode& inode);
 // Like prefetch_link_drop(), but also fetches the words that are cached.
 void refresh_link_drop(Context& context, const Name& name, const Inode& inode);

@@ -7,209 +7,214 @@
 namespace poolfs {
 namespace {
 
-// A host has at most kMaxLanesPerHost shards in a directory, and adds a second one only while the
-// directory has fewer than kMaxLaneCountForExtraLane. That leaves room for the first shards of
+// A host has at most kMaxShardsPerHost shards in a directory, and adds a second one only while the
+// directory has fewer than kMaxShardCountForExtraShard. That leaves room for the first shards of
 // other hosts.
-constexpr size_t kMaxLanesPerHost = 8;
-constexpr size_t kMaxLaneCountForExtraLane = kMaxLaneCount * 7 / 8;
+constexpr size_t kMaxShardsPerHost = 8;
+constexpr size_t kMaxShardCountForExtraShard = kMaxDirectoryShardCount * 7 / 8;
 
 Result<ImageInode> read_base_directory(Context& context, const Inode& directory) {
   if (is_base_inode(directory.record.number)) {
-    return context.volume.read_base_inode(context.worker.channel, directory.record.number);
+    return context.volume.read_base_inode(context.worker.connection, directory.record.number);
   }
   return ImageInode{.attributes = {.link_count = 2}};
 }
 
 // Reserves the shard with `line` among this host's threads until the commit ends. A remote commit
 // takes a round trip, and a second commit on the same shard in that time would conflict.
-bool try_lock_lane(Context& context, uint32_t line) {
+bool try_lock_shard(Context& context, uint32_t line) {
   SlotLock& lock = context.shard_locks[context.shard_locks[0] ? 1 : 0];
   lock = context.volume.get_shard_state(line).try_lock();
   return lock != nullptr;
 }
 
-Result<bool> should_add_lane(Context& context, size_t lane_count, size_t own_lane_count) {
-  if (lane_count == 0) return true;
-  if (own_lane_count >= (lane_count < kMaxLaneCountForExtraLane ? kMaxLanesPerHost : 1))
+Result<bool> should_add_shard(Context& context, size_t shard_count, size_t own_shard_count) {
+  if (shard_count == 0) return true;
+  if (own_shard_count >= (shard_count < kMaxShardCountForExtraShard ? kMaxShardsPerHost : 1))
     return false;
-  if (context.txn.get_conflict_count() == 0 || lane_count == kMaxLaneCount) return false;
+  if (context.txn.get_conflict_count() == 0 || shard_count == kMaxDirectoryShardCount) return false;
   Allocator& allocator = context.get_allocator();
-  const Heap record_heap = Allocator::get_record_heap((lane_count + 1) * sizeof(LaneTableEntry));
+  const Heap record_heap = Allocator::get_record_heap((shard_count + 1) * sizeof(ShardTableEntry));
   return TRY(allocator.try_require(Heap::kLine, 1)) && TRY(allocator.try_require(record_heap, 1));
 }
 
-// Returns the index and the line of the host's own lane, of a new one, or of one that it shares.
-Result<std::pair<uint32_t, uint32_t>> choose_lane(Context& context, const Inode& directory) {
+// Returns the index and the line of the host's own shard, of a new one, or of one that it shares.
+Result<std::pair<uint32_t, uint32_t>> choose_shard(Context& context, const Inode& directory) {
   Transaction& txn = context.txn;
-  const PoolOffset table_address = get_inode_word(context.layout, directory, kLaneTableWord);
+  const PoolOffset table_address = get_inode_word(context.layout, directory, kShardTableWord);
   const Word table_word = TRY(txn.load_original(table_address));
   // A mapped host remembers its own shard for as long as `table_word` is unchanged. That saves
   // copying and searching a table that grows with the number of hosts.
-  auto& hints = get_worker_state(context.worker).lane_hints;
-  LaneHint& hint = hints[directory.record.line % hints.size()];
+  auto& metadata_cache = get_worker_state(context.worker).shard_hints;
+  ShardHint& hint = metadata_cache[directory.record.line % metadata_cache.size()];
   if (hint.table_address == table_address && hint.table_word == table_word)
     return std::pair(hint.index, hint.line);
 
-  const auto lanes = TRY(load_lanes(context, directory));
+  const auto shards = TRY(load_shards(context, directory));
   const auto host = static_cast<uint32_t>(context.host.get_index());
-  const uint32_t owner = host % kMaxLaneCount + 1;
-  size_t own_lane_count = 0;
-  uint32_t shared_index = lanes.empty() ? 0 : host % lanes.size();
-  for (uint32_t index = 0; index < lanes.size(); ++index) {
-    if (lanes[index].owner != owner) continue;
-    if (!context.volume.is_remote()) hint = {table_word, table_address, index, lanes[index].line};
-    if (!context.volume.is_remote() || try_lock_lane(context, lanes[index].line)) {
-      return std::pair(index, lanes[index].line);
+  const uint32_t owner = host % kMaxDirectoryShardCount + 1;
+  size_t own_shard_count = 0;
+  uint32_t shared_index = shards.empty() ? 0 : host % shards.size();
+  for (uint32_t index = 0; index < shards.size(); ++index) {
+    if (shards[index].owner != owner) continue;
+    if (!context.volume.is_remote()) hint = {table_word, table_address, index, shards[index].line};
+    if (!context.volume.is_remote() || try_lock_shard(context, shards[index].line)) {
+      return std::pair(index, shards[index].line);
     }
-    if (context.worker.channel.generate_random() % ++own_lane_count == 0) shared_index = index;
+    if (context.worker.connection.generate_random() % ++own_shard_count == 0) shared_index = index;
   }
-  if (!TRY(should_add_lane(context, lanes.size(), own_lane_count))) {
-    return std::pair(shared_index, lanes[shared_index].line);
+  if (!TRY(should_add_shard(context, shards.size(), own_shard_count))) {
+    return std::pair(shared_index, shards[shared_index].line);
   }
   const uint32_t line = TRY(context.get_allocator().allocate_unit(Heap::kLine, Priority::kNormal));
-  txn.refresh(get_lane_word(context.layout, line, kLaneVersionWord), kWordsPerLine);
-  std::pmr::vector<LaneTableEntry> new_lanes(lanes.begin(), lanes.end(), txn.get_arena());
-  new_lanes.push_back({line, owner});
-  TRY(store_lanes(context, directory, new_lanes, Priority::kNormal));
-  return std::pair(static_cast<uint32_t>(lanes.size()), line);
+  txn.refresh(get_shard_word(context.layout, line, kShardVersionWord), kWordsPerLine);
+  std::pmr::vector<ShardTableEntry> new_shards(shards.begin(), shards.end(), txn.get_arena());
+  new_shards.push_back({line, owner});
+  TRY(store_shards(context, directory, new_shards, Priority::kNormal));
+  return std::pair(static_cast<uint32_t>(shards.size()), line);
 }
 
-// Returns the lanes, after starting to load them.
-Result<std::span<const LaneTableEntry>> refresh_lanes(Context& context, const Inode& directory) {
-  const auto lanes = TRY(load_lanes(context, directory));
-  for (const LaneTableEntry& lane : lanes) {
-    context.txn.refresh(get_lane_word(context.layout, lane.line, kLaneVersionWord), kWordsPerLine);
+// Returns the shards, after starting to load them.
+Result<std::span<const ShardTableEntry>> refresh_shards(Context& context, const Inode& directory) {
+  const auto shards = TRY(load_shards(context, directory));
+  for (const ShardTableEntry& shard : shards) {
+    context.txn.refresh(get_shard_word(context.layout, shard.line, kShardVersionWord),
+                        kWordsPerLine);
   }
-  return lanes;
+  return shards;
 }
 
-Result<void> add_to_lane_word(Context& context, const Lane& lane, LaneWord word, uint64_t addend) {
+Result<void> add_to_shard_word(Context& context, const DirectoryShard& shard, ShardWord word,
+                               uint64_t addend) {
   if (addend == 0) return {};
-  const PoolOffset address = get_lane_word(context.layout, lane.line, word);
+  const PoolOffset address = get_shard_word(context.layout, shard.line, word);
   return context.txn.store(address, TRY(context.txn.load(address)) + addend);
 }
 
 }  // namespace
 
-Result<std::span<const LaneTableEntry>> load_lanes(Context& context, const Inode& directory) {
-  if (!directory.is_in_overlay()) return std::span<const LaneTableEntry>();
-  const PoolOffset address = get_inode_word(context.layout, directory, kLaneTableWord);
+Result<std::span<const ShardTableEntry>> load_shards(Context& context, const Inode& directory) {
+  if (!directory.is_in_overlay()) return std::span<const ShardTableEntry>();
+  const PoolOffset address = get_inode_word(context.layout, directory, kShardTableWord);
   const uint64_t value = TRY(context.txn.load(address));
-  if (value == 0) return std::span<const LaneTableEntry>();
-  return decode_lane_table(context.layout,
-                           TRY(context.txn.copy_record(address, RecordReference(value))));
+  if (value == 0) return std::span<const ShardTableEntry>();
+  return decode_shard_table(context.layout,
+                            TRY(context.txn.copy_record(address, RecordReference(value))));
 }
 
-Result<void> store_lanes(Context& context, const Inode& directory,
-                         std::span<const LaneTableEntry> lanes, Priority priority) {
+Result<void> store_shards(Context& context, const Inode& directory,
+                          std::span<const ShardTableEntry> shards, Priority priority) {
   Transaction& txn = context.txn;
-  const PoolOffset address = get_inode_word(context.layout, directory, kLaneTableWord);
+  const PoolOffset address = get_inode_word(context.layout, directory, kShardTableWord);
   if (const uint64_t value = TRY(txn.load(address)); value != 0) {
     TRY(context.get_allocator().free_record(RecordReference(value)));
   }
-  if (lanes.empty()) return txn.store(address, 0);
-  const auto bytes = txn.build_record({std::as_bytes(lanes)});
+  if (shards.empty()) return txn.store(address, 0);
+  const auto bytes = txn.build_record({std::as_bytes(shards)});
   const RecordReference reference = TRY(context.get_allocator().write_record(bytes, priority));
-  txn.add_copy_hint(address, TRY(reference.locate(context.layout)), bytes);
+  txn.cache_copy(address, TRY(reference.locate(context.layout)), bytes);
   return txn.store(address, kHasRecord | reference.get_value());
 }
 
-Result<void> prefetch_usable_lanes(Context& context, const Inode& directory) {
-  const auto lanes = TRY(load_lanes(context, directory));
+Result<void> prefetch_usable_shards(Context& context, const Inode& directory) {
+  const auto shards = TRY(load_shards(context, directory));
   const auto host = static_cast<uint32_t>(context.host.get_index());
-  for (size_t index = 0; index < lanes.size(); ++index) {
-    if (lanes[index].owner != host % kMaxLaneCount + 1 && index != host % lanes.size()) continue;
-    context.txn.prefetch(get_lane_word(context.layout, lanes[index].line, kLaneVersionWord),
+  for (size_t index = 0; index < shards.size(); ++index) {
+    if (shards[index].owner != host % kMaxDirectoryShardCount + 1 && index != host % shards.size())
+      continue;
+    context.txn.prefetch(get_shard_word(context.layout, shards[index].line, kShardVersionWord),
                          kWordsPerLine);
   }
   return {};
 }
 
-Result<Lane> enter_lane(Context& context, Inode& directory) {
+Result<DirectoryShard> enter_shard(Context& context, Inode& directory) {
   Transaction& txn = context.txn;
   if (!directory.is_in_overlay()) TRY(store_inode(context, directory));
-  const auto [index, line] = TRY(choose_lane(context, directory));
-  const PoolOffset version_word = get_lane_word(context.layout, line, kLaneVersionWord);
-  if (txn.get_channel().is_remote()) txn.prefetch(version_word, kWordsPerLine);
-  const Lane lane{
-      line, LaneVersion::make(index, TRY(decode_lane_version(TRY(txn.load(version_word)))) + 1)};
-  const PoolOffset time_word = get_lane_word(context.layout, lane.line, kLaneTimeWord);
+  const auto [index, line] = TRY(choose_shard(context, directory));
+  const PoolOffset version_word = get_shard_word(context.layout, line, kShardVersionWord);
+  if (txn.get_connection().is_remote()) txn.prefetch(version_word, kWordsPerLine);
+  const DirectoryShard shard{
+      line, ShardVersion::make(index, TRY(decode_shard_version(TRY(txn.load(version_word)))) + 1)};
+  const PoolOffset time_word = get_shard_word(context.layout, shard.line, kShardTimeWord);
   context.observe_change_time(static_cast<Timestamp>(TRY(txn.load(time_word))));
   TRY(txn.store(time_word, context.get_time()));
-  return lane;
+  return shard;
 }
 
-Result<void> add_to_counts(Context& context, const Lane& lane, int entry_count,
+Result<void> add_to_counts(Context& context, const DirectoryShard& shard, int entry_count,
                            int subdirectory_count) {
   Transaction& txn = context.txn;
-  TRY(add_to_lane_word(context, lane, kLaneEntryCountWord, LaneCounts{entry_count, 0}.encode()));
+  TRY(add_to_shard_word(context, shard, kShardEntryCountWord,
+                        ShardCounts{entry_count, 0}.encode()));
   if (subdirectory_count != 0) {
-    const PoolOffset address = get_lane_word(context.layout, lane.line, kLaneRootWord);
-    auto root = LaneRoot::decode(TRY(txn.load(address)));
+    const PoolOffset address = get_shard_word(context.layout, shard.line, kShardRootWord);
+    auto root = ShardRoot::decode(TRY(txn.load(address)));
     root.subdirectory_count += subdirectory_count;
     TRY(txn.store(address, root.encode()));
   }
   return {};
 }
 
-Result<void> count_record_changes(Context& context, const Lane& lane, int added_count,
+Result<void> count_record_changes(Context& context, const DirectoryShard& shard, int added_count,
                                   int removed_count) {
-  TRY(add_to_lane_word(context, lane, kLaneVersionWord, added_count + removed_count));
-  return add_to_lane_word(context, lane, kLaneEntryCountWord,
-                          LaneCounts{0, added_count - removed_count}.encode());
+  TRY(add_to_shard_word(context, shard, kShardVersionWord, added_count + removed_count));
+  return add_to_shard_word(context, shard, kShardEntryCountWord,
+                           ShardCounts{0, added_count - removed_count}.encode());
 }
 
 Result<void> require_unchanged_permissions(Context& context, const Inode& directory) {
   if (!directory.is_in_overlay()) return list_entry(context.txn, directory.entry);
-  const auto lanes = TRY(load_lanes(context, directory));
-  if (lanes.empty())
-    return context.txn.list(get_inode_word(context.layout, directory, kLaneTableWord));
-  const uint32_t line = lanes[static_cast<uint32_t>(context.host.get_index()) % lanes.size()].line;
-  return context.txn.list(get_lane_word(context.layout, line, kLaneTimeWord));
+  const auto shards = TRY(load_shards(context, directory));
+  if (shards.empty())
+    return context.txn.add_to_write_set(get_inode_word(context.layout, directory, kShardTableWord));
+  const uint32_t line =
+      shards[static_cast<uint32_t>(context.host.get_index()) % shards.size()].line;
+  return context.txn.add_to_write_set(get_shard_word(context.layout, line, kShardTimeWord));
 }
 
 Result<void> require_removable_directory(Context& context, const Inode& directory) {
   if (directory.record.has_flag(kPinned)) return make_error(EBUSY);
   Transaction& txn = context.txn;
-  const auto lanes = TRY(refresh_lanes(context, directory));
+  const auto shards = TRY(refresh_shards(context, directory));
   uint64_t entry_count = TRY(read_base_directory(context, directory)).entry_count;
-  for (const LaneTableEntry& lane : lanes) {
-    entry_count += TRY(txn.load(get_lane_word(context.layout, lane.line, kLaneEntryCountWord)));
+  for (const ShardTableEntry& shard : shards) {
+    entry_count += TRY(txn.load(get_shard_word(context.layout, shard.line, kShardEntryCountWord)));
   }
-  if (LaneCounts::decode(entry_count).entry_count != 0) return make_error(ENOTEMPTY);
-  for (const LaneTableEntry& lane : lanes) {
-    TRY(txn.list(get_lane_word(context.layout, lane.line, kLaneTimeWord)));
+  if (ShardCounts::decode(entry_count).entry_count != 0) return make_error(ENOTEMPTY);
+  for (const ShardTableEntry& shard : shards) {
+    TRY(txn.add_to_write_set(get_shard_word(context.layout, shard.line, kShardTimeWord)));
   }
   // A base directory that is not in the overlay has no shard table word. Removing it and creating
   // its first entry both insert its inode record, so both write the same bucket version, and only
   // one commits (R5).
   if (!directory.is_in_overlay()) return {};
-  return txn.list(get_inode_word(context.layout, directory, kLaneTableWord));
+  return txn.add_to_write_set(get_inode_word(context.layout, directory, kShardTableWord));
 }
 
-Result<void> finish_restamping(Context& context, Inode& directory) {
-  for (const LaneTableEntry& lane : TRY(refresh_lanes(context, directory))) {
-    const PoolOffset address = get_lane_word(context.layout, lane.line, kLaneTimeWord);
-    TRY(directory.record.has_flag(kClearsLaneTimes) ? context.txn.store(address, 0)
-                                                    : context.txn.list(address));
+Result<void> finish_invalidating(Context& context, Inode& directory) {
+  for (const ShardTableEntry& shard : TRY(refresh_shards(context, directory))) {
+    const PoolOffset address = get_shard_word(context.layout, shard.line, kShardTimeWord);
+    TRY(directory.record.has_flag(kClearsShardTimes) ? context.txn.store(address, 0)
+                                                     : context.txn.add_to_write_set(address));
   }
-  TRY(context.txn.list(get_inode_word(context.layout, directory, kLaneTableWord)));
-  directory.record.set_flag(kRestamping, false);
-  directory.record.set_flag(kClearsLaneTimes, false);
+  TRY(context.txn.add_to_write_set(get_inode_word(context.layout, directory, kShardTableWord)));
+  directory.record.set_flag(kInvalidating, false);
+  directory.record.set_flag(kClearsShardTimes, false);
   return store_inode(context, directory);
 }
 
 Result<void> refresh_attributes(Context& context, const Inode& inode) {
-  if (inode.is_directory()) TRY(refresh_lanes(context, inode));
+  if (inode.is_directory()) TRY(refresh_shards(context, inode));
   refresh_times(context, inode);
   return {};
 }
 
 Result<Attributes> load_attributes(Context& context, const Inode& inode) {
   refresh_times(context, inode);
-  std::span<const LaneTableEntry> lanes;
+  std::span<const ShardTableEntry> shards;
   if (inode.is_directory()) {
-    lanes = TRY(refresh_lanes(context, inode));
+    shards = TRY(refresh_shards(context, inode));
     // If loading the shard table took a batch, that has consumed the first refresh. Repeat it, so
     // that the times arrive in the same batch as the shards.
     refresh_times(context, inode);
@@ -224,21 +229,21 @@ Result<Attributes> load_attributes(Context& context, const Inode& inode) {
 
   uint64_t link_count = TRY(read_base_directory(context, inode)).attributes.link_count;
   std::optional<Timestamp> latest_time;
-  for (const LaneTableEntry& lane : lanes) {
+  for (const ShardTableEntry& shard : shards) {
     const uint64_t root =
-        TRY(context.txn.load(get_lane_word(context.layout, lane.line, kLaneRootWord)));
-    link_count += LaneRoot::decode(root).subdirectory_count;
+        TRY(context.txn.load(get_shard_word(context.layout, shard.line, kShardRootWord)));
+    link_count += ShardRoot::decode(root).subdirectory_count;
     // The shard times stay out of the read set: each change of an entry writes one, so validating
     // them could starve in a busy directory. Only their maximum is used, which needs no common
     // instant.
-    const auto time = static_cast<Timestamp>(
-        TRY(context.txn.peek(get_lane_word(context.layout, lane.line, kLaneTimeWord))));
+    const auto time = static_cast<Timestamp>(TRY(
+        context.txn.load_unvalidated(get_shard_word(context.layout, shard.line, kShardTimeWord))));
     if (time != 0) latest_time = std::max(latest_time.value_or(time), time);
   }
   if (!inode.record.is_orphan()) {
-    attributes.link_count = extract_bits(link_count, 0, LaneRoot::kSubdirectoryBits);
+    attributes.link_count = extract_bits(link_count, 0, ShardRoot::kSubdirectoryBits);
   }
-  if (latest_time && !inode.record.has_flag(kClearsLaneTimes)) {
+  if (latest_time && !inode.record.has_flag(kClearsShardTimes)) {
     context.observe_change_time(*latest_time);
     attributes.modify_time = *latest_time;
     attributes.change_time = std::max(attributes.change_time, *latest_time);

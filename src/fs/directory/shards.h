@@ -14,30 +14,30 @@
 
 namespace poolfs {
 
-// The lane that an attempt changes a directory through.
-struct Lane {
+// The shard that an attempt changes a directory through.
+struct DirectoryShard {
   uint32_t line = 0;
-  LaneVersion version;  // Of this change.
+  ShardVersion version;  // Of this change.
 };
 
-inline PoolOffset get_lane_word(const Layout& layout, uint32_t line, LaneWord word) {
+inline PoolOffset get_shard_word(const Layout& layout, uint32_t line, ShardWord word) {
   return get_word_address(layout.get_unit(Heap::kLine, line), word);
 }
 
-Result<std::span<const LaneTableEntry>> load_lanes(Context& context, const Inode& directory);
-// Replaces the lane table.
-Result<void> store_lanes(Context& context, const Inode& directory,
-                         std::span<const LaneTableEntry> lanes, Priority priority);
+Result<std::span<const ShardTableEntry>> load_shards(Context& context, const Inode& directory);
+// Replaces the shard table.
+Result<void> store_shards(Context& context, const Inode& directory,
+                          std::span<const ShardTableEntry> shards, Priority priority);
 
-// Announces the words of the lanes that enter_lane() may choose.
-Result<void> prefetch_usable_lanes(Context& context, const Inode& directory);
+// Prefetches the words of the shards that enter_shard() may choose.
+Result<void> prefetch_usable_shards(Context& context, const Inode& directory);
 // Starts a change of `directory`'s entries, once per attempt. Copies it up if need be.
-Result<Lane> enter_lane(Context& context, Inode& directory);
-Result<void> add_to_counts(Context& context, const Lane& lane, int entry_count,
+Result<DirectoryShard> enter_shard(Context& context, Inode& directory);
+Result<void> add_to_counts(Context& context, const DirectoryShard& shard, int entry_count,
                            int subdirectory_count);
-// Advances the lane's version and record count. A listing derives from them how many name records
+// Advances the shard's version and record count. A listing derives from them how many name records
 // it must find, so every addition and removal of one is counted.
-Result<void> count_record_changes(Context& context, const Lane& lane, int added_count,
+Result<void> count_record_changes(Context& context, const DirectoryShard& shard, int added_count,
                                   int removed_count);
 
 // For a commit that depends on the permissions of `directory` but changes none of its entries. Adds
@@ -49,14 +49,14 @@ Result<void> require_unchanged_permissions(Context& context, const Inode& direct
 // insertion conflicts (R6).
 Result<void> require_removable_directory(Context& context, const Inode& directory);
 // The second step of a change of the directory's attributes. Writes the time word of every shard,
-// which fails each operation that has read the old attributes, and clears kRestamping. No new
+// which fails each operation that has read the old attributes, and clears kInvalidating. No new
 // operation passes that flag, so only the finitely many in flight can conflict, and this cannot
 // starve.
-Result<void> finish_restamping(Context& context, Inode& directory);
+Result<void> finish_invalidating(Context& context, Inode& directory);
 
-// Combines the record, the times and the lanes of any inode.
+// Combines the record, the times and the shards of any inode.
 Result<Attributes> load_attributes(Context& context, const Inode& inode);
-// Announces the words that load_attributes() will load.
+// Prefetches the words that load_attributes() will load.
 Result<void> refresh_attributes(Context& context, const Inode& inode);
 
 }  // namespace poolfs

@@ -17,7 +17,7 @@ Result<uint64_t> load_max_file_blocks(Context& context, uint16_t tree, uint64_t 
   if (!record || record->max_block_count == 0) return UINT64_MAX;
   uint64_t limit = std::min(record->max_block_count, context.layout.get_unit_count(Heap::kData));
   if (std::cmp_greater(block_count, context.volume.get_evictor().get_max_block_count() / 2)) {
-    const PressureWords words = TRY(load_pressure_words(context.worker.channel));
+    const PressureWords words = TRY(load_pressure_words(context.worker.connection));
     limit = std::min<uint64_t>(limit, words.get_limit().block_count);
   }
   return limit / 2;

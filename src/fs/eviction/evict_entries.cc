@@ -14,7 +14,7 @@ namespace {
 
 // A removal adds about 9 words to the write set.
 constexpr size_t kGroupSize = 32;
-// The first conflicts only refresh hints. Each further one halves the group.
+// The first conflicts only refresh cached words. Each further one halves the group.
 constexpr uint32_t kMaxFullGroupConflicts = 2;
 
 using Group = std::span<const EvictionCandidate* const>;
@@ -46,11 +46,12 @@ void refresh_pages(Transaction& txn, const std::set<uint32_t>& pages) {
 
 // Returns the parents whose masks a removal from `pages` may change: those of full pages, and those
 // of all leaves, which may become empty.
-std::set<uint32_t> find_parent_pages(const Channel& channel, const std::set<uint32_t>& pages,
-                                     bool are_leaves) {
+std::set<uint32_t> find_parent_pages(const ReconnectingConnection& connection,
+                                     const std::set<uint32_t>& pages, bool are_leaves) {
   std::set<uint32_t> parents;
   for (const uint32_t page : pages) {
-    const auto word = find_recent_word(channel, channel.get_layout().get_unit(Heap::kPage, page));
+    const auto word =
+        find_recent_word(connection, connection.get_layout().get_unit(Heap::kPage, page));
     const auto header = PageHeader::decode(word ? word->value : 0);
     if (header.used_mask != 0 && !header.is_root &&
         (are_leaves || header.full_mask == PageHeader::kAllSlots)) {
@@ -60,10 +61,10 @@ std::set<uint32_t> find_parent_pages(const Channel& channel, const std::set<uint
   return parents;
 }
 
-// Lets a remote host build the transaction of `group` from hints, after about three batches.
+// Lets a remote host build the transaction of `group` from cached words, after about three batches.
 Result<void> fetch_group_hints(Transaction& txn, Group group) {
   const Layout& layout = txn.get_layout();
-  const WorkerIndex worker = get_stamp_worker(txn.get_stamp());
+  const WorkerIndex worker = get_transaction_worker(txn.get_transaction_id());
   std::vector<EntryKey> keys;
   std::set<InodeNumber> directories;
   std::set<uint32_t> pages;
@@ -75,21 +76,23 @@ Result<void> fetch_group_hints(Transaction& txn, Group group) {
   for (const InodeNumber directory : directories) keys.push_back({RecordKind::kInode, directory});
   TRY(fetch_hints(txn, keys, [&] {
     for (const auto* candidate : group) prefetch_reclaim_bit(txn, candidate->inode_slot);
-    txn.prefetch(layout.get_ring_word(worker));
+    txn.prefetch(layout.get_removal_log_word(worker));
     refresh_pages(txn, pages);
   }));
-  const auto ring_word = find_recent_word(txn.get_channel(), layout.get_ring_word(worker));
-  const uint64_t ring_head = RingState::decode(ring_word ? ring_word->value : 0).head;
-  pages = find_parent_pages(txn.get_channel(), pages, /*are_leaves=*/true);
+  const auto removal_log_word =
+      find_recent_word(txn.get_connection(), layout.get_removal_log_word(worker));
+  const uint64_t removal_log_head =
+      RemovalLogState::decode(removal_log_word ? removal_log_word->value : 0).head;
+  pages = find_parent_pages(txn.get_connection(), pages, /*are_leaves=*/true);
   for (uint32_t height = 2; height == 2 || (height <= kMaxListingHeight && !pages.empty());
        ++height) {
     TRY(fetch_hints(txn, {}, [&] {
       for (size_t index = 0; index < group.size(); ++index) {
-        txn.prefetch(layout.get_ring_entry(worker, ring_head + index), 2);
+        txn.prefetch(layout.get_removal_log_entry(worker, removal_log_head + index), 2);
       }
       refresh_pages(txn, pages);
     }));
-    pages = find_parent_pages(txn.get_channel(), pages, /*are_leaves=*/false);
+    pages = find_parent_pages(txn.get_connection(), pages, /*are_leaves=*/false);
   }
   return {};
 }
@@ -97,11 +100,11 @@ Result<void> fetch_group_hints(Transaction& txn, Group group) {
 // Returns nothing for a directory that is gone, or whose attributes must not be used yet.
 Result<std::optional<Inode>> load_tree_directory(Context& context, InodeNumber number,
                                                  uint16_t tree) {
-  auto directory = load_unsettled_inode(context, number);
+  auto directory = load_unrecovered_inode(context, number);
   if (!directory && directory.error().code == ESTALE) return std::nullopt;
   const Inode inode = TRY(std::move(directory));
   const bool is_usable = inode.is_directory() && inode.record.cache_tree == tree &&
-                         !inode.record.has_flag(kRestamping);
+                         !inode.record.has_flag(kInvalidating);
   return is_usable ? std::optional(inode) : std::nullopt;
 }
 
@@ -119,7 +122,7 @@ class GroupRemoval {
         directories_[candidate->directory].inode = *inode;
       }
     }
-    if (context_.volume.is_remote()) TRY(prefetch_lanes());
+    if (context_.volume.is_remote()) TRY(prefetch_shards());
     for (const EvictionCandidate* candidate : group) {
       const auto directory = directories_.find(candidate->directory);
       if (directory != directories_.end()) TRY(remove_candidate(*candidate, directory->second));
@@ -132,22 +135,22 @@ class GroupRemoval {
  private:
   struct Directory {
     Inode inode;
-    std::optional<Lane> lane;
+    std::optional<DirectoryShard> shard;
   };
 
-  // Without this, enter_lane() would take two round trips for each directory.
-  Result<void> prefetch_lanes() {
+  // Without this, enter_shard() would take two round trips for each directory.
+  Result<void> prefetch_shards() {
     Transaction& txn = context_.txn;
     std::vector<Transaction::GuardedRecord> tables;
     for (const auto& [number, directory] : directories_) {
-      const PoolOffset address = get_inode_word(context_.layout, directory.inode, kLaneTableWord);
+      const PoolOffset address = get_inode_word(context_.layout, directory.inode, kShardTableWord);
       if (const uint64_t value = TRY(txn.load(address))) {
         tables.push_back({address, RecordReference(value)});
       }
     }
     TRY(txn.fetch_records(tables));
     for (const auto& [number, directory] : directories_) {
-      TRY(prefetch_usable_lanes(context_, directory.inode));
+      TRY(prefetch_usable_shards(context_, directory.inode));
     }
     return {};
   }
@@ -169,13 +172,13 @@ class GroupRemoval {
       return {};
     }
     // R2: every use writes the change time word, so a use after the comparison above conflicts.
-    TRY(context_.txn.list(get_word(kChangeTimeWord)));
-    if (!directory.lane) directory.lane = TRY(enter_lane(context_, directory.inode));
+    TRY(context_.txn.add_to_write_set(get_word(kChangeTimeWord)));
+    if (!directory.shard) directory.shard = TRY(enter_shard(context_, directory.inode));
     result_.usage = result_.usage + inode.stored_usage.get_tree_usage();
     result_.age_milliseconds += compute_age(candidate.last_use_time).count();
     TRY(drop_link(context_, inode));
     if (inode.record.is_orphan()) result_.orphans.push_back(inode.entry.slot);
-    return remove_name(context_, *directory.lane, *name);
+    return remove_name(context_, *directory.shard, *name);
   }
 
   std::chrono::milliseconds compute_age(Timestamp last_use_time) {
@@ -194,8 +197,9 @@ class GroupRemoval {
 // Drops the candidates that are open on any host, whose last-use time may still be pending there. A
 // host stores that time before it clears the hazard slot.
 Result<std::vector<const EvictionCandidate*>> select_closed_files(
-    Volume& volume, Channel& channel, std::span<const EvictionCandidate> candidates) {
-  const auto open_inodes = TRY(load_protected_inodes(channel, volume.get_hazards()));
+    Volume& volume, ReconnectingConnection& connection,
+    std::span<const EvictionCandidate> candidates) {
+  const auto open_inodes = TRY(load_protected_inodes(connection, volume.get_hazards()));
   std::vector<const EvictionCandidate*> closed_files;
   for (const EvictionCandidate& candidate : candidates) {
     if (!std::ranges::binary_search(open_inodes, candidate.inode) &&
@@ -231,7 +235,7 @@ Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop
                                      std::span<const EvictionCandidate> candidates) {
   TreeUsage usage;
   if (candidates.empty()) return EvictionResult{};
-  const auto closed_files = TRY(select_closed_files(volume, writer.worker.channel, candidates));
+  const auto closed_files = TRY(select_closed_files(volume, writer.worker.connection, candidates));
   const Caller superuser{.stop_token = stop_token};
   auto& counts = volume.get_tree_counters().get_entry(tree).counts;
   std::vector<SlotIndex> orphans;

@@ -148,7 +148,7 @@ Result<void> Evictor::schedule_next_round(const std::stop_token& stop_token, boo
   Environment& environment = volume_.get_environment();
   const nanoseconds now = environment.get_monotonic_time();
   if (now >= next_host_count_time_) {
-    const auto hosts = TRY(volume_.run_with_channel(stop_token, load_host_table));
+    const auto hosts = TRY(volume_.run_with_connection(stop_token, load_host_table));
     const auto get_state = [](const HostWords& host) { return host.get_record().state; };
     host_count_ = std::max<int64_t>(std::ranges::count(hosts, HostState::kLive, get_state), 1);
     next_host_count_time_ = now + kHostCountInterval;
@@ -169,9 +169,10 @@ Result<TreeUsage> Evictor::update_pressure_limit(const std::stop_token& stop_tok
   for (const CacheTree& tree : trees) {
     if (tree.has_budget()) usages.push_back(get_known_usage(tree));
   }
-  const TreeUsage limit = TRY(volume_.run_with_channel(stop_token, [&](Channel& channel) {
-    return refresh_pressure_limit(channel, usages, volume_.get_clock().get_time(), max_age);
-  }));
+  const TreeUsage limit =
+      TRY(volume_.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
+        return refresh_pressure_limit(connection, usages, volume_.get_clock().get_time(), max_age);
+      }));
   max_block_count_ = limit.block_count;
   return limit;
 }

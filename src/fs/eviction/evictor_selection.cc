@@ -117,7 +117,7 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
                                           size_t file_count) {
   if (volume_.is_read_only() || (scope == EvictionScope::kOwnTree && own_tree == 0)) return false;
   const auto tree_word =
-      find_recent_word(writer.worker.channel, volume_.get_layout().get_cache_tree_word());
+      find_recent_word(writer.worker.connection, volume_.get_layout().get_cache_tree_word());
   if (tree_word && tree_word->value == 0) return false;
   std::vector<CacheTree> trees = TRY(load_trees(stop_token));
   std::erase_if(trees, [](const CacheTree& tree) { return !tree.has_budget(); });

@@ -70,25 +70,27 @@ TreeUsage compute_pressure_limit(const PerHeap<Usage>& heaps, std::span<const Tr
   });
 }
 
-Result<PressureWords> load_pressure_words(Channel& channel) {
+Result<PressureWords> load_pressure_words(ReconnectingConnection& connection) {
   std::array<Word, 2> words;
-  TRY(load_words(channel, PressureWords::get_address(channel.get_layout()), words));
+  TRY(load_words(connection, PressureWords::get_address(connection.get_layout()), words));
   return PressureWords{words[0], words[1]};
 }
 
-Result<TreeUsage> refresh_pressure_limit(Channel& channel, std::span<const TreeUsage> trees,
-                                         Timestamp now, std::chrono::nanoseconds max_age) {
-  const PoolOffset address = PressureWords::get_address(channel.get_layout());
-  const PressureWords words = TRY(load_pressure_words(channel));
+Result<TreeUsage> refresh_pressure_limit(ReconnectingConnection& connection,
+                                         std::span<const TreeUsage> trees, Timestamp now,
+                                         std::chrono::nanoseconds max_age) {
+  const PoolOffset address = PressureWords::get_address(connection.get_layout());
+  const PressureWords words = TRY(load_pressure_words(connection));
   const auto poll_time = static_cast<Timestamp>(words.poll_time.value);
   // A time in the future is from before the pool time stepped back.
   const bool is_recent = poll_time > now - max_age.count() && poll_time < now + max_age.count();
-  if (is_recent || !TRY(swap_word(channel, address, words.poll_time, now))) {
+  if (is_recent || !TRY(swap_word(connection, address, words.poll_time, now))) {
     return words.get_limit();
   }
-  const TreeUsage limit = compute_pressure_limit(TRY(load_heap_usage(channel)), trees);
+  const TreeUsage limit = compute_pressure_limit(TRY(load_heap_usage(connection)), trees);
   if (limit != words.get_limit()) {
-    TRY(swap_word(channel, address + kWordSize, words.limit, PressureWords::encode_limit(limit)));
+    TRY(swap_word(connection, address + kWordSize, words.limit,
+                  PressureWords::encode_limit(limit)));
   }
   return limit;
 }

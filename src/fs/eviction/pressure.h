@@ -12,10 +12,11 @@ TreeUsage compute_protected_usage(const Layout& layout, size_t tree_count);
 // `trees` has the usage of each tree with a budget, and is not empty.
 TreeUsage compute_pressure_limit(const PerHeap<Usage>& heaps, std::span<const TreeUsage> trees);
 
-Result<PressureWords> load_pressure_words(Channel& channel);
+Result<PressureWords> load_pressure_words(ReconnectingConnection& connection);
 // Returns the limit in the pool. If that is older than `max_age` at the pool time `now`, one of the
 // calling hosts computes it anew, and the others go on with the old one.
-Result<TreeUsage> refresh_pressure_limit(Channel& channel, std::span<const TreeUsage> trees,
-                                         Timestamp now, std::chrono::nanoseconds max_age);
+Result<TreeUsage> refresh_pressure_limit(ReconnectingConnection& connection,
+                                         std::span<const TreeUsage> trees, Timestamp now,
+                                         std::chrono::nanoseconds max_age);
 
 }  // namespace poolfs

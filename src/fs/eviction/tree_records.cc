@@ -57,7 +57,7 @@ Result<std::optional<CacheTree>> load_cache_tree(Transaction& txn, uint16_t tree
 }
 
 Result<std::vector<CacheTree>> load_cache_trees(Transaction& txn, TreeIndexCache& cache) {
-  const Word word = TRY(load_word(txn.get_channel(), txn.get_layout().get_cache_tree_word()));
+  const Word word = TRY(load_word(txn.get_connection(), txn.get_layout().get_cache_tree_word()));
   std::vector<uint16_t> indices = cache.indices;
   if (word != cache.word) {
     indices.resize(std::min<uint64_t>(word.value, kMaxCacheTreeCount));
@@ -69,7 +69,7 @@ Result<std::vector<CacheTree>> load_cache_trees(Transaction& txn, TreeIndexCache
     remainder = remainder.subspan(TRY(run_transaction(txn, [&]() -> Result<size_t> {
       const size_t count = txn.get_conflict_count() < 2 ? kTreesPerTransaction : 1;
       const auto group = remainder.first(std::min(remainder.size(), count));
-      if (txn.get_channel().is_remote()) TRY(fetch_tree_records(txn, group));
+      if (txn.get_connection().is_remote()) TRY(fetch_tree_records(txn, group));
       trees.resize(loaded_count);
       for (const uint16_t index : group) {
         if (const auto tree = TRY(load_cache_tree(txn, index))) trees.push_back(*tree);
@@ -93,7 +93,7 @@ Result<void> store_tree_state(Context& context, const CacheTree& tree) {
   state.header.root = tree.record.root;
   if (!TRY(store_record(context, get_bytes(state)))) return {};
   // R2: the tree must still exist at the commit.
-  return context.txn.list(context.layout.get_cache_tree_word());
+  return context.txn.add_to_write_set(context.layout.get_cache_tree_word());
 }
 
 Result<void> remove_tree_records(Context& context, uint16_t tree) {
@@ -106,7 +106,7 @@ Result<void> remove_tree_records(Context& context, uint16_t tree) {
     TRY(context.get_allocator().free_record(entry.reference));
     TRY(remove_entry(context.txn, entry));
   }
-  return context.txn.list(context.layout.get_cache_tree_word());
+  return context.txn.add_to_write_set(context.layout.get_cache_tree_word());
 }
 
 void postpone_recount(CacheUsageRecord& state) {

@@ -42,9 +42,9 @@ class ReadBatch {
     return output;
   }
   // The outputs of earlier batches stay valid.
-  Result<void> execute_batch(Channel& channel) {
+  Result<void> execute_batch(ReconnectingConnection& connection) {
     auto operations = std::exchange(operations_, {});
-    return operations.empty() ? Result<void>() : channel.execute_reads(operations);
+    return operations.empty() ? Result<void>() : connection.execute_reads(operations);
   }
 
  private:
@@ -53,24 +53,26 @@ class ReadBatch {
 };
 
 template <typename Node>
-std::vector<Node> take_random_nodes(Channel& channel, std::vector<Node>& nodes, size_t count) {
+std::vector<Node> take_random_nodes(ReconnectingConnection& connection, std::vector<Node>& nodes,
+                                    size_t count) {
   std::vector<Node> selection;
   for (; selection.size() < count && !nodes.empty(); nodes.pop_back()) {
-    std::swap(nodes[channel.generate_random() % nodes.size()], nodes.back());
+    std::swap(nodes[connection.generate_random() % nodes.size()], nodes.back());
     selection.push_back(std::move(nodes.back()));
   }
   return selection;
 }
 
 template <typename Page>
-Result<std::vector<std::span<const Word>>> load_page_slots(Channel& channel, ReadBatch& batch,
+Result<std::vector<std::span<const Word>>> load_page_slots(ReconnectingConnection& connection,
+                                                           ReadBatch& batch,
                                                            const std::vector<Page>& pages) {
   std::vector<std::span<const Word>> slots(pages.size());
   std::ranges::transform(pages, slots.begin(), [&](const Page& page) {
-    const PoolOffset address = channel.get_layout().get_unit(Heap::kPage, page.index);
+    const PoolOffset address = connection.get_layout().get_unit(Heap::kPage, page.index);
     return batch.add_words(get_page_slot(address, 0), PageHeader::kSlotCount);
   });
-  TRY(batch.execute_batch(channel));
+  TRY(batch.execute_batch(connection));
   return slots;
 }
 
@@ -91,7 +93,7 @@ Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
     const size_t found_count = inodes.size();
     TRY(run_transaction(txn, [&]() -> Result<void> {
       if (txn.get_conflict_count() > 0) keys.resize(divide_up(keys.size(), 2));
-      if (txn.get_channel().is_remote()) TRY(fetch_entries(txn, keys));
+      if (txn.get_connection().is_remote()) TRY(fetch_entries(txn, keys));
       inodes.resize(found_count);
       for (const EntryKey& key : keys) {
         const TableEntry entry = TRY(find_entry(txn, key));
@@ -107,17 +109,17 @@ Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
   return inodes;
 }
 
-bool has_many_subdirectories(std::span<const std::span<const Word>> lanes) {
+bool has_many_subdirectories(std::span<const std::span<const Word>> shards) {
   uint64_t counts = 0;
   uint64_t subdirectory_count = 0;
-  for (const auto& lane : lanes) {
-    counts += lane.front().value;
-    subdirectory_count += LaneRoot::decode(lane.back().value).subdirectory_count;
+  for (const auto& shard : shards) {
+    counts += shard.front().value;
+    subdirectory_count += ShardRoot::decode(shard.back().value).subdirectory_count;
   }
-  subdirectory_count = extract_bits(subdirectory_count, 0, LaneRoot::kSubdirectoryBits);
+  subdirectory_count = extract_bits(subdirectory_count, 0, ShardRoot::kSubdirectoryBits);
   return subdirectory_count > 0 &&
          std::cmp_greater_equal(subdirectory_count * kMaxNamesPerSubdirectory,
-                                LaneCounts::decode(counts).record_count);
+                                ShardCounts::decode(counts).record_count);
 }
 
 }  // namespace
@@ -128,12 +130,13 @@ struct TreeWalker::Child {
   LocatedInode inode;
 };
 
-void TreeWalker::add_page(Channel& channel, PageQueue& queue, Page page, bool keeps_key) const {
-  if (page.height == 0 || page.index >= channel.get_layout().get_unit_count(Heap::kPage)) return;
+void TreeWalker::add_page(ReconnectingConnection& connection, PageQueue& queue, Page page,
+                          bool keeps_key) const {
+  if (page.height == 0 || page.index >= connection.get_layout().get_unit_count(Heap::kPage)) return;
   if (!keeps_key && !is_depth_first_) {
     // The minimum of n exponential variables is distributed as one of them, divided by n.
     constexpr uint32_t kRange = 1U << 30;
-    const double uniform = static_cast<double>(channel.generate_random() % kRange + 1) / kRange;
+    const double uniform = static_cast<double>(connection.generate_random() % kRange + 1) / kRange;
     page.key -= std::log(uniform) / std::pow(PageHeader::kSlotCount, page.height - 1);
   }
   queue.push(std::move(page));
@@ -159,10 +162,10 @@ Result<void> TreeWalker::restart_walk(Worker& worker) {
 // Adds the subdirectories that `directory` has in the base image, whose names are in no listing
 // page.
 Result<void> TreeWalker::add_base_subdirectories(Worker& worker, const InodeRecord& directory) {
-  const ImageInode base = TRY(volume_->read_base_inode(worker.channel, directory.number));
+  const ImageInode base = TRY(volume_->read_base_inode(worker.connection, directory.number));
   if (base.attributes.link_count <= 2) return {};
   std::vector<InodeNumber> numbers;
-  const auto entries = TRY(volume_->get_image().list_entries(worker.channel, base));
+  const auto entries = TRY(volume_->get_image().list_entries(worker.connection, base));
   for (const DirectoryEntry& entry : entries) {
     if (S_ISDIR(entry.type)) numbers.push_back(entry.inode);
   }
@@ -177,13 +180,13 @@ Result<void> TreeWalker::expand_directories(Worker& worker, size_t count) {
   const Layout& layout = volume_->get_layout();
   ReadBatch batch;
   std::vector<std::pair<DirectoryPointer, const Word*>> words;
-  for (const auto& directory : take_random_nodes(worker.channel, directories_, count)) {
+  for (const auto& directory : take_random_nodes(worker.connection, directories_, count)) {
     const InodeRecord& record = directory->record;
     if (is_base_inode(record.number)) TRY(add_base_subdirectories(worker, record));
     const PoolOffset line = layout.get_unit(Heap::kLine, record.line);
-    words.emplace_back(directory, batch.add_words(get_word_address(line, kLaneTableWord)).data());
+    words.emplace_back(directory, batch.add_words(get_word_address(line, kShardTableWord)).data());
   }
-  TRY(batch.execute_batch(worker.channel));
+  TRY(batch.execute_batch(worker.connection));
 
   std::vector<std::pair<DirectoryPointer, std::span<const std::byte>>> tables;
   for (const auto& [directory, word] : std::exchange(words, {})) {
@@ -192,23 +195,23 @@ Result<void> TreeWalker::expand_directories(Worker& worker, size_t count) {
       tables.emplace_back(directory, batch.add_bytes(*offset, reference.get_size()));
     }
   }
-  TRY(batch.execute_batch(worker.channel));
+  TRY(batch.execute_batch(worker.connection));
 
-  // For each lane, its kLaneEntryCountWord and its kLaneRootWord.
-  std::vector<std::vector<std::span<const Word>>> lanes(tables.size());
+  // For each shard, its kShardEntryCountWord and its kShardRootWord.
+  std::vector<std::vector<std::span<const Word>>> shards(tables.size());
   for (size_t index = 0; index < tables.size(); ++index) {
-    for (const LaneTableEntry& lane : decode_lane_table(layout, tables[index].second)
-                                          .value_or(std::span<const LaneTableEntry>())) {
-      lanes[index].push_back(
-          batch.add_words(get_lane_word(layout, lane.line, kLaneEntryCountWord), 2));
+    for (const ShardTableEntry& shard : decode_shard_table(layout, tables[index].second)
+                                            .value_or(std::span<const ShardTableEntry>())) {
+      shards[index].push_back(
+          batch.add_words(get_shard_word(layout, shard.line, kShardEntryCountWord), 2));
     }
   }
-  TRY(batch.execute_batch(worker.channel));
+  TRY(batch.execute_batch(worker.connection));
   for (size_t index = 0; index < tables.size(); ++index) {
-    PageQueue& queue = has_many_subdirectories(lanes[index]) ? directory_pages_ : file_pages_;
-    for (const auto& lane : lanes[index]) {
-      const auto root = LaneRoot::decode(lane.back().value);
-      add_page(worker.channel, queue, {tables[index].first, root.page, root.height},
+    PageQueue& queue = has_many_subdirectories(shards[index]) ? directory_pages_ : file_pages_;
+    for (const auto& shard : shards[index]) {
+      const auto root = ShardRoot::decode(shard.back().value);
+      add_page(worker.connection, queue, {tables[index].first, root.page, root.height},
                /*keeps_key=*/false);
     }
   }
@@ -216,8 +219,8 @@ Result<void> TreeWalker::expand_directories(Worker& worker, size_t count) {
 }
 
 // Expands index pages until the `count` pages with the lowest keys are leaves.
-Result<std::vector<TreeWalker::Page>> TreeWalker::take_leaves(Channel& channel, PageQueue& queue,
-                                                              size_t count) {
+Result<std::vector<TreeWalker::Page>> TreeWalker::take_leaves(ReconnectingConnection& connection,
+                                                              PageQueue& queue, size_t count) {
   while (true) {
     std::vector<Page> leaves;
     std::vector<Page> pages;
@@ -227,12 +230,14 @@ Result<std::vector<TreeWalker::Page>> TreeWalker::take_leaves(Channel& channel, 
     if (pages.empty()) return leaves;
     for (Page& leaf : leaves) queue.push(std::move(leaf));
     ReadBatch batch;
-    const auto slots = TRY(load_page_slots(channel, batch, pages));
+    const auto slots = TRY(load_page_slots(connection, batch, pages));
     for (size_t index = 0; index < pages.size(); ++index) {
       const Page& page = pages[index];
-      const Word& min_key_slot = slots[index][channel.generate_random() % PageHeader::kSlotCount];
+      const Word& min_key_slot =
+          slots[index][connection.generate_random() % PageHeader::kSlotCount];
       for (const Word& slot : slots[index]) {
-        add_page(channel, queue, {page.directory, slot.value ^ kHasPage, page.height - 1, page.key},
+        add_page(connection, queue,
+                 {page.directory, slot.value ^ kHasPage, page.height - 1, page.key},
                  /*keeps_key=*/&slot == &min_key_slot);
       }
     }
@@ -242,13 +247,13 @@ Result<std::vector<TreeWalker::Page>> TreeWalker::take_leaves(Channel& channel, 
 Result<void> TreeWalker::visit_leaves(Worker& worker, size_t directory_leaf_count,
                                       size_t file_leaf_count, TreeSample& sample) {
   const Layout& layout = volume_->get_layout();
-  std::vector<Page> pages = TRY(take_leaves(worker.channel, file_pages_, file_leaf_count));
+  std::vector<Page> pages = TRY(take_leaves(worker.connection, file_pages_, file_leaf_count));
   if (directories_.size() < directory_leaf_count) {
-    std::ranges::move(TRY(take_leaves(worker.channel, directory_pages_, directory_leaf_count)),
+    std::ranges::move(TRY(take_leaves(worker.connection, directory_pages_, directory_leaf_count)),
                       std::back_inserter(pages));
   }
   ReadBatch batch;
-  const auto slots = TRY(load_page_slots(worker.channel, batch, pages));
+  const auto slots = TRY(load_page_slots(worker.connection, batch, pages));
 
   std::vector<std::tuple<const Directory*, std::span<const std::byte>, const uint32_t*>> names;
   for (size_t index = 0; index < pages.size(); ++index) {
@@ -264,7 +269,7 @@ Result<void> TreeWalker::visit_leaves(Worker& worker, size_t directory_leaf_coun
           has_hint ? &batch.add_read<uint32_t>(*offset + kInodeSlotHintOffset) : nullptr);
     }
   }
-  TRY(batch.execute_batch(worker.channel));
+  TRY(batch.execute_batch(worker.connection));
 
   std::vector<Child> children;
   for (const auto& [directory, bytes, slot_hint] : names) {
@@ -280,20 +285,20 @@ Result<void> TreeWalker::visit_leaves(Worker& worker, size_t directory_leaf_coun
 
 // Follows the slot hints, and looks up the inodes whose hint is wrong.
 Result<void> TreeWalker::load_inodes(Worker& worker, std::span<Child> children) {
-  const Layout& layout = worker.channel.get_layout();
+  const Layout& layout = worker.connection.get_layout();
   ReadBatch batch;
   std::vector<const Word*> slots(children.size());
   std::ranges::transform(children, slots.begin(), [&](const Child& child) {
     return batch.add_words(layout.get_slot(child.inode.slot)).data();
   });
-  TRY(batch.execute_batch(worker.channel));
+  TRY(batch.execute_batch(worker.connection));
 
   std::vector<const InodeRecord*> records(children.size());
   std::ranges::transform(slots, records.begin(), [&](const Word* slot) {
     const auto offset = RecordReference(slot->value).locate(layout);
     return offset && slot->value != 0 ? &batch.add_read<InodeRecord>(*offset) : nullptr;
   });
-  TRY(batch.execute_batch(worker.channel));
+  TRY(batch.execute_batch(worker.connection));
 
   std::vector<Child*> missed_children;
   std::vector<InodeNumber> missed_numbers;
@@ -336,7 +341,7 @@ Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> childre
       lines.emplace_back(&child, batch.add_words(line, kWordsPerLine));
     }
   }
-  TRY(batch.execute_batch(worker.channel));
+  TRY(batch.execute_batch(worker.connection));
 
   const Timestamp now = volume_->get_clock().get_time();
   for (const auto& [child, line] : lines) {

@@ -72,11 +72,13 @@ class TreeWalker {
     return !directories_.empty() || !directory_pages_.empty();
   }
   // Unless `keeps_key`, adds the minimum of the keys of as many leaves as the page can have.
-  void add_page(Channel& channel, PageQueue& queue, Page page, bool keeps_key) const;
+  void add_page(ReconnectingConnection& connection, PageQueue& queue, Page page,
+                bool keeps_key) const;
   void add_directory(const InodeRecord& record, const InodeRecord& parent);
   Result<void> add_base_subdirectories(Worker& worker, const InodeRecord& directory);
   Result<void> expand_directories(Worker& worker, size_t count);
-  Result<std::vector<Page>> take_leaves(Channel& channel, PageQueue& queue, size_t count);
+  Result<std::vector<Page>> take_leaves(ReconnectingConnection& connection, PageQueue& queue,
+                                        size_t count);
   Result<void> visit_leaves(Worker& worker, size_t directory_leaf_count, size_t file_leaf_count,
                             TreeSample& sample);
   static Result<void> load_inodes(Worker& worker, std::span<Child> children);

@@ -7,7 +7,7 @@ namespace poolfs {
 namespace {
 
 Result<Inode> load_base_inode(Context& context, InodeNumber number) {
-  const ImageInode base = TRY(context.volume.read_base_inode(context.worker.channel, number));
+  const ImageInode base = TRY(context.volume.read_base_inode(context.worker.connection, number));
   const Attributes& attributes = base.attributes;
   if (attributes.size > kMaxFileSize) {
     return make_error(EIO, "base inode {} has {} bytes", to_integer(number), attributes.size);
@@ -36,7 +36,7 @@ Result<Inode> load_base_inode(Context& context, InodeNumber number) {
 }
 
 uint32_t get_time_word_count(const Inode& inode) {
-  return inode.is_directory() ? uint32_t{kLaneTableWord} : kWordsPerLine;
+  return inode.is_directory() ? uint32_t{kShardTableWord} : kWordsPerLine;
 }
 
 Result<void> allocate_line(Context& context, Inode& inode) {
@@ -64,7 +64,7 @@ Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry) 
                .stored_usage = StoredUsage::make(decoded.record)};
 }
 
-Result<Inode> load_unsettled_inode(Context& context, InodeNumber number) {
+Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number) {
   Result<Inode> inode = make_error(ESTALE);
   if (is_base_inode(number)) {
     inode = load_base_inode(context, number);
@@ -84,14 +84,14 @@ Result<Inode> load_unsettled_inode(Context& context, InodeNumber number) {
     return make_error(ESTALE);
   }
   inode->content_version = static_cast<uint64_t>(
-      get_stamp(TRY(context.txn.load_original(get_inode_slot(context.layout, *inode)))));
+      get_transaction_id(TRY(context.txn.load_original(get_inode_slot(context.layout, *inode)))));
   return inode;
 }
 
 Result<Inode> load_inode(Context& context, InodeNumber number) {
-  auto inode = load_unsettled_inode(context, number);
-  if (inode && inode->record.has_flag(kRestamping)) {
-    return context.request_preparation(Preparation::kFinishRestamping, number);
+  auto inode = load_unrecovered_inode(context, number);
+  if (inode && inode->record.has_flag(kInvalidating)) {
+    return context.request_retry_action(RetryAction::kFinishInvalidating, number);
   }
   return inode;
 }
@@ -107,10 +107,11 @@ Inode create_inode(Context& context, uint32_t mode, uint32_t gid) {
   // creation, or for the first creation this attempt's ID. These strictly increase and never exceed
   // the current ID, so no number repeats, even after a restart. The number is known one creation
   // ahead, so prefetch_next_inode() can fetch its buckets.
-  const uint64_t stamp_number = kOverlayInodeBit | static_cast<uint64_t>(context.txn.get_stamp());
+  const uint64_t transaction_number =
+      kOverlayInodeBit | static_cast<uint64_t>(context.txn.get_transaction_id());
   const InodeNumber number = std::exchange(get_worker_state(context.worker).next_inode_number,
-                                           InodeNumber{stamp_number + 1})
-                                 .value_or(InodeNumber{stamp_number});
+                                           InodeNumber{transaction_number + 1})
+                                 .value_or(InodeNumber{transaction_number});
   const Timestamp time = context.get_time();
   return {.record = {.number = number,
                      .mode = static_cast<uint16_t>(mode),
@@ -126,14 +127,14 @@ void prefetch_new_inode(Context& context, const Inode& inode) {
   for (const uint64_t bucket : {inode.entry.hash.home_bucket, inode.entry.hash.second_bucket}) {
     context.txn.prefetch(context.layout.get_bucket(bucket), kWordsPerBucket);
   }
-  if (const auto line = context.get_allocator().peek_unit(Heap::kLine))
+  if (const auto line = context.get_allocator().get_next_unit(Heap::kLine))
     context.txn.prefetch(context.layout.get_unit(Heap::kLine, *line), kWordsPerLine);
 }
 
 void prefetch_next_inode(Context& context) {
   if (const auto number = get_worker_state(context.worker).next_inode_number)
     prefetch_unique_entry(context.txn, {RecordKind::kInode, *number});
-  if (const auto line = context.get_allocator().peek_unit(Heap::kLine))
+  if (const auto line = context.get_allocator().get_next_unit(Heap::kLine))
     context.txn.refresh(context.layout.get_unit(Heap::kLine, *line), kWordsPerLine);
 }
 
@@ -160,7 +161,7 @@ Result<void> store_inode(Context& context, Inode& inode) {
                                                        : allocator.write_record(bytes, priority));
   TRY(store_entry(context.txn, inode.entry, reference, bytes));
 
-  inode.content_version = static_cast<uint64_t>(context.txn.get_stamp());
+  inode.content_version = static_cast<uint64_t>(context.txn.get_transaction_id());
   if (is_new) {
     for (const InodeWord word : {kAccessTimeWord, kModifyTimeWord, kChangeTimeWord}) {
       TRY(context.txn.store(get_inode_word(context.layout, inode, word),
@@ -177,10 +178,10 @@ Result<void> store_inode(Context& context, Inode& inode) {
   return {};
 }
 
-Result<void> restamp_orphan(Context& context, const Inode& inode) {
+Result<void> invalidate_orphan(Context& context, const Inode& inode) {
   if (!inode.record.is_orphan()) return {};
-  if (!context.txn.get_worker()) return context.request_preparation(Preparation::kBorrowWriter);
-  return context.txn.list(get_inode_slot(context.layout, inode));
+  if (!context.txn.get_worker()) return context.request_retry_action(RetryAction::kBorrowWriter);
+  return context.txn.add_to_write_set(get_inode_slot(context.layout, inode));
 }
 
 void prefetch_times(Context& context, const Inode& inode) {

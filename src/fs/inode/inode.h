@@ -15,7 +15,7 @@ struct Inode {
   InodeRecord record;
   std::span<const Extent> root;
   TableEntry entry;
-  uint64_t content_version = 0;  // The stamp of its table slot, or 0 in the base image.
+  uint64_t content_version = 0;  // The transaction ID of its table slot, or 0 in the base image.
   bool is_sealed = false;
   bool is_pinned_by_image = false;  // It is a sealed subtree's top or ancestor.
   bool has_reclaim_bit = false;
@@ -28,24 +28,24 @@ struct Inode {
 
 // Fails with ESTALE if the inode has been freed.
 Result<Inode> load_inode(Context& context, InodeNumber number);
-// Like load_inode(), but may return attributes that must not be used yet (kRestamping).
-Result<Inode> load_unsettled_inode(Context& context, InodeNumber number);
+// Like load_inode(), but may return attributes that must not be used yet (kInvalidating).
+Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number);
 // Fails with ENOTDIR for another type.
 Result<Inode> load_directory(Context& context, InodeNumber number);
 Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry);
 
 // Returns an inode with one link that store_inode() will insert.
 Inode create_inode(Context& context, uint32_t mode, uint32_t gid);
-// Announces the words that store_inode() will load for `inode`, which is from create_inode().
+// Prefetches the words that store_inode() will load for `inode`, which is from create_inode().
 void prefetch_new_inode(Context& context, const Inode& inode);
-// Lets this attempt's commit fetch the words that the worker's next creation will list.
+// Lets this attempt's commit fetch the words that the worker's next creation will write.
 void prefetch_next_inode(Context& context);
 // Writes a new record. For a base inode this is the copy-up.
 Result<void> store_inode(Context& context, Inode& inode);
 // R9: if `inode` is an orphan, adds its table slot to the write set. A reclaimer may have scanned
 // the hazard slots before this host set its own. Its transaction expects the old table slot, and
 // now fails.
-Result<void> restamp_orphan(Context& context, const Inode& inode);
+Result<void> invalidate_orphan(Context& context, const Inode& inode);
 
 // Requires that `inode` is in the overlay.
 inline PoolOffset get_inode_word(const Layout& layout, const Inode& inode, InodeWord word) {
@@ -64,9 +64,9 @@ inline PoolOffset get_inode_slot(const Layout& layout, const Inode& inode) {
 inline PoolOffset get_overwrite_guard(const Layout& layout, const Inode& inode) {
   return layout.get_bucket(inode.entry.hash.home_bucket);
 }
-inline Result<void> list_overwrite_guard(Context& context, const Inode& inode) {
+inline Result<void> invalidate_overwrite_guard(Context& context, const Inode& inode) {
   if (!inode.is_in_overlay()) return {};
-  return context.txn.list(get_overwrite_guard(context.layout, inode));
+  return context.txn.add_to_write_set(get_overwrite_guard(context.layout, inode));
 }
 
 void prefetch_times(Context& context, const Inode& inode);

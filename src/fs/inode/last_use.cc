@@ -37,15 +37,16 @@ bool needs_access_time(const InodeTimes& times, Timestamp now) {
 
 // True if the last-use time in the inode's `line` is not close to `use_time`, or is unknown without
 // a batch.
-bool may_need_last_use(const Channel& channel, PoolOffset line, Timestamp use_time) {
-  const auto word = find_recent_word(channel, get_word_address(line, kLastUseWord));
+bool may_need_last_use(const ReconnectingConnection& connection, PoolOffset line,
+                       Timestamp use_time) {
+  const auto word = find_recent_word(connection, get_word_address(line, kLastUseWord));
   return !word || !is_recent(static_cast<Timestamp>(word->value), use_time);
 }
 
-bool may_need_commit(const Channel& channel, const PendingAccess& access) {
-  const auto word = find_recent_word(channel, get_word_address(access.line, kAccessTimeWord));
+bool may_need_commit(const ReconnectingConnection& connection, const PendingAccess& access) {
+  const auto word = find_recent_word(connection, get_word_address(access.line, kAccessTimeWord));
   return (access.read_time != 0 && (!word || *word == access.access_word)) ||
-         may_need_last_use(channel, access.line, access.use_time);
+         may_need_last_use(connection, access.line, access.use_time);
 }
 
 void add_pending_access(Context& context, const Inode& inode, const auto& update) {
@@ -59,7 +60,7 @@ void add_pending_access(Context& context, const Inode& inode, const auto& update
   });
 }
 
-void note_use(Context& context, const Inode& inode) {
+void record_last_use(Context& context, const Inode& inode) {
   if (needs_last_use(context, inode)) add_pending_access(context, inode, [](PendingAccess&) {});
 }
 
@@ -67,7 +68,7 @@ void note_use(Context& context, const Inode& inode) {
 // the access time word since that read, this attempt included.
 Result<bool> has_access_time(Context& context, const Inode& inode, const PendingAccess& access) {
   const PoolOffset address = get_inode_word(context.layout, inode, kAccessTimeWord);
-  return access.read_time != 0 && !context.txn.is_listed(address) &&
+  return access.read_time != 0 && !context.txn.is_in_write_set(address) &&
          TRY(context.txn.load_original(address)) == access.access_word;
 }
 
@@ -90,7 +91,7 @@ Result<void> store_use(Context& context, const Inode& inode, const PendingAccess
                         is_current ? std::max(last_use_time, access.use_time) : access.use_time));
   // R2: a conditional unlink has the change time word in its write set, but not the last-use word.
   // Without this, it could compare the old last use, pause, and remove the file after this use.
-  return context.txn.list(get_inode_word(context.layout, inode, kChangeTimeWord));
+  return context.txn.add_to_write_set(get_inode_word(context.layout, inode, kChangeTimeWord));
 }
 
 Result<void> store_access(Context& context, InodeNumber number, const PendingAccess& access) {
@@ -110,9 +111,9 @@ Result<void> store_access_group(Context& context, AccessGroup group) {
     txn.refresh(context.layout.get_slot(access.slot));
     txn.refresh(access.line, kWordsPerLine);
   }
-  TRY(txn.peek(group.front().second.line));
+  TRY(txn.load_unvalidated(group.front().second.line));
   std::erase_if(group, [&](const auto& entry) {
-    return !may_need_commit(context.worker.channel, entry.second);
+    return !may_need_commit(context.worker.connection, entry.second);
   });
   std::vector<Transaction::GuardedRecord> records;
   for (const auto& [number, access] : group) {
@@ -160,30 +161,30 @@ Result<void> store_last_use(Context& context, const Inode& inode) {
   return context.txn.store(get_inode_word(context.layout, inode, kLastUseWord), context.get_time());
 }
 
-void note_open(Context& context, const OpenFile& file, const Inode& inode) {
+void record_open(Context& context, const OpenFile& file, const Inode& inode) {
   if (has_last_use(inode) && file.is_readable() && !file.has_no_access_time) {
-    note_use(context, inode);
+    record_last_use(context, inode);
   }
 }
 
-void note_read(Context& context, const Inode& inode) {
+void record_access(Context& context, const Inode& inode) {
   if (!has_last_use(inode)) return;
-  if (!context.volume.updates_access_time()) return note_use(context, inode);
-  Channel& channel = context.worker.channel;
+  if (!context.volume.updates_access_time()) return record_last_use(context, inode);
+  ReconnectingConnection& connection = context.worker.connection;
   InodeTimes times{};
   Word access_word;
   for (const InodeWord index : {kAccessTimeWord, kModifyTimeWord, kChangeTimeWord}) {
     const PoolOffset address = get_inode_word(context.layout, inode, index);
     // The word is not cached, or a change of it is in flight. A read does not wait for that, and
     // records only the use.
-    const auto word = find_recent_word(channel, address);
-    if (!word) return note_use(context, inode);
+    const auto word = find_recent_word(connection, address);
+    if (!word) return record_last_use(context, inode);
     if (index == kAccessTimeWord) access_word = *word;
     times[index] = static_cast<Timestamp>(word->value);
   }
   context.observe_change_time(times[kChangeTimeWord]);
   const Timestamp now = context.get_time();
-  if (!needs_access_time(times, now)) return note_use(context, inode);
+  if (!needs_access_time(times, now)) return record_last_use(context, inode);
   add_pending_access(context, inode, [&](PendingAccess& access) {
     if (access.read_time != 0 && access.access_word == access_word) {
       times[kAccessTimeWord] = access.read_time;
@@ -196,7 +197,7 @@ void note_read(Context& context, const Inode& inode) {
 
 bool needs_last_use(Context& context, const Inode& inode) {
   return has_last_use(inode) &&
-         may_need_last_use(context.worker.channel,
+         may_need_last_use(context.worker.connection,
                            get_inode_word(context.layout, inode, kAccessTimeWord),
                            context.get_time());
 }
@@ -230,8 +231,8 @@ void save_pending_access(Volume& volume, const std::stop_token& stop_token, Inod
   const auto result =
       volume.run({.stop_token = stop_token}, Access::kRead, [&](Context& context) -> Result<void> {
         if (context.txn.get_worker()) return store_access(context, inode, *access);
-        if (!may_need_commit(context.worker.channel, *access)) return {};
-        return context.request_preparation(Preparation::kBorrowWriter);
+        if (!may_need_commit(context.worker.connection, *access)) return {};
+        return context.request_retry_action(RetryAction::kBorrowWriter);
       });
   if (!result && is_temporary(result.error())) return;
   if (!result && result.error().code != ESTALE) {
@@ -241,8 +242,8 @@ void save_pending_access(Volume& volume, const std::stop_token& stop_token, Inod
   volume.get_pending_accesses().remove_entry(inode, *access);
 }
 
-void save_overdue_accesses(Volume& volume, const std::stop_token& stop_token,
-                           std::chrono::nanoseconds min_age) {
+void flush_overdue_access_times(Volume& volume, const std::stop_token& stop_token,
+                                std::chrono::nanoseconds min_age) {
   const Timestamp now = volume.get_clock().get_time();
   const auto is_overdue = [&](const PendingAccess& access) {
     return std::abs(now - access.creation_time) >= min_age.count();

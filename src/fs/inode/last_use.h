@@ -20,8 +20,8 @@ inline constexpr std::chrono::milliseconds kMaxAccessDelay{500};
 Result<void> store_last_use(Context& context, const Inode& inode);
 
 // Record a pending access from the cached times of `inode`. They send no batch, and cannot fail.
-void note_open(Context& context, const OpenFile& file, const Inode& inode);
-void note_read(Context& context, const Inode& inode);
+void record_open(Context& context, const OpenFile& file, const Inode& inode);
+void record_access(Context& context, const Inode& inode);
 
 // False if a use of `inode` would change nothing, since its last-use time is recent.
 bool needs_last_use(Context& context, const Inode& inode);
@@ -34,7 +34,7 @@ Result<void> load_use_attributes(Context& context, const Inode& inode, Attribute
 
 // These drop an entry that cannot be saved within a few attempts.
 void save_pending_access(Volume& volume, const std::stop_token& stop_token, InodeNumber inode);
-void save_overdue_accesses(Volume& volume, const std::stop_token& stop_token,
-                           std::chrono::nanoseconds min_age = kMaxAccessDelay);
+void flush_overdue_access_times(Volume& volume, const std::stop_token& stop_token,
+                                std::chrono::nanoseconds min_age = kMaxAccessDelay);
 
 }  // namespace poolfs

@@ -33,7 +33,7 @@ struct ClosedFile {
           auto write = PoolOperation::make_write(
               volume.get_layout().get_hazard_slot(lease.host.get_index(), hazard_slot->index),
               get_bytes(kNoInode));
-          return lease.worker.channel.execute_private_writes({&write, 1});
+          return lease.worker.connection.execute_private_writes({&write, 1});
         });
     // Another failure means that this incarnation has ended, and its hazard slots with it.
     if (!result && is_temporary(result.error())) return result;
@@ -60,14 +60,14 @@ bool OpenFile::is_writable() const {
 
 Result<void> OpenFile::protect_inode(Context& context, const Inode& inode) {
   if (inode.is_sealed) return {};
-  TRY(restamp_orphan(context, inode));
+  TRY(invalidate_orphan(context, inode));
   // With cached words, an open can get here without having sent a batch. Wait for the server before
   // taking a hazard slot: none can be cleared during an outage, so failed opens would use them all
   // up.
-  if (context.worker.channel.is_remote()) TRY(context.worker.channel.ensure_ready());
+  if (context.worker.connection.is_remote()) TRY(context.worker.connection.ensure_ready());
   if (hazard_slot == nullptr) hazard_slot = TRY(volume.get_hazards().acquire_slot());
   hazard_slot->inode.store(inode.record.number, std::memory_order_release);
-  TRY(context.host.raise_hazard_count(context.worker.channel, hazard_slot->index));
+  TRY(context.host.raise_hazard_count(context.worker.connection, hazard_slot->index));
   context.txn.stage_hazard(
       context.layout.get_hazard_slot(context.host.get_index(), hazard_slot->index),
       to_integer(inode.record.number));

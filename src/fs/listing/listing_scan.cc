@@ -29,17 +29,18 @@ Result<void> append_page_loads(const Layout& layout, std::span<const uint32_t> p
   return {};
 }
 
-Result<std::vector<Word>> load_pages(Channel& channel, std::span<const uint32_t> pages) {
+Result<std::vector<Word>> load_pages(ReconnectingConnection& connection,
+                                     std::span<const uint32_t> pages) {
   std::vector<Word> words;
   std::vector<PoolOperation> loads;
-  TRY(append_page_loads(channel.get_layout(), pages, words, loads));
-  TRY(load_batch(channel, loads));
+  TRY(append_page_loads(connection.get_layout(), pages, words, loads));
+  TRY(load_batch(connection, loads));
   return words;
 }
 
-Result<std::vector<ListedSlot>> load_slots(Channel& channel, std::span<const uint32_t> pages,
-                                           uint64_t flag) {
-  const std::vector<Word> words = TRY(load_pages(channel, pages));
+Result<std::vector<ListedSlot>> load_slots(ReconnectingConnection& connection,
+                                           std::span<const uint32_t> pages, uint64_t flag) {
+  const std::vector<Word> words = TRY(load_pages(connection, pages));
   std::vector<ListedSlot> slots;
   slots.reserve(words.size());
   for (size_t page_index = 0; page_index < pages.size(); ++page_index) {
@@ -53,11 +54,12 @@ Result<std::vector<ListedSlot>> load_slots(Channel& channel, std::span<const uin
 
 // Runs `reads[index]` and then reloads `slots[index].word`, for each of the ascending `indices`.
 // Sets the value of a slot that has lost its record to 0. Returns the indices of the slots that a
-// rollback has restamped: their copies are not validated, although they still have their record.
-Result<std::vector<size_t>> copy_and_reload(Channel& channel, std::span<const size_t> indices,
+// rollback has invalidated: their copies are not validated, although they still have their record.
+Result<std::vector<size_t>> copy_and_reload(ReconnectingConnection& connection,
+                                            std::span<const size_t> indices,
                                             std::span<const PoolOperation> reads,
                                             std::span<ListedSlot> slots) {
-  const Layout& layout = channel.get_layout();
+  const Layout& layout = connection.get_layout();
   std::vector<PoolOperation> batch;
   batch.reserve(2 * indices.size());
   std::vector<uint32_t> pages;
@@ -68,9 +70,9 @@ Result<std::vector<size_t>> copy_and_reload(Channel& channel, std::span<const si
   }
   std::vector<Word> words;
   TRY(append_page_loads(layout, pages, words, batch));
-  TRY(channel.execute_reads(batch));
+  TRY(connection.execute_reads(batch));
 
-  std::vector<size_t> restamped_indices;
+  std::vector<size_t> invalidated_indices;
   size_t page_index = 0;
   for (const size_t index : indices) {
     ListedSlot& slot = slots[index];
@@ -78,27 +80,27 @@ Result<std::vector<size_t>> copy_and_reload(Channel& channel, std::span<const si
     Word word = words[make_slot_key(page_index, slot.get_slot())];
     if (word == slot.word) continue;
     if (word.value == slot.word.value) {
-      word = TRY(
-          resolve_word(channel, get_word_address(layout.get_unit(Heap::kPage, 0), slot.key), word));
+      word = TRY(resolve_word(connection,
+                              get_word_address(layout.get_unit(Heap::kPage, 0), slot.key), word));
     }
     slot.word = word.value == slot.word.value ? word : Word{};
-    if (slot.word.value != 0) restamped_indices.push_back(index);
+    if (slot.word.value != 0) invalidated_indices.push_back(index);
   }
-  return restamped_indices;
+  return invalidated_indices;
 }
 
 }  // namespace
 
 // Descends level by level, and removes duplicate pages from each. So the walk is bounded even if
 // reused or damaged pages form a cycle.
-Result<std::vector<uint32_t>> collect_leaf_pages(Channel& channel,
-                                                 std::span<const LaneRoot> roots) {
+Result<std::vector<uint32_t>> collect_leaf_pages(ReconnectingConnection& connection,
+                                                 std::span<const ShardRoot> roots) {
   std::vector<uint32_t> pages;
   for (uint32_t height = kMaxListingHeight; height > 0; --height) {
-    for (const ListedSlot& slot : TRY(load_slots(channel, std::exchange(pages, {}), kHasPage))) {
+    for (const ListedSlot& slot : TRY(load_slots(connection, std::exchange(pages, {}), kHasPage))) {
       pages.push_back(static_cast<uint32_t>(slot.word.value));
     }
-    for (const LaneRoot& root : roots) {
+    for (const ShardRoot& root : roots) {
       if (root.height > kMaxListingHeight)
         return make_error(EIO, "a listing tree has height {}", root.height);
       if (root.height == height) pages.push_back(root.page);
@@ -110,25 +112,26 @@ Result<std::vector<uint32_t>> collect_leaf_pages(Channel& channel,
 }
 
 Result<void> scan_leaf_pages(
-    Channel& channel, std::span<const uint32_t> leaves, uint64_t flag,
+    ReconnectingConnection& connection, std::span<const uint32_t> leaves, uint64_t flag,
     const std::function<Result<void>(std::vector<ListedSlot> slots)>& visit_slots) {
-  const size_t step_size = channel.is_remote() ? kRemoteLeavesPerStep : kMappedLeavesPerStep;
+  const size_t step_size = connection.is_remote() ? kRemoteLeavesPerStep : kMappedLeavesPerStep;
   for (size_t first = 0; first < leaves.size(); first += step_size) {
     const auto pages = leaves.subspan(first, std::min(step_size, leaves.size() - first));
-    TRY(visit_slots(TRY(load_slots(channel, pages, flag))));
+    TRY(visit_slots(TRY(load_slots(connection, pages, flag))));
   }
   return {};
 }
 
-Result<CopiedRecords> copy_listed_records(Channel& channel, std::vector<ListedSlot> slots) {
+Result<CopiedRecords> copy_listed_records(ReconnectingConnection& connection,
+                                          std::vector<ListedSlot> slots) {
   CopiedRecords copies;
   for (const ListedSlot& slot : slots) {
-    TRY(copies.storage.add_record(channel.get_layout(), slot.word.value));
+    TRY(copies.storage.add_record(connection.get_layout(), slot.word.value));
   }
   const std::vector<PoolOperation> reads = copies.storage.make_reads();
   std::vector<size_t> indices(slots.size());
   std::iota(indices.begin(), indices.end(), 0);
-  while (!indices.empty()) indices = TRY(copy_and_reload(channel, indices, reads, slots));
+  while (!indices.empty()) indices = TRY(copy_and_reload(connection, indices, reads, slots));
   copies.records.reserve(slots.size());
   for (size_t index = 0; index < slots.size(); ++index) {
     if (slots[index].word.value == 0) continue;

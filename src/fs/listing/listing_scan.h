@@ -25,12 +25,13 @@ struct ListedSlot {
 };
 
 // Returns the leaves below `roots`, in ascending order.
-Result<std::vector<uint32_t>> collect_leaf_pages(Channel& channel, std::span<const LaneRoot> roots);
+Result<std::vector<uint32_t>> collect_leaf_pages(ReconnectingConnection& connection,
+                                                 std::span<const ShardRoot> roots);
 
 // Calls `visit_slots` for successive parts of the ascending `leaves`, with those of their slots
 // whose value has the bit `flag`, in the order of their keys.
 Result<void> scan_leaf_pages(
-    Channel& channel, std::span<const uint32_t> leaves, uint64_t flag,
+    ReconnectingConnection& connection, std::span<const uint32_t> leaves, uint64_t flag,
     const std::function<Result<void>(std::vector<ListedSlot> slots)>& visit_slots);
 
 struct CopiedRecord {
@@ -43,6 +44,7 @@ struct CopiedRecords {
 };
 // Returns validated copies (R3) of the records of `slots`, in the same order. Omits the slots that
 // no longer refer to their record.
-Result<CopiedRecords> copy_listed_records(Channel& channel, std::vector<ListedSlot> slots);
+Result<CopiedRecords> copy_listed_records(ReconnectingConnection& connection,
+                                          std::vector<ListedSlot> slots);
 
 }  // namespace poolfs

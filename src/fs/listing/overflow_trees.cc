@@ -12,9 +12,9 @@ namespace {
 constexpr std::chrono::nanoseconds kTakeoverDelay = std::chrono::seconds(5);
 constexpr size_t kCopiesPerTransaction = 60;
 
-Result<std::vector<uint32_t>> collect_retention_leaves(Channel& channel,
-                                                       std::optional<HostIndex> host) {
-  return collect_leaf_pages(channel, TRY(load_retention_roots(channel, host)));
+Result<std::vector<uint32_t>> collect_overflow_tree_leaves(ReconnectingConnection& connection,
+                                                           std::optional<HostIndex> host) {
+  return collect_leaf_pages(connection, TRY(load_overflow_roots(connection, host)));
 }
 
 RetainedHeader decode_header(const CopiedRecord& copy) {
@@ -50,34 +50,36 @@ Result<void> release_copies(Volume& volume, const std::stop_token& stop_token,
 
 }  // namespace
 
-Result<std::vector<LaneRoot>> load_retention_roots(Channel& channel,
+Result<std::vector<ShardRoot>> load_overflow_roots(ReconnectingConnection& connection,
                                                    std::optional<HostIndex> host) {
-  const Layout& layout = channel.get_layout();
+  const Layout& layout = connection.get_layout();
   std::vector<Word> words(host ? layout.get_geometry().workers_per_host
                                : layout.get_worker_count());
   auto loads = make_worker_loads(words, [&](WorkerIndex worker) {
-    return layout.get_retention_root_word(
+    return layout.get_overflow_root_word(
         host ? layout.get_worker(*host, static_cast<uint32_t>(worker)) : worker);
   });
   // A word that is still not clean is damaged. Its tree counts as empty, since no transaction can
   // add to it.
-  TRY(load_batch_or_damage(channel, loads));
-  std::vector<LaneRoot> roots;
+  TRY(load_batch_or_damage(connection, loads));
+  std::vector<ShardRoot> roots;
   roots.reserve(words.size());
-  for (const Word& word : words) roots.push_back(LaneRoot::decode(is_clean(word) ? word.value : 0));
+  for (const Word& word : words)
+    roots.push_back(ShardRoot::decode(is_clean(word) ? word.value : 0));
   return roots;
 }
 
 Result<void> visit_retained_names(
-    Channel& channel, const std::function<void(std::span<const RemovedName>)>& visit_names) {
-  const auto leaves = TRY(collect_retention_leaves(channel, std::nullopt));
-  return scan_leaf_pages(channel, leaves, kHasRetainedName, [&](auto slots) -> Result<void> {
-    const CopiedRecords copies = TRY(copy_listed_records(channel, std::move(slots)));
+    ReconnectingConnection& connection,
+    const std::function<void(std::span<const RemovedName>)>& visit_names) {
+  const auto leaves = TRY(collect_overflow_tree_leaves(connection, std::nullopt));
+  return scan_leaf_pages(connection, leaves, kHasRetainedName, [&](auto slots) -> Result<void> {
+    const CopiedRecords copies = TRY(copy_listed_records(connection, std::move(slots)));
     std::vector<RemovedName> names;
     names.reserve(copies.records.size());
     for (const CopiedRecord& copy : copies.records) {
       names.push_back({TRY(decode_name(copy.bytes.subspan(sizeof(RetainedHeader)))),
-                       decode_header(copy).death});
+                       decode_header(copy).remove_version});
     }
     visit_names(names);
     return {};
@@ -86,16 +88,16 @@ Result<void> visit_retained_names(
 
 Result<bool> release_retained_names(Volume& volume, const std::stop_token& stop_token,
                                     const WorkerLease& writer, const HeapSet& heaps) {
-  Channel& channel = writer.worker.channel;
+  ReconnectingConnection& connection = writer.worker.connection;
   // Copies mostly take records and pages. If only another heap is exhausted, as is common for data
   // blocks, skip the load of all roots unless a request exists.
   if (!heaps[Heap::kRecord] && !heaps[Heap::kPage] &&
-      TRY(peek_retention_request(channel)).value == 0) {
+      TRY(load_unvalidated_retention_request(connection)).value == 0) {
     return false;
   }
   bool has_released = false;
-  const auto leaves = TRY(collect_retention_leaves(channel, std::nullopt));
-  TRY(scan_leaf_pages(channel, leaves, kHasRetainedName, [&](std::vector<ListedSlot> slots) {
+  const auto leaves = TRY(collect_overflow_tree_leaves(connection, std::nullopt));
+  TRY(scan_leaf_pages(connection, leaves, kHasRetainedName, [&](std::vector<ListedSlot> slots) {
     std::erase_if(slots, [&](const ListedSlot& slot) {
       return !heaps[Heap::kPage] && !heaps[RecordReference(slot.word.value).get_heap()];
     });
@@ -109,24 +111,26 @@ Result<bool> release_retained_names(Volume& volume, const std::stop_token& stop_
 Result<void> release_expired_names(Volume& volume, const std::stop_token& stop_token) {
   const PoolOffset address = RetentionRequest::get_address(volume.get_layout());
   std::vector<ListedSlot> expired_slots;
-  TRY(volume.run_with_channel(stop_token, [&](Channel& channel) -> Result<void> {
-    const Word word = TRY(load_word(channel, address));
-    if (word.value == 0) return {};
-    const Timestamp now = volume.get_clock().get_time(channel);
-    const bool is_overdue = has_retention_expired(RetentionRequest::decode(word.value).deadline,
-                                                  now - kTakeoverDelay.count());
-    const auto leaves = TRY(collect_retention_leaves(
-        channel, is_overdue ? std::nullopt : channel.get_attachment().host));
-    if (is_overdue && leaves.empty()) TRY(swap_word(channel, address, word, 0));
-    return scan_leaf_pages(channel, leaves, kHasRetainedName, [&](auto slots) -> Result<void> {
-      const CopiedRecords copies = TRY(copy_listed_records(channel, std::move(slots)));
-      for (const CopiedRecord& copy : copies.records) {
-        if (has_retention_expired(decode_header(copy).deadline, now))
-          expired_slots.push_back(copy.slot);
-      }
-      return {};
-    });
-  }));
+  TRY(volume.run_with_connection(
+      stop_token, [&](ReconnectingConnection& connection) -> Result<void> {
+        const Word word = TRY(load_word(connection, address));
+        if (word.value == 0) return {};
+        const Timestamp now = volume.get_clock().get_time(connection);
+        const bool is_overdue = has_retention_expired(RetentionRequest::decode(word.value).deadline,
+                                                      now - kTakeoverDelay.count());
+        const auto leaves = TRY(collect_overflow_tree_leaves(
+            connection, is_overdue ? std::nullopt : connection.get_pool_context().host));
+        if (is_overdue && leaves.empty()) TRY(swap_word(connection, address, word, 0));
+        return scan_leaf_pages(
+            connection, leaves, kHasRetainedName, [&](auto slots) -> Result<void> {
+              const CopiedRecords copies = TRY(copy_listed_records(connection, std::move(slots)));
+              for (const CopiedRecord& copy : copies.records) {
+                if (has_retention_expired(decode_header(copy).deadline, now))
+                  expired_slots.push_back(copy.slot);
+              }
+              return {};
+            });
+      }));
   if (expired_slots.empty()) return {};
   return volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token,
                                 [&](const WorkerLease& writer) {

@@ -30,7 +30,7 @@ Result<void> add_copy(Context& context, std::span<const std::byte> record,
     return {};
   }
   const RecordReference copy = TRY(allocator.write_record(bytes, Priority::kNormal));
-  const ListingPosition position = TRY(allocate_retention_slot(context));
+  const ListingPosition position = TRY(allocate_overflow_tree_slot(context));
   return context.txn.store(
       get_page_slot(context.layout.get_unit(Heap::kPage, position.page), position.slot),
       kHasRetainedName | copy.get_value());
@@ -41,17 +41,19 @@ Result<void> add_copy(Context& context, std::span<const std::byte> record,
 // also copies the newest entries of the worker's removal log.
 Result<void> catch_up_with_request(Context& context, const Word& request_word) {
   Transaction& txn = context.txn;
-  const WorkerIndex worker = get_stamp_worker(txn.get_stamp());
-  const PoolOffset ring_word = context.layout.get_ring_word(worker);
-  const RingState ring = TRY(decode_ring_state(context.layout, TRY(txn.load(ring_word))));
+  const WorkerIndex worker = get_transaction_worker(txn.get_transaction_id());
+  const PoolOffset removal_log_word = context.layout.get_removal_log_word(worker);
+  const RemovalLogState removal_log =
+      TRY(decode_removal_log_state(context.layout, TRY(txn.load(removal_log_word))));
   RetentionBounds& bounds = get_worker_state(context.worker).retention_bounds;
-  if (bounds.request_word != request_word) bounds = {request_word, ring.head};
-  if (bounds.ring_head != ring.head) return {};
+  if (bounds.request_word != request_word) bounds = {request_word, removal_log.head};
+  if (bounds.removal_log_head != removal_log.head) return {};
 
   const auto request = RetentionRequest::decode(request_word.value);
-  for (uint64_t age = std::min(ring.count, kCatchUpRemovalCount); age > 0; --age) {
-    const PoolOffset entry = context.layout.get_ring_entry(worker, ring.head - age);
-    const auto record = TRY(txn.copy_record(ring_word, RecordReference(TRY(txn.load(entry)))));
+  for (uint64_t age = std::min(removal_log.count, kCatchUpRemovalCount); age > 0; --age) {
+    const PoolOffset entry = context.layout.get_removal_log_entry(worker, removal_log.head - age);
+    const auto record =
+        TRY(txn.copy_record(removal_log_word, RecordReference(TRY(txn.load(entry)))));
     if (!request.has_directory(TRY(decode_name(record)).record.parent)) continue;
     TRY(add_copy(context, record, {{TRY(txn.load(entry + kWordSize))}, request.deadline}));
   }
@@ -61,38 +63,41 @@ Result<void> catch_up_with_request(Context& context, const Word& request_word) {
 // True if the record of `name` was inserted after the snapshot version of every listing that has
 // made a request, so that none needs it. This limits the copies per request to about the size of
 // the directory, however fast it changes.
-Result<bool> is_born_after_cuts(Context& context, const Name& name) {
+Result<bool> is_inserted_after_snapshots(Context& context, const Name& name) {
   RetentionBounds& bounds = get_worker_state(context.worker).retention_bounds;
-  if (!bounds.lane_versions.contains(name.directory)) {
+  if (!bounds.shard_versions.contains(name.directory)) {
     std::vector<uint64_t> versions;
-    const Inode directory = TRY(load_unsettled_inode(context, name.directory));
-    for (const LaneTableEntry& lane : TRY(load_lanes(context, directory))) {
-      versions.push_back(
-          TRY(context.txn.peek(get_lane_word(context.layout, lane.line, kLaneVersionWord))));
+    const Inode directory = TRY(load_unrecovered_inode(context, name.directory));
+    for (const ShardTableEntry& shard : TRY(load_shards(context, directory))) {
+      versions.push_back(TRY(context.txn.load_unvalidated(
+          get_shard_word(context.layout, shard.line, kShardVersionWord))));
     }
-    bounds.lane_versions.emplace(name.directory, std::move(versions));
+    bounds.shard_versions.emplace(name.directory, std::move(versions));
   }
-  const std::vector<uint64_t>& versions = bounds.lane_versions.at(name.directory);
-  const LaneVersion birth = TRY(decode_name(name.entry.record)).record.birth;
-  const uint64_t version = birth.get_lane() < versions.size() ? versions[birth.get_lane()] : 0;
-  return birth.get_version() > version + kVersionMargin;
+  const std::vector<uint64_t>& versions = bounds.shard_versions.at(name.directory);
+  const ShardVersion insert_version = TRY(decode_name(name.entry.record)).record.insert_version;
+  const uint64_t version = insert_version.get_shard_index() < versions.size()
+                               ? versions[insert_version.get_shard_index()]
+                               : 0;
+  return insert_version.get_version() > version + kVersionMargin;
 }
 
 }  // namespace
 
-Result<Word> peek_retention_request(Channel& channel) {
-  const PoolOffset address = RetentionRequest::get_address(channel.get_layout());
-  if (channel.is_remote())
-    return channel.get_attachment().hints->words.find(address).value_or(Word{});
+Result<Word> load_unvalidated_retention_request(ReconnectingConnection& connection) {
+  const PoolOffset address = RetentionRequest::get_address(connection.get_layout());
+  if (connection.is_remote())
+    return connection.get_pool_context().metadata_cache->words.find(address).value_or(Word{});
   Word word;
-  if (channel.get_memory() != nullptr && channel.get_memory()->try_load(address, word)) return word;
-  return load_word(channel, address);
+  if (connection.get_memory() != nullptr && connection.get_memory()->try_load(address, word))
+    return word;
+  return load_word(connection, address);
 }
 
 Result<PoolOperation> make_retention_request(Context& context, InodeNumber directory,
                                              nanoseconds retention_time) {
   const PoolOffset address = RetentionRequest::get_address(context.layout);
-  const Word word = TRY(load_word(context.worker.channel, address));
+  const Word word = TRY(load_word(context.worker.connection, address));
   auto request = RetentionRequest::decode(word.value);
   const Timestamp now = context.get_time();
   if (has_retention_expired(request.deadline, now)) request = {};
@@ -100,13 +105,14 @@ Result<PoolOperation> make_retention_request(Context& context, InodeNumber direc
       std::max(request.deadline,
                now + std::clamp(retention_time, kMinRetentionTime, kMaxRetentionTime).count());
   request.directory_mask |= RetentionRequest::compute_mask(directory);
-  const Stamp stamp = make_stamp(kNoWorker, context.volume.get_environment().generate_random());
+  const TransactionId transaction_id =
+      make_transaction_id(kNoWorker, context.volume.get_environment().generate_random());
   return PoolOperation::make_cas(address, word,
-                                 make_word(request.encode(), stamp, WordState::kClean));
+                                 make_word(request.encode(), transaction_id, WordState::kClean));
 }
 
-Result<void> retain_name(Context& context, const Name& name, LaneVersion death) {
-  const Word request_word = TRY(peek_retention_request(context.worker.channel));
+Result<void> retain_name(Context& context, const Name& name, ShardVersion remove_version) {
+  const Word request_word = TRY(load_unvalidated_retention_request(context.worker.connection));
   const auto request = RetentionRequest::decode(request_word.value);
   if (request_word.value == 0 || has_retention_expired(request.deadline, context.get_time())) {
     return {};
@@ -116,8 +122,8 @@ Result<void> retain_name(Context& context, const Name& name, LaneVersion death) 
   if (!request.has_directory(name.directory)) return {};
   // A remote host's request word is cached. A later request may exist, with a later snapshot
   // version, so it cannot skip recently inserted records.
-  if (!is_remote && TRY(is_born_after_cuts(context, name))) return {};
-  return add_copy(context, name.entry.record, {death, request.deadline});
+  if (!is_remote && TRY(is_inserted_after_snapshots(context, name))) return {};
+  return add_copy(context, name.entry.record, {remove_version, request.deadline});
 }
 
 }  // namespace poolfs

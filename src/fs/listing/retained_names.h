@@ -17,23 +17,25 @@ namespace poolfs {
 
 struct RemovedName {
   DecodedName name;
-  LaneVersion death;
+  ShardVersion remove_version;
 };
 
 // Returns the request word without a round trip: on a remote host, as of its previous operation.
-Result<Word> peek_retention_request(Channel& channel);
-// Returns the CAS that requests retention. The batch that loads the cut must begin with it.
+Result<Word> load_unvalidated_retention_request(ReconnectingConnection& connection);
+// Returns the CAS that requests retention. The batch that loads the snapshot version must begin
+// with it.
 Result<PoolOperation> make_retention_request(Context& context, InodeNumber directory,
                                              std::chrono::nanoseconds retention_time);
 // Within the transaction that removes the record of `name`: copies it if a listing may need it.
-Result<void> retain_name(Context& context, const Name& name, LaneVersion death);
+Result<void> retain_name(Context& context, const Name& name, ShardVersion remove_version);
 
-// Returns the root of the retention tree of each worker of `host`, or of the pool.
-Result<std::vector<LaneRoot>> load_retention_roots(Channel& channel,
+// Returns the root of the overflow tree of each worker of `host`, or of the pool.
+Result<std::vector<ShardRoot>> load_overflow_roots(ReconnectingConnection& connection,
                                                    std::optional<HostIndex> host = std::nullopt);
 // Calls `visit_names` with successive parts of all workers' copies, which are valid for that call.
 Result<void> visit_retained_names(
-    Channel& channel, const std::function<void(std::span<const RemovedName>)>& visit_names);
+    ReconnectingConnection& connection,
+    const std::function<void(std::span<const RemovedName>)>& visit_names);
 
 // Frees all workers' copies that hold units of `heaps` into the reservation of `writer`. Returns
 // false if there were none.

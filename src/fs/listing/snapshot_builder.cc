@@ -12,7 +12,7 @@ namespace {
 
 // An update reads the removal logs instead of scanning all pages only if they have gained at most
 // this many entries, or at most as many as the directory has records.
-constexpr uint64_t kMinRingEntryLimit = 256;
+constexpr uint64_t kMinRemovalLogEntryLimit = 256;
 
 // The entries of a base directory are ordered by bucket, so these keys ascend with `entry_index`.
 uint64_t make_base_key(std::string_view name, uint32_t entry_count, uint32_t entry_index) {
@@ -32,35 +32,42 @@ uint64_t get_slot_key(const NameRecord& record) {
 
 class SnapshotBuilder {
  public:
-  SnapshotBuilder(Channel& channel, InodeNumber directory, SnapshotState& state)
-      : channel_(channel), directory_(directory), state_(state), cut_(state.cut) {}
+  SnapshotBuilder(ReconnectingConnection& connection, InodeNumber directory, SnapshotState& state)
+      : connection_(connection),
+        directory_(directory),
+        state_(state),
+        snapshot_version_(state.snapshot_version) {}
 
-  // Drops the records that were removed between `previous.cut` and `cut_`. Returns false, and
-  // changes nothing, unless the removal logs still have every one of those removals.
+  // Drops the records that were removed between `previous.snapshot_version` and
+  // `snapshot_version_`. Returns false, and changes nothing, unless the removal logs still have
+  // every one of those removals.
   Result<bool> remove_dead_records(const SnapshotState& previous) {
-    const uint64_t expected_death_count = cut_.count_deaths_since(previous.cut);
-    if (expected_death_count == 0 || previous.records.get_size() == 0) return true;
-    if (previous.rings.empty()) return false;
+    const uint64_t expected_removal_count =
+        snapshot_version_.count_removals_since(previous.snapshot_version);
+    if (expected_removal_count == 0 || previous.records.get_size() == 0) return true;
+    if (previous.removal_logs.empty()) return false;
     RecordBatch storage;
     std::vector<KeyedEntry> removals;
-    uint64_t death_count = 0;
-    const uint64_t max_entry_count = std::max(cut_.record_count, kMinRingEntryLimit);
-    for (const auto& [name, death] : TRY(copy_retired_names(previous, max_entry_count, storage))) {
-      if (name.record.parent != directory_ || cut_.is_before(death)) continue;
-      ++death_count;
-      if (!previous.cut.is_before(name.record.birth))
+    uint64_t removal_count = 0;
+    const uint64_t max_entry_count =
+        std::max(snapshot_version_.record_count, kMinRemovalLogEntryLimit);
+    for (const auto& [name, remove_version] :
+         TRY(copy_logged_names(previous, max_entry_count, storage))) {
+      if (name.record.parent != directory_ || snapshot_version_.is_before(remove_version)) continue;
+      ++removal_count;
+      if (!previous.snapshot_version.is_before(name.record.insert_version))
         removals.push_back({get_slot_key(name.record)});
     }
-    if (death_count != expected_death_count) return false;
+    if (removal_count != expected_removal_count) return false;
     apply_changes(removals);
     return true;
   }
 
-  // Adds the records in the listing pages that existed at `cut_`. If `are_records_proven`, the same
-  // is known of all of `state_.records`, so their slots are skipped. Otherwise such a record stays
-  // only if its slot still holds the word that it was copied from.
+  // Adds the records in the listing pages that existed at `snapshot_version_`. If
+  // `are_records_proven`, the same is known of all of `state_.records`, so their slots are skipped.
+  // Otherwise such a record stays only if its slot still holds the word that it was copied from.
   Result<void> scan_pages(bool are_records_proven) {
-    std::vector<uint32_t> leaves = TRY(collect_leaf_pages(channel_, cut_.roots));
+    std::vector<uint32_t> leaves = TRY(collect_leaf_pages(connection_, snapshot_version_.roots));
     if (are_records_proven) {
       std::erase_if(leaves, [&](uint32_t page) {
         const uint64_t first_key = make_slot_key(page, 0);
@@ -70,7 +77,7 @@ class SnapshotBuilder {
     }
     uint64_t next_key = 0;
     std::vector<KeyedEntry> changes;
-    TRY(scan_leaf_pages(channel_, leaves, kHasRecord, [&](auto slots) -> Result<void> {
+    TRY(scan_leaf_pages(connection_, leaves, kHasRecord, [&](auto slots) -> Result<void> {
       changes.clear();
       if (are_records_proven) {
         std::erase_if(slots, [&](const ListedSlot& slot) { return has_record(slot.key); });
@@ -78,11 +85,11 @@ class SnapshotBuilder {
         const uint64_t end_key = slots.back().key + 1;
         changes = compare_with_slots(std::exchange(next_key, end_key), end_key, slots);
       }
-      const CopiedRecords copies = TRY(copy_listed_records(channel_, std::move(slots)));
+      const CopiedRecords copies = TRY(copy_listed_records(connection_, std::move(slots)));
       changes.reserve(changes.size() + copies.records.size());
       for (const auto& [slot, bytes] : copies.records) {
         const DecodedName name = TRY(decode_name(bytes));
-        if (is_born_by_cut(name))
+        if (is_inserted_by_snapshot(name))
           changes.push_back(make_keyed_entry(name, slot.key, slot.word.tag));
       }
       apply_changes(changes);
@@ -95,17 +102,18 @@ class SnapshotBuilder {
     return {};
   }
 
-  Result<void> add_retired_names() {
+  Result<void> add_logged_names() {
     RecordBatch storage;
-    add_removed_names(TRY(copy_retired_names(state_, UINT64_MAX, storage)));
+    add_removed_names(TRY(copy_logged_names(state_, UINT64_MAX, storage)));
     return {};
   }
 
   void add_removed_names(std::span<const RemovedName> names) {
     std::vector<KeyedEntry> additions;
-    for (const auto& [name, death] : names) {
+    for (const auto& [name, remove_version] : names) {
       const uint64_t key = get_slot_key(name.record);
-      if (is_born_by_cut(name) && cut_.is_before(death) && !has_record(key)) {
+      if (is_inserted_by_snapshot(name) && snapshot_version_.is_before(remove_version) &&
+          !has_record(key)) {
         additions.push_back(make_keyed_entry(name, key, 0));
       }
     }
@@ -113,8 +121,9 @@ class SnapshotBuilder {
   }
 
  private:
-  bool is_born_by_cut(const DecodedName& name) const {
-    return name.record.parent == directory_ && !cut_.is_before(name.record.birth);
+  bool is_inserted_by_snapshot(const DecodedName& name) const {
+    return name.record.parent == directory_ &&
+           !snapshot_version_.is_before(name.record.insert_version);
   }
   bool has_record(uint64_t key) const { return state_.records.count_range(key, key + 1) > 0; }
 
@@ -160,15 +169,15 @@ class SnapshotBuilder {
     apply_to_map(state_.records, changes);
   }
 
-  // Returns the logged records with this directory's tag that were removed after `origin.cut`. Tags
-  // can collide, so the caller checks the parent. Returns nothing if the logs have gained more than
-  // `max_entry_count` entries since then.
-  Result<std::vector<RemovedName>> copy_retired_names(const SnapshotState& origin,
-                                                      uint64_t max_entry_count,
-                                                      RecordBatch& storage) {
-    const Layout& layout = channel_.get_layout();
-    const std::vector<RingState> ends = TRY(load_ring_states(channel_));
-    std::vector<RingState> starts = origin.rings;
+  // Returns the logged records with this directory's tag that were removed after
+  // `origin.snapshot_version`. Tags can collide, so the caller checks the parent. Returns nothing
+  // if the logs have gained more than `max_entry_count` entries since then.
+  Result<std::vector<RemovedName>> copy_logged_names(const SnapshotState& origin,
+                                                     uint64_t max_entry_count,
+                                                     RecordBatch& storage) {
+    const Layout& layout = connection_.get_layout();
+    const std::vector<RemovalLogState> ends = TRY(load_removal_log_states(connection_));
+    std::vector<RemovalLogState> starts = origin.removal_logs;
     uint64_t entry_count = 0;
     for (size_t worker = 0; worker < ends.size(); ++worker) {
       uint64_t& start = starts[worker].head;
@@ -178,51 +187,53 @@ class SnapshotBuilder {
     std::vector<RemovedName> names;
     if (entry_count > max_entry_count) return names;
 
-    struct RingEntry {
+    struct LoggedRemoval {
       size_t worker;
       uint64_t position;
-      LaneVersion death;
+      ShardVersion remove_version;
     };
-    std::vector<RingEntry> entries;
-    const std::vector<RetiredRecord> records = TRY(load_retired_records(channel_, starts, ends));
+    std::vector<LoggedRemoval> entries;
+    const std::vector<RemovalLogEntry> records =
+        TRY(load_removal_log_entries(connection_, starts, ends));
     auto record = records.begin();
     for (size_t worker = 0; worker < ends.size(); ++worker) {
       for (uint64_t position = starts[worker].head; position < ends[worker].head;
            ++position, ++record) {
-        const LaneVersion death{record->death.value};
-        if (record->get_tag() == RetiredRecord::compute_tag(directory_) &&
-            origin.cut.is_before(death)) {
+        const ShardVersion remove_version{record->remove_version.value};
+        if (record->get_tag() == RemovalLogEntry::compute_tag(directory_) &&
+            origin.snapshot_version.is_before(remove_version)) {
           TRY(storage.add_record(layout, record->record.value));
-          entries.push_back({worker, position, death});
+          entries.push_back({worker, position, remove_version});
         }
       }
     }
     if (entries.empty()) return names;
     std::vector<PoolOperation> reads = storage.make_reads();
-    TRY(channel_.execute_reads(reads));
+    TRY(connection_.execute_reads(reads));
     // R3: a record is freed when the log's tail passes its entry, and may have been reused during
     // the copy. So load the tails again, and drop those entries.
-    const std::vector<RingState> rings = TRY(load_ring_states(channel_));
+    const std::vector<RemovalLogState> removal_logs = TRY(load_removal_log_states(connection_));
     for (size_t index = 0; index < entries.size(); ++index) {
-      const RingEntry& entry = entries[index];
-      const RingState& ring = rings[entry.worker];
-      if (entry.position < ring.get_tail() || entry.position >= ring.head) continue;
-      names.push_back({TRY(decode_name(RecordBatch::get_record(reads[index]))), entry.death});
+      const LoggedRemoval& entry = entries[index];
+      const RemovalLogState& removal_log = removal_logs[entry.worker];
+      if (entry.position < removal_log.get_tail() || entry.position >= removal_log.head) continue;
+      names.push_back(
+          {TRY(decode_name(RecordBatch::get_record(reads[index]))), entry.remove_version});
     }
     return names;
   }
 
-  Channel& channel_;
+  ReconnectingConnection& connection_;
   const InodeNumber directory_;
   SnapshotState& state_;
-  const Cut& cut_;
+  const SnapshotVersion& snapshot_version_;
 };
 
 }  // namespace
 
-Result<SnapshotState> load_base_snapshot(Channel& channel, const ImageReader& image,
-                                         const ImageInode& directory) {
-  const std::vector<DirectoryEntry> entries = TRY(image.list_entries(channel, directory));
+Result<SnapshotState> load_base_snapshot(ReconnectingConnection& connection,
+                                         const ImageReader& image, const ImageInode& directory) {
+  const std::vector<DirectoryEntry> entries = TRY(image.list_entries(connection, directory));
   std::vector<KeyedEntry> additions;
   additions.reserve(entries.size());
   for (const DirectoryEntry& entry : entries) {
@@ -235,19 +246,21 @@ Result<SnapshotState> load_base_snapshot(Channel& channel, const ImageReader& im
   return state;
 }
 
-Result<SnapshotState> advance_snapshot(Channel& channel, InodeNumber directory,
-                                       const SnapshotState& previous, Cut cut,
-                                       std::vector<RingState> rings, bool has_requested_retention) {
-  SnapshotState state{std::move(cut), std::move(rings), previous.records, previous.base_entries,
-                      previous.base_entry_count};
-  SnapshotBuilder builder(channel, directory, state);
+Result<SnapshotState> advance_snapshot(ReconnectingConnection& connection, InodeNumber directory,
+                                       const SnapshotState& previous,
+                                       SnapshotVersion snapshot_version,
+                                       std::vector<RemovalLogState> removal_logs,
+                                       bool has_requested_retention) {
+  SnapshotState state{std::move(snapshot_version), std::move(removal_logs), previous.records,
+                      previous.base_entries, previous.base_entry_count};
+  SnapshotBuilder builder(connection, directory, state);
   const bool are_records_proven = TRY(builder.remove_dead_records(previous));
   if (!are_records_proven || !state.is_complete()) TRY(builder.scan_pages(are_records_proven));
   // A record that existed at the snapshot version and that the scan missed has been removed since,
   // so look in the removal logs.
-  if (!state.is_complete() && !state.rings.empty()) TRY(builder.add_retired_names());
+  if (!state.is_complete() && !state.removal_logs.empty()) TRY(builder.add_logged_names());
   if (!state.is_complete() && has_requested_retention) {
-    TRY(visit_retained_names(channel,
+    TRY(visit_retained_names(connection,
                              std::bind_front(&SnapshotBuilder::add_removed_names, &builder)));
   }
   state.records.index_visible_entries();

@@ -16,25 +16,27 @@
 namespace poolfs {
 
 struct SnapshotState {
-  Cut cut{};
-  // The positions of the removal logs, loaded before `cut`. So every removal after `cut` is logged
-  // at or after these heads. Empty if they were not loaded.
-  std::vector<RingState> rings{};
+  SnapshotVersion snapshot_version{};
+  // The positions of the removal logs, loaded before `snapshot_version`. So every removal after
+  // `snapshot_version` is logged at or after these heads. Empty if they were not loaded.
+  std::vector<RemovalLogState> removal_logs{};
   EntryMap records{};             // By make_slot_key(), with whiteouts.
   EntryMap base_entries{};        // Those of the base image that none of `records` hides.
   uint32_t base_entry_count = 0;  // Including the hidden ones.
 
-  bool is_complete() const { return records.get_size() == cut.record_count; }
+  bool is_complete() const { return records.get_size() == snapshot_version.record_count; }
 };
 
 // Returns the snapshot of `directory` from before its first change.
-Result<SnapshotState> load_base_snapshot(Channel& channel, const ImageReader& image,
-                                         const ImageInode& directory);
+Result<SnapshotState> load_base_snapshot(ReconnectingConnection& connection,
+                                         const ImageReader& image, const ImageInode& directory);
 
-// Returns the snapshot at `cut`, which may be incomplete. It shares what is unchanged with
-// `previous`, whose cut is not later and which may be incomplete too.
-Result<SnapshotState> advance_snapshot(Channel& channel, InodeNumber directory,
-                                       const SnapshotState& previous, Cut cut,
-                                       std::vector<RingState> rings, bool has_requested_retention);
+// Returns the snapshot at `snapshot_version`, which may be incomplete. It shares what is unchanged
+// with `previous`, whose snapshot version is not later and which may be incomplete too.
+Result<SnapshotState> advance_snapshot(ReconnectingConnection& connection, InodeNumber directory,
+                                       const SnapshotState& previous,
+                                       SnapshotVersion snapshot_version,
+                                       std::vector<RemovalLogState> removal_logs,
+                                       bool has_requested_retention);
 
 }  // namespace poolfs

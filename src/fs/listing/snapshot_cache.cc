@@ -15,7 +15,7 @@ constexpr size_t kWeightOfEmptySnapshot = 16;
 // The memory of `snapshot`, in units of about one entry.
 size_t compute_weight(const SnapshotState& snapshot) {
   return kWeightOfEmptySnapshot + snapshot.records.get_size() + snapshot.base_entries.get_size() +
-         snapshot.rings.size() / 4;
+         snapshot.removal_logs.size() / 4;
 }
 
 }  // namespace
@@ -34,7 +34,8 @@ void SnapshotCache::store_snapshot(InodeNumber directory,
   Element& element = elements_[directory];
   if (!element.snapshot) {
     added_weight_ += compute_weight(*snapshot);
-  } else if (element.snapshot->cut.count_events() >= snapshot->cut.count_events()) {
+  } else if (element.snapshot->snapshot_version.count_events() >=
+             snapshot->snapshot_version.count_events()) {
     return;
   }
   element = {std::move(snapshot)};

@@ -63,7 +63,7 @@ class GrantAttempt {
   }
 
   // For a waiter that no held lock blocks. Returns false if it must still wait for a predecessor.
-  Result<bool> take_turn(WaiterState& waiter, const LockEntry& request) {
+  Result<bool> accept_handoff(WaiterState& waiter, const LockEntry& request) {
     bool has_timed_out = false;
     for (LockEntry& entry : std::span(locks_.begin(), find_own_entry(request))) {
       if (!TRY(is_delayed_by(entry, request))) continue;
@@ -74,8 +74,8 @@ class GrantAttempt {
                             ? WaiterStatus::kBehindBlockedWaiter
                             : WaiterStatus::kBehindReadyWaiter;
         const auto timeout =
-            kTurnTimeout * (1 << std::min(entry.close_sequence, kMaxDoublingCount));
-        has_timed_out = waiter.ready_delay >= kTurnTimeout || waiter.delay >= timeout;
+            kHandoffTimeout * (1 << std::min(entry.close_sequence, kMaxDoublingCount));
+        has_timed_out = waiter.ready_delay >= kHandoffTimeout || waiter.delay >= timeout;
         if (!has_timed_out) return false;
       }
       entry.state = LockState::kOvertaken;
@@ -105,7 +105,7 @@ class GrantAttempt {
         std::exchange(waiter.status, WaiterStatus::kBehindHolder) == WaiterStatus::kNew;
     LockEntry request = make_request(waiter);
     const std::optional<LockEntry> holder = TRY(find_live_conflict(context_, locks_, request));
-    if (!holder && TRY(take_turn(waiter, request))) {
+    if (!holder && TRY(accept_handoff(waiter, request))) {
       waiter.status = WaiterStatus::kGranted;
       ++grant_count_;
       return grant_request(context_, *waiter.file, locks_, request);

@@ -7,12 +7,12 @@
 // 1. Only a held lock excludes. A queue entry merely delays the later, incompatible waiters, and
 //    no request that does not wait.
 // 2. The delay is bounded (P3), since the entry's host may be paused, or the holder that blocks
-//    the entry may depend on the delayed waiter. After kTurnTimeout the waiter takes its lock, and
-//    marks the entries before it kOvertaken. Those keep their positions but delay nobody, until
+//    the entry may depend on the delayed waiter. After kHandoffTimeout the waiter takes its lock,
+//    and marks the entries before it kOvertaken. Those keep their positions but delay nobody, until
 //    their host resets them.
-// 3. Shared holders that overlap for longer than kTurnTimeout would overtake for ever. So an entry
-//    doubles its timeout whenever it is overtaken behind another holder than the previous time.
-//    The doubled timeout applies only while a held lock blocks the entry.
+// 3. Shared holders that overlap for longer than kHandoffTimeout would overtake for ever. So an
+//    entry doubles its timeout whenever it is overtaken behind another holder than the previous
+//    time. The doubled timeout applies only while a held lock blocks the entry.
 #pragma once
 
 #include <chrono>
@@ -26,7 +26,7 @@ namespace poolfs {
 struct Context;
 struct OpenFile;
 
-inline constexpr std::chrono::milliseconds kTurnTimeout{250};
+inline constexpr std::chrono::milliseconds kHandoffTimeout{250};
 
 enum class WaiterStatus {
   kNew,

@@ -11,7 +11,7 @@ namespace {
 // The poll interval is the time since the locks last changed, divided by this. So a released lock
 // stays unused for at most a quarter of the time for which it was held.
 constexpr int kPollsPerHoldTime = 4;
-constexpr int kAdvancesPerTurnTimeout = 5;
+constexpr int kAdvancesPerHandoffTimeout = 5;
 
 bool is_delayed(const WaiterState& waiter) {
   return waiter.status == WaiterStatus::kBehindBlockedWaiter ||
@@ -155,8 +155,9 @@ void LockQueue::poll_queues(std::span<LockQueue* const> queues, const std::stop_
   for (const LockQueue* queue : queues) {
     std::ranges::copy(queue->outcome_.comparisons, std::back_inserter(batch));
   }
-  const Result<void> result = queues.front()->volume_.run_with_channel(
-      stop_token, [&](Channel& channel) { return channel.execute_reads(batch); });
+  const Result<void> result = queues.front()->volume_.run_with_connection(
+      stop_token,
+      [&](ReconnectingConnection& connection) { return connection.execute_reads(batch); });
   std::span<const PoolOperation> remainder = batch;
   for (LockQueue* queue : queues) {
     const auto comparisons = remainder.first(queue->outcome_.comparisons.size());
@@ -164,8 +165,9 @@ void LockQueue::poll_queues(std::span<LockQueue* const> queues, const std::stop_
     const std::chrono::nanoseconds interval = queue->get_poll_interval();
     queue->time_since_advance_ += interval;
     queue->time_since_change_ += interval;
-    const bool may_time_out = queue->has_delayed_waiter_ &&
-                              queue->time_since_advance_ >= kTurnTimeout / kAdvancesPerTurnTimeout;
+    const bool may_time_out =
+        queue->has_delayed_waiter_ &&
+        queue->time_since_advance_ >= kHandoffTimeout / kAdvancesPerHandoffTimeout;
     if (!result || may_time_out || std::ranges::any_of(comparisons, [](const PoolOperation& word) {
           return word.observed != word.expected;
         })) {

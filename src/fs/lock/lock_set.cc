@@ -69,14 +69,14 @@ Result<void> remove_excess_queue_entries(Context& context, const LockSet& set, L
 // Makes this host's record live again if it is expired, and then retries the attempt. After a
 // pause, the record stays expired until the next heartbeat, and any host could break a lock that
 // was granted in that time.
-Result<void> revive_expired_host(Context& context) {
+Result<void> renew_expired_lease(Context& context) {
   const HostIndex index = context.host.get_index();
   const Word word = TRY(context.txn.load_original(context.layout.get_host_word(index)));
   const auto record = HostRecord::decode(word.value);
   if (record.state != HostState::kExpired || record.incarnation != get_incarnation(context))
     return {};
-  context.host.get_attachment().has_seen_expiry = true;
-  TRY(change_host_state(context.txn.get_channel(), index, word, HostState::kLive));
+  context.host.get_pool_context().has_seen_expiry = true;
+  TRY(change_host_state(context.txn.get_connection(), index, word, HostState::kLive));
   // The validation fails, and so replaces a remote host's cached copy of `word`. Otherwise the next
   // attempt would find the expired record again.
   TRY(context.txn.validate());
@@ -187,10 +187,10 @@ Result<std::optional<LockEntry>> find_live_conflict(Context& context, const Lock
 
 Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,
                            const LockEntry& request) {
-  if (request.type != LockType::kUnlock) TRY(revive_expired_host(context));
+  if (request.type != LockType::kUnlock) TRY(renew_expired_lease(context));
   for (LockEntry& other : locks) {
     if (!conflicts_with(other, request)) continue;
-    TRY(context.txn.list(context.layout.get_host_word(other.host)));
+    TRY(context.txn.add_to_write_set(context.layout.get_host_word(other.host)));
     other.state = LockState::kBroken;
   }
   // Set this before the commit. Otherwise a concurrent write through `file` could skip

@@ -22,7 +22,7 @@ Result<LockSet> load_locks(Context& context, InodeNumber inode);
 Result<void> store_locks(Context& context, LockSet& set, LockVector& locks);
 
 inline uint64_t get_incarnation(const Context& context) {
-  return context.host.get_attachment().incarnation;
+  return context.host.get_pool_context().incarnation;
 }
 // Returns kDead for any incarnation that has ended.
 Result<HostState> load_owner_state(Context& context, const LockEntry& lock);

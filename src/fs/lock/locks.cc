@@ -95,7 +95,7 @@ Result<void> check_handle_locks(Context& context, OpenFile& file) {
   const LockSet set = TRY(load_locks(context, file.get_inode_number()));
   TRY(check_not_broken(context, file, set));
   if (!context.txn.get_worker() || set.locks.empty()) return {};
-  return context.txn.list(context.layout.get_slot(set.entries.front().slot));
+  return context.txn.add_to_write_set(context.layout.get_slot(set.entries.front().slot));
 }
 
 Result<void> release_handle_locks(OpenFile& file) {
@@ -194,14 +194,14 @@ Result<void> File::mark_running(const Caller& caller) {
 // to kReleaseTimeout. Meanwhile this changes the inode's content version, which makes the holder
 // check whether it still needs its mapping lock.
 Result<void> File::claim_mapping(const Caller& caller) {
-  const auto restamp_inode = [&](Context& context) -> Result<void> {
+  const auto invalidate_inode = [&](Context& context) -> Result<void> {
     return list_entry(context.txn, TRY(load_inode(context, state_->get_inode_number())).entry);
   };
   const auto try_claim = [&]() -> Result<std::optional<LockEntry>> {
     const FileLock claim{.type = LockType::kExclusive,
                          .owner = reinterpret_cast<uintptr_t>(state_.get())};
     const auto holder = TRY(run_lock_request(*state_, caller, claim, LockKind::kMapping));
-    if (holder) TRY(state_->volume.run(caller, Access::kCoordinate, restamp_inode));
+    if (holder) TRY(state_->volume.run(caller, Access::kCoordinate, invalidate_inode));
     return holder;
   };
   const auto conflict = TRY(wait_for_no_conflict(

@@ -13,7 +13,7 @@ namespace poolfs {
 // Fails with EIO if a lock that was set through `file` has been broken.
 Result<void> check_handle_locks(Context& context, OpenFile& file);
 Result<void> release_handle_locks(OpenFile& file);
-// Returns the host that has claimed `inode` for a writable mapping.
+// Returns the host that has locked `inode` for a writable mapping.
 Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber inode);
 // Fails with ETXTBSY if `inode` is executable and another live host has marked it as running.
 Result<void> check_not_running(Context& context, const Inode& inode);

@@ -9,9 +9,10 @@
 namespace poolfs {
 namespace {
 
-Result<Name> find_absent_name(Context& context, const Inode& directory, std::string_view text) {
-  if (is_dot_or_dot_dot(text)) return make_error(EEXIST);
-  auto name = find_name(context, directory, text);
+Result<Name> find_absent_name(Context& context, const Inode& directory,
+                              std::string_view entry_name) {
+  if (is_dot_or_dot_dot(entry_name)) return make_error(EEXIST);
+  auto name = find_name(context, directory, entry_name);
   if (name && name->exists()) return make_error(EEXIST);
   return name;
 }
@@ -28,12 +29,12 @@ uint32_t get_effective_umask(const Caller& caller, const Inode& directory) {
 // `initialize` completes the new inode.
 template <typename Initializer>
 Result<Attributes> create_child(Volume& volume, const Caller& caller, InodeNumber parent,
-                                std::string_view text, uint32_t mode,
+                                std::string_view entry_name, uint32_t mode,
                                 const Initializer& initialize) {
   return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
-    prefetch_creation(context, parent, text);
+    prefetch_creation(context, parent, entry_name);
     Inode directory = TRY(load_directory(context, parent));
-    Name name = TRY(find_absent_name(context, directory, text));
+    Name name = TRY(find_absent_name(context, directory, entry_name));
     Inode inode = TRY(make_child_inode(context, directory, mode));
     TRY(initialize(context, inode));
     return insert_child(context, directory, name, inode);
@@ -42,11 +43,11 @@ Result<Attributes> create_child(Volume& volume, const Caller& caller, InodeNumbe
 
 }  // namespace
 
-void prefetch_creation(Context& context, InodeNumber parent, std::string_view text) {
-  prefetch_entry(context.txn, {RecordKind::kName, parent, text});
+void prefetch_creation(Context& context, InodeNumber parent, std::string_view entry_name) {
+  prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
   // A write to the new file probably follows, so prefetch the block that it will allocate.
   const auto block =
-      context.txn.get_worker() ? context.get_allocator().peek_unit(Heap::kData) : std::nullopt;
+      context.txn.get_worker() ? context.get_allocator().get_next_unit(Heap::kData) : std::nullopt;
   if (block)
     context.txn.prefetch_memory({context.layout.get_unit(Heap::kData, *block), kBlockSize});
 }
@@ -74,7 +75,7 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_
 
 Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, Inode& inode) {
   TRY(store_inode(context, inode));
-  TRY(bind_name(context, TRY(enter_lane(context, directory)), name, inode));
+  TRY(bind_name(context, TRY(enter_shard(context, directory)), name, inode));
   context.cache_event = {name.cache_tree, CacheEvent::kNone, context.caller.looks_up_new_names};
   prefetch_next_inode(context);
   Attributes attributes = get_partial_attributes(inode);
@@ -119,11 +120,11 @@ Result<Attributes> FileSystem::make_symlink(const Caller& caller, InodeNumber pa
 }
 
 Result<Attributes> FileSystem::link(const Caller& caller, InodeNumber inode_number,
-                                    InodeNumber parent, std::string_view text) {
+                                    InodeNumber parent, std::string_view entry_name) {
   return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
     Inode inode = TRY(load_inode(context, inode_number));
     Inode directory = TRY(load_directory(context, parent));
-    Name name = TRY(find_absent_name(context, directory, text));
+    Name name = TRY(find_absent_name(context, directory, entry_name));
     if (!inode.is_sealed) TRY(check_may_link(caller, inode));
     TRY(check_may_create(caller, directory));
     if (inode.is_directory()) return make_error(EPERM);
@@ -139,7 +140,7 @@ Result<Attributes> FileSystem::link(const Caller& caller, InodeNumber inode_numb
     ++inode.record.link_count;
     TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));
-    TRY(bind_name(context, TRY(enter_lane(context, directory)), name, inode));
+    TRY(bind_name(context, TRY(enter_shard(context, directory)), name, inode));
     context.cache_event = {name.cache_tree, CacheEvent::kNone, context.caller.looks_up_new_names};
     return load_attributes(context, inode);
   });

@@ -4,8 +4,8 @@
 
 namespace poolfs {
 
-// Starts the cache misses of creating `text` in `parent`.
-void prefetch_creation(Context& context, InodeNumber parent, std::string_view text);
+// Starts the cache misses of creating `entry_name` in `parent`.
+void prefetch_creation(Context& context, InodeNumber parent, std::string_view entry_name);
 // Checks the permission to create in `directory`, and returns the new inode, not yet stored.
 Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_t mode);
 // Stores a new `inode` under `name`, and returns its attributes.

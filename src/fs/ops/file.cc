@@ -66,7 +66,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
     VersionChange change;
     const auto write_part = [&](Context& context, BlockRange& blocks) -> Result<size_t> {
       Inode inode = TRY(load_mutable_file(context, file));
-      if (context.worker.channel.is_remote()) prefetch_times(context, inode);
+      if (context.worker.connection.is_remote()) prefetch_times(context, inode);
       if (required_size && *required_size + start != inode.record.size) {
         return make_error(ECANCELED);
       }
@@ -110,7 +110,7 @@ Result<size_t> read_open_file(Context& context, const OpenFile& file, const Inod
                               uint64_t offset, std::span<std::byte> buffer) {
   refresh_times(context, inode);
   const size_t count = TRY(read_data(context, inode, offset, buffer));
-  if (!file.has_no_access_time) note_read(context, inode);
+  if (!file.has_no_access_time) record_access(context, inode);
   return count;
 }
 

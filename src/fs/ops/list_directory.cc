@@ -1,4 +1,5 @@
-// readdir: shares the host's latest snapshot of a directory, or advances that to a new cut.
+// readdir: shares the host's latest snapshot of a directory, or advances that to a new snapshot
+// version.
 //
 // A snapshot is complete in host memory before its first entry is returned. So a program may read
 // it as slowly as it likes, and needs nothing to stay in the pool.
@@ -16,7 +17,7 @@ constexpr std::chrono::microseconds kMinWaitInterval{100};
 constexpr std::chrono::microseconds kMaxWaitInterval{5000};
 // In a directory with fewer records, the first attempt does not load the positions of the removal
 // logs. Its scan is so short that it rarely misses a record.
-constexpr uint64_t kMinRecordCountForRings = 4096;
+constexpr uint64_t kMinRecordCountForRemovalLogs = 4096;
 // A retention request makes writers copy records, so a listing first makes this many attempts with
 // the removal logs alone.
 constexpr int kAttemptCountWithoutRetention = 2;
@@ -30,19 +31,22 @@ class DirectoryLister {
   DirectoryLister(Volume& volume, const Caller& caller, InodeNumber directory)
       : volume_(volume), caller_(caller), directory_(directory) {}
 
-  // Returns a complete snapshot at `cut` or at a later version.
-  Result<SharedState> find_or_build_snapshot(const Cut& cut) {
-    if (cut.is_removed) return std::make_shared<const SnapshotState>(SnapshotState{cut});
+  // Returns a complete snapshot at `snapshot_version` or at a later version.
+  Result<SharedState> find_or_build_snapshot(const SnapshotVersion& snapshot_version) {
+    if (snapshot_version.is_removed)
+      return std::make_shared<const SnapshotState>(SnapshotState{snapshot_version});
     SnapshotCache& cache = volume_.get_snapshot_cache();
     SharedState snapshot;
     const auto find_current_snapshot = [&] {
       snapshot = cache.find_snapshot(directory_);
-      return snapshot && snapshot->cut.count_events() >= cut.count_events();
+      return snapshot &&
+             snapshot->snapshot_version.count_events() >= snapshot_version.count_events();
     };
     if (find_current_snapshot()) return snapshot;
 
     const ImageInode base = TRY(read_base_directory());
-    const bool should_wait = cut.record_count + base.entry_count >= kMinEntryCountToWait;
+    const bool should_wait =
+        snapshot_version.record_count + base.entry_count >= kMinEntryCountToWait;
     std::shared_ptr<void> update;
     for (ExponentialBackoff backoff(kMinWaitInterval, kMaxWaitInterval); should_wait && !update;) {
       update = cache.try_begin_update(directory_);
@@ -51,49 +55,56 @@ class DirectoryLister {
       if (find_current_snapshot()) return snapshot;
     }
     if (!snapshot) {
-      snapshot = std::make_shared<const SnapshotState>(TRY(run_with_channel([&](Channel& channel) {
-        return load_base_snapshot(channel, volume_.get_image(), base);
-      })));
+      snapshot = std::make_shared<const SnapshotState>(
+          TRY(run_with_connection([&](ReconnectingConnection& connection) {
+            return load_base_snapshot(connection, volume_.get_image(), base);
+          })));
     }
-    snapshot = TRY(build_snapshot(std::move(snapshot), cut));
-    if (!snapshot->cut.is_removed) cache.store_snapshot(directory_, snapshot);
+    snapshot = TRY(build_snapshot(std::move(snapshot), snapshot_version));
+    if (!snapshot->snapshot_version.is_removed) cache.store_snapshot(directory_, snapshot);
     return snapshot;
   }
 
  private:
   template <typename Function>
-  std::invoke_result_t<Function, Channel&> run_with_channel(const Function& function) {
-    return volume_.run_with_channel(caller_.stop_token, function);
+  std::invoke_result_t<Function, ReconnectingConnection&> run_with_connection(
+      const Function& function) {
+    return volume_.run_with_connection(caller_.stop_token, function);
   }
 
   Result<ImageInode> read_base_directory() {
     if (!is_base_inode(directory_)) return ImageInode{};
-    return run_with_channel(
-        [&](Channel& channel) { return volume_.read_base_inode(channel, directory_); });
+    return run_with_connection([&](ReconnectingConnection& connection) {
+      return volume_.read_base_inode(connection, directory_);
+    });
   }
 
   // Each attempt starts from the records that the previous one found.
-  Result<SharedState> build_snapshot(SharedState snapshot, Cut cut) {
+  Result<SharedState> build_snapshot(SharedState snapshot, SnapshotVersion snapshot_version) {
     std::optional<std::chrono::nanoseconds> retention_time;
     for (int attempt_count = 1;; ++attempt_count) {
       const auto start_time = volume_.get_environment().get_monotonic_time();
-      std::vector<RingState> rings;
-      if (attempt_count > 1 || cut.record_count >= kMinRecordCountForRings) {
-        rings = TRY(run_with_channel(load_ring_states));
-        cut = TRY(load_cut(volume_, caller_, directory_, retention_time));
-        if (cut.is_removed) return std::make_shared<const SnapshotState>(SnapshotState{cut});
+      std::vector<RemovalLogState> removal_logs;
+      if (attempt_count > 1 || snapshot_version.record_count >= kMinRecordCountForRemovalLogs) {
+        removal_logs = TRY(run_with_connection(load_removal_log_states));
+        snapshot_version = TRY(load_snapshot_version(volume_, caller_, directory_, retention_time));
+        if (snapshot_version.is_removed)
+          return std::make_shared<const SnapshotState>(SnapshotState{snapshot_version});
       }
       // An attempt is incomplete only if a record was removed during it. If no shard version has
       // changed since, the pages and the counts disagree, which is damage.
-      if (attempt_count > 1 && cut.count_events() == snapshot->cut.count_events()) {
-        return make_error(EIO, "directory {} lists {} name records, but its lanes count {}",
-                          to_integer(directory_), snapshot->records.get_size(), cut.record_count);
+      if (attempt_count > 1 &&
+          snapshot_version.count_events() == snapshot->snapshot_version.count_events()) {
+        return make_error(EIO, "directory {} lists {} name records, but its shards count {}",
+                          to_integer(directory_), snapshot->records.get_size(),
+                          snapshot_version.record_count);
       }
-      snapshot = std::make_shared<const SnapshotState>(TRY(run_with_channel([&](Channel& channel) {
-        if (attempt_count > 1) channel.add_count(Counter::kListingRestarts);
-        return advance_snapshot(channel, directory_, *snapshot, cut, rings,
-                                retention_time.has_value());
-      })));
+      snapshot = std::make_shared<const SnapshotState>(
+          TRY(run_with_connection([&](ReconnectingConnection& connection) {
+            if (attempt_count > 1) connection.add_count(Counter::kListingRestarts);
+            return advance_snapshot(connection, directory_, *snapshot, snapshot_version,
+                                    removal_logs, retention_time.has_value());
+          })));
       if (snapshot->is_complete()) return snapshot;
       if (is_stopped_or_aborted(caller_.stop_token)) return make_error(EINTR);
       if (attempt_count >= kAttemptCountWithoutRetention) {
@@ -123,14 +134,16 @@ void DirectorySnapshot::visit_entries(
 
 Result<DirectorySnapshot> FileSystem::take_directory_snapshot(const Caller& caller,
                                                               InodeNumber directory) {
-  const Cut cut = TRY(load_cut(*volume_, caller, directory));
+  const SnapshotVersion snapshot_version = TRY(load_snapshot_version(*volume_, caller, directory));
   const SharedState state =
-      TRY(DirectoryLister(*volume_, caller, directory).find_or_build_snapshot(cut));
+      TRY(DirectoryLister(*volume_, caller, directory).find_or_build_snapshot(snapshot_version));
   // A cached snapshot with the same version may be older than this call, and moving a directory
-  // changes none of its shard versions. So ".." comes from `cut`, unless the snapshot's version is
-  // later.
-  const bool is_later = state->cut.is_removed || state->cut.count_events() != cut.count_events();
-  return DirectorySnapshot((is_later ? state->cut : cut).dot_entries, state);
+  // changes none of its shard versions. So ".." comes from `snapshot_version`, unless the
+  // snapshot's version is later.
+  const bool is_later = state->snapshot_version.is_removed ||
+                        state->snapshot_version.count_events() != snapshot_version.count_events();
+  return DirectorySnapshot((is_later ? state->snapshot_version : snapshot_version).dot_entries,
+                           state);
 }
 
 Result<Listing> FileSystem::list_directory(const Caller& caller, InodeNumber directory) {

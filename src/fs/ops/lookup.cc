@@ -9,19 +9,19 @@
 namespace poolfs {
 namespace {
 
-Result<Name> look_up_name(Context& context, InodeNumber parent, std::string_view text) {
-  prefetch_entry(context.txn, {RecordKind::kName, parent, text});
-  return find_name(context, TRY(load_directory(context, parent)), text);
+Result<Name> look_up_name(Context& context, InodeNumber parent, std::string_view entry_name) {
+  prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
+  return find_name(context, TRY(load_directory(context, parent)), entry_name);
 }
 
 }  // namespace
 
-Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view text) {
-  if (!is_dot_or_dot_dot(text))
-    return load_named_inode(context, TRY(look_up_name(context, parent, text)));
+Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view entry_name) {
+  if (!is_dot_or_dot_dot(entry_name))
+    return load_named_inode(context, TRY(look_up_name(context, parent, entry_name)));
   const Inode directory = TRY(load_directory(context, parent));
   TRY(check_permission(context.caller, directory, X_OK));
-  if (text == ".") return directory;
+  if (entry_name == ".") return directory;
   if (directory.record.is_orphan()) return make_error(ENOENT);
   return load_directory(context, directory.record.parent);
 }
@@ -75,26 +75,27 @@ Result<void> FileSystem::update_content_states(const Caller& caller,
         PoolOperation::make_load(PoolOffset{states[index].word_address}, {&words[index], 1}));
   }
   for (size_t start = 0; start < loads.size(); start += kMaxBatchSize) {
-    TRY(volume_->run_with_channel(caller.stop_token, [&](Channel& channel) {
-      return channel.execute_reads(
+    TRY(volume_->run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
+      return connection.execute_reads(
           std::span(loads).subspan(start, std::min(kMaxBatchSize, loads.size() - start)));
     }));
   }
   for (size_t index = 0; index < states.size(); ++index) {
     ContentState& state = states[index];
     if (state.content_version && is_clean(words[index]) &&
-        get_stamp(words[index]) == Stamp{state.word_stamp}) {
+        get_transaction_id(words[index]) == TransactionId{state.word_transaction_id}) {
       continue;
     }
     const auto load_state = [&](Context& context) -> Result<ContentState> {
-      const Inode inode = TRY(load_unsettled_inode(context, state.inode));
+      const Inode inode = TRY(load_unrecovered_inode(context, state.inode));
       // A base inode has no slot to watch. Its first change inserts it into the overlay, which
       // changes its home bucket's version (R5).
       const PoolOffset address = inode.is_in_overlay() ? get_inode_slot(context.layout, inode)
                                                        : get_overwrite_guard(context.layout, inode);
-      const Stamp stamp = get_stamp(TRY(context.txn.load_original(address)));
+      const TransactionId transaction_id =
+          get_transaction_id(TRY(context.txn.load_original(address)));
       return ContentState{state.inode, inode.content_version, inode.record.size,
-                          to_integer(address), static_cast<uint64_t>(stamp)};
+                          to_integer(address), static_cast<uint64_t>(transaction_id)};
     };
     state = volume_->run(caller, Access::kRead, load_state).value_or(ContentState{state.inode});
   }
@@ -117,7 +118,7 @@ Result<std::string> FileSystem::read_symlink(const Caller& caller, InodeNumber i
     std::string target(std::min(inode.record.size, kMaxSymlinkLength), '\0');
     refresh_times(context, inode);
     TRY(read_data(context, inode, 0, std::as_writable_bytes(std::span(target))));
-    note_read(context, inode);
+    record_access(context, inode);
     return target;
   });
 }

@@ -4,8 +4,8 @@
 
 namespace poolfs {
 
-// `text` may be "." or "..".
-Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view text);
+// `entry_name` may be "." or "..".
+Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view entry_name);
 // Returns the directory of the last name of `path`, and that name. It is empty for `start` itself.
 Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::string_view path,
                                                        InodeNumber start = kRootInode);

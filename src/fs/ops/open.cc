@@ -17,7 +17,7 @@ int normalize_flags(int flags) { return (flags & O_PATH) != 0 ? O_PATH : flags; 
 
 Result<void> require_write_access(Context& context) {
   if (context.volume.is_read_only()) return make_error(EROFS);
-  if (!context.txn.get_worker()) return context.request_preparation(Preparation::kBorrowWriter);
+  if (!context.txn.get_worker()) return context.request_retry_action(RetryAction::kBorrowWriter);
   return {};
 }
 
@@ -66,7 +66,7 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
     TRY(require_write_access(context));
     TRY(apply_update(context, inode, {.size = 0}, true));
   }
-  // The batch that sets the hazard slot also fetches hints for the touch that often follows.
+  // The batch that sets the hazard slot also fetches cached words for the touch that often follows.
   if (context.volume.is_remote() && inode.is_in_overlay()) {
     refresh_times(context, inode);
     if (file.is_writable()) context.txn.prefetch(get_overwrite_guard(context.layout, inode));
@@ -79,14 +79,14 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
   file.attributes = TRY(get_lookup_attributes(context, inode));
   TRY(file.protect_inode(context, inode));
   if (!inode.record.is_immutable() || !file.is_readable()) {
-    note_open(context, file, inode);
+    record_open(context, file, inode);
     return {};
   }
   // Reads of an immutable file may be served from a cache without reaching this code, so its open
   // sets the access time.
   if (is_content_cacheable(context, inode)) TRY(read_cacheable_data(context, inode, {}));
   if (context.volume.is_remote()) TRY(context.txn.validate());
-  if (!file.has_no_access_time) note_read(context, inode);
+  if (!file.has_no_access_time) record_access(context, inode);
   return {};
 }
 
@@ -99,24 +99,25 @@ Result<File> FileSystem::open(const Caller& caller, InodeNumber inode, int flags
   return File(std::move(file));
 }
 
-Result<File> FileSystem::open_at(const Caller& caller, InodeNumber parent, std::string_view text,
-                                 int flags, uint32_t mode) {
+Result<File> FileSystem::open_at(const Caller& caller, InodeNumber parent,
+                                 std::string_view entry_name, int flags, uint32_t mode) {
   flags = normalize_flags(flags);
   const bool may_create = (flags & O_CREAT) != 0;
   auto file = std::make_unique<OpenFile>(*volume_, flags);
   TRY(volume_->run(caller, choose_access(*volume_, flags), [&](Context& context) -> Result<void> {
-    if (is_dot_or_dot_dot(text)) {
-      return open_existing(context, *file, TRY(look_up_inode(context, parent, text)));
+    if (is_dot_or_dot_dot(entry_name)) {
+      return open_existing(context, *file, TRY(look_up_inode(context, parent, entry_name)));
     }
     if (may_create) {
-      prefetch_creation(context, parent, text);
+      prefetch_creation(context, parent, entry_name);
     } else {
-      prefetch_entry(context.txn, {RecordKind::kName, parent, text});
+      prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
     }
     Inode directory = TRY(load_directory(context, parent));
     const bool is_exclusive = may_create && (flags & O_EXCL) != 0;
-    Name name = TRY(find_name(context, directory, text,
-                              is_exclusive ? Lookahead::kInsertion : Lookahead::kMetadata));
+    Name name = TRY(
+        find_name(context, directory, entry_name,
+                  is_exclusive ? DependentReadScope::kInsertion : DependentReadScope::kMetadata));
     if (name.exists() || !may_create) {
       if (is_exclusive) return make_error(EEXIST);
       return open_child(context, *file, directory, TRY(load_named_inode(context, name)));

@@ -28,7 +28,7 @@ bool is_lookup_result(const Error& error) {
   return error.code == ENOENT || error.code == EACCES || error.code == ENAMETOOLONG;
 }
 
-// One attempt of resolve_paths(). It first finds every inode and announces the words of its
+// One attempt of resolve_paths(). It first finds every inode and prefetches the words of its
 // attributes, so that a remote host loads all of those in the batch that validates.
 class PathResolver {
  public:
@@ -71,17 +71,19 @@ class PathResolver {
     return {};
   }
 
-  Result<Inode> find_child(const Inode& directory, std::string_view text, bool is_last) {
-    if (is_dot_or_dot_dot(text)) return look_up_inode(context_, directory.record.number, text);
+  Result<Inode> find_child(const Inode& directory, std::string_view entry_name, bool is_last) {
+    if (is_dot_or_dot_dot(entry_name))
+      return look_up_inode(context_, directory.record.number, entry_name);
     const bool is_removal = is_last && query_.purpose == PathPurpose::kRemove;
     // A scan for the last name replaces the validation of its cached record, at no extra cost. That
     // does not hold for an open, which needs another batch for its hazard slot, nor for several
     // paths, which would each need a scan.
     const bool ignores_hints =
         is_last && query_.paths.size() == 1 && query_.purpose != PathPurpose::kRead;
-    const Lookahead lookahead = ignores_hints ? Lookahead::kLastName : Lookahead::kMetadata;
-    const Name name =
-        TRY(find_name(context_, directory, text, is_removal ? Lookahead::kRemoval : lookahead));
+    const DependentReadScope read_scope =
+        ignores_hints ? DependentReadScope::kLastName : DependentReadScope::kMetadata;
+    const Name name = TRY(find_name(context_, directory, entry_name,
+                                    is_removal ? DependentReadScope::kRemoval : read_scope));
     const Inode inode = TRY(load_named_inode(context_, name));
     if (is_removal) refresh_link_drop(context_, name, inode);
     return inode;
@@ -89,12 +91,12 @@ class PathResolver {
 
   // Returns the inode of the last name, if the walk gets there.
   Result<std::optional<Inode>> walk_path(Inode inode, std::string_view path) {
-    for (auto text = take_name(path); !text.empty(); text = take_name(path)) {
+    for (auto entry_name = take_name(path); !entry_name.empty(); entry_name = take_name(path)) {
       if (!inode.is_directory()) return std::nullopt;
-      Result<Inode> child = find_child(inode, text, path.empty());
+      Result<Inode> child = find_child(inode, entry_name, path.empty());
       if (!child && !is_lookup_result(child.error())) return tl::make_unexpected(child.error());
       result_.steps.push_back(
-          {inode.record.number, text, child.map([](const Inode&) { return Attributes{}; })});
+          {inode.record.number, entry_name, child.map([](const Inode&) { return Attributes{}; })});
       if (!child) return std::nullopt;
       inode = *child;
       TRY(add_inode(inode, path.empty() && query_.purpose == PathPurpose::kStat));
@@ -128,20 +130,21 @@ class PathResolver {
 Result<void> fetch_last_names(Context& context, std::span<const std::string> paths) {
   std::pmr::vector<EntryKey> keys(context.txn.get_arena());
   for (const std::string& path : paths) {
-    const auto [parent, text] = TRY(find_parent(context, path));
-    keys.push_back({RecordKind::kName, parent.record.number, text});
+    const auto [parent, entry_name] = TRY(find_parent(context, path));
+    keys.push_back({RecordKind::kName, parent.record.number, entry_name});
   }
   return fetch_entries(context.txn, keys);
 }
 
 Result<Inode> find_regular_file(Context& context, std::string_view path, bool requires_cache_tree,
-                                Lookahead lookahead) {
-  auto [inode, text] = TRY(find_parent(context, path));
-  if (text.empty()) return make_error(EISDIR);
+                                DependentReadScope read_scope) {
+  auto [inode, entry_name] = TRY(find_parent(context, path));
+  if (entry_name.empty()) return make_error(EISDIR);
   if (requires_cache_tree && inode.record.cache_tree == 0) return make_error(EXDEV);
-  inode = TRY(is_dot_or_dot_dot(text)
-                  ? look_up_inode(context, inode.record.number, text)
-                  : load_named_inode(context, TRY(find_name(context, inode, text, lookahead))));
+  inode =
+      TRY(is_dot_or_dot_dot(entry_name)
+              ? look_up_inode(context, inode.record.number, entry_name)
+              : load_named_inode(context, TRY(find_name(context, inode, entry_name, read_scope))));
   if (inode.is_directory()) return make_error(EISDIR);
   if (!S_ISREG(inode.record.mode)) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENXIO);
   if (path.ends_with('/')) return make_error(ENOTDIR);
@@ -154,12 +157,12 @@ Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::st
                                                        InodeNumber start) {
   TRY(check_name_count(path));
   Inode inode = TRY(load_directory(context, start));
-  std::string_view text = take_name(path);
-  for (; !path.empty(); text = take_name(path)) {
-    inode = TRY(look_up_inode(context, inode.record.number, text));
+  std::string_view entry_name = take_name(path);
+  for (; !path.empty(); entry_name = take_name(path)) {
+    inode = TRY(look_up_inode(context, inode.record.number, entry_name));
     if (!inode.is_directory()) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENOTDIR);
   }
-  return std::pair(inode, text);
+  return std::pair(inode, entry_name);
 }
 
 Result<ResolvedPaths> FileSystem::resolve_paths(const Caller& caller, const PathQuery& query) {
@@ -208,9 +211,9 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
   }
   std::unique_ptr<OpenFile> file;
   const auto read_content = [&](Context& context) -> Result<FileContent> {
-    const Inode inode =
-        TRY(find_regular_file(context, path, requires_cache_tree,
-                              buffer.empty() ? Lookahead::kMetadata : Lookahead::kContent));
+    const Inode inode = TRY(find_regular_file(
+        context, path, requires_cache_tree,
+        buffer.empty() ? DependentReadScope::kMetadata : DependentReadScope::kContent));
     TRY(check_permission(caller, inode, R_OK));
     if (opened_file != nullptr && inode.record.size > buffer.size()) {
       if (!file) file = std::make_unique<OpenFile>(*volume_, O_RDONLY);
@@ -222,7 +225,7 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
                                      ? read_cacheable_data(context, inode, buffer)
                                      : read_data(context, inode, 0, buffer));
     TRY(context.txn.validate());
-    note_read(context, inode);
+    record_access(context, inode);
     context.cache_event = CacheEvent::make(CacheEvent::kHit, inode.record);
     if (buffer.empty()) context.cache_event.size = 0;
     return FileContent{TRY(make_lookup_attributes(context, inode, times)), read_size};
@@ -244,7 +247,8 @@ Result<std::vector<uint64_t>> FileSystem::use_files(const Caller& caller,
       sizes.resize(start);
       std::vector<InodeNumber> inodes;
       for (const std::string& path : group) {
-        const Inode inode = TRY(find_regular_file(context, path, true, Lookahead::kMetadata));
+        const Inode inode =
+            TRY(find_regular_file(context, path, true, DependentReadScope::kMetadata));
         TRY(check_permission(caller, inode, R_OK));
         sizes.push_back(inode.record.size);
         if (needs_last_use(context, inode)) inodes.push_back(inode.record.number);

@@ -8,7 +8,7 @@ namespace poolfs {
 namespace {
 
 Result<void> require_no_other_host(Context& context) {
-  const std::vector<HostWords> hosts = TRY(load_host_table(context.worker.channel));
+  const std::vector<HostWords> hosts = TRY(load_host_table(context.worker.connection));
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostState state = hosts[index].get_record().state;
     if (state != HostState::kFree && state != HostState::kDead &&
@@ -23,19 +23,19 @@ Result<void> require_no_other_host(Context& context) {
 }  // namespace
 
 Result<void> UnpinCounter::register_host(Host& host) {
-  Channel& channel = host.get_monitor_channel();
-  const PoolOffset address = channel.get_layout().get_pin_word();
-  Word word = TRY(load_word(channel, address));
-  while (!TRY(swap_word(channel, address, word, word.value))) {
-    word = TRY(load_word(channel, address));
+  ReconnectingConnection& connection = host.get_monitor_connection();
+  const PoolOffset address = connection.get_layout().get_pin_word();
+  Word word = TRY(load_word(connection, address));
+  while (!TRY(swap_word(connection, address, word, word.value))) {
+    word = TRY(load_word(connection, address));
   }
   if (!is_registered_.exchange(true)) expected_value_ = word.value;
   if (word.value == expected_value_) return {};
   TRY(host.leave());
-  const Attachment& attachment = host.get_attachment();
-  attachment.identity->record_loss(attachment.pool->get_location() +
-                                   ": a directory was unpinned while this host was fenced");
-  return attachment.identity->get_error();
+  const PoolContext& pool_context = host.get_pool_context();
+  pool_context.identity->record_loss(pool_context.pool->get_location() +
+                                     ": a directory was unpinned while this host was fenced");
+  return pool_context.identity->get_error();
 }
 
 // Pins one directory per transaction, top down, so that a pinned directory's ancestors are pinned
@@ -51,8 +51,8 @@ Result<void> FileSystem::pin_directory(const Caller& caller, InodeNumber directo
       topmost = ancestor;
     }
     if (!topmost) return false;
-    TRY(context.txn.list(context.layout.get_directory_move_word()));
-    TRY(context.txn.list(context.layout.get_pin_word()));
+    TRY(context.txn.add_to_write_set(context.layout.get_directory_move_word()));
+    TRY(context.txn.add_to_write_set(context.layout.get_pin_word()));
     topmost->record.set_flag(kPinned);
     TRY(store_inode(context, *topmost));
     return true;
@@ -69,10 +69,10 @@ Result<void> FileSystem::unpin_directory(const Caller& caller, InodeNumber direc
                                          const std::function<Result<void>()>& drop_cached_names) {
   const PoolOffset pin_word = volume_->get_layout().get_pin_word();
   bool was_pinned = false;
-  // Unpins `directory` if the pin word still has `listed_stamp`. Otherwise returns the word's
-  // transaction ID for the next pass. Returns nothing once the directory is not pinned.
-  const auto unpin = [&](Context& context,
-                         std::optional<Stamp> listed_stamp) -> Result<std::optional<Stamp>> {
+  // Unpins `directory` if the pin word still has `listed_transaction_id`. Otherwise returns the
+  // word's transaction ID for the next pass. Returns nothing once the directory is not pinned.
+  const auto unpin = [&](Context& context, std::optional<TransactionId> listed_transaction_id)
+      -> Result<std::optional<TransactionId>> {
     Inode inode = TRY(load_directory(context, directory));
     if (inode.is_sealed || inode.is_pinned_by_image) return make_error(EBUSY);
     was_pinned = inode.record.has_flag(kPinned);
@@ -80,16 +80,16 @@ Result<void> FileSystem::unpin_directory(const Caller& caller, InodeNumber direc
     if (!is_owner_or_superuser(caller, inode)) return make_error(EPERM);
     const Word word = TRY(context.txn.load_original(pin_word));
     TRY(require_no_other_host(context));
-    if (get_stamp(word) != listed_stamp) return get_stamp(word);
+    if (get_transaction_id(word) != listed_transaction_id) return get_transaction_id(word);
     TRY(context.txn.store(pin_word, word.value + 1));
     inode.record.set_flag(kPinned, false);
     TRY(store_inode(context, inode));
     return std::nullopt;
   };
-  for (std::optional<Stamp> stamp;;) {
-    stamp = TRY(volume_->run(caller, Access::kWrite,
-                             [&](Context& context) { return unpin(context, stamp); }));
-    if (!stamp) {
+  for (std::optional<TransactionId> transaction_id;;) {
+    transaction_id = TRY(volume_->run(
+        caller, Access::kWrite, [&](Context& context) { return unpin(context, transaction_id); }));
+    if (!transaction_id) {
       if (was_pinned) volume_->get_unpin_counter().count_own_unpin();
       return {};
     }

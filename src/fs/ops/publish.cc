@@ -22,11 +22,11 @@ struct Target {
   std::optional<Inode> replaced{};
 };
 
-Result<Target> find_target(Context& context, const Inode& directory, std::string_view text,
+Result<Target> find_target(Context& context, const Inode& directory, std::string_view entry_name,
                            PublishCondition condition) {
-  if (is_dot_or_dot_dot(text)) return make_error(EISDIR);
-  TRY(prefetch_ring(context.txn));
-  Target target{TRY(find_name(context, directory, text, Lookahead::kRemoval))};
+  if (is_dot_or_dot_dot(entry_name)) return make_error(EISDIR);
+  TRY(prefetch_removal_log(context.txn));
+  Target target{TRY(find_name(context, directory, entry_name, DependentReadScope::kRemoval))};
   TRY(check_may_create(context.caller, directory));
   if (target.name.exists()) {
     target.replaced = TRY(load_named_inode(context, target.name));
@@ -45,22 +45,22 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
 // Stores `inode` under the name of `target`, and drops the link of the file that it replaces.
 Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode) {
   TRY(store_inode(context, inode));
-  const Lane lane = TRY(enter_lane(context, directory));
+  const DirectoryShard shard = TRY(enter_shard(context, directory));
   if (target.replaced) TRY(drop_link(context, *target.replaced));
-  TRY(bind_name(context, lane, target.name, inode));
+  TRY(bind_name(context, shard, target.name, inode));
   context.cache_event = CacheEvent::make(CacheEvent::kStore, inode.record);
   prefetch_next_inode(context);
   return inode.record.number;
 }
 
 // The content is staged first, so that a remote host sends it beside the lookup of the name.
-Result<InodeNumber> publish_content(Context& context, Inode& directory, std::string_view text,
+Result<InodeNumber> publish_content(Context& context, Inode& directory, std::string_view entry_name,
                                     uint32_t mode, std::span<const std::byte> content,
                                     PublishCondition condition, OverwriteDetector* detector) {
   Inode inode = TRY(make_child_inode(context, directory, S_IFREG | (mode & ALLPERMS)));
   if (!content.empty()) TRY(write_data(context, inode, 0, content, DataLifetime::kOperation));
   prefetch_new_inode(context, inode);
-  Target target = TRY(find_target(context, directory, text, condition));
+  Target target = TRY(find_target(context, directory, entry_name, condition));
   if (detector != nullptr && target.replaced &&
       TRY(detector->is_overwritten(context, directory, target.name))) {
     return make_error(EALREADY);  // A success would commit the allocations.
@@ -169,8 +169,8 @@ Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std:
 }
 
 Result<std::unique_ptr<Restorer>> Restorer::join(std::shared_ptr<Pool> pool) {
-  auto attachment = TRY(attach_pool(std::move(pool), get_system_environment()));
-  auto joined = TRY(JoinedVolume::join(std::move(attachment), {}));
+  auto pool_context = TRY(attach_pool(std::move(pool), get_system_environment()));
+  auto joined = TRY(JoinedVolume::join(std::move(pool_context), {}));
   return std::unique_ptr<Restorer>(new Restorer(std::move(joined)));
 }
 

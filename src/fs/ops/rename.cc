@@ -58,11 +58,11 @@ Result<void> move_inode(Context& context, Inode& inode, const Side& destination)
     // R2: every move of a directory writes this word. Otherwise "a into b" and "b into a" could
     // both pass is_ancestor() and commit, which would form a cycle. The word's new transaction ID
     // also tells the mounts that a directory has a new path.
-    TRY(context.txn.list(context.layout.get_directory_move_word()));
+    TRY(context.txn.add_to_write_set(context.layout.get_directory_move_word()));
     // The record is stored even if it is unchanged. A concurrent pin writes the same table slot, so
     // a pinned directory is never renamed.
     inode.record.parent = parent.record.number;
-    set_short_name(inode, destination.name.text);
+    set_short_name(inode, destination.name.entry_name);
     TRY(store_inode(context, inode));
   } else if (assign_cache_tree(inode, parent, destination.freezes_new_inode)) {
     TRY(store_inode(context, inode));
@@ -88,19 +88,19 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
   if (target.inode) prefetch_link_drop(context, target.name, *target.inode);
   TRY(check_rename(context, source, source_inode, target, mode));
   target.freezes_new_inode =
-      TRY(should_freeze_file(context, source_inode, target.directory, target.name.text));
+      TRY(should_freeze_file(context, source_inode, target.directory, target.name.entry_name));
   source.freezes_new_inode =
       target.inode && mode == RenameMode::kExchange &&
-      TRY(should_freeze_file(context, *target.inode, source.directory, source.name.text));
+      TRY(should_freeze_file(context, *target.inode, source.directory, source.name.entry_name));
   context.cache_event = {.tree = target.name.cache_tree,
                          .kind = target.freezes_new_inode ? CacheEvent::kStore : CacheEvent::kNone,
                          .cancels_miss = !target.inode && context.caller.looks_up_new_names,
                          .size = source_inode.record.size};
 
-  const Lane source_lane = TRY(enter_lane(context, source.directory));
-  const Lane target_lane = &source.directory == &target.directory
-                               ? source_lane
-                               : TRY(enter_lane(context, target.directory));
+  const DirectoryShard source_shard = TRY(enter_shard(context, source.directory));
+  const DirectoryShard target_shard = &source.directory == &target.directory
+                                          ? source_shard
+                                          : TRY(enter_shard(context, target.directory));
   TRY(move_inode(context, source_inode, target));
   if (target.inode && mode == RenameMode::kExchange) {
     // An exchange keeps the replaced file visible, so it changes both bucket versions.
@@ -108,22 +108,23 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
     for (const Side* side : {&source, &target})
       TRY(invalidate_guard(context.txn, side->name.entry));
     TRY(move_inode(context, *target.inode, source));
-    TRY(bind_name(context, target_lane, target.name, source_inode));
-    return bind_name(context, source_lane, source.name, *target.inode);
+    TRY(bind_name(context, target_shard, target.name, source_inode));
+    return bind_name(context, source_shard, source.name, *target.inode);
   }
   if (target.inode) {
     TRY(release_cache_tree(context, *target.inode, target.directory));
     TRY(drop_link(context, *target.inode));
   }
-  return move_name(context, source_lane, source.name, target_lane, target.name, source_inode);
+  return move_name(context, source_shard, source.name, target_shard, target.name, source_inode);
 }
 
 }  // namespace
 
 Result<uint64_t> FileSystem::get_directory_rename_version(const Caller& caller) {
-  return volume_->run_with_channel(caller.stop_token, [](Channel& channel) -> Result<uint64_t> {
-    return TRY(load_word(channel, channel.get_layout().get_directory_move_word())).tag;
-  });
+  return volume_->run_with_connection(
+      caller.stop_token, [](ReconnectingConnection& connection) -> Result<uint64_t> {
+        return TRY(load_word(connection, connection.get_layout().get_directory_move_word())).tag;
+      });
 }
 
 Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
@@ -139,8 +140,8 @@ Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
       other_directory = TRY(load_directory(context, target_parent));
     Inode& target_directory = other_directory ? *other_directory : source_directory;
     Side source{source_directory, TRY(find_name(context, source_directory, source_name))};
-    Side target{target_directory,
-                TRY(find_name(context, target_directory, target_name, Lookahead::kInsertion))};
+    Side target{target_directory, TRY(find_name(context, target_directory, target_name,
+                                                DependentReadScope::kInsertion))};
     if (condition && !condition(source.name.inode, target.name.inode)) return make_error(ESTALE);
     return rename_entry(context, source, target, mode);
   });

@@ -104,7 +104,7 @@ class TouchMerger {
 
 bool is_removed(Volume& volume, InodeNumber number) {
   const Result<bool> is_orphan = volume.run({}, Access::kRead, [&](Context& context) {
-    return load_unsettled_inode(context, number).map([](const Inode& inode) {
+    return load_unrecovered_inode(context, number).map([](const Inode& inode) {
       return inode.record.is_orphan();
     });
   });
@@ -114,7 +114,7 @@ bool is_removed(Volume& volume, InodeNumber number) {
 Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, InodeNumber number,
                                         const AttributeUpdate& update, OpenFile* file) {
   TouchMerger merger;
-  bool is_restamping = false;
+  bool is_invalidating = false;
   // A change of only the times does not have the inode's slot in its write set, so it can commit
   // just after the last name was removed. The commit therefore loads the slot again into
   // `slot_after`. If that differs from `slot_before`, the link count is checked below.
@@ -144,10 +144,10 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
         } else {
           TRY(apply_update(context, inode, update, file != nullptr));
         }
-        is_restamping = inode.record.has_flag(kRestamping);
+        is_invalidating = inode.record.has_flag(kInvalidating);
         slot_before = slot_after = {};
         if (const PoolOffset slot = get_inode_slot(context.layout, inode);
-            !context.txn.is_listed(slot)) {
+            !context.txn.is_in_write_set(slot)) {
           slot_before = slot_after = TRY(context.txn.load_original(slot));
           context.txn.load_after_commit(slot, slot_after);
         }
@@ -157,17 +157,16 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
   // An error is ignored: the file then keeps its spare blocks until it is freed.
   if (should_trim_spare_blocks) std::ignore = trim_spare_blocks(volume, number);
   if (slot_after != slot_before && is_removed(volume, number)) attributes.link_count = 0;
-  if (!is_restamping) return attributes;
+  if (!is_invalidating) return attributes;
   // The change has committed, but operations that have read the old attributes can still commit.
   // Loading the inode completes the invalidation, which fails them. That must precede the return,
   // so no stop token applies.
-  auto settled_attributes =
+  auto final_attributes =
       volume.run({}, Access::kRead, [&](Context& context) -> Result<Attributes> {
         TRY(load_inode(context, number));
         return attributes;
       });
-  return settled_attributes || settled_attributes.error().code == EIO ? settled_attributes
-                                                                      : attributes;
+  return final_attributes || final_attributes.error().code == EIO ? final_attributes : attributes;
 }
 
 }  // namespace
@@ -187,12 +186,12 @@ Result<void> apply_update(Context& context, Inode& inode, const AttributeUpdate&
                                    inode.record.uid != old_record.uid ||
                                    inode.record.gid != old_record.gid;
   if (changes_permissions && inode.record.has_flag(kPinned)) return make_error(EBUSY);
-  const bool is_restamping = inode.is_directory() && (changes_permissions || update.modify_time);
-  if (is_restamping) {
-    inode.record.set_flag(kRestamping);
-    inode.record.set_flag(kClearsLaneTimes, update.modify_time.has_value());
+  const bool is_invalidating = inode.is_directory() && (changes_permissions || update.modify_time);
+  if (is_invalidating) {
+    inode.record.set_flag(kInvalidating);
+    inode.record.set_flag(kClearsShardTimes, update.modify_time.has_value());
   }
-  if (changes_permissions || is_restamping || update.size) TRY(store_inode(context, inode));
+  if (changes_permissions || is_invalidating || update.size) TRY(store_inode(context, inode));
 
   // As on tmpfs, truncate(2) to the same size keeps the modification time, and ftruncate(2) sets
   // it.

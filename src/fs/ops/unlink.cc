@@ -10,21 +10,21 @@ namespace {
 // `check_inode` decides whether this kind of removal applies.
 template <typename Check>
 Result<void> remove_child(Volume& volume, const Caller& caller, InodeNumber parent,
-                          std::string_view text, const Check& check_inode) {
+                          std::string_view entry_name, const Check& check_inode) {
   return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
     context.priority = Priority::kEmergency;
-    prefetch_entry(context.txn, {RecordKind::kName, parent, text});
+    prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
     Inode directory = TRY(load_directory(context, parent));
-    Name name = TRY(find_name(context, directory, text));
+    Name name = TRY(find_name(context, directory, entry_name));
     TRY(prefetch_name_change(context, name));
     Inode inode = TRY(load_named_inode(context, name));
     TRY(check_may_remove(caller, directory, inode));
     prefetch_link_drop(context, name, inode);
     TRY(check_inode(context, inode));
-    const Lane lane = TRY(enter_lane(context, directory));
+    const DirectoryShard shard = TRY(enter_shard(context, directory));
     TRY(release_cache_tree(context, inode, directory));
     TRY(drop_link(context, inode));
-    return remove_name(context, lane, name);
+    return remove_name(context, shard, name);
   });
 }
 
@@ -45,7 +45,7 @@ Result<void> require_condition(Context& context, const Inode& inode,
   // Refuse a file that is open on any host: its last-use time may still be pending there. A host
   // stores that time before it clears the hazard slot.
   if (std::ranges::binary_search(
-          TRY(load_protected_inodes(context.worker.channel, context.volume.get_hazards())),
+          TRY(load_protected_inodes(context.worker.connection, context.volume.get_hazards())),
           inode.record.number)) {
     return make_error(EBUSY);
   }
@@ -53,7 +53,7 @@ Result<void> require_condition(Context& context, const Inode& inode,
   // conflicts. A base inode has no such word, but both transactions would copy it up, and conflict
   // there.
   if (!inode.is_in_overlay()) return {};
-  return context.txn.list(get_inode_word(context.layout, inode, kChangeTimeWord));
+  return context.txn.add_to_write_set(get_inode_word(context.layout, inode, kChangeTimeWord));
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 namespace poolfs {
 namespace {
 
-constexpr size_t kMaxFreedLanes = 32;
+constexpr size_t kMaxFreedShards = 32;
 constexpr int kMaxFreedWhiteouts = 15;
 
 // Zeroes and frees the four words of `line`. A free line must be 0, and the new transaction IDs
@@ -18,9 +18,9 @@ Result<void> free_line(Context& context, uint32_t line) {
   return context.get_allocator().free_range(Heap::kLine, line, 1);
 }
 
-// Frees one whiteout of a removed directory's `lane`. Returns false if it has none.
-Result<bool> free_whiteout(Context& context, const LaneTableEntry& lane) {
-  const auto record = TRY(copy_any_listed_record(context, lane.line));
+// Frees one whiteout of a removed directory's `shard`. Returns false if it has none.
+Result<bool> free_whiteout(Context& context, const ShardTableEntry& shard) {
+  const auto record = TRY(copy_any_listed_record(context, shard.line));
   if (!record) return false;
   const DecodedName name = TRY(decode_name(*record));
   TableEntry entry = TRY(find_entry(context.txn, TRY(decode_key(*record))));
@@ -34,24 +34,24 @@ Result<bool> free_whiteout(Context& context, const LaneTableEntry& lane) {
 }
 
 // Returns true if nothing is left.
-Result<bool> free_lanes(Context& context, const Inode& directory) {
-  auto lanes = TRY(load_lanes(context, directory));
-  const size_t old_lane_count = lanes.size();
+Result<bool> free_shards(Context& context, const Inode& directory) {
+  auto shards = TRY(load_shards(context, directory));
+  const size_t old_shard_count = shards.size();
   int whiteout_count = 0;
-  while (!lanes.empty() && old_lane_count - lanes.size() < kMaxFreedLanes &&
+  while (!shards.empty() && old_shard_count - shards.size() < kMaxFreedShards &&
          whiteout_count < kMaxFreedWhiteouts) {
-    context.txn.prefetch(get_lane_word(context.layout, lanes.back().line, kLaneVersionWord),
+    context.txn.prefetch(get_shard_word(context.layout, shards.back().line, kShardVersionWord),
                          kWordsPerLine);
-    if (TRY(free_whiteout(context, lanes.back()))) {
+    if (TRY(free_whiteout(context, shards.back()))) {
       ++whiteout_count;
     } else {
-      TRY(free_line(context, lanes.back().line));
-      lanes = lanes.first(lanes.size() - 1);
+      TRY(free_line(context, shards.back().line));
+      shards = shards.first(shards.size() - 1);
     }
   }
-  if (lanes.size() < old_lane_count)
-    TRY(store_lanes(context, directory, lanes, Priority::kEmergency));
-  return lanes.empty();
+  if (shards.size() < old_shard_count)
+    TRY(store_shards(context, directory, shards, Priority::kEmergency));
+  return shards.empty();
 }
 
 // Returns true if nothing is left.
@@ -64,8 +64,8 @@ Result<bool> free_data(Context& context, Inode& inode) {
 }  // namespace
 
 Result<bool> free_orphan(Context& context, Inode& inode) {
-  if (!TRY(inode.is_directory() ? free_lanes(context, inode) : free_data(context, inode))) {
-    if (!inode.record.has_flag(kDeleting)) TRY(list_overwrite_guard(context, inode));
+  if (!TRY(inode.is_directory() ? free_shards(context, inode) : free_data(context, inode))) {
+    if (!inode.record.has_flag(kDeleting)) TRY(invalidate_overwrite_guard(context, inode));
     inode.record.set_flag(kDeleting);
     TRY(store_inode(context, inode));
     return false;

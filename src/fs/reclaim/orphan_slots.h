@@ -11,9 +11,11 @@ struct SlotWord {
 };
 
 // Returns the slots whose bits are set in up to `word_count` words of the reclaim bitmap.
-Result<std::vector<SlotIndex>> scan_reclaim_bitmap(Channel& channel, uint64_t first_word = 0,
+Result<std::vector<SlotIndex>> scan_reclaim_bitmap(ReconnectingConnection& connection,
+                                                   uint64_t first_word = 0,
                                                    uint64_t word_count = UINT32_MAX);
 // Returns each of `slots` that is not empty, once and in ascending order.
-Result<std::vector<SlotWord>> load_used_slots(Channel& channel, std::span<const SlotIndex> slots);
+Result<std::vector<SlotWord>> load_used_slots(ReconnectingConnection& connection,
+                                              std::span<const SlotIndex> slots);
 
 }  // namespace poolfs

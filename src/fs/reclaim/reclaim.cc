@@ -28,8 +28,9 @@ enum class Outcome {
 
 Result<std::vector<SlotWord>> load_slots(Volume& volume, const std::stop_token& stop_token,
                                          std::span<const SlotIndex> slots) {
-  return volume.run_with_channel(stop_token,
-                                 [&](Channel& channel) { return load_used_slots(channel, slots); });
+  return volume.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
+    return load_used_slots(connection, slots);
+  });
 }
 
 // Returns the `candidates` whose slot is unchanged since the previous sweep step. Their own hosts
@@ -69,7 +70,7 @@ Result<Outcome> reclaim_inode(Context& context, Inode& inode, const Word& scanne
 
 Result<void> prefetch_group(Transaction& txn, std::span<const SlotWord> group) {
   for (const SlotWord& slot : group) {
-    if (txn.get_channel().is_remote()) txn.refresh(txn.get_layout().get_slot(slot.slot));
+    if (txn.get_connection().is_remote()) txn.refresh(txn.get_layout().get_slot(slot.slot));
     prefetch_reclaim_bit(txn, slot.slot);
     txn.prefetch_record(RecordReference(slot.word.value));
   }
@@ -130,9 +131,10 @@ Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_t
                                    std::span<const SlotWord> slots, ReclaimProgress& progress,
                                    const WorkerLease* writer = nullptr) {
   if (slots.empty()) return {};
-  const auto protected_inodes = TRY(volume.run_with_channel(stop_token, [&](Channel& channel) {
-    return load_protected_inodes(channel, volume.get_hazards());
-  }));
+  const auto protected_inodes =
+      TRY(volume.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
+        return load_protected_inodes(connection, volume.get_hazards());
+      }));
   const Caller caller{.stop_token = stop_token};
   size_t group_size = volume.is_remote() ? 24 : 8;
   while (!slots.empty()) {
@@ -214,22 +216,25 @@ Result<void> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_tok
 }
 
 Result<void> reclaim_pool(Volume& volume, const std::stop_token& stop_token, ReclaimScope scope) {
-  std::vector<RingState> rings;
+  std::vector<RemovalLogState> removal_logs;
   if (scope == ReclaimScope::kEverything) {
     TRY(volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token, [&](const auto& lease) {
       return release_retained_names(volume, stop_token, lease, kAllHeaps);
     }));
-    rings = TRY(volume.run_with_channel(stop_token, load_ring_states));
+    removal_logs = TRY(volume.run_with_connection(stop_token, load_removal_log_states));
   }
-  for (uint32_t owner = 0; owner < rings.size(); ++owner) {
-    if (rings[owner].count == 0) continue;
-    TRY(volume.run_with_worker(
-        WorkerKind::kBackgroundWriter, stop_token,
-        [&](const WorkerLease& lease) { return release_ring(lease.worker, WorkerIndex{owner}); }));
+  for (uint32_t owner = 0; owner < removal_logs.size(); ++owner) {
+    if (removal_logs[owner].count == 0) continue;
+    TRY(volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token,
+                               [&](const WorkerLease& lease) {
+                                 return release_removal_log(lease.worker, WorkerIndex{owner});
+                               }));
   }
   TRY(reclaim_own_orphans(volume, stop_token, {}));
-  const auto slots = TRY(volume.run_with_channel(
-      stop_token, [](Channel& channel) { return scan_reclaim_bitmap(channel); }));
+  const auto slots =
+      TRY(volume.run_with_connection(stop_token, [](ReconnectingConnection& connection) {
+        return scan_reclaim_bitmap(connection);
+      }));
   ReclaimProgress progress;
   TRY(reclaim_slots(volume, stop_token, slots, progress));
   TRY(return_reservations(volume, stop_token));
@@ -263,9 +268,10 @@ Result<void> advance_sweep(Volume& volume, const std::stop_token& stop_token, Or
   const uint64_t step_count = divide_up(volume.get_layout().get_reclaim_word_count(), word_count);
   sweep.step =
       (sweep.step ? *sweep.step + 1 : volume.get_environment().generate_random()) % step_count;
-  const auto slots = TRY(volume.run_with_channel(stop_token, [&](Channel& channel) {
-    return scan_reclaim_bitmap(channel, *sweep.step * word_count, word_count);
-  }));
+  const auto slots =
+      TRY(volume.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
+        return scan_reclaim_bitmap(connection, *sweep.step * word_count, word_count);
+      }));
   sweep.candidates = TRY(load_slots(volume, stop_token, slots));
   return report_progress(volume, progress);
 }

@@ -58,7 +58,7 @@ class SpaceSearch {
         TRY(retry_with_eviction(EvictionScope::kUnprotectedTrees)) ||
         (std::exchange(skips_full_scan_, false) && retry_operation()) ||
         TRY(retry_with_all_orphans()) || TRY(retry_with_retained_names()) ||
-        TRY(retry_with_retired_records()) || TRY(retry_with_eviction(EvictionScope::kOwnTree))) {
+        TRY(retry_with_removed_records()) || TRY(retry_with_eviction(EvictionScope::kOwnTree))) {
       return true;
     }
     // Make a last attempt: other hosts may have freed orphans during this search, which then did
@@ -68,10 +68,10 @@ class SpaceSearch {
   }
 
   Result<bool> retry_with_all_orphans() {
-    Channel& channel = writer_.worker.channel;
-    auto slots = TRY(scan_reclaim_bitmap(channel));
+    ReconnectingConnection& connection = writer_.worker.connection;
+    auto slots = TRY(scan_reclaim_bitmap(connection));
     // Take the orphans in random order, so that concurrent searches of other hosts rarely conflict.
-    std::ranges::shuffle(slots, std::minstd_rand(channel.generate_random()));
+    std::ranges::shuffle(slots, std::minstd_rand(connection.generate_random()));
     return retry_with_orphans(std::move(slots));
   }
 
@@ -108,14 +108,14 @@ class SpaceSearch {
 
   // Frees the records in the removal logs, but only if records are exhausted. It can restart
   // listings, and a full data heap is when `prune` needs its listings to finish.
-  Result<bool> retry_with_retired_records() {
+  Result<bool> retry_with_removed_records() {
     if (!lacks_records_) return false;
-    const auto rings = TRY(load_ring_states(writer_.worker.channel));
-    const uint64_t first_owner = writer_.worker.channel.generate_random();
-    for (size_t index = 0; index < rings.size() && lacks_records_; ++index) {
-      const auto owner = static_cast<uint32_t>((first_owner + index) % rings.size());
-      if (rings[owner].count > 0 && TRY(release_ring(writer_.worker, WorkerIndex{owner})) > 0 &&
-          retry_operation()) {
+    const auto removal_logs = TRY(load_removal_log_states(writer_.worker.connection));
+    const uint64_t first_owner = writer_.worker.connection.generate_random();
+    for (size_t index = 0; index < removal_logs.size() && lacks_records_; ++index) {
+      const auto owner = static_cast<uint32_t>((first_owner + index) % removal_logs.size());
+      if (removal_logs[owner].count > 0 &&
+          TRY(release_removal_log(writer_.worker, WorkerIndex{owner})) > 0 && retry_operation()) {
         return true;
       }
     }

@@ -12,11 +12,11 @@ constexpr uint64_t kSampledBucketCount = 256;
 
 }  // namespace
 
-Result<TableSample> sample_table(Channel& channel) {
-  const uint64_t bucket_count = channel.get_layout().get_geometry().bucket_count;
+Result<TableSample> sample_table(ReconnectingConnection& connection) {
+  const uint64_t bucket_count = connection.get_layout().get_geometry().bucket_count;
   const uint64_t sampled_count = std::min(bucket_count, kSampledBucketCount);
   std::vector<Word> words(sampled_count * kWordsPerBucket);
-  TRY(load_words(channel, channel.get_layout().get_bucket(0), words));
+  TRY(load_words(connection, connection.get_layout().get_bucket(0), words));
   TableSample sample;
   uint64_t used_count = 0;
   for (size_t index = 0; index < words.size(); ++index) {
@@ -33,10 +33,10 @@ Result<TableSample> sample_table(Channel& channel) {
   return sample;
 }
 
-Result<SpaceUsage> load_space_usage(Channel& channel) {
-  const PerHeap<Usage> heaps = TRY(load_heap_usage(channel));
+Result<SpaceUsage> load_space_usage(ReconnectingConnection& connection) {
+  const PerHeap<Usage> heaps = TRY(load_heap_usage(connection));
   return SpaceUsage{heaps[Heap::kData], heaps[Heap::kRecord], heaps[Heap::kLine],
-                    heaps[Heap::kPage], TRY(sample_table(channel)).slots};
+                    heaps[Heap::kPage], TRY(sample_table(connection)).slots};
 }
 
 }  // namespace poolfs

@@ -10,8 +10,8 @@ struct TableSample {
 };
 
 // Keys are spread evenly, so the first buckets represent the table.
-Result<TableSample> sample_table(Channel& channel);
+Result<TableSample> sample_table(ReconnectingConnection& connection);
 // Takes time in proportion to the number of workers, whatever the pool's size.
-Result<SpaceUsage> load_space_usage(Channel& channel);
+Result<SpaceUsage> load_space_usage(ReconnectingConnection& connection);
 
 }  // namespace poolfs

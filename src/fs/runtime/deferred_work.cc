@@ -13,8 +13,8 @@ void Volume::defer_transaction(const std::string& description,
   deferred_transactions_.add_task([this, description,
                                    body = std::move(body)](const std::stop_token& stop_token) {
     auto result = run_with_worker(WorkerKind::kWriter, stop_token, [&](const WorkerLease& lease) {
-      Preparation preparation;
-      return run_on_worker(lease, {.stop_token = stop_token}, Access::kCoordinate, preparation,
+      RetryAction retry_action;
+      return run_on_worker(lease, {.stop_token = stop_token}, Access::kCoordinate, retry_action,
                            body);
     });
     if (!result && is_temporary(result.error())) return result;

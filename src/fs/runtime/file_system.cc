@@ -18,7 +18,7 @@ FileSystem::FileSystem(std::unique_ptr<JoinedVolume> joined)
 FileSystem::~FileSystem() = default;
 
 Result<SpaceUsage> FileSystem::get_space_usage(const Caller& caller) {
-  return volume_->run_with_channel(caller.stop_token, load_space_usage);
+  return volume_->run_with_connection(caller.stop_token, load_space_usage);
 }
 
 Result<void> FileSystem::reclaim_space(ReclaimScope scope) {
@@ -44,7 +44,7 @@ uint32_t FileSystem::get_host_index() const {
 bool FileSystem::is_remote() const { return volume_->is_remote(); }
 
 std::vector<ServerStatus> FileSystem::get_server_statuses() const {
-  return volume_->get_membership().get_attachment().pool->get_server_statuses();
+  return volume_->get_membership().get_pool_context().pool->get_server_statuses();
 }
 
 Result<void> FileSystem::set_description(std::string_view description) {

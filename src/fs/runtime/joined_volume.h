@@ -7,16 +7,16 @@ namespace poolfs {
 
 // A Volume and its Maintenance, from joining a pool until leaving it.
 struct JoinedVolume {
-  static Result<std::unique_ptr<JoinedVolume>> join(std::unique_ptr<Attachment> attachment,
+  static Result<std::unique_ptr<JoinedVolume>> join(std::unique_ptr<PoolContext> pool_context,
                                                     const FileSystemOptions& options) {
-    auto joined = std::make_unique<JoinedVolume>(std::move(attachment), options);
+    auto joined = std::make_unique<JoinedVolume>(std::move(pool_context), options);
     TRY(joined->volume.join_pool());
     TRY(joined->maintenance.start_tasks(options.has_maintenance_thread));
     return joined;
   }
 
-  JoinedVolume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& options)
-      : volume(std::move(attachment), options, search_for_space) {}
+  JoinedVolume(std::unique_ptr<PoolContext> pool_context, const FileSystemOptions& options)
+      : volume(std::move(pool_context), options, search_for_space) {}
   ~JoinedVolume() {
     volume.get_membership().begin_leave();
     maintenance.stop_threads();

@@ -99,8 +99,8 @@ void Maintenance::start_threads() {
 }
 
 Result<void> Maintenance::start_tasks(bool has_threads) {
-  TRY(volume_.run_with_channel({}, [&](Channel& channel) {
-    return ClockSynchronizer(volume_.get_clock(), channel).start_clock(has_threads);
+  TRY(volume_.run_with_connection({}, [&](ReconnectingConnection& connection) {
+    return ClockSynchronizer(volume_.get_clock(), connection).start_clock(has_threads);
   }));
   TRY(send_heartbeat({}));
   if (has_threads) start_threads();
@@ -117,7 +117,7 @@ Result<void> Maintenance::run_all_tasks() {
 
 Result<void> Maintenance::finish_work() {
   TRY(volume_.finish_deferred_work({}));
-  save_overdue_accesses(volume_, {}, {});
+  flush_overdue_access_times(volume_, {}, {});
   if (const auto result = reclaim_own_orphans(volume_, {}, {}); !result) {
     spdlog::warn("cannot reclaim orphans: {}", describe_error(result.error()));
   }
@@ -133,16 +133,17 @@ Result<void> Maintenance::send_heartbeat(const std::stop_token& stop_token) {
 }
 
 Result<void> Maintenance::exchange_time(const std::stop_token& stop_token, bool can_wait) {
-  return volume_.run_with_channel(stop_token, [&](Channel& channel) {
-    return ClockSynchronizer(volume_.get_clock(), channel).exchange_time(can_wait);
+  return volume_.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
+    return ClockSynchronizer(volume_.get_clock(), connection).exchange_time(can_wait);
   });
 }
 
 Result<void> Maintenance::watch_hosts(const std::stop_token& stop_token) {
   const ExclusiveSection section(is_monitoring_);
   if (!section.is_entered()) return {};
-  return volume_.run_with_channel(
-      stop_token, [this](Channel& channel) { return monitor_.watch_hosts(channel); });
+  return volume_.run_with_connection(stop_token, [this](ReconnectingConnection& connection) {
+    return monitor_.watch_hosts(connection);
+  });
 }
 
 // R9: while this host was expired or fenced, a reclaimer may have skipped its hazard slots, and may
@@ -153,7 +154,7 @@ Result<void> Maintenance::protect_open_inodes(const std::stop_token& stop_token)
   for (const InodeNumber number : volume_.get_hazards().copy_slots()) {
     if (number == kNoInode) continue;
     auto result = volume_.run(caller, Access::kRead, [&](Context& context) -> Result<void> {
-      return restamp_orphan(context, TRY(load_inode(context, number)));
+      return invalidate_orphan(context, TRY(load_inode(context, number)));
     });
     if (!result && result.error().code != ESTALE) return result;
   }
@@ -172,7 +173,7 @@ Result<void> Maintenance::run_reclaimer(const std::stop_token& stop_token) {
   TRY(volume_.finish_deferred_work(stop_token));
   if (volume_.is_remote())
     TRY(translate_worker_result(volume_.get_workers().adjust_reservations(stop_token), stop_token));
-  save_overdue_accesses(volume_, stop_token);
+  flush_overdue_access_times(volume_, stop_token);
   TRY(reclaim_own_orphans(volume_, stop_token, kGracePeriod));
   const auto now = volume_.get_environment().get_monotonic_time();
   if (now < next_sweep_time_) return {};

@@ -32,7 +32,7 @@ class Maintenance {
   Membership& membership_ = volume_.get_membership();
   std::atomic<bool> is_sending_heartbeat_ = false;
   std::atomic<bool> is_monitoring_ = false;
-  Monitor monitor_{membership_.get_attachment(), volume_.get_clock()};
+  Monitor monitor_{membership_.get_pool_context(), volume_.get_clock()};
   std::atomic<bool> is_reclaiming_ = false;
   std::chrono::nanoseconds next_sweep_time_{};
   OrphanSweep sweep_;

@@ -23,35 +23,35 @@ tl::unexpected<Error> translate_error(const Error& error, const std::stop_token&
                                    .is_outage = true});
 }
 
-Membership::Membership(std::unique_ptr<Attachment> attachment,
+Membership::Membership(std::unique_ptr<PoolContext> pool_context,
                        std::function<Result<void>(Host&)> register_host)
-    : attachment_(std::move(attachment)),
+    : pool_context_(std::move(pool_context)),
       register_host_(std::move(register_host)),
-      workers_(attachment_->layout, get_environment()),
-      hazards_(attachment_->layout.get_geometry().hazard_slots_per_host) {}
+      workers_(pool_context_->layout, get_environment()),
+      hazards_(pool_context_->layout.get_geometry().hazard_slots_per_host) {}
 
 Membership::~Membership() = default;
 
 Result<void> Membership::add_incarnation(const std::stop_token& stop_token) {
-  Channel channel(*attachment_);
-  if (stop_token.stop_possible()) channel.exchange_stop_token(&stop_token);
-  auto host = TRY(Host::join(channel));
+  ReconnectingConnection connection(*pool_context_);
+  if (stop_token.stop_possible()) connection.exchange_stop_token(&stop_token);
+  auto host = TRY(Host::join(connection));
   TRY(register_host_(*host));
 
   // The files that a fenced incarnation had open keep their hazard slots.
   const std::vector<InodeNumber> inodes = hazards_.copy_slots();
   if (!inodes.empty()) {
-    Channel& host_channel = host->get_monitor_channel();
-    TRY(host->raise_hazard_count(host_channel, inodes.size() - 1));
+    ReconnectingConnection& host_connection = host->get_monitor_connection();
+    TRY(host->raise_hazard_count(host_connection, inodes.size() - 1));
     auto write =
-        PoolOperation::make_write(attachment_->layout.get_hazard_slot(host->get_index(), 0),
+        PoolOperation::make_write(pool_context_->layout.get_hazard_slot(host->get_index(), 0),
                                   std::as_bytes(std::span(inodes)));
-    TRY(host_channel.execute_private_writes({&write, 1}));
+    TRY(host_connection.execute_private_writes({&write, 1}));
   }
   std::unique_lock lock(mutex_);
   const std::string description = description_;
   lock.unlock();
-  if (!description.empty()) TRY(host->write_info(host->get_monitor_channel(), description));
+  if (!description.empty()) TRY(host->write_info(host->get_monitor_connection(), description));
   lock.lock();
   workers_.set_latest_host(*incarnations_.emplace_back(std::move(host), clock_).host);
   are_open_inodes_unprotected_ = !inodes.empty();
@@ -66,11 +66,11 @@ Result<void> Membership::rejoin(uint64_t fenced_incarnation, const std::stop_tok
   }
   Result<void> result;
   if (std::unique_lock lock(mutex_);
-      incarnations_.back().host->get_attachment().incarnation == fenced_incarnation) {
+      incarnations_.back().host->get_pool_context().incarnation == fenced_incarnation) {
     lock.unlock();
     result = add_incarnation(stop_token);
     if (result)
-      spdlog::warn("this host was fenced, and rejoined {}", attachment_->pool->get_location());
+      spdlog::warn("this host was fenced, and rejoined {}", pool_context_->pool->get_location());
   }
   is_joining_ = false;
   if (result || get_retry_reason(result) == RetryReason::kFenced) return {};
@@ -104,11 +104,11 @@ uint64_t Membership::get_counter(Counter counter) {
 }
 
 void Membership::begin_leave() {
-  if (is_leaving_.exchange(true) || !attachment_->pool->is_remote() ||
+  if (is_leaving_.exchange(true) || !pool_context_->pool->is_remote() ||
       &get_environment() != &get_system_environment())
     return;
   leave_timer_ = std::jthread([this](const std::stop_token& stop_token) {
-    if (sleep_unless_stopped(kLeaveTimeout, stop_token)) attachment_->abort_source.request_stop();
+    if (sleep_unless_stopped(kLeaveTimeout, stop_token)) pool_context_->abort_source.request_stop();
   });
 }
 
@@ -118,16 +118,16 @@ Result<void> Membership::send_heartbeat(const std::stop_token& stop_token) {
   Incarnation& incarnation = incarnations_.back();
   lock.unlock();
 
-  Channel& channel = incarnation.host->get_monitor_channel();
-  channel.exchange_stop_token(&stop_token);
+  ReconnectingConnection& connection = incarnation.host->get_monitor_connection();
+  connection.exchange_stop_token(&stop_token);
   auto result = incarnation.heartbeat_sender.send_heartbeat(hazards_);
   if (result && incarnation.heartbeat_sender.take_expiry()) {
     spdlog::warn("this host had expired, and is live again");
     are_open_inodes_unprotected_ = true;
   }
-  channel.exchange_stop_token(nullptr);
-  const Attachment& attachment = channel.get_attachment();
-  if (attachment.is_fenced) return rejoin(attachment.incarnation, stop_token);
+  connection.exchange_stop_token(nullptr);
+  const PoolContext& pool_context = connection.get_pool_context();
+  if (pool_context.is_fenced) return rejoin(pool_context.incarnation, stop_token);
   return result ? result : translate_error(result.error(), stop_token);
 }
 
@@ -141,24 +141,24 @@ Result<void> Membership::write_description(const std::stop_token& stop_token) {
   const std::string description = description_;
   lock.unlock();
   return run_with_worker(WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) {
-    return lease.host.write_info(lease.worker.channel, description);
+    return lease.host.write_info(lease.worker.connection, description);
   });
 }
 
 void Membership::leave(const std::function<Result<void>()>& finish_work) {
   if (incarnations_.empty()) return;
-  Channel& channel = incarnations_.back().host->get_monitor_channel();
+  ReconnectingConnection& connection = incarnations_.back().host->get_monitor_connection();
   Result<void> result;
-  if (channel.has_original_pool()) {
+  if (connection.has_original_pool()) {
     result = finish_work().and_then([this] { return incarnations_.back().host->leave(); });
   }
   // If the pool has been replaced, no host will recover this one and remove its state file, so
   // remove it here. The test is repeated because leaving may have been the first access to notice.
-  if (!channel.has_original_pool()) {
-    get_environment().remove_liveness_evidence(channel.get_attachment().incarnation);
+  if (!connection.has_original_pool()) {
+    get_environment().remove_liveness_evidence(connection.get_pool_context().incarnation);
   } else if (!result) {
     spdlog::warn("cannot leave {}: {}; other hosts will recover this host's space",
-                 attachment_->pool->get_location(), describe_error(result.error()));
+                 pool_context_->pool->get_location(), describe_error(result.error()));
   }
 }
 

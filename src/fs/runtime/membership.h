@@ -20,13 +20,13 @@ tl::unexpected<Error> translate_error(const Error& error, const std::stop_token&
 class Membership {
  public:
   // `register_host` runs for each incarnation, before any call can use it.
-  Membership(std::unique_ptr<Attachment> attachment,
+  Membership(std::unique_ptr<PoolContext> pool_context,
              std::function<Result<void>(Host&)> register_host);
   ~Membership();
 
   // The pool context from before the first join. It has no host record, so it is never fenced.
-  Attachment& get_attachment() const { return *attachment_; }
-  Environment& get_environment() const { return attachment_->environment; }
+  PoolContext& get_pool_context() const { return *pool_context_; }
+  Environment& get_environment() const { return pool_context_->environment; }
   PoolClock& get_clock() { return clock_; }
   HazardTable& get_hazards() { return hazards_; }
   WorkerPool& get_workers() { return workers_; }
@@ -45,16 +45,16 @@ class Membership {
         const Result<WorkerLease> borrowed = workers_.borrow_worker(kind, stop_token);
         if (!borrowed) return translate_error(borrowed.error(), stop_token);
         const WorkerLease& lease = *borrowed;
-        if (!lease.worker.channel.has_original_pool()) [[unlikely]] {
-          return attachment_->identity->get_error();
+        if (!lease.worker.connection.has_original_pool()) [[unlikely]] {
+          return pool_context_->identity->get_error();
         }
         auto result = function(lease);
         if (result) return result;
-        if (get_retry_reason(result) == RetryReason::kNeedsPreparation) return result;
+        if (get_retry_reason(result) == RetryReason::kNeedsRetryAction) return result;
         if (get_retry_reason(result) != RetryReason::kFenced) {
           return translate_error(result.error(), stop_token);
         }
-        fenced_incarnation = lease.host.get_attachment().incarnation;
+        fenced_incarnation = lease.host.get_pool_context().incarnation;
       }
       TRY(rejoin(fenced_incarnation, stop_token));
     }
@@ -89,7 +89,7 @@ class Membership {
   Result<void> rejoin(uint64_t fenced_incarnation, const std::stop_token& stop_token);
   void destroy_fenced_incarnation();
 
-  const std::unique_ptr<Attachment> attachment_;
+  const std::unique_ptr<PoolContext> pool_context_;
   const std::function<Result<void>(Host&)> register_host_;
   PoolClock clock_{get_environment()};
   WorkerPool workers_;

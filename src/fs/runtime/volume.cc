@@ -6,11 +6,11 @@
 
 namespace poolfs {
 
-Volume::Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& options,
+Volume::Volume(std::unique_ptr<PoolContext> pool_context, const FileSystemOptions& options,
                SpaceSearchFunction* search_for_space)
     : options_(options),
       search_for_space_(search_for_space),
-      membership_(std::move(attachment),
+      membership_(std::move(pool_context),
                   [this](Host& host) {
                     return options_.caches_pinned_names ? unpin_counter_.register_host(host)
                                                         : Result<void>();
@@ -20,23 +20,24 @@ Volume::Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& 
 Volume::~Volume() = default;
 
 Result<void> Volume::join_pool() {
-  Channel channel(membership_.get_attachment());
-  image_ = TRY(ImageReader::open(channel, get_layout().get_image(),
+  ReconnectingConnection connection(membership_.get_pool_context());
+  image_ = TRY(ImageReader::open(connection, get_layout().get_image(),
                                  is_remote() ? options_.image_cache_size : 0));
-  base_root_ = TRY(image_->read_inode(channel, kRootInode));
-  TRY(membership_.get_attachment().identity->acquire_use_mark());
+  base_root_ = TRY(image_->read_inode(connection, kRootInode));
+  TRY(membership_.get_pool_context().identity->acquire_dirty_flag());
   return membership_.add_incarnation({});
 }
 
-Result<void> Volume::prepare(const Caller& caller, const Preparation& preparation, Access& access) {
-  if (preparation.kind == Preparation::kBorrowWriter) {
+Result<void> Volume::prepare(const Caller& caller, const RetryAction& retry_action,
+                             Access& access) {
+  if (retry_action.kind == RetryAction::kBorrowWriter) {
     access = Access::kCoordinate;
     return {};
   }
   auto result = run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
     context.priority = Priority::kEmergency;
-    Inode inode = TRY(load_unsettled_inode(context, preparation.inode));
-    if (inode.record.has_flag(kRestamping)) return finish_restamping(context, inode);
+    Inode inode = TRY(load_unrecovered_inode(context, retry_action.inode));
+    if (inode.record.has_flag(kInvalidating)) return finish_invalidating(context, inode);
     if (!inode.record.has_flag(kHasExcessBlocks)) return {};
     TRY(trim_excess_blocks(context, inode));
     return store_inode(context, inode);

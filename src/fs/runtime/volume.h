@@ -29,13 +29,13 @@ enum class Access {
 };
 
 // What must happen before an operation can run again.
-struct Preparation {
-  enum Kind { kBorrowWriter, kFinishRestamping, kTrimExcessBlocks };
+struct RetryAction {
+  enum Kind { kBorrowWriter, kFinishInvalidating, kTrimExcessBlocks };
 
   Kind kind{};
   InodeNumber inode{};
 };
-inline constexpr int kNeedsPreparation = EINPROGRESS;
+inline constexpr int kNeedsRetryAction = EINPROGRESS;
 
 // One attempt of one operation.
 struct Context {
@@ -47,7 +47,7 @@ struct Context {
   const Caller& caller;
   Priority priority;
   std::optional<Timestamp> time{};
-  Preparation preparation{};
+  RetryAction retry_action{};
   std::optional<SlotIndex> slot_to_reclaim{};
   UsageChanges usage_changes{};
   CacheEvent cache_event{};
@@ -60,9 +60,9 @@ struct Context {
   Timestamp get_time();
   // Makes every later get_time() of this host exceed `change_time`, which was loaded from the pool.
   void observe_change_time(Timestamp change_time);
-  tl::unexpected<Error> request_preparation(Preparation::Kind kind, InodeNumber inode = {}) {
-    preparation = {kind, inode};
-    return request_retry(RetryReason::kNeedsPreparation);
+  tl::unexpected<Error> request_retry_action(RetryAction::Kind kind, InodeNumber inode = {}) {
+    retry_action = {kind, inode};
+    return request_retry(RetryReason::kNeedsRetryAction);
   }
 };
 
@@ -73,7 +73,7 @@ class Volume {
                                            const WorkerLease& writer, uint16_t cache_tree,
                                            const std::function<bool()>& retry_operation);
 
-  Volume(std::unique_ptr<Attachment> attachment, const FileSystemOptions& options,
+  Volume(std::unique_ptr<PoolContext> pool_context, const FileSystemOptions& options,
          SpaceSearchFunction* search_for_space);
   Volume(const Volume&) = delete;
   Volume& operator=(const Volume&) = delete;
@@ -82,14 +82,14 @@ class Volume {
   Result<void> join_pool();
 
   Membership& get_membership() { return membership_; }
-  const Layout& get_layout() const { return membership_.get_attachment().layout; }
-  Environment& get_environment() const { return membership_.get_attachment().environment; }
-  bool is_remote() const { return membership_.get_attachment().pool->is_remote(); }
+  const Layout& get_layout() const { return membership_.get_pool_context().layout; }
+  Environment& get_environment() const { return membership_.get_pool_context().environment; }
+  bool is_remote() const { return membership_.get_pool_context().pool->is_remote(); }
   bool is_read_only() const { return options_.is_read_only; }
   bool updates_access_time() const { return options_.updates_access_time && !is_read_only(); }
   const ImageReader& get_image() const { return *image_; }
-  Result<ImageInode> read_base_inode(Channel& channel, InodeNumber number) const {
-    return number == kRootInode ? base_root_ : image_->read_inode(channel, number);
+  Result<ImageInode> read_base_inode(ReconnectingConnection& connection, InodeNumber number) const {
+    return number == kRootInode ? base_root_ : image_->read_inode(connection, number);
   }
   PoolClock& get_clock() { return membership_.get_clock(); }
   HazardTable& get_hazards() { return membership_.get_hazards(); }
@@ -114,9 +114,9 @@ class Volume {
 
   // Like run_with_worker(), for a `function` that commits nothing.
   template <typename Function>
-  auto run_with_channel(const std::stop_token& stop_token, const Function& function) {
+  auto run_with_connection(const std::stop_token& stop_token, const Function& function) {
     return run_with_worker(WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) {
-      return function(lease.worker.channel);
+      return function(lease.worker.connection);
     });
   }
 
@@ -130,25 +130,25 @@ class Volume {
     }
     while (true) {
       const auto kind = access == Access::kRead ? WorkerKind::kReader : WorkerKind::kWriter;
-      Preparation preparation;
+      RetryAction retry_action;
       auto result = run_with_worker(kind, caller.stop_token, [&](const WorkerLease& lease) {
-        return run_on_worker(lease, caller, access, preparation, body);
+        return run_on_worker(lease, caller, access, retry_action, body);
       });
-      if (get_retry_reason(result) != RetryReason::kNeedsPreparation) return result;
-      TRY(prepare(caller, preparation, access));
+      if (get_retry_reason(result) != RetryReason::kNeedsRetryAction) return result;
+      TRY(prepare(caller, retry_action, access));
     }
   }
 
-  // Runs `body` as one transaction with Access::kReclaim. It must not call request_preparation().
+  // Runs `body` as one transaction with Access::kReclaim. It must not call request_retry_action().
   template <typename Body>
   auto run_reclamation(const WorkerLease& writer, const Caller& caller, Body&& body) {
-    Preparation preparation;
-    return run_on_worker(writer, caller, Access::kReclaim, preparation, body);
+    RetryAction retry_action;
+    return run_on_worker(writer, caller, Access::kReclaim, retry_action, body);
   }
 
   // For an idempotent `body` that must take effect although is_temporary() has ended its run(),
   // such as an unlock. It runs with Access::kCoordinate before any later run(), and may request no
-  // preparation. It is dropped if one with the same `description` is pending.
+  // retry action. It is dropped if one with the same `description` is pending.
   void defer_transaction(const std::string& description,
                          std::function<Result<void>(Context&)> body);
   // Has the maintenance repeat `task` until it succeeds. It may fail only with a temporary error.
@@ -163,7 +163,7 @@ class Volume {
 
   template <typename Body>
   auto run_on_worker(const WorkerLease& lease, const Caller& caller, Access access,
-                     Preparation& preparation, Body& body)
+                     RetryAction& retry_action, Body& body)
       -> decltype(body(std::declval<Context&>())) {
     Worker& worker = lease.worker;
     std::optional<SlotIndex> slot_to_reclaim;
@@ -187,12 +187,13 @@ class Volume {
                       access == Access::kReclaim ? Priority::kEmergency : Priority::kNormal};
       // The next batch also refreshes three adjacent global words: the pool time, the
       // RetentionRequest and the cache tree word.
-      if (worker.channel.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 3);
+      if (worker.connection.is_remote())
+        worker.txn.refresh(ClockWord::get_address(get_layout()), 3);
       auto result = body(context);
       usage_changes = context.usage_changes;
       cache_event = context.cache_event;
       cache_tree = context.cache_tree;
-      preparation = context.preparation;
+      retry_action = context.retry_action;
       slot_to_reclaim = context.slot_to_reclaim;
       if (result) shard_locks = std::move(context.shard_locks);
       return result;
@@ -220,7 +221,7 @@ class Volume {
   }
 
   static Result<void> run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token);
-  Result<void> prepare(const Caller& caller, const Preparation& preparation, Access& access);
+  Result<void> prepare(const Caller& caller, const RetryAction& retry_action, Access& access);
 
   const FileSystemOptions options_;
   SpaceSearchFunction* const search_for_space_;
@@ -250,7 +251,7 @@ class Volume {
 inline const ImageReader& Context::get_image() const { return volume.get_image(); }
 
 inline Timestamp Context::get_time() {
-  if (!time) time = volume.get_clock().get_time(worker.channel);
+  if (!time) time = volume.get_clock().get_time(worker.connection);
   return *time;
 }
 

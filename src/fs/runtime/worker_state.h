@@ -9,7 +9,7 @@ namespace poolfs {
 
 // The index and the line of this host's shard, valid while the shard table word at `table_address`
 // holds `table_word`. After any change, the word never holds that again (R1).
-struct LaneHint {
+struct ShardHint {
   Word table_word;
   PoolOffset table_address{};
   uint32_t index = 0;
@@ -17,15 +17,15 @@ struct LaneHint {
 };
 
 // What a worker saw at its first removals while the retention request word held `request_word`: the
-// head of its ring, and the lane versions of each directory.
+// head of its removal log, and the shard versions of each directory.
 struct RetentionBounds {
   Word request_word;
-  uint64_t ring_head = 0;
-  std::unordered_map<InodeNumber, std::vector<uint64_t>> lane_versions{};
+  uint64_t removal_log_head = 0;
+  std::unordered_map<InodeNumber, std::vector<uint64_t>> shard_versions{};
 };
 
 struct WorkerState final : Worker::Extension {
-  std::array<LaneHint, 31> lane_hints{};  // By the directory's line.
+  std::array<ShardHint, 31> shard_hints{};  // By the directory's line.
   RetentionBounds retention_bounds;
   std::optional<InodeNumber> next_inode_number;
 };

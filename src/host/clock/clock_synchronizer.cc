@@ -34,17 +34,17 @@ nanoseconds ClockSynchronizer::get_time_until_tick(const PoolClock& clock, uint6
 }
 
 Result<Word> ClockSynchronizer::load_clock_word() {
-  const Layout& layout = channel_.get_layout();
-  Attachment& attachment = channel_.get_attachment();
+  const Layout& layout = connection_.get_layout();
+  PoolContext& pool_context = connection_.get_pool_context();
   // Load the host record after the clock word. If the record is still this host's, the word was not
   // from a newly formatted pool.
   Word word;
   Word record;
   std::array loads = {
       PoolOperation::make_load(ClockWord::get_address(layout), {&word, 1}),
-      PoolOperation::make_load(layout.get_host_word(*attachment.host), {&record, 1})};
-  TRY(channel_.execute_reads(loads));
-  if (!attachment.confirm_membership(record)) {
+      PoolOperation::make_load(layout.get_host_word(*pool_context.host), {&record, 1})};
+  TRY(connection_.execute_reads(loads));
+  if (!pool_context.confirm_membership(record)) {
     return request_retry(RetryReason::kFenced, "this host has been fenced");
   }
   const auto published = ClockWord::decode(word.value);
@@ -55,19 +55,19 @@ Result<Word> ClockSynchronizer::load_clock_word() {
 
 // The swap fails if another host has just written its time, which serves as well.
 Result<void> ClockSynchronizer::swap_clock_word(const Word& expected, const ClockWord& desired) {
-  TRY(swap_word(channel_, ClockWord::get_address(channel_.get_layout()), expected,
+  TRY(swap_word(connection_, ClockWord::get_address(connection_.get_layout()), expected,
                 desired.encode()));
   return {};
 }
 
 Result<bool> ClockSynchronizer::wait_for_next_word(nanoseconds timeout) {
-  Environment& environment = channel_.get_attachment().environment;
+  Environment& environment = connection_.get_pool_context().environment;
   const Word first_word = TRY(load_clock_word());
   const nanoseconds deadline = environment.get_monotonic_time() + timeout;
   // `count` bounds the loop if a test's clock does not advance.
   for (int64_t count = 0;
        count < timeout / kPollInterval && environment.get_monotonic_time() < deadline; ++count) {
-    if (channel_.is_stop_requested()) return make_error(EINTR);
+    if (connection_.is_stop_requested()) return make_error(EINTR);
     environment.sleep_for(kPollInterval);
     if (TRY(load_clock_word()) != first_word) return true;
   }
@@ -76,12 +76,12 @@ Result<bool> ClockSynchronizer::wait_for_next_word(nanoseconds timeout) {
 
 bool ClockSynchronizer::is_other_live_host(std::span<const HostWords> hosts, size_t index) const {
   return hosts[index].get_record().state == HostState::kLive &&
-         HostIndex{static_cast<uint32_t>(index)} != channel_.get_attachment().host;
+         HostIndex{static_cast<uint32_t>(index)} != connection_.get_pool_context().host;
 }
 
 Result<void> ClockSynchronizer::start_clock(bool can_wait) {
-  const auto hosts = TRY(load_host_table(channel_));
-  const auto heartbeats = TRY(load_heartbeats(channel_));
+  const auto hosts = TRY(load_host_table(connection_));
+  const auto heartbeats = TRY(load_heartbeats(connection_));
   bool has_peer = false;
   for (size_t index = 0; index < hosts.size(); ++index) {
     has_peer |=
@@ -94,7 +94,8 @@ Result<void> ClockSynchronizer::start_clock(bool can_wait) {
   const bool is_synchronized =
       has_peer && can_wait && !does_wall_clock_fit && TRY(wait_for_next_word(kJoinTimeout));
   if (!is_synchronized) {
-    const std::chrono::milliseconds lease(channel_.get_layout().get_geometry().lease_milliseconds);
+    const std::chrono::milliseconds lease(
+        connection_.get_layout().get_geometry().lease_milliseconds);
     if (wall_lead < 0ns || (has_peer && !can_wait && wall_lead > lease)) {
       clock_.catch_up({published.time + kMaxWordAge.count(), published.generation});
     } else {

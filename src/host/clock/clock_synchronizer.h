@@ -18,8 +18,9 @@ namespace poolfs {
 
 class ClockSynchronizer {
  public:
-  // `channel` belongs to a host.
-  ClockSynchronizer(PoolClock& clock, Channel& channel) : clock_(clock), channel_(channel) {}
+  // `connection` belongs to a host.
+  ClockSynchronizer(PoolClock& clock, ReconnectingConnection& connection)
+      : clock_(clock), connection_(connection) {}
 
   // Sets the clock's initial time. Unless `can_wait`, neither this nor exchange_time() polls for
   // another host's tick: a program without maintenance threads does not run them at ticks.
@@ -41,7 +42,7 @@ class ClockSynchronizer {
   bool is_other_live_host(std::span<const HostWords> hosts, size_t index) const;
 
   PoolClock& clock_;
-  Channel& channel_;
+  ReconnectingConnection& connection_;
 };
 
 }  // namespace poolfs

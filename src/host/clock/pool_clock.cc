@@ -35,8 +35,8 @@ Timestamp PoolClock::get_time() const {
   }
 }
 
-Timestamp PoolClock::get_time(const Channel& channel) {
-  const auto word = find_recent_word(channel, ClockWord::get_address(channel.get_layout()));
+Timestamp PoolClock::get_time(const ReconnectingConnection& connection) {
+  const auto word = find_recent_word(connection, ClockWord::get_address(connection.get_layout()));
   const Timestamp time = get_time();
   if (!word || ClockWord::decode(word->value).time <= time) return time;
   catch_up(ClockWord::decode(word->value));

@@ -22,9 +22,9 @@ class PoolClock {
   explicit PoolClock(Environment& environment) : environment_(environment) {}
 
   Timestamp get_time() const;
-  // Like get_time(), after catching up with the clock word as `channel` last saw it. That word is
-  // the only evidence of a pause during which the monotonic clock stood still.
-  Timestamp get_time(const Channel& channel);
+  // Like get_time(), after catching up with the clock word as `connection` last saw it. That word
+  // is the only evidence of a pause during which the monotonic clock stood still.
+  Timestamp get_time(const ReconnectingConnection& connection);
   ClockWord get_word() const { return {get_time(), generation_}; }
   Heartbeat get_heartbeat() const;
 

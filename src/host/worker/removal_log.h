@@ -1,6 +1,6 @@
-// Each worker keeps the directory entries that it removed in a ring, so that a listing can still
-// find what existed at its cut. Any worker may release a ring's entries; a listing that needed them
-// restarts.
+// Each worker keeps the directory entries that it removed in a removal log, so that a listing can
+// still find what existed at its snapshot version. Any worker may release a removal log's entries;
+// a listing that needed them restarts.
 #pragma once
 
 #include "format/records.h"
@@ -8,10 +8,11 @@
 
 namespace poolfs {
 
-// The two words of a ring entry: {kHasRecord, directory tag: 22, record: 40} and the death.
-struct RetiredRecord {
+// The two words of a removal log entry: {kHasRecord, directory tag: 22, record: 40} and the remove
+// version.
+struct RemovalLogEntry {
   Word record;
-  Word death;
+  Word remove_version;
 
   // A listing copies only the records whose tag matches its directory.
   static uint64_t compute_tag(InodeNumber directory) {
@@ -19,26 +20,27 @@ struct RetiredRecord {
   }
   uint64_t get_tag() const { return extract_bits(record.value, RecordReference::kBitCount, 22); }
 };
-static_assert(sizeof(RetiredRecord) == 2 * kWordSize);
+static_assert(sizeof(RemovalLogEntry) == 2 * kWordSize);
 
-Result<RingState> decode_ring_state(const Layout& layout, uint64_t value);
+Result<RemovalLogState> decode_removal_log_state(const Layout& layout, uint64_t value);
 
-// Within a transaction: announces the words that retire_record() will list.
-Result<void> prefetch_ring(Transaction& txn);
+// Within a transaction: prefetches the words that append_to_removal_log() will write.
+Result<void> prefetch_removal_log(Transaction& txn);
 // Within a transaction: appends `record`, and frees the record that it displaces.
-Result<void> retire_record(Worker& worker, RecordReference record, InodeNumber directory,
-                           LaneVersion death);
+Result<void> append_to_removal_log(Worker& worker, RecordReference record, InodeNumber directory,
+                                   ShardVersion remove_version);
 
-// Frees the records in the ring of `owner`, and returns their count.
-Result<uint64_t> release_ring(Worker& worker, WorkerIndex owner);
+// Frees the records in the removal log of `owner`, and returns their count.
+Result<uint64_t> release_removal_log(Worker& worker, WorkerIndex owner);
 
-// Loads the state of every worker's ring. A damaged ring counts as empty: no transaction can append
-// to it.
-Result<std::vector<RingState>> load_ring_states(Channel& channel);
-// Loads each ring's entries from the head in `old_rings` up to that in `rings`, which is at most a
-// ring's capacity ahead. They are valid only if no tail has passed them afterwards.
-Result<std::vector<RetiredRecord>> load_retired_records(Channel& channel,
-                                                        std::span<const RingState> old_rings,
-                                                        std::span<const RingState> rings);
+// Loads the state of every worker's removal log. A damaged removal log counts as empty: no
+// transaction can append to it.
+Result<std::vector<RemovalLogState>> load_removal_log_states(ReconnectingConnection& connection);
+// Loads each removal log's entries from the head in `old_removal_logs` up to that in
+// `removal_logs`, which is at most a removal log's capacity ahead. They are valid only if no tail
+// has passed them afterwards.
+Result<std::vector<RemovalLogEntry>> load_removal_log_entries(
+    ReconnectingConnection& connection, std::span<const RemovalLogState> old_removal_logs,
+    std::span<const RemovalLogState> removal_logs);
 
 }  // namespace poolfs

@@ -11,7 +11,7 @@ namespace poolfs {
 // word, only one can succeed per round trip, and the others only add failed batches. Thread-safe.
 class RetryLimiter {
  public:
-  // Fewer conflicts can come from stale hints alone.
+  // Fewer conflicts can come from stale cached words alone.
   static constexpr uint32_t kMinConflictCount = 3;
   static constexpr int kPermitCount = 8;
 

@@ -12,12 +12,12 @@ struct alignas(kCacheLineSize) Worker {
     virtual ~Extension() = default;
   };
 
-  Worker(Attachment& attachment, std::optional<WorkerIndex> index)
-      : channel(attachment),
-        txn(channel, index),
+  Worker(PoolContext& pool_context, std::optional<WorkerIndex> index)
+      : connection(pool_context),
+        txn(connection, index),
         allocator(index ? std::make_unique<Allocator>(txn) : nullptr) {}
 
-  Channel channel;
+  ReconnectingConnection connection;
   Transaction txn;
   std::unique_ptr<Allocator> allocator;
   std::unique_ptr<Extension> extension;

@@ -5,12 +5,12 @@
 namespace poolfs {
 namespace {
 
-Result<OwnerWord> load_owner_word(Channel& channel, WorkerIndex worker) {
-  return TRY(load_owner_words(channel, {&worker, 1})).front();
+Result<OwnerWord> load_owner_word(ReconnectingConnection& connection, WorkerIndex worker) {
+  return TRY(load_owner_words(connection, {&worker, 1})).front();
 }
 
-uint64_t encode_own_record(const Channel& channel) {
-  return OwnerWord::encode(channel.get_attachment().host.value_or(HostIndex{}));
+uint64_t encode_own_record(const ReconnectingConnection& connection) {
+  return OwnerWord::encode(connection.get_pool_context().host.value_or(HostIndex{}));
 }
 
 }  // namespace
@@ -29,9 +29,9 @@ bool is_lendable(const Layout& layout, WorkerIndex worker) {
 }
 
 // Owner words change only by a single CAS, never in a transaction, so the loads need no helping.
-Result<std::vector<OwnerWord>> load_owner_words(Channel& channel,
+Result<std::vector<OwnerWord>> load_owner_words(ReconnectingConnection& connection,
                                                 std::span<const WorkerIndex> workers) {
-  const Layout& layout = channel.get_layout();
+  const Layout& layout = connection.get_layout();
   std::vector<OwnerWord> words(workers.size());
   std::vector<PoolOperation> loads;
   for (size_t index = 0; index < workers.size(); ++index) {
@@ -43,47 +43,47 @@ Result<std::vector<OwnerWord>> load_owner_words(Channel& channel,
       words[index].word.value = OwnerWord::encode(get_home_record(layout, worker));
     }
   }
-  TRY(channel.execute_reads(loads));
+  TRY(connection.execute_reads(loads));
   return words;
 }
 
-Result<std::vector<OwnerWord>> load_all_owner_words(Channel& channel) {
-  std::vector<WorkerIndex> workers(channel.get_layout().get_worker_count());
+Result<std::vector<OwnerWord>> load_all_owner_words(ReconnectingConnection& connection) {
+  std::vector<WorkerIndex> workers(connection.get_layout().get_worker_count());
   for (uint32_t index = 0; index < workers.size(); ++index) workers[index] = WorkerIndex{index};
-  return load_owner_words(channel, workers);
+  return load_owner_words(connection, workers);
 }
 
-Result<bool> acquire_ownership(Channel& channel, const OwnerWord& unowned_word) {
+Result<bool> acquire_ownership(ReconnectingConnection& connection, const OwnerWord& unowned_word) {
   const WorkerIndex worker = unowned_word.worker;
-  const uint64_t value = encode_own_record(channel);
+  const uint64_t value = encode_own_record(connection);
   // swap_word() also returns false if the connection broke after the CAS ran, so load the word
   // again.
-  return TRY(swap_word(channel, channel.get_layout().get_owner_word(worker), unowned_word.word,
-                       value)) ||
-         TRY(load_owner_word(channel, worker)).word.value == value;
+  return TRY(swap_word(connection, connection.get_layout().get_owner_word(worker),
+                       unowned_word.word, value)) ||
+         TRY(load_owner_word(connection, worker)).word.value == value;
 }
 
-Result<void> release_ownership(Channel& channel, WorkerIndex worker) {
-  if (!is_lendable(channel.get_layout(), worker)) return {};
+Result<void> release_ownership(ReconnectingConnection& connection, WorkerIndex worker) {
+  if (!is_lendable(connection.get_layout(), worker)) return {};
   while (true) {
-    const Word word = TRY(load_owner_word(channel, worker)).word;
-    if (word.value != encode_own_record(channel) ||
-        TRY(swap_word(channel, channel.get_layout().get_owner_word(worker), word, 0))) {
+    const Word word = TRY(load_owner_word(connection, worker)).word;
+    if (word.value != encode_own_record(connection) ||
+        TRY(swap_word(connection, connection.get_layout().get_owner_word(worker), word, 0))) {
       return {};
     }
   }
 }
 
-Result<void> check_owner_word(Channel& channel, WorkerIndex worker) {
-  const Layout& layout = channel.get_layout();
+Result<void> check_owner_word(ReconnectingConnection& connection, WorkerIndex worker) {
+  const Layout& layout = connection.get_layout();
   if (!is_lendable(layout, worker)) return {};
-  const OwnerWord word = TRY(load_owner_word(channel, worker));
+  const OwnerWord word = TRY(load_owner_word(connection, worker));
   if (word.is_unowned()) return {};
   // A free host record is no damage if its host has released the worker and left since `word` was
   // loaded. The owner word has then changed.
   if (const std::optional<HostIndex> owner = word.get_owner(layout);
-      owner && (TRY(load_word(channel, layout.get_host_word(*owner))).value != 0 ||
-                TRY(load_owner_word(channel, worker)).word != word.word)) {
+      owner && (TRY(load_word(connection, layout.get_host_word(*owner))).value != 0 ||
+                TRY(load_owner_word(connection, worker)).word != word.word)) {
     return {};
   }
   return make_error(EIO, "the owner word of worker {} is {:#x} with tag {:#x}, which names no host",

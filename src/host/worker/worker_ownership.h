@@ -3,7 +3,7 @@
 // 1. The first quarter of a record's workers always belong to it, so a host that joins never waits
 //    for a borrower (P3). The others are lendable: each belongs to the record in its owner word.
 // 2. An owner word changes only from 0 to a record and back, by a CAS of that record's incarnation.
-//    Before the CAS to 0, the worker's transaction is settled and its space returned.
+//    Before the CAS to 0, the worker's transaction is resolved and its space returned.
 // 3. The word names a record, and no incarnation. So the next owner of a dead record inherits all
 //    workers into which its predecessor could store, and recovers them like its own (R7, R10).
 #pragma once
@@ -34,18 +34,18 @@ inline HostIndex get_home_record(const Layout& layout, WorkerIndex worker) {
 bool is_lendable(const Layout& layout, WorkerIndex worker);
 
 // A worker that is not lendable gets a word that names its home record.
-Result<std::vector<OwnerWord>> load_owner_words(Channel& channel,
+Result<std::vector<OwnerWord>> load_owner_words(ReconnectingConnection& connection,
                                                 std::span<const WorkerIndex> workers);
-Result<std::vector<OwnerWord>> load_all_owner_words(Channel& channel);
+Result<std::vector<OwnerWord>> load_all_owner_words(ReconnectingConnection& connection);
 
-// These two act for the host of `channel`. After a failure the CAS may still run, until the same
-// channel has reconnected.
+// These two act for the host of `connection`. After a failure the CAS may still run, until the same
+// connection has reconnected.
 // Returns false if another host was first.
-Result<bool> acquire_ownership(Channel& channel, const OwnerWord& unowned_word);
+Result<bool> acquire_ownership(ReconnectingConnection& connection, const OwnerWord& unowned_word);
 // Does nothing unless the host owns `worker`.
-Result<void> release_ownership(Channel& channel, WorkerIndex worker);
+Result<void> release_ownership(ReconnectingConnection& connection, WorkerIndex worker);
 
 // Fails with EIO if the word is invalid, or names a free record.
-Result<void> check_owner_word(Channel& channel, WorkerIndex worker);
+Result<void> check_owner_word(ReconnectingConnection& connection, WorkerIndex worker);
 
 }  // namespace poolfs

@@ -12,30 +12,30 @@ constexpr std::chrono::seconds kFailedSearchDelay{1};
 constexpr int kMaxSearchingThreadCount = 32;
 constexpr uint32_t kIdleSweepsBeforeRemoval = 10;
 
-const std::stop_token* get_channel_token(const std::stop_token& stop_token) {
+const std::stop_token* get_connection_token(const std::stop_token& stop_token) {
   return stop_token.stop_possible() ? &stop_token : nullptr;
 }
 
 WorkerLease lend_worker(SlotLock lock, Host& host, WorkerSlot& slot,
                         const std::stop_token& stop_token) {
-  slot.worker->channel.exchange_stop_token(get_channel_token(stop_token));
+  slot.worker->connection.exchange_stop_token(get_connection_token(stop_token));
   return {std::move(lock), host, *slot.worker};
 }
 
 Result<void> sweep_slot(WorkerSet& workers, WorkerSlot& slot, const std::stop_token& stop_token) {
   if (!slot.worker) return {};
   Worker& worker = *slot.worker;
-  worker.channel.exchange_stop_token(get_channel_token(stop_token));
+  worker.connection.exchange_stop_token(get_connection_token(stop_token));
   const bool is_surplus = ++slot.idle_sweep_count >= kIdleSweepsBeforeRemoval &&
                           (!worker.allocator || workers.is_borrowed(worker));
   if (is_surplus || slot.is_recalled || !slot.is_usable) return workers.remove_worker(slot);
   if (!worker.allocator) return {};
-  const bool is_idle = slot.commit_count == worker.channel.get_count(Counter::kCommits);
+  const bool is_idle = slot.commit_count == worker.connection.get_count(Counter::kCommits);
   if (is_idle && (!slot.has_returned_space || worker.txn.has_abandoned_commit())) {
     TRY(WorkerSet::return_space(worker));
   }
   slot.has_returned_space = is_idle;
-  slot.commit_count = worker.channel.get_count(Counter::kCommits);
+  slot.commit_count = worker.connection.get_count(Counter::kCommits);
   return {};
 }
 
@@ -100,7 +100,7 @@ std::optional<WorkerLease> WorkerPool::try_add_writer(const std::stop_token& sto
     WorkerSlot& slot = host.get_workers().get_writer_slot(index);
     if (slot.worker) continue;
     // An error is dropped here. The request gets the same error when it runs on an existing writer.
-    if (host.get_workers().add_writer(slot, get_channel_token(stop_token)).value_or(false)) {
+    if (host.get_workers().add_writer(slot, get_connection_token(stop_token)).value_or(false)) {
       return lend_worker(std::move(lock), host, slot, stop_token);
     }
     next_search_time_ = environment_.get_monotonic_time() + kFailedSearchDelay;
@@ -125,7 +125,7 @@ Result<void> WorkerPool::adjust_reservations(const std::stop_token& stop_token) 
 Result<void> WorkerPool::release_idle_workers(const std::stop_token& stop_token) {
   {
     const WorkerLease reader = borrow_reader(stop_token);
-    TRY(reader.host.get_workers().recall_writers(reader.worker.channel));
+    TRY(reader.host.get_workers().recall_writers(reader.worker.connection));
   }
   for (const bool is_writer : {true, false}) {
     GrowingArray<Lock>& locks = is_writer ? writer_locks_ : reader_locks_;

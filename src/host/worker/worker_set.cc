@@ -16,8 +16,8 @@ constexpr size_t kCandidatesPerBatch = 32;
 WorkerIndex get_index(const Worker& writer) { return writer.txn.get_worker().value_or(kNoWorker); }
 
 // True if `result` failed on the content of the pool, and not for lack of access to it.
-bool is_damage(const auto& result, const Channel& channel) {
-  return !result && result.error().code == EIO && channel.is_ready();
+bool is_damage(const auto& result, const ReconnectingConnection& connection) {
+  return !result && result.error().code == EIO && connection.is_ready();
 }
 
 }  // namespace
@@ -27,7 +27,8 @@ uint64_t WorkerSet::get_counter(Counter counter) const {
   uint64_t total = removed_counts_[static_cast<size_t>(counter)];
   for (const GrowingArray<WorkerSlot>* slots : {&writers_, &readers_}) {
     for (size_t index = 0; index < slots->size(); ++index) {
-      if (const auto& worker = (*slots)[index].worker) total += worker->channel.get_count(counter);
+      if (const auto& worker = (*slots)[index].worker)
+        total += worker->connection.get_count(counter);
     }
   }
   return total;
@@ -36,7 +37,7 @@ uint64_t WorkerSet::get_counter(Counter counter) const {
 void WorkerSet::replace_worker(WorkerSlot& slot, std::unique_ptr<Worker> worker) {
   const std::scoped_lock lock(mutex_);
   for (size_t index = 0; slot.worker && index < kCounterCount; ++index) {
-    removed_counts_[index] += slot.worker->channel.get_count(static_cast<Counter>(index));
+    removed_counts_[index] += slot.worker->connection.get_count(static_cast<Counter>(index));
   }
   slot.worker.swap(worker);
   slot.is_recalled = slot.is_usable = slot.has_returned_space = false;
@@ -44,7 +45,7 @@ void WorkerSet::replace_worker(WorkerSlot& slot, std::unique_ptr<Worker> worker)
 }
 
 void WorkerSet::add_reader(WorkerSlot& empty_slot) {
-  replace_worker(empty_slot, std::make_unique<Worker>(attachment_, std::nullopt));
+  replace_worker(empty_slot, std::make_unique<Worker>(pool_context_, std::nullopt));
   empty_slot.is_usable = true;
 }
 
@@ -54,24 +55,24 @@ Result<bool> WorkerSet::acquire_writer(WorkerSlot& empty_slot, const OwnerWord& 
   if (is_claimed.exchange(true)) return false;
   // Fill the slot before the CAS on the owner word. If the CAS's outcome stays unknown,
   // remove_worker() then finds the worker and releases it.
-  replace_worker(empty_slot, std::make_unique<Worker>(attachment_, word.worker));
+  replace_worker(empty_slot, std::make_unique<Worker>(pool_context_, word.worker));
   Worker& writer = *empty_slot.worker;
-  writer.channel.exchange_stop_token(stop_token);
-  if (word.is_unowned() && !TRY(acquire_ownership(writer.channel, word))) {
+  writer.connection.exchange_stop_token(stop_token);
+  if (word.is_unowned() && !TRY(acquire_ownership(writer.connection, word))) {
     replace_worker(empty_slot, nullptr);
     is_claimed = false;
     return false;
   }
-  writer.txn.set_sequence(TRY(settle_worker(writer.channel, word.worker)));
-  TRY(check_usage_and_ring(writer.channel, word.worker));
+  writer.txn.set_sequence(TRY(recover_worker(writer.connection, word.worker)));
+  TRY(check_usage_and_removal_log(writer.connection, word.worker));
   TRY(writer.allocator->load_reservation());
   empty_slot.is_usable = true;
   return true;
 }
 
-Result<std::optional<Error>> WorkerSet::take_over_writers(Channel& channel) {
-  const Layout& layout = attachment_.layout;
-  std::vector<OwnerWord> words = TRY(load_all_owner_words(channel));
+Result<std::optional<Error>> WorkerSet::take_over_writers(ReconnectingConnection& connection) {
+  const Layout& layout = pool_context_.layout;
+  std::vector<OwnerWord> words = TRY(load_all_owner_words(connection));
   // Put this record's own workers into the first slots, which requests prefer. The workers that the
   // predecessor had borrowed then stay idle, and are soon returned.
   std::ranges::rotate(words, words.begin() + static_cast<uint32_t>(layout.get_worker(host_, 0)));
@@ -83,7 +84,7 @@ Result<std::optional<Error>> WorkerSet::take_over_writers(Channel& channel) {
     Result<bool> result = acquire_writer(slot, word, nullptr);
     if (!slot.worker) continue;
     ++slot_count;
-    if (!is_damage(result, slot.worker->channel)) {
+    if (!is_damage(result, slot.worker->connection)) {
       TRY(std::move(result));
     } else if (is_home && !first_damage) {
       first_damage = result.error();
@@ -94,8 +95,9 @@ Result<std::optional<Error>> WorkerSet::take_over_writers(Channel& channel) {
 
 // Hosts join in the first free record, so the last ones lend first. Each host starts at another
 // candidate, because a lost race for a worker costs three round trips.
-Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(Channel& channel) const {
-  const Layout& layout = attachment_.layout;
+Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(
+    ReconnectingConnection& connection) const {
+  const Layout& layout = pool_context_.layout;
   std::vector<WorkerIndex> candidates;
   const auto add_record = [&](HostIndex host) {
     for (uint32_t index = 0; index < layout.get_geometry().workers_per_host; ++index) {
@@ -105,7 +107,7 @@ Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(Channel& channel) co
       }
     }
   };
-  const auto hosts = TRY(load_host_table(channel));
+  const auto hosts = TRY(load_host_table(connection));
   add_record(host_);
   const size_t own_count = candidates.size();
   for (uint32_t index = hosts.size(); index-- > 0;) {
@@ -119,28 +121,28 @@ Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(Channel& channel) co
 }
 
 Result<bool> WorkerSet::add_writer(WorkerSlot& empty_slot, const std::stop_token* stop_token) {
-  Channel channel(attachment_);
-  channel.exchange_stop_token(stop_token);
-  const std::vector<WorkerIndex> candidates = TRY(list_candidates(channel));
+  ReconnectingConnection connection(pool_context_);
+  connection.exchange_stop_token(stop_token);
+  const std::vector<WorkerIndex> candidates = TRY(list_candidates(connection));
   for (size_t start = 0; start < candidates.size(); start += kCandidatesPerBatch) {
     const size_t count = std::min(candidates.size() - start, kCandidatesPerBatch);
-    std::vector<OwnerWord> words = TRY(load_owner_words(channel, {&candidates[start], count}));
+    std::vector<OwnerWord> words = TRY(load_owner_words(connection, {&candidates[start], count}));
     // Try the workers of other records in random order, since other hosts search the same free
     // records.
     const auto first_foreign_word = std::ranges::find_if(words, [&](const OwnerWord& word) {
-      return get_home_record(attachment_.layout, word.worker) != host_;
+      return get_home_record(pool_context_.layout, word.worker) != host_;
     });
-    std::shuffle(first_foreign_word, words.end(), std::minstd_rand(channel.generate_random()));
+    std::shuffle(first_foreign_word, words.end(), std::minstd_rand(connection.generate_random()));
     for (const OwnerWord& word : words) {
       if (!word.is_unowned()) continue;
       Result<bool> result = acquire_writer(empty_slot, word, stop_token);
       if (!empty_slot.worker) continue;
-      if (result) empty_slot.worker->channel.add_count(Counter::kAddedWriters);
-      if (!is_damage(result, empty_slot.worker->channel)) return result;
-      spdlog::warn("{}: skipping the damaged worker {}: {}", attachment_.pool->get_location(),
+      if (result) empty_slot.worker->connection.add_count(Counter::kAddedWriters);
+      if (!is_damage(result, empty_slot.worker->connection)) return result;
+      spdlog::warn("{}: skipping the damaged worker {}: {}", pool_context_.pool->get_location(),
                    static_cast<uint32_t>(word.worker), describe_error(result.error()));
       // `is_claimed_` stays set for the damaged worker, so that no later search takes it.
-      TRY(release_ownership(empty_slot.worker->channel, word.worker));
+      TRY(release_ownership(empty_slot.worker->connection, word.worker));
       replace_worker(empty_slot, nullptr);
     }
   }
@@ -148,7 +150,7 @@ Result<bool> WorkerSet::add_writer(WorkerSlot& empty_slot, const std::stop_token
 }
 
 Result<void> WorkerSet::return_space(Worker& writer) {
-  TRY(release_ring(writer, get_index(writer)));
+  TRY(release_removal_log(writer, get_index(writer)));
   return writer.allocator->return_reservation();
 }
 
@@ -156,14 +158,14 @@ Result<void> WorkerSet::remove_worker(WorkerSlot& slot) {
   if (Worker& worker = *slot.worker; worker.allocator) {
     const auto index = static_cast<uint32_t>(get_index(worker));
     Result<void> result = slot.is_usable ? return_space(worker) : Result<void>();
-    if (is_damage(result, worker.channel)) {
-      spdlog::warn("{}: worker {} keeps its space: {}", attachment_.pool->get_location(), index,
+    if (is_damage(result, worker.connection)) {
+      spdlog::warn("{}: worker {} keeps its space: {}", pool_context_.pool->get_location(), index,
                    describe_error(result.error()));
     } else {
       TRY(std::move(result));
     }
     slot.is_usable = false;
-    TRY(release_ownership(worker.channel, get_index(worker)));
+    TRY(release_ownership(worker.connection, get_index(worker)));
     is_claimed_[index] = false;
   }
   replace_worker(slot, nullptr);
@@ -174,30 +176,30 @@ Result<void> WorkerSet::release_writers() {
   for (size_t index = 0; index < writers_.size(); ++index) {
     WorkerSlot& slot = writers_[index];
     if (!slot.worker) continue;
-    slot.worker->channel.exchange_stop_token(nullptr);
+    slot.worker->connection.exchange_stop_token(nullptr);
     TRY(remove_worker(slot));
   }
   return {};
 }
 
 bool WorkerSet::is_borrowed(const Worker& writer) const {
-  return get_home_record(attachment_.layout, get_index(writer)) != host_;
+  return get_home_record(pool_context_.layout, get_index(writer)) != host_;
 }
 
-Result<void> WorkerSet::recall_writers(Channel& channel) {
+Result<void> WorkerSet::recall_writers(ReconnectingConnection& connection) {
   // Calls `function` with the slot and the home record of each borrowed writer.
   const auto visit_loans = [this](const auto& function) {
     const std::scoped_lock lock(mutex_);
     for (size_t index = 0; index < writers_.size(); ++index) {
       WorkerSlot& slot = writers_[index];
       if (!slot.worker || !is_borrowed(*slot.worker)) continue;
-      function(slot, get_home_record(attachment_.layout, get_index(*slot.worker)));
+      function(slot, get_home_record(pool_context_.layout, get_index(*slot.worker)));
     }
   };
   bool has_loans = false;
   visit_loans([&](const WorkerSlot&, HostIndex) { has_loans = true; });
   if (!has_loans) return {};
-  const auto hosts = TRY(load_host_table(channel));
+  const auto hosts = TRY(load_host_table(connection));
   visit_loans([&](WorkerSlot& slot, HostIndex home) {
     slot.is_recalled = hosts[static_cast<uint32_t>(home)].get_record().state != HostState::kFree;
   });

@@ -24,8 +24,10 @@ struct alignas(kCacheLineSize) WorkerSlot {
 
 class WorkerSet {
  public:
-  WorkerSet(Attachment& attachment, HostIndex host)
-      : attachment_(attachment), host_(host), is_claimed_(attachment.layout.get_worker_count()) {}
+  WorkerSet(PoolContext& pool_context, HostIndex host)
+      : pool_context_(pool_context),
+        host_(host),
+        is_claimed_(pool_context.layout.get_worker_count()) {}
 
   WorkerSlot& get_writer_slot(size_t index) { return writers_[index]; }
   size_t get_writer_slot_count() const { return writers_.size(); }
@@ -37,29 +39,29 @@ class WorkerSet {
   //
   // Acquires the workers whose owner word names this record, and the record's unowned ones. Returns
   // the error of the first damaged worker, if any.
-  Result<std::optional<Error>> take_over_writers(Channel& channel);
+  Result<std::optional<Error>> take_over_writers(ReconnectingConnection& connection);
   Result<void> release_writers();
 
   void add_reader(WorkerSlot& empty_slot);
   // Takes an unowned worker of this record, or else of a free one. Returns false if there is none.
   Result<bool> add_writer(WorkerSlot& empty_slot, const std::stop_token* stop_token);
-  // Empties the retire ring and the reservation of a usable writer.
+  // Empties the removal log and the reservation of a usable writer.
   static Result<void> return_space(Worker& writer);
   // Empties the slot. After a failure it must be called again.
   Result<void> remove_worker(WorkerSlot& slot);
 
   bool is_borrowed(const Worker& writer) const;
   // Sets `is_recalled` for each borrowed writer whose record is no longer free.
-  Result<void> recall_writers(Channel& channel);
+  Result<void> recall_writers(ReconnectingConnection& connection);
 
  private:
   void replace_worker(WorkerSlot& slot, std::unique_ptr<Worker> worker);
   // Returns false, and leaves the slot empty, if another host or thread was first.
   Result<bool> acquire_writer(WorkerSlot& empty_slot, const OwnerWord& word,
                               const std::stop_token* stop_token);
-  Result<std::vector<WorkerIndex>> list_candidates(Channel& channel) const;
+  Result<std::vector<WorkerIndex>> list_candidates(ReconnectingConnection& connection) const;
 
-  Attachment& attachment_;
+  PoolContext& pool_context_;
   const HostIndex host_;
   GrowingArray<WorkerSlot> writers_;
   GrowingArray<WorkerSlot> readers_;

@@ -39,18 +39,18 @@ Result<uint64_t> compute_identity(const FileDescriptor& file) {
   return boot_hash << kFileHashBits | std::max(file_hash, 1U);
 }
 
-uint64_t get_generation(const Word& mark) { return mark.value >> 1; }
+uint64_t get_generation(const Word& flag) { return flag.value >> 1; }
 
-// Returns null if `mark` is clear, or was set for this very file since the latest boot.
-const char* find_identity_mismatch(const Word& mark, uint64_t identity) {
-  if ((mark.value & kInUse) == 0) return nullptr;
-  const uint64_t marked_boot = mark.tag >> kFileHashBits;
+// Returns null if `flag` is clear, or was set for this very file since the latest boot.
+const char* find_identity_mismatch(const Word& flag, uint64_t identity) {
+  if ((flag.value & kInUse) == 0) return nullptr;
+  const uint64_t marked_boot = flag.tag >> kFileHashBits;
   const uint64_t current_boot = identity >> kFileHashBits;
   if (marked_boot != current_boot && marked_boot != 0 && current_boot != 0) {
     return "was in use when its machine lost power or restarted, or when it was copied from "
            "another machine";
   }
-  return mark.tag == identity && identity != 0 ? nullptr : "is a copy of a pool that was in use";
+  return flag.tag == identity && identity != 0 ? nullptr : "is a copy of a pool that was in use";
 }
 
 tl::unexpected<Error> make_refusal(const MappedPool& pool, const char* cause) {
@@ -62,52 +62,52 @@ tl::unexpected<Error> make_refusal(const MappedPool& pool, const char* cause) {
 
 // Checks the identity and invariant 3. Both generations only rise, so the order of the three loads
 // keeps a concurrent holder from causing a refusal.
-Result<Word> load_valid_mark(const MappedPool& pool, uint64_t identity, const Word& reference) {
+Result<Word> load_valid_flag(const MappedPool& pool, uint64_t identity, const Word& reference) {
   const PoolMemory& memory = pool.get_memory();
   const PoolOffset trailer_offset{reference.value};
   Word earlier_trailer;
   Word later_trailer;
   const bool is_in_range = memory.try_load(trailer_offset, earlier_trailer);
-  const Word mark = TRY(memory.load_word(kUseMarkOffset));
+  const Word flag = TRY(memory.load_word(kDirtyFlagOffset));
   memory.try_load(trailer_offset, later_trailer);
-  if (const char* cause = find_identity_mismatch(mark, identity)) return make_refusal(pool, cause);
+  if (const char* cause = find_identity_mismatch(flag, identity)) return make_refusal(pool, cause);
   if (reference != Word{} && (!is_in_range || later_trailer.tag != reference.tag ||
-                              earlier_trailer.value > get_generation(mark) ||
-                              later_trailer.value + 1 < get_generation(mark))) {
+                              earlier_trailer.value > get_generation(flag) ||
+                              later_trailer.value + 1 < get_generation(flag))) {
     return make_refusal(pool, "is a copy of a pool that changed meanwhile, or an incomplete copy");
   }
-  return mark;
+  return flag;
 }
 
 Result<void> check_pool_origin(const MappedPool& pool, uint64_t identity, const Word& reference) {
   const uint64_t published_generation = TRY(find_published_generation(pool));
-  if (published_generation <= get_generation(TRY(load_valid_mark(pool, identity, reference)))) {
+  if (published_generation <= get_generation(TRY(load_valid_flag(pool, identity, reference)))) {
     return {};
   }
   return make_refusal(pool, "is a copy of a pool that was in use");
 }
 
 // Does nothing if another holder was first.
-Result<void> raise_trailer(const PoolMemory& memory, const Word& reference, const Word& mark) {
+Result<void> raise_trailer(const PoolMemory& memory, const Word& reference, const Word& flag) {
   if (reference == Word{}) return {};
-  const uint64_t generation = get_generation(mark);
+  const uint64_t generation = get_generation(flag);
   TRY(memory.swap_word(PoolOffset{reference.value}, {generation - 1, reference.tag},
                        {generation, reference.tag}));
   return {};
 }
 
-// Keeps the mark if it no longer equals `mark`.
-Result<void> sync_and_clear_mark(const MappedPool& pool, const Word& mark) {
+// Keeps the flag if it no longer equals `flag`.
+Result<void> sync_and_clear_flag(const MappedPool& pool, const Word& flag) {
   TRY(pool.sync_prefix(pool.get_size()));
-  TRY(pool.get_memory().swap_word(kUseMarkOffset, mark, {.value = mark.value & ~kInUse}));
-  return pool.sync_prefix(to_integer(kUseMarkOffset) + sizeof(Word));
+  TRY(pool.get_memory().swap_word(kDirtyFlagOffset, flag, {.value = flag.value & ~kInUse}));
+  return pool.sync_prefix(to_integer(kDirtyFlagOffset) + sizeof(Word));
 }
 
 }  // namespace
 
-Result<std::shared_ptr<UseMark>> UseMark::acquire(const MappedPool& pool, bool is_exclusive) {
+Result<std::shared_ptr<DirtyFlag>> DirtyFlag::acquire(const MappedPool& pool, bool is_exclusive) {
   FileDescriptor file = TRY(pool.reopen_file());
-  if (!TRY(try_set_file_lock(file, is_exclusive ? F_WRLCK : F_RDLCK, LockByte::kUseMark))) {
+  if (!TRY(try_set_file_lock(file, is_exclusive ? F_WRLCK : F_RDLCK, LockByte::kDirtyFlag))) {
     return make_error(EBUSY, "{}: {}", pool.get_location(),
                       is_exclusive
                           ? "a mount has mapped the file; unmount it, and mount the pool by its URL"
@@ -117,38 +117,38 @@ Result<std::shared_ptr<UseMark>> UseMark::acquire(const MappedPool& pool, bool i
   const uint64_t identity = TRY(compute_identity(file));
   const Word reference = TRY(pool.get_memory().load_word(kTrailerReferenceOffset));
   TRY(check_pool_origin(pool, identity, reference));
-  auto mark = std::make_shared<UseMark>(pool, std::move(file), identity, reference);
-  if (!mark->is_device()) mark->slot_ = TRY(HolderSlot::acquire(pool));
-  TRY(mark->raise_generation());
-  TRY(pool.sync_prefix(to_integer(kUseMarkOffset) + sizeof(Word)));
-  return mark;
+  auto flag = std::make_shared<DirtyFlag>(pool, std::move(file), identity, reference);
+  if (!flag->is_device()) flag->slot_ = TRY(ProcessSlot::acquire(pool));
+  TRY(flag->raise_generation());
+  TRY(pool.sync_prefix(to_integer(kDirtyFlagOffset) + sizeof(Word)));
+  return flag;
 }
 
-Result<void> UseMark::raise_generation() {
+Result<void> DirtyFlag::raise_generation() {
   const PoolMemory& memory = pool_.get_memory();
   while (true) {
-    const Word mark = TRY(load_valid_mark(pool_, identity_, trailer_reference_));
-    if ((latest_value_ != 0 && !has_own_mark()) || (slot_ && !slot_->is_intact())) {
+    const Word flag = TRY(load_valid_flag(pool_, identity_, trailer_reference_));
+    if ((latest_value_ != 0 && !has_own_flag()) || (slot_ && !slot_->is_intact())) {
       return make_error(ESTALE);
     }
-    // The holder that stored `mark` may have been paused or killed before it raised the trailer.
-    TRY(raise_trailer(memory, trailer_reference_, mark));
-    Word new_mark{.value = (get_generation(mark) + 1) << 1 | (is_device() ? 0 : kInUse),
+    // The holder that stored `flag` may have been paused or killed before it raised the trailer.
+    TRY(raise_trailer(memory, trailer_reference_, flag));
+    Word new_flag{.value = (get_generation(flag) + 1) << 1 | (is_device() ? 0 : kInUse),
                   .tag = identity_};
-    if (!TRY(memory.swap_word(kUseMarkOffset, mark, new_mark))) {
-      // Another holder's raise after the load of `mark` serves this holder too. A retry would never
+    if (!TRY(memory.swap_word(kDirtyFlagOffset, flag, new_flag))) {
+      // Another holder's raise after the load of `flag` serves this holder too. A retry would never
       // succeed for a thread that takes longer than a renewal period from that load to the CAS.
-      new_mark = TRY(load_valid_mark(pool_, identity_, trailer_reference_));
-      if (new_mark.tag != identity_ || get_generation(new_mark) <= get_generation(mark)) continue;
+      new_flag = TRY(load_valid_flag(pool_, identity_, trailer_reference_));
+      if (new_flag.tag != identity_ || get_generation(new_flag) <= get_generation(flag)) continue;
     }
-    latest_value_ = new_mark.value;
+    latest_value_ = new_flag.value;
     // If the kernel lacks the memory for the lock, the next period extends it.
-    if (slot_) std::ignore = slot_->publish_generation(get_generation(new_mark));
-    return raise_trailer(memory, trailer_reference_, new_mark);
+    if (slot_) std::ignore = slot_->publish_generation(get_generation(new_flag));
+    return raise_trailer(memory, trailer_reference_, new_flag);
   }
 }
 
-bool UseMark::renew_mark(uint64_t period) {
+bool DirtyFlag::renew_flag(uint64_t period) {
   if (raise_generation()) {
     renewed_period_ = period;
   } else {
@@ -158,16 +158,16 @@ bool UseMark::renew_mark(uint64_t period) {
   return !is_overwritten_;
 }
 
-Result<void> UseMark::release() {
-  if (latest_value_ == 0 || is_overwritten_ || !renew_mark(0) || is_device()) return {};
+Result<void> DirtyFlag::release() {
+  if (latest_value_ == 0 || is_overwritten_ || !renew_flag(0) || is_device()) return {};
   slot_.reset();
-  TRY(try_set_file_lock(file_, F_UNLCK, LockByte::kUseMark));
-  const Word mark = TRY(pool_.get_memory().load_word(kUseMarkOffset));
-  if (TRY(is_locked_elsewhere(file_, LockByte::kUseMark))) return {};
-  return sync_and_clear_mark(pool_, mark);
+  TRY(try_set_file_lock(file_, F_UNLCK, LockByte::kDirtyFlag));
+  const Word flag = TRY(pool_.get_memory().load_word(kDirtyFlagOffset));
+  if (TRY(is_locked_elsewhere(file_, LockByte::kDirtyFlag))) return {};
+  return sync_and_clear_flag(pool_, flag);
 }
 
-UseMark::~UseMark() {
+DirtyFlag::~DirtyFlag() {
   if (const auto result = release(); !result) {
     spdlog::warn("{} stays marked as in use: {}", pool_.get_location(),
                  describe_error(result.error()));
@@ -181,22 +181,22 @@ std::vector<PoolOperation> make_trailer_stores(uint64_t pool_size, PoolOffset of
           PoolOperation::make_store(kTrailerReferenceOffset, {to_integer(offset), id})};
 }
 
-Result<void> check_use_mark(const MappedPool& pool) {
+Result<void> check_dirty_flag(const MappedPool& pool) {
   return check_pool_origin(pool, TRY(compute_identity(pool.get_file())),
                            TRY(pool.get_memory().load_word(kTrailerReferenceOffset)));
 }
 
-Result<void> reset_use_mark(const MappedPool& pool, PoolOffset trailer_offset,
-                            uint64_t trailer_id) {
+Result<void> reset_dirty_flag(const MappedPool& pool, PoolOffset trailer_offset,
+                              uint64_t trailer_id) {
   const PoolMemory& memory = pool.get_memory();
-  // No identity matches this mark, so an interrupted call leaves the pool refused.
-  const Word mark{.value = TRY(memory.load_word(kUseMarkOffset)).value | kInUse};
+  // No identity matches this flag, so an interrupted call leaves the pool refused.
+  const Word flag{.value = TRY(memory.load_word(kDirtyFlagOffset)).value | kInUse};
   auto batch =
-      make_trailer_stores(pool.get_size(), trailer_offset, trailer_id, get_generation(mark));
-  batch.insert(batch.begin(), PoolOperation::make_store(kUseMarkOffset, mark));
+      make_trailer_stores(pool.get_size(), trailer_offset, trailer_id, get_generation(flag));
+  batch.insert(batch.begin(), PoolOperation::make_store(kDirtyFlagOffset, flag));
   TRY(memory.execute(batch));
-  clear_holder_slots(pool);
-  return sync_and_clear_mark(pool, mark);
+  clear_process_slots(pool);
+  return sync_and_clear_flag(pool, flag);
 }
 
 }  // namespace poolfs

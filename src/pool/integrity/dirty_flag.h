@@ -2,17 +2,17 @@
 // not cover: it was copied, or lost its page cache, during use. A killed process loses no store,
 // and leaves a pool that is still valid. See journal/pool-identity.md.
 //
-// The mark is a word in the first page, and the trailer a word after the last region.
+// The flag is a word in the first page, and the trailer a word after the last region.
 //
 // Invariants:
-// 1. The mark of a file is on storage before its holder stores anything else, and is cleared only
+// 1. The flag of a file is on storage before its holder stores anything else, and is cleared only
 //    by the last holder, after everything else is on storage.
-// 2. A holder locks LockByte::kUseMark before it raises the generation. The last holder loads the
+// 2. A holder locks LockByte::kDirtyFlag before it raises the generation. The last holder loads the
 //    word before it tests that lock, so its CAS fails if another has begun meanwhile.
-// 3. The generation rises, first in the mark and then in the trailer, immediately before a holder's
-//    first batch of each renewal period. The mark is never behind the trailer, and at most 1 ahead.
+// 3. The generation rises, first in the flag and then in the trailer, immediately before a holder's
+//    first batch of each renewal period. The flag is never behind the trailer, and at most 1 ahead.
 //    A copy that overlapped such a batch, or a restore that was interrupted, violates this.
-// 4. The holder of a file also has a HolderSlot, which exposes a copy that began during its
+// 4. The holder of a file also has a ProcessSlot, which exposes a copy that began during its
 //    lifetime.
 #pragma once
 
@@ -24,23 +24,23 @@
 namespace poolfs {
 
 // The value is {generation: 63, is_in_use: 1}, and the tag {boot hash: 32, file hash: 32}. A device
-// has no page cache, and its mark has only the generation.
-inline constexpr PoolOffset kUseMarkOffset{2048};
+// has no page cache, and its flag has only the generation.
+inline constexpr PoolOffset kDirtyFlagOffset{2048};
 // {offset of the trailer, its ID}, or zero if there is none. The trailer is {generation, ID}.
 inline constexpr PoolOffset kTrailerReferenceOffset{2064};
 
 // Held by a process while it may store to a mapped pool. Must not outlive the pool.
-class UseMark {
+class DirtyFlag {
  public:
-  // Fails like check_use_mark(). With `is_exclusive`, no other process can be a holder.
-  static Result<std::shared_ptr<UseMark>> acquire(const MappedPool& pool,
-                                                  bool is_exclusive = false);
+  // Fails like check_dirty_flag(). With `is_exclusive`, no other process can be a holder.
+  static Result<std::shared_ptr<DirtyFlag>> acquire(const MappedPool& pool,
+                                                    bool is_exclusive = false);
 
-  UseMark(const MappedPool& pool, FileDescriptor file, uint64_t identity, const Word& reference)
+  DirtyFlag(const MappedPool& pool, FileDescriptor file, uint64_t identity, const Word& reference)
       : pool_(pool), file_(std::move(file)), identity_(identity), trailer_reference_(reference) {}
-  UseMark(const UseMark&) = delete;
-  UseMark& operator=(const UseMark&) = delete;
-  ~UseMark();
+  DirtyFlag(const DirtyFlag&) = delete;
+  DirtyFlag& operator=(const DirtyFlag&) = delete;
+  ~DirtyFlag();
 
   // Must precede each batch. False, for good, once the pool has been overwritten. Thread-safe.
   bool is_intact() {
@@ -48,11 +48,11 @@ class UseMark {
       return false;
     }
     const uint64_t period = read_renewal_period();
-    return (period == renewed_period_ && has_own_mark()) || renew_mark(period);
+    return (period == renewed_period_ && has_own_flag()) || renew_flag(period);
   }
 
  private:
-  // For a file, each tick of the kernel's clock (1 to 10 ms) begins a period. The mark of a device
+  // For a file, each tick of the kernel's clock (1 to 10 ms) begins a period. The flag of a device
   // is shared over a fabric, and must not become a hot word.
   uint64_t read_renewal_period() const {
     constexpr unsigned kDevicePeriodShift = 26;  // 67 ms.
@@ -62,22 +62,22 @@ class UseMark {
            (is_device() ? kDevicePeriodShift : 0);
   }
   bool is_device() const { return identity_ == 0; }
-  bool has_own_mark() const {
+  bool has_own_flag() const {
     const uint64_t expected_value = latest_value_;
-    Word mark;
-    return pool_.get_memory().try_load(kUseMarkOffset, mark) && mark.tag == identity_ &&
-           mark.value >= expected_value;
+    Word flag;
+    return pool_.get_memory().try_load(kDirtyFlagOffset, flag) && flag.tag == identity_ &&
+           flag.value >= expected_value;
   }
-  bool renew_mark(uint64_t period);
+  bool renew_flag(uint64_t period);
   Result<void> raise_generation();
   Result<void> release();
 
   const MappedPool& pool_;
-  const FileDescriptor file_;         // An open file description of its own, for the lock.
-  const uint64_t identity_;           // The tag of the mark.
-  std::unique_ptr<HolderSlot> slot_;  // Null for a device, or if all slots were taken.
+  const FileDescriptor file_;          // An open file description of its own, for the lock.
+  const uint64_t identity_;            // The tag of the flag.
+  std::unique_ptr<ProcessSlot> slot_;  // Null for a device, or if all slots were taken.
   const Word trailer_reference_;
-  std::atomic<uint64_t> latest_value_ = 0;  // 0 until this holder has set the mark.
+  std::atomic<uint64_t> latest_value_ = 0;  // 0 until this holder has set the flag.
   std::atomic<uint64_t> renewed_period_ = 0;
   std::atomic<bool> is_overwritten_ = false;
 };
@@ -89,10 +89,11 @@ std::vector<PoolOperation> make_trailer_stores(uint64_t pool_size, PoolOffset of
 
 // Fails with EUCLEAN, and names the cause and the remedy, if the pool was in use when it was copied
 // or when its machine stopped.
-Result<void> check_use_mark(const MappedPool& pool);
+Result<void> check_dirty_flag(const MappedPool& pool);
 
-// Makes check_use_mark() succeed, and writes the pool to storage. The new `trailer_id` stops every
-// earlier holder. The caller holds LockByte::kUseMark exclusively.
-Result<void> reset_use_mark(const MappedPool& pool, PoolOffset trailer_offset, uint64_t trailer_id);
+// Makes check_dirty_flag() succeed, and writes the pool to storage. The new `trailer_id` stops
+// every earlier holder. The caller holds LockByte::kDirtyFlag exclusively.
+Result<void> reset_dirty_flag(const MappedPool& pool, PoolOffset trailer_offset,
+                              uint64_t trailer_id);
 
 }  // namespace poolfs

@@ -17,7 +17,7 @@ namespace {
 constexpr uint64_t kRangeSize = uint64_t{1} << 52;
 
 std::byte* get_slot_address(const MappedPool& pool, uint32_t index) {
-  return &pool.get_mapped_bytes()[to_integer(kHolderSlotsOffset) + index * sizeof(uint32_t)];
+  return &pool.get_mapped_bytes()[to_integer(kProcessSlotsOffset) + index * sizeof(uint32_t)];
 }
 
 std::atomic_ref<uint32_t> get_slot(const MappedPool& pool, uint32_t index) {
@@ -38,7 +38,7 @@ Result<uint64_t> find_slot_generation(const MappedPool& pool, uint32_t index) {
     if ((value & FUTEX_TID_MASK) == 0) return 0;
     struct flock lock = make_slot_lock(F_WRLCK, index, 0);
     if (fcntl(pool.get_file().get(), F_OFD_GETLK, &lock) != 0) {
-      return make_system_error("cannot test the lock of a holder slot");
+      return make_system_error("cannot test the lock of a process slot");
     }
     if (lock.l_type != F_UNLCK) return static_cast<uint64_t>(lock.l_len - 1);
     // The holder may have ended between the load and the test.
@@ -48,21 +48,21 @@ Result<uint64_t> find_slot_generation(const MappedPool& pool, uint32_t index) {
 
 }  // namespace
 
-Result<std::unique_ptr<HolderSlot>> HolderSlot::acquire(const MappedPool& pool) {
+Result<std::unique_ptr<ProcessSlot>> ProcessSlot::acquire(const MappedPool& pool) {
   FileDescriptor file = TRY(pool.reopen_file());
   uint32_t index = 0;
   for (;; ++index) {
-    if (index == kHolderSlotCount) return nullptr;
+    if (index == kProcessSlotCount) return nullptr;
     struct flock lock = make_slot_lock(F_WRLCK, index, 0);
     if (fcntl(file.get(), F_OFD_SETLK, &lock) == 0) break;
-    if (errno != EAGAIN) return make_system_error("cannot lock a holder slot");
+    if (errno != EAGAIN) return make_system_error("cannot lock a process slot");
   }
-  auto slot = std::make_unique<HolderSlot>(pool, std::move(file), index);
+  auto slot = std::make_unique<ProcessSlot>(pool, std::move(file), index);
   std::promise<Result<void>> registration;
   auto result = registration.get_future();
   slot->owner_thread_ = std::jthread([&self = *slot, registration = std::move(registration)](
                                          const std::stop_token& stop_token) mutable {
-    pthread_setname_np(pthread_self(), "use-mark");
+    pthread_setname_np(pthread_self(), "dirty-flag");
     sigset_t signals;
     sigfillset(&signals);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -74,7 +74,7 @@ Result<std::unique_ptr<HolderSlot>> HolderSlot::acquire(const MappedPool& pool) 
   return slot;
 }
 
-Result<void> HolderSlot::register_futex() {
+Result<void> ProcessSlot::register_futex() {
   list_entry_.next = &list_head_.list;
   list_head_.list.next = &list_entry_;
   list_head_.futex_offset = reinterpret_cast<intptr_t>(get_slot_address(pool_, index_)) -
@@ -87,9 +87,9 @@ Result<void> HolderSlot::register_futex() {
   return {};
 }
 
-void HolderSlot::unregister_futex() { std::atomic_ref(list_head_.list.next) = &list_head_.list; }
+void ProcessSlot::unregister_futex() { std::atomic_ref(list_head_.list.next) = &list_head_.list; }
 
-HolderSlot::~HolderSlot() {
+ProcessSlot::~ProcessSlot() {
   // The kernel has processed the robust list when the join returns (invariant 2).
   owner_thread_ = {};
   // A forked child may share the open file description, so closing it would not suffice.
@@ -97,25 +97,25 @@ HolderSlot::~HolderSlot() {
   fcntl(file_.get(), F_OFD_SETLK, &lock);
 }
 
-bool HolderSlot::is_intact() const { return get_slot(pool_, index_) == thread_id_; }
+bool ProcessSlot::is_intact() const { return get_slot(pool_, index_) == thread_id_; }
 
-Result<void> HolderSlot::publish_generation(uint64_t generation) const {
+Result<void> ProcessSlot::publish_generation(uint64_t generation) const {
   // Overlapping locks of one owner merge, so a concurrent call cannot shorten the range.
   struct flock lock = make_slot_lock(F_WRLCK, index_, generation);
   if (fcntl(file_.get(), F_OFD_SETLK, &lock) == 0) return {};
-  return make_system_error("cannot extend the lock of a holder slot");
+  return make_system_error("cannot extend the lock of a process slot");
 }
 
 Result<uint64_t> find_published_generation(const MappedPool& pool) {
   uint64_t generation = 0;
-  for (uint32_t index = 0; index < kHolderSlotCount; ++index) {
+  for (uint32_t index = 0; index < kProcessSlotCount; ++index) {
     generation = std::max(generation, TRY(find_slot_generation(pool, index)));
   }
   return generation;
 }
 
-void clear_holder_slots(const MappedPool& pool) {
-  for (uint32_t index = 0; index < kHolderSlotCount; ++index) get_slot(pool, index) = 0;
+void clear_process_slots(const MappedPool& pool) {
+  for (uint32_t index = 0; index < kProcessSlotCount; ++index) get_slot(pool, index) = 0;
 }
 
 }  // namespace poolfs

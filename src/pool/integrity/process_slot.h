@@ -9,8 +9,9 @@
 // 2. The process locks a byte range of its slot for longer than that. A slot with a thread ID and
 // no
 //    lock is therefore no content that any process left behind in this file.
-// 3. The range grows with the generation of the use mark, and after it. A range that is longer than
-//    the generation proves that an older copy was written under the process, even if it is paused.
+// 3. The range grows with the generation of the dirty flag, and after it. A range that is longer
+//    than the generation proves that an older copy was written under the process, even if it is
+//    paused.
 #pragma once
 
 #include <linux/futex.h>
@@ -21,19 +22,19 @@
 
 namespace poolfs {
 
-inline constexpr PoolOffset kHolderSlotsOffset{512};
-inline constexpr uint32_t kHolderSlotCount = 128;
+inline constexpr PoolOffset kProcessSlotsOffset{512};
+inline constexpr uint32_t kProcessSlotCount = 128;
 
-class HolderSlot {
+class ProcessSlot {
  public:
   // Returns null if other processes hold all slots.
-  static Result<std::unique_ptr<HolderSlot>> acquire(const MappedPool& pool);
+  static Result<std::unique_ptr<ProcessSlot>> acquire(const MappedPool& pool);
 
-  HolderSlot(const MappedPool& pool, FileDescriptor file, uint32_t index)
+  ProcessSlot(const MappedPool& pool, FileDescriptor file, uint32_t index)
       : pool_(pool), file_(std::move(file)), index_(index) {}
-  HolderSlot(const HolderSlot&) = delete;
-  HolderSlot& operator=(const HolderSlot&) = delete;
-  ~HolderSlot();
+  ProcessSlot(const ProcessSlot&) = delete;
+  ProcessSlot& operator=(const ProcessSlot&) = delete;
+  ~ProcessSlot();
 
   // These three are thread-safe.
   bool is_intact() const;
@@ -59,6 +60,6 @@ class HolderSlot {
 Result<uint64_t> find_published_generation(const MappedPool& pool);
 
 // No process may hold a slot.
-void clear_holder_slots(const MappedPool& pool);
+void clear_process_slots(const MappedPool& pool);
 
 }  // namespace poolfs

@@ -1,4 +1,5 @@
-// What a replica's file remembers of its role. The record is local to the file, like the use mark.
+// What a replica's file remembers of its role. The record is local to the file, like the dirty
+// flag.
 #pragma once
 
 #include "pool/mapped/pool_memory.h"

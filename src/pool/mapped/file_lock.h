@@ -9,9 +9,9 @@
 namespace poolfs {
 
 enum class LockByte : off_t {
-  kMapping = 0,  // Shared by every MappedPool.
-  kServer = 1,   // Held exclusively by the memory server.
-  kUseMark = 2,  // Shared by every UseMark.
+  kMapping = 0,    // Shared by every MappedPool.
+  kServer = 1,     // Held exclusively by the memory server.
+  kDirtyFlag = 2,  // Shared by every DirtyFlag.
 };
 
 inline struct flock make_file_lock(int16_t type, LockByte byte) {

@@ -109,8 +109,8 @@ Result<void> MappedPool::revoke_incarnation(uint64_t /*incarnation*/) {
                     location_);
 }
 
-Result<std::shared_ptr<UseMark>> MappedPool::acquire_use_mark() {
-  if (!is_replica(memory_)) return UseMark::acquire(*this);
+Result<std::shared_ptr<DirtyFlag>> MappedPool::acquire_dirty_flag() {
+  if (!is_replica(memory_)) return DirtyFlag::acquire(*this);
   return make_error(
       EINVAL,
       "{0}: is one copy of a replicated pool; serve it with --peer or --machines, and "

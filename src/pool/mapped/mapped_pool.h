@@ -37,7 +37,7 @@ class MappedPool final : public Pool {
   bool is_remote() const override { return false; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   Result<void> revoke_incarnation(uint64_t incarnation) override;
-  Result<std::shared_ptr<UseMark>> acquire_use_mark() override;
+  Result<std::shared_ptr<DirtyFlag>> acquire_dirty_flag() override;
 
   const PoolMemory& get_memory() const { return memory_; }
   std::span<std::byte> get_mapped_bytes() const { return mapping_.get_bytes(); }

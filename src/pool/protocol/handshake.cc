@@ -25,9 +25,10 @@ Proof compute_proof(const TokenKey& key, const Fields&... fields) {
   return proof;
 }
 
-Proof compute_client_proof(const TokenKey& key, const Challenge& challenge, const Hello& hello) {
-  return compute_proof(key, Role::kClient, challenge, hello.version, hello.identity,
-                       hello.latest_point, hello.nonce);
+Proof compute_client_proof(const TokenKey& key, const Challenge& challenge,
+                           const ClientHello& client_hello) {
+  return compute_proof(key, Role::kClient, challenge, client_hello.version, client_hello.identity,
+                       client_hello.latest_point, client_hello.nonce);
 }
 
 bool is_equal_proof(const Proof& left, const Proof& right) {
@@ -125,39 +126,46 @@ Result<Challenge> decode_challenge(const Frame& frame) {
   return decode_message<Challenge>(FrameType::kChallenge, frame);
 }
 
-Hello make_hello(const TokenKey& key, const Challenge& challenge,
-                 const ConnectionIdentity& identity, const HistoryPoint& latest_point) {
-  Hello hello{.identity = identity, .latest_point = latest_point, .nonce = generate_nonce()};
-  hello.proof = compute_client_proof(key, challenge, hello);
-  return hello;
+ClientHello make_client_hello(const TokenKey& key, const Challenge& challenge,
+                              const ConnectionIdentity& identity,
+                              const HistoryPoint& latest_point) {
+  ClientHello client_hello{
+      .identity = identity, .latest_point = latest_point, .nonce = generate_nonce()};
+  client_hello.proof = compute_client_proof(key, challenge, client_hello);
+  return client_hello;
 }
 
-Result<Hello> verify_hello(const TokenKey& key, const Challenge& challenge, const Frame& frame) {
-  TRY(expect_frame_type(frame, FrameType::kHello));
+Result<ClientHello> verify_client_hello(const TokenKey& key, const Challenge& challenge,
+                                        const Frame& frame) {
+  TRY(expect_frame_type(frame, FrameType::kClientHello));
   FrameReader reader(frame.body);
   TRY(check_version(reader));
-  const auto hello = TRY(decode_message<Hello>(FrameType::kHello, frame));
-  if (!is_equal_proof(hello.proof, compute_client_proof(key, challenge, hello))) {
+  const auto client_hello = TRY(decode_message<ClientHello>(FrameType::kClientHello, frame));
+  if (!is_equal_proof(client_hello.proof, compute_client_proof(key, challenge, client_hello))) {
     return make_error(EACCES, "the client has a wrong token");
   }
-  return hello;
+  return client_hello;
 }
 
-Welcome sign_welcome(const TokenKey& key, const Hello& hello, Welcome welcome) {
-  welcome.proof = compute_proof(key, Role::kServer, hello, welcome.pool_size, welcome.run_id,
-                                welcome.retained_position, welcome.epoch);
-  return welcome;
+ServerHello sign_server_hello(const TokenKey& key, const ClientHello& client_hello,
+                              ServerHello server_hello) {
+  server_hello.proof =
+      compute_proof(key, Role::kServer, client_hello, server_hello.pool_size, server_hello.run_id,
+                    server_hello.retained_position, server_hello.epoch);
+  return server_hello;
 }
 
-Result<Welcome> verify_welcome(const TokenKey& key, const Hello& hello, const Frame& frame) {
+Result<ServerHello> verify_server_hello(const TokenKey& key, const ClientHello& client_hello,
+                                        const Frame& frame) {
   if (frame.type == FrameType::kRefusal) {
     return make_refusal_error(TRY(decode_message<RefusalCause>(FrameType::kRefusal, frame)));
   }
-  const auto welcome = TRY(decode_message<Welcome>(FrameType::kWelcome, frame));
-  if (!is_equal_proof(welcome.proof, sign_welcome(key, hello, welcome).proof)) {
+  const auto server_hello = TRY(decode_message<ServerHello>(FrameType::kServerHello, frame));
+  if (!is_equal_proof(server_hello.proof,
+                      sign_server_hello(key, client_hello, server_hello).proof)) {
     return make_error(EACCES, "the server could not prove that it has the token");
   }
-  return welcome;
+  return server_hello;
 }
 
 }  // namespace poolfs

@@ -38,7 +38,7 @@ struct Challenge {
   Nonce nonce{};
 };
 
-struct Hello {
+struct ClientHello {
   uint64_t version = kProtocolVersion;
   ConnectionIdentity identity;
   HistoryPoint latest_point;
@@ -46,10 +46,11 @@ struct Hello {
   Proof proof{};
 };
 
-struct Welcome {
+struct ServerHello {
   uint64_t pool_size = 0;
   uint64_t run_id = 0;
-  uint64_t retained_position = 0;  // The pool's last position for the run that the hello names.
+  uint64_t retained_position =
+      0;               // The pool's last position for the run that the ClientHello names.
   uint64_t epoch = 0;  // Changes when the server restarts or revokes the incarnation. Never 0.
   Proof proof{};
 };
@@ -59,7 +60,7 @@ enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritte
 
 inline constexpr int kNotPrimary = EREMOTE;
 
-static_assert(sizeof(Challenge) == 48 && sizeof(Hello) == 120 && sizeof(Welcome) == 64);
+static_assert(sizeof(Challenge) == 48 && sizeof(ClientHello) == 120 && sizeof(ServerHello) == 64);
 
 TokenKey derive_token_key(std::string_view token);
 // Returns the content of a token file, without surrounding white space.
@@ -73,15 +74,19 @@ uint64_t generate_random_id();
 Challenge make_challenge();
 Result<Challenge> decode_challenge(const Frame& frame);
 
-Hello make_hello(const TokenKey& key, const Challenge& challenge,
-                 const ConnectionIdentity& identity, const HistoryPoint& latest_point = {});
+ClientHello make_client_hello(const TokenKey& key, const Challenge& challenge,
+                              const ConnectionIdentity& identity,
+                              const HistoryPoint& latest_point = {});
 // Fails with EACCES if the client has another token.
-Result<Hello> verify_hello(const TokenKey& key, const Challenge& challenge, const Frame& frame);
+Result<ClientHello> verify_client_hello(const TokenKey& key, const Challenge& challenge,
+                                        const Frame& frame);
 
-// Returns `welcome` with its proof.
-Welcome sign_welcome(const TokenKey& key, const Hello& hello, Welcome welcome);
+// Returns `server_hello` with its proof.
+ServerHello sign_server_hello(const TokenKey& key, const ClientHello& client_hello,
+                              ServerHello server_hello);
 // Fails with ESTALE if the server's pool was overwritten, with kNotPrimary if it is a replica other
 // than the primary, and with EACCES for another refusal or if the server has another token.
-Result<Welcome> verify_welcome(const TokenKey& key, const Hello& hello, const Frame& frame);
+Result<ServerHello> verify_server_hello(const TokenKey& key, const ClientHello& client_hello,
+                                        const Frame& frame);
 
 }  // namespace poolfs

@@ -8,7 +8,7 @@
 
 namespace poolfs {
 
-// Set in the epoch of a replica's welcome.
+// Set in the epoch of a replica's ServerHello.
 inline constexpr uint64_t kReplicaEpochFlag = uint64_t{1} << 63;
 inline constexpr size_t kMaxControlBodySize = 4096;
 

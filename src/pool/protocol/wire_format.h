@@ -21,8 +21,8 @@ using ByteBuffer = std::vector<std::byte>;
 
 enum class FrameType : uint8_t {
   kChallenge = 1,
-  kHello,
-  kWelcome,
+  kClientHello,
+  kServerHello,
   kRefusal,
   kBatch,
   kBatchResult,

@@ -149,9 +149,10 @@ Result<ClientSocket> ClientSocket::connect_to(std::string_view address, millisec
   return make_error(error.code, "cannot connect to the memory server: {}", describe_error(error));
 }
 
-Result<Welcome> ClientSocket::authenticate(const TokenKey& key, const ConnectionIdentity& identity,
-                                           const std::stop_token& stop_token,
-                                           const HistoryPoint& latest_point) {
+Result<ServerHello> ClientSocket::authenticate(const TokenKey& key,
+                                               const ConnectionIdentity& identity,
+                                               const std::stop_token& stop_token,
+                                               const HistoryPoint& latest_point) {
   // A server that exits while it accepts can drop the connection without a reset. A client that
   // only listens would wait for the whole timeout, so it probes until the challenge arrives.
   TRY(set_socket_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, 1));
@@ -163,11 +164,11 @@ Result<Welcome> ClientSocket::authenticate(const TokenKey& key, const Connection
     return make_error(EPROTO, "the peer is not a poolfs memory server: {}",
                       challenge.error().message);
   }
-  const Hello hello = make_hello(key, TRY(challenge), identity, latest_point);
+  const ClientHello client_hello = make_client_hello(key, TRY(challenge), identity, latest_point);
   ByteBuffer request;
-  encode_message(FrameType::kHello, hello, request);
-  return verify_welcome(key, hello,
-                        TRY(exchange_frames(request, kMaxHandshakeBodySize, stop_token)));
+  encode_message(FrameType::kClientHello, client_hello, request);
+  return verify_server_hello(key, client_hello,
+                             TRY(exchange_frames(request, kMaxHandshakeBodySize, stop_token)));
 }
 
 Result<Frame> ClientSocket::exchange_frames(std::span<const std::byte> request,

@@ -21,9 +21,9 @@ class ClientSocket {
                                          const std::stop_token& stop_token);
 
   // Registers `identity`. On success, the connection that it replaces can execute no more.
-  Result<Welcome> authenticate(const TokenKey& key, const ConnectionIdentity& identity,
-                               const std::stop_token& stop_token,
-                               const HistoryPoint& latest_point = {});
+  Result<ServerHello> authenticate(const TokenKey& key, const ConnectionIdentity& identity,
+                                   const std::stop_token& stop_token,
+                                   const HistoryPoint& latest_point = {});
 
   // Sends `request`, which may be empty, and returns the next frame. It is valid until the next
   // call or release_frame().

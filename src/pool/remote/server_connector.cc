@@ -136,14 +136,14 @@ Result<RunSocket> ServerConnector::connect_to(const std::string& address,
       address_ = std::move(*peer_address);
     }
     const HistoryPoint point = history_.get_latest_point();
-    const Welcome welcome = TRY(socket.authenticate(key_, identity, stop_token, point));
-    if (pool_size_ == 0) pool_size_ = welcome.pool_size;
-    if (welcome.pool_size != pool_size_) {
+    const ServerHello server_hello = TRY(socket.authenticate(key_, identity, stop_token, point));
+    if (pool_size_ == 0) pool_size_ = server_hello.pool_size;
+    if (server_hello.pool_size != pool_size_) {
       return make_error(ESTALE, "the server now has another pool, of {} bytes instead of {}",
-                        welcome.pool_size, pool_size_);
+                        server_hello.pool_size, pool_size_);
     }
-    TRY(history_.accept_run(point, welcome.run_id, welcome.retained_position));
-    return RunSocket{std::move(socket), welcome.run_id, welcome.epoch};
+    TRY(history_.accept_run(point, server_hello.run_id, server_hello.retained_position));
+    return RunSocket{std::move(socket), server_hello.run_id, server_hello.epoch};
   }();
   if (!result)
     return make_error(result.error().code, "{}: {}", url_, describe_error(result.error()));

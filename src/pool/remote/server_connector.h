@@ -23,7 +23,7 @@ struct RunSocket {
 
   ClientSocket socket;
   uint64_t run_id = 0;  // Of the server process at the other end.
-  uint64_t epoch = 0;   // As in Welcome.
+  uint64_t epoch = 0;   // As in ServerHello.
   // These shut `socket` down, so that no request on it waits any longer: when an outage times out,
   // and when another replica has become the primary.
   std::vector<std::unique_ptr<Interrupter>> interrupters{};

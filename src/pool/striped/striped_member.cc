@@ -72,19 +72,19 @@ Result<void> MemberConnection::load_words(PoolOffset address, std::span<Word> wo
 namespace {
 
 // Verifies all members in parallel, since a failover waits for this.
-class WitnessVerifier {
+class HighWaterMarkVerifier {
  public:
-  WitnessVerifier(std::span<MemberConnection> members, const std::stop_token& stop_token)
+  HighWaterMarkVerifier(std::span<MemberConnection> members, const std::stop_token& stop_token)
       : members_(members), stop_token_(stop_token), states_(members.size()) {}
 
-  // Returns false if a witness changed meanwhile.
+  // Returns false if a high-water mark changed meanwhile.
   Result<bool> try_verification() {
-    // The witnesses are loaded first, because a later value could exceed the loaded history.
-    TRY(load_arrays(get_witness_address(0), &MemberState::witnesses));
+    // The high-water marks are loaded first, because a later value could exceed the loaded history.
+    TRY(load_arrays(get_high_water_mark_address(0), &MemberState::high_water_marks));
     TRY(load_arrays(kBatchHistoryOffset, &MemberState::runs));
     for (uint32_t index = 1; index < members_.size(); ++index) {
-      TRY(check_witness(0, index));
-      TRY(check_witness(index, 0));
+      TRY(check_high_water_mark(0, index));
+      TRY(check_high_water_mark(index, 0));
     }
     TRY(execute_batches());
     const auto has_verified_run = [](const PoolOperation& swap) {
@@ -97,7 +97,7 @@ class WitnessVerifier {
 
  private:
   struct MemberState {
-    std::array<Word, kMaxMemberCount> witnesses;
+    std::array<Word, kMaxMemberCount> high_water_marks;
     std::array<Word, kBatchHistoryRunCount> runs;
     std::vector<PoolOperation> batch;
   };
@@ -126,22 +126,23 @@ class WitnessVerifier {
   }
 
   // Adds a CAS to the holder's batch if the subject has a new run.
-  Result<void> check_witness(uint32_t holder_index, uint32_t subject_index) {
+  Result<void> check_high_water_mark(uint32_t holder_index, uint32_t subject_index) {
     MemberConnection& subject = members_[subject_index];
-    const Word& witness = states_[holder_index].witnesses.at(subject_index);
+    const Word& high_water_mark = states_[holder_index].high_water_marks.at(subject_index);
     const auto& runs = states_[subject_index].runs;
-    const auto* run = std::ranges::find(runs, witness.tag, &Word::tag);
-    if (witness.tag != 0 && (run == runs.end() || run->value < witness.value)) {
+    const auto* run = std::ranges::find(runs, high_water_mark.tag, &Word::tag);
+    if (high_water_mark.tag != 0 && (run == runs.end() || run->value < high_water_mark.value)) {
       return make_error(ESTALE,
                         "{}: member {} is an older copy or was created again: it lacks batch {}, "
                         "on which member {} ({}) depends; serve its latest file, or run `poolfs "
                         "fsck --accept --force` on the file of every member",
-                        subject.get_location(), subject_index, witness.value, holder_index,
+                        subject.get_location(), subject_index, high_water_mark.value, holder_index,
                         members_[holder_index].get_location());
     }
-    if (witness.tag == subject.get_run_id()) return {};
-    states_[holder_index].batch.push_back(PoolOperation::make_cas(
-        get_witness_address(subject_index), witness, TRY(subject.get_latest_word())));
+    if (high_water_mark.tag == subject.get_run_id()) return {};
+    states_[holder_index].batch.push_back(
+        PoolOperation::make_cas(get_high_water_mark_address(subject_index), high_water_mark,
+                                TRY(subject.get_latest_word())));
     return {};
   }
 
@@ -152,19 +153,20 @@ class WitnessVerifier {
 
 }  // namespace
 
-Result<void> verify_all_witnesses(std::span<MemberConnection> members,
-                                  const std::stop_token& stop_token) {
-  WitnessVerifier verifier(members, stop_token);
+Result<void> verify_all_high_water_marks(std::span<MemberConnection> members,
+                                         const std::stop_token& stop_token) {
+  HighWaterMarkVerifier verifier(members, stop_token);
   while (!TRY(verifier.try_verification())) {
   }
   return {};
 }
 
-Result<void> clear_witnesses(const PoolMemory& member) {
+Result<void> clear_high_water_marks(const PoolMemory& member) {
   for (uint32_t index = 0; index < kMaxMemberCount; ++index) {
     // The position stays, as evidence that the member has been in use.
-    const Word witness = TRY(member.load_word(get_witness_address(index)));
-    TRY(member.swap_word(get_witness_address(index), witness, {.value = witness.value}));
+    const Word high_water_mark = TRY(member.load_word(get_high_water_mark_address(index)));
+    TRY(member.swap_word(get_high_water_mark_address(index), high_water_mark,
+                         {.value = high_water_mark.value}));
   }
   return {};
 }

@@ -1,16 +1,17 @@
 // A connection to one member of a striped pool, and the checks that it is the right member.
 //
 // A member that was replaced by an older copy is consistent in itself, but not with the others.
-// Member 0 therefore holds a *witness* for each other member, and each of those holds one for
-// member 0: the word {position, run ID} of the latest batch of the subject on which the holder
+// Member 0 therefore holds a *high-water mark* for each other member, and each of those holds one
+// for member 0: the word {position, run ID} of the latest batch of the subject on which the holder
 // depends.
 //
 // Invariants:
-// 1. A batch raises the witness before it stores anything that depends on the subject: a commit
-//    depends on its data, and data depends on the batch that allocated its blocks.
-// 2. The run ID of a witness changes only by the CAS of verify_all_witnesses(), after the subject's
+// 1. A batch raises the high-water mark before it stores anything that depends on the subject: a
+//    commit depends on its data, and data depends on the batch that allocated its blocks.
+// 2. The run ID of a high-water mark changes only by the CAS of verify_all_high_water_marks(),
+//    after the subject's
 // history
-//    was found to contain the witness.
+//    was found to contain the high-water mark.
 // 3. Raising fails if the run ID differs. So a commit that was delayed past a restart of the
 // subject
 //    cannot publish data that the restart has lost.
@@ -20,7 +21,7 @@
 
 namespace poolfs {
 
-constexpr PoolOffset get_witness_address(uint32_t subject_index) {
+constexpr PoolOffset get_high_water_mark_address(uint32_t subject_index) {
   return PoolOffset{1024} + subject_index * sizeof(Word);
 }
 
@@ -61,11 +62,11 @@ class MemberConnection {
 };
 
 // Fails with ESTALE unless each member has every batch on which another depends.
-Result<void> verify_all_witnesses(std::span<MemberConnection> members,
-                                  const std::stop_token& stop_token);
+Result<void> verify_all_high_water_marks(std::span<MemberConnection> members,
+                                         const std::stop_token& stop_token);
 
 // Makes `member` accept the other members in any state. No server may be running.
-Result<void> clear_witnesses(const PoolMemory& member);
+Result<void> clear_high_water_marks(const PoolMemory& member);
 
 // Does not validate the label. It is zero in a pool that is not striped.
 Result<MemberLabel> fetch_label(Pool& member);

@@ -60,7 +60,7 @@ class StripedPool final : public Pool {
   const std::vector<std::shared_ptr<Pool>> members_;
   SingleFlight verification_;
   std::mutex mutex_;
-  // The run of each member when a connection last verified the witnesses.
+  // The run of each member when a connection last verified the high-water marks.
   std::vector<uint64_t> verified_run_ids_;
 };
 
@@ -80,7 +80,7 @@ class StripedPool::Connection final : public PoolConnection {
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
     if (!is_connected_) return make_error(ECONNRESET);
-    Result<size_t> result = TRY(has_striped_access(batch)) || !pending_witnesses_.empty()
+    Result<size_t> result = TRY(has_striped_access(batch)) || !pending_high_water_marks_.empty()
                                 ? execute_steps(batch, stop_token)
                                 : members_[0].execute_batch(batch, stop_token);
     is_connected_ = result || result.error().code == E2BIG;
@@ -90,11 +90,11 @@ class StripedPool::Connection final : public PoolConnection {
 
   Result<void> reconnect(const std::stop_token& stop_token) override {
     is_connected_ = false;
-    pending_witnesses_.clear();
+    pending_high_water_marks_.clear();
     Result<void> result;
     do {
       for (MemberConnection& member : members_) TRY(member.ensure_connected(stop_token));
-      result = verify_witnesses(stop_token);
+      result = verify_high_water_marks(stop_token);
     } while (!result && result.error().code == ECONNRESET);
     is_connected_ = result.has_value();
     return result;
@@ -116,7 +116,7 @@ class StripedPool::Connection final : public PoolConnection {
     return has_access;
   }
 
-  Result<void> verify_witnesses(const std::stop_token& stop_token) {
+  Result<void> verify_high_water_marks(const std::stop_token& stop_token) {
     std::vector<uint64_t> run_ids(members_.size());
     std::ranges::transform(members_, run_ids.begin(), &MemberConnection::get_run_id);
     const auto is_verified = [&] {
@@ -126,14 +126,14 @@ class StripedPool::Connection final : public PoolConnection {
     if (is_verified()) return {};
     const SingleFlight::Attempt attempt = pool_.verification_.begin_or_await_attempt(stop_token);
     if (is_verified()) return {};
-    TRY(verify_all_witnesses(members_, stop_token));
+    TRY(verify_all_high_water_marks(members_, stop_token));
     const std::scoped_lock lock(pool_.mutex_);
     pool_.verified_run_ids_ = std::move(run_ids);
     return {};
   }
 
   // Another process has verified a run of some member that this connection has not seen.
-  tl::unexpected<Error> report_refused_witness() {
+  tl::unexpected<Error> report_refused_high_water_mark() {
     for (MemberConnection& member : members_) member.require_reconnection();
     const std::scoped_lock lock(pool_.mutex_);
     pool_.verified_run_ids_.clear();
@@ -145,7 +145,7 @@ class StripedPool::Connection final : public PoolConnection {
     while (cursor.operation_index < batch.size()) {
       step_.assign_operations(batch, cursor, TRY(members_[0].get_latest_word()));
       if (!step_.copy_results(TRY(execute_step(stop_token)), batch, cursor)) {
-        return report_refused_witness();
+        return report_refused_high_water_mark();
       }
     }
     return cursor.failed_index;
@@ -167,8 +167,8 @@ class StripedPool::Connection final : public PoolConnection {
       if (!result || !step_.has_newer_stripe()) return result;
       step_.remove_executed_writes();
     }
-    for (const auto& [index, witness] : std::exchange(pending_witnesses_, {})) {
-      step_.prepend_witness(index, witness);
+    for (const auto& [index, high_water_mark] : std::exchange(pending_high_water_marks_, {})) {
+      step_.prepend_high_water_mark(index, high_water_mark);
     }
     if (step_.get_batch(0).empty()) return 0;
     return members_[0].execute_batch(step_.get_batch(0), stop_token);
@@ -195,11 +195,11 @@ class StripedPool::Connection final : public PoolConnection {
   Result<void> finish_transfer(uint32_t index, const std::stop_token& stop_token) {
     const auto batch = step_.get_batch(index);
     if (TRY(members_[index].finish_batch(batch, stop_token)) < batch.size()) {
-      return report_refused_witness();
+      return report_refused_high_water_mark();
     }
     if (step_.has_write(index)) {
-      const Word witness = TRY(members_[index].get_latest_word());
-      pending_witnesses_[index] = witness;
+      const Word high_water_mark = TRY(members_[index].get_latest_word());
+      pending_high_water_marks_[index] = high_water_mark;
     }
     return {};
   }
@@ -208,7 +208,7 @@ class StripedPool::Connection final : public PoolConnection {
   std::vector<MemberConnection> members_;
   StripedStep step_;
   // By member. Member 0 must raise these before a commit can refer to the written bytes.
-  std::map<uint32_t, Word> pending_witnesses_;
+  std::map<uint32_t, Word> pending_high_water_marks_;
   bool is_connected_ = false;
 };
 

@@ -24,7 +24,7 @@ void StripedStep::assign_operations(std::span<const PoolOperation> batch, BatchC
   for (MemberBatch& member : members_) {
     member.batch.clear();
     member.has_write = false;
-    member.witness = version;
+    member.high_water_mark = version;
   }
   origin_indices_.clear();
   read_pieces_.clear();
@@ -80,7 +80,8 @@ void StripedStep::remove_executed_writes() {
                           PoolOperation::make_fence());
 }
 
-// Each operation may bring a second one for its stripe's version word, and each member a witness.
+// Each operation may bring a second one for its stripe's version word, and each member a high-water
+// mark.
 bool StripedStep::has_room(uint32_t length) const {
   return operation_count_ == 0 ||
          (2 * (operation_count_ + 1) + kMaxMemberCount <= kMaxBatchOperations &&
@@ -114,8 +115,9 @@ bool StripedStep::try_add_piece(const PoolOperation& operation, BatchCursor& cur
   if (!has_room(part.length)) return false;
   if (piece.member_index != 0 && is_write) {
     if (has_write_barrier_) return false;
-    auto& [batch, has_write, witness] = members_[piece.member_index];
-    if (!has_write) batch.push_back(PoolOperation::make_raise(get_witness_address(0), version_));
+    auto& [batch, has_write, high_water_mark] = members_[piece.member_index];
+    if (!has_write)
+      batch.push_back(PoolOperation::make_raise(get_high_water_mark_address(0), version_));
     batch.push_back(PoolOperation::make_raise(piece.version_word, {.value = version_.value}));
   } else if (piece.member_index != 0) {
     if (has_read_barrier_) return false;
@@ -133,10 +135,11 @@ void StripedStep::append_version_loads() {
         PoolOperation::make_load(read_pieces_[index].version_word, {&stripe_versions_[index], 1}));
   }
   // A restart of member 0 on an older copy lowers its positions, and this step may not ask it. A
-  // writer in a later run has changed the run ID of the witness.
+  // writer in a later run has changed the run ID of the high-water mark.
   for (MemberBatch& member : std::span(members_).subspan(1)) {
     if (!is_prevalidated_ || member.batch.empty()) continue;
-    member.batch.push_back(PoolOperation::make_load(get_witness_address(0), {&member.witness, 1}));
+    member.batch.push_back(
+        PoolOperation::make_load(get_high_water_mark_address(0), {&member.high_water_mark, 1}));
   }
 }
 
@@ -144,23 +147,23 @@ bool StripedStep::has_newer_stripe() const {
   return std::ranges::any_of(stripe_versions_,
                              [this](const Word& word) { return word.value > version_.value; }) ||
          std::ranges::any_of(members_, [this](const MemberBatch& member) {
-           return member.witness.tag != version_.tag;
+           return member.high_water_mark.tag != version_.tag;
          });
 }
 
-void StripedStep::prepend_witness(uint32_t member_index, const Word& witness) {
+void StripedStep::prepend_high_water_mark(uint32_t member_index, const Word& high_water_mark) {
   std::vector<PoolOperation>& batch = members_[0].batch;
-  batch.insert(batch.begin(),
-               PoolOperation::make_raise(get_witness_address(member_index), witness));
+  batch.insert(batch.begin(), PoolOperation::make_raise(get_high_water_mark_address(member_index),
+                                                        high_water_mark));
 }
 
 bool StripedStep::copy_results(size_t failed_index, std::span<PoolOperation> batch,
                                BatchCursor& cursor) const {
   const std::vector<PoolOperation>& results = members_[0].batch;
-  const size_t witness_count = results.size() - origin_indices_.size();
-  if (failed_index < witness_count) return false;
-  for (size_t index = witness_count; index < results.size(); ++index) {
-    const size_t origin_index = origin_indices_[index - witness_count];
+  const size_t high_water_mark_count = results.size() - origin_indices_.size();
+  if (failed_index < high_water_mark_count) return false;
+  for (size_t index = high_water_mark_count; index < results.size(); ++index) {
+    const size_t origin_index = origin_indices_[index - high_water_mark_count];
     batch[origin_index].observed = results[index].observed;
     if (index == failed_index) cursor.failed_index = std::min(cursor.failed_index, origin_index);
   }

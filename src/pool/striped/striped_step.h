@@ -41,16 +41,16 @@ class StripedStep {
   // Prepares the batch of member 0 to run a second time.
   void remove_executed_writes();
 
-  // Makes member 0 raise its witness of `member_index` before anything else.
-  void prepend_witness(uint32_t member_index, const Word& witness);
-  // `failed_index` is the result of member 0. Returns false if it refused a witness.
+  // Makes member 0 raise its high-water mark of `member_index` before anything else.
+  void prepend_high_water_mark(uint32_t member_index, const Word& high_water_mark);
+  // `failed_index` is the result of member 0. Returns false if it refused a high-water mark.
   bool copy_results(size_t failed_index, std::span<PoolOperation> batch, BatchCursor& cursor) const;
 
  private:
   struct MemberBatch {
     std::vector<PoolOperation> batch;
     bool has_write = false;
-    Word witness;  // Of member 0, after the reads of a prevalidated step.
+    Word high_water_mark;  // Of member 0, after the reads of a prevalidated step.
   };
 
   bool has_room(uint32_t length) const;
@@ -63,7 +63,7 @@ class StripedStep {
 
   const StripeGeometry& geometry_;
   std::vector<MemberBatch> members_;
-  // For each operation of member 0 after the witnesses, its index in the original batch.
+  // For each operation of member 0 after the high-water marks, its index in the original batch.
   std::vector<size_t> origin_indices_;
   std::vector<StripePiece> read_pieces_;  // On the other members.
   std::vector<Word> stripe_versions_;     // Of `read_pieces_`, in a concurrent step.

@@ -31,7 +31,7 @@ class PrimaryRun {
   // ESTALE if the file was overwritten.
   Result<ReplyPlan> finish_batch(std::span<const PoolOperation> operations,
                                  const BackupRoute& route = {});
-  // Returns the required sequence of a welcome, or of the confirmation of a revocation.
+  // Returns the required sequence of a ServerHello, or of the confirmation of a revocation.
   uint64_t append_barrier() { return is_sole_ && !awaits_partner_ ? 0 : append_effects({}, 0); }
 
  private:

@@ -11,7 +11,7 @@ thread_local std::unique_ptr<BatchExecution> spare_execution;
 }  // namespace
 
 bool ServerContext::is_pool_intact() {
-  if (history.is_intact() && (!use_mark || use_mark->is_intact())) return true;
+  if (history.is_intact() && (!dirty_flag || dirty_flag->is_intact())) return true;
   if (!is_overwrite_logged.exchange(true)) {
     spdlog::error(
         "the pool was overwritten with an older copy or another pool while it was served; every "
@@ -20,8 +20,8 @@ bool ServerContext::is_pool_intact() {
   return false;
 }
 
-Session::Session(ServerContext& context, std::function<void()> on_close, Result<void> admission,
-                 Waker waker)
+HostSession::HostSession(ServerContext& context, std::function<void()> on_close,
+                         Result<void> admission, Waker waker)
     : context_(context),
       admission_(std::move(admission)),
       gate_(std::move(on_close)),
@@ -30,13 +30,13 @@ Session::Session(ServerContext& context, std::function<void()> on_close, Result<
   ++context_.statistics.connection_count;
 }
 
-Session::~Session() {
+HostSession::~HostSession() {
   if (run_id_ != 0) context_.replica->remove_waker(waker_);
   if (identity_) context_.registry.remove_session(*identity_, gate_);
   --context_.statistics.connection_count;
 }
 
-Result<void> Session::transfer_bytes(ByteStream& stream) {
+Result<void> HostSession::transfer_bytes(ByteStream& stream) {
   Result<void> result;
   if (required_sequence_ != 0) {
     TRY(poll_held_reply());
@@ -58,28 +58,28 @@ Result<void> Session::transfer_bytes(ByteStream& stream) {
   return result ? sent : result;
 }
 
-Result<void> Session::poll_held_reply() {
+Result<void> HostSession::poll_held_reply() {
   if (TRY(context_.replica->is_reply_released(run_id_, required_sequence_, waker_))) {
     required_sequence_ = 0;
   }
   return {};
 }
 
-Result<void> Session::receive_frame(ByteStream& stream) {
+Result<void> HostSession::receive_frame(ByteStream& stream) {
   const size_t size = TRY(stream.receive_bytes(assembler_.get_free_space()));
   const size_t max_body_size = is_authenticated() ? kMaxFrameBodySize : kMaxHandshakeBodySize;
   const std::optional<Frame> frame = TRY(assembler_.add_received_bytes(size, max_body_size));
   if (!frame) return {};
   if (is_authenticated() && frame->type != FrameType::kRevoke) return begin_batch(*frame);
   TRY(check_trailing_size(*frame));
-  TRY(is_authenticated() ? handle_revoke(*frame) : handle_hello(*frame));
+  TRY(is_authenticated() ? handle_revoke(*frame) : handle_client_hello(*frame));
   context_.statistics.received_bytes += kFrameHeaderSize + frame->body.size();
   context_.statistics.sent_bytes += output_.size();
   assembler_.discard_frame();
   return {};
 }
 
-Result<void> Session::send_output(ByteStream& stream) {
+Result<void> HostSession::send_output(ByteStream& stream) {
   for (ByteBuffer* buffer : {&bulk_output_, &output_}) {
     if (buffer->empty()) continue;
     sent_size_ +=
@@ -91,58 +91,60 @@ Result<void> Session::send_output(ByteStream& stream) {
   return {};
 }
 
-tl::unexpected<Error> Session::refuse_hello(RefusalCause cause, const Error& error) {
+tl::unexpected<Error> HostSession::refuse_client_hello(RefusalCause cause, const Error& error) {
   encode_message(FrameType::kRefusal, cause, output_);
   return tl::make_unexpected(error);
 }
 
-Result<void> Session::handle_hello(const Frame& frame) {
-  const Result<Hello> hello = verify_hello(context_.key, challenge_, frame);
-  if (!hello && hello.error().code == EACCES) {
-    return refuse_hello(RefusalCause::kWrongToken, hello.error());
+Result<void> HostSession::handle_client_hello(const Frame& frame) {
+  const Result<ClientHello> client_hello = verify_client_hello(context_.key, challenge_, frame);
+  if (!client_hello && client_hello.error().code == EACCES) {
+    return refuse_client_hello(RefusalCause::kWrongToken, client_hello.error());
   }
-  const ConnectionIdentity identity = TRY(hello).identity;
-  if (!admission_) return refuse_hello(RefusalCause::kWrongUser, admission_.error());
-  Welcome welcome;
+  const ConnectionIdentity identity = TRY(client_hello).identity;
+  if (!admission_) return refuse_client_hello(RefusalCause::kWrongUser, admission_.error());
+  ServerHello server_hello;
   if (identity.purpose == ConnectionPurpose::kControl) {
     control_ = std::make_unique<ControlSession>(*context_.process, context_.replica.get(),
                                                 identity.connection_id, waker_);
   } else {
-    welcome = TRY(admit_host(*hello));
+    server_hello = TRY(admit_host(*client_hello));
   }
-  encode_message(FrameType::kWelcome, sign_welcome(context_.key, *hello, welcome), output_);
+  encode_message(FrameType::kServerHello,
+                 sign_server_hello(context_.key, *client_hello, server_hello), output_);
   return {};
 }
 
-Result<Welcome> Session::admit_host(const Hello& hello) {
+Result<ServerHello> HostSession::admit_host(const ClientHello& client_hello) {
   if (!context_.is_pool_intact()) {
-    return refuse_hello(RefusalCause::kPoolOverwritten, {ECANCELED, {}});
+    return refuse_client_hello(RefusalCause::kPoolOverwritten, {ECANCELED, {}});
   }
-  Welcome welcome{
+  ServerHello server_hello{
       .pool_size = context_.memory.get_size(),
       .run_id = context_.history.get_run_id(),
-      .retained_position = TRY(context_.history.find_last_position(hello.latest_point.run_id)),
-      .epoch = TRY(context_.registry.add_session(hello.identity, gate_))};
-  identity_ = hello.identity;
+      .retained_position =
+          TRY(context_.history.find_last_position(client_hello.latest_point.run_id)),
+      .epoch = TRY(context_.registry.add_session(client_hello.identity, gate_))};
+  identity_ = client_hello.identity;
   if (context_.replica) {
-    const auto admission = context_.replica->admit_host(hello.latest_point.run_id);
-    if (!admission) return refuse_hello(RefusalCause::kNotPrimary, admission.error());
-    welcome.run_id = run_id_ = admission->run_id;
-    welcome.retained_position = admission->retained_position;
+    const auto admission = context_.replica->admit_host(client_hello.latest_point.run_id);
+    if (!admission) return refuse_client_hello(RefusalCause::kNotPrimary, admission.error());
+    server_hello.run_id = run_id_ = admission->run_id;
+    server_hello.retained_position = admission->retained_position;
     // Each run has epochs of its own, like a new process.
-    welcome.epoch = (welcome.epoch + run_id_) | kReplicaEpochFlag;
+    server_hello.epoch = (server_hello.epoch + run_id_) | kReplicaEpochFlag;
     required_sequence_ = admission->required_sequence;
   }
-  if (welcome.retained_position < hello.latest_point.position) {
+  if (server_hello.retained_position < client_hello.latest_point.position) {
     spdlog::warn(
         "incarnation {:016x} has seen batch {}, which this pool lacks: the pool is an older copy "
         "or was replaced, and that host must mount it again",
-        hello.identity.incarnation, hello.latest_point.position);
+        client_hello.identity.incarnation, client_hello.latest_point.position);
   }
-  return welcome;
+  return server_hello;
 }
 
-Result<void> Session::begin_batch(Frame frame) {
+Result<void> HostSession::begin_batch(Frame frame) {
   route_ = {};
   if (frame.type == FrameType::kRoutedBatch) {
     FrameReader reader(frame.body);
@@ -154,13 +156,13 @@ Result<void> Session::begin_batch(Frame frame) {
   return execution_->decode_request(context_.memory, frame, output_);
 }
 
-Result<bool> Session::execute_batch(ByteStream& stream) {
+Result<bool> HostSession::execute_batch(ByteStream& stream) {
   if (!TRY(execution_->execute_operations(stream, bulk_output_))) return false;
   execution_->finish_result(TRY(context_.history.advance_position()));
   return true;
 }
 
-Result<bool> Session::execute_replicated_batch(ByteStream& stream) {
+Result<bool> HostSession::execute_replicated_batch(ByteStream& stream) {
   if (!TRY(execution_->buffer_bulk_data(stream))) return false;
   const ReplyPlan plan =
       TRY(context_.replica->execute_batch(run_id_, execution_->get_operations(), route_, [&] {
@@ -172,7 +174,7 @@ Result<bool> Session::execute_replicated_batch(ByteStream& stream) {
 }
 
 // After an error `execution_` stays set, so that its partial result is never sent.
-Result<void> Session::continue_batch(ByteStream& stream) {
+Result<void> HostSession::continue_batch(ByteStream& stream) {
   const auto start_time = std::chrono::steady_clock::now();
   if (!context_.is_pool_intact()) return make_error(ECANCELED);
   bool is_finished = false;
@@ -192,7 +194,7 @@ Result<void> Session::continue_batch(ByteStream& stream) {
   return {};
 }
 
-Result<void> Session::handle_revoke(const Frame& frame) {
+Result<void> HostSession::handle_revoke(const Frame& frame) {
   const auto incarnation = TRY(decode_message<uint64_t>(FrameType::kRevoke, frame));
   if (incarnation == 0) return make_error(EPROTO, "incarnation 0 cannot be revoked");
   const size_t closed_count = context_.registry.revoke_incarnation(incarnation);

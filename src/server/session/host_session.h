@@ -21,28 +21,28 @@ struct ServerContext {
 
   PoolMemory memory;
   TokenKey key;
-  std::shared_ptr<UseMark> use_mark{};  // Null for an unformatted pool.
+  std::shared_ptr<DirtyFlag> dirty_flag{};  // Null for an unformatted pool.
   BatchHistory history{};
   std::atomic<bool> is_overwrite_logged = false;
   SessionRegistry registry{};
   std::shared_ptr<ServerProcess> process = std::make_shared<ServerProcess>();
   ServerStatistics& statistics = process->statistics;
-  // Null unless the pool is replicated. It then has the use mark and the history.
+  // Null unless the pool is replicated. It then has the dirty flag and the history.
   std::unique_ptr<ReplicaDriver> replica{};
 };
 
 // The server's side of the protocol on one connection, without the socket. A batch starts only
 // after its whole frame has arrived and is valid, so a cut or malformed frame changes nothing.
-class Session {
+class HostSession {
  public:
   // Leaves the challenge in the output. `on_close` runs on any thread, when the connection has been
-  // replaced or revoked. If `admission` is an error, the hello is refused.
-  Session(
+  // replaced or revoked. If `admission` is an error, the ClientHello is refused.
+  HostSession(
       ServerContext& context, std::function<void()> on_close, Result<void> admission = {},
       Waker waker = [] {});
-  Session(const Session&) = delete;
-  Session& operator=(const Session&) = delete;
-  ~Session();
+  HostSession(const HostSession&) = delete;
+  HostSession& operator=(const HostSession&) = delete;
+  ~HostSession();
 
   bool is_authenticated() const { return identity_ || control_; }
 
@@ -54,9 +54,9 @@ class Session {
 
  private:
   Result<void> receive_frame(ByteStream& stream);
-  Result<void> handle_hello(const Frame& frame);
-  Result<Welcome> admit_host(const Hello& hello);
-  tl::unexpected<Error> refuse_hello(RefusalCause cause, const Error& error);
+  Result<void> handle_client_hello(const Frame& frame);
+  Result<ServerHello> admit_host(const ClientHello& client_hello);
+  tl::unexpected<Error> refuse_client_hello(RefusalCause cause, const Error& error);
   Result<void> begin_batch(Frame frame);
   Result<void> continue_batch(ByteStream& stream);
   Result<bool> execute_batch(ByteStream& stream);
@@ -77,7 +77,8 @@ class Session {
   size_t sent_size_ = 0;  // Of the first of these two that is not empty.
 
   const Waker waker_;
-  std::unique_ptr<ControlSession> control_;  // Takes over after the hello of a control connection.
+  std::unique_ptr<ControlSession>
+      control_;  // Takes over after the ClientHello of a control connection.
   // Of a host's connection to a replica.
   uint64_t run_id_ = 0;
   BackupRoute route_;

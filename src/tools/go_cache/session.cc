@@ -12,9 +12,9 @@ namespace {
 constexpr size_t kRequestThreadCount = 16;
 constexpr size_t kBackgroundThreadCount = 16;
 
-class Session {
+class CacheSession {
  public:
-  Session(std::ostream& output, LocalStore& local_store, RemoteStore& remote_store)
+  CacheSession(std::ostream& output, LocalStore& local_store, RemoteStore& remote_store)
       : output_(output), local_store_(local_store), remote_store_(remote_store) {}
 
   Result<void> serve_requests(std::istream& input) {
@@ -100,7 +100,7 @@ Result<void> serve_session(std::istream& input, std::ostream& output, LocalStore
                            RemoteStore& remote_store) {
   // Go continues while the threads start.
   output << kCapabilitiesResponse << '\n' << std::flush;
-  return Session(output, local_store, remote_store).serve_requests(input);
+  return CacheSession(output, local_store, remote_store).serve_requests(input);
 }
 
 }  // namespace poolfs::go_cache

@@ -81,14 +81,14 @@ Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thre
   // Opening a directory costs more requests than a removal.
   std::ranges::stable_sort(
       victims, {}, [](const Victim& victim) { return victim.names[0].directory->preorder_index; });
-  const auto is_settled = [](const Victim& victim) {
+  const auto is_finished = [](const Victim& victim) {
     return victim.outcome != EvictionOutcome::kOpen;
   };
   for (; retry_count > 0; --retry_count) {
     TRY(try_victims(root_fd, victims, thread_count, [&](const Victim& victim) {
-      if (is_settled(victim)) report_victim(victim);
+      if (is_finished(victim)) report_victim(victim);
     }));
-    std::erase_if(victims, is_settled);
+    std::erase_if(victims, is_finished);
     if (!victims.empty()) std::this_thread::sleep_for(kCloseDelay);
   }
   return try_victims(root_fd, victims, thread_count, report_victim);

@@ -18,7 +18,7 @@ double estimate_freed_units(std::span<const CacheFile> names, Usage SpaceUsage::
   }
   if (resource == &SpaceUsage::listing_pages)
     return page_count + directory_count / kNamesPerListingPage;
-  // A directory has a second line for its lane, and a third record for its lane table.
+  // A directory has a second line for its shard, and a third record for its shard table.
   if (resource == &SpaceUsage::word_lines) return inode_count + 2 * directory_count;
   return inode_count + static_cast<double>(names.size()) +
          (resource == &SpaceUsage::records ? 3 : 2) * directory_count;

@@ -66,8 +66,8 @@ Result<void> create_first_member(const RingOptions& ring,
   return ring.make_first_member(path);
 }
 
-// A host sets member 0's witness of every member before it uses the pool. While that is zero, the
-// member has never held data, and a new file equals any that was lost.
+// A host sets member 0's high-water mark of every member before it uses the pool. While that is
+// zero, the member has never held data, and a new file equals any that was lost.
 Result<void> create_further_member(const MemberAddresses& first_member, uint32_t member_index,
                                    const std::filesystem::path& path, const TokenKey& key) {
   const auto is_missing = [&](const ReplicaReport& replica) {
@@ -81,12 +81,13 @@ Result<void> create_further_member(const MemberAddresses& first_member, uint32_t
                                          {.reconnect_timeout = std::chrono::seconds(2)});
   if (!pool) return obstacle;
   MemberConnection connection(**pool, 0);
-  Word witness;
+  Word high_water_mark;
   if (!connection.ensure_connected({}) ||
-      !connection.load_words(get_witness_address(member_index), {&witness, 1}, {})) {
+      !connection.load_words(get_high_water_mark_address(member_index), {&high_water_mark, 1},
+                             {})) {
     return obstacle;
   }
-  if (witness != Word{}) {
+  if (high_water_mark != Word{}) {
     return make_error(ENODATA,
                       "{}: both copies of member {} are lost, and the pool with them; to create a "
                       "new pool, stop all servers and remove their files",

@@ -39,16 +39,16 @@ bool has_zero_header(const MappedPool& pool) {
       [](std::byte byte) { return byte == std::byte{0}; });
 }
 
-// The record comes first, and reset_use_mark() writes it to storage before the file stops counting
-// as damaged (rule 13 of docs/replication.md).
+// The record comes first, and reset_dirty_flag() writes it to storage before the file stops
+// counting as damaged (rule 13 of docs/replication.md).
 Result<void> write_header(const MappedPool& pool, const Superblock& superblock) {
   store_replica_record(pool.get_memory(),
                        {.state = FileState::kIncomplete, .replica_id = generate_random_id()});
   constexpr Word kRefusedMark{.value = 1};
-  std::array batch = {PoolOperation::make_store(kUseMarkOffset, kRefusedMark),
+  std::array batch = {PoolOperation::make_store(kDirtyFlagOffset, kRefusedMark),
                       PoolOperation::make_write({}, get_bytes(superblock))};
   TRY(pool.get_memory().execute(batch));
-  return reset_use_mark(pool, TRY(get_trailer_offset(superblock)), generate_random_id());
+  return reset_dirty_flag(pool, TRY(get_trailer_offset(superblock)), generate_random_id());
 }
 
 Result<void> check_overwritable(const MappedPool& pool, const Superblock& superblock,
@@ -95,7 +95,7 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
         make_member_identity(superblock, std::max(pool->get_size(), superblock.get_file_size()));
   }
   Result<void> check = decode_superblock(*pool, superblock).and_then([&](const Layout&) {
-    return check_use_mark(*pool);
+    return check_dirty_flag(*pool);
   });
   if (check && load_replica_record(pool->get_memory()).state > FileState::kSole) {
     check = make_error(EIO, "{}: the replica record is corrupt", path.string());
@@ -109,8 +109,8 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   replica.pool = pool;
   replica.file.memory = pool->get_memory();
   replica.file.local_regions = {
-      {kHolderSlotsOffset, kHolderSlotCount * sizeof(uint32_t)},
-      {kUseMarkOffset, to_integer(kBatchHistoryOffset) - to_integer(kUseMarkOffset)},
+      {kProcessSlotsOffset, kProcessSlotCount * sizeof(uint32_t)},
+      {kDirtyFlagOffset, to_integer(kBatchHistoryOffset) - to_integer(kDirtyFlagOffset)},
       {TRY(get_trailer_offset(superblock)), sizeof(Word)}};
   return replica;
 }

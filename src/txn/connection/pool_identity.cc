@@ -6,9 +6,9 @@ namespace poolfs {
 
 static_assert(to_integer(PoolIdentity::kHashSeedOffset) % sizeof(Word) == 0);
 
-Result<void> PoolIdentity::acquire_use_mark() {
+Result<void> PoolIdentity::acquire_dirty_flag() {
   if (!hash_seed_) return {};
-  use_mark_ = TRY(pool_->acquire_use_mark());
+  dirty_flag_ = TRY(pool_->acquire_dirty_flag());
   return {};
 }
 

@@ -1,6 +1,6 @@
 // Records whether a process still has the pool that it attached to, with everything that it wrote
-// or read. Once it has not, its layout, hints, inode numbers and handles mean nothing, so every
-// later access fails with EIO, and the process never joins again.
+// or read. Once it has not, its layout, cached words, inode numbers and handles mean nothing, so
+// every later access fails with EIO, and the process never joins again.
 #pragma once
 
 #include <mutex>
@@ -25,7 +25,7 @@ class PoolIdentity {
 
   const std::optional<uint64_t>& get_hash_seed() const { return hash_seed_; }
   // Marks a mapped pool as in use until destruction. Must precede every concurrent call.
-  Result<void> acquire_use_mark();
+  Result<void> acquire_dirty_flag();
 
   // `memory` is null unless the pool is mapped.
   bool is_valid(const PoolMemory* memory) {
@@ -36,7 +36,7 @@ class PoolIdentity {
     if (memory == nullptr || !hash_seed_ || !memory->try_load(kHashSeedOffset, word)) return true;
     if (word.value != *hash_seed_) [[unlikely]] {
       record_replacement();
-    } else if (use_mark_ && !use_mark_->is_intact()) [[unlikely]] {
+    } else if (dirty_flag_ && !dirty_flag_->is_intact()) [[unlikely]] {
       record_loss(pool_->get_location() + ": the pool was overwritten with an older copy");
     } else {
       return true;
@@ -53,7 +53,7 @@ class PoolIdentity {
  private:
   const std::shared_ptr<Pool> pool_;
   const std::optional<uint64_t> hash_seed_;
-  std::shared_ptr<UseMark> use_mark_;
+  std::shared_ptr<DirtyFlag> dirty_flag_;
   std::once_flag first_loss_;
   Error error_;  // Written once, before `is_lost_`.
   std::atomic<bool> is_lost_ = false;

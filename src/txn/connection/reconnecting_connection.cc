@@ -10,20 +10,20 @@ namespace {
 // Reads before the layout is known.
 class SuperblockReader final : public PoolReader {
  public:
-  explicit SuperblockReader(Pool& pool) : connection_(pool.create_connection(0)) {}
+  explicit SuperblockReader(Pool& pool) : pool_connection_(pool.create_connection(0)) {}
 
   Result<void> read_bytes(PoolOffset offset, std::span<std::byte> output) override {
     auto read = PoolOperation::make_read(offset, output);
     while (true) {
-      auto result = connection_->execute({&read, 1}, {});
+      auto result = pool_connection_->execute({&read, 1}, {});
       if (result) return {};
       if (result.error().code != ECONNRESET) return tl::make_unexpected(result.error());
-      TRY(connection_->reconnect({}));
+      TRY(pool_connection_->reconnect({}));
     }
   }
 
  private:
-  std::unique_ptr<PoolConnection> connection_;
+  std::unique_ptr<PoolConnection> pool_connection_;
 };
 
 bool is_broken(const Result<size_t>& result) {
@@ -37,38 +37,38 @@ size_t choose_slot_hint_count(const Pool& pool, const Layout& layout) {
                           pool.is_remote() ? 1 << 18 : 1 << 11);
 }
 
-std::shared_ptr<HintCache> create_hint_cache(const Pool& pool, const Layout& layout) {
+std::shared_ptr<MetadataCache> create_metadata_cache(const Pool& pool, const Layout& layout) {
   if (!pool.is_remote()) return nullptr;
-  return std::make_shared<HintCache>(
+  return std::make_shared<MetadataCache>(
       std::max<size_t>(choose_slot_hint_count(pool, layout) / 4, 1 << 10));
 }
 
 }  // namespace
 
-Attachment::Attachment(std::shared_ptr<Pool> attached_pool, const Layout& pool_layout,
-                       Environment& host_environment, bool has_superblock)
+PoolContext::PoolContext(std::shared_ptr<Pool> attached_pool, const Layout& pool_layout,
+                         Environment& host_environment, bool has_superblock)
     : pool(std::move(attached_pool)),
       layout(pool_layout),
       environment(host_environment),
-      hints(create_hint_cache(*pool, layout)),
+      metadata_cache(create_metadata_cache(*pool, layout)),
       slot_hints(choose_slot_hint_count(*pool, layout)),
       identity(std::make_shared<PoolIdentity>(
           pool, has_superblock ? std::optional(layout.get_geometry().hash_seed) : std::nullopt)),
-      abandoned_writes(std::make_shared<DeferredTasks<Channel&>>(environment)) {}
+      abandoned_writes(std::make_shared<DeferredTasks<ReconnectingConnection&>>(environment)) {}
 
-Attachment::Attachment(const Attachment& origin, HostIndex host_index, uint64_t host_incarnation)
+PoolContext::PoolContext(const PoolContext& origin, HostIndex host_index, uint64_t host_incarnation)
     : pool(origin.pool),
       layout(origin.layout),
       environment(origin.environment),
       host(host_index),
       incarnation(host_incarnation),
-      hints(origin.hints),
+      metadata_cache(origin.metadata_cache),
       slot_hints(origin.slot_hints),
       identity(origin.identity),
       abandoned_writes(origin.abandoned_writes),
       abort_source(origin.abort_source) {}
 
-bool Attachment::confirm_membership(const Word& word) {
+bool PoolContext::confirm_membership(const Word& word) {
   if (HostRecord::decode(word.value).is_joined_as(incarnation)) return true;
   // Remove this incarnation's state file, which a host that fenced it from another machine could
   // not reach.
@@ -82,33 +82,33 @@ Result<Superblock> fetch_unchecked_superblock(Pool& pool) {
   return read_unchecked_superblock(pool, reader);
 }
 
-Result<std::unique_ptr<Attachment>> attach_pool(std::shared_ptr<Pool> pool,
-                                                Environment& environment) {
+Result<std::unique_ptr<PoolContext>> attach_pool(std::shared_ptr<Pool> pool,
+                                                 Environment& environment) {
   SuperblockReader reader(*pool);
   const Layout layout = TRY(read_superblock(*pool, reader));
-  return std::make_unique<Attachment>(std::move(pool), layout, environment, true);
+  return std::make_unique<PoolContext>(std::move(pool), layout, environment, true);
 }
 
-Channel::Channel(Attachment& attachment)
-    : attachment_(attachment),
-      identity_(*attachment.identity),
-      abandoned_writes_(*attachment.abandoned_writes),
-      connection_(attachment.pool->create_connection(attachment.incarnation)),
-      memory_(connection_->get_memory()),
-      is_connected_(!attachment.pool->is_remote()),
-      abort_token_(attachment.abort_source.get_token()) {}
+ReconnectingConnection::ReconnectingConnection(PoolContext& pool_context)
+    : pool_context_(pool_context),
+      identity_(*pool_context.identity),
+      abandoned_writes_(*pool_context.abandoned_writes),
+      pool_connection_(pool_context.pool->create_connection(pool_context.incarnation)),
+      memory_(pool_connection_->get_memory()),
+      is_connected_(!pool_context.pool->is_remote()),
+      abort_token_(pool_context.abort_source.get_token()) {}
 
-uint64_t Channel::generate_random() {
-  if (!random_engine_) random_engine_.emplace(attachment_.environment.generate_random());
+uint64_t ReconnectingConnection::generate_random() {
+  if (!random_engine_) random_engine_.emplace(pool_context_.environment.generate_random());
   return (*random_engine_)();
 }
 
-bool Channel::is_stop_requested() const {
+bool ReconnectingConnection::is_stop_requested() const {
   return (stop_token_ != nullptr && stop_token_->stop_requested()) ||
          abort_token_.stop_requested() || AbortScope::get_current_token().stop_requested();
 }
 
-auto Channel::run_wait(const std::stop_token* stop_token, const auto& wait) {
+auto ReconnectingConnection::run_wait(const std::stop_token* stop_token, const auto& wait) {
   if (!wait_source_.stop_possible() || wait_source_.stop_requested()) wait_source_ = {};
   const auto end_wait = [this] { wait_source_.request_stop(); };
   const std::stop_token caller_token = stop_token != nullptr ? *stop_token : std::stop_token();
@@ -118,17 +118,18 @@ auto Channel::run_wait(const std::stop_token* stop_token, const auto& wait) {
   auto result = wait(wait_source_.get_token());
   if (!result && result.error().code == EINTR && !caller_token.stop_requested()) {
     result = make_error(ETIMEDOUT, "{}: the wait for the memory server was aborted",
-                        attachment_.pool->get_location());
+                        pool_context_.pool->get_location());
   }
   return result;
 }
 
-Result<size_t> Channel::send_batch(std::span<PoolOperation> batch,
-                                   const std::stop_token* stop_token) {
+Result<size_t> ReconnectingConnection::send_batch(std::span<PoolOperation> batch,
+                                                  const std::stop_token* stop_token) {
   add_count(Counter::kBatches);
-  if (!is_remote()) return connection_->execute(batch, {});
-  auto result = run_wait(
-      stop_token, [&](const std::stop_token& token) { return connection_->execute(batch, token); });
+  if (!is_remote()) return pool_connection_->execute(batch, {});
+  auto result = run_wait(stop_token, [&](const std::stop_token& token) {
+    return pool_connection_->execute(batch, token);
+  });
   if (!result) [[unlikely]] {
     is_connected_ = false;
     add_count(Counter::kReconnects);
@@ -139,7 +140,7 @@ Result<size_t> Channel::send_batch(std::span<PoolOperation> batch,
   return result;
 }
 
-Result<void> Channel::verify_pool_identity() {
+Result<void> ReconnectingConnection::verify_pool_identity() {
   if (!identity_.get_hash_seed()) return {};
   uint64_t hash_seed = 0;
   TRY(read_bytes(PoolIdentity::kHashSeedOffset, get_writable_bytes(hash_seed)));
@@ -148,67 +149,70 @@ Result<void> Channel::verify_pool_identity() {
   return {};
 }
 
-Result<void> Channel::reconnect(PoolConnection& connection, const std::stop_token* stop_token) {
-  auto result = run_wait(stop_token,
-                         [&](const std::stop_token& token) { return connection.reconnect(token); });
+Result<void> ReconnectingConnection::reconnect(PoolConnection& pool_connection,
+                                               const std::stop_token* stop_token) {
+  auto result = run_wait(
+      stop_token, [&](const std::stop_token& token) { return pool_connection.reconnect(token); });
   if (result || result.error().code != ESTALE) return result;
   identity_.record_loss(result.error().message);
   return identity_.get_error();
 }
 
-Result<void> Channel::ensure_connected(const std::stop_token* stop_token) {
-  while (!is_connected_ && !attachment_.is_fenced && has_original_pool()) {
-    TRY(reconnect(*connection_, stop_token));
+Result<void> ReconnectingConnection::ensure_connected(const std::stop_token* stop_token) {
+  while (!is_connected_ && !pool_context_.is_fenced && has_original_pool()) {
+    TRY(reconnect(*pool_connection_, stop_token));
     is_connected_ = true;
-    if (!attachment_.host) break;
+    if (!pool_context_.host) break;
     // Invariant 2. The load needs no helping: a transaction that has a host record in its write set
     // keeps the record's value, so even a word that is not clean has the current state.
     Word word;
-    auto load = PoolOperation::make_load(get_layout().get_host_word(*attachment_.host), {&word, 1});
+    auto load =
+        PoolOperation::make_load(get_layout().get_host_word(*pool_context_.host), {&word, 1});
     auto result = send_batch({&load, 1}, stop_token);
     if (is_broken(result)) continue;
     TRY(std::move(result));
-    attachment_.confirm_membership(word);
+    pool_context_.confirm_membership(word);
   }
   if (!has_original_pool()) return identity_.get_error();
-  if (attachment_.is_fenced)
+  if (pool_context_.is_fenced)
     return request_retry(RetryReason::kFenced, "this host has been fenced");
   return {};
 }
 
-Result<void> Channel::ensure_ready() {
+Result<void> ReconnectingConnection::ensure_ready() {
   TRY(ensure_connected(stop_token_));
-  if (is_settling_ || abandoned_writes_.is_empty()) return {};
-  return run_without_settling([this] {
+  if (is_recovering_ || abandoned_writes_.is_empty()) return {};
+  return run_without_recovery([this] {
     return abandoned_writes_.run_tasks([this] { return is_stop_requested(); }, *this);
   });
 }
 
 // The deferred task takes over the broken connection, and this object gets a new one. So any thread
 // can run the task, even while another uses this object.
-void Channel::abandon_connection() {
-  const std::shared_ptr<PoolConnection> connection =
-      std::exchange(connection_, attachment_.pool->create_connection(attachment_.incarnation));
+void ReconnectingConnection::abandon_connection() {
+  const std::shared_ptr<PoolConnection> pool_connection = std::exchange(
+      pool_connection_, pool_context_.pool->create_connection(pool_context_.incarnation));
   is_connected_ = false;
-  abandoned_writes_.add_task([connection](Channel& channel) {
-    return channel.reconnect(*connection, channel.stop_token_);
+  abandoned_writes_.add_task([pool_connection](ReconnectingConnection& connection) {
+    return connection.reconnect(*pool_connection, connection.stop_token_);
   });
 }
 
-// settle_worker() only loads and helps, so it is safe after a recoverer has taken `worker` over.
-void Channel::abandon_commit(WorkerIndex worker) {
-  abandoned_writes_.add_task(
-      [worker](Channel& channel) { return settle_worker(channel, worker).map([](uint64_t) {}); });
+// recover_worker() only loads and helps, so it is safe after a recoverer has taken `worker` over.
+void ReconnectingConnection::abandon_commit(WorkerIndex worker) {
+  abandoned_writes_.add_task([worker](ReconnectingConnection& connection) {
+    return recover_worker(connection, worker).map([](uint64_t) {});
+  });
 }
 
-Result<size_t> Channel::execute(std::span<PoolOperation> batch) {
+Result<size_t> ReconnectingConnection::execute(std::span<PoolOperation> batch) {
   if (!is_ready()) [[unlikely]] {
     TRY(ensure_ready());
   }
   return send_batch(batch, stop_token_);
 }
 
-Result<size_t> Channel::execute_writes(std::span<PoolOperation> batch) {
+Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> batch) {
   if (!is_ready()) [[unlikely]] {
     TRY(ensure_ready());
   }
@@ -221,13 +225,13 @@ Result<size_t> Channel::execute_writes(std::span<PoolOperation> batch) {
   const bool is_unreachable = reconnection.error().code == ETIMEDOUT;
   // Only a timeout can end. After any other error the write can never be resolved, so the
   // incarnation ends, and its recovery resolves the write.
-  if (!is_unreachable) attachment_.is_fenced = true;
+  if (!is_unreachable) pool_context_.is_fenced = true;
   return make_error(is_unreachable ? ETIMEDOUT : EIO,
                     "the outcome of a write is unknown, since this host lost its access: {}",
                     describe_error(reconnection.error()));
 }
 
-Result<void> Channel::execute_reads(std::span<PoolOperation> batch) {
+Result<void> ReconnectingConnection::execute_reads(std::span<PoolOperation> batch) {
   while (!batch.empty()) {
     size_t count = 1;
     size_t byte_count = batch.front().length;
@@ -243,14 +247,14 @@ Result<void> Channel::execute_reads(std::span<PoolOperation> batch) {
   return {};
 }
 
-Result<void> Channel::execute_private_writes(std::span<PoolOperation> batch) {
+Result<void> ReconnectingConnection::execute_private_writes(std::span<PoolOperation> batch) {
   auto result = execute_writes(batch);
   while (is_broken(result)) result = execute_writes(batch);
   TRY(std::move(result));
   return {};
 }
 
-Result<void> Channel::read_bytes(PoolOffset offset, std::span<std::byte> output) {
+Result<void> ReconnectingConnection::read_bytes(PoolOffset offset, std::span<std::byte> output) {
   if (memory_ != nullptr && memory_->try_read(offset, output)) return {};
   for (size_t start = 0; start < output.size(); start += kMaxBatchBytes) {
     auto read = PoolOperation::make_read(

@@ -4,9 +4,9 @@
 // 2. After every reconnect, a host loads its record before it writes.
 // 3. Once the pool is not the one that was attached (PoolIdentity), every batch fails with EIO.
 // 4. If a timeout, an abort or a fence ends the wait of 1 or the wait for a commit's outcome, that
-//    write is abandoned. No channel of the process, in any incarnation, starts another batch before
-//    the write is settled: it can no longer run, and its transaction has left no mark. Otherwise
-//    the network or a helper could commit it after a later call.
+//    write is abandoned. No connection of the process, in any incarnation, starts another batch
+//    before the write is resolved: it can no longer run, and its transaction has left no write
+//    intent. Otherwise the network or a helper could commit it after a later call.
 //
 // ETIMEDOUT means that the timeout or an abort has ended a wait for the server.
 #pragma once
@@ -23,15 +23,15 @@
 
 namespace poolfs {
 
-class Channel;
+class ReconnectingConnection;
 
-// What all channels of one incarnation share.
-struct Attachment {
-  Attachment(std::shared_ptr<Pool> attached_pool, const Layout& pool_layout,
-             Environment& host_environment, bool has_superblock = false);
+// What all connections of one incarnation share.
+struct PoolContext {
+  PoolContext(std::shared_ptr<Pool> attached_pool, const Layout& pool_layout,
+              Environment& host_environment, bool has_superblock = false);
   // Starts an incarnation. It shares the metadata cache of `origin`, so repeated fences do not add
   // a cache each.
-  Attachment(const Attachment& origin, HostIndex host_index, uint64_t host_incarnation);
+  PoolContext(const PoolContext& origin, HostIndex host_index, uint64_t host_incarnation);
 
   // Returns false, and ends this incarnation, if the host record `word` is no longer its own.
   bool confirm_membership(const Word& word);
@@ -41,11 +41,11 @@ struct Attachment {
   Environment& environment;
   const std::optional<HostIndex> host;  // None for a tool that does not join the pool.
   const uint64_t incarnation = 0;
-  const std::shared_ptr<HintCache> hints;  // Null for a mapped pool.
+  const std::shared_ptr<MetadataCache> metadata_cache;  // Null for a mapped pool.
   SlotHints slot_hints;
   const std::shared_ptr<PoolIdentity> identity;
-  // The tasks that settle abandoned writes. All incarnations share them.
-  const std::shared_ptr<DeferredTasks<Channel&>> abandoned_writes;
+  // The tasks that resolve abandoned writes. All incarnations share them.
+  const std::shared_ptr<DeferredTasks<ReconnectingConnection&>> abandoned_writes;
   std::atomic<bool> is_fenced = false;
   // Set by an operation that has found the host record expired and renews the lease itself. The
   // heartbeat would then see a live record, and miss that reclaimers may have ignored the hazard
@@ -60,36 +60,36 @@ struct Superblock;
 Result<Superblock> fetch_unchecked_superblock(Pool& pool);
 
 // Reads the superblock, and attaches without joining. An unreachable server is waited for.
-Result<std::unique_ptr<Attachment>> attach_pool(std::shared_ptr<Pool> pool,
-                                                Environment& environment);
+Result<std::unique_ptr<PoolContext>> attach_pool(std::shared_ptr<Pool> pool,
+                                                 Environment& environment);
 
 // Used by one thread at a time.
-class Channel final : public PoolReader {
+class ReconnectingConnection final : public PoolReader {
  public:
-  explicit Channel(Attachment& attachment);
+  explicit ReconnectingConnection(PoolContext& pool_context);
 
-  Attachment& get_attachment() const { return attachment_; }
-  const Layout& get_layout() const { return attachment_.layout; }
-  bool is_remote() const { return attachment_.hints != nullptr; }
+  PoolContext& get_pool_context() const { return pool_context_; }
+  const Layout& get_layout() const { return pool_context_.layout; }
+  bool is_remote() const { return pool_context_.metadata_cache != nullptr; }
   uint64_t generate_random();
-  Word get_version() const { return connection_->get_version(); }
+  Word get_version() const { return pool_connection_->get_version(); }
   // Null unless the pool is mapped.
   const PoolMemory* get_memory() const { return memory_; }
 
   // Sends no batch. Permanently false once the pool has been replaced or has lost a change.
   bool has_original_pool() const { return identity_.is_valid(memory_); }
-  // False if the next batch must reconnect or settle a write first, or would fail.
+  // False if the next batch must reconnect or resolve a write first, or would fail.
   bool is_ready() const {
-    return is_connected_ && !attachment_.is_fenced && abandoned_writes_.is_empty() &&
+    return is_connected_ && !pool_context_.is_fenced && abandoned_writes_.is_empty() &&
            has_original_pool();
   }
   // Reconnects and resolves the abandoned writes, as every batch does before it is sent.
   Result<void> ensure_ready();
   // Exempts the batches of `function` from invariant 4.
-  Result<void> run_without_settling(const auto& function) {
-    const bool was_settling = std::exchange(is_settling_, true);
+  Result<void> run_without_recovery(const auto& function) {
+    const bool was_recovering = std::exchange(is_recovering_, true);
     Result<void> result = function();
-    is_settling_ = was_settling;
+    is_recovering_ = was_recovering;
     return result;
   }
   // Reads the superblock, and fails with EIO if it belongs to another pool.
@@ -106,7 +106,7 @@ class Channel final : public PoolReader {
   // For a batch without kWrite and kStore. May fail with kConnectionBroken.
   Result<size_t> execute(std::span<PoolOperation> batch);
   // Fails with kConnectionBroken only once no operation of `batch` can still run. After ETIMEDOUT
-  // or EIO, any prefix may run until the batch is settled.
+  // or EIO, any prefix may run until the batch is resolved.
   Result<size_t> execute_writes(std::span<PoolOperation> batch);
   // For any number of reads and loads. Waits through broken connections.
   Result<void> execute_reads(std::span<PoolOperation> batch);
@@ -131,17 +131,17 @@ class Channel final : public PoolReader {
   // In these, `*stop_token` ends a wait with EINTR, and an abort with ETIMEDOUT. It may be null.
   auto run_wait(const std::stop_token* stop_token, const auto& wait);
   Result<void> ensure_connected(const std::stop_token* stop_token);
-  Result<void> reconnect(PoolConnection& connection, const std::stop_token* stop_token);
+  Result<void> reconnect(PoolConnection& pool_connection, const std::stop_token* stop_token);
   Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token);
   void abandon_connection();
 
-  Attachment& attachment_;
+  PoolContext& pool_context_;
   PoolIdentity& identity_;
-  DeferredTasks<Channel&>& abandoned_writes_;
-  std::unique_ptr<PoolConnection> connection_;
+  DeferredTasks<ReconnectingConnection&>& abandoned_writes_;
+  std::unique_ptr<PoolConnection> pool_connection_;
   const PoolMemory* memory_;
   bool is_connected_;
-  bool is_settling_ = false;
+  bool is_recovering_ = false;
   std::stop_token abort_token_;
   std::stop_source wait_source_{std::nostopstate};  // Used by run_wait().
   const std::stop_token* stop_token_ = nullptr;

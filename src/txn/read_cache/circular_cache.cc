@@ -16,7 +16,8 @@ uint16_t get_hash_tag(uint64_t hash) { return static_cast<uint16_t>(hash >> 48);
 
 }  // namespace
 
-std::optional<std::span<const std::byte>> HintLog::find_value(std::span<const std::byte> key) {
+std::optional<std::span<const std::byte>> CircularCache::find_value(
+    std::span<const std::byte> key) {
   Entry* entry = find_entry(key, hash_bytes(key));
   if (entry == nullptr) return std::nullopt;
   if (get_age(*entry) > log_size_ / 2) {
@@ -27,7 +28,7 @@ std::optional<std::span<const std::byte>> HintLog::find_value(std::span<const st
   return get_value(*entry);
 }
 
-std::span<std::byte> HintLog::allocate_value(std::span<const std::byte> key, size_t size) {
+std::span<std::byte> CircularCache::allocate_value(std::span<const std::byte> key, size_t size) {
   const uint64_t hash = hash_bytes(key);
   Entry* entry = find_entry(key, hash);
   if (entry == nullptr) {
@@ -43,11 +44,11 @@ std::span<std::byte> HintLog::allocate_value(std::span<const std::byte> key, siz
   return get_value(*entry);
 }
 
-void HintLog::erase_key(std::span<const std::byte> key) {
+void CircularCache::erase_key(std::span<const std::byte> key) {
   if (Entry* entry = find_entry(key, hash_bytes(key))) *entry = {};
 }
 
-HintLog::Entry* HintLog::find_entry(std::span<const std::byte> key, uint64_t hash) {
+CircularCache::Entry* CircularCache::find_entry(std::span<const std::byte> key, uint64_t hash) {
   for (Entry& entry : sets_[hash & (sets_.size() - 1)]) {
     if (entry.hash_tag == get_hash_tag(hash) && entry.key_size == key.size() &&
         get_age(entry) <= log_size_ && std::memcmp(get_key(entry), key.data(), key.size()) == 0) {
@@ -58,7 +59,7 @@ HintLog::Entry* HintLog::find_entry(std::span<const std::byte> key, uint64_t has
 }
 
 // An entry is contiguous, so it skips the end of the log if it does not fit there.
-void HintLog::assign_position(Entry& entry) {
+void CircularCache::assign_position(Entry& entry) {
   const size_t size = entry.key_size + entry.value_size;
   const size_t remaining_size = log_size_ - (end_position_ & (log_size_ - 1));
   entry.position = end_position_ + (size > remaining_size ? remaining_size : 0);

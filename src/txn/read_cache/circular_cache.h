@@ -12,11 +12,11 @@ namespace poolfs {
 // A map of byte strings in a fixed amount of memory: a circular log of entries, and a
 // set-associative index of their positions. It may drop any entry, and drops the least recently
 // used first. Not thread-safe.
-class HintLog {
+class CircularCache {
  public:
   // `entry_count` is a power of two, and at least 4. The log has `mean_entry_size` bytes for each,
   // a power of two. No entry may be larger than an eighth of the log.
-  HintLog(size_t entry_count, size_t mean_entry_size)
+  CircularCache(size_t entry_count, size_t mean_entry_size)
       : sets_(entry_count / kWayCount),
         log_size_(entry_count * mean_entry_size),
         log_(std::make_unique_for_overwrite<std::byte[]>(log_size_)) {}

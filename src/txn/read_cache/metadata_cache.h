@@ -1,4 +1,4 @@
-// What a host remembers of the pool. Nothing here is trusted: a transaction that uses a hint
+// What a host remembers of the pool. Nothing here is trusted: a transaction that uses a cached word
 // validates it before it returns or commits (R3).
 #pragma once
 
@@ -18,7 +18,7 @@ namespace poolfs {
 // A copy of bytes that were reachable from the word at `guard_address` while it held `guard`. A
 // word never holds the same 16 bytes twice, and reachable bytes are immutable (R1). So the copy is
 // current whenever a load of `guard_address` returns `guard`.
-struct CopyHint {
+struct CachedCopy {
   PoolOffset guard_address{};
   Word guard;
   std::vector<std::byte> bytes;
@@ -27,25 +27,25 @@ struct CopyHint {
 // A key was absent while the version word of its home bucket held `guard`. Inserting the key
 // changes that word (R5), so the key is absent for as long as the word is unchanged. `free_slot`,
 // at probe `position`, was empty then.
-struct AbsenceHint {
+struct CachedAbsence {
   Word guard;
   SlotIndex free_slot{};
   uint32_t position = 0;
 };
 
-// A thread-safe HintLog of typed keys and values. Each is trivially copyable, except that a key may
-// be a string, and a value a CopyHint.
+// A thread-safe CircularCache of typed keys and values. Each is trivially copyable, except that a
+// key may be a string, and a value a CachedCopy.
 template <typename Key, typename Value>
-class HintMap {
+class CacheMap {
  public:
-  HintMap(size_t entry_count, size_t mean_entry_size) : log_(entry_count, mean_entry_size) {}
+  CacheMap(size_t entry_count, size_t mean_entry_size) : log_(entry_count, mean_entry_size) {}
 
   std::optional<Value> find(const Key& key) {
     const std::scoped_lock lock(mutex_);
     auto bytes = log_.find_value(get_key_bytes(key));
     if (!bytes) return std::nullopt;
     Value value;
-    if constexpr (std::is_same_v<Value, CopyHint>) {
+    if constexpr (std::is_same_v<Value, CachedCopy>) {
       bytes = read_field(read_field(*bytes, value.guard_address), value.guard);
       value.bytes.assign(bytes->begin(), bytes->end());
     } else {
@@ -56,7 +56,7 @@ class HintMap {
 
   void insert(const Key& key, const Value& value) {
     const std::scoped_lock lock(mutex_);
-    if constexpr (std::is_same_v<Value, CopyHint>) {
+    if constexpr (std::is_same_v<Value, CachedCopy>) {
       const size_t size = sizeof(value.guard_address) + sizeof(value.guard) + value.bytes.size();
       auto bytes = log_.allocate_value(get_key_bytes(key), size);
       bytes = copy_bytes(get_bytes(value.guard_address), bytes);
@@ -88,22 +88,22 @@ class HintMap {
   }
 
   std::mutex mutex_;
-  HintLog log_;
+  CircularCache log_;
 };
 
 // Only a remote host keeps these: a mapped host reads the pool as fast as its own memory.
-struct HintCache {
+struct MetadataCache {
   // `word_count` is a power of two, and at least 1,024. The cache takes 136 bytes for each.
-  explicit HintCache(size_t word_count)
+  explicit MetadataCache(size_t word_count)
       : words(word_count, 32), copies(word_count / 4, 256), absences(word_count / 4, 64) {}
 
   void update_word(PoolOffset address, const Word& word) {
     is_clean(word) ? words.insert(address, word) : words.erase(address);
   }
 
-  HintMap<PoolOffset, Word> words;
-  HintMap<PoolOffset, CopyHint> copies;
-  HintMap<std::string, AbsenceHint> absences;
+  CacheMap<PoolOffset, Word> words;
+  CacheMap<PoolOffset, CachedCopy> copies;
+  CacheMap<std::string, CachedAbsence> absences;
 };
 
 // The slots in which recently used keys were found, by hash. Copies share their entries.

@@ -77,7 +77,8 @@ void Snapshot::build_batch(std::vector<PoolOperation>& batch) {
   }
 }
 
-void Snapshot::collect_results(std::span<const PoolOperation> batch, HintCache& hints) {
+void Snapshot::collect_results(std::span<const PoolOperation> batch,
+                               MetadataCache& metadata_cache) {
   clear_results();
   auto repetition = batch.begin() + std::ssize(steps_);
   for (size_t index = 0; index < steps_.size(); ++index) {
@@ -98,7 +99,7 @@ void Snapshot::collect_results(std::span<const PoolOperation> batch, HintCache& 
       } else {
         words_.push_back({word, address, is_stable});
       }
-      hints.update_word(address, word);
+      metadata_cache.update_word(address, word);
     }
   }
 
@@ -115,8 +116,8 @@ void Snapshot::collect_results(std::span<const PoolOperation> batch, HintCache& 
     } else {
       const auto record =
           bytes.first(std::min<size_t>(RecordReference(guard->word.value).get_size(), range.size));
-      hints.copies.insert(range.offset,
-                          {guard->address, guard->word, {record.begin(), record.end()}});
+      metadata_cache.copies.insert(range.offset,
+                                   {guard->address, guard->word, {record.begin(), record.end()}});
     }
   }
 }

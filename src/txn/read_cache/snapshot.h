@@ -47,8 +47,8 @@ class Snapshot {
   // Replaces `batch` by the added steps, followed by the second load of each word (invariant 1).
   void build_batch(std::vector<PoolOperation>& batch);
   // Takes the results from `batch`, which build_batch() made and which has run. They replace the
-  // previous results, and are copied to `hints`.
-  void collect_results(std::span<const PoolOperation> batch, HintCache& hints);
+  // previous results, and are copied to `metadata_cache`.
+  void collect_results(std::span<const PoolOperation> batch, MetadataCache& metadata_cache);
   void clear_steps() { steps_.clear(); }
   void clear_results() {
     words_.clear();

@@ -16,7 +16,7 @@
 namespace poolfs::test {
 namespace {
 
-using namespace direct;
+using namespace run;
 
 constexpr std::string_view kSecret = "secret content";
 constexpr uint32_t kUser = 1000;
@@ -50,9 +50,9 @@ class FuzzedMount {
   void run_session(std::span<const uint8_t> input) {
     UserQuotas quotas;
     {
-      Session session(*file_system_, kernel_, make_caller(kUser, kUser, {}), quotas);
+      ProcessSession session(*file_system_, kernel_, make_caller(kUser, kUser, {}), quotas);
       session.grant_access();
-      constexpr size_t kRequestSize = sizeof(Request) + kFuzzedDataSize;
+      constexpr size_t kRequestSize = sizeof(RpcRequest) + kFuzzedDataSize;
       for (; input.size() >= kRequestSize; input = input.subspan(kRequestSize)) {
         run_request(session, input.data());
       }
@@ -84,10 +84,10 @@ class FuzzedMount {
     return times;
   }
 
-  void run_request(Session& session, const uint8_t* bytes) {
+  void run_request(ProcessSession& session, const uint8_t* bytes) {
     Slot& slot = *slot_;
-    std::memcpy(&slot.request, bytes, sizeof(Request));
-    std::memcpy(slot.data.data(), bytes + sizeof(Request), kFuzzedDataSize);
+    std::memcpy(&slot.request, bytes, sizeof(RpcRequest));
+    std::memcpy(slot.data.data(), bytes + sizeof(RpcRequest), kFuzzedDataSize);
     if (uint64_t& id = slot.request.directory_id; id < kFuzzedInodeCount) {
       id = static_cast<uint64_t>(id == 0 ? start_directory_ : protected_inodes_.at(id - 1));
     }

@@ -15,12 +15,13 @@ namespace {
 // Creates a TCP socket, and applies `attach` (bind or connect) to it.
 FileDescriptor open_socket(const std::string& address, decltype(&connect) attach) {
   const size_t colon = address.rfind(':');
-  addrinfo hints{};
-  hints.ai_family = AF_INET;
-  hints.ai_socktype = SOCK_STREAM;
+  addrinfo metadata_cache{};
+  metadata_cache.ai_family = AF_INET;
+  metadata_cache.ai_socktype = SOCK_STREAM;
   addrinfo* found = nullptr;
   if (colon == std::string::npos ||
-      getaddrinfo(address.substr(0, colon).c_str(), &address[colon + 1], &hints, &found) != 0) {
+      getaddrinfo(address.substr(0, colon).c_str(), &address[colon + 1], &metadata_cache, &found) !=
+          0) {
     throw std::runtime_error(fmt::format("clock address {}: expected a known HOST:PORT", address));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);

@@ -217,8 +217,8 @@ void Experiment::finish() {
   if (options_.should_preload) {
     uint64_t served_count = 0;
     for (int host = 0; host < options_.host_count; ++host)
-      served_count += cluster_.count_direct_calls(host);
-    fmt::print("  the current daemons count {} direct calls\n", served_count);
+      served_count += cluster_.count_emulated_calls(host);
+    fmt::print("  the current daemons count {} emulated calls\n", served_count);
     require_coverage(served_count > 0, "no call was served directly");
   }
   for (const int host : {0, options_.host_count - 1}) {

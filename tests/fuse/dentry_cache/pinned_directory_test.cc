@@ -173,16 +173,16 @@ POOLFS_INSTANTIATE_MOUNT_TEST(PinnedDirectoryTest);
 
 // A daemon thread can pause between its lookup in the pool and its choice of the node.
 TEST(PinnedNodeTest, DelayedLookupNeitherMovesNorPinsANode) {
-  using Clock = fuse::DirectoryTree::Clock;
+  using Clock = fuse::DentryMirror::Clock;
   fuse::NodeTable nodes({.inode = kRootInode, .mode = S_IFDIR});
-  fuse::DirectoryTree tree(nodes);
+  fuse::DentryMirror tree(nodes);
   const Clock::time_point start_time = Clock::now();
   const auto bind_name = [&](const char* name, bool is_pinned) {
     return tree.bind_directory({FUSE_ROOT_ID, name},
                                {.inode = InodeNumber{2}, .mode = S_IFDIR, .is_pinned = is_pinned},
                                {}, start_time, 0);
   };
-  const fuse::DirectoryTree::Binding pinned = bind_name("new", true);
+  const fuse::DentryMirror::Binding pinned = bind_name("new", true);
   EXPECT_TRUE(pinned.is_pinned);
   EXPECT_NE(bind_name("old", false).node_id, pinned.node_id);
   tree.begin_unpin();

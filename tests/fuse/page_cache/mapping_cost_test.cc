@@ -26,7 +26,7 @@ int store_and_rename(const Path& path) {
 
 using MappingCostTest = ObservedMountTest;
 
-TEST_P(MappingCostTest, RenameSavesStoresWhileTheRootDirectoryIsLocked) {
+TEST_P(MappingCostTest, RenameFlushesDirtyPagesWhileTheRootDirectoryIsLocked) {
   start_hosts();
   if (!check_shared_mapping_support(remote_)) return;
   create_directory(remote_ / "directory");
@@ -72,7 +72,7 @@ POOLFS_INSTANTIATE_MOUNT_TEST_ON(MappingCostTest, get_remote_transports());
 
 using MovedMountPointTest = TwoMountTest;
 
-TEST_P(MovedMountPointTest, DaemonStillSavesStoresAndUpdatesTheSize) {
+TEST_P(MovedMountPointTest, DaemonStillFlushesDirtyPagesAndUpdatesTheSize) {
   write_file(second_ / "log", "a");
   const FileDescriptor log = open_file(first_ / "log", O_RDONLY);
   const Mapping mapping(log, 2, PROT_READ, MAP_PRIVATE);

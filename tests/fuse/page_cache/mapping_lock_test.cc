@@ -11,7 +11,7 @@
 namespace poolfs::test {
 namespace {
 
-class MappingClaimTest : public TwoMountTest {
+class MappingLockTest : public TwoMountTest {
  protected:
   void SetUp() override {
     TwoMountTest::SetUp();
@@ -24,7 +24,7 @@ class MappingClaimTest : public TwoMountTest {
   }
 };
 
-TEST_P(MappingClaimTest, SecondHostGetsSigbusUntilTheFirstHasFinished) {
+TEST_P(MappingLockTest, SecondHostGetsSigbusUntilTheFirstHasFinished) {
   if (!check_shared_mapping_support(first_)) return;
   {
     const FileDescriptor file = open_file(first_ / "file", O_RDWR);
@@ -37,7 +37,7 @@ TEST_P(MappingClaimTest, SecondHostGetsSigbusUntilTheFirstHasFinished) {
   EXPECT_EQ(read_file(first_ / "file"), "a.cd");
 }
 
-TEST_P(MappingClaimTest, RefusalDoesNotAffectALaterOpen) {
+TEST_P(MappingLockTest, RefusalDoesNotAffectALaterOpen) {
   if (!check_shared_mapping_support(first_)) return;
   const SharedMapping refused_mapping(open_file(second_ / "file", O_RDWR), 4);
   {
@@ -48,7 +48,7 @@ TEST_P(MappingClaimTest, RefusalDoesNotAffectALaterOpen) {
   EXPECT_EQ(try_mapped_store(second_ / "file", 3, 'd'), 0);
 }
 
-TEST_P(MappingClaimTest, ClaimOutlastsTheDescriptorAndCoversEveryName) {
+TEST_P(MappingLockTest, MappingLockOutlastsTheDescriptorAndCoversEveryName) {
   if (!check_shared_mapping_support(first_)) return;
   create_hard_link(first_ / "file", first_ / "link");
   const SharedMapping mapping(open_file(first_ / "file", O_RDWR), 4);
@@ -58,7 +58,7 @@ TEST_P(MappingClaimTest, ClaimOutlastsTheDescriptorAndCoversEveryName) {
   EXPECT_EQ(try_mapped_store(second_ / "link", 2, 'X'), SIGBUS);
 }
 
-TEST_P(MappingClaimTest, PageThatWasCachedBeforeTheWritableOpenIsClaimedToo) {
+TEST_P(MappingLockTest, PageThatWasCachedBeforeTheWritableOpenNeedsTheLockToo) {
   if (!check_shared_mapping_support(first_)) return;
   const FileDescriptor reader = open_file(second_ / "file", O_RDONLY);
   const Mapping read_only_mapping(reader, 4, PROT_READ, MAP_SHARED);
@@ -68,7 +68,7 @@ TEST_P(MappingClaimTest, PageThatWasCachedBeforeTheWritableOpenIsClaimedToo) {
   EXPECT_EQ(try_mapped_store(second_ / "file", 0, 'X'), SIGBUS);
 }
 
-TEST_P(MappingClaimTest, PageThatSendfileCachedIsClaimedToo) {
+TEST_P(MappingLockTest, PageThatSendfileCachedNeedsTheLockToo) {
   if (!check_shared_mapping_support(first_)) return;
   const FileDescriptor file = open_file(first_ / "file", O_RDWR);
   const SharedMapping mapping(file, 4);
@@ -78,7 +78,7 @@ TEST_P(MappingClaimTest, PageThatSendfileCachedIsClaimedToo) {
   EXPECT_EQ(try_mapped_store(second_ / "file", 1, 'X'), SIGBUS);
 }
 
-TEST_P(MappingClaimTest, ClaimBlocksNoReadWriteLockOrReadOnlyMapping) {
+TEST_P(MappingLockTest, MappingLockBlocksNoReadWriteLockOrReadOnlyMapping) {
   if (!check_shared_mapping_support(first_)) return;
   const SharedMapping mapping(open_file(first_ / "file", O_RDWR), 4);
   mapping.store_byte(0, 'a');
@@ -92,7 +92,7 @@ TEST_P(MappingClaimTest, ClaimBlocksNoReadWriteLockOrReadOnlyMapping) {
   EXPECT_EQ(read_range(file, 0, 4), "ab..");
 }
 
-TEST_P(MappingClaimTest, DeathOfTheHostEndsItsClaim) {
+TEST_P(MappingLockTest, DeathOfTheHostEndsItsMappingLock) {
   if (!check_shared_mapping_support(first_)) return;
   const SharedMapping mapping(open_file(first_ / "file", O_RDWR), 4);
   mapping.store_byte(0, 'a');
@@ -103,7 +103,7 @@ TEST_P(MappingClaimTest, DeathOfTheHostEndsItsClaim) {
   EXPECT_EQ(read_file(second_ / "file"), "a.c.");
 }
 
-TEST_P(MappingClaimTest, HostsThatAlternateLoseNoIncrement) {
+TEST_P(MappingLockTest, HostsThatAlternateLoseNoIncrement) {
   if (!check_shared_mapping_support(first_)) return;
   // These keep each host's kernel inode, and with it the pages of earlier rounds.
   const std::array readers = {open_file(first_ / "file", O_RDONLY),
@@ -117,7 +117,7 @@ TEST_P(MappingClaimTest, HostsThatAlternateLoseNoIncrement) {
   EXPECT_EQ(read_range(readers[0], 0, 1)[0], '.' + 20);
 }
 
-TEST_P(MappingClaimTest, EveryIncrementUnderALockIsSavedOrRaisesSigbus) {
+TEST_P(MappingLockTest, EveryIncrementUnderALockIsSavedOrRaisesSigbus) {
   if (!check_shared_mapping_support(first_)) return;
   const std::array files = {open_file(first_ / "file", O_RDWR),
                             open_file(second_ / "file", O_RDWR)};
@@ -135,7 +135,7 @@ TEST_P(MappingClaimTest, EveryIncrementUnderALockIsSavedOrRaisesSigbus) {
   EXPECT_EQ(read_range(files[1], 0, 1)[0], '.' + increment_count);
 }
 
-TEST_P(MappingClaimTest, HostsThatLockMapAndUnmapInTurnGetNoSigbus) {
+TEST_P(MappingLockTest, HostsThatLockMapAndUnmapInTurnGetNoSigbus) {
   if (!check_shared_mapping_support(first_)) return;
   const std::array files = {open_file(first_ / "file", O_RDWR),
                             open_file(second_ / "file", O_RDWR)};
@@ -151,7 +151,7 @@ TEST_P(MappingClaimTest, HostsThatLockMapAndUnmapInTurnGetNoSigbus) {
   EXPECT_EQ(read_range(files[0], 0, 1)[0], '.' + 12);
 }
 
-TEST_P(MappingClaimTest, DescriptorWithoutAMappingKeepsNoClaim) {
+TEST_P(MappingLockTest, DescriptorWithoutAMappingKeepsNoMappingLock) {
   if (!check_shared_mapping_support(first_)) return;
   const FileDescriptor idle_file = open_file(first_ / "file", O_RDWR);
   EXPECT_EQ(try_mapped_store(first_ / "file", 0, 'a'), 0);
@@ -160,7 +160,7 @@ TEST_P(MappingClaimTest, DescriptorWithoutAMappingKeepsNoClaim) {
 
 // mmap() sends no request, so the daemon cannot tell whether `file` has a mapping. If it has one,
 // that can store into a page of the read-only mapping, again without a request.
-TEST_P(MappingClaimTest, ReadOnlyMappingNeedsTheClaimWhileItsHostHasAWritableDescriptor) {
+TEST_P(MappingLockTest, ReadOnlyMappingNeedsTheMappingLockWhileItsHostHasAWritableDescriptor) {
   if (!check_shared_mapping_support(first_)) return;
   const SharedMapping claimer(open_file(first_ / "file", O_RDWR), 4);
   claimer.load_byte(0);
@@ -172,7 +172,7 @@ TEST_P(MappingClaimTest, ReadOnlyMappingNeedsTheClaimWhileItsHostHasAWritableDes
   EXPECT_TRUE(wait_until(try_load));
 }
 
-POOLFS_INSTANTIATE_MOUNT_TEST(MappingClaimTest);
+POOLFS_INSTANTIATE_MOUNT_TEST(MappingLockTest);
 
 class SqliteTest : public TwoMountTest {
  protected:

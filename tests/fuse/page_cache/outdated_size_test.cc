@@ -24,7 +24,7 @@ POOLFS_INSTANTIATE_MOUNT_TEST(OutdatedSizeTest);
 
 TEST_P(OutdatedSizeTest, LockUpdatesTheSizeOfAFileThatWasMappedBeforeItsLastClose) {
   EXPECT_EQ(Mapping(open_log(), 4, PROT_READ, MAP_PRIVATE).get_content(), "old;");
-  // The claim of the second host's page fault succeeds only after the first host's RELEASE.
+  // The mapping lock of the second host's page fault succeeds only after the first host's RELEASE.
   EXPECT_EQ(Mapping(open_file(second_ / "log", O_RDWR), 4, PROT_READ, MAP_PRIVATE).get_content(),
             "old;");
   const FileDescriptor file = open_file(first_ / "log", O_WRONLY | O_APPEND);

@@ -199,7 +199,7 @@ TEST_P(MappedSpaceTest, AllocatedFileCanBeFaultedInOnAFullPool) {
   EXPECT_EQ(store_to_pages(SharedMapping(file, kFileSize), 0), kFileSize / kPageSize);
 }
 
-// The claim of a mapping takes a record.
+// The mapping lock takes a record.
 TEST_P(MappedSpaceTest, StoreFailsAtItsFaultIfNoRecordIsFree) {
   if (!check_shared_mapping_support(first_)) return;
   const FileDescriptor file = open_file(first_ / "file", O_RDWR | O_CREAT);

@@ -64,7 +64,7 @@ class WriteBackTest : public TwoMountTest {
   }
 
   // Stores under each kind of write lock on `lock_file`, and then changes the lock to `type`.
-  void expect_lock_change_saves_stores(const FileDescriptor& lock_file, short type) {
+  void expect_lock_change_flushes_dirty_pages(const FileDescriptor& lock_file, short type) {
     char value = 'a';
     for (const LockKind kind : kLockKinds) {
       set_lock(lock_file, kind, F_WRLCK);
@@ -213,20 +213,20 @@ TEST_P(WriteBackTest, StoreAfterAnExplicitModificationTimeAdvancesIt) {
   }
 }
 
-TEST_P(WriteBackTest, UnlockSavesStores) {
-  if (map_file()) expect_lock_change_saves_stores(file_, F_UNLCK);
+TEST_P(WriteBackTest, UnlockFlushesDirtyPages) {
+  if (map_file()) expect_lock_change_flushes_dirty_pages(file_, F_UNLCK);
 }
 
-TEST_P(WriteBackTest, DowngradeOfALockSavesStores) {
-  if (map_file()) expect_lock_change_saves_stores(file_, F_RDLCK);
+TEST_P(WriteBackTest, DowngradeOfALockFlushesDirtyPages) {
+  if (map_file()) expect_lock_change_flushes_dirty_pages(file_, F_RDLCK);
 }
 
-TEST_P(WriteBackTest, UnlockOfAnotherFileSavesStores) {
+TEST_P(WriteBackTest, UnlockOfAnotherFileFlushesDirtyPages) {
   if (!map_file()) return;
-  expect_lock_change_saves_stores(open_file(first_ / "lock", O_RDWR | O_CREAT), F_UNLCK);
+  expect_lock_change_flushes_dirty_pages(open_file(first_ / "lock", O_RDWR | O_CREAT), F_UNLCK);
 }
 
-TEST_P(WriteBackTest, CloseOfALockFileSavesStores) {
+TEST_P(WriteBackTest, CloseOfALockFileFlushesDirtyPages) {
   if (!map_file()) return;
   char value = 'a';
   for (const LockKind kind : kLockKinds) {
@@ -240,7 +240,7 @@ TEST_P(WriteBackTest, CloseOfALockFileSavesStores) {
   }
 }
 
-TEST_P(WriteBackTest, RenameAndLinkSaveStores) {
+TEST_P(WriteBackTest, RenameAndLinkFlushDirtyPages) {
   if (!map_file()) return;
   file_.reset();
   mapping_->store_byte(0, 'a');

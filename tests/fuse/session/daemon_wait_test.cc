@@ -103,7 +103,7 @@ TEST_P(DaemonWaitTest, UnmountSucceedsAfterADirectoryWasOpenOnTwoHosts) {
   }
 }
 
-TEST_P(DaemonWaitTest, UnmountSucceedsAfterAnUnlockHasSavedStores) {
+TEST_P(DaemonWaitTest, UnmountSucceedsAfterAnUnlockHasFlushedDirtyPages) {
   if (!check_shared_mapping_support(first_)) return;
   write_file(first_ / "file", "....");
   for (int round = 0; round < kRoundCount; ++round) {

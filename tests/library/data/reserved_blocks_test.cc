@@ -64,8 +64,8 @@ class ReservedBlocksTest : public LibraryTest {
     return content;
   }
 
-  static void save_stores(File& file, uint64_t offset, std::string_view original,
-                          std::string_view modified) {
+  static void flush_dirty_pages(File& file, uint64_t offset, std::string_view original,
+                                std::string_view modified) {
     REQUIRE(file.save_mapped_stores({}, {offset, view_bytes(original), view_bytes(modified)}));
   }
 
@@ -103,7 +103,7 @@ TEST_P(ReservedBlocksTest, ShrunkFileKeepsItsReservation) {
     // A new handle finds that earlier writes have used up some spare blocks.
     if (offset % (100 * kBlockSize) == 0) file_ = REQUIRE(first_.open("file", O_RDWR));
     REQUIRE(file_->read_mapped_range({}, offset, std::as_writable_bytes(std::span(page))));
-    save_stores(*file_, offset, page, std::string(kBlockSize, 'x'));
+    flush_dirty_pages(*file_, offset, page, std::string(kBlockSize, 'x'));
   });
   EXPECT_TRUE(REQUIRE(second_.read_file("file")) == std::string(kSize, 'x'));
   ASSERT_OK(file_->set_attributes({}, {.size = 1}));
@@ -171,13 +171,14 @@ TEST_P(ReservedBlocksTest, MappedStoresAreSavedRepeatedlyOnAFullPool) {
   const std::string first = generate_content(9, kSize);
   const std::string second = generate_content(1, kSize);
   write_shuffled_blocks([&](uint64_t offset) {
-    save_stores(file, offset, first.substr(offset, kBlockSize), second.substr(offset, kBlockSize));
+    flush_dirty_pages(file, offset, first.substr(offset, kBlockSize),
+                      second.substr(offset, kBlockSize));
   });
   EXPECT_TRUE(REQUIRE(second_.read_file("base_file")) == second);
   for (uint64_t offset = 0; offset < kSize; offset += kMaxAtomicWriteSize) {
     fill_pool();
-    save_stores(file, offset, second.substr(offset, kMaxAtomicWriteSize),
-                first.substr(offset, kMaxAtomicWriteSize));
+    flush_dirty_pages(file, offset, second.substr(offset, kMaxAtomicWriteSize),
+                      first.substr(offset, kMaxAtomicWriteSize));
   }
   EXPECT_TRUE(REQUIRE(second_.read_file("base_file")) == first);
 }
@@ -185,16 +186,16 @@ TEST_P(ReservedBlocksTest, MappedStoresAreSavedRepeatedlyOnAFullPool) {
 TEST_P(ReservedBlocksTest, MappedStoresKeepOtherWritesAndTheSize) {
   file_->track_content_version(content_version_);
   ASSERT_OK(second_.write_file("file", "aXcd"));
-  save_stores(*file_, 0, "abcdef", "AbCdEF");
+  flush_dirty_pages(*file_, 0, "abcdef", "AbCdEF");
   EXPECT_EQ(REQUIRE(second_.read_file("file")), "AXCd");
   EXPECT_EQ(content_version_, 0) << "another host's change must stay visible in the version";
   content_version_ = REQUIRE(second_.get_attributes("file")).content_version;
   EXPECT_EQ(read_mapped_content(*file_), "AXCd");
-  save_stores(*file_, 0, "AXCd", "AXCD");
+  flush_dirty_pages(*file_, 0, "AXCd", "AXCD");
   EXPECT_EQ(content_version_, REQUIRE(second_.get_attributes("file")).content_version);
 }
 
-TEST_P(ReservedBlocksTest, OneHostAtATimeClaimsAMapping) {
+TEST_P(ReservedBlocksTest, OneHostAtATimeHoldsTheMappingLock) {
   File other = REQUIRE(second_.open("file", O_RDWR));
   ASSERT_OK(file_->claim_mapping({}));
   EXPECT_ERRNO(other.claim_mapping({}), EBUSY);

@@ -132,25 +132,26 @@ TEST_P(HostFailureTest, RunningHostIsFencedOnlyThroughServer) {
 
 // An operator on another machine cannot remove the state file.
 TEST_P(HostFailureTest, FencedHostRemovesItsStateFile) {
-  const auto attachment = REQUIRE(attach_pool(pool_->open(), environment_));
-  Channel channel(*attachment);
+  const auto pool_context = REQUIRE(attach_pool(pool_->open(), environment_));
+  ReconnectingConnection connection(*pool_context);
   const HostIndex index{second_->get_host_index()};
-  const Word word = REQUIRE(load_word(channel, attachment->layout.get_host_word(index)));
+  const Word word = REQUIRE(load_word(connection, pool_context->layout.get_host_word(index)));
   const uint64_t incarnation = HostRecord::decode(word.value).incarnation;
   const HostState state = second_->is_remote() ? HostState::kFenced : HostState::kDead;
-  ASSERT_TRUE(REQUIRE(change_host_state(channel, index, word, state)));
+  ASSERT_TRUE(REQUIRE(change_host_state(connection, index, word, state)));
   EXPECT_EQ(environment_.probe_liveness(incarnation), Liveness::kRunning);
   ASSERT_OK(second_->run_maintenance());
   EXPECT_EQ(environment_.probe_liveness(incarnation), Liveness::kUnknown);
 }
 
 TEST_P(HostFailureTest, FencedIncarnationsAreDestroyed) {
-  const auto attachment = REQUIRE(attach_pool(pool_->open(), environment_));
-  Channel channel(*attachment);
+  const auto pool_context = REQUIRE(attach_pool(pool_->open(), environment_));
+  ReconnectingConnection connection(*pool_context);
   const auto fence_and_count_descriptors = [&] {
     const HostIndex index{second_->get_host_index()};
-    const Word word = REQUIRE(load_word(channel, attachment->layout.get_host_word(index)));
-    EXPECT_TRUE(REQUIRE(declare_dead(channel, index, HostRecord::decode(word.value).incarnation)));
+    const Word word = REQUIRE(load_word(connection, pool_context->layout.get_host_word(index)));
+    EXPECT_TRUE(
+        REQUIRE(declare_dead(connection, index, HostRecord::decode(word.value).incarnation)));
     for (int step = 0; step < 2; ++step) REQUIRE(second_->run_maintenance());
     REQUIRE(second_.write_file("file", "content"));
     return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
@@ -165,10 +166,10 @@ TEST_P(HostFailureTest, FencedIncarnationsAreDestroyed) {
 }
 
 TEST_P(HostFailureTest, IncarnationStaysInUseWhileAWorkerIsBorrowed) {
-  const auto attachment = REQUIRE(attach_pool(pool_->open(), environment_));
-  Channel channel(*attachment);
-  const auto host = REQUIRE(Host::join(channel));
-  WorkerPool workers(attachment->layout, environment_);
+  const auto pool_context = REQUIRE(attach_pool(pool_->open(), environment_));
+  ReconnectingConnection connection(*pool_context);
+  const auto host = REQUIRE(Host::join(connection));
+  WorkerPool workers(pool_context->layout, environment_);
   workers.set_latest_host(*host);
   for (const WorkerKind kind : {WorkerKind::kReader, WorkerKind::kWriter}) {
     size_t index = 0;
@@ -182,12 +183,13 @@ TEST_P(HostFailureTest, IncarnationStaysInUseWhileAWorkerIsBorrowed) {
 }
 
 TEST_P(HostFailureTest, StatusDoesNotNameARecordsPreviousOwner) {
-  const auto attachment = REQUIRE(attach_pool(pool_->open(), environment_));
-  Channel channel(*attachment);
+  const auto pool_context = REQUIRE(attach_pool(pool_->open(), environment_));
+  ReconnectingConnection connection(*pool_context);
   const uint32_t index = pool_->join_host()->get_host_index();
-  const PoolOffset address = attachment->layout.get_host_word(HostIndex{index});
+  const PoolOffset address = pool_context->layout.get_host_word(HostIndex{index});
   const auto store_record = [&](uint64_t value) {
-    ASSERT_TRUE(REQUIRE(swap_word(channel, address, REQUIRE(load_word(channel, address)), value)));
+    ASSERT_TRUE(
+        REQUIRE(swap_word(connection, address, REQUIRE(load_word(connection, address)), value)));
   };
   store_record(HostRecord{HostState::kLive, false, 1}.encode());
   const PoolStatus status = pool_->read_status();

@@ -14,16 +14,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kRingCapacity = 128;
-// Each batch of a listing finds a writer's ring overrun.
-constexpr int kChangesPerBatch = 2 * kRingCapacity;
+constexpr int kRemovalLogCapacity = 128;
+// Each batch of a listing finds a writer's removal log overrun.
+constexpr int kChangesPerBatch = 2 * kRemovalLogCapacity;
 // A listing that has not ended after this many batches is interrupted.
 constexpr uint64_t kMaxBatchCount = 400;
 
 class ListingCostTest : public ManualClockTest {
  protected:
   void SetUp() override {
-    create_pool({.format = {.max_entries = 50'000, .ring_capacity = kRingCapacity},
+    create_pool({.format = {.max_entries = 50'000, .removal_log_capacity = kRemovalLogCapacity},
                  .populate_base =
                      [](const std::filesystem::path& base) {
                        std::filesystem::create_directories(base / "base");
@@ -96,7 +96,7 @@ class ListingCostTest : public ManualClockTest {
       generations.at(std::stoi(name)) = std::stoi(name.substr(name.find('.') + 1));
     EXPECT_TRUE(states.contains(generations));
     EXPECT_LT(batch_count_, kMaxBatchCount);
-    // Writers wait for an announcement.
+    // Writers wait for a priority request.
     EXPECT_EQ(lister_->get_counter(Counter::kAnnouncements), 0);
   }
 
@@ -108,7 +108,9 @@ class ListingCostTest : public ManualClockTest {
     return byte_count_;
   }
 
-  uint64_t count_retention_pages() const { return pool_->check_exactly().listing_pages.retired; }
+  uint64_t count_overflow_tree_pages() const {
+    return pool_->check_exactly().listing_pages.retired;
+  }
 
   TestHost writer_;
   TestHost lister_;
@@ -130,7 +132,7 @@ TEST_P(ListingCostTest, RenamesInAnotherDirectoryCauseNoRestart) {
     REQUIRE(second_.unlink("listed/temporary"));
     rename_files("other", kChangesPerBatch);
   });
-  EXPECT_GT(writer_->get_counter(Counter::kRingWraps), batch_count_ * kRingCapacity);
+  EXPECT_GT(writer_->get_counter(Counter::kRingWraps), batch_count_ * kRemovalLogCapacity);
   EXPECT_EQ(count_restarts(), 0);
 }
 
@@ -143,18 +145,19 @@ TEST_P(ListingCostTest, EndsWhileMappedHostRenamesAllFiles) {
     list_during_changes(directory, [&] { rename_files(directory, 2 * kChangesPerBatch); });
     EXPECT_EQ(count_restarts() - initial_restart_count, 2) << file_count;
   }
-  // The writer has copied what existed at each cut, and few of the later records.
+  // The writer has copied what existed at each snapshot version, and few of the later records.
   EXPECT_GT(rename_counts_["1"] + rename_counts_["2000"], 20'000);
   EXPECT_LT(pool_->check_exactly().records.retired, 3000);
 }
 
 TEST_P(ListingCostTest, EndsWhileHostOfSameBackendRenamesAllFiles) {
   create_files("listed", 100);
-  list_during_changes("listed", [&] { rename_files("listed", kRingCapacity); });
+  list_during_changes("listed", [&] { rename_files("listed", kRemovalLogCapacity); });
   EXPECT_EQ(count_restarts(), 2);
 }
 
-// At each request and each cut, the writer has prepared a rename that it has not committed yet.
+// At each request and each snapshot version, the writer has prepared a rename that it has not
+// committed yet.
 TEST_P(ListingCostTest, EndsAlthoughWriterIsPreemptedBeforeCommits) {
   create_files("listed", 1);
   // Both threads meet when the writer pauses, and again when it may continue.
@@ -198,28 +201,28 @@ TEST_P(ListingCostTest, EndsWhileBaseEntriesAreRenamed) {
 
 TEST_P(ListingCostTest, WriterFreesRetainedNamesAfterDeadline) {
   create_files("listed", 100);
-  list_during_changes("listed", [&] { rename_files("listed", kRingCapacity / 2); });
-  EXPECT_GT(count_retention_pages(), 0);
+  list_during_changes("listed", [&] { rename_files("listed", kRemovalLogCapacity / 2); });
+  EXPECT_GT(count_overflow_tree_pages(), 0);
   run_maintenance_for(3s, {writer_});
-  EXPECT_EQ(count_retention_pages(), 0);
+  EXPECT_EQ(count_overflow_tree_pages(), 0);
   rename_files("listed", 10);
-  EXPECT_EQ(count_retention_pages(), 0);
+  EXPECT_EQ(count_overflow_tree_pages(), 0);
 }
 
 TEST_P(ListingCostTest, AnotherHostFreesRetainedNamesOfPausedWriter) {
   create_files("listed", 100);
   writer_ = join_mapped_host();
   list_during_changes("listed", [&] { rename_files("listed", kChangesPerBatch); });
-  EXPECT_GT(count_retention_pages(), 0);
+  EXPECT_GT(count_overflow_tree_pages(), 0);
   run_maintenance_for(8s, {second_});
-  EXPECT_EQ(count_retention_pages(), 0);
+  EXPECT_EQ(count_overflow_tree_pages(), 0);
 }
 
 TEST_P(ListingCostTest, RetainedNamesNeverCauseNoSpaceError) {
   create_files("listed", 500);
   writer_ = join_mapped_host();
   list_during_changes("listed", [&] { rename_files("listed", kChangesPerBatch); });
-  EXPECT_GT(count_retention_pages(), 0);
+  EXPECT_GT(count_overflow_tree_pages(), 0);
   int file_count = 0;
   while (writer_.make_node(std::to_string(file_count), S_IFREG | 0644)) ++file_count;
   EXPECT_GT(writer_->get_counter(Counter::kNoRecordSpace), 0);
@@ -244,7 +247,7 @@ TEST_P(ListingCostTest, RepeatedListingReadsOnlyChanges) {
   // A new name is found through the index pages.
   rename_files("listed", 100);
   EXPECT_LT(count_listing_bytes("listed", kFileCount - removed_count), 3 * kFileCount);
-  // After more removals than the ring holds, all slots are loaded, but no record.
+  // After more removals than the removal log holds, all slots are loaded, but no record.
   remove_files(1024);
   EXPECT_LT(count_listing_bytes("listed", kFileCount - removed_count), 20 * kFileCount);
 }

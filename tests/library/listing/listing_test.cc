@@ -31,7 +31,7 @@ class ListingTest : public LibraryTest {
       }
       const TestHost host = pool_->join_host({.has_maintenance_thread = true});
       for (int step = 0; !stop.stop_requested(); ++step, ++step_count) change(host, index, step);
-      ring_wrap_count_ += host->get_counter(Counter::kRingWraps);
+      removal_log_wrap_count_ += host->get_counter(Counter::kRingWraps);
     });
   }
 
@@ -56,7 +56,7 @@ class ListingTest : public LibraryTest {
         });
   }
 
-  std::atomic<uint64_t> ring_wrap_count_ = 0;  // Of the writers.
+  std::atomic<uint64_t> removal_log_wrap_count_ = 0;  // Of the writers.
 };
 INSTANTIATE_FOR_BACKENDS(ListingTest);
 
@@ -84,12 +84,12 @@ TEST_P(ListingTest, MatchesSetThroughGrowthAndShrinkage) {
   }
 }
 
-// Each listing advances the previous snapshot: by the rings after few changes, and otherwise by
-// comparing all slots. Earlier snapshots must not change.
+// Each listing advances the previous snapshot: by the removal logs after few changes, and otherwise
+// by comparing all slots. Earlier snapshots must not change.
 TEST_P(ListingTest, MatchesModelAfterEachGroupOfChanges) {
   constexpr int kNameCount = 12'000;
   std::map<std::string, uint32_t> expected_types;
-  create_pool({.format = {.max_entries = 60'000, .ring_capacity = 64},
+  create_pool({.format = {.max_entries = 60'000, .removal_log_capacity = 64},
                .populate_base = [&](const std::filesystem::path& base) {
                  for (int number = 0; number < kNameCount; number += 10) {
                    std::ofstream(base / std::to_string(number));
@@ -136,10 +136,10 @@ TEST_P(ListingTest, ShowsExactlyOneNameOfEachRenamedFile) {
   check_renames_are_atomic(200);
 }
 
-TEST_P(ListingTest, ShowsExactlyOneNameWhenRingsWrap) {
-  create_pool({.format = {.ring_capacity = 8}});
+TEST_P(ListingTest, ShowsExactlyOneNameWhenRemovalLogsWrap) {
+  create_pool({.format = {.removal_log_capacity = 8}});
   check_renames_are_atomic(10);
-  EXPECT_GT(ring_wrap_count_, 2000);
+  EXPECT_GT(removal_log_wrap_count_, 2000);
 }
 
 // A writer creates N + 1 before it removes N, so a snapshot has one or two consecutive numbers.

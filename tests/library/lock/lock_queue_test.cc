@@ -56,17 +56,17 @@ class LockQueueTest : public ManualClockTest {
     return queue;
   }
 
-  // Waits on the first host. Returns the number of turn timeouts until it had the lock.
+  // Waits on the first host. Returns the number of handoff timeouts until it had the lock.
   int64_t count_timeouts_for_lock(const FileLock& lock, int max_count = 100) {
     LockQueue queue(*first_file_);
     queue.add_waiter(0, *first_file_, lock);
     std::chrono::nanoseconds duration{};
-    while (advance_queue(queue).empty() && duration < max_count * kTurnTimeout) {
+    while (advance_queue(queue).empty() && duration < max_count * kHandoffTimeout) {
       duration += queue.get_poll_interval();
     }
     queue.remove_waiter(0);
     advance_queue(queue);
-    return duration / kTurnTimeout;
+    return duration / kHandoffTimeout;
   }
 
   size_t count_entries() const {

@@ -152,7 +152,7 @@ TEST_P(BaseImageTest, RenamedDirectoryKeepsBaseAndOverlayEntries) {
   EXPECT_THAT(REQUIRE(second_.list_names("source")), IsEmpty());
 }
 
-TEST_P(BaseImageTest, RemovedDirectoryDoesNotReviveItsEntries) {
+TEST_P(BaseImageTest, RemovedDirectoryDoesNotRestoreItsEntries) {
   const InodeNumber directory = REQUIRE(second_.find_inode("source"));
   ASSERT_OK(first_.clear_directory("source"));
   ASSERT_OK(first_.remove_directory("source"));

@@ -45,7 +45,7 @@ std::string describe_tree(const TestHost& host, const std::string& path = "") {
 
 class ExhaustionTest : public LibraryTest {
  protected:
-  // Creates the pool, with an overlay inode, a lane and nothing else for the root directory.
+  // Creates the pool, with an overlay inode, a shard and nothing else for the root directory.
   void create_used_pool(const TestPoolOptions& options) {
     create_pool(options);
     REQUIRE(first_.make_directory("directory"));

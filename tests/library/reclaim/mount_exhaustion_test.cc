@@ -54,8 +54,8 @@ POOLFS_INSTANTIATE_MOUNT_TEST_ON(MountExhaustionTest, get_pool_transports());
 TEST_P(MountExhaustionTest, TwentyTurnoversReturnAllSpace) {
   const TestCluster& cluster = start_cluster({.size = "48M"});
   const uint64_t reserved_record_count = check_cluster(cluster).records.reserved;
-  // The parent keeps exactly one lane, because only that lane's host changes it. The root's first
-  // lane may be the other host's.
+  // The parent keeps exactly one shard, because only that shard's host changes it. The root's first
+  // shard may be the other host's.
   const std::filesystem::path cache = cluster.get_mount(0) / "parent/cache";
   std::filesystem::create_directories(cache);
   std::filesystem::remove(cache);

@@ -1,4 +1,4 @@
-// Each way in which a direct descriptor can reach the kernel.
+// Each way in which an emulated descriptor can reach the kernel.
 #include <dlfcn.h>
 #include <poll.h>
 #include <sys/file.h>
@@ -250,7 +250,7 @@ SCENARIO(descriptor_limit) {
   print_descriptor(fd);
 }
 
-// Signals interrupt served calls, and the materialization and inheritance of descriptors.
+// Signals interrupt served calls, and the reopening and inheritance of descriptors.
 SCENARIO(signal_handlers) {
   static const int kSharedFd = create_sample();
   static std::atomic<int> error_count = 0;

@@ -249,7 +249,8 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
       if (!result) states_after_timeouts_.insert(state);
 
       if (kind == FaultKind::kDelayRequest && !run_early_step) expect_no_late_write();
-      expect_consistent_pool(observed_pool_);  // This helps every transaction that has left a mark.
+      expect_consistent_pool(
+          observed_pool_);  // This helps every transaction that has left a write intent.
       EXPECT_OK(host->run_maintenance());
       EXPECT_EQ(read_state(), state);
       return status;

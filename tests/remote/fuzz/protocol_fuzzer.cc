@@ -81,7 +81,7 @@ struct MockStream final : ByteStream {
 };
 
 // Stops at an error, at the end of the input, or when a request has been answered.
-Result<void> deliver_input(Session& session, MockStream& stream) {
+Result<void> deliver_input(HostSession& session, MockStream& stream) {
   const ServerStatistics& statistics = get_server().context.statistics;
   const uint64_t initial_size = statistics.received_bytes;
   while (session.has_output() ||
@@ -91,13 +91,14 @@ Result<void> deliver_input(Session& session, MockStream& stream) {
   return {};
 }
 
-void authenticate_session(Session& session) {
+void authenticate_session(HostSession& session) {
   MockStream stream;
   require_condition(deliver_input(session, stream).has_value(), "the challenge is sent");
   const Challenge challenge = decode_challenge(parse_frame(stream.output).value()).value();
-  ByteBuffer hello;
-  encode_message(FrameType::kHello, make_hello(get_server().context.key, challenge, {1, 1}), hello);
-  stream.input = hello;
+  ByteBuffer client_hello;
+  encode_message(FrameType::kClientHello,
+                 make_client_hello(get_server().context.key, challenge, {1, 1}), client_hello);
+  stream.input = client_hello;
   require_condition(deliver_input(session, stream).has_value(), "a valid hello is accepted");
 }
 
@@ -169,7 +170,7 @@ void fuzz_server(std::span<const std::byte> bytes, size_t transfer_size, bool is
   FuzzedServer& server = get_server();
   server.pool = {};
   GuardedPool reference;
-  Session session(server.context, [] {});
+  HostSession session(server.context, [] {});
   if (is_authenticated) authenticate_session(session);
   MockStream stream;
   stream.transfer_size = transfer_size;
@@ -194,7 +195,7 @@ void fuzz_server(std::span<const std::byte> bytes, size_t transfer_size, bool is
 void fuzz_client(const Frame& frame) {
   const TokenKey& key = get_server().context.key;
   std::ignore = decode_challenge(frame);
-  require_condition(!verify_welcome(key, Hello{}, frame), "no input proves the token");
+  require_condition(!verify_server_hello(key, ClientHello{}, frame), "no input proves the token");
   std::vector<PoolOperation> batch{{.kind = Kind::kRead, .length = 3},
                                    {.kind = Kind::kCas, .is_required = true},
                                    {.kind = Kind::kLoad, .length = sizeof(Word)},

@@ -74,9 +74,9 @@ TEST_F(AuthenticationTest, BatchWithoutValidHandshakeChangesNothing) {
   ByteBuffer request;
   REQUIRE(encode_batch({&store, 1}, request));
 
-  ClientSocket without_hello = connect_raw_socket(server_->get_address());
-  REQUIRE(without_hello.exchange_frames({}, kMaxHandshakeBodySize, {}));
-  EXPECT_ERRNO(without_hello.exchange_frames(request, kMaxFrameBodySize, {}), ECONNRESET);
+  ClientSocket without_client_hello = connect_raw_socket(server_->get_address());
+  REQUIRE(without_client_hello.exchange_frames({}, kMaxHandshakeBodySize, {}));
+  EXPECT_ERRNO(without_client_hello.exchange_frames(request, kMaxFrameBodySize, {}), ECONNRESET);
 
   ClientSocket refused = connect_raw_socket(server_->get_address());
   EXPECT_ERRNO(refused.authenticate(REQUIRE(load_token_key({})), {}, {}), EACCES);
@@ -90,17 +90,19 @@ TEST_F(AuthenticationTest, ProofCoversTheIdentity) {
   ClientSocket socket = connect_raw_socket(server_->get_address());
   const Challenge challenge =
       REQUIRE(socket.exchange_frames({}, kMaxHandshakeBodySize, {}).and_then(decode_challenge));
-  Hello hello = make_hello(REQUIRE(load_token_key(options_.token_file)), challenge, {});
-  hello.identity.incarnation = 7;
-  const ByteBuffer request = make_frame(FrameType::kHello, hello);
+  ClientHello client_hello =
+      make_client_hello(REQUIRE(load_token_key(options_.token_file)), challenge, {});
+  client_hello.identity.incarnation = 7;
+  const ByteBuffer request = make_frame(FrameType::kClientHello, client_hello);
   EXPECT_EQ(REQUIRE(socket.exchange_frames(request, kMaxHandshakeBodySize, {})).type,
             FrameType::kRefusal);
 }
 
 TEST_F(AuthenticationTest, ClientRefusesAServerWithoutTheToken) {
-  EXPECT_ERRNO(open_mock_server(make_frame(FrameType::kChallenge, Challenge{}),
-                                make_frame(FrameType::kWelcome, Welcome{.pool_size = 4096})),
-               EACCES);
+  EXPECT_ERRNO(
+      open_mock_server(make_frame(FrameType::kChallenge, Challenge{}),
+                       make_frame(FrameType::kServerHello, ServerHello{.pool_size = 4096})),
+      EACCES);
 }
 
 TEST_F(AuthenticationTest, ClientNamesAnotherVersionOrProtocol) {

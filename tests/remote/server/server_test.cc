@@ -93,7 +93,7 @@ TEST_F(ServerTest, MalformedFrameClosesTheConnectionAndChangesNothing) {
   };
   const std::map<std::string, ByteBuffer> requests = {
       {"unknown frame type", make_request([](FrameWriter&) {}, FrameType{99})},
-      {"second hello", make_request([](FrameWriter&) {}, FrameType::kHello)},
+      {"second hello", make_request([](FrameWriter&) {}, FrameType::kClientHello)},
       {"long revocation", make_request([](FrameWriter&) {}, FrameType::kRevoke)},
       {"oversized frame", make_header(kMaxFrameBodySize + 1, FrameType::kBatch)},
       {"decompressed size too small", make_compressed_request(1)},
@@ -162,8 +162,8 @@ TEST_F(ServerTest, UnauthenticatedClientCannotSendALargeFrame) {
   options_.handshake_limits.timeout = std::chrono::hours(1);
   restart_server();
   const ClientSocket client = connect_raw_socket(server_->get_address());
-  REQUIRE(
-      send_all(client.get_descriptor(), make_header(kMaxHandshakeBodySize + 1, FrameType::kHello)));
+  REQUIRE(send_all(client.get_descriptor(),
+                   make_header(kMaxHandshakeBodySize + 1, FrameType::kClientHello)));
   EXPECT_TRUE(wait_for_close(client.get_descriptor()));
 }
 
@@ -185,7 +185,7 @@ TEST_F(ServerTest, UnfinishedHandshakeTimesOut) {
   EXPECT_TRUE(wait_for_close(connect_raw_socket(server_->get_address()).get_descriptor()));
 }
 
-TEST_F(ServerTest, DelayedHelloCannotCloseANewerConnection) {
+TEST_F(ServerTest, DelayedClientHelloCannotCloseANewerConnection) {
   const ClientSocket broken = connect_authenticated_socket(server_->get_address(), {1, 5});
   ClientSocket newer = connect_authenticated_socket(server_->get_address(), {1, 7, 5});
   EXPECT_TRUE(wait_for_close(broken.get_descriptor()));

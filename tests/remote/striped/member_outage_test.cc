@@ -15,11 +15,11 @@ TEST_F(MemberOutageTest, HeartbeatContinuesAfterAnAbandonedWrite) {
       join_host(servers.get_url(), {.reconnect_timeout = std::chrono::milliseconds(1500)});
   const auto observer =
       REQUIRE(attach_pool(REQUIRE(open_pool(servers.get_url())), get_system_environment()));
-  Channel channel(*observer);
+  ReconnectingConnection connection(*observer);
   const auto read_heartbeat = [&] {
     Word heartbeat;
-    REQUIRE(channel.read_bytes(observer->layout.get_heartbeat(HostIndex{host->get_host_index()}),
-                               get_writable_bytes(heartbeat)));
+    REQUIRE(connection.read_bytes(observer->layout.get_heartbeat(HostIndex{host->get_host_index()}),
+                                  get_writable_bytes(heartbeat)));
     return heartbeat;
   };
   Word heartbeat = read_heartbeat();

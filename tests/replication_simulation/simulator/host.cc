@@ -110,13 +110,14 @@ Result<void> Host::receive_from_primary() {
   if (!frame) return {};
   switch (state_) {
     case State::kChallenge:
-      hello_ = make_hello({}, TRY(decode_challenge(*frame)),
-                          {get_incarnation(), network_.generate_id(), welcomed_connection_id_},
-                          history_.get_latest_point());
-      send_to_primary(make_frame(FrameType::kHello, hello_), State::kWelcome);
+      client_hello_ =
+          make_client_hello({}, TRY(decode_challenge(*frame)),
+                            {get_incarnation(), network_.generate_id(), welcomed_connection_id_},
+                            history_.get_latest_point());
+      send_to_primary(make_frame(FrameType::kClientHello, client_hello_), State::kServerHello);
       return {};
-    case State::kWelcome:
-      return handle_welcome(*frame);
+    case State::kServerHello:
+      return handle_server_hello(*frame);
     case State::kResult:
       return handle_result(*frame);
     case State::kEmptyBatchResult:
@@ -134,15 +135,16 @@ Result<void> Host::receive_from_primary() {
   }
 }
 
-Result<void> Host::handle_welcome(const Frame& frame) {
-  const Welcome welcome = TRY(verify_welcome({}, hello_, frame));
-  TRY(history_.accept_run(hello_.latest_point, welcome.run_id, welcome.retained_position));
-  welcomed_connection_id_ = hello_.identity.connection_id;
-  if (std::exchange(run_id_, welcome.run_id) != welcome.run_id &&
-      workload_.epochs[index_] == welcome.epoch) {
+Result<void> Host::handle_server_hello(const Frame& frame) {
+  const ServerHello server_hello = TRY(verify_server_hello({}, client_hello_, frame));
+  TRY(history_.accept_run(client_hello_.latest_point, server_hello.run_id,
+                          server_hello.retained_position));
+  welcomed_connection_id_ = client_hello_.identity.connection_id;
+  if (std::exchange(run_id_, server_hello.run_id) != server_hello.run_id &&
+      workload_.epochs[index_] == server_hello.epoch) {
     return make_error(EIO, "a new run has the previous run's epoch");
   }
-  workload_.epochs[index_] = welcome.epoch;
+  workload_.epochs[index_] = server_hello.epoch;
   if (!revoked_group_) return send_batch();
   send_to_primary(make_frame(FrameType::kRevoke, revoked_group_->first), State::kRevocationResult);
   return {};

@@ -12,7 +12,7 @@ namespace poolfs::replication_simulation {
 struct Workload {
   RegisterLayout layout;
   HistoryChecker checker{layout.register_count};
-  std::vector<uint64_t> epochs{};  // By host index: that of its latest welcome.
+  std::vector<uint64_t> epochs{};  // By host index: that of its latest ServerHello.
 };
 
 struct HostOptions {
@@ -38,7 +38,7 @@ class Host {
   enum class State : uint8_t {
     kIdle,
     kChallenge,
-    kWelcome,
+    kServerHello,
     kResult,
     kBackupAnswers,
     kEmptyBatchResult,
@@ -57,7 +57,7 @@ class Host {
   Result<void> send_batch();
   void update_backup_socket();
   Result<void> receive_from_primary();
-  Result<void> handle_welcome(const Frame& frame);
+  Result<void> handle_server_hello(const Frame& frame);
   Result<void> handle_result(const Frame& frame);
   Result<void> receive_from_backup();
   Result<void> confirm_through_primary();
@@ -76,7 +76,7 @@ class Host {
 
   // Of the connection to the primary.
   std::shared_ptr<Socket> socket_;
-  Hello hello_;
+  ClientHello client_hello_;
   uint64_t welcomed_connection_id_ = 0;
   uint64_t run_id_ = 0;
   // Of the connection to the backup.

@@ -8,10 +8,10 @@ namespace {
 
 // Longer than the hosts' poll period, as for a pool of a real size.
 constexpr Duration kFirstAllocationTime = 400ms;
-constexpr size_t kUseMarkIndex = to_integer(kUseMarkOffset) / sizeof(Word);
+constexpr size_t kDirtyFlagIndex = to_integer(kDirtyFlagOffset) / sizeof(Word);
 
 std::vector<Region> list_local_regions(uint64_t file_size) {
-  return {{kUseMarkOffset, to_integer(kBatchHistoryOffset) - to_integer(kUseMarkOffset)},
+  return {{kDirtyFlagOffset, to_integer(kBatchHistoryOffset) - to_integer(kDirtyFlagOffset)},
           {PoolOffset{file_size - sizeof(Word)}, sizeof(Word)}};
 }
 
@@ -20,7 +20,7 @@ std::vector<Region> list_local_regions(uint64_t file_size) {
 struct ServerMachine::Connection {
   std::shared_ptr<Socket> socket;
   bool is_log = false;
-  std::optional<Session> host_session;
+  std::optional<HostSession> host_session;
   std::optional<ControlSession> control_session;
 
   Result<void> transfer_bytes() {
@@ -118,7 +118,7 @@ void ServerMachine::maintain_file() {
   stop_process();
   format_file();
   for (size_t index = 0; has_stale_bytes && index < file_.size() - 1; ++index) {
-    if (index != kUseMarkIndex) file_[index].value = network_.generate_id();
+    if (index != kDirtyFlagIndex) file_[index].value = network_.generate_id();
   }
   store_replica_record(get_memory(),
                        {.state = FileState::kIncomplete, .replica_id = network_.generate_id()});
@@ -128,7 +128,7 @@ void ServerMachine::maintain_file() {
 
 void ServerMachine::format_file() {
   replace_file(FileContent(options_.file_size / sizeof(Word)));
-  file_[kUseMarkIndex] = file_.back() = local_word_;
+  file_[kDirtyFlagIndex] = file_.back() = local_word_;
 }
 
 void ServerMachine::replace_file(FileContent content, bool is_damaged) {
@@ -144,8 +144,8 @@ void ServerMachine::overwrite_file() {
 }
 
 Result<FileContent> ServerMachine::copy_shared_content() const {
-  if (file_[kUseMarkIndex] != local_word_ || file_.back() != local_word_) {
-    return make_error(EIO, "the use mark or the trailer of {} was overwritten", node_.name);
+  if (file_[kDirtyFlagIndex] != local_word_ || file_.back() != local_word_) {
+    return make_error(EIO, "the dirty flag or the trailer of {} was overwritten", node_.name);
   }
   FileContent content = file_;
   for (const Region& region : list_local_regions(options_.file_size)) {

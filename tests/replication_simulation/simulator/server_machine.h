@@ -1,4 +1,4 @@
-// A machine with a pool file and a server process. The process has the real Session,
+// A machine with a pool file and a server process. The process has the real HostSession,
 // ControlSession, ReplicaDriver, Replica and Arbiter. This class takes the place of their sockets
 // and threads, and of ReplicaService.
 #pragma once
@@ -53,7 +53,7 @@ class ServerMachine {
   // These require that no process runs.
   void format_file();
   void replace_file(FileContent content, bool is_damaged = false);
-  // Overwrites the file, which the use mark of a running process detects.
+  // Overwrites the file, which the dirty flag of a running process detects.
   void overwrite_file();
 
   // A control connection skips the handshake, and has the ID `control_id`. 0 selects a host
@@ -81,7 +81,7 @@ class ServerMachine {
   Node node_;
   FileContent file_;
   bool is_file_damaged_ = false;
-  const Word local_word_;               // The content of the file's use mark and trailer.
+  const Word local_word_;               // The content of the file's dirty flag and trailer.
   Duration remaining_allocation_time_;  // Of the first file of a machine with a new address.
   uint64_t step_count_ = 0;
   std::shared_ptr<Process> process_;

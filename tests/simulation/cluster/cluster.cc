@@ -165,7 +165,7 @@ void Cluster::run_maintenance(Host& host) {
   if (result && host.is_expired && host.expiry_count == expiry_count &&
       !host.process.has_crashed()) {
     host.is_expired = false;
-    record_event(host, OperationKind::kReviveHost);
+    record_event(host, OperationKind::kRenewLease);
   }
 }
 

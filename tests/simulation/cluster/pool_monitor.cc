@@ -123,10 +123,10 @@ std::string PoolMonitor::describe_offset(PoolOffset offset) const {
     const WorkerIndex worker{index};
     consider_area(layout_.get_descriptor(worker), "worker", index, "descriptor");
     consider_area(layout_.get_status_word(worker), "worker", index, "status");
-    consider_area(layout_.get_ring_word(worker), "worker", index, "ring state");
+    consider_area(layout_.get_removal_log_word(worker), "worker", index, "removal log state");
     consider_area(layout_.get_usage_word(worker, Heap::kRecord), "worker", index, "usage");
     consider_area(layout_.get_reservation_word(worker, 0), "worker", index, "reservation");
-    consider_area(layout_.get_ring_entry(worker, 0), "worker", index, "ring");
+    consider_area(layout_.get_removal_log_entry(worker, 0), "worker", index, "ring");
   }
   return description;
 }

@@ -48,7 +48,7 @@ constexpr std::array kOperationNames = {"lookup",
                                         "read_path",
                                         "expired",
                                         "revived"};
-static_assert(kOperationNames.size() == static_cast<size_t>(kReviveHost) + 1);
+static_assert(kOperationNames.size() == static_cast<size_t>(kRenewLease) + 1);
 
 std::string format_inode(InodeNumber inode) {
   return fmt::format("{:x}", static_cast<uint64_t>(inode));

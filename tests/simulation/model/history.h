@@ -47,7 +47,7 @@ enum class OperationKind : uint8_t {
   // Not calls of the library: the simulator records when a host's hazard slots and locks stop
   // counting, and when they count again.
   kExpireHost,
-  kReviveHost,
+  kRenewLease,
 };
 
 // The position of an operation in its history. That of an open also identifies the handle.

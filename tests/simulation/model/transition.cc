@@ -120,7 +120,7 @@ bool apply_entry(ModelState& state, const HistoryEntry& entry) {
     case kExpireHost:
       state.expired_host_mask |= uint64_t{1} << entry.host;
       break;
-    case kReviveHost:
+    case kRenewLease:
       state.expired_host_mask &= ~(uint64_t{1} << entry.host);
       break;
     case kClose:

@@ -77,7 +77,7 @@ void apply_create_cache_tree(Transition& transition, ModelInode& directory);
 void apply_inherit_cache_tree(Transition& transition, ModelInode& parent);
 void apply_set_lock(Transition& transition, ModelInode& inode);
 
-// A write lists its handle's lock, so it must notice a broken one. A read only may.
+// A write writes its handle's lock, so it must notice a broken one. A read only may.
 void check_lock_state(Transition& transition, bool is_write);
 void add_handle(Transition& transition, const ModelInode& inode);
 

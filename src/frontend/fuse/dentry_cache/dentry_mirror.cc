@@ -4,10 +4,10 @@
 
 namespace poolfs::fuse {
 
-DirectoryTree::Binding DirectoryTree::bind_directory(const BindingKey& key,
-                                                     const Attributes& directory, Version version,
-                                                     Clock::time_point start_time,
-                                                     uint64_t refused_id) {
+DentryMirror::Binding DentryMirror::bind_directory(const BindingKey& key,
+                                                   const Attributes& directory, Version version,
+                                                   Clock::time_point start_time,
+                                                   uint64_t refused_id) {
   const std::scoped_lock lock(mutex_);
   uint64_t node_id = get_preferred_id(directory.inode);
   const auto is_move = [&](const Node* node) {
@@ -49,7 +49,7 @@ DirectoryTree::Binding DirectoryTree::bind_directory(const BindingKey& key,
   return binding;
 }
 
-std::optional<DirectoryTree::Link> DirectoryTree::rebind_name(const BindingKey& key) {
+std::optional<DentryMirror::Link> DentryMirror::rebind_name(const BindingKey& key) {
   const std::scoped_lock lock(mutex_);
   const Node* node = find_node(key);
   if (node == nullptr) return std::nullopt;
@@ -57,23 +57,23 @@ std::optional<DirectoryTree::Link> DirectoryTree::rebind_name(const BindingKey& 
   return node->link;
 }
 
-bool DirectoryTree::has_entry(const BindingKey& key) {
+bool DentryMirror::has_entry(const BindingKey& key) {
   const std::scoped_lock lock(mutex_);
   return attached_.contains(key);
 }
 
-bool DirectoryTree::has_entry_named(std::string_view name) {
+bool DentryMirror::has_entry_named(std::string_view name) {
   const std::scoped_lock lock(mutex_);
   const auto position = attached_.lower_bound({0, name});
   return position != attached_.end() && position->first.name == name;
 }
 
-void DirectoryTree::confirm_move(uint64_t node_id) {
+void DentryMirror::confirm_move(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
   if (Node* node = find_node(node_id)) node->is_move_confirmed = true;
 }
 
-void DirectoryTree::unbind_name(const BindingKey& key) {
+void DentryMirror::unbind_name(const BindingKey& key) {
   const std::scoped_lock lock(mutex_);
   Node* node = find_node(key);
   // A rename by this host may have removed the name, and then the kernel moves the node.
@@ -81,14 +81,14 @@ void DirectoryTree::unbind_name(const BindingKey& key) {
   detach_node(node);
 }
 
-void DirectoryTree::remove_name(const BindingKey& key) {
+void DentryMirror::remove_name(const BindingKey& key) {
   const std::scoped_lock lock(mutex_);
   Node* node = find_node(key);
   if (node != nullptr) node->is_removed = true;
   detach_node(node);
 }
 
-void DirectoryTree::move_name(const BindingKey& source, const BindingKey& target, RenameMode mode) {
+void DentryMirror::move_name(const BindingKey& source, const BindingKey& target, RenameMode mode) {
   const std::scoped_lock lock(mutex_);
   Node* moved = find_node(source);
   Node* replaced = find_node(target);
@@ -103,7 +103,7 @@ void DirectoryTree::move_name(const BindingKey& source, const BindingKey& target
   if (mode == RenameMode::kExchange) attach_node(*replaced, source);
 }
 
-void DirectoryTree::forget_node(uint64_t node_id, uint64_t lookup_count) {
+void DentryMirror::forget_node(uint64_t node_id, uint64_t lookup_count) {
   const std::scoped_lock lock(mutex_);
   if (!nodes_.forget_node(node_id, lookup_count)) return;
   pinned_attributes_.erase(node_id);
@@ -114,7 +114,7 @@ void DirectoryTree::forget_node(uint64_t node_id, uint64_t lookup_count) {
   directories_.erase(node_id);
 }
 
-std::vector<DirectoryTree::Link> DirectoryTree::copy_chain(uint64_t node_id) {
+std::vector<DentryMirror::Link> DentryMirror::copy_chain(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
   std::vector<Link> chain;
   for (const Node* node = find_node(node_id); node != nullptr && chain.size() < directories_.size();
@@ -125,13 +125,13 @@ std::vector<DirectoryTree::Link> DirectoryTree::copy_chain(uint64_t node_id) {
   return chain;
 }
 
-bool DirectoryTree::needs_check(uint64_t node_id, Version version) {
+bool DentryMirror::needs_check(uint64_t node_id, Version version) {
   const std::scoped_lock lock(mutex_);
   const Node* node = find_node(node_id);
   return node != nullptr && needs_check(*node, version);
 }
 
-std::vector<uint64_t> DirectoryTree::collect_unchecked_nodes(Version version, size_t max_count) {
+std::vector<uint64_t> DentryMirror::collect_unchecked_nodes(Version version, size_t max_count) {
   // Bounds the time for which lookups wait for the lock.
   const size_t max_visited_count = 8 * max_count;
   const std::scoped_lock lock(mutex_);
@@ -147,13 +147,13 @@ std::vector<uint64_t> DirectoryTree::collect_unchecked_nodes(Version version, si
   return node_ids;
 }
 
-bool DirectoryTree::has_movable_directory() {
+bool DentryMirror::has_movable_directory() {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(
       directories_, [](const auto& element) { return needs_check(element.second, std::nullopt); });
 }
 
-void DirectoryTree::mark_checked(uint64_t node_id, Version version) {
+void DentryMirror::mark_checked(uint64_t node_id, Version version) {
   const std::scoped_lock lock(mutex_);
   if (Node* node = find_node(node_id)) {
     node->link.checked_version = version;
@@ -161,7 +161,7 @@ void DirectoryTree::mark_checked(uint64_t node_id, Version version) {
   }
 }
 
-bool DirectoryTree::prefer_node(uint64_t node_id) {
+bool DentryMirror::prefer_node(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
   const Node* node = find_node(node_id);
   if (node == nullptr || node->is_removed) return false;
@@ -169,42 +169,42 @@ bool DirectoryTree::prefer_node(uint64_t node_id) {
   return true;
 }
 
-bool DirectoryTree::is_preferred(uint64_t node_id) {
+bool DentryMirror::is_preferred(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
   const Node* node = find_node(node_id);
   return node != nullptr && get_preferred_id(node->link.inode) == node_id;
 }
 
-bool DirectoryTree::is_still_pinned(const Attributes& directory,
-                                    Clock::time_point start_time) const {
+bool DentryMirror::is_still_pinned(const Attributes& directory,
+                                   Clock::time_point start_time) const {
   return directory.is_pinned && running_unpin_count_ == 0 && start_time > unpin_end_time_;
 }
 
-void DirectoryTree::store_pinned_attributes(uint64_t node_id, const Attributes& attributes,
-                                            Clock::time_point start_time) {
+void DentryMirror::store_pinned_attributes(uint64_t node_id, const Attributes& attributes,
+                                           Clock::time_point start_time) {
   const std::scoped_lock lock(mutex_);
   if (is_still_pinned(attributes, start_time)) pinned_attributes_[node_id] = attributes;
 }
 
-std::optional<Attributes> DirectoryTree::find_pinned_attributes(uint64_t node_id) {
+std::optional<Attributes> DentryMirror::find_pinned_attributes(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
   const auto position = pinned_attributes_.find(node_id);
   return position != pinned_attributes_.end() ? std::optional(position->second) : std::nullopt;
 }
 
-void DirectoryTree::begin_unpin() {
+void DentryMirror::begin_unpin() {
   const std::scoped_lock lock(mutex_);
   ++running_unpin_count_;
   pinned_attributes_.clear();
 }
 
-void DirectoryTree::end_unpin() {
+void DentryMirror::end_unpin() {
   const std::scoped_lock lock(mutex_);
   --running_unpin_count_;
   unpin_end_time_ = Clock::now();
 }
 
-std::vector<DirectoryTree::Link> DirectoryTree::collect_pinned_links(InodeNumber directory) {
+std::vector<DentryMirror::Link> DentryMirror::collect_pinned_links(InodeNumber directory) {
   const std::scoped_lock lock(mutex_);
   const auto is_outside = [&](const Node* node) {
     for (size_t depth = 0; node != nullptr && depth < directories_.size(); ++depth) {
@@ -221,22 +221,22 @@ std::vector<DirectoryTree::Link> DirectoryTree::collect_pinned_links(InodeNumber
   return links;
 }
 
-DirectoryTree::Node* DirectoryTree::find_node(uint64_t node_id) {
+DentryMirror::Node* DentryMirror::find_node(uint64_t node_id) {
   const auto position = directories_.find(node_id);
   return position != directories_.end() ? &position->second : nullptr;
 }
 
-DirectoryTree::Node* DirectoryTree::find_node(const BindingKey& key) {
+DentryMirror::Node* DentryMirror::find_node(const BindingKey& key) {
   const auto position = attached_.find(key);
   return position != attached_.end() ? position->second : nullptr;
 }
 
-uint64_t DirectoryTree::get_preferred_id(InodeNumber inode) const {
+uint64_t DentryMirror::get_preferred_id(InodeNumber inode) const {
   const auto alias = preferred_aliases_.find(inode);
   return alias != preferred_aliases_.end() ? alias->second : static_cast<uint64_t>(inode);
 }
 
-bool DirectoryTree::is_ancestor(uint64_t node_id, uint64_t descendant_id) {
+bool DentryMirror::is_ancestor(uint64_t node_id, uint64_t descendant_id) {
   const Node* node = find_node(descendant_id);
   for (size_t depth = 0; node != nullptr && depth < directories_.size(); ++depth) {
     if (node->link.node_id == node_id) return true;
@@ -245,7 +245,7 @@ bool DirectoryTree::is_ancestor(uint64_t node_id, uint64_t descendant_id) {
   return false;
 }
 
-void DirectoryTree::attach_node(Node& node, const BindingKey& key) {
+void DentryMirror::attach_node(Node& node, const BindingKey& key) {
   detach_node(&node);
   detach_node(find_node(key));
   node.link.parent_id = key.parent_id;
@@ -255,7 +255,7 @@ void DirectoryTree::attach_node(Node& node, const BindingKey& key) {
   attached_[{key.parent_id, node.link.name}] = &node;
 }
 
-void DirectoryTree::detach_node(Node* node) {
+void DentryMirror::detach_node(Node* node) {
   if (node == nullptr) return;
   if (const BindingKey key{node->link.parent_id, node->link.name}; find_node(key) == node) {
     attached_.erase(key);
@@ -264,7 +264,7 @@ void DirectoryTree::detach_node(Node* node) {
   node->link.checked_version.reset();
 }
 
-bool DirectoryTree::needs_check(const Node& node, Version version) {
+bool DentryMirror::needs_check(const Node& node, Version version) {
   if (node.is_removed) return false;
   if (!node.is_move_confirmed) return true;
   if (node.link.is_pinned && node.link.is_attached) return false;

@@ -23,7 +23,7 @@ namespace poolfs::fuse {
 //
 // A late reply moves the kernel's entry to its name, with the timeout of any other reply. So only a
 // node that all replies have given one name counts as pinned.
-class DirectoryTree {
+class DentryMirror {
  public:
   // A value of FileSystem::get_directory_rename_version().
   using Version = std::optional<uint64_t>;
@@ -45,7 +45,7 @@ class DirectoryTree {
     bool is_pinned = false;  // The reply may let the kernel cache the name.
   };
 
-  explicit DirectoryTree(NodeTable& nodes) : nodes_(nodes) {}
+  explicit DentryMirror(NodeTable& nodes) : nodes_(nodes) {}
 
   // Chooses the node for a reply, and counts one lookup. `version` and `start_time` precede the
   // lookup in the pool. `refused_id` is a node that must not be chosen.

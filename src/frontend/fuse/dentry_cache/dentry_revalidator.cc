@@ -15,25 +15,25 @@ bool is_missing(const Error& error) { return error.code == ENOENT || error.code 
 
 }  // namespace
 
-DirectoryTree::Version PathRepair::get_known_version() const {
+DentryMirror::Version DentryRevalidator::get_known_version() const {
   const uint64_t version = known_version_;
-  return version != kUnknownVersion ? DirectoryTree::Version(version) : std::nullopt;
+  return version != kUnknownVersion ? DentryMirror::Version(version) : std::nullopt;
 }
 
-Result<uint64_t> PathRepair::load_version(const Caller& caller) {
+Result<uint64_t> DentryRevalidator::load_version(const Caller& caller) {
   const uint64_t version = TRY(file_system_.get_directory_rename_version(caller));
   if (known_version_ != version) known_version_ = version;
   return version;
 }
 
-Result<void> PathRepair::repair_node(const Caller& caller, uint64_t node_id,
-                                     const PrepareWait& prepare_wait) {
+Result<void> DentryRevalidator::repair_node(const Caller& caller, uint64_t node_id,
+                                            const PrepareWait& prepare_wait) {
   if (!tree_.needs_check(node_id, std::nullopt)) return {};
   const Caller root{.stop_token = caller.stop_token};
   return repair_at_version(root, node_id, TRY(load_version(root)), true, prepare_wait);
 }
 
-Result<void> PathRepair::repair_some_nodes(const std::stop_token& stop_token) {
+Result<void> DentryRevalidator::repair_some_nodes(const std::stop_token& stop_token) {
   if (!tree_.has_movable_directory()) return {};
   const Caller root{.stop_token = stop_token};
   const uint64_t version = TRY(load_version(root));
@@ -47,9 +47,9 @@ Result<void> PathRepair::repair_some_nodes(const std::stop_token& stop_token) {
   return {};
 }
 
-Result<void> PathRepair::repair_at_version(const Caller& caller, uint64_t node_id, uint64_t version,
-                                           bool may_replace_alias,
-                                           const PrepareWait& prepare_wait) {
+Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t node_id,
+                                                  uint64_t version, bool may_replace_alias,
+                                                  const PrepareWait& prepare_wait) {
   if (!tree_.needs_check(node_id, version)) return {};
   Result<void> result;
   for (int count = 0; count < kMaxAttemptCount; ++count) {
@@ -73,16 +73,16 @@ Result<void> PathRepair::repair_at_version(const Caller& caller, uint64_t node_i
   return {};
 }
 
-Result<bool> PathRepair::has_name(const Caller& caller, InodeNumber parent, const std::string& name,
-                                  InodeNumber directory) {
+Result<bool> DentryRevalidator::has_name(const Caller& caller, InodeNumber parent,
+                                         const std::string& name, InodeNumber directory) {
   const Result<Attributes> child = file_system_.lookup(caller, parent, name);
   if (!child && !is_missing(child.error())) return tl::make_unexpected(child.error());
   return child && child->inode == directory;
 }
 
-Result<bool> PathRepair::is_chain_current(const Caller& caller, uint64_t node_id,
-                                          uint64_t version) {
-  for (const DirectoryTree::Link& link : tree_.copy_chain(node_id)) {
+Result<bool> DentryRevalidator::is_chain_current(const Caller& caller, uint64_t node_id,
+                                                 uint64_t version) {
+  for (const DentryMirror::Link& link : tree_.copy_chain(node_id)) {
     if (!link.is_attached) return false;
     if (link.is_pinned || link.checked_version == version) break;
     if (!TRY(has_name(caller, nodes_.get_info(link.parent_id).inode, link.name, link.inode))) {
@@ -93,12 +93,12 @@ Result<bool> PathRepair::is_chain_current(const Caller& caller, uint64_t node_id
 }
 
 // An inode knows its parent but not its name, so a new name takes a listing of the parent.
-Result<DirectoryPath> PathRepair::find_path(const Caller& caller, uint64_t node_id) {
-  const std::vector<DirectoryTree::Link> chain = tree_.copy_chain(node_id);
+Result<DirectoryPath> DentryRevalidator::find_path(const Caller& caller, uint64_t node_id) {
+  const std::vector<DentryMirror::Link> chain = tree_.copy_chain(node_id);
   DirectoryPath path;
   for (InodeNumber directory = nodes_.get_info(node_id).inode; directory != kRootInode;) {
     const InodeNumber parent = TRY(file_system_.lookup(caller, directory, "..")).inode;
-    const auto link = std::ranges::find(chain, directory, &DirectoryTree::Link::inode);
+    const auto link = std::ranges::find(chain, directory, &DentryMirror::Link::inode);
     if (link != chain.end() && TRY(has_name(caller, parent, link->name, directory))) {
       path.push_back(link->name);
     } else {

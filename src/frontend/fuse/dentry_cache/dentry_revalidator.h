@@ -8,13 +8,14 @@ namespace poolfs::fuse {
 
 // Makes the kernel follow the directories that other hosts have renamed, by looking up their new
 // paths through the mount. Thread-safe.
-class PathRepair {
+class DentryRevalidator {
  public:
-  PathRepair(FileSystem& file_system, NodeTable& nodes, DirectoryTree& tree, MountClient& client)
+  DentryRevalidator(FileSystem& file_system, NodeTable& nodes, DentryMirror& tree,
+                    LoopbackClient& client)
       : file_system_(file_system), nodes_(nodes), tree_(tree), client_(client) {}
 
   // The version that was read last.
-  DirectoryTree::Version get_known_version() const;
+  DentryMirror::Version get_known_version() const;
   // Returns once the kernel has the node at its current path, or fails with ESTALE.
   Result<void> repair_node(const Caller& caller, uint64_t node_id, const PrepareWait& prepare_wait);
   // Repairs a bounded number of nodes, for the programs that send no request.
@@ -34,8 +35,8 @@ class PathRepair {
 
   FileSystem& file_system_;
   NodeTable& nodes_;
-  DirectoryTree& tree_;
-  MountClient& client_;
+  DentryMirror& tree_;
+  LoopbackClient& client_;
   std::atomic<uint64_t> known_version_ = kUnknownVersion;
 };
 

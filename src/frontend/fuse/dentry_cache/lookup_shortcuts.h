@@ -21,7 +21,7 @@ namespace poolfs::fuse {
 // kernel repeats the call. See journal/lookup-shortcuts.md. Thread-safe.
 class LookupShortcuts {
  public:
-  LookupShortcuts(NodeTable& nodes, DirectoryTree& directories, ThreadTable& threads, int device,
+  LookupShortcuts(NodeTable& nodes, DentryMirror& directories, ThreadTable& threads, int device,
                   bool has_kernel_permissions)
       : nodes_(nodes),
         directories_(directories),
@@ -59,7 +59,7 @@ class LookupShortcuts {
   static constexpr size_t kCreatedFileSlotCount = 4096;
 
   NodeTable& nodes_;
-  DirectoryTree& directories_;
+  DentryMirror& directories_;
   ThreadTable& threads_;
   const int device_;
   const bool has_kernel_permissions_;

@@ -13,7 +13,8 @@ constexpr std::chrono::milliseconds kHoldTime{100};
 
 }  // namespace
 
-DirectoryLocks::DirectoryLocks(FileSystem& file_system, MountClient& client, PathRepair& paths)
+DirectoryLocks::DirectoryLocks(FileSystem& file_system, LoopbackClient& client,
+                               DentryRevalidator& paths)
     : file_system_(file_system),
       client_(client),
       paths_(paths),
@@ -50,14 +51,14 @@ Result<void> DirectoryLocks::start_locking(Directory& directory, InodeNumber ino
     return {};
   }
   // Listing a directory must not depend on a lock that few programs use.
-  if (const auto result = take_barrier(directory, {.stop_token = prepare_wait()});
+  if (const auto result = take_proxy_lock(directory, {.stop_token = prepare_wait()});
       !result && result.error().code != ENOENT && result.error().code != ESTALE) {
     spdlog::warn("flock() on a directory does not exclude other hosts: {}",
                  describe_error(result.error()));
   }
   const std::scoped_lock lock(mutex_);
-  has_new_barrier_ = true;
-  barrier_added_.notify_one();
+  has_new_proxy_lock_ = true;
+  proxy_lock_added_.notify_one();
   return {};
 }
 
@@ -96,7 +97,7 @@ void DirectoryLocks::release_if_unused(Directory& directory, const PrepareWait& 
   }
 }
 
-Result<void> DirectoryLocks::take_barrier(Directory& directory, const Caller& caller) {
+Result<void> DirectoryLocks::take_proxy_lock(Directory& directory, const Caller& caller) {
   Result<void> result = client_.lock_directory(directory.get_key(), LOCK_EX, caller.stop_token);
   if (result || result.error().code != EBADF) return result;
   const DirectoryPath path = TRY(paths_.find_path(caller, directory.node_id));
@@ -112,8 +113,8 @@ void DirectoryLocks::Directory::record_pool_lock(bool is_held) {
 
 Result<void> DirectoryLocks::yield_lock(Directory& directory, const Caller& caller) {
   if (!TRY(LockQueue::has_queued_waiter(*directory.file, caller.stop_token))) return {};
-  TRY(take_barrier(directory, caller));
-  // After an outage the release takes effect later, and the barrier makes either outcome safe.
+  TRY(take_proxy_lock(directory, caller));
+  // After an outage the release takes effect later, and the proxy lock makes either outcome safe.
   directory.record_pool_lock(false);
   return directory.file->set_lock(caller, directory.make_lock(LockType::kUnlock), false);
 }
@@ -139,8 +140,9 @@ void DirectoryLocks::run_polling(const std::stop_token& stop_token) {
   const Caller caller{.stop_token = stop_token};
   for (bool is_waiting = false; !stop_token.stop_requested();) {
     std::unique_lock table_lock(mutex_);
-    barrier_added_.wait_for(table_lock, stop_token, is_waiting ? kWaitingPollInterval : kHoldTime,
-                            [this] { return std::exchange(has_new_barrier_, false); });
+    proxy_lock_added_.wait_for(table_lock, stop_token,
+                               is_waiting ? kWaitingPollInterval : kHoldTime,
+                               [this] { return std::exchange(has_new_proxy_lock_, false); });
     const std::vector<std::pair<uint64_t, std::shared_ptr<Directory>>> directories(
         directories_.begin(), directories_.end());
     table_lock.unlock();

@@ -12,15 +12,16 @@ namespace poolfs::fuse {
 //
 // The kernel handles such a lock alone, and the daemon sees only OPENDIR and RELEASEDIR. So while a
 // directory is open, the host holds either an exclusive lock in the pool, or an exclusive flock of
-// its own in the kernel, the barrier, which keeps its programs from locking.
+// its own in the kernel, the proxy lock, which keeps its programs from locking.
 //
 // 1. A host takes the one before it gives up the other.
-// 2. A host with a barrier waits in the queue of the lock in the pool, which asks the owner to
+// 2. A host with a proxy lock waits in the queue of the lock in the pool, which asks the owner to
 // yield.
-// 3. The owner yields if it can take its barrier, which shows that none of its programs has a lock.
+// 3. The owner yields if it can take its proxy lock, which shows that none of its programs has a
+//    lock.
 class DirectoryLocks {
  public:
-  DirectoryLocks(FileSystem& file_system, MountClient& client, PathRepair& paths);
+  DirectoryLocks(FileSystem& file_system, LoopbackClient& client, DentryRevalidator& paths);
 
   // Never waits for another host.
   Result<void> add_handle(uint64_t node_id, InodeNumber inode, const Caller& caller,
@@ -37,7 +38,7 @@ class DirectoryLocks {
     std::optional<File> file{};
     std::optional<LockQueue> queue{};  // While this host waits for the lock in the pool.
     bool has_pool_lock = false;
-    bool has_descriptor = false;  // In the MountClient, under the address of this object.
+    bool has_descriptor = false;  // In the LoopbackClient, under the address of this object.
     Clock::time_point next_change_time{};
 
     uint64_t get_key() const { return reinterpret_cast<uintptr_t>(this); }
@@ -51,17 +52,17 @@ class DirectoryLocks {
                              const PrepareWait& prepare_wait);
   // Requires `directory.mutex`.
   void release_if_unused(Directory& directory, const PrepareWait& prepare_wait);
-  Result<void> take_barrier(Directory& directory, const Caller& caller);
+  Result<void> take_proxy_lock(Directory& directory, const Caller& caller);
   Result<void> yield_lock(Directory& directory, const Caller& caller);
   Result<void> take_lock(Directory& directory, const Caller& caller);
   void run_polling(const std::stop_token& stop_token);
 
   FileSystem& file_system_;
-  MountClient& client_;
-  PathRepair& paths_;
+  LoopbackClient& client_;
+  DentryRevalidator& paths_;
   std::mutex mutex_;
-  std::condition_variable_any barrier_added_;
-  bool has_new_barrier_ = false;
+  std::condition_variable_any proxy_lock_added_;
+  bool has_new_proxy_lock_ = false;
   std::unordered_map<uint64_t, std::shared_ptr<Directory>> directories_;
   std::jthread polling_thread_;
 };

@@ -19,7 +19,7 @@ constexpr std::chrono::milliseconds kNodeNameTimeout{100};
 const std::string kNodeNamePrefix(NAME_MAX, '.');
 
 std::string make_node_path(uint64_t node_id) {
-  return fmt::format("{0}{1}/{0}{2}", kNodeNamePrefix, MountClient::kNodeDirectoryId, node_id);
+  return fmt::format("{0}{1}/{0}{2}", kNodeNamePrefix, LoopbackClient::kNodeDirectoryId, node_id);
 }
 
 // Before Linux 6.16, a write-back ends once the page has been copied, before its WRITE does.
@@ -41,11 +41,11 @@ Result<struct statx> get_cached_status(int directory, const std::string& name) {
 
 }  // namespace
 
-MountClient::MountClient(const KernelMount& mount)
+LoopbackClient::LoopbackClient(const KernelMount& mount)
     : state_(std::make_shared<State>(State{mount.get_mount_point(), mount.get_device_number()})) {}
 
-Result<FileDescriptor> MountClient::State::open_child(int directory,
-                                                      const std::string& name) const {
+Result<FileDescriptor> LoopbackClient::State::open_child(int directory,
+                                                         const std::string& name) const {
   FileDescriptor child(openat(directory, name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW));
   if (!child.is_valid()) return make_error(errno);
   const struct statx status = TRY(get_cached_status(child.get(), ""));
@@ -53,18 +53,18 @@ Result<FileDescriptor> MountClient::State::open_child(int directory,
   return make_error(EXDEV, "{} no longer leads to this mount", name);
 }
 
-Result<FileDescriptor> MountClient::State::open_root() const {
+Result<FileDescriptor> LoopbackClient::State::open_root() const {
   if (private_root >= 0) return FileDescriptor(dup(private_root));
   return open_child(AT_FDCWD, TRY(find_mount_point(mount_point, device_number)));
 }
 
-Result<FileDescriptor> MountClient::State::open_path(const DirectoryPath& path) const {
+Result<FileDescriptor> LoopbackClient::State::open_path(const DirectoryPath& path) const {
   FileDescriptor directory = TRY(open_root());
   for (const std::string& name : path) directory = TRY(open_child(directory.get(), name));
   return directory;
 }
 
-void MountClient::State::clone_mount() {
+void LoopbackClient::State::clone_mount() {
   if (private_root >= 0) return;
   const Result<FileDescriptor> root = open_path({});
   if (!root) return;
@@ -73,22 +73,22 @@ void MountClient::State::clone_mount() {
   if (tree.is_valid()) private_root = openat(tree.get(), ".", O_PATH);
 }
 
-void MountClient::State::close_descriptor(uint64_t key) {
+void LoopbackClient::State::close_descriptor(uint64_t key) {
   if (descriptors.contains(key)) close(descriptors[key]);
   descriptors.erase(key);
   if (descriptors.empty() && private_root >= 0) close(std::exchange(private_root, -1));
 }
 
-Result<void> MountClient::run_task(const std::stop_token& stop_token,
-                                   std::function<Result<void>(State&)> task) {
+Result<void> LoopbackClient::run_task(const std::stop_token& stop_token,
+                                      std::function<Result<void>(State&)> task) {
   return thread_.run_task([state = state_, task = std::move(task)] { return task(*state); },
                           stop_token, kTimeout);
 }
 
-Result<uint64_t> MountClient::look_up_node(IsolatedThread& thread,
-                                           const std::shared_ptr<State>& state, uint64_t node_id,
-                                           const std::stop_token& stop_token,
-                                           std::chrono::milliseconds timeout) {
+Result<uint64_t> LoopbackClient::look_up_node(UnsharedFilesThread& thread,
+                                              const std::shared_ptr<State>& state, uint64_t node_id,
+                                              const std::stop_token& stop_token,
+                                              std::chrono::milliseconds timeout) {
   const auto size = std::make_shared<uint64_t>();
   const auto task = [state, node_id, size]() -> Result<void> {
     const FileDescriptor root = TRY(state->open_path({}));
@@ -99,15 +99,16 @@ Result<uint64_t> MountClient::look_up_node(IsolatedThread& thread,
   return *size;
 }
 
-Result<uint64_t> MountClient::refresh_size(uint64_t node_id, const std::stop_token& stop_token) {
+Result<uint64_t> LoopbackClient::refresh_size(uint64_t node_id, const std::stop_token& stop_token) {
   return look_up_node(thread_, state_, node_id, stop_token, kTimeout);
 }
 
-Result<uint64_t> MountClient::cache_node_name(uint64_t node_id, const std::stop_token& stop_token) {
+Result<uint64_t> LoopbackClient::cache_node_name(uint64_t node_id,
+                                                 const std::stop_token& stop_token) {
   return look_up_node(page_thread_, page_state_, node_id, stop_token, kNodeNameTimeout);
 }
 
-uint64_t MountClient::parse_node_name(std::string_view name) {
+uint64_t LoopbackClient::parse_node_name(std::string_view name) {
   uint64_t node_id = 0;
   if (name.starts_with(kNodeNamePrefix)) {
     std::from_chars(name.begin() + kNodeNamePrefix.size(), name.end(), node_id);
@@ -115,15 +116,15 @@ uint64_t MountClient::parse_node_name(std::string_view name) {
   return node_id;
 }
 
-Result<void> MountClient::resolve_path(const DirectoryPath& path,
-                                       const std::stop_token& stop_token) {
+Result<void> LoopbackClient::resolve_path(const DirectoryPath& path,
+                                          const std::stop_token& stop_token) {
   return run_task(stop_token, [path](State& state) {
     return state.open_path(path).map([](const FileDescriptor&) {});
   });
 }
 
-Result<void> MountClient::open_directory(uint64_t key, const DirectoryPath& path,
-                                         const std::stop_token& stop_token) {
+Result<void> LoopbackClient::open_directory(uint64_t key, const DirectoryPath& path,
+                                            const std::stop_token& stop_token) {
   return run_task(stop_token, [key, path](State& state) -> Result<void> {
     if (state.descriptors.contains(key)) return {};
     state.clone_mount();
@@ -134,8 +135,8 @@ Result<void> MountClient::open_directory(uint64_t key, const DirectoryPath& path
   });
 }
 
-Result<void> MountClient::lock_directory(uint64_t key, int operation,
-                                         const std::stop_token& stop_token) {
+Result<void> LoopbackClient::lock_directory(uint64_t key, int operation,
+                                            const std::stop_token& stop_token) {
   return run_task(stop_token, [key, operation](State& state) -> Result<void> {
     const auto directory = state.descriptors.find(key);
     if (directory == state.descriptors.end()) return make_error(EBADF);
@@ -144,15 +145,15 @@ Result<void> MountClient::lock_directory(uint64_t key, int operation,
   });
 }
 
-Result<void> MountClient::close_directory(uint64_t key, const std::stop_token& stop_token) {
+Result<void> LoopbackClient::close_directory(uint64_t key, const std::stop_token& stop_token) {
   return run_task(stop_token, [key](State& state) -> Result<void> {
     state.close_descriptor(key);
     return {};
   });
 }
 
-Result<void> MountClient::State::use_file(uint64_t node_id,
-                                          const std::function<Result<void>(int)>& action) {
+Result<void> LoopbackClient::State::use_file(uint64_t node_id,
+                                             const std::function<Result<void>(int)>& action) {
   const auto open_and_run = [&]() -> Result<void> {
     if (!descriptors.contains(node_id)) {
       clone_mount();
@@ -169,9 +170,9 @@ Result<void> MountClient::State::use_file(uint64_t node_id,
 }
 
 // fdatasync() would send a request for each clean file too.
-Result<void> MountClient::write_back_files(std::vector<uint64_t> node_ids,
-                                           const std::stop_token& stop_token,
-                                           std::optional<std::chrono::milliseconds> timeout) {
+Result<void> LoopbackClient::write_back_files(std::vector<uint64_t> node_ids,
+                                              const std::stop_token& stop_token,
+                                              std::optional<std::chrono::milliseconds> timeout) {
   static const bool kNeedsDirectRead = may_copy_written_pages();
   const auto write_back_file = [](int file) -> Result<void> {
     // fuse_direct_io() waits for the WRITEs of its range, and takes this one for the whole file.
@@ -193,9 +194,9 @@ Result<void> MountClient::write_back_files(std::vector<uint64_t> node_ids,
   return write_back_thread_.run_task(task, stop_token, timeout);
 }
 
-Result<std::vector<std::byte>> MountClient::read_cached_pages(uint64_t node_id, uint64_t offset,
-                                                              size_t size, bool should_evict,
-                                                              const std::stop_token& stop_token) {
+Result<std::vector<std::byte>> LoopbackClient::read_cached_pages(
+    uint64_t node_id, uint64_t offset, size_t size, bool should_evict,
+    const std::stop_token& stop_token) {
   const auto content = std::make_shared<std::vector<std::byte>>(size);
   const auto read_file = [=](int file) -> Result<void> {
     if (should_evict) {
@@ -213,7 +214,7 @@ Result<std::vector<std::byte>> MountClient::read_cached_pages(uint64_t node_id, 
   return std::move(*content);
 }
 
-void MountClient::close_file(uint64_t node_id) {
+void LoopbackClient::close_file(uint64_t node_id) {
   const auto close_descriptor = [node_id](const std::shared_ptr<State>& state) -> Result<void> {
     state->close_descriptor(node_id);
     return {};

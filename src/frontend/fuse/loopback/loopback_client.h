@@ -17,13 +17,13 @@ using DirectoryPath = std::vector<std::string>;
 // Makes system calls on the daemon's own mount, for the kernel state that no notification can
 // change. A call fails if no path leads to the root of the mount. It also fails after 2 s,
 // since the request that waits for it may hold a kernel lock that it needs. Thread-safe.
-class MountClient {
+class LoopbackClient {
  public:
   // The hidden directory in which the calls look up nodes. No program can hold its lock, which a
   // rename in the root directory does while it waits for a call.
   static constexpr uint64_t kNodeDirectoryId = kAliasBit;
 
-  explicit MountClient(const KernelMount& mount);
+  explicit LoopbackClient(const KernelMount& mount);
 
   // `thread_id` is from the header of a request.
   bool is_own_thread(uint32_t thread_id) const {
@@ -89,17 +89,18 @@ class MountClient {
 
   Result<void> run_task(const std::stop_token& stop_token,
                         std::function<Result<void>(State&)> task);
-  static Result<uint64_t> look_up_node(IsolatedThread& thread, const std::shared_ptr<State>& state,
-                                       uint64_t node_id, const std::stop_token& stop_token,
+  static Result<uint64_t> look_up_node(UnsharedFilesThread& thread,
+                                       const std::shared_ptr<State>& state, uint64_t node_id,
+                                       const std::stop_token& stop_token,
                                        std::chrono::milliseconds timeout);
 
   const std::shared_ptr<State> state_;
   const std::shared_ptr<State> write_back_state_ = std::make_shared<State>(*state_);
   const std::shared_ptr<State> page_state_ = std::make_shared<State>(*state_);
-  IsolatedThread thread_{"fuse-client", -1};
-  IsolatedThread write_back_thread_{"fuse-writeback", -1};
+  UnsharedFilesThread thread_{"fuse-client", -1};
+  UnsharedFilesThread write_back_thread_{"fuse-writeback", -1};
   // `write_back_thread_` may be waiting for the lock of the request that needs this one.
-  IsolatedThread page_thread_{"fuse-pages", -1};
+  UnsharedFilesThread page_thread_{"fuse-pages", -1};
 };
 
 }  // namespace poolfs::fuse

@@ -37,7 +37,7 @@ class PageInvalidator {
 
   const int device_;
   const dev_t device_number_;
-  IsolatedThread thread_;
+  UnsharedFilesThread thread_;
   std::once_flag watchdog_start_;
   pid_t watchdog_pid_ = 0;
   FileDescriptor watchdog_input_;

@@ -20,7 +20,7 @@ class FileCache {
  public:
   using TimePoint = CachedSize::Clock::time_point;
 
-  FileCache(FileSystem& file_system, const KernelMount& mount, MountClient& client)
+  FileCache(FileSystem& file_system, const KernelMount& mount, LoopbackClient& client)
       : file_system_(file_system),
         device_(mount.get_device()),
         client_(client),
@@ -30,9 +30,9 @@ class FileCache {
 
   // file_cache.cc
   void add_handle(FileNode& file, bool is_read_write);
-  // Closing the last O_RDWR handle ends the host's mapping claim.
+  // Closing the last O_RDWR handle ends the host's mapping lock.
   void remove_handle(FileNode& file, bool is_read_write);
-  // For a RELEASE. Also ends a claim that the remaining O_RDWR handles do not use.
+  // For a RELEASE. Also ends a mapping lock that the remaining O_RDWR handles do not use.
   void release_handle(const Handle& handle, const PrepareWait& prepare_wait);
   // After add_handle(). Returns false if the kernel must drop the pages at this open.
   bool prepare_pages_for_open(const Handle& handle, const PrepareWait& prepare_wait);
@@ -59,15 +59,16 @@ class FileCache {
                           const PrepareWait& prepare_wait);
   // These return once the stores through this host's mappings are in the pool.
   // Compares every cached page with its copy, which works while the request holds the inode's lock.
-  Result<void> save_stores(FileNode& file, const PrepareWait& prepare_wait);
+  Result<void> flush_dirty_pages(FileNode& file, const PrepareWait& prepare_wait);
   // Has the kernel write the dirty pages.
-  void write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
-                         std::chrono::milliseconds timeout);
+  void write_back_dirty_pages(FileNode& file, const PrepareWait& prepare_wait,
+                              std::chrono::milliseconds timeout);
   // For an unlock. The request must hold no kernel lock.
-  Result<void> save_all_stores(const PrepareWait& prepare_wait);
-  // Ends the mapping and its claim if no page is mapped, pinned or dirty. Drops no such page.
+  Result<void> flush_all_dirty_pages(const PrepareWait& prepare_wait);
+  // Ends the mapping and its mapping lock if no page is mapped, pinned or dirty. Drops no such
+  // page.
   Result<void> end_unused_mapping(FileNode& file, const PrepareWait& prepare_wait);
-  // Answers a READ of the MountClient, which shows that `range` is not cached.
+  // Answers a READ of the LoopbackClient, which shows that `range` is not cached.
   static Result<size_t> refuse_own_read(FileNode& file, ByteRange range,
                                         const PrepareWait& prepare_wait);
 
@@ -89,7 +90,7 @@ class FileCache {
   Result<std::vector<std::byte>> read_cached_pages(FileNode& file, ByteRange range,
                                                    bool should_evict,
                                                    const std::stop_token& stop_token);
-  // For after each use of the MountClient's descriptor, which may follow end_mapping().
+  // For after each use of the LoopbackClient's descriptor, which may follow end_mapping().
   void close_if_unmapped(FileNode& file);
   Result<void> wait_for_invalidations(FileNode& file, const PrepareWait& prepare_wait,
                                       std::optional<std::chrono::milliseconds> timeout = {});
@@ -100,7 +101,7 @@ class FileCache {
 
   FileSystem& file_system_;
   const int device_;
-  MountClient& client_;
+  LoopbackClient& client_;
   PageInvalidator invalidator_;
   std::atomic<uint32_t> mapped_file_count_ = 0;
   std::atomic<uint64_t> fault_count_ = 0;

@@ -32,7 +32,7 @@ void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std
 // A store waits for the write-back of its page (fuse_page_mkwrite). So a WRITE that arrives later
 // never has older content than a snapshot, and one that arrives during this call has every store
 // that preceded the call.
-Result<void> FileCache::save_stores(FileNode& file, const PrepareWait& prepare_wait) {
+Result<void> FileCache::flush_dirty_pages(FileNode& file, const PrepareWait& prepare_wait) {
   if (!file.has_mapping) return {};
   const Caller caller{.stop_token = prepare_wait()};
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
@@ -66,7 +66,7 @@ Result<void> FileCache::end_unused_mapping(FileNode& file, const PrepareWait& pr
     lock = TRY(lock_unless_aborted(file.mapping_mutex));
     if (file.fault_index != fault_index) return {};
   }
-  if (file.mapping && file.mapping->is_claimed()) end_mapping(file);
+  if (file.mapping && file.mapping->has_mapping_lock()) end_mapping(file);
   return {};
 }
 
@@ -92,14 +92,14 @@ Result<size_t> FileCache::refuse_own_read(FileNode& file, ByteRange range,
   return make_error(ENODATA);
 }
 
-void FileCache::write_back_stores(FileNode& file, const PrepareWait& prepare_wait,
-                                  std::chrono::milliseconds timeout) {
+void FileCache::write_back_dirty_pages(FileNode& file, const PrepareWait& prepare_wait,
+                                       std::chrono::milliseconds timeout) {
   if (!file.has_mapping) return;
   std::ignore = client_.write_back_files({file.node_id}, prepare_wait(), timeout);
   close_if_unmapped(file);
 }
 
-Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
+Result<void> FileCache::flush_all_dirty_pages(const PrepareWait& prepare_wait) {
   if (!has_mappings()) return {};
   const auto paged_files = list_paged_files();
   std::vector<FileNode*> files;
@@ -117,7 +117,7 @@ Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
     // After a failed write-back the page is clean, but still has the stores.
     if (const uint32_t error_count = file->write_back_error_count;
         !is_written || error_count != file->retried_error_count) {
-      TRY(save_stores(*file, prepare_wait));
+      TRY(flush_dirty_pages(*file, prepare_wait));
       file->retried_error_count = error_count;
     }
     latest_faults.emplace_back(file->fault_index, file);

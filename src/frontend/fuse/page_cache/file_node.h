@@ -123,14 +123,15 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // The mount's fault count at the latest READ into `mapping`, and the unlocks since the first.
   std::atomic<uint64_t> fault_index = 0;
   std::atomic<uint64_t> unlock_count = 0;
-  // Another host has changed the content version, as it does while it waits for the claim.
+  // Another host has changed the content version, as it does while it waits for the mapping lock.
   std::atomic<bool> has_foreign_change = false;
 
   // The kernel would pass the error of a write-back to any one read(), write() or close(), of any
   // process. So its WRITE succeeds, and each handle reports the error.
   std::atomic<int> write_back_errno = 0;
   std::atomic<uint32_t> write_back_error_count = 0;
-  // The values of that count at the latest report, and at the latest save_stores() for an unlock.
+  // The values of that count at the latest report, and at the latest flush_dirty_pages() for an
+  // unlock.
   std::atomic<uint32_t> reported_error_count = 0;
   std::atomic<uint32_t> retried_error_count = 0;
 

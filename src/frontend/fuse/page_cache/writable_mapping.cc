@@ -13,8 +13,9 @@
 namespace poolfs::fuse {
 namespace {
 
-// The kernel repeats a failed READ several times for one fault, and a claim takes 2 s to fail.
-constexpr std::chrono::milliseconds kClaimErrorLifetime{200};
+// The kernel repeats a failed READ several times for one fault, and a mapping lock takes 2 s to
+// fail.
+constexpr std::chrono::milliseconds kMappingLockErrorLifetime{200};
 // Other mappings cannot displace the copies of the latest request.
 constexpr size_t kMinCopiesPerMapping = kMaxAtomicWriteSize / kBlockSize;
 
@@ -96,22 +97,22 @@ WritableMapping::~WritableMapping() {
   if (is_large) malloc_trim(0);
 }
 
-Result<void> WritableMapping::claim_file(const Caller& caller) {
-  if (is_claimed_) return {};
-  if (claim_error_ && Clock::now() < claim_time_ + kClaimErrorLifetime) {
-    return tl::make_unexpected(*claim_error_);
+Result<void> WritableMapping::acquire_mapping_lock(const Caller& caller) {
+  if (has_mapping_lock_) return {};
+  if (mapping_lock_error_ && Clock::now() < mapping_lock_time_ + kMappingLockErrorLifetime) {
+    return tl::make_unexpected(*mapping_lock_error_);
   }
   Result<void> result = file_.claim_mapping(caller);
-  is_claimed_ = result.has_value();
+  has_mapping_lock_ = result.has_value();
   if (result || result.error().code != EBUSY) return result;
-  claim_error_ = Error{EIO, result.error().message};
-  claim_time_ = Clock::now();
-  return tl::make_unexpected(*claim_error_);
+  mapping_lock_error_ = Error{EIO, result.error().message};
+  mapping_lock_time_ = Clock::now();
+  return tl::make_unexpected(*mapping_lock_error_);
 }
 
 Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset,
                                            std::span<std::byte> buffer, uint64_t visible_size) {
-  TRY(claim_file(caller));
+  TRY(acquire_mapping_lock(caller));
   file_.set_no_access_time(false);
   const auto content = buffer.first(TRY(file_.read_mapped_range(caller, offset, buffer)));
   zero_bytes(

@@ -28,7 +28,7 @@ inline constexpr ByteRange kWholeFile{0, INT64_MAX};
 // The kernel reports neither mmap() nor a store: only a READ for a page fault, and much later a
 // WRITE of the whole page. So every page that is read while the file is open O_RDWR counts as
 // writable, and its READ, the last request whose failure the program notices, does three things:
-// 1. It claims the file, since two hosts' page caches cannot be kept equal.
+// 1. It takes the file's mapping lock, since two hosts' page caches cannot be kept equal.
 // 2. It reserves the page's block, so that the write-back cannot fail with ENOSPC.
 // 3. It keeps a copy, so that the write-back saves only the bytes that stores have changed.
 //
@@ -49,7 +49,7 @@ class WritableMapping {
   Result<size_t> read_pages(const Caller& caller, uint64_t offset, std::span<std::byte> buffer,
                             uint64_t visible_size);
   Result<void> write_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data);
-  void forget_claim_error() { claim_error_.reset(); }
+  void forget_claim_error() { mapping_lock_error_.reset(); }
   // Counts the calls of read_pages() and write_pages() on all mappings.
   static uint64_t get_update_count() { return update_count_; }
   // Like write_pages(), for `data` that was read from the page cache after `update_count`. A page
@@ -70,7 +70,7 @@ class WritableMapping {
   // The kernel must have neither these pages nor a WRITE of them in progress.
   void forget_pages(ByteRange range);
   static size_t get_copy_count() { return copy_count_; }
-  bool is_claimed() const { return is_claimed_; }
+  bool has_mapping_lock() const { return has_mapping_lock_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -105,16 +105,16 @@ class WritableMapping {
   Result<bool> find_original(const Caller& caller, uint64_t offset, std::span<const std::byte> data,
                              std::span<std::byte> original);
   void mark_unknown_bytes(const MappedStores& stores);
-  Result<void> claim_file(const Caller& caller);
+  Result<void> acquire_mapping_lock(const Caller& caller);
 
   static inline std::atomic<uint64_t> update_count_ = 0;
   static inline std::atomic<size_t> copy_count_ = 0;
 
   File file_;
   const size_t max_copy_count_;
-  bool is_claimed_ = false;
-  std::optional<Error> claim_error_;
-  Clock::time_point claim_time_{};
+  bool has_mapping_lock_ = false;
+  std::optional<Error> mapping_lock_error_;
+  Clock::time_point mapping_lock_time_{};
   std::map<uint64_t, Page> pages_;  // By offset.
   std::list<Copy> copies_;          // The oldest is the first.
 };

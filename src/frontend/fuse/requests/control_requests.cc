@@ -54,22 +54,22 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
 
 }  // namespace
 
-Reply PoolHandler::run_ioctl(const Call& call) {
-  const auto header = call.request.take_arguments<fuse_ioctl_in>();
+Reply PoolHandler::run_ioctl(const RequestContext& context) {
+  const auto header = context.request.take_arguments<fuse_ioctl_in>();
   if ((header.flags & FUSE_IOCTL_DIR) == 0) return make_error(ENOTTY);
-  const InodeNumber directory = call.node.inode;
-  const auto all_arguments = call.request.take_value<BudgetArguments>();
+  const InodeNumber directory = context.node.inode;
+  const auto all_arguments = context.request.take_value<BudgetArguments>();
   const ControlArguments& arguments = all_arguments.control;
   // The parent may be outside the caller's bind mount or root directory.
   if (get_name(arguments) == "..") return make_error(EINVAL);
   switch (header.cmd) {
     case kSpaceUsageIoctl:
-      return call.request.write_reply(fuse_ioctl_out{},
-                                      TRY(file_system_.get_space_usage(call.caller)));
+      return context.request.write_reply(fuse_ioctl_out{},
+                                         TRY(file_system_.get_space_usage(context.caller)));
     case kEntryStateIoctl:
-      return call.request.write_reply(
+      return context.request.write_reply(
           fuse_ioctl_out{},
-          TRY(load_entry_state(file_system_, call.caller, directory, get_name(arguments))));
+          TRY(load_entry_state(file_system_, context.caller, directory, get_name(arguments))));
     case kPinIoctl:
     case kUnpinIoctl:
     case kCreateBudgetTreeIoctl:
@@ -78,34 +78,35 @@ Reply PoolHandler::run_ioctl(const Call& call) {
     case kConditionalUnlinkIoctl:
     case kReclaimIoctl:
     case kReclaimOrphansIoctl:
-      if (!write_tokens_.has_grant({arguments.write_token, directory, call.caller.uid})) {
+      if (!write_tokens_.has_grant({arguments.write_token, directory, context.caller.uid})) {
         return make_error(ENOKEY);
       }
       // A pin binds root too.
-      if ((header.cmd == kPinIoctl || header.cmd == kUnpinIoctl) && call.caller.uid != 0 &&
-          call.caller.uid != geteuid()) {
+      if ((header.cmd == kPinIoctl || header.cmd == kUnpinIoctl) && context.caller.uid != 0 &&
+          context.caller.uid != geteuid()) {
         return make_error(EPERM);
       }
       TRY(header.cmd == kUnpinIoctl
-              ? unpin_directory(call, get_name(arguments))
-              : change_pool(file_system_, call.caller, directory, header.cmd, all_arguments));
-      return call.request.write_reply(fuse_ioctl_out{});
+              ? unpin_directory(context, get_name(arguments))
+              : change_pool(file_system_, context.caller, directory, header.cmd, all_arguments));
+      return context.request.write_reply(fuse_ioctl_out{});
     default:
       return make_error(ENOTTY);
   }
 }
 
 // ENOSYS would make the kernel stop sending SETXATTR for good.
-Reply PoolHandler::register_write_token(const Call& call) {
+Reply PoolHandler::register_write_token(const RequestContext& context) {
   // The mount does not negotiate the longer fuse_setxattr_in.
   struct Arguments {
     uint32_t size;
     uint32_t flags;
   };
-  const uint32_t size = call.request.take_arguments<Arguments>().size;
-  if (call.request.take_name() != kWriteTokenAttribute) return make_error(EOPNOTSUPP);
+  const uint32_t size = context.request.take_arguments<Arguments>().size;
+  if (context.request.take_name() != kWriteTokenAttribute) return make_error(EOPNOTSUPP);
   if (size != sizeof(uint64_t)) return make_error(EINVAL);
-  write_tokens_.add_grant({call.request.take_value<uint64_t>(), call.node.inode, call.caller.uid});
+  write_tokens_.add_grant(
+      {context.request.take_value<uint64_t>(), context.node.inode, context.caller.uid});
   return 0;
 }
 

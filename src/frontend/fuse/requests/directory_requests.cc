@@ -26,33 +26,33 @@ size_t encode_directory_entry(const DirectoryEntryView& entry, uint64_t next_off
 
 }  // namespace
 
-Reply PoolHandler::open_directory(const Call& call) {
+Reply PoolHandler::open_directory(const RequestContext& context) {
   fuse_open_out reply{};
-  reply.open_flags = call.node.is_sealed ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE : 0;
-  auto handle =
-      std::make_shared<Handle>(TRY(file_system_.open(call.caller, call.node.inode, O_RDONLY)));
-  if (!call.node.is_sealed && !is_own_request(call)) {
-    TRY(repair_path(call));
-    TRY(directory_locks_.add_handle(call.request.header.nodeid, call.node.inode, call.caller,
-                                    call.request.prepare_wait));
+  reply.open_flags = context.node.is_sealed ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE : 0;
+  auto handle = std::make_shared<Handle>(
+      TRY(file_system_.open(context.caller, context.node.inode, O_RDONLY)));
+  if (!context.node.is_sealed && !is_own_request(context)) {
+    TRY(repair_path(context));
+    TRY(directory_locks_.add_handle(context.request.header.nodeid, context.node.inode,
+                                    context.caller, context.request.prepare_wait));
     handle->has_directory_lock = true;
   }
   reply.fh = handles_.add_handle(std::move(handle));
-  return call.request.write_reply(reply);
+  return context.request.write_reply(reply);
 }
 
 // An offset is an index into the snapshot, which is taken anew at offset 0.
-Reply PoolHandler::read_directory(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_read_in>();
+Reply PoolHandler::read_directory(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_read_in>();
   std::optional<DirectorySnapshot>& snapshot = HandleTable::get_handle(arguments.fh).snapshot;
   if (arguments.offset == 0 || !snapshot) {
-    snapshot = TRY(file_system_.take_directory_snapshot(call.caller, call.node.inode));
+    snapshot = TRY(file_system_.take_directory_snapshot(context.caller, context.node.inode));
   }
   const DotEntries& dots = snapshot->get_dot_entries();
   const std::array<DirectoryEntryView, 2> dot_entries = {
-      {{".", call.node.inode, S_IFDIR, dots.serial_number},
+      {{".", context.node.inode, S_IFDIR, dots.serial_number},
        {"..", dots.parent, S_IFDIR, dots.parent_serial_number}}};
-  const std::span<std::byte> buffer = call.request.reply_buffer.first(arguments.size);
+  const std::span<std::byte> buffer = context.request.reply_buffer.first(arguments.size);
   size_t reply_size = 0;
   uint64_t offset = arguments.offset;
   const auto append_entry = [&](const DirectoryEntryView& entry) {

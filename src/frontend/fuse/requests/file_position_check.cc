@@ -7,7 +7,7 @@
 
 namespace poolfs::fuse {
 
-Result<void> PositionGuard::check_submissions(const Transfer& transfer) {
+Result<void> FilePositionCheck::check_submissions(const Transfer& transfer) {
   const uint32_t serial_number = transfer.file.get_initial_attributes().serial_number;
   if (has_asynchronous_requests(transfer.open_flags) && (transfer.open_flags & O_APPEND) == 0) {
     transfer.prepare_wait();

@@ -14,7 +14,7 @@ namespace poolfs::fuse {
 //
 // When a handle's request returns to an earlier offset, this class looks once for such a submission
 // in the process's rings. If there is one, the request fails with ESPIPE. Thread-safe.
-class PositionGuard {
+class FilePositionCheck {
  public:
   struct Transfer {
     uint32_t thread_id = 0;

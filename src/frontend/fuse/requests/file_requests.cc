@@ -23,56 +23,56 @@ bool enable_immutable_pages(FileNode& node, const File& file) {
 
 }  // namespace
 
-Reply PoolHandler::open_file(const Call& call) {
-  const uint32_t flags = call.request.take_arguments<fuse_open_in>().flags;
-  if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_planted_file(call, "regular"));
-  const std::shared_ptr<FileNode> node = nodes_.find_file(call.request.header.nodeid);
+Reply PoolHandler::open_file(const RequestContext& context) {
+  const uint32_t flags = context.request.take_arguments<fuse_open_in>().flags;
+  if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_sticky_protection(context, "regular"));
+  const std::shared_ptr<FileNode> node = nodes_.find_file(context.request.header.nodeid);
   const TruncatingOpen truncating_open((flags & O_TRUNC) != 0 ? node.get() : nullptr);
   const auto open_flags = static_cast<int>(flags & kOpenFlagMask);
-  File file = TRY(retry_while_running(call.request.prepare_wait, [&]() -> Result<File> {
-    return file_system_.open(call.caller, call.node.inode, open_flags);
+  File file = TRY(retry_while_running(context.request.prepare_wait, [&]() -> Result<File> {
+    return file_system_.open(context.caller, context.node.inode, open_flags);
   }));
-  if (is_own_request(call)) {
+  if (is_own_request(context)) {
     fuse_open_out reply = TRY(add_file_handle(std::move(file), nullptr, flags));
-    reply.open_flags = client_.get_open_flags(call.request.header.pid);
-    return call.request.write_reply(reply);
+    reply.open_flags = client_.get_open_flags(context.request.header.pid);
+    return context.request.write_reply(reply);
   }
   // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size,
   // and the kernel may have dropped that of a LOOKUP.
   if (node && (flags & O_TRUNC) == 0 &&
       !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
-    const Result<void> result = file_cache_.refresh_size(*node, call.request.prepare_wait);
-    if (!result && !call.follows_lookup) return tl::make_unexpected(result.error());
+    const Result<void> result = file_cache_.refresh_size(*node, context.request.prepare_wait);
+    if (!result && !context.follows_lookup) return tl::make_unexpected(result.error());
   }
   if (node && (flags & O_DIRECT) == 0 && enable_immutable_pages(*node, file)) {
     fuse_open_out reply = TRY(add_file_handle(std::move(file), nullptr, flags));
     reply.open_flags = FOPEN_KEEP_CACHE;
-    return call.request.write_reply(reply);
+    return context.request.write_reply(reply);
   }
   fuse_open_out reply = TRY(add_file_handle(std::move(file), node, flags));
   if (node && file_cache_.prepare_pages_for_open(HandleTable::get_handle(reply.fh),
-                                                 call.request.prepare_wait)) {
+                                                 context.request.prepare_wait)) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   }
   if (node && (flags & FileSystem::kOpenForExecution) != 0) {
     HandleTable::get_handle(reply.fh).execution_mark =
-        mark_running(file_system_, *node, call.caller);
+        mark_running(file_system_, *node, context.caller);
   }
-  return call.request.write_reply(reply);
+  return context.request.write_reply(reply);
 }
 
 // The kernel found no such name, but another host may have created it since. Without O_EXCL that
 // file is opened, and truncated if asked. Anything but a regular file gives ESTALE, which makes
 // the kernel look the name up again, and follow a symbolic link or open a FIFO itself.
-Reply PoolHandler::create_file(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_create_in>();
-  const BindingKey key = call.take_name();
+Reply PoolHandler::create_file(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_create_in>();
+  const BindingKey key = context.take_name();
   const auto flags = static_cast<int>(O_CREAT | (arguments.flags & (kOpenFlagMask | O_EXCL)));
-  const Caller creator = call.make_creator(arguments.umask);
-  const bool is_unnamed = call.request.header.opcode == FUSE_TMPFILE;
+  const Caller creator = context.make_creator(arguments.umask);
+  const bool is_unnamed = context.request.header.opcode == FUSE_TMPFILE;
   Result<File> file =
-      is_unnamed ? file_system_.create_unnamed_file(creator, call.node.inode, arguments.mode)
-                 : file_system_.open_at(creator, call.node.inode, key.name, flags,
+      is_unnamed ? file_system_.create_unnamed_file(creator, context.node.inode, arguments.mode)
+                 : file_system_.open_at(creator, context.node.inode, key.name, flags,
                                         arguments.mode & ALLPERMS);
   if (!file) {
     const bool is_other_type = file.error().code == ELOOP || file.error().code == ENXIO;
@@ -82,15 +82,15 @@ Reply PoolHandler::create_file(const Call& call) {
   if (!S_ISREG(attributes.mode)) return make_error(ESTALE);
   const uint64_t node_id = nodes_.choose_file_id(attributes);
   const Result<fuse_open_out> handle =
-      add_file_handle(std::move(*file), add_lookup(call, node_id, attributes), arguments.flags);
+      add_file_handle(std::move(*file), add_lookup(context, node_id, attributes), arguments.flags);
   if (!handle) nodes_.forget_node(node_id, 1);
   if (handle && is_remote_ && !is_unnamed) {
-    shortcuts_.record_creation(key, node_id, CachedSize::Clock::now() - call.start_time);
+    shortcuts_.record_creation(key, node_id, CachedSize::Clock::now() - context.start_time);
   }
   fuse_entry_out entry = encode_entry(node_id, attributes);
   // With this count, the kernel refuses to link a file of O_TMPFILE | O_EXCL.
   if (is_unnamed) entry.attr.nlink = 0;
-  return call.request.write_reply(entry, TRY(handle));
+  return context.request.write_reply(entry, TRY(handle));
 }
 
 Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<FileNode> node,
@@ -116,60 +116,60 @@ Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<Fi
   return reply;
 }
 
-Reply PoolHandler::read_file(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_read_in>();
+Reply PoolHandler::read_file(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_read_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
-  const std::span<std::byte> buffer = call.request.reply_buffer.first(arguments.size);
-  if (is_own_request(call)) {
-    return FileCache::refuse_own_read(*nodes_.find_file(call.request.header.nodeid),
+  const std::span<std::byte> buffer = context.request.reply_buffer.first(arguments.size);
+  if (is_own_request(context)) {
+    return FileCache::refuse_own_read(*nodes_.find_file(context.request.header.nodeid),
                                       {arguments.offset, arguments.size},
-                                      call.request.prepare_wait);
+                                      context.request.prepare_wait);
   }
   handle.file.set_no_access_time((arguments.flags & O_NOATIME) != 0);
-  if (!handle.node) return handle.file.read(call.caller, arguments.offset, buffer);
+  if (!handle.node) return handle.file.read(context.caller, arguments.offset, buffer);
   // Only a read into the page cache lacks a lock owner.
   if ((arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
-    Reply size = handle.position_guard.run_transfer(
-        {call.request.header.pid, arguments.flags, arguments.offset, handle.file,
-         call.request.prepare_wait},
-        [&] { return handle.file.read(call.caller, arguments.offset, buffer); });
+    Reply size = handle.file_position_check.run_transfer(
+        {context.request.header.pid, arguments.flags, arguments.offset, handle.file,
+         context.request.prepare_wait},
+        [&] { return handle.file.read(context.caller, arguments.offset, buffer); });
     if (!file_cache_.has_mappings()) return size;
     const Result<void> store = mapped_reads_.store_data(
-        {call.request.header.pid, handle.file.get_initial_attributes().serial_number,
+        {context.request.header.pid, handle.file.get_initial_attributes().serial_number,
          arguments.offset, arguments.size},
-        buffer.first(size.value_or(0)), file_cache_.get_fault_count(), call.request);
+        buffer.first(size.value_or(0)), file_cache_.get_fault_count(), context.request);
     if (size) TRY(store);
     return size;
   }
   Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,
-                                      call.request.prepare_wait);
+                                      context.request.prepare_wait);
   // The kernel takes a short read for the end of the file.
   if (size && *size < buffer.size()) {
     handle.node->update_size([&](CachedSize& cached_size) {
       const uint64_t end = arguments.offset + *size;
-      if (end < cached_size.get_latest()) cached_size.add_report(end, call.start_time);
+      if (end < cached_size.get_latest()) cached_size.add_report(end, context.start_time);
     });
   }
   return size;
 }
 
-Reply PoolHandler::seek_file(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_lseek_in>();
+Reply PoolHandler::seek_file(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_lseek_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
-  if (handle.node) TRY(file_cache_.save_stores(*handle.node, call.request.prepare_wait));
-  return call.request.write_reply(fuse_lseek_out{
-      TRY(handle.file.seek(call.caller, arguments.offset, static_cast<int>(arguments.whence)))});
+  if (handle.node) TRY(file_cache_.flush_dirty_pages(*handle.node, context.request.prepare_wait));
+  return context.request.write_reply(fuse_lseek_out{
+      TRY(handle.file.seek(context.caller, arguments.offset, static_cast<int>(arguments.whence)))});
 }
 
 // RELEASE arrives after close() has returned, even after a later rename, so it publishes nothing.
-Reply PoolHandler::release_handle(const Call& call) {
-  const uint64_t handle_id = call.request.take_arguments<fuse_release_in>().fh;
-  lock_owners_.remove_handle(call.node.inode, handle_id);
+Reply PoolHandler::release_handle(const RequestContext& context) {
+  const uint64_t handle_id = context.request.take_arguments<fuse_release_in>().fh;
+  lock_owners_.remove_handle(context.node.inode, handle_id);
   const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
-  if (handle->node) file_cache_.release_handle(*handle, call.request.prepare_wait);
+  if (handle->node) file_cache_.release_handle(*handle, context.request.prepare_wait);
   handle->file.defer_release(handle->node ? handle->node->copy_size().get_upper_bound() : 0);
   if (handle->has_directory_lock) {
-    directory_locks_.remove_handle(call.request.header.nodeid, call.request.prepare_wait);
+    directory_locks_.remove_handle(context.request.header.nodeid, context.request.prepare_wait);
   }
   return 0;
 }

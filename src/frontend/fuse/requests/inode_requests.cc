@@ -12,67 +12,71 @@ constexpr std::chrono::seconds kStatTimeout{2};
 
 }  // namespace
 
-Reply PoolHandler::get_attributes(const Call& call) {
-  const uint64_t node_id = call.request.header.nodeid;
+Reply PoolHandler::get_attributes(const RequestContext& context) {
+  const uint64_t node_id = context.request.header.nodeid;
   const auto file = nodes_.find_file(node_id);
   // With a handle, the kernel wants only the size: for a read that reaches the end, or for lseek().
   if (file && file->has_immutable_pages &&
-      (call.request.take_arguments<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0) {
+      (context.request.take_arguments<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0) {
     if (const Attributes attributes = file->copy_attributes(); attributes.is_immutable) {
-      return call.request.write_reply(encode_attributes(attributes));
+      return context.request.write_reply(encode_attributes(attributes));
     }
   }
   // Saving a store sets the mtime, which stat() of a path should show.
-  if (file && call.follows_lookup && !is_own_request(call)) {
-    file_cache_.write_back_stores(*file, call.request.prepare_wait, kStatTimeout);
+  if (file && context.follows_lookup && !is_own_request(context)) {
+    file_cache_.write_back_dirty_pages(*file, context.request.prepare_wait, kStatTimeout);
   }
   // A permission check uses only the mode and the owner, which a pin has fixed.
   const bool should_reuse_pins = is_remote_ && has_kernel_permissions_ && !file;
   if (should_reuse_pins) {
     const std::optional<Attributes> pinned = directories_.find_pinned_attributes(node_id);
-    if (pinned && is_thread_checking_permission(call.request.header.pid)) {
-      TRY(repair_path(call));  // A rename may have preceded the pin.
-      return call.request.write_reply(encode_attributes(*pinned));
+    if (pinned && is_thread_checking_permission(context.request.header.pid)) {
+      TRY(repair_path(context));  // A rename may have preceded the pin.
+      return context.request.write_reply(encode_attributes(*pinned));
     }
   }
-  const Attributes attributes = TRY(file_system_.get_attributes(call.caller, call.node.inode));
+  const Attributes attributes =
+      TRY(file_system_.get_attributes(context.caller, context.node.inode));
   if (S_ISDIR(attributes.mode)) {
     if (should_reuse_pins)
-      directories_.store_pinned_attributes(node_id, attributes, call.start_time);
-    TRY(repair_path(call));
+      directories_.store_pinned_attributes(node_id, attributes, context.start_time);
+    TRY(repair_path(context));
   } else if (file) {
     // The kernel does not take a new size from this reply then, so it gets that separately.
-    if (file->handle_count > 0 && file->has_pages() && !is_own_request(call)) {
-      TRY(file_cache_.synchronize_file(*file, attributes, call.request.prepare_wait));
+    if (file->handle_count > 0 && file->has_pages() && !is_own_request(context)) {
+      TRY(file_cache_.synchronize_file(*file, attributes, context.request.prepare_wait));
     }
-    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.start_time);
+    file_cache_.report_attributes(*file, attributes, context.request.header.pid,
+                                  context.start_time);
   }
-  return call.request.write_reply(encode_attributes(attributes));
+  return context.request.write_reply(encode_attributes(attributes));
 }
 
 // A directory that the thread has just looked up is in its place. Any other was reached from a
 // descriptor or the working directory, and the caller may go on to "..".
-Result<void> PoolHandler::repair_path(const Call& call) {
-  if (call.follows_lookup || is_own_request(call)) return {};
-  return paths_.repair_node(call.caller, call.request.header.nodeid, call.request.prepare_wait);
+Result<void> PoolHandler::repair_path(const RequestContext& context) {
+  if (context.follows_lookup || is_own_request(context)) return {};
+  return paths_.repair_node(context.caller, context.request.header.nodeid,
+                            context.request.prepare_wait);
 }
 
-Reply PoolHandler::set_attributes(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_setattr_in>();
+Reply PoolHandler::set_attributes(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_setattr_in>();
   const AttributeUpdate update = decode_attribute_update(arguments);
   const auto apply_update = [&]() -> Result<Attributes> {
     if ((arguments.valid & FATTR_FH) == 0) {
-      return retry_while_running(call.request.prepare_wait, [&] {
-        return file_system_.set_attributes(call.caller, call.node.inode, update);
+      return retry_while_running(context.request.prepare_wait, [&] {
+        return file_system_.set_attributes(context.caller, context.node.inode, update);
       });
     }
     Handle& handle = HandleTable::get_handle(arguments.fh);
-    return update.size && handle.node ? truncate_handle(call, handle, update)
-                                      : handle.file.set_attributes(call.caller, update);
+    return update.size && handle.node ? truncate_handle(context, handle, update)
+                                      : handle.file.set_attributes(context.caller, update);
   };
-  const auto file = nodes_.find_file(call.request.header.nodeid);
+  const auto file = nodes_.find_file(context.request.header.nodeid);
   // The write-back of an earlier store would overwrite the time.
-  if (file && update.modify_time) TRY(file_cache_.save_stores(*file, call.request.prepare_wait));
+  if (file && update.modify_time)
+    TRY(file_cache_.flush_dirty_pages(*file, context.request.prepare_wait));
   Attributes attributes = TRY(apply_update());
   if (file) {
     // The kernel drops every page if this reply changes its size, which no caller sees.
@@ -82,20 +86,20 @@ Reply PoolHandler::set_attributes(const Call& call) {
     file->set_attributes(attributes);
     file->update_size([&](CachedSize& size) { size.truncate_to(attributes.size, false); });
   }
-  return call.request.write_reply(encode_attributes(attributes));
+  return context.request.write_reply(encode_attributes(attributes));
 }
 
 // After a failed asynchronous write, the kernel truncates the file to the size that it has cached,
 // which would cut off what other hosts have appended.
-Result<Attributes> PoolHandler::truncate_handle(const Call& call, Handle& handle,
+Result<Attributes> PoolHandler::truncate_handle(const RequestContext& context, Handle& handle,
                                                 AttributeUpdate update) {
-  const uint32_t thread_id = call.request.header.pid;
+  const uint32_t thread_id = context.request.header.pid;
   const std::optional<uint32_t> failed_writer_id =
       handle.node->failed_writer_id.exchange(std::nullopt);
   if (failed_writer_id || handle.node->copy_size().is_possible(update.size.value_or(0))) {
     update.required_size = update.size;
   }
-  Result<Attributes> attributes = handle.file.set_attributes(call.caller, update);
+  Result<Attributes> attributes = handle.file.set_attributes(context.caller, update);
   if (attributes || attributes.error().code != ECANCELED) return attributes;
   const std::optional<bool> is_truncating =
       is_thread_truncating(thread_id, failed_writer_id == thread_id);
@@ -105,19 +109,19 @@ Result<Attributes> PoolHandler::truncate_handle(const Call& call, Handle& handle
     return make_error(EAGAIN);
   }
   update.required_size.reset();
-  return *is_truncating ? handle.file.set_attributes(call.caller, update)
-                        : file_system_.get_attributes(call.caller, call.node.inode);
+  return *is_truncating ? handle.file.set_attributes(context.caller, update)
+                        : file_system_.get_attributes(context.caller, context.node.inode);
 }
 
-Reply PoolHandler::check_access(const Call& call) {
-  const auto mask = static_cast<int>(call.request.take_arguments<fuse_access_in>().mask);
-  return make_empty_reply(file_system_.check_access(call.caller, call.node.inode, mask));
+Reply PoolHandler::check_access(const RequestContext& context) {
+  const auto mask = static_cast<int>(context.request.take_arguments<fuse_access_in>().mask);
+  return make_empty_reply(file_system_.check_access(context.caller, context.node.inode, mask));
 }
 
-Reply PoolHandler::read_symlink(const Call& call) {
-  TRY(check_planted_file(call, "symlinks"));
-  const std::string target = TRY(file_system_.read_symlink(call.caller, call.node.inode));
-  std::memcpy(call.request.reply_buffer.data(), target.data(), target.size());
+Reply PoolHandler::read_symlink(const RequestContext& context) {
+  TRY(check_sticky_protection(context, "symlinks"));
+  const std::string target = TRY(file_system_.read_symlink(context.caller, context.node.inode));
+  std::memcpy(context.request.reply_buffer.data(), target.data(), target.size());
   return target.size();
 }
 

@@ -38,12 +38,12 @@ PrepareWait make_deferred_wait(const Request& request) {
 
 }  // namespace
 
-Reply PoolHandler::find_conflicting_lock(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_lk_in>();
-  TRY(closing_tasks_.wait_for_deferred_tasks(call.caller.stop_token));
+Reply PoolHandler::find_conflicting_lock(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_lk_in>();
+  TRY(closing_tasks_.wait_for_deferred_tasks(context.caller.stop_token));
   const std::optional<FileLock> conflict =
       TRY(HandleTable::get_handle(arguments.fh)
-              .file.find_conflicting_lock(call.caller, decode_lock(arguments)));
+              .file.find_conflicting_lock(context.caller, decode_lock(arguments)));
   fuse_lk_out reply{};
   reply.lk.type = F_UNLCK;
   if (conflict) {
@@ -52,32 +52,32 @@ Reply PoolHandler::find_conflicting_lock(const Call& call) {
     reply.lk.type = conflict->type == LockType::kShared ? F_RDLCK : F_WRLCK;
     reply.lk.pid = conflict->pid;
   }
-  return call.request.write_reply(reply);
+  return context.request.write_reply(reply);
 }
 
-Reply PoolHandler::set_lock(const Call& call, bool should_wait) {
-  const auto arguments = call.request.take_arguments<fuse_lk_in>();
+Reply PoolHandler::set_lock(const RequestContext& context, bool should_wait) {
+  const auto arguments = context.request.take_arguments<fuse_lk_in>();
   const FileLock lock = decode_lock(arguments);
   Handle& handle = HandleTable::get_handle(arguments.fh);
   if (lock.type != LockType::kUnlock)
-    TRY(closing_tasks_.wait_for_deferred_tasks(call.caller.stop_token));
+    TRY(closing_tasks_.wait_for_deferred_tasks(context.caller.stop_token));
   // The next holder must find the stores through a mapping, and this one the previous holder's.
   if (lock.type != LockType::kExclusive)
-    TRY(file_cache_.save_all_stores(call.request.prepare_wait));
+    TRY(file_cache_.flush_all_dirty_pages(context.request.prepare_wait));
   // A request that an outage ends may have set the lock, which close() must then release.
   if (is_remote_ && !lock.is_flock && lock.type != LockType::kUnlock) {
-    lock_owners_.add_owner(call.node.inode, lock.owner, arguments.fh);
+    lock_owners_.add_owner(context.node.inode, lock.owner, arguments.fh);
   }
   if (!should_wait || lock.type == LockType::kUnlock) {
-    TRY(handle.file.set_lock(call.caller, lock, false));
-    lock_waiters_.wake_waiters(call.node.inode);
-  } else if (lock_waiters_.has_waiters(call.node.inode) ||
-             !TRY(LockQueue::try_lock_in_order(handle.file, lock, call.caller.stop_token))) {
-    defer_lock_request(call.request, arguments.fh, lock);
+    TRY(handle.file.set_lock(context.caller, lock, false));
+    lock_waiters_.wake_waiters(context.node.inode);
+  } else if (lock_waiters_.has_waiters(context.node.inode) ||
+             !TRY(LockQueue::try_lock_in_order(handle.file, lock, context.caller.stop_token))) {
+    defer_lock_request(context.request, arguments.fh, lock);
     return 0;
   }
   if (lock.type == LockType::kUnlock) return 0;
-  return finish_locking(arguments.fh, lock, make_uninterruptible_wait(call.request));
+  return finish_locking(arguments.fh, lock, make_uninterruptible_wait(context.request));
 }
 
 void PoolHandler::defer_lock_request(Request& request, uint64_t handle_id, const FileLock& lock) {
@@ -117,19 +117,19 @@ Result<void> PoolHandler::mark_locks_closing(Handle& handle, const Caller& calle
 
 // Closing any descriptor of a file releases the process's fcntl locks on it. The last close of a
 // handle also releases its other locks, but only a RELEASE after close() has returned says so.
-Reply PoolHandler::flush_file(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_flush_in>();
+Reply PoolHandler::flush_file(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_flush_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
   // Every exec() closes inherited descriptors, which must not wait for a server. RELEASE saves too.
-  if (!is_remote_) handle.file.save_access_times(call.caller);
+  if (!is_remote_) handle.file.save_access_times(context.caller);
   // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
-  const Caller caller{.uid = call.caller.uid, .gid = call.caller.gid};
-  const bool has_record_locks = lock_owners_.remove_owner(call.node.inode, arguments.lock_owner);
+  const Caller caller{.uid = context.caller.uid, .gid = context.caller.gid};
+  const bool has_record_locks = lock_owners_.remove_owner(context.node.inode, arguments.lock_owner);
   const Result<void> write_back = handle.is_read_write ? handle.check_write_back() : Result<void>();
   if (!has_record_locks && !handle.has_set_lock) return make_empty_reply(write_back);
   const auto release_locks = [=, this, owner = handle.shared_from_this()](
                                  const PrepareWait& prepare_wait) -> Result<void> {
-    Result<void> saving = file_cache_.save_all_stores(prepare_wait);
+    Result<void> saving = file_cache_.flush_all_dirty_pages(prepare_wait);
     if (has_record_locks) {
       TRY(owner->file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
                                false));
@@ -137,9 +137,9 @@ Reply PoolHandler::flush_file(const Call& call) {
     TRY(mark_locks_closing(*owner, caller));
     return saving;
   };
-  TRY(has_record_locks || !is_remote_ ? release_locks(make_uninterruptible_wait(call.request))
+  TRY(has_record_locks || !is_remote_ ? release_locks(make_uninterruptible_wait(context.request))
                                       : closing_tasks_.run_task(std::bind_front(
-                                            release_locks, make_deferred_wait(call.request))));
+                                            release_locks, make_deferred_wait(context.request))));
   return make_empty_reply(write_back);
 }
 

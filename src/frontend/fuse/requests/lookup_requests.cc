@@ -19,127 +19,133 @@ bool is_lookup_result(const Error& error) {
 
 }  // namespace
 
-Reply PoolHandler::look_up_name(const Call& call) {
-  const BindingKey key = call.take_name();
+Reply PoolHandler::look_up_name(const RequestContext& context) {
+  const BindingKey key = context.take_name();
   if (key.name == "." || key.name == ".." ||
-      (is_own_request(call) && MountClient::parse_node_name(key.name) != 0)) {
-    return look_up_node(call, key);
+      (is_own_request(context) && LoopbackClient::parse_node_name(key.name) != 0)) {
+    return look_up_node(context, key);
   }
-  const uint32_t thread_id = call.request.header.pid;
+  const uint32_t thread_id = context.request.header.pid;
   // The kernel repeats a call only once, and a presumption can need that repetition.
-  const bool may_presume = !call.deferred_error && !retry_guard_.is_retrying(thread_id);
+  const bool may_presume =
+      !context.deferred_error && !retry_inode_references_.is_retrying(thread_id);
   const auto presumed_id =
-      is_remote_ ? shortcuts_.presume_node(call.request.header, key, may_presume) : std::nullopt;
-  if (presumed_id == 0) return reply_to_failed_lookup(call, key, make_error(ENOENT).value());
-  if (presumed_id) return call.request.write_reply(encode_entry(*presumed_id, {.mode = S_IFREG}));
-  if (call.deferred_error) return reply_to_failed_lookup(call, key, *call.deferred_error);
+      is_remote_ ? shortcuts_.presume_node(context.request.header, key, may_presume) : std::nullopt;
+  if (presumed_id == 0) return reply_to_failed_lookup(context, key, make_error(ENOENT).value());
+  if (presumed_id)
+    return context.request.write_reply(encode_entry(*presumed_id, {.mode = S_IFREG}));
+  if (context.deferred_error) return reply_to_failed_lookup(context, key, *context.deferred_error);
   std::optional<Attributes> parent;
-  const Result<Attributes> child = find_child(call, key, parent);
-  if (!child) return reply_to_failed_lookup(call, key, child.error());
+  const Result<Attributes> child = find_child(context, key, parent);
+  if (!child) return reply_to_failed_lookup(context, key, child.error());
   if (is_remote_) TRY(shortcuts_.check_found_child(thread_id, key, *child));
-  const bool is_cacheable = TRY(is_name_cacheable(call, *child, parent));
-  if (is_lost_rename(call, key, *child)) {
+  const bool is_cacheable = TRY(is_name_cacheable(context, *child, parent));
+  if (is_rename_source_moved(context, key, *child)) {
     const uint64_t alias_id = nodes_.generate_alias_id();
-    add_lookup(call, alias_id, *child);
-    return call.request.write_reply(encode_entry(alias_id, *child));
+    add_lookup(context, alias_id, *child);
+    return context.request.write_reply(encode_entry(alias_id, *child));
   }
-  const DirectoryTree::Binding binding = bind_node(call, key, *child);
+  const DentryMirror::Binding binding = bind_node(context, key, *child);
   const auto timeout =
-      is_cacheable && (binding.is_pinned || child->is_sealed || call.node.is_sealed)
+      is_cacheable && (binding.is_pinned || child->is_sealed || context.node.is_sealed)
           ? kUnlimitedNameTimeout
           : std::chrono::nanoseconds(0);
-  return call.request.write_reply(encode_entry(binding.node_id, *child, timeout));
+  return context.request.write_reply(encode_entry(binding.node_id, *child, timeout));
 }
 
 // Without the kernel's checks, a cached entry skips the parent's search permission, so everyone
 // must have that. The parent of a pinned directory is pinned, so its mode is fixed too.
-Result<bool> PoolHandler::is_name_cacheable(const Call& call, const Attributes& child,
+Result<bool> PoolHandler::is_name_cacheable(const RequestContext& context, const Attributes& child,
                                             std::optional<Attributes> parent) {
-  if (call.node.is_sealed) return has_kernel_permissions_ || call.node.is_sealed_and_public;
+  if (context.node.is_sealed)
+    return has_kernel_permissions_ || context.node.is_sealed_and_world_searchable;
   if (!child.is_pinned) return false;
   if (has_kernel_permissions_) return true;
-  if (!parent) parent = TRY(file_system_.resolve_paths(call.caller, {call.node.inode})).directory;
-  return is_public(*parent);
+  if (!parent)
+    parent = TRY(file_system_.resolve_paths(context.caller, {context.node.inode})).directory;
+  return is_world_searchable(*parent);
 }
 
 // Sets `parent` if its attributes are known without a further access.
-Result<Attributes> PoolHandler::find_child(const Call& call, const BindingKey& key,
+Result<Attributes> PoolHandler::find_child(const RequestContext& context, const BindingKey& key,
                                            std::optional<Attributes>& parent) {
   // The kernel has checked the search permission. A refusal from here would count as the removal of
   // the name, for every user.
-  const Caller root{.stop_token = call.caller.stop_token};
-  const Caller& caller = has_kernel_permissions_ ? root : call.caller;
-  const uint32_t thread_id = call.request.header.pid;
-  if (retry_guard_.is_retrying(thread_id)) {
-    File file = TRY(file_system_.open_at(caller, call.node.inode, key.name, O_PATH));
+  const Caller root{.stop_token = context.caller.stop_token};
+  const Caller& caller = has_kernel_permissions_ ? root : context.caller;
+  const uint32_t thread_id = context.request.header.pid;
+  if (retry_inode_references_.is_retrying(thread_id)) {
+    File file = TRY(file_system_.open_at(caller, context.node.inode, key.name, O_PATH));
     const InodeNumber inode = file.get_initial_attributes().inode;
-    retry_guard_.hold_file(thread_id, std::move(file));
-    Result<Attributes> child = file_system_.lookup(caller, call.node.inode, key.name);
+    retry_inode_references_.hold_file(thread_id, std::move(file));
+    Result<Attributes> child = file_system_.lookup(caller, context.node.inode, key.name);
     return child && child->inode == inode ? child : file_system_.get_attributes(caller, inode);
   }
-  if (!is_remote_) return file_system_.lookup(caller, call.node.inode, key.name);
+  if (!is_remote_) return file_system_.lookup(caller, context.node.inode, key.name);
   const std::string name(key.name);
   const ResolvedPaths resolved =
-      TRY(file_system_.resolve_paths(caller, {call.node.inode, {&name, 1}}));
+      TRY(file_system_.resolve_paths(caller, {context.node.inode, {&name, 1}}));
   parent = resolved.directory;
   return resolved.steps.at(0).attributes;
 }
 
-// The kernel looks up "." and ".." to open a file handle, and the MountClient a node's own name.
-Reply PoolHandler::look_up_node(const Call& call, const BindingKey& key) {
-  const Caller root{.stop_token = call.caller.stop_token};
+// The kernel looks up "." and ".." to open a file handle, and the LoopbackClient a node's own name.
+Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey& key) {
+  const Caller root{.stop_token = context.caller.stop_token};
   if (key.name == "..") {
-    const Attributes parent = TRY(file_system_.lookup(root, call.node.inode, key.name));
-    add_lookup(call, get_primary_id(parent), parent);
-    return call.request.write_reply(encode_entry(get_primary_id(parent), parent));
+    const Attributes parent = TRY(file_system_.lookup(root, context.node.inode, key.name));
+    add_lookup(context, get_primary_id(parent), parent);
+    return context.request.write_reply(encode_entry(get_primary_id(parent), parent));
   }
   const bool is_handle = key.name == ".";
-  const uint64_t node_id = is_handle ? key.parent_id : MountClient::parse_node_name(key.name);
-  if (!is_handle && node_id == MountClient::kNodeDirectoryId) {
+  const uint64_t node_id = is_handle ? key.parent_id : LoopbackClient::parse_node_name(key.name);
+  if (!is_handle && node_id == LoopbackClient::kNodeDirectoryId) {
     // The kernel keeps sealed attributes, so it sends no other request than LOOKUP for this node.
-    return call.request.write_reply(
+    return context.request.write_reply(
         encode_entry(node_id, {.mode = S_IFDIR | 0111, .link_count = 1, .is_sealed = true}));
   }
   const Attributes attributes =
       TRY(file_system_.get_attributes(root, nodes_.get_info(node_id).inode));
   const bool is_valid_id = (node_id & kAliasBit) != 0 || node_id == get_primary_id(attributes);
   if (is_handle && (attributes.link_count == 0 || !is_valid_id)) return make_error(ESTALE);
-  add_lookup(call, node_id, attributes);
-  return call.request.write_reply(encode_entry(node_id, attributes));
+  add_lookup(context, node_id, attributes);
+  return context.request.write_reply(encode_entry(node_id, attributes));
 }
 
 // The kernel takes any error for the removal of the name: it ends getcwd() below it, and detaches
 // the mounts there. So a known directory is confirmed, and the thread's next request on it fails.
-Reply PoolHandler::reply_to_failed_lookup(const Call& call, const BindingKey& key,
+Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const BindingKey& key,
                                           const Error& error) {
   if (is_lookup_result(error)) {
     directories_.unbind_name(key);
-    const bool is_miss_cacheable = error.code == ENOENT && call.node.is_sealed &&
-                                   (has_kernel_permissions_ || call.node.is_sealed_and_public);
+    const bool is_miss_cacheable =
+        error.code == ENOENT && context.node.is_sealed &&
+        (has_kernel_permissions_ || context.node.is_sealed_and_world_searchable);
     if (!is_miss_cacheable) return tl::make_unexpected(error);
-    return call.request.write_reply(encode_entry(0, {}, kUnlimitedNameTimeout));
+    return context.request.write_reply(encode_entry(0, {}, kUnlimitedNameTimeout));
   }
-  const std::optional<DirectoryTree::Link> link = directories_.rebind_name(key);
+  const std::optional<DentryMirror::Link> link = directories_.rebind_name(key);
   if (!link) return tl::make_unexpected(error);
   // mkdir() would send no next request, and return EEXIST, which programs take for success. ENOMEM
   // is the one error that removes no name and that programs do not retry.
   if (error.is_outage &&
-      is_thread_making_directory(call.request.header.pid, key.name).value_or(true)) {
+      is_thread_making_directory(context.request.header.pid, key.name).value_or(true)) {
     directories_.forget_node(link->node_id, 1);
     return tl::make_unexpected(Error{ENOMEM, error.message, true});
   }
-  threads_.access_record(call.request.header.pid, [&](ThreadRecord& record) {
+  threads_.access_record(context.request.header.pid, [&](ThreadRecord& record) {
     record.record_lookup(key, link->inode, link->node_id);
     record.deferred_error = error;
   });
   std::ignore = invalidate_attributes(device_, link->node_id);
-  return call.request.write_reply(encode_entry(link->node_id, {.mode = S_IFDIR}));
+  return context.request.write_reply(encode_entry(link->node_id, {.mode = S_IFDIR}));
 }
 
 // If another host renames x to y between the two lookups of rename(x, y), the kernel sees one inode
 // twice, and reports success without a request. An alias for y makes it ask, and get ENOENT.
-bool PoolHandler::is_lost_rename(const Call& call, const BindingKey& key, const Attributes& child) {
-  const uint32_t thread_id = call.request.header.pid;
+bool PoolHandler::is_rename_source_moved(const RequestContext& context, const BindingKey& key,
+                                         const Attributes& child) {
+  const uint32_t thread_id = context.request.header.pid;
   const auto source = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
     const FoundName* name = record.find_previous_name(key);
     return name != nullptr && name->inode == child.inode ? std::optional(*name) : std::nullopt;
@@ -147,25 +153,25 @@ bool PoolHandler::is_lost_rename(const Call& call, const BindingKey& key, const 
   if (!source || child.is_sealed || !is_thread_renaming(thread_id).value_or(true)) return false;
   if (S_ISDIR(child.mode) || child.link_count == 1) return true;
   const Result<Attributes> current =
-      file_system_.lookup({.stop_token = call.caller.stop_token},
+      file_system_.lookup({.stop_token = context.caller.stop_token},
                           nodes_.get_info(source->parent_id).inode, source->name);
   return !current || current->inode != child.inode;
 }
 
-DirectoryTree::Binding PoolHandler::bind_node(const Call& call, const BindingKey& key,
-                                              const Attributes& attributes) {
-  const uint32_t thread_id = call.request.header.pid;
-  DirectoryTree::Binding binding{nodes_.choose_file_id(attributes)};
+DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, const BindingKey& key,
+                                             const Attributes& attributes) {
+  const uint32_t thread_id = context.request.header.pid;
+  DentryMirror::Binding binding{nodes_.choose_file_id(attributes)};
   if (S_ISDIR(attributes.mode) && !attributes.is_sealed) {
     // The kernel repeats a system call whose lookup could not move the directory, but only once.
     const uint64_t refused_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
-      return is_own_request(call) ? 0 : record.moved_node_id;
+      return is_own_request(context) ? 0 : record.moved_node_id;
     });
-    binding = directories_.bind_directory(key, attributes, call.rename_version, call.start_time,
-                                          refused_id);
+    binding = directories_.bind_directory(key, attributes, context.rename_version,
+                                          context.start_time, refused_id);
   } else {
     directories_.unbind_name(key);
-    add_lookup(call, binding.node_id, attributes);
+    add_lookup(context, binding.node_id, attributes);
   }
   threads_.access_record(thread_id, [&](ThreadRecord& record) {
     record.record_lookup(key, attributes.inode, binding.node_id);
@@ -175,26 +181,28 @@ DirectoryTree::Binding PoolHandler::bind_node(const Call& call, const BindingKey
   return binding;
 }
 
-std::shared_ptr<FileNode> PoolHandler::add_lookup(const Call& call, uint64_t node_id,
+std::shared_ptr<FileNode> PoolHandler::add_lookup(const RequestContext& context, uint64_t node_id,
                                                   const Attributes& attributes) {
   std::shared_ptr<FileNode> file = nodes_.add_lookup(node_id, attributes);
   if (file)
-    file_cache_.report_attributes(*file, attributes, call.request.header.pid, call.start_time);
+    file_cache_.report_attributes(*file, attributes, context.request.header.pid,
+                                  context.start_time);
   return file;
 }
 
 // Without its own permission checks, the kernel ignores the sticky bit, and so applies neither
 // fs.protected_regular nor fs.protected_symlinks to what a user of another host has planted. The
 // requests do not show O_CREAT or whether a link is followed, so this refuses a little more.
-Result<void> PoolHandler::check_planted_file(const Call& call, const char* protection_name) {
-  if (has_kernel_permissions_ || !call.follows_lookup) return {};
+Result<void> PoolHandler::check_sticky_protection(const RequestContext& context,
+                                                  const char* protection_name) {
+  if (has_kernel_permissions_ || !context.follows_lookup) return {};
   const auto [parent_id, owner] = threads_.access_record(
-      call.request.header.pid,
+      context.request.header.pid,
       [](const ThreadRecord& record) { return std::pair(record.latest.parent_id, record.owner); });
-  if (owner == call.caller.uid) return {};
+  if (owner == context.caller.uid) return {};
   const Attributes parent =
-      TRY(file_system_.get_attributes(call.caller, nodes_.get_info(parent_id).inode));
-  const auto min_level = find_sticky_protection_level(parent, owner, call.caller.uid);
+      TRY(file_system_.get_attributes(context.caller, nodes_.get_info(parent_id).inode));
+  const auto min_level = find_sticky_protection_level(parent, owner, context.caller.uid);
   if (min_level && read_protection_level(protection_name) >= *min_level) return make_error(EACCES);
   return {};
 }

@@ -13,11 +13,12 @@ constexpr std::chrono::milliseconds kPollInterval{10};
 }  // namespace
 
 // The request is on the parent, since a descriptor of the directory would keep its node.
-Result<void> PoolHandler::unpin_directory(const Call& call, std::string_view name) {
-  const InodeNumber directory = TRY(file_system_.lookup(call.caller, call.node.inode, name)).inode;
+Result<void> PoolHandler::unpin_directory(const RequestContext& context, std::string_view name) {
+  const InodeNumber directory =
+      TRY(file_system_.lookup(context.caller, context.node.inode, name)).inode;
   directories_.begin_unpin();
   Result<void> result = file_system_.unpin_directory(
-      call.caller, directory, [&] { return drop_pinned_names(call, directory); });
+      context.caller, directory, [&] { return drop_pinned_names(context, directory); });
   directories_.end_unpin();
   if (!result && (result.error().code == ETXTBSY || result.error().code == EINTR)) {
     restore_pinned_names(directory);
@@ -27,14 +28,14 @@ Result<void> PoolHandler::unpin_directory(const Call& call, std::string_view nam
 
 // An invalidation is not enough: a thread that processes an earlier LOOKUP reply afterwards
 // restores the entry's timeout. Only FORGET proves that neither an entry nor such a reply exists.
-Result<void> PoolHandler::drop_pinned_names(const Call& call, InodeNumber directory) {
-  const std::stop_token stop_token = call.request.prepare_wait();
+Result<void> PoolHandler::drop_pinned_names(const RequestContext& context, InodeNumber directory) {
+  const std::stop_token stop_token = context.request.prepare_wait();
   const auto deadline = std::chrono::steady_clock::now() + kUseTimeout;
   while (true) {
-    const std::vector<DirectoryTree::Link> links = directories_.collect_pinned_links(directory);
+    const std::vector<DentryMirror::Link> links = directories_.collect_pinned_links(directory);
     if (links.empty()) return {};
     const bool has_timed_out = std::chrono::steady_clock::now() > deadline;
-    for (const DirectoryTree::Link& link : links) {
+    for (const DentryMirror::Link& link : links) {
       // The notification fails if the kernel has evicted the inode, and its FORGET is queued.
       if (has_timed_out && invalidate_attributes(device_, link.node_id)) return make_error(ETXTBSY);
       TRY(file_cache_.get_invalidator().invalidate_name(link.parent_id, link.name, stop_token));
@@ -45,7 +46,7 @@ Result<void> PoolHandler::drop_pinned_names(const Call& call, InodeNumber direct
 
 // getcwd() fails in a directory whose entry is dropped, until a LOOKUP finds the directory again.
 void PoolHandler::restore_pinned_names(InodeNumber directory) {
-  for (const DirectoryTree::Link& link : directories_.collect_pinned_links(directory)) {
+  for (const DentryMirror::Link& link : directories_.collect_pinned_links(directory)) {
     DirectoryPath path;
     for (const auto& ancestor : directories_.copy_chain(link.node_id)) {
       path.insert(path.begin(), ancestor.name);

@@ -15,7 +15,7 @@ constexpr uint64_t kMaxCopySize = uint64_t{64} << 20;
 constexpr uint64_t kMinPartSize = kMaxPayloadSize - kBlockSize;
 constexpr std::chrono::milliseconds kPartWait{1};
 // The parts can occupy every background request, and delay the WRITE that munmap() waits for.
-constexpr std::chrono::milliseconds kPartIntentTimeout{50};
+constexpr std::chrono::milliseconds kPartInspectionTimeout{50};
 constexpr int kMaxPartWaitCount = 5000;
 constexpr int kMaxUnknownPartWaitCount = 250;
 
@@ -51,14 +51,15 @@ bool may_share_page_with_store(FileNode& file, ByteRange range) {
 }
 
 // Releases `append_lock` meanwhile, if it is held.
-Result<WriteIntent> read_intent_unlocked(const Request& request, const fuse_write_in& write,
-                                         std::unique_lock<std::timed_mutex>& append_lock) {
+Result<WriteCallFlags> read_call_flags_unlocked(const Request& request, const fuse_write_in& write,
+                                                std::unique_lock<std::timed_mutex>& append_lock) {
   request.prepare_wait();
   const bool was_locked = append_lock.owns_lock();
   if (was_locked) append_lock.unlock();
-  Result<WriteIntent> intent = read_write_intent(request.header.pid, write.flags, write.offset);
+  Result<WriteCallFlags> call_flags =
+      read_write_call_flags(request.header.pid, write.flags, write.offset);
   if (was_locked) append_lock = TRY(lock_unless_aborted(*append_lock.mutex()));
-  return intent;
+  return call_flags;
 }
 
 size_t reply_with_size(Request& request, size_t size) {
@@ -68,29 +69,30 @@ size_t reply_with_size(Request& request, size_t size) {
 }  // namespace
 
 // A handle that can write is never sealed, and so has a node.
-Reply PoolHandler::write_file(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_write_in>();
+Reply PoolHandler::write_file(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_write_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
   if ((arguments.write_flags & FUSE_WRITE_CACHE) != 0) {
     FileCache::write_pages(*handle.node, arguments.offset,
-                           call.request.payload.first(arguments.size), call.request.prepare_wait);
-    return reply_with_size(call.request, arguments.size);
+                           context.request.payload.first(arguments.size),
+                           context.request.prepare_wait);
+    return reply_with_size(context.request, arguments.size);
   }
   FileNode& file = *handle.node;
   const LocalChange change(file, {arguments.offset, arguments.size});
-  const Result<size_t> size =
-      handle.position_guard.run_transfer({call.request.header.pid, arguments.flags,
-                                          arguments.offset, handle.file, call.request.prepare_wait},
-                                         [&] { return write_in_order(call, handle, arguments); });
+  const Result<size_t> size = handle.file_position_check.run_transfer(
+      {context.request.header.pid, arguments.flags, arguments.offset, handle.file,
+       context.request.prepare_wait},
+      [&] { return write_in_order(context, handle, arguments); });
   if (!size && has_asynchronous_requests(arguments.flags))
-    file.failed_writer_id = call.request.header.pid;
-  invalidate_changed_pages(call, file, arguments.offset, size.value_or(0));
-  return size.map([&](size_t count) { return reply_with_size(call.request, count); });
+    file.failed_writer_id = context.request.header.pid;
+  invalidate_changed_pages(context, file, arguments.offset, size.value_or(0));
+  return size.map([&](size_t count) { return reply_with_size(context.request, count); });
 }
 
 // The kernel splits a large asynchronous write into parts that arrive in any order. Those of an
 // append must commit in the order of their offsets.
-Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
+Result<size_t> PoolHandler::write_in_order(const RequestContext& context, Handle& handle,
                                            const fuse_write_in& arguments) {
   FileNode& file = *handle.node;
   const uint64_t offset = arguments.offset;
@@ -101,20 +103,22 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
       !is_next_part(cached_size, offset) && offset >= cached_size.get_lower_bound() + kMinPartSize;
   if (has_asynchronous_requests(arguments.flags) &&
       (may_be_later_part || (has_append_flag && cached_size.get_gap_before(offset) > 0))) {
-    TRY(wait_for_earlier_parts(call, file, arguments));
+    TRY(wait_for_earlier_parts(context, file, arguments));
   }
   std::unique_lock lock(file.append_mutex, std::defer_lock);
   if (has_append_flag || offset >= file.copy_size().get_lower_bound()) {
-    // The holder may be waiting for a request of the MountClient, which needs a thread.
-    lock = TRY(lock_mutex(file.append_mutex, call.request.prepare_wait));
+    // The holder may be waiting for a request of the LoopbackClient, which needs a thread.
+    lock = TRY(lock_mutex(file.append_mutex, context.request.prepare_wait));
   }
   bool is_moved = false;
-  Result<size_t> size = write_or_append(call, handle, arguments, lock, is_moved);
+  Result<size_t> size = write_or_append(context, handle, arguments, lock, is_moved);
   if (size && is_moved) {
     file.update_size([&](CachedSize& cached) { cached.continue_append_at(offset + *size); });
   } else if (size || !may_have_later_parts(arguments) ||
-             !read_intent_unlocked(call.request, arguments, lock)
-                  .map([](const WriteIntent& intent) { return intent.has_append_submission; })
+             !read_call_flags_unlocked(context.request, arguments, lock)
+                  .map([](const WriteCallFlags& call_flags) {
+                    return call_flags.has_append_submission;
+                  })
                   .value_or(true)) {
     // Otherwise the later parts need the old bounds, until the kernel's truncation ends the call.
     extend_cached_size(file, offset, size.value_or(0));
@@ -123,22 +127,22 @@ Result<size_t> PoolHandler::write_in_order(const Call& call, Handle& handle,
 }
 
 // For a write beyond a size that the kernel had. Fails if an earlier part of its append has failed.
-Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& file,
+Result<void> PoolHandler::wait_for_earlier_parts(const RequestContext& context, FileNode& file,
                                                  const fuse_write_in& arguments) {
-  const uint32_t thread_id = call.request.header.pid;
+  const uint32_t thread_id = context.request.header.pid;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
-  const std::stop_token stop_token = call.request.prepare_wait();
+  const std::stop_token stop_token = context.request.prepare_wait();
   // Waiting like an append costs only time.
-  const WriteIntent intent =
-      read_write_intent(thread_id, arguments.flags, arguments.offset, kPartIntentTimeout)
-          .value_or(WriteIntent{.is_append = true});
+  const WriteCallFlags call_flags =
+      read_write_call_flags(thread_id, arguments.flags, arguments.offset, kPartInspectionTimeout)
+          .value_or(WriteCallFlags{.is_append = true});
   int max_wait_count = kMaxPartWaitCount;
-  if (!intent.is_append.value_or(has_append_flag && !intent.has_no_append_submission)) {
+  if (!call_flags.is_append.value_or(has_append_flag && !call_flags.has_no_append_submission)) {
     // It is probably no append. If it is one, its offset is right unless the size is out of date.
-    if (intent.is_append) return {};
-    const bool is_likely = intent.has_append_submission;
+    if (call_flags.is_append) return {};
+    const bool is_likely = call_flags.has_append_submission;
     if (!is_likely && arguments.offset <= file.copy_size().get_latest()) return {};
-    const uint64_t size = TRY(file_system_.get_attributes(call.caller, file.inode)).size;
+    const uint64_t size = TRY(file_system_.get_attributes(context.caller, file.inode)).size;
     const CachedSize cached_size = file.copy_size();
     if (cached_size.is_exactly(size) && (!is_likely || cached_size.get_lower_bound() == size))
       return {};
@@ -154,81 +158,82 @@ Result<void> PoolHandler::wait_for_earlier_parts(const Call& call, FileNode& fil
 
 // The kernel sends an append as a write at its cached size, which other hosts do not update.
 // Sets `is_moved` if the data goes to the true end of the file instead.
-Result<size_t> PoolHandler::write_or_append(const Call& call, Handle& handle,
+Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handle& handle,
                                             const fuse_write_in& arguments,
                                             std::unique_lock<std::timed_mutex>& append_lock,
                                             bool& is_moved) {
-  const std::span<const std::byte> data = call.request.payload.first(arguments.size);
+  const std::span<const std::byte> data = context.request.payload.first(arguments.size);
   const uint64_t offset = arguments.offset;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
   const CachedSize cached_size = handle.node->copy_size();
   if (!has_append_flag && !cached_size.is_possible(offset)) {
-    return handle.file.write(call.caller, offset, data);
+    return handle.file.write(context.caller, offset, data);
   }
   // At the true end of the file, both are the same.
-  Result<size_t> size = handle.file.append(call.caller, data, offset);
+  Result<size_t> size = handle.file.append(context.caller, data, offset);
   if (size || size.error().code != ECANCELED) return size;
 
-  const WriteIntent intent = TRY(read_intent_unlocked(call.request, arguments, append_lock));
-  std::optional<bool> is_append = intent.is_append;
-  if (!is_append && has_append_flag && !intent.has_no_append_submission) {
+  const WriteCallFlags call_flags =
+      TRY(read_call_flags_unlocked(context.request, arguments, append_lock));
+  std::optional<bool> is_append = call_flags.is_append;
+  if (!is_append && has_append_flag && !call_flags.has_no_append_submission) {
     is_append = cached_size.is_possible(offset);
   } else if (!is_append && (!cached_size.is_probable(offset) ||
-                            (!has_append_flag && !intent.has_append_submission &&
-                             TRY(is_inner_hole(call.caller, handle.file, arguments))))) {
+                            (!has_append_flag && !call_flags.has_append_submission &&
+                             TRY(is_inner_hole(context.caller, handle.file, arguments))))) {
     is_append = false;
   }
   // Either guess could destroy data. With the current size, a repeated call is unambiguous, but so
   // would be the further parts of this one.
   if (!is_append) {
     if (!may_have_later_parts(arguments))
-      TRY(file_cache_.refresh_size(*handle.node, call.request.prepare_wait));
+      TRY(file_cache_.refresh_size(*handle.node, context.request.prepare_wait));
     return make_error(EAGAIN);
   }
   is_moved = *is_append;
-  return *is_append ? handle.file.append(call.caller, data)
-                    : handle.file.write(call.caller, offset, data);
+  return *is_append ? handle.file.append(context.caller, data)
+                    : handle.file.write(context.caller, offset, data);
 }
 
 // Every write is saved when it returns, and the kernel has written back the dirty pages. Unlike
 // close(), whose result is often ignored for a duplicate, this reports an error only once.
-Reply PoolHandler::sync_file(const Call& call) {
-  Handle& handle = HandleTable::get_handle(call.request.take_arguments<fuse_fsync_in>().fh);
+Reply PoolHandler::sync_file(const RequestContext& context) {
+  Handle& handle = HandleTable::get_handle(context.request.take_arguments<fuse_fsync_in>().fh);
   const uint32_t error_count = handle.node ? handle.node->write_back_error_count.load() : 0;
   const Result<void> result = handle.check_write_back();
   handle.synced_error_count = error_count;
   return make_empty_reply(result);
 }
 
-Reply PoolHandler::allocate_range(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_fallocate_in>();
+Reply PoolHandler::allocate_range(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_fallocate_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
   const uint64_t hole_size = (arguments.mode & FALLOC_FL_PUNCH_HOLE) != 0 ? arguments.length : 0;
   const LocalChange change(*handle.node, {arguments.offset, hole_size});
-  TRY(handle.file.allocate(call.caller, static_cast<int>(arguments.mode), arguments.offset,
+  TRY(handle.file.allocate(context.caller, static_cast<int>(arguments.mode), arguments.offset,
                            arguments.length));
   if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
     extend_cached_size(*handle.node, arguments.offset, arguments.length);
   }
-  invalidate_changed_pages(call, *handle.node, arguments.offset, hole_size);
+  invalidate_changed_pages(context, *handle.node, arguments.offset, hole_size);
   return 0;
 }
 
 // After this request the kernel discards the target's pages without a write-back, and so the
 // concurrent stores to the rest of the first and last page. If there can be any, EOPNOTSUPP makes
 // it splice instead, which is slower, and reads the source through the page cache on some kernels.
-Reply PoolHandler::copy_range(const Call& call) {
-  const auto arguments = call.request.take_arguments<fuse_copy_file_range_in>();
+Reply PoolHandler::copy_range(const RequestContext& context) {
+  const auto arguments = context.request.take_arguments<fuse_copy_file_range_in>();
   Handle& target = HandleTable::get_handle(arguments.fh_out);
   const uint64_t total_size = std::min(arguments.len, kMaxCopySize);
   const LocalChange change(*target.node, {arguments.off_out, total_size});
   const auto copy_part = [&](uint64_t offset) -> Result<size_t> {
     const auto buffer =
-        call.request.reply_buffer.first(std::min(total_size - offset, kMaxPayloadSize));
+        context.request.reply_buffer.first(std::min(total_size - offset, kMaxPayloadSize));
     const size_t size = TRY(HandleTable::get_handle(arguments.fh_in)
-                                .file.read(call.caller, arguments.off_in + offset, buffer));
+                                .file.read(context.caller, arguments.off_in + offset, buffer));
     if (size == 0) return 0;
-    return target.file.write(call.caller, arguments.off_out + offset, buffer.first(size));
+    return target.file.write(context.caller, arguments.off_out + offset, buffer.first(size));
   };
   const bool must_splice = may_share_page_with_store(*target.node, {arguments.off_out, total_size});
   uint64_t copied_size = 0;
@@ -239,23 +244,23 @@ Reply PoolHandler::copy_range(const Call& call) {
     if (size.value_or(0) < kMaxPayloadSize) break;
   }
   extend_cached_size(*target.node, arguments.off_out, copied_size);
-  invalidate_changed_pages(call, *target.node, arguments.off_out, copied_size);
+  invalidate_changed_pages(context, *target.node, arguments.off_out, copied_size);
   if (!must_splice && !may_share_page_with_store(*target.node, {arguments.off_out, copied_size})) {
-    return reply_with_size(call.request, copied_size);
+    return reply_with_size(context.request, copied_size);
   }
   if (const auto& source = HandleTable::get_handle(arguments.fh_in).node) {
-    const Attributes attributes = TRY(file_system_.get_attributes(call.caller, source->inode));
-    TRY(file_cache_.synchronize_file(*source, attributes, call.request.prepare_wait));
+    const Attributes attributes = TRY(file_system_.get_attributes(context.caller, source->inode));
+    TRY(file_cache_.synchronize_file(*source, attributes, context.request.prepare_wait));
   }
   return make_error(EOPNOTSUPP);
 }
 
 // A mapping may have read a page again since the kernel dropped it for this change.
-void PoolHandler::invalidate_changed_pages(const Call& call, FileNode& file, uint64_t offset,
-                                           uint64_t size) {
+void PoolHandler::invalidate_changed_pages(const RequestContext& context, FileNode& file,
+                                           uint64_t offset, uint64_t size) {
   // The change has committed, so its reply must say so. A dropped wait leaves the task queued.
   if (size > 0)
-    std::ignore = file_cache_.invalidate_pages(file, {offset, size}, call.request.prepare_wait);
+    std::ignore = file_cache_.invalidate_pages(file, {offset, size}, context.request.prepare_wait);
 }
 
 }  // namespace poolfs::fuse

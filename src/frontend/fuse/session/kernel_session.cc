@@ -55,9 +55,10 @@ std::string describe_uring_requirement(const std::filesystem::path& parameter_pa
   return fmt::format("run `echo Y | sudo tee {}` and mount again", parameter_path.native());
 }
 
-Result<std::unique_ptr<Session>> Session::start(KernelMount& mount, RequestHandler& handler,
-                                                TransportChoice choice) {
-  std::unique_ptr<Session> session(new Session(mount, handler));
+Result<std::unique_ptr<KernelSession>> KernelSession::start(KernelMount& mount,
+                                                            RequestHandler& handler,
+                                                            TransportChoice choice) {
+  std::unique_ptr<KernelSession> session(new KernelSession(mount, handler));
   session->disconnect_event_.reset(eventfd(0, EFD_CLOEXEC));
   const int event = session->disconnect_event_.get();
   if (event < 0) return make_system_error("eventfd");
@@ -77,7 +78,7 @@ Result<std::unique_ptr<Session>> Session::start(KernelMount& mount, RequestHandl
   return session;
 }
 
-void Session::wait_for_end(int stop_event) {
+void KernelSession::wait_for_end(int stop_event) {
   std::array<pollfd, 2> events{{{stop_event, POLLIN, 0}, {disconnect_event_.get(), POLLIN, 0}}};
   while (poll(events.data(), events.size(), kTickInterval.count()) <= 0) {
     if (uring_transport_) uring_transport_->advance_tick();
@@ -85,7 +86,7 @@ void Session::wait_for_end(int stop_event) {
   }
 }
 
-Result<void> Session::negotiate_features(TransportChoice choice) {
+Result<void> KernelSession::negotiate_features(TransportChoice choice) {
   std::array<std::byte, FUSE_MIN_READ_BUFFER> buffer{};
   const ssize_t size = read(mount_.get_device(), buffer.data(), buffer.size());
   if (size < 0) return make_system_error("cannot read FUSE_INIT");
@@ -112,7 +113,7 @@ Result<void> Session::negotiate_features(TransportChoice choice) {
   return {};
 }
 
-Result<void> Session::select_transport(TransportChoice choice, uint64_t kernel_flags) {
+Result<void> KernelSession::select_transport(TransportChoice choice, uint64_t kernel_flags) {
   transport_description_ = "/dev/fuse";
   if (choice == TransportChoice::kDevice) return {};
   Result<std::unique_ptr<Transport>> transport =

@@ -18,14 +18,14 @@ std::map<std::string, TransportChoice> get_transport_choices();
 std::string describe_uring_requirement(const std::filesystem::path& parameter_path);
 
 // Serves one kernel mount. Destruction unmounts it and ends the requests in flight.
-class Session {
+class KernelSession {
  public:
   // `mount` and `handler` must outlive the session.
-  static Result<std::unique_ptr<Session>> start(KernelMount& mount, RequestHandler& handler,
-                                                TransportChoice choice);
-  Session(const Session&) = delete;
-  Session& operator=(const Session&) = delete;
-  ~Session() { mount_.unmount(); }
+  static Result<std::unique_ptr<KernelSession>> start(KernelMount& mount, RequestHandler& handler,
+                                                      TransportChoice choice);
+  KernelSession(const KernelSession&) = delete;
+  KernelSession& operator=(const KernelSession&) = delete;
+  ~KernelSession() { mount_.unmount(); }
 
   // Names the transport, and says how to enable a faster one if there is one.
   const std::string& get_transport_description() const { return transport_description_; }
@@ -34,7 +34,7 @@ class Session {
   void wait_for_end(int stop_event);
 
  private:
-  Session(KernelMount& mount, RequestHandler& handler) : mount_(mount), probe_(handler) {}
+  KernelSession(KernelMount& mount, RequestHandler& handler) : mount_(mount), probe_(handler) {}
 
   Result<void> negotiate_features(TransportChoice choice);
   Result<void> select_transport(TransportChoice choice, uint64_t kernel_flags);

@@ -5,13 +5,13 @@
 namespace poolfs::fuse {
 
 NodeTable::NodeTable(const Attributes& root)
-    : root_{kRootInode, root.is_sealed, root.is_sealed && is_public(root)},
+    : root_{kRootInode, root.is_sealed, root.is_sealed && is_world_searchable(root)},
       next_alias_(get_system_environment().generate_random() / 4) {}
 
 NodeInfo NodeTable::get_info(uint64_t node_id) {
   if (node_id == FUSE_ROOT_ID) return root_;
   if (is_sealed_id(node_id)) {
-    return {get_primary_inode(node_id), true, (node_id & kPublicBit) != 0};
+    return {get_primary_inode(node_id), true, (node_id & kWorldSearchableBit) != 0};
   }
   if ((node_id & kAliasBit) == 0) return {InodeNumber{node_id}};
   Shard& shard = get_shard(node_id);

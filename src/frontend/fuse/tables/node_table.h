@@ -15,7 +15,7 @@ namespace poolfs::fuse {
 struct NodeInfo {
   InodeNumber inode{};
   bool is_sealed = false;
-  bool is_sealed_and_public = false;
+  bool is_sealed_and_world_searchable = false;
 };
 
 // The nodes that the kernel knows, apart from the root and the sealed ones. A node lives until the

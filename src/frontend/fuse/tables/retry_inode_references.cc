@@ -4,19 +4,19 @@
 
 namespace poolfs::fuse {
 
-void RetryGuard::begin_retry(uint32_t thread_id) {
+void RetryInodeReferences::begin_retry(uint32_t thread_id) {
   const std::scoped_lock lock(mutex_);
   retries_[thread_id].remaining_tick_count = kLifetimeTickCount;
   retry_count_ = retries_.size();
 }
 
-bool RetryGuard::is_retrying(uint32_t thread_id) {
+bool RetryInodeReferences::is_retrying(uint32_t thread_id) {
   if (retry_count_ == 0) return false;
   const std::scoped_lock lock(mutex_);
   return retries_.contains(thread_id);
 }
 
-void RetryGuard::hold_file(uint32_t thread_id, File file) {
+void RetryInodeReferences::hold_file(uint32_t thread_id, File file) {
   std::optional<File> displaced;
   const std::scoped_lock lock(mutex_);
   const auto position = retries_.find(thread_id);
@@ -29,7 +29,7 @@ void RetryGuard::hold_file(uint32_t thread_id, File file) {
   }
 }
 
-void RetryGuard::advance_tick() {
+void RetryInodeReferences::advance_tick() {
   std::map<uint32_t, Retry> ended;
   const std::scoped_lock lock(mutex_);
   for (auto position = retries_.begin(); position != retries_.end();) {

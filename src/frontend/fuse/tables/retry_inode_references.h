@@ -12,7 +12,7 @@ namespace poolfs::fuse {
 // An inode can be freed between the LOOKUP that returned it and the request that uses it. The
 // kernel then repeats the system call, but only once. So after an ESTALE, the lookups of that
 // thread open what they find, and this class keeps it open. Thread-safe.
-class RetryGuard {
+class RetryInodeReferences {
  public:
   void begin_retry(uint32_t thread_id);
   bool is_retrying(uint32_t thread_id);

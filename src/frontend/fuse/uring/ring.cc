@@ -28,8 +28,8 @@ int submit_and_wait(io_uring& ring) {
 }
 
 // Puts the queues into the two pages of `memory`, which liburing 2.3 cannot do. A mapping of the
-// ring would keep it open for as long as an IsolatedThread of a killed daemon waits, and only the
-// ring's end fails a request that is assigned to it. Not even an abort would end that wait.
+// ring would keep it open for as long as an UnsharedFilesThread of a killed daemon waits, and only
+// the ring's end fails a request that is assigned to it. Not even an abort would end that wait.
 Result<io_uring> set_up_ring(std::span<std::byte> memory) {
   constexpr unsigned kSetupNoMmap = 1U << 14;  // Linux 6.5.
   std::byte* const submissions = memory.data();

@@ -50,11 +50,11 @@ Method parse_method(std::string_view name) {
                              kMethodNames.begin());
 }
 
-Result<Location> Request::find_location(size_t max_depth) const {
+Result<ObjectLocation> Request::find_location(size_t max_depth) const {
   const std::string text = path.format_text();
   const ResolvedPaths resolved = TRY(
       file_system.resolve_paths(caller, {.paths = {&text, 1}, .purpose = PathPurpose::kRemove}));
-  Location location{resolved.directory};
+  ObjectLocation location{resolved.directory};
   for (const PathStep& step : resolved.steps) {
     if (!step.attributes && step.attributes.error().code == ENOENT) break;
     location.child = TRY(step.attributes);

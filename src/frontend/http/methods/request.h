@@ -24,7 +24,7 @@ inline bool is_change(Method method) {
 }
 
 // How much of a path exists.
-struct Location {
+struct ObjectLocation {
   Attributes directory;  // Of the first `depth` components.
   size_t depth = 0;
   std::optional<Attributes> child{};  // Of the next component.
@@ -34,7 +34,7 @@ struct Location {
 struct Request {
   // Descends through at most `max_depth` directories, in one transaction. Fails with EPERM if the
   // last of them is in no cache tree.
-  Result<Location> find_location(size_t max_depth) const;
+  Result<ObjectLocation> find_location(size_t max_depth) const;
 
   FileSystem& file_system;
   Caller caller;

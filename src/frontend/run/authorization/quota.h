@@ -3,7 +3,7 @@
 #include <atomic>
 #include <cstddef>
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 // Thread-safe.
 struct Quota {
@@ -42,4 +42,4 @@ class QuotaCharge {
   size_t amount_ = 0;
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -1,6 +1,6 @@
 #include "frontend/run/authorization/reachable_directories.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 constexpr size_t kMaxCachedDirectoryCount = 1024;
@@ -22,7 +22,7 @@ Result<void> ReachableDirectories::check_directory(const Caller& caller, InodeNu
     }
     ancestor = parent->inode;
   }
-  return decline_call();
+  return request_fallback();
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -4,7 +4,7 @@
 
 #include "frontend/run/server/path_walk.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 // The directories at which the paths of a session may start. An inode number proves nothing, since
 // it can be guessed, so the caller must be able to reach the directory from the root. Like a
@@ -13,7 +13,7 @@ class ReachableDirectories {
  public:
   explicit ReachableDirectories(FileSystem& file_system) : file_system_(file_system) {}
 
-  // Declines unless `caller` may search every ancestor of `directory`.
+  // Falls back unless `caller` may search every ancestor of `directory`.
   Result<void> check_directory(const Caller& caller, InodeNumber directory);
 
  private:
@@ -21,4 +21,4 @@ class ReachableDirectories {
   std::unordered_set<InodeNumber> checked_directories_;
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

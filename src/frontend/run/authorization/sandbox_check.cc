@@ -6,7 +6,7 @@
 #include "frontend/caller/caller_inspection.h"
 #include "frontend/caller/thread_status.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 constexpr std::chrono::seconds kMountTableTimeout{1};
@@ -36,4 +36,4 @@ bool is_thread_sandboxed(uint32_t thread_id, dev_t device) {
   return !mount_table || !shows_whole_file_system(*mount_table, device);
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -1,6 +1,6 @@
 #include "frontend/run/client/client.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 std::span<std::byte> get_status_bytes(struct stat& status) {
@@ -9,42 +9,42 @@ std::span<std::byte> get_status_bytes(struct stat& status) {
 
 }  // namespace
 
-int64_t Client::run_call(Call& call, Path path, bool follows_link) {
-  if (path.text.size() > kMaxPathSize) return kDeclined;
+int64_t Client::run_call(RpcCall& call, Path path, bool follows_link) {
+  if (path.text.size() > kMaxPathSize) return kFallback;
   call.path = path.text;
   call.request.directory_id = path.node_id;
   call.request.follows_last_link = follows_link;
   return connection_.run_call(call);
 }
 
-int64_t Client::run_call(Call call, Handle& handle) {
+int64_t Client::run_call(RpcCall call, Handle& handle) {
   call.request.handle_id = handle.id;
   return connection_.run_call(call);
 }
 
 int Client::get_status(Path path, bool follows_link, struct stat& status) {
-  Call call{.request = {Operation::kGetStatus}, .output = get_status_bytes(status)};
+  RpcCall call{.request = {Operation::kGetStatus}, .output = get_status_bytes(status)};
   return std::min<int64_t>(run_call(call, path, follows_link), 0);
 }
 
 int Client::check_access(Path path, int mask) {
-  Call call{{.operation = Operation::kCheckAccess, .access_mask = static_cast<uint8_t>(mask)}};
+  RpcCall call{{.operation = Operation::kCheckAccess, .access_mask = static_cast<uint8_t>(mask)}};
   return run_call(call, path, true);
 }
 
 int Client::check_link_free_path(Path path) {
-  Call call{{.operation = Operation::kCheckAccess, .declines_links = 1}};
+  RpcCall call{{.operation = Operation::kCheckAccess, .falls_back_at_links = 1}};
   return run_call(call, path, true);
 }
 
 long Client::read_link(Path path, std::span<char> target) {
   target = target.first(std::min(target.size(), kMaxPathSize));
-  Call call{.request = {Operation::kReadLink}, .output = std::as_writable_bytes(target)};
+  RpcCall call{.request = {Operation::kReadLink}, .output = std::as_writable_bytes(target)};
   return run_call(call, path, false);
 }
 
 int Client::open_file(Path path, bool follows_link, Handle& handle) {
-  Call call{{Operation::kOpen}};
+  RpcCall call{{Operation::kOpen}};
   const int64_t result = run_call(call, path, follows_link);
   handle = {call.reply.handle_id, call.reply.stat_inode_number};
   return result;
@@ -63,7 +63,7 @@ long Client::read_file(Handle& handle, uint64_t offset, std::span<std::byte> buf
 }
 
 int Client::get_status(Handle& handle, struct stat& status) {
-  const Call call{.request = {Operation::kGetFileStatus}, .output = get_status_bytes(status)};
+  const RpcCall call{.request = {Operation::kGetFileStatus}, .output = get_status_bytes(status)};
   return std::min<int64_t>(run_call(call, handle), 0);
 }
 
@@ -80,4 +80,4 @@ std::optional<Token> Client::prepare_reopen(Handle& handle) {
   return Token{connection_.get_session_id(), static_cast<uint64_t>(secret)};
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -4,12 +4,12 @@
 
 #include "frontend/run/client/connection.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 struct Path {
   // The FUSE node ID of the start directory.
   uint64_t node_id = 0;
-  std::string_view text;  // Relative. A path that leaves its start directory is declined.
+  std::string_view text;  // Relative. A path that leaves its start directory falls back.
 };
 
 // A regular file that the daemon holds open.
@@ -19,7 +19,7 @@ struct Handle {
 };
 
 // Serves the calls of one process on one mount without the kernel. Each result is that of the
-// system call, a negated errno, or kDeclined. errno is not preserved. Not thread-safe.
+// system call, a negated errno, or kFallback. errno is not preserved. Not thread-safe.
 class Client {
  public:
   // Opens a session with the calling thread's identity. `root_fd` is the pool's root, and may have
@@ -34,7 +34,7 @@ class Client {
   // Leaves st_dev 0.
   int get_status(Path path, bool follows_link, struct stat& status);
   int check_access(Path path, int mask);
-  // Like check_access() with F_OK, but declines at any symbolic link.
+  // Like check_access() with F_OK, but falls back at any symbolic link.
   int check_link_free_path(Path path);
   long read_link(Path path, std::span<char> target);
   // Opens a regular file for reading.
@@ -48,10 +48,10 @@ class Client {
   std::optional<Token> prepare_reopen(Handle& handle);
 
  private:
-  int64_t run_call(Call& call, Path path, bool follows_link);
-  int64_t run_call(Call call, Handle& handle);
+  int64_t run_call(RpcCall& call, Path path, bool follows_link);
+  int64_t run_call(RpcCall call, Handle& handle);
 
-  Connection connection_;
+  DaemonConnection connection_;
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

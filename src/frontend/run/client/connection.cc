@@ -6,7 +6,7 @@
 
 #include "frontend/run/client/descriptor_message.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 // About 200 us, which covers the wake-up of an idle virtual CPU.
@@ -24,7 +24,7 @@ bool is_buffer_writable(std::span<std::byte> buffer) {
 }
 
 // In another network namespace anyone can bind the address, so its owner is checked.
-bool Connection::open_socket(int root_fd, int min_fd) {
+bool DaemonConnection::open_socket(int root_fd, int min_fd) {
   struct stat status {};
   if (syscall(SYS_newfstatat, root_fd, make_control_name(ControlKind::kAddress, {}).data(), &status,
               0) != 0) {
@@ -48,7 +48,7 @@ bool Connection::open_socket(int root_fd, int min_fd) {
 }
 
 // The grant proves that the token, and so the memory, is from the daemon of this mount.
-int Connection::connect(int root_fd, int min_fd) {
+int DaemonConnection::connect(int root_fd, int min_fd) {
   const int memory_fd =
       open_socket(root_fd, min_fd) ? DescriptorMessage::receive(socket_, token_) : -1;
   if (memory_fd >= 0 && request_grant(root_fd)) {
@@ -59,20 +59,20 @@ int Connection::connect(int root_fd, int min_fd) {
   if (memory_fd >= 0) syscall(SYS_close, memory_fd);
   if (slot_ == nullptr) {
     disconnect();
-    return kDeclined;
+    return kFallback;
   }
   // A core dump would allocate every page.
   syscall(SYS_madvise, slot_, sizeof(Slot), MADV_DONTDUMP);
   return 0;
 }
 
-bool Connection::request_grant(int root_fd) const {
+bool DaemonConnection::request_grant(int root_fd) const {
   const auto name = make_control_name(ControlKind::kGrant, token_);
   return syscall(SYS_openat, root_fd, name.data(), O_RDONLY | O_CLOEXEC, 0) < 0 &&
          errno == kAcceptedErrno;
 }
 
-void Connection::disconnect() {
+void DaemonConnection::disconnect() {
   if (slot_ != nullptr) syscall(SYS_munmap, slot_, sizeof(Slot));
   if (socket_ >= 0) syscall(SYS_close, socket_);
   slot_ = nullptr;
@@ -80,8 +80,8 @@ void Connection::disconnect() {
   is_daemon_gone_ = false;
 }
 
-int64_t Connection::run_call(Call& call) {
-  if (slot_ == nullptr || is_daemon_gone_ || !wait_until_idle()) return kDeclined;
+int64_t DaemonConnection::run_call(RpcCall& call) {
+  if (slot_ == nullptr || is_daemon_gone_ || !wait_until_idle()) return kFallback;
   Slot& slot = *slot_;
   call.request.size = call.output.size();
   call.request.path_size = call.path.size();
@@ -89,18 +89,18 @@ int64_t Connection::run_call(Call& call) {
   slot.request = call.request;
   slot.client_cpu_id.store(get_cpu_id(), std::memory_order_relaxed);
   slot.state = SlotState::kSubmitted;
-  if (!wake_daemon()) return kDeclined;
+  if (!wake_daemon()) return kFallback;
   if (!call.should_wait) return 0;
-  if (!wait_until_idle()) return kDeclined;
+  if (!wait_until_idle()) return kFallback;
   const int64_t result = slot.result;
   call.reply = slot.reply;
   const auto output = call.output.first(std::clamp<int64_t>(result, 0, std::ssize(call.output)));
-  if (!is_buffer_writable(output)) return kDeclined;
+  if (!is_buffer_writable(output)) return kFallback;
   std::copy_n(slot.data.data(), output.size(), output.data());
   return result;
 }
 
-bool Connection::wake_daemon() {
+bool DaemonConnection::wake_daemon() {
   Slot& slot = *slot_;
   if (slot.thread_state == ThreadState::kAwake) return true;
   const ThreadState state = slot.thread_state.exchange(ThreadState::kAwake);
@@ -115,7 +115,7 @@ bool Connection::wake_daemon() {
   return true;
 }
 
-bool Connection::wait_until_idle() {
+bool DaemonConnection::wait_until_idle() {
   Slot& slot = *slot_;
   const auto is_idle = [&slot] { return slot.state == SlotState::kIdle; };
   if (spinner_.spin_until(is_idle, slot.daemon_cpu_id, kSpinCycleCount)) return true;
@@ -129,4 +129,4 @@ bool Connection::wait_until_idle() {
   return is_idle();
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -3,13 +3,13 @@
 #include "frontend/run/client/control_name.h"
 #include "frontend/run/client/shared_memory.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 // False if the kernel would fail a store to `buffer` with EFAULT.
 bool is_buffer_writable(std::span<std::byte> buffer);
 
 // The process's end of a session. Results are as for Client.
-class Connection {
+class DaemonConnection {
  public:
   int connect(int root_fd, int min_fd);
   bool request_grant(int root_fd) const;
@@ -20,7 +20,7 @@ class Connection {
   // Null unless connected.
   Slot* get_slot() const { return slot_; }
 
-  int64_t run_call(Call& call);
+  int64_t run_call(RpcCall& call);
 
  private:
   bool open_socket(int root_fd, int min_fd);
@@ -35,4 +35,4 @@ class Connection {
   Spinner spinner_;
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -11,7 +11,7 @@
 #include <cstdint>
 #include <string_view>
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 // Ends with the version of every definition in this directory.
 inline constexpr std::string_view kControlPrefix = ".poolfs-direct-2";
@@ -60,4 +60,4 @@ inline sockaddr_un make_socket_address(uint64_t socket_id) {
   return address;
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

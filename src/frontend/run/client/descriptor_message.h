@@ -9,7 +9,7 @@
 
 #include "frontend/run/client/control_name.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 // A message of the daemon on a session's socket: the session's token, and one descriptor.
 class DescriptorMessage {
@@ -50,4 +50,4 @@ class DescriptorMessage {
   msghdr header_{};
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

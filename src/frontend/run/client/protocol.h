@@ -11,10 +11,10 @@
 #include <span>
 #include <string_view>
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 // In place of a negated errno: the call must be repeated on the mount.
-inline constexpr int kDeclined = -4096;
+inline constexpr int kFallback = -4096;
 
 inline constexpr size_t kMaxDataSize = size_t{1} << 20;
 inline constexpr size_t kMaxPathSize = 4095;
@@ -38,7 +38,7 @@ inline constexpr size_t kOperationCount = static_cast<size_t>(Operation::kPrepar
 constexpr bool has_path(Operation operation) { return operation <= Operation::kOpen; }
 
 // Every bit pattern is a valid value of each field.
-struct Request {
+struct RpcRequest {
   Operation operation{};
   uint32_t size = 0;  // The limit of the data to return.
   uint64_t handle_id = 0;
@@ -47,7 +47,7 @@ struct Request {
   uint16_t path_size = 0;
   uint8_t access_mask = 0;
   uint8_t follows_last_link = 0;
-  uint8_t declines_links = 0;
+  uint8_t falls_back_at_links = 0;
 };
 
 struct Reply {
@@ -58,12 +58,12 @@ struct Reply {
 static_assert(std::has_unique_object_representations_v<Reply>);
 
 // A status is returned in `output`.
-struct Call {
-  Request request{};
+struct RpcCall {
+  RpcRequest request{};
   std::string_view path{};
   std::span<std::byte> output{};
   Reply reply{};
   bool should_wait = true;  // Otherwise the result is 0.
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -21,7 +21,7 @@
 
 #include "frontend/run/client/protocol.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 enum class SlotState : uint32_t { kIdle, kSubmitted, kRunning };
 // The process asks for a thread by sending a byte on the socket.
@@ -37,7 +37,7 @@ struct alignas(64) Slot {
   uint32_t is_pool_remote;
   int64_t result;
   Reply reply;
-  Request request;
+  RpcRequest request;
   alignas(64) std::array<std::byte, kMaxDataSize> data;
 };
 
@@ -82,4 +82,4 @@ class Spinner {
   uint32_t skip_count_ = 0;
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -10,8 +10,8 @@ namespace poolfs::preload {
 namespace {
 
 struct Slot {
-  std::atomic<bool> is_direct = false;
-  DirectFile file;
+  std::atomic<bool> is_emulated = false;
+  EmulatedFile file;
 };
 
 constinit std::array<Slot, kFirstPrivateFd> slots;
@@ -19,7 +19,7 @@ constinit std::array<Slot, kFirstPrivateFd> slots;
 constinit std::atomic<int> slot_limit = 0;
 
 // `path` may lead to another file by now, such as a FIFO, so it is opened with O_PATH first.
-int reopen_by_path(int placeholder_fd, const char* path, const DirectFile& file) {
+int reopen_by_path(int placeholder_fd, const char* path, const EmulatedFile& file) {
   const int path_fd = call_kernel(SYS_openat, placeholder_fd, path, O_PATH | O_CLOEXEC);
   if (path_fd < 0) return path_fd;
   int fd = -ESTALE;
@@ -46,22 +46,22 @@ const char* join_path(std::string_view directory, std::string_view name, std::st
 }
 
 // Has the daemon show the file as "NAME (deleted)", which is what /proc shows for a removed file.
-// That takes an ancestor that still exists and that the process may search. Returns kDeclined if
+// That takes an ancestor that still exists and that the process may search. Returns kFallback if
 // there is none, or if the daemon is gone.
-int reopen_by_handle(int placeholder_fd, DirectFile& file) {
-  const std::optional<direct::Token> token = file.get_client().prepare_reopen(file.handle);
-  if (!token) return kDeclined;
-  const auto control_name = direct::make_control_name(direct::ControlKind::kReopen, *token);
+int reopen_by_handle(int placeholder_fd, EmulatedFile& file) {
+  const std::optional<run::Token> token = file.get_client().prepare_reopen(file.handle);
+  if (!token) return kFallback;
+  const auto control_name = run::make_control_name(run::ControlKind::kReopen, *token);
   std::string_view name = file.path.data();
   const std::string_view parent(name.data(), name.rfind('/') + 1);
   name.remove_prefix(parent.size());
-  int fd = kDeclined;
+  int fd = kFallback;
   for (const std::string_view directory :
        std::array<std::string_view, 3>{parent, ".", file.mount->mount_point.data()}) {
     if (fd < 0 && !directory.empty() &&
         call_kernel(SYS_faccessat, placeholder_fd, join_path(directory, control_name.data(), ""),
-                    F_OK) == -direct::kAcceptedErrno) {
-      fd = reopen_by_path(placeholder_fd, join_path(directory, name, direct::kDeletedSuffix), file);
+                    F_OK) == -run::kAcceptedErrno) {
+      fd = reopen_by_path(placeholder_fd, join_path(directory, name, run::kDeletedSuffix), file);
     }
   }
   return fd;
@@ -75,12 +75,12 @@ int move_descriptor(int source_fd, int target_fd) {
   return result;
 }
 
-int replace_placeholder(int fd, DirectFile& file) {
+int replace_placeholder(int fd, EmulatedFile& file) {
   int real_fd = reopen_by_path(fd, file.path.data(), file);
   if (real_fd < 0 && real_fd != -EMFILE) {
     const int path_error = real_fd;
     real_fd = reopen_by_handle(fd, file);
-    if (real_fd == kDeclined) return path_error == -ENOENT ? -ESTALE : path_error;
+    if (real_fd == kFallback) return path_error == -ENOENT ? -ESTALE : path_error;
   }
   if (real_fd < 0) return real_fd;
   call_kernel(SYS_lseek, real_fd, file.offset, SEEK_SET);
@@ -89,38 +89,38 @@ int replace_placeholder(int fd, DirectFile& file) {
 
 }  // namespace
 
-bool is_direct_descriptor(int fd) { return fd >= 0 && fd < slot_limit && slots[fd].is_direct; }
+bool is_emulated_descriptor(int fd) { return fd >= 0 && fd < slot_limit && slots[fd].is_emulated; }
 
-bool has_direct_descriptors() {
+bool has_emulated_descriptors() {
   return std::any_of(slots.begin(), slots.begin() + slot_limit,
-                     [](const Slot& slot) { return slot.is_direct.load(); });
+                     [](const Slot& slot) { return slot.is_emulated.load(); });
 }
 
-DirectFile* find_direct_file(const Scope& /*scope*/, int fd) {
+EmulatedFile* find_emulated_file(const Scope& /*scope*/, int fd) {
   Slot& slot = slots[fd];
-  if (slot.is_direct && slot.file.mount == nullptr) {
-    // After a failed materialization, an unserved call may have closed or replaced the placeholder.
+  if (slot.is_emulated && slot.file.mount == nullptr) {
+    // After a failed reopening, an unserved call may have closed or replaced the placeholder.
     const long flags = call_kernel(SYS_fcntl, fd, F_GETFL);
-    slot.is_direct = flags >= 0 && (flags & O_PATH) != 0;
+    slot.is_emulated = flags >= 0 && (flags & O_PATH) != 0;
   }
-  return slot.is_direct ? &slot.file : nullptr;
+  return slot.is_emulated ? &slot.file : nullptr;
 }
 
-void add_direct_file(const Scope& /*scope*/, int fd, const DirectFile& file) {
+void add_emulated_file(const Scope& /*scope*/, int fd, const EmulatedFile& file) {
   slot_limit = std::max<int>(slot_limit, fd + 1);
   slots[fd].file = file;
-  slots[fd].is_direct = true;
+  slots[fd].is_emulated = true;
 }
 
-void close_direct_file(const Scope& /*scope*/, int fd) {
-  DirectFile& file = slots[fd].file;
+void close_emulated_file(const Scope& /*scope*/, int fd) {
+  EmulatedFile& file = slots[fd].file;
   if (file.mount != nullptr) file.get_client().close_file(file.handle);
   file.mount = nullptr;
-  slots[fd].is_direct = false;
+  slots[fd].is_emulated = false;
 }
 
-void materialize_descriptor(const Scope& scope, int fd) {
-  DirectFile* file = find_direct_file(scope, fd);
+void reopen_through_mount(const Scope& scope, int fd) {
+  EmulatedFile* file = find_emulated_file(scope, fd);
   if (file == nullptr || file->mount == nullptr) return;
   int result = replace_placeholder(fd, *file);
   if (result == -EMFILE) {
@@ -128,7 +128,7 @@ void materialize_descriptor(const Scope& scope, int fd) {
     close_mount_watches();
     result = replace_placeholder(fd, *file);
   }
-  if (result >= 0) return close_direct_file(scope, fd);
+  if (result >= 0) return close_emulated_file(scope, fd);
 
   // Served calls now report the error. The others must not act on the start directory.
   file->get_client().close_file(file->handle);
@@ -139,9 +139,9 @@ void materialize_descriptor(const Scope& scope, int fd) {
   move_descriptor(link_fd, fd);
 }
 
-void materialize_descriptors(const Scope& scope) {
+void reopen_range_through_mount(const Scope& scope) {
   for (int fd = 0; fd < slot_limit; ++fd) {
-    if (slots[fd].is_direct) materialize_descriptor(scope, fd);
+    if (slots[fd].is_emulated) reopen_through_mount(scope, fd);
   }
 }
 

@@ -1,10 +1,10 @@
-// A *direct descriptor* is a file that the library has opened for reading. The kernel has only a
+// An *emulated descriptor* is a file that the library has opened for reading. The kernel has only a
 // *placeholder* under its number: the start directory of its path, open with O_PATH. That holds the
 // close-on-exec flag, keeps the mount busy, and gives EBADF to any transfer.
 //
-// *Materializing* replaces the placeholder by the same inode, opened on the mount with the same
+// *Reopening* replaces the placeholder by the same inode, opened on the mount with the same
 // flags and offset. It precedes every call that the library does not serve, and everything that
-// would share the open file description. So a direct descriptor never has a second reference.
+// would share the open file description. So an emulated descriptor never has a second reference.
 #pragma once
 
 #include "frontend/run/preload/interpose/intercepted_call.h"
@@ -14,29 +14,29 @@ namespace poolfs::preload {
 
 inline constexpr size_t kMaxOpenedPathSize = 383;
 
-struct DirectFile {
-  direct::Client& get_client() const { return *mount->client; }
+struct EmulatedFile {
+  run::Client& get_client() const { return *mount->client; }
 
-  const Mount* mount = nullptr;  // Null after materializing has failed with `error`.
+  const Mount* mount = nullptr;  // Null after reopening has failed with `error`.
   int error = 0;
   int flags = 0;  // As from F_GETFL.
   off_t offset = 0;
-  direct::Handle handle{};
+  run::Handle handle{};
   std::array<char, kMaxOpenedPathSize + 1> path{};  // Relative to the placeholder.
 };
 
 // Needs no scope.
-bool is_direct_descriptor(int fd);
-bool has_direct_descriptors();
+bool is_emulated_descriptor(int fd);
+bool has_emulated_descriptors();
 
-// Returns null unless the descriptor is direct.
-DirectFile* find_direct_file(const Scope& scope, int fd);
+// Returns null unless the descriptor is emulated.
+EmulatedFile* find_emulated_file(const Scope& scope, int fd);
 // `fd` is a placeholder below kFirstPrivateFd.
-void add_direct_file(const Scope& scope, int fd, const DirectFile& file);
+void add_emulated_file(const Scope& scope, int fd, const EmulatedFile& file);
 // Leaves the placeholder open.
-void close_direct_file(const Scope& scope, int fd);
+void close_emulated_file(const Scope& scope, int fd);
 
-void materialize_descriptor(const Scope& scope, int fd);
-void materialize_descriptors(const Scope& scope);
+void reopen_through_mount(const Scope& scope, int fd);
+void reopen_range_through_mount(const Scope& scope);
 
 }  // namespace poolfs::preload

@@ -46,7 +46,7 @@ bool can_attach_process() {
 }  // namespace
 
 void release_resources(const Scope& scope) {
-  materialize_descriptors(scope);
+  reopen_range_through_mount(scope);
   close_mount_table();
   stop_trapping();
   is_process_attached = false;
@@ -104,7 +104,7 @@ void suspend_serving(bool should_detach) {
   if (should_detach) is_refused = false;
   if (!is_process_attached) return;
   const Scope scope;
-  should_detach ? release_resources(scope) : materialize_descriptors(scope);
+  should_detach ? release_resources(scope) : reopen_range_through_mount(scope);
 }
 
 void resume_serving() { --suspension_count; }

@@ -1,13 +1,13 @@
 // Decides when calls may be served.
 //
 // A process *attaches* after a few calls on poolfs mounts: it checks its credentials and sandbox,
-// loads the mount table and starts to trap system calls. *Detaching* materializes all direct
+// loads the mount table and starts to trap system calls. *Detaching* reopens all emulated
 // descriptors and closes the library's own. The next call attaches again.
 //
 // 1. Only a process with one thread is served. So the library has no lock, and no other thread
 //    changes a descriptor, a signal mask or the credentials while it runs.
 // 2. No signal handler of the program runs inside a scope, so scopes never nest and always end.
-// 3. No direct descriptor exists while serving is suspended or disabled.
+// 3. No emulated descriptor exists while serving is suspended or disabled.
 #pragma once
 
 #include <sys/types.h>
@@ -20,7 +20,7 @@ namespace poolfs::preload {
 // While set, the thread's calls go to libc unchanged.
 inline thread_local constinit bool is_inside_library = false;
 
-// Direct descriptors are below this number, and the library's own are not.
+// Emulated descriptors are below this number, and the library's own are not.
 inline constexpr int kFirstPrivateFd = 896;
 
 // The kernel's form of sigset_t.

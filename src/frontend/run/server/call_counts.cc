@@ -1,6 +1,6 @@
 #include "frontend/run/server/call_counts.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 constexpr std::array kOperationNames = {"stat", "access", "readlink", "open",
@@ -47,4 +47,4 @@ Result<CallCounts> get_call_counts(int directory_fd) {
   return make_system_error("cannot read the counters of the mount");
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -7,11 +7,11 @@
 #include "frontend/run/client/protocol.h"
 #include "metrics/mount_monitor.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 enum class CallRoute : uint8_t {
   kChannel,   // The daemon has served the call.
-  kDeclined,  // The daemon has left it to the mount.
+  kFallback,  // The daemon has left it to the mount.
 };
 inline constexpr size_t kCallRouteCount = 2;
 
@@ -49,4 +49,4 @@ inline constexpr unsigned kCallCountsIoctl = _IOR(fuse::kIoctlType, 32, CallCoun
 // For the mount that holds `directory_fd`, which must not have O_PATH.
 Result<CallCounts> get_call_counts(int directory_fd);
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -5,7 +5,7 @@
 #include "common/text.h"
 #include "frontend/run/authorization/sandbox_check.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 // Every other control node is a grant node, whose index is the ID of its session.
@@ -119,4 +119,4 @@ std::optional<std::string> ControlService::answer_ioctl(uint32_t command) {
   return std::string(reinterpret_cast<const char*>(&counts), sizeof(counts));
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -3,7 +3,7 @@
 #include "frontend/bypass_service.h"
 #include "frontend/run/server/server.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 struct MountProperties {
   dev_t device = 0;
@@ -50,4 +50,4 @@ class ControlService final : public BypassService {
   std::map<uint64_t, PendingReopen> pending_reopens_;  // By session ID.
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

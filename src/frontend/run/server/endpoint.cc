@@ -5,7 +5,7 @@
 
 #include "poolfs/abort_scope.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 constexpr uint64_t kSpinCycleCount = 150'000;  // About 50 us.
@@ -95,4 +95,4 @@ bool Endpoint::wait_for_request(Spinner& spinner) {
   return false;
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -6,7 +6,7 @@
 #include "frontend/run/client/control_name.h"
 #include "frontend/run/server/process_session.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 // What the sessions of one user share. A user's requests wait only for that user's threads.
 struct UserResources {
@@ -31,7 +31,7 @@ class Endpoint {
   int get_socket() const { return socket_.get(); }
   const Token& get_token() const { return token_; }
   UserResources& get_user() const { return user_; }
-  Session& get_session() { return session_; }
+  ProcessSession& get_session() { return session_; }
 
   // Returns when the slot is idle, and at once if it has a thread already.
   void serve_slot();
@@ -48,9 +48,9 @@ class Endpoint {
   const Token token_;
   MappedMemory memory_;  // Holds one Slot.
   std::stop_source stop_source_;
-  Session session_;
+  ProcessSession session_;
   std::mutex mutex_;  // Guards `has_thread_`.
   bool has_thread_ = false;
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -4,10 +4,10 @@
 #include "frontend/kernel_files.h"
 #include "frontend/run/server/path_walk.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
-// Runs calls on a FileSystem as one user. It declines a call whose result depends on the kernel's
-// state. Each path starts at `directory`.
+// Runs calls on a FileSystem as one user. It falls back for a call whose result depends on the
+// kernel's state. Each path starts at `directory`.
 class Executor {
  public:
   Executor(FileSystem& file_system, KernelFiles& kernel, Caller caller)
@@ -16,14 +16,14 @@ class Executor {
   const Caller& get_caller() const { return caller_; }
 
   // For every operation with a path but kOpen.
-  Result<int64_t> run_path_call(const Call& call, InodeNumber directory) const;
-  Result<File> open_file(const Call& call, InodeNumber directory, InodeNumber& parent) const;
+  Result<int64_t> run_path_call(const RpcCall& call, InodeNumber directory) const;
+  Result<File> open_file(const RpcCall& call, InodeNumber directory, InodeNumber& parent) const;
   // For kRead and kGetFileStatus.
-  Result<int64_t> run_file_call(const Call& call, File& file) const;
+  Result<int64_t> run_file_call(const RpcCall& call, File& file) const;
 
  private:
-  // Declines a file that has a writable mapping.
-  Result<PathTarget> find_target(const Call& call, InodeNumber directory,
+  // Falls back for a file that has a writable mapping.
+  Result<PathTarget> find_target(const RpcCall& call, InodeNumber directory,
                                  PathPurpose purpose) const;
 
   FileSystem& file_system_;
@@ -32,7 +32,7 @@ class Executor {
 };
 
 // Returns the result for the process. The kernel has a say in most errors, through capabilities and
-// the order of its checks, so those become kDeclined.
+// the order of its checks, so those become kFallback.
 int64_t encode_result(const Result<int64_t>& result);
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -3,7 +3,7 @@
 #include "common/sticky_directory.h"
 #include "common/text.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 // Below the kernel's limit of 40, towards which the links before the mount count too.
@@ -23,8 +23,8 @@ bool is_beneath_start(std::string_view path) {
 }  // namespace
 
 Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, InodeNumber directory,
-                             const Call& call, PathPurpose purpose) {
-  const Request& request = call.request;
+                             const RpcCall& call, PathPurpose purpose) {
+  const RpcRequest& request = call.request;
   std::string path(call.path);
   for (int link_count = 0; link_count <= kMaxFollowedLinkCount; ++link_count) {
     if (!is_beneath_start(path)) break;
@@ -44,13 +44,13 @@ Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, Inod
     const Attributes& parent =
         resolved.steps.size() == 1 ? resolved.directory : *resolved.steps.end()[-2].attributes;
     if (find_sticky_protection_level(parent, attributes.uid, caller.uid) ||
-        request.declines_links != 0)
+        request.falls_back_at_links != 0)
       break;
     const std::string link_target = TRY(file_system.read_symlink(caller, attributes.inode));
     if (link_target.empty() || link_target.front() == '/') break;
     path.replace(name_offset, step.name.size(), link_target);
   }
-  return decline_call();
+  return request_fallback();
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

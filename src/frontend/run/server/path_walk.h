@@ -4,9 +4,9 @@
 #include "frontend/run/client/protocol.h"
 #include "poolfs/file_system.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
-inline tl::unexpected<Error> decline_call() { return make_error(-kDeclined); }
+inline tl::unexpected<Error> request_fallback() { return make_error(-kFallback); }
 
 // The file at the last name of a path.
 struct PathTarget {
@@ -16,9 +16,9 @@ struct PathTarget {
   std::optional<File> file;
 };
 
-// Adds relative symbolic links to FileSystem::resolve_paths(). Declines if `call.path` leaves
+// Adds relative symbolic links to FileSystem::resolve_paths(). Falls back if `call.path` leaves
 // `directory`, where the caller's mount or root may end.
 Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, InodeNumber directory,
-                             const Call& call, PathPurpose purpose);
+                             const RpcCall& call, PathPurpose purpose);
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

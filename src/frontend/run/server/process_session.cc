@@ -8,7 +8,7 @@
 
 #include "frontend/mount_api/node_id.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 // A failed attempt of a read may have copied blocks of another user's file (R3), so no read goes
@@ -36,8 +36,8 @@ uint64_t generate_secret() {
   return secret >> 1;
 }
 
-void Session::serve_request(Slot& slot) {
-  Call call{slot.request};
+void ProcessSession::serve_request(Slot& slot) {
+  RpcCall call{slot.request};
   // Keeps the compiler from loading a field from the slot again after it was checked.
   std::atomic_signal_fence(std::memory_order_seq_cst);
   const Operation operation = call.request.operation;
@@ -46,24 +46,24 @@ void Session::serve_request(Slot& slot) {
   });
   const int64_t result = encode_result(outcome);
   if (result == -EIO && !outcome.error().is_outage) {
-    spdlog::error("direct call {} failed: {}", static_cast<uint32_t>(operation),
+    spdlog::error("emulated call {} failed: {}", static_cast<uint32_t>(operation),
                   describe_error(outcome.error()));
   }
   if (result > 0 && has_output(operation))
     std::copy_n(call.output.data(), result, slot.data.data());
   if (static_cast<size_t>(operation) < kOperationCount) {
-    ++(result == kDeclined ? declined_counts_ : served_counts_)[static_cast<size_t>(operation)];
+    ++(result == kFallback ? fallback_counts_ : served_counts_)[static_cast<size_t>(operation)];
   }
   slot.reply = call.reply;
   slot.result = result;
 }
 
-Result<void> Session::decode_call(Slot& slot, Call& call) {
-  const Request& request = call.request;
+Result<void> ProcessSession::decode_call(Slot& slot, RpcCall& call) {
+  const RpcRequest& request = call.request;
   if (!is_granted_ || static_cast<size_t>(request.operation) >= kOperationCount ||
       request.size > kMaxDataSize || request.path_size > kMaxPathSize ||
       !buffer_charge_.raise_to(std::bit_ceil(request.size) + 2 * kBlockSize)) {
-    return decline_call();
+    return request_fallback();
   }
   PrivateBuffers& buffers = get_private_buffers();
   std::memcpy(buffers.path.data(), slot.data.data(), request.path_size);
@@ -72,15 +72,15 @@ Result<void> Session::decode_call(Slot& slot, Call& call) {
   return {};
 }
 
-Result<int64_t> Session::run_path_call(Call& call) {
-  const Request& request = call.request;
-  if ((request.directory_id & fuse::kAliasBit) != 0) return decline_call();
+Result<int64_t> ProcessSession::run_path_call(RpcCall& call) {
+  const RpcRequest& request = call.request;
+  if ((request.directory_id & fuse::kAliasBit) != 0) return request_fallback();
   const InodeNumber directory = fuse::get_primary_inode(request.directory_id);
   TRY(directories_.check_directory(get_caller(), directory));
   if (request.operation != Operation::kOpen) return executor_.run_path_call(call, directory);
 
   auto file = std::make_shared<SessionFile>(quotas_.handles);
-  if (!file->charge.raise_to(1)) return decline_call();
+  if (!file->charge.raise_to(1)) return request_fallback();
   InodeNumber parent{};
   file->file = TRY(executor_.open_file(call, directory, parent));
   file->inode = file->file->get_initial_attributes().inode;
@@ -92,13 +92,13 @@ Result<int64_t> Session::run_path_call(Call& call) {
   return 0;
 }
 
-Result<int64_t> Session::run_handle_call(const Call& call) {
+Result<int64_t> ProcessSession::run_handle_call(const RpcCall& call) {
   const Operation operation = call.request.operation;
   std::shared_ptr<SessionFile> file;
   {
     const std::scoped_lock lock(mutex_);
     const auto position = files_.find(call.request.handle_id);
-    if (position == files_.end()) return decline_call();
+    if (position == files_.end()) return request_fallback();
     file = position->second;
     if (operation == Operation::kClose) files_.erase(position);
   }
@@ -108,13 +108,13 @@ Result<int64_t> Session::run_handle_call(const Call& call) {
     if (!was_busy) file->file->defer_release();
     return 0;
   }
-  if (was_busy) return decline_call();
+  if (was_busy) return request_fallback();
   Result<int64_t> result = executor_.run_file_call(call, *file->file);
   file->is_busy.store(false, std::memory_order_release);
   return result;
 }
 
-std::shared_ptr<SessionFile> Session::find_reopened_file(uint64_t secret) {
+std::shared_ptr<SessionFile> ProcessSession::find_reopened_file(uint64_t secret) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [handle_id, file] : files_) {
     if (secret != 0 && file->reopen_secret == secret) return file;
@@ -122,11 +122,11 @@ std::shared_ptr<SessionFile> Session::find_reopened_file(uint64_t secret) {
   return nullptr;
 }
 
-void Session::add_call_counts(CallCounts& total) const {
+void ProcessSession::add_call_counts(CallCounts& total) const {
   for (uint32_t index = 0; index < kOperationCount; ++index) {
     total.get_count(CallRoute::kChannel, Operation{index}) += served_counts_[index];
-    total.get_count(CallRoute::kDeclined, Operation{index}) += declined_counts_[index];
+    total.get_count(CallRoute::kFallback, Operation{index}) += fallback_counts_[index];
   }
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -6,7 +6,7 @@
 #include "frontend/run/server/call_counts.h"
 #include "frontend/run/server/executor.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 // Returns 63 bits from the kernel's generator.
 uint64_t generate_secret();
@@ -26,16 +26,16 @@ struct SessionFile {
 
 // The daemon's state for one process, and the checks of its requests. Thread-safe, but calls of
 // serve_request() must not overlap.
-class Session {
+class ProcessSession {
  public:
-  Session(FileSystem& file_system, KernelFiles& kernel, Caller caller, UserQuotas& quotas)
+  ProcessSession(FileSystem& file_system, KernelFiles& kernel, Caller caller, UserQuotas& quotas)
       : executor_(file_system, kernel, std::move(caller)),
         quotas_(quotas),
         directories_(file_system),
         buffer_charge_(quotas.buffer_bytes) {}
 
   const Caller& get_caller() const { return executor_.get_caller(); }
-  // Until then, every call is declined.
+  // Until then, every call falls back.
   void grant_access() { is_granted_ = true; }
 
   // Runs the request in `slot`, and stores its result and its reply.
@@ -45,9 +45,9 @@ class Session {
   void add_call_counts(CallCounts& total) const;
 
  private:
-  Result<void> decode_call(Slot& slot, Call& call);
-  Result<int64_t> run_path_call(Call& call);
-  Result<int64_t> run_handle_call(const Call& call);
+  Result<void> decode_call(Slot& slot, RpcCall& call);
+  Result<int64_t> run_path_call(RpcCall& call);
+  Result<int64_t> run_handle_call(const RpcCall& call);
 
   const Executor executor_;
   UserQuotas& quotas_;
@@ -55,10 +55,10 @@ class Session {
   ReachableDirectories directories_;
   QuotaCharge buffer_charge_;
   std::array<std::atomic<uint64_t>, kOperationCount> served_counts_{};
-  std::array<std::atomic<uint64_t>, kOperationCount> declined_counts_{};
+  std::array<std::atomic<uint64_t>, kOperationCount> fallback_counts_{};
   std::mutex mutex_;  // Guards the members below.
   std::unordered_map<uint64_t, std::shared_ptr<SessionFile>> files_;
   uint64_t last_handle_id_ = 0;
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

@@ -6,7 +6,7 @@
 
 #include "frontend/run/client/descriptor_message.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 namespace {
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
@@ -179,4 +179,4 @@ CallCounts Server::get_call_counts() {
   return counts;
 }
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

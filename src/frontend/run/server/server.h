@@ -4,7 +4,7 @@
 
 #include "frontend/run/server/endpoint.h"
 
-namespace poolfs::direct {
+namespace poolfs::run {
 
 // Accepts the sessions of a mount, and gives threads to their slots. It has no socket and no thread
 // before the first process asks for its address. Thread-safe.
@@ -43,4 +43,4 @@ class Server {
   ThreadGroup threads_;
 };
 
-}  // namespace poolfs::direct
+}  // namespace poolfs::run

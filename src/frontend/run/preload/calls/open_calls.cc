@@ -1,4 +1,4 @@
-// Calls that create a direct descriptor.
+// Calls that create an emulated descriptor.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -13,13 +13,13 @@ namespace {
 
 constexpr int kKernelLargeFile = 0100000;  // glibc defines O_LARGEFILE as 0.
 constexpr int kStatusFlags = O_NOFOLLOW | O_NONBLOCK;
-constexpr int kServedFlags = O_RDONLY | kStatusFlags | kKernelLargeFile | O_CLOEXEC | O_NOCTTY;
+constexpr int kEmulatedFlags = O_RDONLY | kStatusFlags | kKernelLargeFile | O_CLOEXEC | O_NOCTTY;
 
-int open_direct_file(const Scope& scope, const Location& location, int flags) {
-  DirectFile file{.mount = &location.get_mount(),
-                  .flags = (flags & kStatusFlags) | kKernelLargeFile};
-  const direct::Path path = location.get_path();
-  if (has_used_record_locks || path.text.size() > kMaxOpenedPathSize) return kDeclined;
+int open_emulated_file(const Scope& scope, const PathLocation& location, int flags) {
+  EmulatedFile file{.mount = &location.get_mount(),
+                    .flags = (flags & kStatusFlags) | kKernelLargeFile};
+  const run::Path path = location.get_path();
+  if (has_used_record_locks || path.text.size() > kMaxOpenedPathSize) return kFallback;
   std::ranges::copy(path.text, file.path.begin());
   const int result = file.get_client().open_file(path, (flags & O_NOFOLLOW) == 0, file.handle);
   if (result < 0) return result;
@@ -28,19 +28,19 @@ int open_direct_file(const Scope& scope, const Location& location, int flags) {
   if (fd <= STDERR_FILENO || fd >= kFirstPrivateFd) {
     call_kernel(SYS_close, fd);
     file.get_client().close_file(file.handle);
-    return kDeclined;
+    return kFallback;
   }
-  add_direct_file(scope, fd, file);
+  add_emulated_file(scope, fd, file);
   return fd;
 }
 
 }  // namespace
 
-Outcome serve_open(int directory_fd, const char* path, int flags) {
-  if ((flags & ~kServedFlags) != 0) return std::nullopt;
-  Location location(directory_fd, path);
-  return location.serve_call(
-      [&](const Scope& scope) { return open_direct_file(scope, location, flags); });
+Outcome emulate_open(int directory_fd, const char* path, int flags) {
+  if ((flags & ~kEmulatedFlags) != 0) return std::nullopt;
+  PathLocation location(directory_fd, path);
+  return location.emulate_call(
+      [&](const Scope& scope) { return open_emulated_file(scope, location, flags); });
 }
 
 }  // namespace poolfs::preload

@@ -42,7 +42,7 @@ extern "C" [[gnu::used]] uintptr_t finish_vfork(pid_t result) {
 }
 
 // The child shares the library's memory but not its descriptors, so its calls go to libc unchanged.
-Outcome serve_vfork(Call& call) {
+Outcome emulate_vfork(InterceptedCall& call) {
   suspend_serving(false);
   is_inside_library = true;
   vfork_return_address = call.return_address;
@@ -50,19 +50,19 @@ Outcome serve_vfork(Call& call) {
   return std::nullopt;
 }
 
-Outcome serve_bare_fork(const Call& call) {
+Outcome emulate_bare_fork(const InterceptedCall& call) {
   prepare_fork();
   const auto result = static_cast<pid_t>(call.call_next());
   result == 0 ? finish_fork_in_child() : finish_fork_in_parent();
   return result;
 }
 
-Outcome serve_setrlimit(const Call& call, int resource, const void* new_limit) {
+Outcome emulate_setrlimit(const InterceptedCall& call, int resource, const void* new_limit) {
   const bool is_relevant = resource == RLIMIT_NOFILE || resource == RLIMIT_AS;
   return new_limit != nullptr && is_relevant ? call_detached(call) : std::nullopt;
 }
 
-Outcome call_detached(const Call& call) {
+Outcome call_detached(const InterceptedCall& call) {
   suspend_serving(true);
   const long result = call.call_next();
   resume_serving();

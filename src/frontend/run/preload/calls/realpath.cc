@@ -14,12 +14,12 @@ namespace poolfs::preload {
 namespace {
 
 // After ENOENT, `relative_path` ends with its first missing name.
-int find_missing_name(const Location& location, std::string_view& relative_path) {
-  direct::Path path = location.get_path();
+int find_missing_name(const PathLocation& location, std::string_view& relative_path) {
+  run::Path path = location.get_path();
   relative_path = path.text;
   const int result = location.get_client().check_link_free_path(path);
   for (int parent_result = result; parent_result != 0;) {
-    if (parent_result != -ENOENT) return kDeclined;
+    if (parent_result != -ENOENT) return kFallback;
     relative_path = path.text;
     const size_t length = path.text.rfind('/');
     if (length == std::string_view::npos) break;
@@ -32,12 +32,12 @@ int find_missing_name(const Location& location, std::string_view& relative_path)
 }  // namespace
 
 // Serves an absolute path without symbolic links.
-Outcome serve_realpath(const char* path, char* output, size_t output_size) {
-  Location location(AT_FDCWD, path);
+Outcome emulate_realpath(const char* path, char* output, size_t output_size) {
+  PathLocation location(AT_FDCWD, path);
   if (output_size < PATH_MAX || !location.is_candidate() || path[0] != '/') return std::nullopt;
   std::string_view relative_path;
-  const Outcome outcome =
-      location.serve_call([&](const Scope&) { return find_missing_name(location, relative_path); });
+  const Outcome outcome = location.emulate_call(
+      [&](const Scope&) { return find_missing_name(location, relative_path); });
   if (!outcome) return std::nullopt;
 
   std::array<char, PATH_MAX> resolved;

@@ -14,7 +14,7 @@ constinit std::atomic<SignalMask> modified_actions = 0;
 bool is_signal_number(int signal_number) { return signal_number > 0 && signal_number < NSIG; }
 
 // `handler` is SIG_DFL for a query.
-long call_with_handler(const Call& call, int signal_number, sighandler_t handler) {
+long call_with_handler(const InterceptedCall& call, int signal_number, sighandler_t handler) {
   const bool is_trap_signal = signal_number == SIGSYS;
   if (is_trap_signal) {
     if (handler != SIG_DFL) disable_serving();
@@ -30,7 +30,7 @@ long call_with_handler(const Call& call, int signal_number, sighandler_t handler
 }  // namespace
 
 // SIGSYS must stay unblocked in a handler, which can make a system call that traps.
-Outcome serve_sigaction(Call& call) {
+Outcome emulate_sigaction(InterceptedCall& call) {
   const int signal_number = call.arguments[0];
   const struct sigaction* new_action = call.arguments[1];
   struct sigaction* old_action = call.arguments[2];
@@ -52,14 +52,14 @@ Outcome serve_sigaction(Call& call) {
   return 0;
 }
 
-Outcome serve_signal(const Call& call) {
+Outcome emulate_signal(const InterceptedCall& call) {
   const int signal_number = call.arguments[0];
   if (!is_signal_number(signal_number)) return std::nullopt;
   modified_actions &= ~get_signal_bit(signal_number);
   return call_with_handler(call, signal_number, call.arguments[1]);
 }
 
-Outcome serve_sigprocmask(Call& call) {
+Outcome emulate_sigprocmask(InterceptedCall& call) {
   const int how = call.arguments[0];
   const sigset_t* set = call.arguments[1];
   if (set == nullptr || is_serving_disabled()) return std::nullopt;

@@ -1,6 +1,6 @@
 // A FILE reads and closes its file through four entries of glibc's function tables. The
-// replacements call the exported functions for a direct descriptor, and glibc's own entry for any
-// other.
+// replacements call the exported functions for an emulated descriptor, and glibc's own entry for
+// any other.
 #include <elf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -34,23 +34,23 @@ using TableEntries = std::array<Argument, 5>;
 constexpr uintptr_t kPageSize = 4096;
 
 ssize_t read_stream(FILE* stream, void* buffer, ssize_t size) {
-  return is_direct_descriptor(stream->_fileno) ? read(stream->_fileno, buffer, size)
-                                               : _IO_file_read(stream, buffer, size);
+  return is_emulated_descriptor(stream->_fileno) ? read(stream->_fileno, buffer, size)
+                                                 : _IO_file_read(stream, buffer, size);
 }
 
 off_t seek_stream(FILE* stream, off_t offset, int whence) {
-  return is_direct_descriptor(stream->_fileno) ? lseek(stream->_fileno, offset, whence)
-                                               : _IO_file_seek(stream, offset, whence);
+  return is_emulated_descriptor(stream->_fileno) ? lseek(stream->_fileno, offset, whence)
+                                                 : _IO_file_seek(stream, offset, whence);
 }
 
 int close_stream(FILE* stream) {
-  serve_close(stream->_fileno);
+  emulate_close(stream->_fileno);
   return _IO_file_close(stream);
 }
 
 int stat_stream(FILE* stream, struct stat* status) {
-  return is_direct_descriptor(stream->_fileno) ? fstat(stream->_fileno, status)
-                                               : _IO_file_stat(stream, status);
+  return is_emulated_descriptor(stream->_fileno) ? fstat(stream->_fileno, status)
+                                                 : _IO_file_stat(stream, status);
 }
 
 bool replace_entries(const char* table_name) {
@@ -98,9 +98,9 @@ bool intercept_stdio() {
   return is_intercepted;
 }
 
-Outcome serve_fopen(const char* path, const char* mode) {
+Outcome emulate_fopen(const char* path, const char* mode) {
   if (!is_read_mode(mode)) return std::nullopt;
-  const Outcome fd = serve_open(AT_FDCWD, path, strchr(mode, 'e') != nullptr ? O_CLOEXEC : 0);
+  const Outcome fd = emulate_open(AT_FDCWD, path, strchr(mode, 'e') != nullptr ? O_CLOEXEC : 0);
   if (!fd) return std::nullopt;
   if (*fd < 0) return 0;
   const long stream = create_stream(*fd);
@@ -108,8 +108,9 @@ Outcome serve_fopen(const char* path, const char* mode) {
   return stream;
 }
 
-Outcome serve_fdopen(int fd, const char* mode) {
-  return is_direct_descriptor(fd) && is_read_mode(mode) ? Outcome(create_stream(fd)) : std::nullopt;
+Outcome emulate_fdopen(int fd, const char* mode) {
+  return is_emulated_descriptor(fd) && is_read_mode(mode) ? Outcome(create_stream(fd))
+                                                          : std::nullopt;
 }
 
 }  // namespace poolfs::preload

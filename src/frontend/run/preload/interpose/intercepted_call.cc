@@ -24,14 +24,14 @@ struct Function {
 };
 
 constexpr Function kFunctions[] = {
-#define SERVE(name, argument_kinds, ...) {#name, argument_kinds},
-#define GUARD(name, argument_kinds) SERVE(name, argument_kinds)
+#define EMULATE(name, argument_kinds, ...) {#name, argument_kinds},
+#define PASS_THROUGH(name, argument_kinds) EMULATE(name, argument_kinds)
 #include "frontend/run/preload/interpose/functions.inc"
 };
 
 enum FunctionIndex {
-#define SERVE(name, ...) kIndexOf_##name,  // NOLINT(readability-identifier-naming)
-#define GUARD SERVE
+#define EMULATE(name, ...) kIndexOf_##name,  // NOLINT(readability-identifier-naming)
+#define PASS_THROUGH EMULATE
 #include "frontend/run/preload/interpose/functions.inc"  // NOLINT(readability-duplicate-include)
 };
 
@@ -47,13 +47,13 @@ uintptr_t get_next_function(size_t index) {
   return address;
 }
 
-Outcome serve_call(size_t index, Call& call) {
+Outcome emulate_call(size_t index, InterceptedCall& call) {
   const Arguments& arguments = call.arguments;
   switch (index) {
-#define SERVE(name, argument_kinds, ...) \
-  case kIndexOf_##name:                  \
+#define EMULATE(name, argument_kinds, ...) \
+  case kIndexOf_##name:                    \
     return __VA_ARGS__;
-#define GUARD(...)
+#define PASS_THROUGH(...)
 #include "frontend/run/preload/interpose/functions.inc"  // NOLINT(readability-duplicate-include)
     default:
       return std::nullopt;
@@ -75,17 +75,17 @@ static_assert(offsetof(Frame, return_address) == 200);
 
 // Returns the function to jump to, or 0 to return `frame.rax`.
 extern "C" [[gnu::used]] uintptr_t dispatch_call(Frame& frame, size_t index) {
-  Call call{frame.arguments, frame.return_address, get_next_function(index)};
+  InterceptedCall call{frame.arguments, frame.return_address, get_next_function(index)};
   if (call.next_function == 0) {
     frame.rax = *make_outcome(-ENOSYS);
     return 0;
   }
   if (is_inside_library) return call.next_function;
-  if (const Outcome outcome = serve_call(index, call)) {
+  if (const Outcome outcome = emulate_call(index, call)) {
     frame.rax = *outcome;
     return 0;
   }
-  guard_arguments(kFunctions[index].argument_kinds, frame.arguments);
+  prepare_pass_through(kFunctions[index].argument_kinds, frame.arguments);
   return call.next_function;
 }
 
@@ -140,12 +140,12 @@ poolfs_enter:
   .endm
   .cfi_startproc
 )"
-#define SERVE(name, ...) "define_stub " #name "\n"
-#define GUARD SERVE
+#define EMULATE(name, ...) "define_stub " #name "\n"
+#define PASS_THROUGH EMULATE
 #include "frontend/run/preload/interpose/functions.inc"  // NOLINT(readability-duplicate-include)
     ".cfi_endproc\n.popsection");
 
-long Call::call_next() const {
+long InterceptedCall::call_next() const {
   return reinterpret_cast<long (*)(...)>(next_function)(arguments[0].bits, arguments[1].bits,
                                                         arguments[2].bits, arguments[3].bits,
                                                         arguments[4].bits, arguments[5].bits);

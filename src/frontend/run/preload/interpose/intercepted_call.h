@@ -26,7 +26,7 @@ struct Argument {
 
 using Arguments = std::array<Argument, 6>;
 
-struct Call {
+struct InterceptedCall {
   // Calls libc's function. It must take no arguments on the stack.
   long call_next() const;
 
@@ -38,11 +38,11 @@ struct Call {
 // The function's return value, with errno set. Without one, the call continues in libc.
 using Outcome = std::optional<long>;
 
-using direct::kDeclined;
+using run::kFallback;
 
-// `result` is a return value, a negated errno or kDeclined.
+// `result` is a return value, a negated errno or kFallback.
 inline Outcome make_outcome(long result) {
-  if (result == kDeclined) return std::nullopt;
+  if (result == kFallback) return std::nullopt;
   if (result >= 0) return result;
   errno = static_cast<int>(-result);
   return -1;

@@ -13,8 +13,8 @@
 namespace poolfs::preload {
 namespace {
 
-void materialize_all() {
-  if (has_direct_descriptors()) materialize_descriptors(Scope());
+void reopen_all_through_mount() {
+  if (has_emulated_descriptors()) reopen_range_through_mount(Scope());
 }
 
 // For the program, a private descriptor is not open.
@@ -24,19 +24,19 @@ void hide_private_descriptor(int fd) {
   detach_process();
 }
 
-void guard_descriptor(int fd) {
-  if (is_direct_descriptor(fd)) materialize_descriptor(Scope(), fd);
+void prepare_descriptor_argument(int fd) {
+  if (is_emulated_descriptor(fd)) reopen_through_mount(Scope(), fd);
   hide_private_descriptor(fd);
 }
 
 // Covers /proc/self/fd, /dev/fd, and a path that is relative to either. Detaching also removes the
 // private descriptors from their listings.
-void guard_path(const char* path) {
+void prepare_path_argument(const char* path) {
   if (!is_attached()) return;
   for (std::string_view text = read_path(path).value_or(""); !text.empty();) {
     const std::string_view name = take_name(text);
     if (text.empty() && (name == "fd" || name == "fdinfo")) return detach_process();
-    guard_descriptor(parse_integer<int>(name));
+    prepare_descriptor_argument(parse_integer<int>(name));
   }
 }
 
@@ -55,30 +55,30 @@ bool changes_process_state(long number) {
 
 }  // namespace
 
-void guard_arguments(const char* kinds, const Arguments& arguments) {
+void prepare_pass_through(const char* kinds, const Arguments& arguments) {
   for (size_t index = 0; kinds[index] != '\0'; ++index) {
     const Argument argument = arguments[index];
     switch (kinds[index]) {
       case 'd':  // A descriptor.
-        guard_descriptor(argument);
+        prepare_descriptor_argument(argument);
         break;
       case 'p':  // A path.
-        guard_path(argument);
+        prepare_path_argument(argument);
         break;
       case 'm':  // A signal mask that the call sets.
         if (argument.bits != 0 && sigismember(argument, SIGSYS) != 0) disable_serving();
         break;
       case 'j':  // A jump buffer, which can hold a signal mask.
         if (const __jmp_buf_tag* buffer = argument; buffer->__mask_was_saved != 0) {
-          guard_arguments("m", {&buffer->__saved_mask});
+          prepare_pass_through("m", {&buffer->__saved_mask});
         }
         break;
       case '*':  // The call can use any descriptor.
-        materialize_all();
+        reopen_all_through_mount();
         break;
       case 'L':  // The call sets an fcntl lock.
         has_used_record_locks = true;
-        materialize_all();
+        reopen_all_through_mount();
         break;
       case '!':  // The library cannot follow the effect of the call.
         disable_serving();
@@ -94,7 +94,7 @@ Outcome inspect_system_call(const Arguments& arguments) {
   if (number == SYS_futex || number == SYS_gettid || number == SYS_getrandom) return std::nullopt;
   if (number == SYS_prctl) return inspect_prctl(arguments[1]);
   if (changes_process_state(number)) disable_serving();
-  materialize_all();
+  reopen_all_through_mount();
   hide_private_descriptor(arguments[1]);
   if (number == SYS_dup2 || number == SYS_dup3) hide_private_descriptor(arguments[2]);
   return std::nullopt;

@@ -1,7 +1,7 @@
 // Detects the system calls that a program makes without libc, as Go, liburing and rustix do.
 //
 // While the process is attached, Syscall User Dispatch turns such a call into SIGSYS before it
-// runs. The handler disables serving, which materializes every descriptor, and restarts the call.
+// runs. The handler disables serving, which reopens every descriptor, and restarts the call.
 // The kernel kills a thread that traps with SIGSYS blocked, so the process stays detached while it
 // blocks that signal.
 #pragma once

@@ -65,13 +65,13 @@ std::optional<std::string_view> read_path(const char* path) {
   return std::nullopt;
 }
 
-Location::Location(int directory_fd, const char* path) : directory_fd_(directory_fd) {
+PathLocation::PathLocation(int directory_fd, const char* path) : directory_fd_(directory_fd) {
   if (!is_serving_allowed()) return;
   const std::string_view text = read_path(path).value_or("");
   if (text.empty()) return;
   if (text[0] == '/') {
     if (may_be_below_mount(text) && may_identify_nodes()) text_ = text;
-  } else if (!is_direct_descriptor(directory_fd) && may_identify_nodes()) {
+  } else if (!is_emulated_descriptor(directory_fd) && may_identify_nodes()) {
     if (const std::optional<NodeIdentity> start = identify_node(directory_fd)) {
       start_ = *start;
       text_ = text;
@@ -79,7 +79,7 @@ Location::Location(int directory_fd, const char* path) : directory_fd_(directory
   }
 }
 
-bool Location::find_start(const Scope& /*scope*/) {
+bool PathLocation::find_start(const Scope& /*scope*/) {
   relative_text_ = text_;
   if (text_[0] == '/') {
     const Mount* mount = find_mount_above(text_);
@@ -96,7 +96,7 @@ bool Location::find_start(const Scope& /*scope*/) {
 }
 
 // Unlike open(), open_tree() needs no lookup of "." and so no request. A dup() is faster still.
-int Location::open_start(int flags) const {
+int PathLocation::open_start(int flags) const {
   if (*start_path_ == '\0' && directory_fd_ >= 0) {
     const long status_flags = call_kernel(SYS_fcntl, directory_fd_, F_GETFL);
     if (status_flags >= 0 && (status_flags & O_PATH) != 0) {
@@ -108,11 +108,11 @@ int Location::open_start(int flags) const {
                      AT_EMPTY_PATH | (flags & O_CLOEXEC));
 }
 
-bool Location::is_table_usable() {
+bool PathLocation::is_table_usable() {
   return is_serving_allowed() && is_attached() && is_mount_table_current();
 }
 
-bool Location::prepare_connection() {
+bool PathLocation::prepare_connection() {
   const Scope scope;
   if (!attach_process(scope) || !find_start(scope)) return false;
   if (mount_->is_connected) return true;

@@ -21,26 +21,26 @@ std::optional<NodeIdentity> identify_node(int directory_fd, const char* path = "
 // Returns nothing if the kernel would reject `path` with EFAULT or ENAMETOOLONG.
 std::optional<std::string_view> read_path(const char* path);
 
-class Location {
+class PathLocation {
  public:
   // Call it outside any scope.
-  Location(int directory_fd, const char* path);
+  PathLocation(int directory_fd, const char* path);
 
   // False if the path is certainly not served.
   bool is_candidate() const { return !text_.empty(); }
   // The mount table must be current. The functions below need this to have succeeded.
   bool find_start(const Scope& scope);
   const Mount& get_mount() const { return *mount_; }
-  direct::Client& get_client() const { return *mount_->client; }
-  direct::Path get_path() const { return {start_.node_id, relative_text_}; }
+  run::Client& get_client() const { return *mount_->client; }
+  run::Path get_path() const { return {start_.node_id, relative_text_}; }
   // Returns the lowest free descriptor, open with O_PATH and O_CLOEXEC as in `flags`, or -errno.
   int open_start(int flags) const;
 
-  // Calls `operation(scope)` in a Scope, if the path is served. It returns as direct::Client.
+  // Calls `operation(scope)` in a Scope, if the path is served. It returns as run::Client.
   template <typename Operation>
-  Outcome serve_call(Operation operation) {
+  Outcome emulate_call(Operation operation) {
     if (!is_candidate() || should_defer_attaching()) return std::nullopt;
-    long result = kDeclined;
+    long result = kFallback;
     for (int attempt_count = 0;; ++attempt_count) {
       if (const Scope scope; is_table_usable()) {
         if (!find_start(scope)) return std::nullopt;

@@ -19,9 +19,9 @@ namespace {
 constexpr size_t kMaxMountCount = 1024;
 constexpr size_t kMaxConnectionCount = 96;
 
-struct Connection {
+struct MountConnection {
   dev_t device = 0;
-  direct::Client client;
+  run::Client client;
 };
 
 template <typename Element, size_t kCapacity>
@@ -41,7 +41,7 @@ class FixedVector {
 // Descriptors of kMountInfoPath. The second only reserves a number for close_mount_watches().
 constinit std::array<int, 2> watch_fds = {-1, -1};
 constinit FixedVector<Mount, kMaxMountCount> mounts;
-constinit FixedVector<Connection, kMaxConnectionCount> connections;
+constinit FixedVector<MountConnection, kMaxConnectionCount> connections;
 constinit bool is_outdated = false;
 
 // The daemon cannot apply any other option, such as `noatime`, `nosymfollow` or `idmapped`.
@@ -115,7 +115,7 @@ bool load_mount_table(const Scope& /*scope*/) {
 
 void close_mount_table() {
   close_mount_watches();
-  for (Connection& connection : connections.get_elements()) connection.client.disconnect();
+  for (MountConnection& connection : connections.get_elements()) connection.client.disconnect();
   connections.clear_elements();
   mounts.clear_elements();
 }
@@ -151,7 +151,7 @@ Mount* find_mount_above(std::string_view path) {
 }
 
 bool connect_mount(const Scope& /*scope*/, Mount& mount, int root_fd) {
-  for (Connection& connection : connections.get_elements()) {
+  for (MountConnection& connection : connections.get_elements()) {
     if (connection.device != mount.device) continue;
     mount.client = &connection.client;
     mount.is_connected = connection.client.request_grant(root_fd);
@@ -159,7 +159,7 @@ bool connect_mount(const Scope& /*scope*/, Mount& mount, int root_fd) {
   }
   mount.is_servable = false;
   if (connections.get_free_count() == 0) return true;
-  Connection& connection = connections.add_element();
+  MountConnection& connection = connections.add_element();
   connection.device = mount.device;
   if (connection.client.connect(root_fd, kFirstPrivateFd) >= 0) {
     mount.client = &connection.client;
@@ -173,7 +173,7 @@ bool connect_mount(const Scope& /*scope*/, Mount& mount, int root_fd) {
 
 bool is_private_descriptor(int fd) {
   return std::ranges::count(watch_fds, fd) > 0 ||
-         std::ranges::any_of(connections.get_elements(), [&](const Connection& connection) {
+         std::ranges::any_of(connections.get_elements(), [&](const MountConnection& connection) {
            return connection.client.get_descriptor() == fd;
          });
 }

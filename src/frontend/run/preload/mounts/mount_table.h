@@ -22,7 +22,7 @@ struct Mount {
   bool is_connected = false;
   bool is_read_only = false;
   bool is_no_execute = false;
-  direct::Client* client = nullptr;
+  run::Client* client = nullptr;
   size_t mount_point_length = 0;
   std::array<char, 256> mount_point{};
 };
