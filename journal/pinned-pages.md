@@ -6,7 +6,7 @@
 removes a page from the cache whatever its reference count, so the data then arrives in a page that nothing writes back. Every
 `read` of a mutable poolfs file is direct. [Locks and `stat`](daemon-self-waits.md) no longer invalidated, but much else did.
 
-`tests/fuse/pinned_page_test.cc` runs an action while another mount holds the READ. 16 of its 18 actions lost the data.
+`tests/fuse/page_cache/pinned_page_test.cc` runs an action while another mount holds the READ. 16 of its 18 actions lost the data.
 
 ## Invalidations that the daemon controls
 

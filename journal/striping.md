@@ -33,7 +33,7 @@ and a write takes two round trips instead of three. One would need a commit that
 | Both at once, and the server tracks its last write to each range | 1 | Not built. More state and protocol in the server |
 | **Both at once, with a version word for each stripe** | 1, or 2 just after a write to the stripe | Chosen |
 
-Member 0's batch count serves as a Lamport clock; `src/pool/striped_pool.h` has the argument. Two writers can share a
+Member 0's batch count serves as a Lamport clock; `src/pool/striped/striped_pool.h` has the argument. Two writers can share a
 stripe, and a delayed plain store could lower its version, so the pool gained an atomic maximum.
 
 A dependent read of file data is skipped. Running it in a second phase would take the same round trip as the ordinary

@@ -36,7 +36,7 @@ mounts. Halving the length of the removed run usually reaches 3 to 15 operations
 
 ## Found and fixed
 
-`tests/fuse/outdated_size_test.cc` has the shrunk sequences.
+`tests/fuse/page_cache/outdated_size_test.cc` has the shrunk sequences.
 
 | Result | Cause |
 |---|---|
