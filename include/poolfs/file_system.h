@@ -176,7 +176,7 @@ struct ContentState {
   InodeNumber inode{};
   std::optional<uint64_t> content_version{};  // Empty if the inode could not be loaded.
   uint64_t size = 0;
-  // The word that every change of the inode invalidates.
+  // The word that every change of the inode writes, and its transaction ID.
   uint64_t word_address = 0;
   uint64_t word_transaction_id = 0;
 };

@@ -3,7 +3,7 @@
 // Invariants:
 // 1. Offsets are relative to the start of the image, so the image is position-independent.
 // 2. The header, each inode and each directory bucket has a checksum, which is verified at each
-// use.
+//    use.
 // 3. A directory has a greater inode number than its parent, so directories form no cycle.
 #pragma once
 

@@ -1,6 +1,6 @@
 // Bounds the retries of an operation that is slower than its competitors.
 //
-// After a few conflicts, the operation *requests priority* for the words that it keeps losing, and
+// After a few conflicts, the operation *requests priority* for the words that it keeps losing, with
 // a timeout. A transaction that is about to change one of them first waits until the priority
 // request ends.
 //

@@ -15,7 +15,8 @@ Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
                          std::span<std::byte> output);
 // True if a remote host keeps the content of `inode` in its ContentCache.
 bool is_content_cacheable(const Context& context, const Inode& inode);
-// Like read_data(), for such an inode. Adds it to the cache.
+// Like read_data() at offset 0, through the ContentCache: a miss caches the whole content of
+// `inode`. Requires is_content_cacheable().
 Result<size_t> read_cacheable_data(Context& context, const Inode& inode,
                                    std::span<std::byte> output);
 // How long the bytes of a write stay unchanged.

@@ -4,7 +4,7 @@
 
 namespace poolfs {
 
-// Starts the cache misses of creating `entry_name` in `parent`.
+// Prefetches the pool memory that creating `entry_name` in `parent` will access.
 void prefetch_creation(Context& context, InodeNumber parent, std::string_view entry_name);
 // Checks the permission to create in `directory`, and returns the new inode, not yet stored.
 Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_t mode);

@@ -59,7 +59,7 @@ class PathResolver {
  private:
   struct FoundInode {
     Inode inode;
-    size_t step_count = 0;  // Of the steps up to its own. 0 for the query's directory.
+    size_t step_count = 0;  // 1 + its index in `result_.steps`, or 0 for the query's directory.
     bool needs_stat = false;
     std::span<const Word> times{};
   };

@@ -7,8 +7,7 @@
 //    longer commit. A copy that read the slot meanwhile keeps that ID, whatever file it is written
 //    to.
 // 2. The process locks a byte range of its slot for longer than that. A slot with a thread ID and
-// no
-//    lock is therefore no content that any process left behind in this file.
+//    no lock therefore comes from a copy, not from a process that used this file.
 // 3. The range grows with the generation of the dirty flag, and after it. A range that is longer
 //    than the generation proves that an older copy was written under the process, even if it is
 //    paused.

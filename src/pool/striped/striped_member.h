@@ -9,12 +9,9 @@
 // 1. A batch raises the high-water mark before it stores anything that depends on the subject: a
 //    commit depends on its data, and data depends on the batch that allocated its blocks.
 // 2. The run ID of a high-water mark changes only by the CAS of verify_all_high_water_marks(),
-//    after the subject's
-// history
-//    was found to contain the high-water mark.
+//    after the subject's history was found to contain the high-water mark.
 // 3. Raising fails if the run ID differs. So a commit that was delayed past a restart of the
-// subject
-//    cannot publish data that the restart has lost.
+//    subject cannot publish data that the restart has lost.
 #pragma once
 
 #include "pool/striped/striped_layout.h"

@@ -16,7 +16,7 @@ namespace poolfs::fuse {
 //
 // 1. A host takes the one before it gives up the other.
 // 2. A host with a proxy lock waits in the queue of the lock in the pool, which asks the owner to
-// yield.
+//    yield.
 // 3. The owner yields if it can take its proxy lock, which shows that none of its programs has a
 //    lock.
 class DirectoryLocks {

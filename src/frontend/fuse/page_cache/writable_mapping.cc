@@ -13,8 +13,8 @@
 namespace poolfs::fuse {
 namespace {
 
-// The kernel repeats a failed READ several times for one fault, and a mapping lock takes 2 s to
-// fail.
+// The kernel repeats a failed READ several times for one fault, and each attempt to take the
+// mapping lock waits 2 s before it fails.
 constexpr std::chrono::milliseconds kMappingLockErrorLifetime{200};
 // Other mappings cannot displace the copies of the latest request.
 constexpr size_t kMinCopiesPerMapping = kMaxAtomicWriteSize / kBlockSize;

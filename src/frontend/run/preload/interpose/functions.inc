@@ -1,10 +1,10 @@
 // The libc functions that the library exports. The includer defines these macros:
 //
-//   SERVE(name, kinds, handler)  Evaluates `handler`. If that gives no result, acts as GUARD.
-//   GUARD(name, kinds)           Prepares the arguments for the kernel, and continues in libc.
+//   EMULATE(name, kinds, handler)  Evaluates `handler`. Without a result, acts as PASS_THROUGH.
+//   PASS_THROUGH(name, kinds)      Prepares the arguments for the kernel, and continues in libc.
 //
-// `kinds` has a character for each argument; see prepare_pass_through(). A libc function that takes a
-// descriptor and is missing here would get a placeholder. tests/preload/check-functions finds those.
+// `kinds` has a character for each argument; see prepare_pass_through(). A libc function that takes
+// a descriptor and is missing here would get a placeholder. tests/preload/check-functions finds it.
 
 // Paths.
 EMULATE(open, "p", emulate_open(AT_FDCWD, arguments[0], arguments[1]))
