@@ -42,6 +42,8 @@ The first runs, before any fix to the mount:
   threads take 21 s on a mapped pool, and had not finished over TCP after 200 s.
 - Guests that booted on an oversubscribed host sometimes had RCU stalls from their boot on. Of 12 boots at a load of 300, one ran its clock at about twice the real rate,
   and two reported a disconnected timer. The command line now has the host's TSC frequency, and disables both checks. Disabling ERMS and 5-level paging gained nothing (80 s against 90 s, and 12 s against 8 s).
+- The clock was a wrong guess for the RCU stalls: one of the next 14 boots of 6.12 had them again. `info lapic 1` showed the timer's vector in service on the idle CPU 1,
+  so an EOI had been lost about 3 s into the boot. CPU 1 now starts after the PCI devices are set up. That their remapping loses the write is unproven.
 - An idle cluster over TCP takes about 70% of an emulated core, so a starved guest makes no progress at all. A case of 8 s had not finished after 200 s on 20% of a core.
   A guest uses 1.2 cores, so CI runs 3 for every 4 cores, and only `SCHED_IDLE` work beside them.
 - Filling the pool with `head -c` took 176 s on two busy cores. The main job uses writes of 1 MiB instead.

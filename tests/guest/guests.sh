@@ -17,6 +17,9 @@ kernel_arguments='console=ttyS0 loglevel=4 mitigations=off oops=panic panic=-1'
 # RCU stalls. Its TSC is the host's, whose frequency in MHz is half of the host's BogoMIPS.
 tsc_khz=$(awk '$1 == "bogomips" { printf "%d", $3 * 500; exit }' /proc/cpuinfo)
 kernel_arguments+=" tsc_early_khz=$tsc_khz tsc=reliable no_timer_check"
+# The emulator can lose an EOI of CPU 1 during the boot, which then gets no further interrupt. The
+# suspected cause is CPU 0's remapping of PCI devices, so init starts CPU 1 after their drivers.
+kernel_arguments+=' maxcpus=1'
 extra_qemu_options=()
 
 exit_with_error() {
