@@ -199,6 +199,14 @@ TEST_F(CheckerTest, FindsErrorsThatNoFaultJustifies) {
   expect_violation(reread.result, kNoReply, "P3: no fault");
 }
 
+TEST_F(CheckerTest, KillJustifiesEioOnlyForAConcurrentCallOfItsHost) {
+  add_publish(0, 7);
+  Event& kill = add_fault(kKill, 0);
+  add_call(kFetch, 0, 0, EIO);
+  expect_violation(kill.host, 1, "P3: no fault");
+  expect_violation(kill.return_time, kill.invoke_time + 1, "P3: no fault");
+}
+
 TEST_F(CheckerTest, FindsHalfAppliedRenameOfADeadHost) {
   add_fault(kKill, 0);
   add_publish(0, 7, ECONNABORTED);

@@ -75,12 +75,16 @@ bool is_justified_by_fault(const CheckContext& context, const Event& event, Time
     });
   }
   if (is_timeout_result(event) && context.faults.may_time_out(event)) return true;
+  const auto is_daemon_killed_since = [&](Time begin) {
+    return context.faults.has_fault(event.host, begin, event.return_time, [&](const Event& fault) {
+      return fault.kind == EventKind::kKill && fault.host == event.host && fault.object == 0;
+    });
+  };
   if (is_disconnection(event.result) || event.result == ECONNRESET) {
-    return context.faults.has_fault(
-        event.host, connect_time, event.return_time, [&](const Event& fault) {
-          return fault.kind == EventKind::kKill && fault.host == event.host && fault.object == 0;
-        });
+    return is_daemon_killed_since(connect_time);
   }
+  // The kernel's fuse_dev_do_read() ends a request with EIO if SIGKILL interrupts its copy.
+  if (event.result == EIO && is_daemon_killed_since(event.invoke_time)) return true;
   if (event.result != ESTALE && event.result != EIO) return false;
   // The last heartbeat precedes the pause, so a pause somewhat below the lease can expire a host.
   const Time min_duration = context.history.parameters.lease_seconds * kSecond / 2;
