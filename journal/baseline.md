@@ -1,9 +1,9 @@
 # Baseline
 
 The commit `cbeb12ddf5dcc414ecda3d1937c34ab7402ee127` has the tag `baseline`. It is the first on
-which the main job ran from end to end, and `bench/compare` builds it as the reference for later
+which the main job ran from end to end, and `bench/compare` built it as the reference for later
 speed work. The figures here were taken up to twenty minutes before the tag, on the same library and
-mount without a few fixes that the tag has. `docs/performance.md` compares the tag itself with today.
+mount without a few fixes that the tag has. `docs/performance.md` of 72d6f97 compares the tag itself with that release.
 
 At the tag, `./dev demo` passed: each of the three other hosts had 26 cache hits of 26, and `fsck`
 found the pool consistent.

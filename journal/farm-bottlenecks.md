@@ -43,7 +43,7 @@ All rows are over HTTP, and each is one run. "With" gives the range of the contr
 The last two show in the counts, but their times are within the noise. Best fit is one call, and stays. Data stays off member 0 because a closed loop with real sizes saturates the data members' links:
 there, a miss has a p99 of 16 ms, and nginx's 350 to 470 ms. That loop was not run with data on member 0.
 
-All of these apply only to remote pools, so the mapped pool was measured once for all of them, in [docs/performance.md](../docs/performance.md).
+All of these apply only to remote pools, so the mapped pool was measured once for all of them, in [regression-check.md](regression-check.md).
 
 ## Wrong guesses
 
