@@ -72,7 +72,12 @@ which starved eviction. A writer now evicts before it scans. After 20 s at twice
 
 **A cold start is a warm one.** The first five seconds were slow because all 48 hosts raced to borrow the same workers. Each now starts at its own part of the table.
 
+**Short runs tell the tail.** In 8 s the mount's publish p99 was 189 ms, and in the first run of 30 s it was 1,376. One host, with 2% of the operations and more than twice the others' round trip, had saturated its
+directory locks. Likewise, 96 clients per host reached 189,000 operations/s for 4 s, and 140,000 to 171,000 for 30 s.
+
 ## Not built
+
+Spreading each machine's replication log over many links, by more members than machines. One link for each member is what keeps two copies below the peak on 8 servers.
 
 Spreading the metadata over the members. Member 0's exchange rate is the remaining limit of the p50s and of the mount's throughput. But a batch relies on the order of its operations
 on one server: a commit there is one round trip, and over several members it would be three (write intents, the status word, clean-up). Placing whole directories on members would keep
