@@ -154,9 +154,12 @@ Result<bool> Host::recover(ReconnectingConnection& connection, HostIndex index) 
   if (HostRecord::decode(word.value).state != HostState::kDead) return false;
   auto claimed_host = claim(connection, index, word, "recovering a dead host");
   if (!claimed_host && claimed_host.error().code == EUCLEAN) return true;
-  const auto host = TRY(std::move(claimed_host));
-  if (!host) return false;
-  TRY(host->leave());
+  if (claimed_host && *claimed_host == nullptr) return false;
+  Result<void> result = claimed_host.and_then([](const auto& host) { return host->leave(); });
+  // The fence has hit the temporary incarnation, and its successor continues the recovery. If
+  // kFenced reached the caller, that would join again and abandon its own live record.
+  if (get_retry_reason(result) == RetryReason::kFenced) return false;
+  TRY(std::move(result));
   return true;
 }
 

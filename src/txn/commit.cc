@@ -40,7 +40,7 @@ std::optional<Word> Transaction::find_compared_word(PoolOffset address) const {
 }
 
 Result<void> Transaction::validate() {
-  if (is_validated_) return {};
+  if (is_validated_ && !has_later_value_) return {};
   batch_.clear();
   append_prefetches();
   return finish_read_batch();

@@ -16,6 +16,7 @@ Transaction::Transaction(ReconnectingConnection& connection, std::optional<Worke
 void Transaction::begin_attempt() {
   ++sequence_;
   is_validated_ = true;
+  has_scan_miss_ = has_later_value_ = false;
   access_hashes_ = {};
   accesses_.clear();
   staged_writes_.clear();
@@ -52,7 +53,7 @@ Result<Word> Transaction::fetch_remote_word(PoolOffset address) {
     TRY(fetch_snapshot());
   }
   const Snapshot::LoadedWord loaded = *snapshot_.find_word(address);
-  is_validated_ = is_validated_ && loaded.is_stable;
+  is_validated_ = is_validated_ && loaded.is_stable && !has_scan_miss_;
   return resolve(address, loaded.word);
 }
 
@@ -77,7 +78,9 @@ Result<Word> Transaction::resolve(PoolOffset address, const Word& word) {
 Result<uint64_t> Transaction::load_unvalidated(PoolOffset address) {
   // The fetched copy qualifies only if the read set was valid at the end of the same batch.
   // Otherwise it could be older than a word of the read set.
-  if (const auto* loaded = snapshot_.find_word(address); loaded != nullptr && is_validated_) {
+  if (const auto* loaded = snapshot_.find_word(address);
+      loaded != nullptr && is_validated_ && !has_scan_miss_) {
+    has_later_value_ = has_later_value_ || !loaded->is_stable;
     return TRY(resolve(address, loaded->word)).value;
   }
   is_validated_ = false;
@@ -88,7 +91,7 @@ Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t w
   const std::span<Word> words = allocate_words(word_count);
   for (uint32_t index = 0; index < word_count && is_validated_; ++index) {
     const auto* loaded = snapshot_.find_word(get_word_address(address, index));
-    is_validated_ = loaded != nullptr && loaded->is_stable;
+    is_validated_ = loaded != nullptr && loaded->is_stable && !has_scan_miss_;
     if (is_validated_) words[index] = loaded->word;
   }
   if (is_validated_) return words;
@@ -108,11 +111,17 @@ void Transaction::store_private(PoolOffset address, const Word& original, uint64
 
 Result<void> Transaction::add_to_read_set(PoolOffset address, const Word& word) {
   const auto* loaded = snapshot_.find_word(address);
-  is_validated_ = is_validated_ && loaded != nullptr && loaded->is_stable && loaded->word == word;
-  return add_bucket_version_to_read_set(address, word);
+  is_validated_ = is_validated_ && loaded != nullptr && loaded->is_stable && loaded->word == word &&
+                  !has_scan_miss_;
+  return add_loaded_word(address, word);
 }
 
 Result<void> Transaction::add_bucket_version_to_read_set(PoolOffset address, const Word& word) {
+  if (std::exchange(has_scan_miss_, metadata_cache_ != nullptr)) is_validated_ = false;
+  return add_loaded_word(address, word);
+}
+
+Result<void> Transaction::add_loaded_word(PoolOffset address, const Word& word) {
   cache_word(address, word);
   const Access* access = find_access(address);
   if (access == nullptr) {
@@ -206,6 +215,7 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   if (kind == ReadBatch::kSnapshot)
     snapshot_.collect_results(std::span(batch_).subspan(assumption_count), *metadata_cache_);
   update_cache();
+  has_scan_miss_ = has_later_value_ = false;
   is_validated_ = failed_index == batch_.size();
   if (!is_validated_) return request_retry(RetryReason::kConflict);
   return {};

@@ -264,6 +264,7 @@ class Transaction {
     return &add_access(address, word);
   }
   Result<Access*> fetch_access(PoolOffset address);
+  Result<void> add_loaded_word(PoolOffset address, const Word& word);
   Result<Word> fetch_remote_word(PoolOffset address);
   // Returns a copy that is valid while `guard` holds `guard_word`.
   std::optional<CachedCopy> find_cached_copy(PoolOffset guard, const Word& guard_word,
@@ -308,6 +309,11 @@ class Transaction {
   bool has_failed_comparisons_ = false;  // `batch_` is a commit that ended at them.
   bool has_abandoned_commit_ = false;
   bool is_validated_ = true;
+  // A bucket scan of the latest batch has missed. The miss holds at an instant during that scan,
+  // which need not lie between the two loads of a stable word of the same batch.
+  bool has_scan_miss_ = false;
+  // load_unvalidated() has returned a value that may be newer than the read set's validation.
+  bool has_later_value_ = false;
   Word validation_version_;  // Precedes the batch that last set `is_validated_`.
   std::array<uint8_t, 1 << kAccessHashBits> access_hashes_{};
   std::vector<Access> accesses_;
