@@ -1,8 +1,8 @@
 // Multi-word compare-and-swap with helping. specs/transaction.pml models this file.
 //
 // Invariants:
-// 1. R1: every change of a word gives it a transaction ID that it never had, so a delayed CAS
-//    fails.
+// 1. R1: a word never holds the same 16 bytes twice, so a delayed CAS fails. A transaction's first
+//    change gives it a new transaction ID. Cleanup and rollback keep that ID, but not the state.
 // 2. Entries are sorted by address. The last is the primary, and the CAS on it is the commit.
 // 3. The primary stays kCommitted until the status word says done and every write intent is gone.
 // 4. A worker stores its status word before its entries, and only once its previous transaction has
