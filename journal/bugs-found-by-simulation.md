@@ -55,3 +55,16 @@ Seeds 0 to 999,999 pass. With `--threads 12` on a busy 32-core AMD EPYC virtual 
 | Reconnections | 4,711,472 | ENOSPC, table | 1,176,987 |
 
 Seeds 12,000,000 to 13,999,999 pass too.
+
+## Twenty million seeds at 2de0224
+
+A few hundred thousand seeds had passed, so the guess was that this run was a formality. Of 20,032,000 seeds, on 576 cores in four minutes, ten failed, for three causes.
+
+| seeds | fault | fix |
+|---|---|---|
+| 335047535 | A remote `stat` of a directory returned an old access time with a newer modification time. A batch loads each word twice. The shard's time had changed in between, and its second value was later than the second load of the inode's times | Such a value makes the attempt validate. Loading it again instead would have cost a round trip for each further shard |
+| 424058261 | `read_file()` of a base name returned the size that the file got only after it had lost that name. The miss in the overlay held during the bucket scan. The dependent reads then followed another name, with the same fingerprint, to the same inode, whose stable words needed no validation | After a miss, no word of the same batch counts as validated |
+| Eight, such as 299064614 | An operator fenced the temporary incarnation with which a host was recovering a dead one. The host took that fence for its own, joined again, and left its live record behind | `Host::recover()` does not pass that fence on |
+
+Each has a scripted test that fails without its fix. For the second, 292 names in each of two scripted races did not produce the collision, so its test drives `Transaction` directly.
+No test of round trips changed. At 6fdc0c9 the same 20,032,000 seeds pass.

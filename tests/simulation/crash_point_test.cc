@@ -20,7 +20,7 @@ constexpr InodeNumber kBaseDirectory{3};
 
 struct CrashCase {
   std::string name;
-  Scenario::RetryAction prepare;
+  Scenario::Preparation prepare;
 };
 
 void PrintTo(const CrashCase& crash_case, std::ostream* output) { *output << crash_case.name; }
@@ -117,7 +117,7 @@ std::map<std::string, Operation> list_single_operations(const ScenarioTree& tree
 }
 
 // The empty directory becomes a cache tree before `make_action` is called.
-Scenario::RetryAction prepare_cache_tree(const std::function<Operation(Scenario&)>& make_action) {
+Scenario::Preparation prepare_cache_tree(const std::function<Operation(Scenario&)>& make_action) {
   return [make_action](Scenario& scenario) {
     scenario.execute_checked(scenario.victim,
                              make_operation(kCreateCacheTree, scenario.empty_directory));

@@ -12,7 +12,7 @@ class RaceFixture : public testing::TestWithParam<bool> {
  protected:
   // Pauses the victim at each access of its action in turn.
   // `interfere` runs as the survivor, which then reads the tree.
-  static void explore_race(const Scenario::RetryAction& prepare,
+  static void explore_race(const Scenario::Preparation& prepare,
                            const std::function<void(Scenario&)>& interfere,
                            uint64_t sampling_period = 1) {
     uint64_t access_index = 0;

@@ -5,12 +5,15 @@
 
 #include <set>
 
+#include "admin/admin.h"
+#include "host/host_table.h"
 #include "poolfs/admin.h"
 #include "simulation/model/base_image.h"
 #include "simulation/race_fixture.h"
 #include "simulation/test_scale.h"
 #include "support/result_assertions.h"
 #include "txn/protocol.h"
+#include "txn/transaction.h"
 
 namespace poolfs::simulation {
 namespace {
@@ -171,6 +174,66 @@ TEST_P(RaceTest, FileAttributesAndUtimens) {
       [](Scenario& scenario) {
         scenario.survivor.execute(make_update(scenario.file, {.access_time = 2, .modify_time = 3}));
       });
+}
+
+TEST_P(RaceTest, DirectoryAttributesAndUtimensBeforeAChange) {
+  explore_race(
+      [](Scenario& scenario) {
+        // The survivor gets its shard now, since a new one would fail the victim's validation.
+        scenario.execute_checked(scenario.survivor, make_create(scenario.first_directory, "n3"));
+        scenario.execute_checked(scenario.victim,
+                                 make_update(scenario.first_directory, {.modify_time = 2}));
+        scenario.execute_checked(scenario.victim,
+                                 make_operation(kGetAttributes, scenario.first_directory));
+        return scenario.make_victim_action(
+            make_operation(kGetAttributes, scenario.first_directory));
+      },
+      [](Scenario& scenario) {
+        scenario.survivor.execute(make_update(scenario.first_directory, {.access_time = 2}));
+        scenario.survivor.execute(make_operation(kUnlink, scenario.first_directory, "n1"));
+      });
+}
+
+// A miss holds during its bucket scan, and a stable word of the same batch at another instant.
+TEST(BucketMissTest, FurtherWordOfTheSameBatchNeedsAValidation) {
+  const Scenario scenario(true);
+  Process& process = scenario.victim_host.process;
+  const auto pool_context = REQUIRE(attach_pool(process.get_pool(), process));
+  ReconnectingConnection connection(*pool_context);
+  Transaction txn(connection, std::nullopt);
+  const PoolOffset slot = txn.get_layout().get_slot(SlotIndex{1});
+  txn.begin_attempt();
+  txn.refresh(slot);
+  txn.begin_snapshot();
+  ASSERT_OK(txn.fetch_snapshot());
+  const Word outdated_version{.value = UINT64_MAX};
+  ASSERT_OK(txn.add_bucket_version_to_read_set(txn.get_layout().get_bucket(0), outdated_version));
+  ASSERT_OK(txn.validate());
+  ASSERT_OK(txn.load(slot));
+  EXPECT_EQ(get_retry_reason(txn.validate()), RetryReason::kConflict);
+}
+
+TEST_P(RaceTest, RecoveryAndFenceOfItsTemporaryIncarnation) {
+  uint32_t dead_index = 0;
+  explore_race(
+      [&](Scenario& scenario) {
+        Cluster& cluster = scenario.cluster;
+        Host& dead_host = cluster.add_host();
+        cluster.report_error(cluster.join_host(dead_host));
+        dead_index = dead_host.file_system->get_host_index();
+        cluster.crash_host(dead_host, CrashKind::kPowerLoss);
+        Process& process = scenario.survivor_host.process;
+        const auto pool_context = REQUIRE(attach_pool(process.get_pool(), process));
+        ReconnectingConnection connection(*pool_context);
+        const HostRecord record = REQUIRE(load_host_table(connection))[dead_index].get_record();
+        REQUIRE(declare_dead(connection, HostIndex{dead_index}, record.incarnation));
+        return [&] { cluster.run_maintenance(scenario.victim_host); };
+      },
+      [&](Scenario& scenario) {
+        Process& process = scenario.survivor_host.process;
+        std::ignore = fence_host(process.get_pool(), dead_index, process);
+      },
+      3);
 }
 
 TEST_P(RaceTest, DirectoriesMoveIntoEachOther) {

@@ -55,7 +55,7 @@ void Scenario::create_tree() {
   }
 }
 
-bool Scenario::run_victim(const RetryAction& prepare, uint64_t access_index, Action stop) {
+bool Scenario::run_victim(const Preparation& prepare, uint64_t access_index, Action stop) {
   Process& process = victim_host.process;
   const Action action = prepare(*this);
   first_action_index = cluster.get_history().size();

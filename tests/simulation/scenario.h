@@ -20,8 +20,8 @@ struct ScenarioTree {
 class Scenario : public ScenarioTree {
  public:
   using Action = std::function<void()>;
-  // Makes any further retry action, and returns the victim's action.
-  using RetryAction = std::function<Action(Scenario&)>;
+  // Makes any further preparation, and returns the victim's action.
+  using Preparation = std::function<Action(Scenario&)>;
 
   static constexpr uint32_t kFileSize = 11 * kBlockSize;
   static constexpr Payload kSmallPayload{.source_offset = 1, .length = 100};
@@ -32,7 +32,7 @@ class Scenario : public ScenarioTree {
 
   // Runs the action, and calls `stop` before its access with `access_index`. Returns false if the
   // action has no such access.
-  bool run_victim(const RetryAction& prepare, uint64_t access_index, Action stop);
+  bool run_victim(const Preparation& prepare, uint64_t access_index, Action stop);
   void run_as_survivor(Action action);
   // Resumes the victim, lets the survivor read its open files, and makes the final checks.
   Result<Statistics> finish_scenario();

@@ -58,7 +58,7 @@ void reuse_blocks(Scenario& scenario) {
   fill_data_heap(scenario.survivor);
 }
 
-void explore_pause_points(const Scenario::RetryAction& prepare,
+void explore_pause_points(const Scenario::Preparation& prepare,
                           const std::function<void(Scenario&)>& inject_fault) {
   uint64_t access_index = 0;
   for (bool is_stopped = true; is_stopped; access_index += kSamplingPeriod) {
@@ -141,7 +141,7 @@ class MemberFaultTest : public testing::TestWithParam<uint32_t> {
   // The member returns to its state before `prepare`. A new host has seen none of the lost batches.
   // It must be refused, or else read correct bytes, also after the victim has resumed its call.
   // Returns the outcomes of its joins.
-  static std::set<bool> explore_rollback_points(const Scenario::RetryAction& prepare) {
+  static std::set<bool> explore_rollback_points(const Scenario::Preparation& prepare) {
     std::set<bool> join_outcomes;
     bool is_stopped = true;
     for (uint64_t access_index = 0; is_stopped && !HasFailure(); access_index += kSamplingPeriod) {

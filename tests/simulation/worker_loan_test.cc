@@ -72,7 +72,7 @@ Scenario::Action prepare_recovery(Scenario& scenario) {
 
 class WorkerLoanTest : public testing::TestWithParam<std::tuple<bool, bool>> {
  protected:
-  static void check_crash_points(const Scenario::RetryAction& prepare) {
+  static void check_crash_points(const Scenario::Preparation& prepare) {
     const bool should_crash = std::get<1>(GetParam());
     bool is_stopped = true;
     uint64_t added_writer_count = 0;

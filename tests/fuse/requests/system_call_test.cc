@@ -35,6 +35,8 @@ TEST_P(SystemCallTest, SharedMappingIsSavedAtMsyncCloseAndMunmap) {
     EXPECT_EQ(read_file(second_ / "file"), std::string("ab\0", 3));
     mapping.get_data()[2] = 'c';
   }
+  // Before Linux 6.16, munmap() only starts the write-back. A stat of the path waits for it.
+  if (!is_kernel_at_least(6, 16)) get_status(first_ / "file");
   EXPECT_EQ(read_file(second_ / "file"), "abc");
 }
 
@@ -43,6 +45,7 @@ TEST_P(SystemCallTest, WritebackThroughAnAppendingDescriptorKeepsItsOffset) {
   write_file(first_ / "file", "abc");
   const FileDescriptor file = open_file(first_ / "file", O_RDWR | O_APPEND);
   Mapping(file, 3, PROT_READ | PROT_WRITE, MAP_SHARED).get_data()[0] = 'X';
+  if (!is_kernel_at_least(6, 16)) get_status(first_ / "file");
   EXPECT_EQ(read_file(second_ / "file"), "Xbc");
 }
 
