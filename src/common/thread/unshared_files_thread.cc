@@ -16,8 +16,8 @@
 // ThreadSanitizer assumes one descriptor table, and so confuses the descriptors of the
 // LoopbackClient, the PageInvalidator and inspections with those of other threads.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:transport/mount_client.cc\nrace:send_notification\n"
-         "race:transport/caller_inspection.cc";
+  return "race:loopback_client.cc\nrace:send_notification\n"
+         "race:caller_inspection.cc";
 }
 #endif
 
