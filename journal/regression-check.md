@@ -44,3 +44,8 @@ One profile on a loaded machine had about 18% more time in the daemon's own code
 
 The lock stays. One mount could extend it for all others in each tick, but that needs a new word in the format, and a restored copy that lacks
 that mount's slot could go unnoticed. Hosts of a DAX device or of a memory server never make the call.
+
+## Across the moves and renames
+
+886763a and 12c1da7 alternated five times, with 8 default mounts in a closed loop of 3 s. Over TCP the medians were 4,720 and 4,800 operations/s.
+On a mapped pool they were 20,500 (17,100 to 21,800) and 17,700 (17,100 to 22,600), which is too noisy to decide.

@@ -71,3 +71,8 @@ Seven of the first 32 patches went unnoticed.
 bounds the search and lets it state availability exactly: when no step is left, a primary serves, unless two faults
 have destroyed a file or hit the end of a move. Its five searches have 0.2 to 2.5 million states. With its 25 weakened
 variants it takes 131 core-seconds; the variants are compiled without optimization, since an optimized build alone takes 4.5 s.
+
+## One slow recovery in 132,000 seeds
+
+At 6fdc0c9, seed 235000169 exceeds the simulator's limit of 1 s for a recovery. A primary loses its hosts during a planned move, and hands over. Its partner then hands back, for the reason
+"its backup asks for the role", and retires. No answer is wrong. An outdated status of that backup is the suspected cause. This is not fixed.
