@@ -53,3 +53,11 @@ The kernel counts the writers and executions of its own host. An OPEN for `execv
 and file, and only an open for writing of a file with an execute bit looks for it. 1,000 runs of `true` from a mapped pool took 1.6 to 2.1 s,
 against 1.8 to 2.0 s before (three alternating runs, on a loaded machine). The reverse check, for a writer that was there first, would need a
 mark for every open for writing, on the path of every publish. It was not built.
+
+## A repair that races with a local rename
+
+`MovedDirectoryCanBeRenamedWhileOtherRenamesRun` failed twice in one CI run: `getcwd` gave ENOENT after a `stat` of `.`. About 800 further runs passed.
+The background repair was the only other actor, so its interval was cut to 1 ms, with 12 tests on 6 CPUs. Then 8 of 496 runs failed.
+
+Reading found two ways. A repair took the mirror's word while another one was changing the kernel's entries, or after its own failed lookup. And a lookup between a rename's commit and `move_name()`
+attached the directory under the target, where it was then taken for the replaced one. With both closed, 432 of 432 such runs pass. They were not tried separately.

@@ -49,3 +49,4 @@ that mount's slot could go unnoticed. Hosts of a DAX device or of a memory serve
 
 886763a and 12c1da7 alternated five times, with 8 default mounts in a closed loop of 3 s. Over TCP the medians were 4,720 and 4,800 operations/s.
 On a mapped pool they were 20,500 (17,100 to 21,800) and 17,700 (17,100 to 22,600), which is too noisy to decide.
+Six pairs with 48 mounts, which saturate the CPUs, had medians of 77,900 and 78,000.

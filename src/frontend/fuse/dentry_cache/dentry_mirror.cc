@@ -99,7 +99,8 @@ void DentryMirror::move_name(const BindingKey& source, const BindingKey& target,
     moved->rename_time = Clock::now();
   }
   if (replaced == nullptr || replaced == moved) return;
-  replaced->is_removed = mode != RenameMode::kExchange;
+  // Without `moved`, a lookup since the commit may have attached the source under `target`.
+  replaced->is_removed = mode != RenameMode::kExchange && moved != nullptr;
   if (mode == RenameMode::kExchange) attach_node(*replaced, source);
 }
 

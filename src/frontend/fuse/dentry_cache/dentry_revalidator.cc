@@ -51,9 +51,18 @@ Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t
                                                   uint64_t version, bool may_replace_alias,
                                                   const PrepareWait& prepare_wait) {
   if (!tree_.needs_check(node_id, version)) return {};
+  // If a repair's lookup races with a rename by this host, the kernel can drop the renamed entry,
+  // which the mirror shows as attached. So the mirror proves nothing while another repair runs, or
+  // after a failed lookup. The client runs this repair's lookup after that one.
+  if (running_repair_count_ == 0 && TRY(is_chain_current(caller, node_id, version))) {
+    tree_.mark_checked(node_id, version);
+    return {};
+  }
+  ++running_repair_count_;
+  const auto end_repair = [](std::atomic<int>* count) { --*count; };
+  const std::unique_ptr<std::atomic<int>, decltype(end_repair)> scope(&running_repair_count_);
   Result<void> result;
   for (int count = 0; count < kMaxAttemptCount; ++count) {
-    if (TRY(is_chain_current(caller, node_id, version))) break;
     // A removed directory has no path, and the kernel keeps its last parent, as a local one does.
     const auto parent = file_system_.lookup(caller, nodes_.get_info(node_id).inode, "..");
     if (!parent && is_missing(parent.error())) break;

@@ -38,6 +38,7 @@ class DentryRevalidator {
   DentryMirror& tree_;
   LoopbackClient& client_;
   std::atomic<uint64_t> known_version_ = kUnknownVersion;
+  std::atomic<int> running_repair_count_ = 0;
 };
 
 }  // namespace poolfs::fuse
