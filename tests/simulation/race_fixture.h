@@ -10,6 +10,12 @@ namespace poolfs::simulation {
 // The parameter selects a remote pool.
 class RaceFixture : public testing::TestWithParam<bool> {
  protected:
+  static InodeNumber look_up_name(Scenario& scenario, InodeNumber parent, const char* name) {
+    return scenario
+        .execute_checked(scenario.survivor, make_operation(OperationKind::kLookup, parent, name))
+        .outcome.attributes.inode;
+  }
+
   // Pauses the victim at each access of its action in turn.
   // `interfere` runs as the survivor, which then reads the tree.
   static void explore_race(const Scenario::Preparation& prepare,

@@ -5,14 +5,8 @@
 
 #include <set>
 
-#include "admin/admin.h"
-#include "host/host_table.h"
-#include "poolfs/admin.h"
-#include "simulation/model/base_image.h"
 #include "simulation/race_fixture.h"
-#include "simulation/test_scale.h"
 #include "support/result_assertions.h"
-#include "txn/protocol.h"
 #include "txn/transaction.h"
 
 namespace poolfs::simulation {
@@ -46,11 +40,6 @@ class RaceTest : public RaceFixture {
     Operation operation = make_create(scenario.empty_directory, "n1");
     operation.uid = 1;
     return operation;
-  }
-
-  static InodeNumber look_up_name(Scenario& scenario, InodeNumber parent, const char* name) {
-    return scenario.execute_checked(scenario.survivor, make_operation(kLookup, parent, name))
-        .outcome.attributes.inode;
   }
 
   static Operation make_rmdir(Scenario& scenario) {
@@ -213,29 +202,6 @@ TEST(BucketMissTest, FurtherWordOfTheSameBatchNeedsAValidation) {
   EXPECT_EQ(get_retry_reason(txn.validate()), RetryReason::kConflict);
 }
 
-TEST_P(RaceTest, RecoveryAndFenceOfItsTemporaryIncarnation) {
-  uint32_t dead_index = 0;
-  explore_race(
-      [&](Scenario& scenario) {
-        Cluster& cluster = scenario.cluster;
-        Host& dead_host = cluster.add_host();
-        cluster.report_error(cluster.join_host(dead_host));
-        dead_index = dead_host.file_system->get_host_index();
-        cluster.crash_host(dead_host, CrashKind::kPowerLoss);
-        Process& process = scenario.survivor_host.process;
-        const auto pool_context = REQUIRE(attach_pool(process.get_pool(), process));
-        ReconnectingConnection connection(*pool_context);
-        const HostRecord record = REQUIRE(load_host_table(connection))[dead_index].get_record();
-        REQUIRE(declare_dead(connection, HostIndex{dead_index}, record.incarnation));
-        return [&] { cluster.run_maintenance(scenario.victim_host); };
-      },
-      [&](Scenario& scenario) {
-        Process& process = scenario.survivor_host.process;
-        std::ignore = fence_host(process.get_pool(), dead_index, process);
-      },
-      3);
-}
-
 TEST_P(RaceTest, DirectoriesMoveIntoEachOther) {
   // With some of the names, the two renames share a guard word by chance.
   for (const char* name : {"n0", "n1", "n2"}) {
@@ -366,111 +332,6 @@ TEST_P(RaceTest, ReclamationAndRejoinAfterFencing) {
                                        scenario.victim_host.process);
       },
       renew_survivor_lease);
-}
-
-// A fenced remote host joins in a new record during its next call. An interrupt must not leave that
-// record live without a host.
-TEST(RejoinTest, InterruptAtEveryAccessAbandonsNoRecord) {
-  uint64_t step_count = 0;
-  for (bool is_interrupted = true; is_interrupted; step_count += kSamplingPeriod) {
-    Scenario scenario(true);
-    scenario.cluster.get_simulator().set_clock_frozen(false);
-    scenario.cluster.fence_records(&scenario.victim_host.process, scenario.survivor_host.process);
-    Operation operation = make_operation(kGetAttributes, kRootInode);
-    operation.interrupt_delay = SchedulerOptions{}.step_duration * step_count;
-    scenario.victim_host.process.spawn_fiber(
-        [&] { is_interrupted = scenario.victim.execute(operation).outcome.error == EINTR; });
-    scenario.cluster.run_fibers();
-    Process& observer = scenario.survivor_host.process;
-    const PoolStatus status = REQUIRE(read_pool_status(observer.get_pool()));
-    for (const HostStatus& host : status.hosts) {
-      ASSERT_EQ(observer.probe_liveness(host.incarnation), Liveness::kRunning) << step_count;
-    }
-    const Result<Statistics> result = scenario.finish_scenario();
-    ASSERT_TRUE(result) << "after " << step_count << " steps: " << describe_error(result.error());
-  }
-  EXPECT_GT(step_count, 20U);
-}
-
-// A rollback invalidates listing slots without changing their values.
-TEST_P(RaceTest, ListingAndInvalidating) {
-  explore_race(
-      [](Scenario& scenario) {
-        return scenario.make_victim_action(make_operation(kList, scenario.first_directory));
-      },
-      [](Scenario& scenario) {
-        Process& process = scenario.survivor_host.process;
-        const auto pool_context = REQUIRE(attach_pool(process.get_pool(), process));
-        ReconnectingConnection connection(*pool_context);
-        const PoolOffset pages = pool_context->layout.get_unit(Heap::kPage, 0);
-        std::vector<Word> words(pool_context->layout.get_unit_count(Heap::kPage) * kWordsPerPage);
-        REQUIRE(load_words(connection, pages, words));
-        for (size_t index = 0; index < words.size(); ++index) {
-          const Word& word = words[index];
-          if (word.value != 0)
-            REQUIRE(swap_word(connection, get_word_address(pages, index), word, word.value));
-        }
-      });
-}
-
-// Reclamation frees the whiteouts that hide the base image's entries, and puts them in no removal
-// log. A first change makes the listing restart and rely on the removal logs.
-TEST_P(RaceTest, ListingAndReclamationOfBaseDirectory) {
-  InodeNumber directory{};
-  for (uint64_t second_pause = 0; second_pause < 128; second_pause += 8 * kSamplingPeriod) {
-    explore_race(
-        [&](Scenario& scenario) {
-          directory = look_up_name(scenario, kRootInode, "n1");
-          for (const char* name : {"n0", "n1"})
-            scenario.execute_checked(scenario.victim, make_operation(kUnlink, directory, name));
-          return scenario.make_victim_action(make_operation(kList, directory));
-        },
-        [&](Scenario& scenario) {
-          for (const OperationKind kind : {kMakeDirectory, kRemoveDirectory})
-            scenario.execute_checked(scenario.survivor, make_operation(kind, directory, "n2"));
-          Process& process = scenario.victim_host.process;
-          process.call_before_access(second_pause, [&] { process.pause(); });
-          process.resume();
-          scenario.cluster.get_simulator().get_scheduler().sleep_for(kTickInterval);
-          process.call_before_access(0, nullptr);
-          scenario.execute_checked(scenario.survivor,
-                                   make_operation(kRemoveDirectory, kRootInode, "n1"));
-          scenario.cluster.reclaim_space(scenario.survivor_host);
-        });
-  }
-}
-
-// A listing reads the removal logs only after its first scan has met a change, so this race needs
-// several pauses. Their positions are random, as are the changes during each.
-TEST_P(RaceTest, ListingAndRepeatedChanges) {
-  constexpr uint64_t kRunCount = 3000;
-  constexpr uint64_t kMaxAccessesBetweenPauses = 48;
-  constexpr int kMaxPauseCount = 12;
-  for (uint64_t seed = 0; seed < kRunCount; seed += kSamplingPeriod) {
-    Random random(seed);
-    Scenario scenario(GetParam());
-    Process& process = scenario.victim_host.process;
-    const InodeNumber directory = scenario.first_directory;
-    process.spawn_fiber([&] {
-      for (int count = 0; count < 3; ++count)
-        scenario.victim.execute(make_operation(kList, directory));
-    });
-    for (int pause_count = 0; pause_count < kMaxPauseCount; ++pause_count) {
-      process.call_before_access(random.generate_below(kMaxAccessesBetweenPauses),
-                                 [&] { process.pause(); });
-      scenario.cluster.run_fibers();
-      if (!process.is_paused()) break;
-      for (uint64_t count = random.generate_log_uniform(5); count > 0; --count) {
-        scenario.survivor.execute(make_rename(directory, get_test_name(random.generate_below(4)),
-                                              directory, get_test_name(random.generate_below(4)),
-                                              RenameMode::kNoReplace));
-      }
-      process.resume();
-    }
-    process.call_before_access(0, nullptr);
-    const Result<Statistics> result = scenario.finish_scenario();
-    ASSERT_TRUE(result) << "seed " << seed << ": " << describe_error(result.error());
-  }
 }
 
 TEST_P(RaceTest, MkdirAndCacheTreeCreation) {
