@@ -58,6 +58,6 @@ Root of a user namespace passed the kernel's check and failed the library's, whi
 |---|---|
 | Act as user 0 once the kernel has checked | Not built. Another host can change the owner, or replace the name, between that check and the transaction |
 | The transaction reads the capability and the ID maps from `/proc` (chosen) | Exact for the inode that it commits against, and reached only by a check that would fail |
-| `FUSE_ALLOW_IDMAP` | Not built. By `linux/fuse.h`, only requests that create an inode are then sure to carry a caller, which leaves the first option |
+| `FUSE_ALLOW_IDMAP` | Not built. By `linux/fuse.h`, only requests that create an inode are then sure to carry a caller, which seemed to leave only the first option. [It did not](id-mapped-mounts.md) |
 | A new inode copies the group bits of a shared parent | Not built. It would also widen the explicit 0600 of `mkstemp` |
 | `FUSE_DONT_MASK`, and a shared parent cancels the umask's group bits (chosen) | No format change, and explicit modes stay |

@@ -60,6 +60,7 @@ Result<void> MountDaemon::wait_for_end() {
 
 Result<void> MountDaemon::start_components(const std::string& pool_location,
                                            const PoolOptions& pool_options) {
+  if (options_.mount_options.should_allow_idmap) TRY(check_mount_id_map_support());
   mount_point_ = TRY(fuse::prepare_mount_point(options_.mount_point, options_.mount_options));
   auto http_listeners = TRY(open_http_listeners(options_, mount_point_));
   // Each step of the startup may wait for a memory server.
@@ -96,8 +97,12 @@ Result<void> MountDaemon::start_fuse_session(const Attributes& root) {
       run::MountProperties{mount_->get_device_number(), mount_options.should_allow_other,
                            mount_options.has_kernel_permissions()});
   count_export_.emplace(*monitor_, [this] { return run_service_->get_call_counts(); });
-  bypass_handler_.emplace(*file_system_, *pool_handler_, *run_service_);
-  timed_handler_.emplace(*bypass_handler_, options_.metrics_address.empty() ? nullptr : &latencies_,
+  fuse::RequestHandler* handler =
+      &bypass_handler_.emplace(*file_system_, *pool_handler_, *run_service_);
+  if (mount_options.should_allow_idmap) {
+    handler = &identity_handler_.emplace(*handler, mount_->get_device_number());
+  }
+  timed_handler_.emplace(*handler, options_.metrics_address.empty() ? nullptr : &latencies_,
                          monitor_->get_error_counts());
   session_ = TRY(fuse::KernelSession::start(*mount_, *timed_handler_, options_.transport));
   return {};

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "frontend/fuse/bypass_handler.h"
+#include "frontend/fuse/identity_handler.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/session/kernel_session.h"
 #include "frontend/fuse/timed_handler.h"
@@ -53,6 +54,7 @@ class MountDaemon {
   std::optional<run::ControlService> run_service_;
   std::optional<run::CountExport> count_export_;
   std::optional<fuse::BypassHandler> bypass_handler_;
+  std::optional<fuse::IdentityHandler> identity_handler_;
   std::optional<fuse::TimedHandler> timed_handler_;
   std::unique_ptr<fuse::KernelSession> session_;
   std::vector<std::unique_ptr<http::Server>> http_servers_;

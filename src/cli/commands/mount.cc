@@ -130,8 +130,13 @@ void define_mount(CLI::App& program) {
       ->required();
   command.add_flag("--foreground", arguments->is_foreground,
                    "Do not detach, and log to stderr instead of syslog");
-  command.add_flag("--allow-other", arguments->daemon.mount_options.should_allow_other,
-                   "Let all users use the mount, subject to file permissions");
+  CLI::Option* allow_other =
+      command.add_flag("--allow-other", arguments->daemon.mount_options.should_allow_other,
+                       "Let all users use the mount, subject to file permissions");
+  command
+      .add_flag("--allow-idmap", arguments->daemon.mount_options.should_allow_idmap,
+                "Permit id-mapped bind mounts, for containers. Needs root and Linux 6.15")
+      ->needs(allow_other);
   command.add_flag(
       "--default-permissions", arguments->daemon.mount_options.should_force_kernel_permissions,
       "Have the kernel check permissions too, as --allow-other always does, at twice the requests");

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "frontend/caller/mount_id_maps.h"
 #include "frontend/fuse/requests/reply_encoding.h"
 
 namespace poolfs::fuse {
@@ -10,7 +11,9 @@ namespace {
 // No alias has both bits.
 constexpr uint64_t kFirstControlNodeId = uint64_t{3} << 62;
 
+// The service applies no ID map, so it must not recognize a thread that has one.
 BypassService::Requester get_requester(const Request& request) {
+  if (request.id_map != nullptr) return {kUnmappedId, kUnmappedId, request.header.pid};
   return {request.header.uid, request.header.gid, request.header.pid};
 }
 

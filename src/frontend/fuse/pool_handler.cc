@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "frontend/caller/mount_id_maps.h"
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/requests/protections.h"
 #include "frontend/fuse/requests/reply_encoding.h"
@@ -13,6 +14,18 @@ namespace {
 bool is_handle_request(uint32_t opcode) {
   return opcode == FUSE_READ || opcode == FUSE_WRITE || opcode == FUSE_FLUSH ||
          opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
+}
+
+// `uid` and `query` have IDs of the pool.
+bool has_capability(uint32_t thread_id, uint32_t uid, const MountIdMap* id_map,
+                    CapabilityQuery query) {
+  if (id_map != nullptr) {
+    uid = id_map->users.get_host_id(uid);
+    query.uid = id_map->users.get_host_id(query.uid);
+    if (query.gid) query.gid = id_map->groups.get_host_id(*query.gid);
+  }
+  return has_effective_capability(thread_id, uid, query.capability) &&
+         has_id_mappings(thread_id, query.uid, query.gid);
 }
 
 }  // namespace
@@ -30,14 +43,16 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       update_thread_([this](const std::stop_token& token) { run_kernel_updates(token); }) {}
 
 Caller PoolHandler::make_caller(const Request& request) {
-  const auto has_group = [thread_id = request.header.pid](uint32_t gid) {
-    return has_supplementary_group(thread_id, gid);
+  const auto has_group = [thread_id = request.header.pid, id_map = request.id_map](uint32_t gid) {
+    return has_supplementary_group(thread_id,
+                                   id_map != nullptr ? id_map->groups.get_host_id(gid) : gid);
   };
   return {.uid = request.header.uid,
           .gid = request.header.gid,
           .has_supplementary_group = has_group,
           .stop_token = request.stop_token,
           .get_protection_level = get_protection_level,
+          .has_unknown_groups = request.id_map != nullptr && request.id_map->groups.ranges.empty(),
           .looks_up_new_names = true};
 }
 
@@ -75,10 +90,9 @@ Reply PoolHandler::handle_request(Request& request) {
   // /proc may show other credentials than those of the request, so a capability counts only where
   // the kernel checks permissions too. It checks none for an ioctl.
   if (has_kernel_permissions_ && header.opcode != FUSE_IOCTL) {
-    context.caller.has_capability = [thread_id = header.pid,
-                                     uid = header.uid](const CapabilityQuery& query) {
-      return has_effective_capability(thread_id, uid, query.capability) &&
-             has_id_mappings(thread_id, query.uid, query.gid);
+    context.caller.has_capability = [thread_id = header.pid, uid = header.uid,
+                                     id_map = request.id_map](const CapabilityQuery& query) {
+      return has_capability(thread_id, uid, id_map, query);
     };
   }
   continue_system_call(context);

@@ -1,8 +1,5 @@
 // Root of a user namespace has its capabilities over the files whose IDs the namespace maps.
-#include <grp.h>
-#include <sched.h>
-
-#include <csignal>
+#include "fuse/user_namespace.h"
 
 #include "fuse/fixtures.h"
 
@@ -12,27 +9,13 @@ namespace {
 class UserNamespaceTest : public MultiUserTest {
  protected:
   static constexpr uid_t kFirstId = 100000;
-  static constexpr uid_t kIdCount = 1000;
 
   // Runs `script` in `directory` as root of a new user namespace. Returns its exit status.
   static int run_in_namespace(const Path& directory, const std::string& script) {
-    ForkedProcess process([&] {
+    return run_in_user_namespace(kFirstId, [&] {
       check_call(chdir(directory.c_str()), directory);
-      check_call(unshare(CLONE_NEWUSER), "unshare");
-      check_call(raise(SIGSTOP), "raise");
-      check_call(setgroups(0, nullptr), "setgroups");
-      check_call(setgid(0), "setgid");
-      check_call(setuid(0), "setuid");
-      return get_call_errno(execl("/bin/sh", "sh", "-ec", script.c_str(), nullptr));
+      return execute_script(script);
     });
-    siginfo_t status{};
-    check_call(waitid(P_PID, process.get_pid(), &status, WSTOPPED | WEXITED | WNOWAIT), "waitid");
-    for (const char* map_name : {"uid_map", "gid_map"}) {
-      write_all(open_file(fmt::format("/proc/{}/{}", process.get_pid(), map_name), O_WRONLY),
-                fmt::format("0 {} {}", kFirstId, kIdCount));
-    }
-    process.send_signal(SIGCONT);
-    return process.wait_for_exit();
   }
 };
 

@@ -16,6 +16,7 @@ inline constexpr uint32_t kProtocolMinorVersion = 42;
 inline constexpr size_t kMaxPayloadSize = size_t{1} << 20;
 
 inline constexpr uint64_t kInitDirectIoAllowMmap = uint64_t{1} << 36;  // Linux 6.6.
+inline constexpr uint64_t kInitAllowIdmap = uint64_t{1} << 40;         // Linux 6.12.
 inline constexpr uint64_t kInitOverIoUring = uint64_t{1} << 41;        // Linux 6.14.
 
 inline constexpr int kNotifyPrune = 9;  // Linux 6.18.

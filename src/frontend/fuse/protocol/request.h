@@ -10,6 +10,10 @@
 #include "common/thread/abortable_wait.h"
 #include "frontend/fuse/protocol/protocol.h"
 
+namespace poolfs {
+struct MountIdMap;
+}  // namespace poolfs
+
 namespace poolfs::fuse {
 
 // The number of bytes written to Request::reply_buffer, or the errno for the kernel.
@@ -48,6 +52,8 @@ struct Request {
   // reply.
   std::function<void(SendReply)> start_deferred_wait{};
   std::stop_token abort_token{};  // Of a deferred request, for an AbortScope on another thread.
+  // Null if the IDs of the calling thread are those of the pool, which `header` has.
+  const MountIdMap* id_map = nullptr;
 
   template <typename T>
   T take_arguments() {

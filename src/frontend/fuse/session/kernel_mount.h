@@ -16,6 +16,9 @@ struct KernelMountOptions {
   bool is_read_only = false;
   bool should_allow_other = false;
   bool should_force_kernel_permissions = false;
+  // Permits id-mapped bind mounts, and needs `should_allow_other`. It is off because most requests
+  // then take seven more system calls, and it needs Linux 6.15 (journal/id-mapped-mounts.md).
+  bool should_allow_idmap = false;
   // Mounts and unmounts through the setuid helper instead of the system calls.
   bool should_use_fusermount = geteuid() != 0;
 

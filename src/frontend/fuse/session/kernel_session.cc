@@ -103,7 +103,8 @@ Result<void> KernelSession::negotiate_features(TransportChoice choice) {
     spdlog::warn("MAP_SHARED will fail with ENODEV outside sealed subtrees; it needs Linux 6.6");
   }
   TRY(select_transport(choice, kernel_flags));
-  const uint64_t flags = kRequestedFlags | (uring_transport_ ? kInitOverIoUring : 0);
+  const uint64_t flags = kRequestedFlags | (uring_transport_ ? kInitOverIoUring : 0) |
+                         (mount_.get_options().should_allow_idmap ? kInitAllowIdmap : 0);
   const size_t reply_size =
       request.write_reply(make_reply_header(request.header.unique, sizeof(fuse_init_out)),
                           make_init_reply(offer, flags & kernel_flags));
