@@ -158,6 +158,8 @@ TEST_P(RunTest, FirstCallsUseTheMount) {
 TEST_P(RunTest, DeadDaemonFailsCallsOnAnOpenFile) {
   write_file(mount_ / "daemon_pid", std::to_string(cluster_->get_host_pid(0)));
   const std::string output = run_poolfs_checked({"run", SCENARIO_PROGRAM, "dead_daemon", mount_});
+  EXPECT_THAT(output, HasSubstr("futimens(fd, nullptr) = ENOTCONN"));
+  EXPECT_THAT(output, HasSubstr("fchown(fd, 0, 0) = ENOTCONN"));
   EXPECT_THAT(output, HasSubstr("read(fd, bytes, 3) = ENOTCONN"));
   EXPECT_THAT(output, HasSubstr("fstat(fd, &status) = ENOTCONN"));
   EXPECT_THAT(output, HasSubstr("write(fd, \"reused\", 6) = 6"));

@@ -35,7 +35,9 @@ SCENARIO(dead_daemon) {
   const int fd = create_sample();
   kill(daemon_pid, SIGKILL);
   for (struct statfs status{}; fstatfs(root_fd, &status) == 0 || errno != ENOTCONN;) usleep(1000);
-  fchown(fd, 0, 0) == 0 ? abort() : print_descriptor(fd);
+  PRINT(futimens(fd, nullptr));
+  PRINT(fchown(fd, 0, 0));
+  print_descriptor(fd);
   dup2(open("/dev/null", O_WRONLY), fd);
   PRINT(write(fd, "reused", 6));
 }

@@ -130,7 +130,7 @@ void reopen_through_mount(const Scope& scope, int fd) {
   }
   if (result >= 0) return close_emulated_file(scope, fd);
 
-  // Served calls now report the error. The others must not act on the start directory.
+  // Calls that use the file now report the error. The others must not act on the start directory.
   file->get_client().close_file(file->handle);
   file->mount = nullptr;
   file->error = -result;

@@ -8,7 +8,8 @@
 namespace poolfs::preload {
 
 // pass_through.cc
-void prepare_pass_through(const char* kinds, const Arguments& arguments);
+// Has a result only if the call fails because its file cannot be reopened.
+Outcome prepare_pass_through(const char* kinds, const Arguments& arguments);
 Outcome inspect_system_call(const Arguments& arguments);
 Outcome inspect_prctl(int option);
 Outcome inspect_dlopen(int flags);

@@ -29,6 +29,13 @@ void prepare_descriptor_argument(int fd) {
   hide_private_descriptor(fd);
 }
 
+int get_reopen_error(int fd) {
+  if (!is_emulated_descriptor(fd)) return 0;
+  const Scope scope;
+  const EmulatedFile* file = find_emulated_file(scope, fd);
+  return file == nullptr ? 0 : file->error;
+}
+
 // Covers /proc/self/fd, /dev/fd, and a path that is relative to either. Detaching also removes the
 // private descriptors from their listings.
 void prepare_path_argument(const char* path) {
@@ -55,12 +62,16 @@ bool changes_process_state(long number) {
 
 }  // namespace
 
-void prepare_pass_through(const char* kinds, const Arguments& arguments) {
+Outcome prepare_pass_through(const char* kinds, const Arguments& arguments) {
   for (size_t index = 0; kinds[index] != '\0'; ++index) {
     const Argument argument = arguments[index];
     switch (kinds[index]) {
       case 'd':  // A descriptor.
         prepare_descriptor_argument(argument);
+        break;
+      case 'f':  // A descriptor whose file the call uses. The call returns -1 on failure.
+        prepare_descriptor_argument(argument);
+        if (const int error = get_reopen_error(argument); error != 0) return make_outcome(-error);
         break;
       case 'p':  // A path.
         prepare_path_argument(argument);
@@ -87,6 +98,7 @@ void prepare_pass_through(const char* kinds, const Arguments& arguments) {
         break;
     }
   }
+  return std::nullopt;
 }
 
 Outcome inspect_system_call(const Arguments& arguments) {
