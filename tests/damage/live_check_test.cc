@@ -82,7 +82,10 @@ INSTANTIATE_FOR_BACKENDS(LiveCheckTest);
 using LiveFsckTest = MountTest;
 
 TEST_P(LiveFsckTest, ExitsWith3WhileAMountWritesAnd0WhenItIsIdle) {
-  const TestCluster& cluster = start_cluster({.host_count = 1});
+  // Status 3 needs a write during each of fsck's passes. The large table makes a pass outlast a
+  // preemption of the writer.
+  const TestCluster& cluster =
+      start_cluster({.host_count = 1, .size = "2G", .extra_arguments = {"--max-entries=2M"}});
   const auto run_fsck = [&] {
     const ProcessResult result = run_poolfs({"fsck", cluster.get_pool_location()});
     EXPECT_THAT(result.exit_status, testing::AnyOf(0, 3)) << result.standard_output;
