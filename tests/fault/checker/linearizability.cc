@@ -1,8 +1,7 @@
-// Depth-first search over the orders of writes, with four reductions that lose no solution:
+// Only the order of writes is searched, with three reductions that lose no solution:
 // 1. A read is linearized as soon as it is minimal and accepts the state.
 // 2. A nonzero value is not overwritten while reads of it remain, because it never returns.
-// 3. A configuration (linearized set and state) is visited once.
-// 4. Of interchangeable writes, only the one with the earliest deadline is tried.
+// 3. Of interchangeable writes, only the one with the earliest deadline is tried.
 // Writes are tried by deadline, so a valid history needs little backtracking. An optional write is
 // skipped only when it is the operation that returns first.
 
@@ -13,8 +12,9 @@
 #include <random>
 #include <tuple>
 #include <unordered_map>
-#include <unordered_set>
 #include <vector>
+
+#include "support/order_search.h"
 
 namespace poolfs::fault {
 namespace {
@@ -53,9 +53,15 @@ class SortedList {
   std::vector<size_t> previous_;
 };
 
-class Search {
+class RegisterOrder {
  public:
-  Search(std::span<const Operation> operations, Value initial_value)
+  struct Frame {
+    size_t trail_size;
+    Value state;
+    size_t tried_count;
+  };
+
+  RegisterOrder(std::span<const Operation> operations, Value initial_value)
       : operations_(operations),
         by_invoke_(operations, &Operation::invoke_time),
         by_return_(operations, &Operation::return_time),
@@ -74,27 +80,30 @@ class Search {
       reads.last_invoke_time = std::max(reads.last_invoke_time, operation.invoke_time);
       reads.first_return_time = std::min(reads.first_return_time, operation.return_time);
     }
+    linearize_reads();
   }
 
-  SearchResult run() {
-    std::vector<Frame> stack;
-    const Operation* blocking_operation = nullptr;
-    for (uint64_t step_count = 0; step_count < kMaxStepsWithoutProgress; ++step_count) {
-      linearize_reads();
-      if (get_horizon() == kNever) return {};
-      const Operation& urgent = operations_[by_return_.get_first()];
-      if (blocking_operation == nullptr || urgent.return_time > blocking_operation->return_time) {
-        blocking_operation = &urgent;
-        step_count = 0;
-      }
-      if ((urgent.is_optional || !has_remaining_reads()) &&
-          visited_.insert(hash_ + state_ * kStateMultiplier).second) {
-        stack.push_back({trail_.size(), state_, 0});
-      }
-      while (!stack.empty() && !linearize_next_write(stack.back())) stack.pop_back();
-      if (stack.empty()) return {blocking_operation, true};
+  bool is_complete() const { return get_horizon() == kNever; }
+  bool is_over_limit(size_t /*failure_count*/) const {
+    return steps_without_progress_ >= kMaxStepsWithoutProgress;
+  }
+  uint64_t compute_hash() const { return hash_ + state_ * kStateMultiplier; }
+  const Operation* get_blocking_operation() const { return blocking_operation_; }
+
+  Frame make_frame() {
+    const Operation& urgent = operations_[by_return_.get_first()];
+    if (blocking_operation_ == nullptr || urgent.return_time > blocking_operation_->return_time) {
+      blocking_operation_ = &urgent;
+      steps_without_progress_ = 0;
     }
-    return {blocking_operation, false};
+    return {trail_.size(), state_, 0};
+  }
+
+  bool apply_next_choice(Frame& frame) {
+    if (!linearize_next_write(frame)) return false;
+    ++steps_without_progress_;
+    linearize_reads();
+    return true;
   }
 
  private:
@@ -113,11 +122,6 @@ class Search {
     size_t index;
     bool is_anonymous;
     auto operator<=>(const Candidate&) const = default;
-  };
-  struct Frame {
-    size_t trail_size;
-    Value state;
-    size_t tried_count;
   };
 
   static bool is_read_of_unique_value(const Operation& operation) {
@@ -238,16 +242,19 @@ class Search {
   std::vector<const Reads*> reads_of_writes_;  // By operation index.
   std::vector<size_t> trail_;
   std::vector<Candidate> candidates_;
-  // A hash collision can only hide a solution, so it never makes a wrong history pass.
   std::vector<uint64_t> hash_keys_;
   uint64_t hash_ = 0;
-  std::unordered_set<uint64_t> visited_;
+  const Operation* blocking_operation_ = nullptr;
+  uint64_t steps_without_progress_ = 0;
 };
 
 }  // namespace
 
 SearchResult find_linearization(std::span<const Operation> operations, Value initial_value) {
-  return Search(operations, initial_value).run();
+  RegisterOrder order(operations, initial_value);
+  const SearchOutcome outcome = search_order(order);
+  if (outcome == SearchOutcome::kFound) return {};
+  return {order.get_blocking_operation(), outcome == SearchOutcome::kImpossible};
 }
 
 }  // namespace poolfs::fault

@@ -1,9 +1,9 @@
 #include "simulation/model/linearizability.h"
 
 #include <algorithm>
-#include <unordered_set>
 
 #include "simulation/model/transition.h"
+#include "support/order_search.h"
 
 namespace poolfs::simulation {
 namespace {
@@ -26,9 +26,17 @@ bool must_precede(const HistoryEntry& first, const HistoryEntry& second) {
 // Whether an operation may be ordered after a change that was called after its abort time.
 enum class LateEffects { kExcluded, kIncluded };
 
-class OrderSearch {
+class HistoryOrder {
  public:
-  OrderSearch(const History& history, LateEffects late_effects) : late_effects_(late_effects) {
+  struct Frame {
+    ModelState state;
+    size_t first_index;
+    std::vector<size_t> candidates;
+    size_t tried_count = 0;
+  };
+
+  HistoryOrder(ModelState initial_state, const History& history, LateEffects late_effects)
+      : late_effects_(late_effects), state_(std::move(initial_state)) {
     for (const HistoryEntry& entry : history) {
       if (entry.has_returned() || !is_query(entry.operation.kind)) entries_.push_back(&entry);
     }
@@ -36,43 +44,43 @@ class OrderSearch {
     is_ordered_.resize(entries_.size());
   }
 
-  // `first_index` is at most the index of the first entry that is not ordered yet.
-  bool extend_order(const ModelState& state, size_t first_index, size_t depth, uint64_t set_hash) {
-    while (first_index < entries_.size() && is_ordered_[first_index] != 0) ++first_index;
-    if (first_index == entries_.size() || !entries_[first_index]->has_returned()) return true;
-    if (is_over_limit()) return false;
-    // A successful search rarely backtracks, and then needs no hash.
-    if (!failed_.empty() && failed_.contains(set_hash + state.compute_hash())) return false;
+  bool is_complete() const {
+    return first_index_ == entries_.size() || !entries_[first_index_]->has_returned();
+  }
+  static bool is_over_limit(size_t failure_count) { return failure_count > kMaxConfigurationCount; }
+  uint64_t compute_hash() const { return set_hash_ + state_.compute_hash(); }
 
-    const std::vector<size_t> candidates = find_candidates(state, first_index);
-    for (const size_t index : candidates) {
-      const HistoryEntry& entry = *entries_[index];
-      ModelState next_state = state;
-      if (!apply_entry(next_state, entry)) continue;
-      is_ordered_[index] = 1;
-      if (extend_order(next_state, first_index, depth + 1, set_hash + combine_hashes({index}))) {
-        return true;
-      }
-      is_ordered_[index] = 0;
-      // If an accepted entry changes nothing, any order that exists can start with it, unless a
-      // timed-out call must precede it.
-      if (is_without_effect(entry) && next_state.compute_hash() == state.compute_hash() &&
-          std::ranges::none_of(
-              candidates, [&](size_t other) { return must_precede(*entries_[other], entry); })) {
-        break;
-      }
+  Frame make_frame() {
+    std::vector<size_t> candidates = find_candidates(state_, first_index_);
+    return {std::move(state_), first_index_, std::move(candidates)};
+  }
+
+  bool apply_next_choice(Frame& frame) {
+    first_index_ = frame.first_index;
+    if (frame.tried_count > 0) {
+      const size_t failed_index = frame.candidates[frame.tried_count - 1];
+      set_ordered(failed_index, false);
+      if (can_start_any_order(frame, *entries_[failed_index]))
+        frame.tried_count = frame.candidates.size();
     }
-    failed_.insert(set_hash + state.compute_hash());
-    if (depth >= longest_depth_) {
-      longest_depth_ = depth;
-      longest_state_ = state;
-      longest_candidates_ = candidates;
+    while (frame.tried_count < frame.candidates.size()) {
+      const size_t index = frame.candidates[frame.tried_count++];
+      state_ = frame.state;
+      if (!apply_entry(state_, *entries_[index])) continue;
+      set_ordered(index, true);
+      while (first_index_ < entries_.size() && is_ordered_[first_index_] != 0) ++first_index_;
+      return true;
+    }
+    state_ = std::move(frame.state);
+    if (depth_ >= longest_depth_) {
+      longest_depth_ = depth_;
+      longest_state_ = state_;
+      longest_candidates_ = frame.candidates;
     }
     return false;
   }
 
   std::string describe_failure() const {
-    if (is_over_limit()) return "the linearizability search exceeded its limit";
     std::string text =
         fmt::format("not linearizable: after {} operations, none of these fits\n", longest_depth_);
     for (const size_t index : longest_candidates_) {
@@ -83,7 +91,22 @@ class OrderSearch {
   }
 
  private:
-  bool is_over_limit() const { return failed_.size() > kMaxConfigurationCount; }
+  void set_ordered(size_t index, bool is_ordered) {
+    is_ordered_[index] = is_ordered ? 1 : 0;
+    set_hash_ ^= combine_hashes({index});
+    depth_ = is_ordered ? depth_ + 1 : depth_ - 1;
+  }
+
+  // If an accepted entry changes nothing, any order that exists can start with it, unless a
+  // timed-out call must precede it.
+  bool can_start_any_order(const Frame& frame, const HistoryEntry& entry) const {
+    if (!is_without_effect(entry)) return false;
+    ModelState state = frame.state;
+    return apply_entry(state, entry) && state.compute_hash() == frame.state.compute_hash() &&
+           std::ranges::none_of(frame.candidates, [&](size_t other) {
+             return must_precede(*entries_[other], entry);
+           });
+  }
 
   // Returns the latest call time of an ordered entry that has an effect.
   uint64_t find_latest_change_call() const {
@@ -142,8 +165,10 @@ class OrderSearch {
   LateEffects late_effects_;
   std::vector<const HistoryEntry*> entries_;
   std::vector<uint8_t> is_ordered_;
-  // Hashes of (ordered set, state). A collision could only cause a false failure.
-  std::unordered_set<uint64_t> failed_;
+  ModelState state_;
+  size_t first_index_ = 0;  // Of the first entry that is not ordered.
+  size_t depth_ = 0;
+  uint64_t set_hash_ = 0;
   size_t longest_depth_ = 0;
   ModelState longest_state_;
   std::vector<size_t> longest_candidates_;
@@ -164,10 +189,14 @@ Result<void> check_linearizability(const ModelState& initial_state,
     });
   }
   // Late effects are rare, and multiply the orders. Any order without them is also one with them.
-  if (OrderSearch(history, LateEffects::kExcluded).extend_order(initial_state, 0, 0, 0)) return {};
-  OrderSearch search(history, LateEffects::kIncluded);
-  if (search.extend_order(initial_state, 0, 0, 0)) return {};
-  return make_error(EILSEQ, "{}", search.describe_failure());
+  HistoryOrder strict_order(initial_state, history, LateEffects::kExcluded);
+  if (search_order(strict_order) == SearchOutcome::kFound) return {};
+  HistoryOrder order(initial_state, history, LateEffects::kIncluded);
+  const SearchOutcome outcome = search_order(order);
+  if (outcome == SearchOutcome::kFound) return {};
+  if (outcome == SearchOutcome::kOverLimit)
+    return make_error(EILSEQ, "the linearizability search exceeded its limit");
+  return make_error(EILSEQ, "{}", order.describe_failure());
 }
 
 }  // namespace poolfs::simulation
