@@ -8,19 +8,36 @@ source_directory=$(readlink -f "$guest_source_directory/../..")
 build_directory=$source_directory/build/${PRESET:-release}
 POOLFS_BINARY=$(readlink -m "${POOLFS_BINARY:-$build_directory/poolfs}")
 export POOLFS_BINARY
-timeout_seconds=${TIMEOUT_SECONDS:-600}
+timeout_seconds=${TIMEOUT_SECONDS:-1200}
 guest_memory=${GUEST_MEMORY:-3G}
-# KVM is not detected, because a nested KVM can accept a guest and then fail to run its kernel.
-accelerator=${ACCELERATOR:-tcg,thread=multi}
-kernel_arguments='console=ttyS0 loglevel=4 mitigations=off oops=panic panic=-1'
-# A guest that is preempted while it calibrates or checks its timers gets a wrong clock rate, and then
-# RCU stalls. Its TSC is the host's, whose frequency in MHz is half of the host's BogoMIPS.
-tsc_khz=$(awk '$1 == "bogomips" { printf "%d", $3 * 500; exit }' /proc/cpuinfo)
-kernel_arguments+=" tsc_early_khz=$tsc_khz tsc=reliable no_timer_check"
-# The emulator can lose an EOI of CPU 1 during the boot, which then gets no further interrupt. The
-# suspected cause is CPU 0's remapping of PCI devices, so init starts CPU 1 after their drivers.
-kernel_arguments+=' maxcpus=1'
+kernel_arguments='console=ttyS0 loglevel=4 mitigations=off tsc=reliable oops=panic panic=-1'
+# The emulator is faster without 5-level paging, and without copies by `rep movsb`.
+cpu_model=max,-la57,-erms,-fsrm,-fsrs
 extra_qemu_options=()
+
+# The guests' clocks advance by 1 ns for each instruction, and in real time only while they are idle.
+# So no timeout in a guest depends on the host's speed or load. One thread runs both CPUs in turn,
+# and its atomic instructions are not atomic for another guest.
+use_instruction_clock() {
+  accelerator=tcg,thread=single
+  clock_options=(-icount shift=0)
+}
+
+# The CPUs of a guest run in parallel, about 20 times slower than the
+# host's under emulation. KVM is not detected, because a nested KVM can accept a guest and then fail
+# to run its kernel.
+use_host_clock() {
+  local tsc_khz
+  accelerator=${ACCELERATOR:-tcg,thread=multi}
+  clock_options=()
+  # A guest that is preempted while it calibrates or checks its timers gets a wrong clock rate. Its
+  # TSC is the host's, whose frequency in MHz is half of the host's BogoMIPS.
+  tsc_khz=$(awk '$1 == "bogomips" { printf "%d", $3 * 500; exit }' /proc/cpuinfo)
+  kernel_arguments+=" tsc_early_khz=$tsc_khz no_timer_check"
+  # The emulator can lose an EOI of CPU 1 during the boot, which then gets no further interrupt. The
+  # suspected cause is CPU 0's remapping of PCI devices, so init starts CPU 1 after their drivers.
+  kernel_arguments+=' maxcpus=1'
+}
 
 exit_with_error() {
   echo "$0: $*" >&2
@@ -70,7 +87,7 @@ start_guest() {
   mkfifo "$prefix"-{command,monitor}.{in,out}
   # The output pipe has a writer from here until QEMU ends.
   {
-    run_qemu -accel "$accelerator" -cpu max -smp 2 \
+    run_qemu -accel "$accelerator" "${clock_options[@]}" -cpu "$cpu_model" -smp 2 \
       -machine q35,nvdimm=on -m "$guest_memory,slots=1,maxmem=64G" \
       -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
       -virtfs "local,path=$work_directory/share,mount_tag=share,security_model=none" \
