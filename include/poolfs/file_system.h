@@ -226,6 +226,18 @@ class FileSystem {
   // `mask` is a combination of R_OK, W_OK and X_OK.
   Result<void> check_access(const Caller& caller, InodeNumber inode, int mask);
 
+  // Extended attributes in the namespaces user, trusted and security, with the rules of xattr(7).
+  // Any other `name`, and security.capability, gives EOPNOTSUPP.
+  Result<std::string> get_extended_attribute(const Caller& caller, InodeNumber inode,
+                                             std::string_view name);
+  Result<std::vector<std::string>> list_extended_attributes(const Caller& caller,
+                                                            InodeNumber inode);
+  // `flags` is 0, XATTR_CREATE or XATTR_REPLACE. Exceeding kMaxExtendedAttributesSize gives E2BIG.
+  Result<void> set_extended_attribute(const Caller& caller, InodeNumber inode,
+                                      std::string_view name, std::string_view value, int flags = 0);
+  Result<void> remove_extended_attribute(const Caller& caller, InodeNumber inode,
+                                         std::string_view name);
+
   // `flags` holds an access mode, and optionally O_TRUNC. kOpenForExecution checks execute
   // permission in place of read permission. O_PATH opens any inode without permission checks, only
   // to keep it allocated. A directory can be opened with O_RDONLY. With O_NOATIME, neither the

@@ -29,6 +29,8 @@ inline constexpr uint32_t kFirstOverlaySerialNumber = uint32_t{1} << 30;
 
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
+// Of all extended attributes of an inode: their names, their values, and 3 bytes for each.
+inline constexpr size_t kMaxExtendedAttributesSize = 4064;
 inline constexpr size_t kMaxAtomicWriteSize = size_t{1} << 20;
 // The limit of the calls that publish or read a whole file in one step.
 inline constexpr size_t kMaxWholeFileSize = size_t{2} << 20;
@@ -107,6 +109,7 @@ struct Attributes {
   uint16_t cache_tree = 0;
   // The directory of a cache tree in which a regular file was published, and is a cache entry.
   InodeNumber publish_directory{};
+  bool has_extended_attributes = false;
 };
 
 // The fields that are set change in one atomic step.

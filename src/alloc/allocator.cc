@@ -247,9 +247,8 @@ uint64_t Allocator::count_freed_units(Heap heap) const {
   return count;
 }
 
-Result<RecordReference> Allocator::write_record(std::span<const std::byte> bytes,
-                                                Priority priority) {
-  Heap heap = get_record_heap(bytes.size());
+Result<RecordReference> Allocator::write_record(std::span<const std::byte> bytes, Priority priority,
+                                                Heap heap) {
   // A deletion that shrinks a record to kSmallRecordSize frees a block but takes a record, and so
   // can use up the emergency records. The record then goes into a block (R8).
   if (priority == Priority::kEmergency && held_counts_[heap] == 0 && is_exhausted_[heap]) {

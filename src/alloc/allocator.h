@@ -91,7 +91,11 @@ class Allocator {
     return size <= kSmallRecordSize ? Heap::kRecord : Heap::kData;
   }
   // Allocates a record and stages `bytes`, whose size is a multiple of 16.
-  Result<RecordReference> write_record(std::span<const std::byte> bytes, Priority priority);
+  Result<RecordReference> write_record(std::span<const std::byte> bytes, Priority priority,
+                                       Heap heap);
+  Result<RecordReference> write_record(std::span<const std::byte> bytes, Priority priority) {
+    return write_record(bytes, priority, get_record_heap(bytes.size()));
+  }
   Result<void> free_record(RecordReference record) {
     return free_range(record.get_heap(), record.get_unit(), 1);
   }

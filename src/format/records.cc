@@ -131,6 +131,12 @@ Result<std::span<const LockEntry>> decode_locks(const Layout& layout,
   return locks;
 }
 
+Result<ExtendedAttributeMap> decode_attribute_record(std::span<const std::byte> bytes) {
+  TRY(decode_key(bytes));
+  bytes = bytes.subspan(sizeof(ExtendedAttributeRecord));
+  return decode_extended_attributes({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
 Result<CacheTreeRecord> decode_cache_tree(std::span<const std::byte> bytes) {
   const uint64_t index = to_integer(TRY(decode_key(bytes)).owner);
   if (index == 0 || index > kMaxCacheTreeCount) {

@@ -8,6 +8,7 @@
 #include <bit>
 #include <string_view>
 
+#include "common/extended_attributes.h"
 #include "format/words.h"
 
 namespace poolfs {
@@ -22,7 +23,13 @@ constexpr uint32_t get_base_serial_number(InodeNumber inode) {
 
 // {layout revision: 4, key kind: 4}. Only the key kind is hashed, so a record of a new revision
 // takes the table slot of the record that it replaces.
-enum class RecordKind : uint8_t { kInode = 0x01, kName = 0x12, kLocks = 0x03, kCacheTree = 0x05 };
+enum class RecordKind : uint8_t {
+  kInode = 0x01,
+  kName = 0x12,
+  kLocks = 0x03,
+  kExtendedAttributes = 0x04,
+  kCacheTree = 0x05
+};
 
 constexpr uint64_t get_key_kind(RecordKind kind) {
   return extract_bits(static_cast<uint64_t>(kind), 0, 4);
@@ -75,7 +82,7 @@ enum InodeFlag : uint8_t {
   kDeleting = 16,        // No host has it open, and it is being freed in steps.
   kDeleted = 32,         // The permanent whiteout of a base inode. It owns no line.
   kImmutable = 64,       // Its size and bytes never change. Ignored on a directory.
-  // 128 is reserved: see docs/format.md.
+  kHasExtendedAttributes = 128,  // The table has its ExtendedAttributeRecord.
 };
 
 inline constexpr size_t kMaxShortNameLength = 7;
@@ -230,6 +237,20 @@ static_assert(sizeof(LockEntry) == 48 && offsetof(LockEntry, host) == 40);
 
 Result<std::span<const LockEntry>> decode_locks(const Layout& layout,
                                                 std::span<const std::byte> bytes);
+
+// Followed by all extended attributes of the inode, of which there is at least one.
+struct ExtendedAttributeRecord {
+  InodeNumber inode{};
+  RecordKind kind = RecordKind::kExtendedAttributes;
+  uint8_t name_length = 0;
+  std::array<uint8_t, 2> unused{};
+  uint32_t reserved_checksum = 0;
+  std::array<uint8_t, 16> padding{};
+};
+static_assert(sizeof(ExtendedAttributeRecord) == kKeyNameOffset &&
+              kKeyNameOffset + kMaxExtendedAttributesSize == kBlockSize);
+
+Result<ExtendedAttributeMap> decode_attribute_record(std::span<const std::byte> bytes);
 
 // Reserves the index of a cache tree.
 struct CacheTreeRecord {

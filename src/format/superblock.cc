@@ -26,8 +26,17 @@ uint64_t compute_superblock_checksum(Superblock superblock) {
   return XXH3_64bits(&superblock, offsetof(Superblock, checksum));
 }
 
+bool has_valid_checksum(Superblock superblock) {
+  if (superblock.checksum == compute_superblock_checksum(superblock)) return true;
+  superblock.features &= ~kExtendedRecordsFeature;
+  return superblock.checksum == compute_superblock_checksum(superblock);
+}
+
 Superblock encode_superblock(const Geometry& geometry) {
-  Superblock superblock{.magic = kMagic, .format_version = kFormatVersion, .geometry = geometry};
+  Superblock superblock{.magic = kMagic,
+                        .format_version = kFormatVersion,
+                        .geometry = geometry,
+                        .features = kExtendedRecordsFeature};
   superblock.checksum = compute_superblock_checksum(superblock);
   return superblock;
 }
@@ -73,14 +82,16 @@ Result<Superblock> read_unchecked_superblock(const Pool& pool, PoolReader& reade
                       "{}: format version {} is newer than supported version {}; upgrade poolfs",
                       location, superblock.format_version, kFormatVersion);
   }
+  // The copy can have the old features and the new checksum, if a host has just changed both.
+  if (superblock.format_version == kFormatVersion && !has_valid_checksum(superblock))
+    TRY(reader.read_bytes(PoolOffset{0}, get_writable_bytes(superblock)));
   return superblock;
 }
 
 Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock) {
   const std::string& location = pool.get_location();
   if (superblock.format_version != kFormatVersion ||
-      superblock.upgrade_state > UpgradeState::kCommitted ||
-      superblock.checksum != compute_superblock_checksum(superblock)) {
+      superblock.upgrade_state > UpgradeState::kCommitted || !has_valid_checksum(superblock)) {
     return make_error(EIO, "{}: the superblock is corrupt (checksum mismatch)", location);
   }
   if (const uint64_t unknown_features = superblock.features & ~kSupportedFeatures) {

@@ -14,14 +14,17 @@ inline constexpr uint64_t kStripingFeature = 1;
 // Set in the file of a replica, so that no older program uses it without the other copy.
 inline constexpr uint64_t kReplicationFeature = 2;
 inline constexpr uint64_t kMetadataMemberFeature = 4;  // Member 0 holds no stripes.
+// The pool may have records that version 1.0 would misread or leak. The first host of a later
+// version sets it in an older pool.
+inline constexpr uint64_t kExtendedRecordsFeature = 8;
 // The bits of Superblock::features that this program implements.
 inline constexpr uint64_t kSupportedFeatures =
-    kStripingFeature | kReplicationFeature | kMetadataMemberFeature;
+    kStripingFeature | kReplicationFeature | kMetadataMemberFeature | kExtendedRecordsFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
 
-// At offset 0. Only an upgrade and kReplicationFeature change it. Every format version keeps
+// At offset 0. Only an upgrade and two feature bits change it. Every format version keeps
 // `magic` and `format_version` where they are.
 struct Superblock {
   std::array<char, 8> magic{};
@@ -54,6 +57,8 @@ static_assert(sizeof(Superblock) == 512 && offsetof(Superblock, format_version) 
               kSuperblockSize == kMemberHeaderSize);
 
 uint64_t compute_superblock_checksum(Superblock superblock);
+// Also accepts the checksum from before kExtendedRecordsFeature, which a host sets first.
+bool has_valid_checksum(Superblock superblock);
 Superblock encode_superblock(const Geometry& geometry);
 // Returns the superblock of a new pool, or of its member 0.
 Result<Superblock> plan_superblock(uint64_t pool_size, const FormatOptions& options,

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "format/clock_words.h"
+#include "host/pool_features.h"
 #include "txn/damaged_intents.h"
 
 namespace poolfs {
@@ -123,6 +124,7 @@ Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
     // CAS in claim() cannot succeed in another pool.
     TRY(connection.verify_pool_identity());
     TRY(check_host_versions(connection, hosts));
+    if (TRY(enable_extended_records(connection))) continue;
     for (uint32_t index = 0; index < hosts.size(); ++index) {
       if (hosts[index].get_record().state != kInvalidHostState || is_damaged[index]) continue;
       is_damaged[index] = true;

@@ -27,6 +27,10 @@ std::string describe_tree(const TestHost& host, const std::string& path = ".") {
       file.uid, file.gid, file.link_count, file.device, file.access_time, file.modify_time,
       file.last_use_time, file.is_pinned, file.is_immutable, file.is_independent,
       file.cache_tree != 0, file.publish_directory != InodeNumber{});
+  for (const std::string& name : REQUIRE(host->list_extended_attributes({}, file.inode))) {
+    text +=
+        fmt::format("{}={}\n", name, REQUIRE(host->get_extended_attribute({}, file.inode, name)));
+  }
   if (S_ISLNK(file.mode)) text += REQUIRE(host.read_symlink(path)) + '\n';
   if (S_ISREG(file.mode)) {
     File handle = REQUIRE(host.open(path, O_RDONLY | O_NOATIME));
@@ -91,6 +95,11 @@ TEST_P(TransferTest, RestoresFilesAndCacheTreesAndCanBeRepeated) {
   REQUIRE(host_.create_cache_tree("nested", {}));
   REQUIRE(host_.rename("nested", "cache/independent/nested"));
   REQUIRE(host_.pin_directory("cache"));
+  for (const char* path : {"", "large", "symlink", "cache", "cache/mutable"}) {
+    const InodeNumber inode = REQUIRE(host_.find_inode(path));
+    REQUIRE(host_->set_extended_attribute({}, inode, "trusted.=%\xff", generate_content(2, 300)));
+    REQUIRE(host_->set_extended_attribute({}, inode, "security.empty", ""));
+  }
   export_stream(source_);
   const std::string expected = describe_tree(host_);
 

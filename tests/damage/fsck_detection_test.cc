@@ -135,6 +135,9 @@ std::vector<DamageCase> list_file_damage() {
       {"WrongBlockCount", edit_inode("files/large", [](auto& inode) { ++inode.block_count; })},
       {"BlocksBeyondSize", edit_inode("files/large", [](auto& inode) { inode.size = 1; })},
       {"WrongTreeHeight", edit_inode("files/sparse", [](auto& inode) { ++inode.tree_height; })},
+      {"MissingExtendedAttributes",
+       edit_inode("files/empty", [](auto& inode) { inode.set_flag(kHasExtendedAttributes); })},
+      {"LeakedExtendedAttributes", edit_inode("files/small", [](auto& inode) { inode.flags = 0; })},
       {"ExtentOutsideHeap",
        [](const PoolEditor& pool) {
          pool.get_root_extent("files/small", 0).target = uint64_t{1} << 40;

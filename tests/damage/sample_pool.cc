@@ -69,6 +69,7 @@ void create_files(const TestHost& host) {
   REQUIRE(host.make_node("files/device", S_IFBLK | 0600, 0x801));
   REQUIRE(host.set_attributes("files/large",
                               {.uid = 1000, .gid = 100, .access_time = 1, .modify_time = -2}));
+  REQUIRE(host->set_extended_attribute({}, REQUIRE(host.find_inode("files/small")), "user.a", "1"));
   // 40 extents make a tree of at least three levels.
   File file = REQUIRE(host.open("files/sparse", O_WRONLY | O_CREAT));
   for (uint64_t index = 0; index < 40; ++index) {

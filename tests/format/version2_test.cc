@@ -1,6 +1,7 @@
 // Every later version of poolfs must open the pools that the first release of format 2 wrote.
 #include <gmock/gmock.h>
 
+#include "format/superblock.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/result_assertions.h"
@@ -56,6 +57,23 @@ class FormatVersion2Test : public testing::Test {
 TEST_F(FormatVersion2Test, MappedPoolOpensUnchanged) {
   extract_fixture("version2.mapped");
   expect_intact_pool(pool_path_, "version2.mapped");
+}
+
+// Version 1.0 refuses a pool with an unknown feature bit, and names that bit only if the checksum
+// is right. In the second round, a host has died between its two changes of the superblock.
+TEST_F(FormatVersion2Test, FirstHostSetsTheFeatureBit) {
+  for (const bool is_interrupted : {false, true}) {
+    extract_fixture("version2.mapped");
+    std::string bytes = read_file(pool_path_);
+    ASSERT_EQ(bytes[offsetof(Superblock, features)], 0);
+    if (is_interrupted) bytes[offsetof(Superblock, features)] = kExtendedRecordsFeature;
+    write_file(pool_path_, bytes);
+    run_shell_checked(R"("$1" export "$2" >/dev/null)", {get_poolfs_binary(), pool_path_});
+    Superblock superblock;
+    read_file(pool_path_).copy(reinterpret_cast<char*>(&superblock), sizeof(superblock));
+    EXPECT_EQ(superblock.features, kExtendedRecordsFeature);
+    EXPECT_EQ(superblock.checksum, compute_superblock_checksum(superblock));
+  }
 }
 
 // Its member 0 has stripes, unlike that of a new pool with five members.

@@ -105,7 +105,7 @@ TEST_P(ControlTest, UserNeedsWritePermissionAndCannotPin) {
 TEST_P(ControlTest, OtherAttributesAreUnsupportedAndDoNotDisableControl) {
   start_cache();
   const FileDescriptor directory = open_directory(get_cache());
-  for (const char* name : {"user.name", "system.name", "trusted.name"}) {
+  for (const char* name : {"other.name", "system.name"}) {
     EXPECT_EQ(fsetxattr(directory.get(), name, "x", 1, 0) == 0 ? 0 : errno, EOPNOTSUPP) << name;
   }
   EXPECT_EQ(fsetxattr(directory.get(), fuse::kWriteTokenAttribute, "x", 1, 0) == 0 ? 0 : errno,

@@ -43,7 +43,19 @@ Scenario::Action prepare_base_write(Scenario& scenario) {
       make_transfer(kWrite, handle, kBlockSize, Scenario::kSmallPayload));
 }
 
+void add_extended_attribute(Scenario& scenario) {
+  scenario.execute_checked(
+      scenario.victim,
+      {.kind = kSetExtendedAttribute, .inode = scenario.file, .payload = Scenario::kSmallPayload});
+}
+
+Scenario::Action prepare_attribute_removal(Scenario& scenario) {
+  add_extended_attribute(scenario);
+  return scenario.make_victim_action({.kind = kSetExtendedAttribute, .inode = scenario.file});
+}
+
 Scenario::Action prepare_reclamation(Scenario& scenario) {
+  add_extended_attribute(scenario);
   orphan_file(scenario);
   scenario.execute_checked(scenario.victim,
                            make_operation(kRemoveDirectory, scenario.first_directory, "n2"));
@@ -112,6 +124,7 @@ std::map<std::string, Operation> list_single_operations(const ScenarioTree& tree
       {"ChmodFile", make_update(file, {.mode = 0600})},
       {"ChmodDirectory", make_update(first, {.mode = 0700})},
       {"TouchDirectory", make_update(first, {.modify_time = 2})},
+      {"SetExtendedAttribute", {.kind = kSetExtendedAttribute, .inode = file, .payload = small}},
       {"Lock", make_exclusive_lock(handle)},
   };
 }
@@ -151,6 +164,7 @@ std::vector<CrashCase> list_cache_tree_cases() {
 std::vector<CrashCase> list_crash_cases() {
   std::vector<CrashCase> cases = {{"OpenOrphan", prepare_orphan_open},
                                   {"WriteBaseFile", prepare_base_write},
+                                  {"RemoveExtendedAttribute", prepare_attribute_removal},
                                   {"Reclaim", prepare_reclamation},
                                   {"Recover", prepare_recovery},
                                   {"LeaveAndJoin", prepare_rejoin}};

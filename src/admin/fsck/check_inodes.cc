@@ -26,6 +26,7 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, RecordReference
   TRY(owner_counts_.claim_record(reference, category));
   if (record.has_flag(kDeleted)) return {};
   ++counts_.inode_count;
+  if (record.has_flag(kHasExtendedAttributes)) ++missing_attribute_counts_[record.number];
   counts_.orphan_count += record.is_orphan() ? 1 : 0;
   TRY(owner_counts_.claim_units(Heap::kLine, record.line, 1, category));
   if (S_ISDIR(record.mode)) TRY(account_shards(record, category));
@@ -193,6 +194,15 @@ Result<void> CheckPass::check_reachable(InodeNumber directory) {
     directory = summary->second.record->parent;
   }
   for (InodeSummary* summary : chain) summary->is_reachable = true;
+  return {};
+}
+
+Result<void> CheckPass::check_attribute_records() const {
+  for (const auto& [inode, missing_count] : missing_attribute_counts_) {
+    if (missing_count == 0) continue;
+    return make_error(EIO, "inode {} has {}", to_integer(inode),
+                      missing_count > 0 ? "the flag, but no record" : "a record, but not the flag");
+  }
   return {};
 }
 

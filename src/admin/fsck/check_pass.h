@@ -115,6 +115,7 @@ class CheckPass {
                                   const PageHeader& expected_link, OwnerCounts::Category category);
   Result<void> check_inode(InodeNumber number, const InodeSummary& summary);
   Result<void> check_reachable(InodeNumber directory);
+  Result<void> check_attribute_records() const;
 
   // check_names.cc
   Result<void> check_names();
@@ -141,6 +142,8 @@ class CheckPass {
 
   std::unordered_map<InodeNumber, InodeSummary> inodes_;
   std::unordered_map<uint16_t, InodeNumber> cache_tree_roots_;
+  // By inode: 1 for kHasExtendedAttributes, minus 1 for an ExtendedAttributeRecord.
+  std::unordered_map<InodeNumber, int> missing_attribute_counts_;
   std::vector<NameSummary> names_;
   std::vector<FileSummary> files_;
   std::vector<FileSummary> file_names_;

@@ -69,6 +69,7 @@ Result<void> CheckPass::run() {
                      [&] { return fmt::format("inode {}", to_integer(inode.first)); }));
   }
   TRY(record_error(check_cache_tree_roots(), false, [] { return "cache trees"; }));
+  TRY(record_error(check_attribute_records(), false, [] { return "extended attributes"; }));
   if (lost_whiteout_count_ != 0) {
     TRY(record_error(
         make_error(EIO, "link counts differ from their names by {}", lost_whiteout_count_), false,

@@ -21,6 +21,9 @@ std::string describe_entry(SlotIndex slot, std::span<const std::byte> record) {
   if (key->kind == RecordKind::kCacheTree) {
     return fmt::format("cache tree {} ({})", to_integer(key->owner), slot_text);
   }
+  if (key->kind == RecordKind::kExtendedAttributes) {
+    return fmt::format("extended attributes of inode {} ({})", to_integer(key->owner), slot_text);
+  }
   return fmt::format("{}inode {} ({})", key->kind == RecordKind::kLocks ? "locks of " : "",
                      to_integer(key->owner), slot_text);
 }
@@ -84,6 +87,8 @@ Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
     TRY(decode_name(record));
   } else if (key.kind == RecordKind::kLocks) {
     TRY(decode_locks(layout_, record));
+  } else if (key.kind == RecordKind::kExtendedAttributes) {
+    TRY(decode_attribute_record(record));
   } else if (key.kind == RecordKind::kCacheTree) {
     TRY(decode_cache_tree(record));
   } else {
@@ -112,6 +117,7 @@ Result<void> CheckPass::account_entry(SlotIndex slot, uint64_t value,
     const CacheTreeRecord tree = TRY(decode_cache_tree(record));
     cache_tree_roots_[tree.index] = tree.root;
   }
+  if (key.kind == RecordKind::kExtendedAttributes) --missing_attribute_counts_[key.owner];
   if (key.name.starts_with('\0')) slots_to_reclaim_.push_back(slot);
   return {};
 }

@@ -84,6 +84,10 @@ Reply PoolHandler::handle_request(Request& request) {
     return 0;
   }
   if (header.nodeid == 0) return make_error(ENOSYS);
+  // The kernel queries security.capability in the middle of other calls. That request must not
+  // consume the state that the call's LOOKUP has left for the next one.
+  if (header.opcode == FUSE_GETXATTR && is_unsupported_attribute_query(request))
+    return make_error(EOPNOTSUPP);
   RequestContext context{request, make_caller(request), nodes_.get_info(header.nodeid),
                          CachedSize::Clock::now(), paths_.get_known_version()};
   if (is_own_request(context)) context.caller.uid = 0;
@@ -158,7 +162,14 @@ Reply PoolHandler::route_call(const RequestContext& context) {
     case FUSE_IOCTL:
       return run_ioctl(context);
     case FUSE_SETXATTR:
-      return register_write_token(context);
+      return set_extended_attribute(context);
+    case FUSE_GETXATTR:
+      return get_extended_attribute(context);
+    case FUSE_LISTXATTR:
+      return list_extended_attributes(context);
+    case FUSE_REMOVEXATTR:
+      return make_empty_reply(file_system_.remove_extended_attribute(
+          context.caller, context.node.inode, request.take_name()));
     case FUSE_OPEN:
       return open_file(context);
     case FUSE_CREATE:
@@ -191,8 +202,7 @@ Reply PoolHandler::route_call(const RequestContext& context) {
     case FUSE_FLUSH:
       return flush_file(context);
     default:
-      // The kernel stops asking. It then reports success for fsync of a directory, and EOPNOTSUPP
-      // for extended attributes.
+      // The kernel stops asking. It then reports success for fsync of a directory.
       return make_error(ENOSYS);
   }
 }

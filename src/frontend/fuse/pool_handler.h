@@ -115,7 +115,12 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // control_requests.cc
   Reply run_ioctl(const RequestContext& context);
-  Reply register_write_token(const RequestContext& context);
+
+  // attribute_requests.cc
+  static bool is_unsupported_attribute_query(Request& request);
+  Reply get_extended_attribute(const RequestContext& context);
+  Reply list_extended_attributes(const RequestContext& context);
+  Reply set_extended_attribute(const RequestContext& context);
 
   // unpin_request.cc
   Result<void> unpin_directory(const RequestContext& context, std::string_view name);

@@ -45,14 +45,6 @@ Result<void> allocate_line(Context& context, Inode& inode) {
   return {};
 }
 
-// For a record that replaces one in the data heap, whatever its size.
-Result<RecordReference> write_block_record(Context& context, std::span<const std::byte> bytes) {
-  const uint64_t unit =
-      TRY(context.get_allocator().allocate_unit(Heap::kData, Priority::kEmergency));
-  context.txn.stage_write(context.layout.get_unit(Heap::kData, unit), bytes);
-  return RecordReference(Heap::kData, unit, bytes.size());
-}
-
 }  // namespace
 
 Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry) {
@@ -157,8 +149,9 @@ Result<void> store_inode(Context& context, Inode& inode) {
   const bool stays_in_block = !is_new && inode.entry.reference.get_heap() == Heap::kData &&
                               priority == Priority::kNormal &&
                               !TRY(allocator.try_require(Heap::kRecord, 1));
-  const RecordReference reference = TRY(stays_in_block ? write_block_record(context, bytes)
-                                                       : allocator.write_record(bytes, priority));
+  const RecordReference reference =
+      TRY(stays_in_block ? allocator.write_record(bytes, Priority::kEmergency, Heap::kData)
+                         : allocator.write_record(bytes, priority));
   TRY(store_entry(context.txn, inode.entry, reference, bytes));
 
   inode.content_version = static_cast<uint64_t>(context.txn.get_transaction_id());
@@ -250,7 +243,8 @@ Attributes get_partial_attributes(const Inode& inode) {
           .is_immutable = record.is_immutable(),
           .is_independent = record.is_independent(),
           .cache_tree = record.cache_tree,
-          .publish_directory = S_ISREG(record.mode) ? record.parent : kNoInode};
+          .publish_directory = S_ISREG(record.mode) ? record.parent : kNoInode,
+          .has_extended_attributes = record.has_flag(kHasExtendedAttributes)};
 }
 
 }  // namespace poolfs

@@ -2,6 +2,7 @@
 
 #include "fs/data/file_data.h"
 #include "fs/directory/listing_pages.h"
+#include "fs/inode/attribute_record.h"
 
 namespace poolfs {
 namespace {
@@ -70,6 +71,8 @@ Result<bool> free_orphan(Context& context, Inode& inode) {
     TRY(store_inode(context, inode));
     return false;
   }
+  if (inode.record.has_flag(kHasExtendedAttributes))
+    TRY(store_extended_attributes(context, inode, {}));
   TRY(free_line(context, inode.record.line));
   if (is_base_inode(inode.record.number)) {
     // Without a whiteout, a stale handle would find the inode in the base image again.

@@ -82,7 +82,7 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   StoredReplica replica;
   if (!pool || has_zero_header(*pool)) return replica;
   const Superblock superblock = copy_superblock(*pool);
-  const bool has_checksum = superblock.checksum == compute_superblock_checksum(superblock);
+  const bool has_checksum = has_valid_checksum(superblock);
   const bool has_other_version = superblock.magic == kMagic && superblock.format_version != 0 &&
                                  superblock.format_version != kFormatVersion &&
                                  superblock.format_version <= kMaxPlausibleVersion;

@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 
+#include "common/extended_attributes.h"
 #include "common/os/file_descriptor.h"
 #include "common/thread/parallel_tasks.h"
 
@@ -41,6 +42,27 @@ Result<void> ContentBuffer::visit_chunks(
               bytes_.subspan(offset, std::min(kMaxAtomicWriteSize, bytes_.size() - offset))));
     return {};
   });
+}
+
+Result<void> export_extended_attributes(FileSystem& file_system, ArchiveEntry& entry) {
+  if (!entry.attributes.has_extended_attributes) return {};
+  const InodeNumber inode = entry.attributes.inode;
+  ExtendedAttributeMap attributes;
+  for (const std::string& name : TRY(file_system.list_extended_attributes({}, inode))) {
+    const Result<std::string> value = file_system.get_extended_attribute({}, inode, name);
+    if (value || value.error().code != ENODATA) attributes[name] = TRY(value);
+  }
+  entry.extended_attributes = encode_extended_attributes(attributes);
+  // Values from different instants can exceed the limit together, and could not be imported.
+  if (entry.extended_attributes.size() <= kMaxExtendedAttributesSize) return {};
+  return export_extended_attributes(file_system, entry);
+}
+
+Result<void> import_extended_attributes(FileSystem& file_system, const ArchiveEntry& entry,
+                                        InodeNumber inode) {
+  for (const auto& [name, value] : TRY(decode_extended_attributes(entry.extended_attributes)))
+    TRY(file_system.set_extended_attribute({}, inode, name, value));
+  return {};
 }
 
 std::string_view get_entry_parent(std::string_view path) { return path.substr(0, path.rfind('/')); }

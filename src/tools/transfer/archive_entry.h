@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "common/os/mapped_memory.h"
-#include "poolfs/types.h"
+#include "poolfs/file_system.h"
 
 namespace poolfs {
 
@@ -39,10 +39,16 @@ struct ArchiveEntry {
   uint64_t max_size = 0;  // This and `label` are those of the cache tree, for its root.
   std::string label{};
   std::string symlink_target{};
-  bool is_hard_link = false;  // A further name of the previous entry.
-  bool is_trailer = false;    // The last entry, which repeats the root.
+  std::string extended_attributes{};  // From encode_extended_attributes().
+  bool is_hard_link = false;          // A further name of the previous entry.
+  bool is_trailer = false;            // The last entry, which repeats the root.
   ContentBuffer content{};
 };
+
+// Sets `entry.extended_attributes` from the inode of `entry.attributes`.
+Result<void> export_extended_attributes(FileSystem& file_system, ArchiveEntry& entry);
+Result<void> import_extended_attributes(FileSystem& file_system, const ArchiveEntry& entry,
+                                        InodeNumber inode);
 
 std::string_view get_entry_parent(std::string_view path);
 std::string_view get_entry_name(std::string_view path);

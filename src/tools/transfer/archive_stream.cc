@@ -16,6 +16,8 @@ namespace {
 constexpr int kStreamBlockSize = 64 << 10;
 constexpr const char* kChecksumKey = "poolfs.checksum";
 constexpr const char* kLabelKey = "poolfs.label";
+// One record holds them all, since the key of a pax record cannot hold every name.
+constexpr const char* kExtendedAttributesKey = "poolfs.xattrs";
 
 using Header = std::unique_ptr<archive_entry, decltype(&archive_entry_free)>;
 using ExtendedAttributes = std::map<std::string, std::string>;
@@ -40,6 +42,7 @@ uint64_t compute_checksum(const ArchiveEntry& entry, uint64_t previous_checksum)
                       attributes.device, attributes.access_time, attributes.modify_time,
                       entry.is_hard_link);
   visit_extra_fields(entry, [&](const char*, auto value) { text += fmt::format(" {:d}", value); });
+  text += entry.extended_attributes;
   const std::span content = entry.content.get_bytes();
   return XXH3_64bits_withSeed(content.data(), content.size(),
                               XXH3_64bits_withSeed(text.data(), text.size(), previous_checksum));
@@ -90,6 +93,8 @@ Header encode_header(const ArchiveEntry& entry, uint64_t checksum) {
   };
   add_attribute(kChecksumKey, std::to_string(checksum));
   if (!entry.label.empty()) add_attribute(kLabelKey, entry.label);
+  if (!entry.extended_attributes.empty())
+    add_attribute(kExtendedAttributesKey, entry.extended_attributes);
   visit_extra_fields(entry, [&](const char* key, auto value) {
     if (value != decltype(value){}) add_attribute(key, fmt::format("{:d}", value));
   });
@@ -113,6 +118,7 @@ ArchiveEntry decode_header(archive_entry* header, ExtendedAttributes& values) {
   ArchiveEntry entry{.path = copy_text(archive_entry_pathname(header)),
                      .label = values[kLabelKey],
                      .symlink_target = copy_text(archive_entry_symlink(header)),
+                     .extended_attributes = values[kExtendedAttributesKey],
                      .is_hard_link = archive_entry_hardlink(header) != nullptr};
   if (entry.path.ends_with('/')) entry.path.pop_back();
   Attributes& attributes = entry.attributes;

@@ -113,6 +113,8 @@ class Exporter {
 
   Result<void> export_directory(const SourceName& name, const Attributes& attributes) {
     ArchiveEntry entry{.path = name.path, .attributes = attributes};
+    if (const auto result = export_extended_attributes(file_system_, entry); !has_vanished(result))
+      TRY(result);
     entry.is_tree_root = attributes.cache_tree != 0 && attributes.cache_tree != name.parent_tree;
     if (entry.is_tree_root) {
       for (const CacheTreeStatus& tree : TRY(file_system_.get_cache_trees({}))) {
@@ -147,6 +149,7 @@ class Exporter {
     ArchiveEntry entry{.path = names.front().path,
                        .attributes = attributes,
                        .is_published = attributes.publish_directory == names.front().parent};
+    TRY(export_extended_attributes(file_system_, entry));
     if (S_ISLNK(attributes.mode)) {
       entry.symlink_target = TRY(file_system_.read_symlink({}, attributes.inode));
     }

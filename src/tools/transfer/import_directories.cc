@@ -81,6 +81,7 @@ Result<void> ImportDirectories::restore_attributes(const Attributes& directory,
     return make_error(EBUSY, "it is pinned in this pool, with another owner or mode");
   }
   TRY(result);
+  TRY(import_extended_attributes(file_system_, entry, directory.inode));
   if (!entry.is_tree_root && (directory.is_independent || !source.is_independent)) return {};
   CacheTreeOptions options{.is_independent = source.is_independent, .label = entry.label};
   if (entry.max_size != 0) options.max_size = entry.max_size;

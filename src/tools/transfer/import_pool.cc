@@ -120,7 +120,8 @@ class Importer {
     const std::span content = entry.content.get_bytes();
     Attributes attributes = entry.attributes;
     if (entry.is_published) attributes.publish_directory = parent;
-    if (content.size() <= kMaxWholeFileSize && file.link_paths.empty()) {
+    if (content.size() <= kMaxWholeFileSize && file.link_paths.empty() &&
+        entry.extended_attributes.empty()) {
       TRY(restorer_.create_file(parent, name, attributes, content));
       return {};
     }
@@ -132,6 +133,7 @@ class Importer {
       return is_hole ? Result<size_t>(0) : handle.write({}, offset, chunk);
     }));
     const InodeNumber inode = TRY(handle.set_attributes({}, {.size = content.size()})).inode;
+    TRY(import_extended_attributes(file_system_, entry, inode));
     TRY(restorer_.publish_file(inode, parent, name, attributes));
     return create_links(inode, file.link_paths);
   }
@@ -145,6 +147,7 @@ class Importer {
                 ? file_system_.make_symlink({}, parent, name, file.entry.symlink_target)
                 : file_system_.make_node({}, parent, name, attributes.mode & S_IFMT,
                                          attributes.device));
+    TRY(import_extended_attributes(file_system_, file.entry, node.inode));
     TRY(create_links(node.inode, file.link_paths));
     return restorer_.set_node_attributes(node.inode, attributes);
   }

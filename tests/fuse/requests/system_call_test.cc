@@ -103,8 +103,8 @@ TEST_P(SystemCallTest, UnsupportedCallsGiveTheErrnoThatToolsFallBackFrom) {
     EXPECT_EQ(get_call_errno(ioctl(file.get(), FICLONE, other.get())), EOPNOTSUPP);
     EXPECT_THAT(get_call_errno(ioctl(file.get(), FS_IOC_GETFLAGS, &flags)),
                 testing::AnyOf(ENOTTY, EOPNOTSUPP));
-    EXPECT_EQ(get_call_errno(fsetxattr(file.get(), "user.key", "", 0, 0)), EOPNOTSUPP);
-    EXPECT_EQ(get_call_errno(flistxattr(file.get(), nullptr, 0)), EOPNOTSUPP);
+    EXPECT_EQ(get_call_errno(fsetxattr(file.get(), "system.key", "", 0, 0)), EOPNOTSUPP);
+    EXPECT_EQ(get_call_errno(fgetxattr(file.get(), "security.capability", nullptr, 0)), EOPNOTSUPP);
     EXPECT_EQ(get_call_errno(fallocate(file.get(), FALLOC_FL_ZERO_RANGE, 0, 1)), EOPNOTSUPP);
     EXPECT_EQ(fsync(file.get()), 0);
     EXPECT_EQ(fsync(open_file(first_, O_RDONLY).get()), 0);

@@ -11,6 +11,12 @@ using enum OperationKind;
 
 // Shows a byte that a read did not set.
 constexpr std::byte kFiller{0xee};
+constexpr std::string_view kAttributeName = "user.name";
+
+std::vector<std::byte> copy_text_bytes(std::string_view text) {
+  const auto bytes = std::as_bytes(std::span(text));
+  return {bytes.begin(), bytes.end()};
+}
 
 std::string_view get_payload_text(Payload payload) {
   return {reinterpret_cast<const char*>(get_payload_bytes(payload).data()), payload.length};
@@ -81,12 +87,9 @@ Result<void> Client::call_file_system(const Caller& caller, const HistoryEntry& 
       outcome = {.parent = listing.parent, .entries = std::move(listing.entries)};
       return {};
     }
-    case kReadSymlink: {
-      const std::string target = TRY(file_system.read_symlink(caller, inode));
-      const auto bytes = std::as_bytes(std::span(target));
-      outcome.bytes.assign(bytes.begin(), bytes.end());
+    case kReadSymlink:
+      outcome.bytes = copy_text_bytes(TRY(file_system.read_symlink(caller, inode)));
       return {};
-    }
     case kOpen:
       keep_handle(entry.id, TRY(file_system.open(caller, inode, operation.flags)), outcome);
       return {};
@@ -98,6 +101,15 @@ Result<void> Client::call_file_system(const Caller& caller, const HistoryEntry& 
     case kSetAttributes:
       outcome.attributes = TRY(file_system.set_attributes(caller, inode, operation.update));
       return {};
+    case kGetExtendedAttribute:
+      outcome.bytes =
+          copy_text_bytes(TRY(file_system.get_extended_attribute(caller, inode, kAttributeName)));
+      return {};
+    case kSetExtendedAttribute:
+      if (operation.payload.length == 0)
+        return file_system.remove_extended_attribute(caller, inode, kAttributeName);
+      return file_system.set_extended_attribute(caller, inode, kAttributeName,
+                                                get_payload_text(operation.payload));
     case kMakeDirectory:
       outcome.attributes = TRY(file_system.make_directory(caller, inode, name, operation.mode));
       return {};

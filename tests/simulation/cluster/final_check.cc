@@ -23,6 +23,8 @@ void read_subtree(Client& client, InodeNumber inode, int depth) {
   const Attributes& attributes =
       client.execute({.kind = kGetAttributes, .inode = inode}).outcome.attributes;
   if (S_ISLNK(attributes.mode)) client.execute({.kind = kReadSymlink, .inode = inode});
+  if (attributes.has_extended_attributes)
+    client.execute({.kind = kGetExtendedAttribute, .inode = inode});
   if (S_ISREG(attributes.mode) && attributes.size != 0) {
     const HistoryEntry& open = client.execute({.kind = kOpen, .inode = inode, .flags = O_RDONLY});
     if (!client.get_handles().contains(open.id)) return;
@@ -125,6 +127,7 @@ Result<void> recover_and_check_pool(Cluster& cluster, Host& verifier) {
     read_tree(client, kRootInode);
     if (cluster.get_random().is_one_in(8)) fill_data_heap(client);
     is_tree_empty = remove_tree(cluster, client, kRootInode);
+    client.execute({.kind = kSetExtendedAttribute, .inode = kRootInode});  // Removes it.
   }
   cluster.reclaim_space(verifier);
   cluster.leave_host(verifier);

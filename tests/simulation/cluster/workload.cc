@@ -31,6 +31,7 @@ const std::vector<std::vector<OperationKind>> kFocusedMixes = {
     {kSetAttributes, kSetAttributes, kGetAttributes, kGetAttributes, kWrite, kUnlink, kOpenAt},
     {kWrite, kWrite, kAppend, kRead, kRead, kPunchHole, kAllocate, kSetAttributes},
     {kSetLock, kSetLock, kSetLock, kWrite, kWrite, kRead, kOpen},
+    {kSetExtendedAttribute, kSetExtendedAttribute, kGetExtendedAttribute, kSetAttributes, kUnlink},
 };
 
 // With cache trees, one of these is added to the other kinds.
@@ -168,7 +169,8 @@ Operation Workload::generate_operation(OperationKind kind) {
     operation.inode = random_.choose_element(pinned_directories_);
   } else if (kind == kList || kind == kCreateUnnamedFile) {
     operation.inode = choose_location(false).parent;
-  } else if (kind == kGetAttributes || kind == kSetAttributes) {
+  } else if (kind == kGetAttributes || kind == kSetAttributes || kind == kGetExtendedAttribute ||
+             kind == kSetExtendedAttribute) {
     operation.inode = choose_subject(random_.is_one_in(2));
   } else if (kind == kReadSymlink || kind == kOpen || kind == kLink) {
     operation.inode = choose_subject(false);
@@ -212,6 +214,10 @@ Operation Workload::generate_operation(OperationKind kind) {
   if (kind == kMakeSymlink) {
     operation.payload = generate_payload();
     operation.payload.length = std::min<uint32_t>(operation.payload.length, kMaxSymlinkLength);
+  }
+  if (kind == kSetExtendedAttribute && !random_.is_one_in(3)) {
+    operation.payload = generate_payload();
+    operation.payload.length = std::min<uint32_t>(operation.payload.length, kBlockSize / 2);
   }
   if (kind == kRename) {
     operation.rename_mode = random_.choose_value({RenameMode::kReplace, RenameMode::kReplace,

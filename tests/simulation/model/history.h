@@ -17,6 +17,7 @@ enum class OperationKind : uint8_t {
   kGetAttributes,
   kList,
   kReadSymlink,
+  kGetExtendedAttribute,
   kRead,
   kOpen,
   kOpenAt,
@@ -26,6 +27,7 @@ enum class OperationKind : uint8_t {
   kPunchHole,
   kAllocate,
   kSetAttributes,
+  kSetExtendedAttribute,  // Each inode has at most one. An empty payload removes it.
   kMakeDirectory,
   kMakeSymlink,
   kLink,

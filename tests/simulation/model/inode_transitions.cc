@@ -113,6 +113,25 @@ void apply_set_attributes(Transition& transition, ModelInode& inode) {
   transition.expect_attributes(inode, Detail::kPartial);
 }
 
+void apply_get_extended_attribute(Transition& transition, ModelInode& inode) {
+  transition.require(inode.extended_attribute.length != 0, ENODATA);
+  transition.require_access(inode, R_OK);
+  if (!transition.begin_effect()) return;
+  transition.expect(
+      std::ranges::equal(transition.outcome.bytes, get_payload_bytes(inode.extended_attribute)));
+}
+
+void apply_set_extended_attribute(Transition& transition, ModelInode& inode) {
+  const Payload payload = transition.operation.payload;
+  const uint32_t mode = inode.attributes.mode;
+  const bool is_sticky = S_ISDIR(mode) && (mode & S_ISVTX) != 0;
+  transition.require(!inode.attributes.is_sealed, EROFS);
+  transition.require(!S_ISLNK(mode) && (!is_sticky || transition.is_owner(inode)), EPERM);
+  transition.require(payload.length != 0 || inode.extended_attribute.length != 0, ENODATA);
+  transition.require_access(inode, W_OK);
+  if (transition.begin_effect()) inode.extended_attribute = payload;
+}
+
 void apply_pin(Transition& transition, ModelInode& directory) {
   transition.require(directory.attributes.link_count != 0, ENOENT);
   if (transition.begin_effect()) directory.attributes.is_pinned = true;

@@ -48,6 +48,7 @@ struct ModelInode {
   Allocation allocation = Allocation::kAllocated;
   FileContent content{};
   bool is_unnamed = false;  // It has never had a name.
+  Payload extended_attribute{};
 };
 
 struct ModelName {

@@ -32,6 +32,10 @@ void dispatch_operation(Transition& transition, ModelInode& inode, ModelInode& t
       return apply_write(transition, inode);
     case kSetAttributes:
       return apply_set_attributes(transition, inode);
+    case kGetExtendedAttribute:
+      return apply_get_extended_attribute(transition, inode);
+    case kSetExtendedAttribute:
+      return apply_set_extended_attribute(transition, inode);
     case kMakeDirectory:
       return apply_make_inode(transition, inode, S_IFDIR | transition.operation.mode);
     case kMakeSymlink:

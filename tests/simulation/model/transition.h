@@ -71,6 +71,8 @@ void apply_open(Transition& transition, ModelInode& inode);
 void apply_read(Transition& transition, ModelInode& inode);
 void apply_write(Transition& transition, ModelInode& inode);
 void apply_set_attributes(Transition& transition, ModelInode& inode);
+void apply_get_extended_attribute(Transition& transition, ModelInode& inode);
+void apply_set_extended_attribute(Transition& transition, ModelInode& inode);
 void apply_pin(Transition& transition, ModelInode& directory);
 void apply_unpin(Transition& transition, ModelInode& directory);
 void apply_create_cache_tree(Transition& transition, ModelInode& directory);

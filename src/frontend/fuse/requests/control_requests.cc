@@ -95,19 +95,4 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
   }
 }
 
-// ENOSYS would make the kernel stop sending SETXATTR for good.
-Reply PoolHandler::register_write_token(const RequestContext& context) {
-  // The mount does not negotiate the longer fuse_setxattr_in.
-  struct Arguments {
-    uint32_t size;
-    uint32_t flags;
-  };
-  const uint32_t size = context.request.take_arguments<Arguments>().size;
-  if (context.request.take_name() != kWriteTokenAttribute) return make_error(EOPNOTSUPP);
-  if (size != sizeof(uint64_t)) return make_error(EINVAL);
-  write_tokens_.add_grant(
-      {context.request.take_value<uint64_t>(), context.node.inode, context.caller.uid});
-  return 0;
-}
-
 }  // namespace poolfs::fuse

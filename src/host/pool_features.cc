@@ -1,0 +1,29 @@
+#include "host/pool_features.h"
+
+namespace poolfs {
+
+// The feature bits and the checksum are in different words, and take one CAS each, in that order.
+// If this host dies in between, the next one executes the second.
+Result<bool> enable_extended_records(ReconnectingConnection& connection) {
+  const auto& hash_seed = connection.get_pool_context().identity->get_hash_seed();
+  if (!hash_seed) return false;  // mkfs and upgrade write the superblock themselves.
+  Superblock superblock;
+  TRY(connection.read_bytes(PoolOffset{0}, get_writable_bytes(superblock)));
+  if (superblock.geometry.hash_seed != *hash_seed || !has_valid_checksum(superblock)) return false;
+  using Words = std::array<Word, sizeof(Superblock) / kWordSize>;
+  const auto old_words = std::bit_cast<Words>(superblock);
+  superblock.features |= kExtendedRecordsFeature;
+  superblock.checksum = compute_superblock_checksum(superblock);
+  const auto new_words = std::bit_cast<Words>(superblock);
+  for (size_t index = 0; index < old_words.size(); ++index) {
+    if (old_words[index] == new_words[index]) continue;
+    auto swap =
+        PoolOperation::make_cas(get_word_address({}, index), old_words[index], new_words[index]);
+    const auto result = connection.execute_writes({&swap, 1});
+    // After a broken connection the outcome is unknown. The caller repeats this call anyway.
+    if (get_retry_reason(result) == RetryReason::kConnectionBroken || TRY(result) == 0) break;
+  }
+  return old_words != new_words;
+}
+
+}  // namespace poolfs
