@@ -66,7 +66,7 @@ TEST_P(BudgetTest, FloodGetsNoErrorAndLeavesAnotherTeamsEntries) {
   EXPECT_TRUE(wait_until([&] {
     const auto space = std::filesystem::space(cluster.get_mount(0));
     return space.free >= space.capacity / 11;
-  }));
+  })) << load_cache_trees(cluster);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(cluster.get_mount(1) / "team"), {}),
             kTeamEntryCount);
 

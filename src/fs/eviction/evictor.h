@@ -57,6 +57,7 @@ class Evictor {
     TreeWalker walker;
     TreeUsage initial_usage;  // Of the record.
     CacheCounts initial_counts{};
+    TreeUsage initial_own_evictions;
     TreeUsage counted_usage{};
   };
   struct Report {
@@ -82,8 +83,10 @@ class Evictor {
   Result<void> continue_recount(const std::stop_token& stop_token);
   // Returns true once it has stored the result.
   Result<bool> advance_recount(const std::stop_token& stop_token, Recount& recount);
+  // Without `recount`, `covered_usage` is the unreported usage that `counted_usage` includes.
   Result<void> store_counted_usage(const std::stop_token& stop_token, uint16_t index,
-                                   const TreeUsage& counted_usage, const Recount* recount);
+                                   const TreeUsage& counted_usage, const Recount* recount,
+                                   TreeUsage covered_usage = {});
 
   Volume& volume_;
   std::atomic<int64_t> max_block_count_ = kUnlimitedUsage.block_count;

@@ -5,17 +5,18 @@
 namespace poolfs {
 
 Result<Evictor::Recount> Evictor::start_recount(const std::stop_token& stop_token, uint16_t index) {
-  return volume_.run_with_worker(WorkerKind::kReader, stop_token,
-                                 [&](const WorkerLease& lease) -> Result<Recount> {
-                                   Transaction& txn = lease.worker.txn;
-                                   const CacheTree tree = TRY(run_transaction(txn, [&] {
-                                                            return load_cache_tree(txn, index);
-                                                          })).value_or(CacheTree{});
-                                   Recount recount{index, TreeWalker(volume_, tree.record),
-                                                   get_known_usage(tree), tree.state.counts};
-                                   TRY(recount.walker.restart_walk(lease.worker));
-                                   return recount;
-                                 });
+  const TreeUsage own_evictions = volume_.get_tree_counters().get_entry(index).get_evicted_usage();
+  return volume_.run_with_worker(
+      WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) -> Result<Recount> {
+        Transaction& txn = lease.worker.txn;
+        const CacheTree tree = TRY(run_transaction(txn, [&] {
+                                 return load_cache_tree(txn, index);
+                               })).value_or(CacheTree{});
+        Recount recount{index, TreeWalker(volume_, tree.record), get_known_usage(tree),
+                        tree.state.counts, own_evictions};
+        TRY(recount.walker.restart_walk(lease.worker));
+        return recount;
+      });
 }
 
 Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount& recount) {
@@ -33,18 +34,23 @@ Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount
 // A `recount` has seen any part of the changes since its start, and may have missed the files that
 // replaced evicted ones. So the usage moves only as far as those cannot explain the difference.
 Result<void> Evictor::store_counted_usage(const std::stop_token& stop_token, uint16_t index,
-                                          const TreeUsage& counted_usage, const Recount* recount) {
+                                          const TreeUsage& counted_usage, const Recount* recount,
+                                          TreeUsage covered_usage) {
+  TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(index);
   const auto store_usage = [&](Context& context) -> Result<void> {
     auto tree = TRY(load_cache_tree(context.txn, index));
     if (!tree) return {};
-    const TreeUsage usage = get_known_usage(*tree);
     tree->state.usage = counted_usage;
     if (recount != nullptr) {
+      covered_usage = entry.get_usage();
+      const TreeUsage usage = get_known_usage(*tree);
       const auto get_increase = [&](CacheCounter counter) {
         return static_cast<int64_t>(tree->state.counts[counter] - recount->initial_counts[counter]);
       };
-      const TreeUsage evicted{get_increase(kCacheEvictedBytes) / int64_t{kBlockSize},
-                              get_increase(kCacheEvictions)};
+      // An upper bound, since this host may have reported some of its evictions.
+      const TreeUsage evicted = TreeUsage{get_increase(kCacheEvictedBytes) / int64_t{kBlockSize},
+                                          get_increase(kCacheEvictions)} +
+                                entry.get_evicted_usage() - recount->initial_own_evictions;
       const TreeUsage nearest =
           usage.clamp_counts(counted_usage, counted_usage + usage - recount->initial_usage);
       tree->state.usage =
@@ -55,7 +61,11 @@ Result<void> Evictor::store_counted_usage(const std::stop_token& stop_token, uin
     return store_tree_state(context, *tree);
   };
   TRY(volume_.run({.stop_token = stop_token}, Access::kCoordinate, store_usage));
-  volume_.get_tree_counters().get_entry(index).take_usage();
+  // Later growth stays unreported. If it is counted twice, the next complete sample or recount
+  // corrects that, whereas too low a usage would stop the evictions that lead to either.
+  const TreeUsage growth = (entry.take_usage() - covered_usage).clamp_counts({}, kUnlimitedUsage);
+  if (growth.has_positive_count()) entry.change_time = volume_.get_clock().get_time();
+  entry.add_usage(growth);
   volume_.get_tree_counters().mark_changed();
   return {};
 }

@@ -83,6 +83,7 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
   const TreeUsage usage = get_known_usage(tree).clamp_counts({1, 1}, kUnlimitedUsage);
   const double files_per_block =
       static_cast<double>(usage.file_count) / static_cast<double>(usage.block_count);
+  const TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
   bool has_evicted = false;
   // A sample takes many round trips, so a small remainder is left to the next round.
   const TreeUsage max_remainder{debt.block_count / 4, debt.file_count / 4};
@@ -91,6 +92,7 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
         std::max<size_t>(std::max<int64_t>(debt.file_count, 0),
                          static_cast<size_t>(std::max(
                              files_per_block * static_cast<double>(debt.block_count), 0.0)));
+    const TreeUsage written_usage = entry.get_usage() + entry.get_evicted_usage();
     TreeSample sample =
         TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const auto& lease) {
           return take_sample(lease.worker, tree, eviction_count);
@@ -98,7 +100,8 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
     if (sample.is_complete) {
       debt = (sample.usage - limit).clamp_counts({}, debt);
       if (!debt.has_positive_count()) {
-        TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, /*recount=*/nullptr));
+        TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, /*recount=*/nullptr,
+                                written_usage - entry.get_evicted_usage()));
       }
     }
     const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, [&](const auto& part) {

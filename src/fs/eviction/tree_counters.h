@@ -54,6 +54,11 @@ class TreeCounters {
     }
     TreeUsage take_usage() { return {block_count.exchange(0), file_count.exchange(0)}; }
     TreeUsage get_usage() const { return {block_count, file_count}; }
+    // The usage that this host has evicted since it joined.
+    TreeUsage get_evicted_usage() const {
+      return {static_cast<int64_t>(counts[kCacheEvictedBytes] / kBlockSize),
+              static_cast<int64_t>(counts[kCacheEvictions])};
+    }
     CacheCounts get_counts() const {
       CacheCounts values{};
       std::ranges::copy(counts, values.begin());

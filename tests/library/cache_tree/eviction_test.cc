@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "bench/library/observed_pool.h"
 #include "fs/eviction/pressure.h"
 #include "support/library_fixture.h"
 
@@ -238,6 +239,32 @@ TEST_P(EvictionTest, RecountFindsTheFilesOfAHostThatNeverReports) {
   EXPECT_EQ(count_names("cache"), 256 + 1);
   EXPECT_EQ(get_status().size, 2 * kMiB);
   EXPECT_EQ(get_status().file_count, 256 + 1);
+}
+
+// Unreported removals make `host` count the tree. It publishes before each batch of that in turn.
+TEST_P(EvictionTest, CompleteSampleKeepsConcurrentWrites) {
+  int remaining_batch_count = -1;
+  for (int batch_index = 0;; ++batch_index) {
+    TearDown();
+    create_pool({.size = 16 * kMiB});
+    create_tree("cache", 2 * kMiB);
+    TestHost host;
+    const auto observe_batch = [&](std::span<const PoolOperation>) {
+      if (remaining_batch_count-- == 0) publish_entries(host, "cache", 5);
+    };
+    host = TestHost(REQUIRE(
+        FileSystem::join(std::make_shared<bench::ObservedPool>(pool_->open(), observe_batch),
+                         {.has_maintenance_thread = false})));
+    publish_entries(first_, "cache", 4, kMiB / 2);
+    REQUIRE(first_->run_maintenance());
+    REQUIRE(first_.clear_directory("cache"));
+    publish_entries(host, "cache", 1);
+    remaining_batch_count = batch_index;
+    REQUIRE(host->run_maintenance());
+    if (std::exchange(remaining_batch_count, -1) >= 0) return;
+    REQUIRE(host->run_maintenance());
+    ASSERT_GE(get_status().file_count, count_names("cache")) << "batch " << batch_index;
+  }
 }
 
 TEST_P(EvictionTest, CountsTheEventsOfAllHosts) {
