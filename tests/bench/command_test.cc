@@ -19,8 +19,15 @@ using testing::HasSubstr;
 // The parameter is the value of --pattern.
 class BenchCommandTest : public testing::TestWithParam<std::string> {
  protected:
-  // Runs two clients, which share one name.
+  // Runs an open loop on two directories, which share one name. Unless `arguments` has a rate, it
+  // executes about 2,000 operations, however long they take.
   ProcessResult run_bench(std::vector<std::string> arguments) const {
+    for (const std::string option : {"--rate=2000", "--backlog-timeout=5m"}) {
+      const auto has_same_name = [&](const std::string& argument) {
+        return argument.starts_with(option.substr(0, option.find('=')));
+      };
+      if (std::ranges::none_of(arguments, has_same_name)) arguments.push_back(option);
+    }
     arguments.insert(arguments.begin(),
                      {"bench", get_root(), get_root(), "--json", "--duration=1s", "--sizes=small",
                       "--shared-names=1", "--pattern=" + GetParam()});
@@ -73,15 +80,28 @@ TEST_P(BenchCommandTest, RunsEveryOperationAndRemovesItsObjects) {
   EXPECT_EQ(sum_allocated_bytes(), 0);
 }
 
+// A client that is descheduled for the whole run executes nothing, so the duration doubles.
+TEST_P(BenchCommandTest, ClosedLoopPublishesAndVerifies) {
+  std::chrono::milliseconds duration{50};
+  EXPECT_TRUE(wait_until([&] {
+    duration *= 2;
+    const json report = json::parse(run_poolfs_checked(
+        {"bench", get_root(), "--json", "--sizes=small", "--pattern=" + GetParam(),
+         fmt::format("--duration={}ms", duration.count())}));
+    return report["total"]["written_bytes"] > 0 && report["total"]["verified_bytes"] > 0;
+  }));
+}
+
 TEST_P(BenchCommandTest, OpenLoopAccountsForEveryScheduledOperation) {
-  const json total = run_passing_bench({"--rate=2000"});
+  const json total = run_passing_bench({"--rate=2000", "--backlog-timeout=1s"});
   EXPECT_NEAR(
       total["operations_per_second"].get<double>() + total["dropped_operations"].get<double>(),
       2000, 300);
 }
 
 TEST_P(BenchCommandTest, OpenLoopCountsQueueingAsLatency) {
-  const json total = run_passing_bench({"--rate=1e7", "--clients=1", "--mix=publish=1"});
+  const json total =
+      run_passing_bench({"--rate=1e7", "--clients=1", "--mix=publish=1", "--backlog-timeout=3s"});
   EXPECT_GT(total["dropped_operations"], 0);
   EXPECT_GT(total["operations"]["publish"]["max_us"], 500'000);
 }

@@ -32,8 +32,9 @@ class BenchHttpTest : public testing::Test {
   }
 
   ProcessResult run_bench(std::vector<std::string> arguments) const {
-    arguments.insert(arguments.begin(), {"bench", "--json", "--duration=1s", "--stall-timeout=60s",
-                                         "--http-token-file=" + token_path_});
+    arguments.insert(arguments.begin(),
+                     {"bench", "--json", "--duration=1s", "--stall-timeout=60s",
+                      "--backlog-timeout=5m", "--http-token-file=" + token_path_});
     return run_poolfs(std::move(arguments));
   }
 
@@ -45,8 +46,8 @@ class BenchHttpTest : public testing::Test {
 };
 
 TEST_F(BenchHttpTest, UrlAndDirectoryVerifyEachOthersObjects) {
-  const ProcessResult result = run_bench(
-      {get_url("a/"), get_path("a"), "--sizes=300K", "--shared-names=4", "--working-set=1M"});
+  const ProcessResult result = run_bench({get_url("a/"), get_path("a"), "--sizes=300K",
+                                          "--shared-names=4", "--working-set=1M", "--rate=600"});
   ASSERT_EQ(result.exit_status, 0) << result.standard_error;
   const auto report = nlohmann::json::parse(result.standard_output);
   for (const auto& directory : report["directories"]) {
@@ -74,8 +75,8 @@ TEST_F(BenchHttpTest, FailsOnOneWrongByte) {
   content.back() ^= 1;
   std::filesystem::remove(path);
   write_file(path, content);
-  const ProcessResult result =
-      run_bench({get_url("a"), "--shared-names=1", "--mix=hit=1", "--shared-hits=100"});
+  const ProcessResult result = run_bench(
+      {get_url("a"), "--shared-names=1", "--mix=hit=1", "--shared-hits=100", "--rate=100"});
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("were not written under this name"));
 }

@@ -27,10 +27,10 @@ class BenchMachinesTest : public testing::Test {
         fmt::format("--start-at={}", time(nullptr) + start_delay.count());
     std::vector<std::unique_ptr<ChildProcess>> machines(2);
     for (uint32_t index = 0; index < machines.size(); ++index) {
-      machines[index] =
-          spawn_poolfs({"bench", get_root(), fmt::format("--machine={}/2", index), start_option,
-                        "--duration=1s", "--rate=4000", "--sizes=100", "--shared-names=2",
-                        "--shared-hits=5", "--zipf=0", "--output=" + get_result_path(index)});
+      machines[index] = spawn_poolfs(
+          {"bench", get_root(), fmt::format("--machine={}/2", index), start_option, "--duration=1s",
+           "--rate=4000", "--backlog-timeout=5m", "--sizes=100", "--shared-names=2",
+           "--shared-hits=5", "--zipf=0", "--output=" + get_result_path(index)});
     }
     return std::ranges::all_of(machines, [](const auto& machine) {
       const ProcessResult result = machine->wait_for_exit(kCommandTimeout).value();

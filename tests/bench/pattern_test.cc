@@ -56,8 +56,8 @@ class BenchPatternTest : public testing::Test {
     const auto report = nlohmann::json::parse(run_shell_checked(
         kTraceScript, {directory.get_path(), get_poolfs_binary(), "bench", directory.get_path(),
                        "--pattern=" + pattern, "--mix=" + operation + "=1", "--json", "--keep",
-                       "--rate=50", "--duration=1s", "--clients=1", "--sizes=70000",
-                       "--shared-names=1", "--hot-directories=2"}));
+                       "--rate=50", "--backlog-timeout=5m", "--duration=1s", "--clients=1",
+                       "--sizes=70000", "--shared-names=1", "--hot-directories=2"}));
     EXPECT_EQ(report["pattern"], pattern);
     const size_t operation_count = report["total"]["operations"][operation]["count"];
     ASSERT_GT(operation_count, 0);

@@ -98,6 +98,9 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
                 "--rate 20000: with the default mix, 4,000 creates, 1,500 renames, 10,000 hits "
                 "and 6,000 misses per second")
       ->excludes(rate);
+  add_duration_option(
+      command, "--backlog-timeout", workload.backlog_timeout,
+      "Open loop: drop the operations that have not started this long after --duration");
   command
       .add_option_function<std::string>(
           "--mix",

@@ -18,8 +18,6 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr auto kPollInterval = std::chrono::milliseconds(5);
-// How long after the end of the run the clients still start operations that were scheduled in it.
-constexpr auto kBacklogTimeout = std::chrono::seconds(1);
 
 // The Poisson arrivals of one directory. Its clients share them, so an operation waits for a client
 // only while all are busy.
@@ -72,7 +70,7 @@ void run_closed_loop(const Run& run, Client& client) {
 void run_open_loop(const Run& run, Client& client, ArrivalSchedule& schedule,
                    Statistics& statistics) {
   const Clock::time_point deadline =
-      run.control.start_time + run.workload.duration + kBacklogTimeout;
+      run.control.start_time + run.workload.duration + run.workload.backlog_timeout;
   for (auto offset = schedule.take_arrival(); offset < run.workload.duration;
        offset = schedule.take_arrival()) {
     if (Clock::now() < deadline) {

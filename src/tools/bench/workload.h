@@ -64,6 +64,8 @@ struct Workload {
   Burst burst;
   std::chrono::milliseconds duration = std::chrono::seconds(10);
   std::chrono::milliseconds stall_timeout = std::chrono::seconds(10);
+  // How long after `duration` an open loop still starts the operations that it has scheduled.
+  std::chrono::milliseconds backlog_timeout = std::chrono::seconds(1);
   uint64_t working_set_size = uint64_t{256} << 20;
   double fill_percent = 0;  // Replaces working_set_size unless 0.
   std::set<uint32_t> faulty_directories;
