@@ -261,8 +261,10 @@ TEST_F(HttpTest, PutsRaceForDirectoriesAndNames) {
 
 TEST_F(HttpTest, OutageOfTheMemoryServerIsAMissOnlyOnRequest) {
   http_server_.reset();
-  const PoolOptions options{.reconnect_timeout = std::chrono::milliseconds(500)};
-  host_ = TestHost(REQUIRE(FileSystem::join(REQUIRE(open_pool(server_->get_url(), options)))));
+  const RemotePoolOptions options{.stall_timeout = std::chrono::hours(1),
+                                  .reconnect_timeout = std::chrono::milliseconds(500)};
+  host_ = TestHost(
+      REQUIRE(FileSystem::join(REQUIRE(RemotePool::open_url(server_->get_url(), options)))));
   start_http_server({});
   REQUIRE(other_.write_file("cache/object", "content"));
   server_.reset();

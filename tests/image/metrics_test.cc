@@ -109,7 +109,9 @@ TEST_P(MountMetricsTest, ExportsRequestsAndSpaceAndWarnsBeforeThePoolFills) {
   EXPECT_THAT(
       run_shell("head -c 32M /dev/zero >\"$1\"", {cluster.get_mount(0) / "file"}).standard_error,
       HasSubstr("No space left"));
-  EXPECT_TRUE(wait_until([&] { return read_log().find("data_blocks are ") != std::string::npos; }));
+  // After a slow sample of the free space, the next one follows up to 120 s later.
+  EXPECT_TRUE(
+      wait_until([&] { return read_log().find("data_blocks are ") != std::string::npos; }, 180s));
   const std::string text = scrape_metrics(read_log());
   EXPECT_THAT(text, ContainsRegex("poolfs_mount_request_duration_seconds_count.operation=.write"));
   EXPECT_THAT(text, ContainsRegex("poolfs_mount_commits_total [1-9]"));

@@ -34,6 +34,7 @@ TEST_P(PruneEntriesTest, EvictsKnownLayoutsAndReportsTheRest) {
     fs::permissions(get_cache() / path, static_cast<fs::perms>(mode));
     if (kind == CacheEntryKind::kNone) other_paths.insert(path);
   }
+  wait_for_open_file_count(0);
   for (const char* directory : {"extracted/.git/objects", "extracted/.git/objects/ab/"}) {
     EXPECT_THAT(run_poolfs_checked({"prune", get_cache() / directory, "--max-age", "1h"}),
                 HasSubstr("removed 0 files"));
@@ -51,7 +52,7 @@ TEST_P(PruneEntriesTest, LeavesExtractedArchiveWholeAndCountsItsSize) {
   fs::create_directories(get_cache() / "archive/.git/refs");
   run_shell_checked(R"(touch -d '1 day ago' "$1")", {get_cache() / "archive/.git/refs"});
   create_file("cas/ab/" + make_digest(64), 1, 1h);
-  const ProcessResult result = run_poolfs(make_command({"--max-size", "8k"}, 1));
+  const ProcessResult result = run_pruner({"--max-size", "8k"});
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_output, HasSubstr("cache/archive/src/file.c"));
   EXPECT_THAT(result.standard_error, HasSubstr("still take 12.0 KiB"));
@@ -66,13 +67,14 @@ TEST_P(PruneEntriesTest, UploadIsAnEntryOnlyInItsDirectory) {
   create_file("mixed/notes", 1, 1h);
   fs::create_directory(get_cache() / "checkout");
   fs::create_hard_link(get_cache() / "mixed/object", get_cache() / "checkout/object");
-  run_poolfs_checked(make_command({"--max-age", "0"}, 0));
+  prune_cache({"--max-age", "0"}, 0);
   EXPECT_EQ(list_files(), (Names{"checkout/object", "mixed/notes"}));
   EXPECT_FALSE(fs::exists(get_cache() / "uploads"));
 }
 
 TEST_P(PruneEntriesTest, KeepsTheRootOfATree) {
   put_object("object", 1);
+  wait_for_open_file_count(0);
   run_poolfs_checked({"prune", cluster_->get_mount(1), "--max-size", "0"});
   EXPECT_TRUE(fs::is_empty(get_cache()));
 }
@@ -94,7 +96,7 @@ TEST_P(PruneEntriesTest, EvictsWhatEachBenchPatternWrites) {
                         "100ms", "--keep"});
   }
   ASSERT_GT(list_files().size(), 3);
-  run_poolfs_checked(make_command({"--max-age", "0"}, 0));
+  prune_cache({"--max-age", "0"}, 0);
   EXPECT_THAT(list_files(), testing::Each(testing::EndsWith("/CACHEDIR.TAG")));
 }
 

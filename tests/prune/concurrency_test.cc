@@ -10,9 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
-using testing::AllOf;
-using testing::Ge;
-using testing::Le;
 
 class PruneRaceTest : public PruneFixture {
  protected:
@@ -24,12 +21,14 @@ class PruneRaceTest : public PruneFixture {
       if (report.scanned_count == file_count && interfere) std::exchange(interfere, nullptr)();
     };
     options.directory = get_cache(1);
+    wait_for_open_file_count(0);
     prune::PruneReport report = REQUIRE(prune::Pruner(options, observer).run_pass());
     EXPECT_FALSE(interfere);
     return report;
   }
 
   void prune_on_all_hosts(const std::vector<std::string>& options) {
+    wait_for_open_file_count(0);
     std::vector<std::unique_ptr<ChildProcess>> pruners;
     for (int host_index = 0; host_index < cluster_->get_host_count(); ++host_index) {
       pruners.push_back(spawn_poolfs(make_command(options, host_index)));
@@ -90,10 +89,13 @@ TEST_P(PruneRaceTest, PrunerWithOutdatedScanEvictsNothingMore) {
 }
 
 TEST_P(PruneRaceTest, SimultaneousPrunersEvictWhatOneWould) {
-  start_cache({.host_count = 4, .size = "64M", .extra_arguments = {"--max-entries", "20k"}});
+  // A pruner counts the other hosts' reservations as used. Their size is inverse to --max-hosts.
+  start_cache({.host_count = 4,
+               .size = "72M",
+               .extra_arguments = {"--max-entries", "20k", "--max-hosts", "64"}});
   create_objects(1500, 32 << 10);
   prune_on_all_hosts({"--min-free", "50%"});
-  EXPECT_THAT(measure_free_percent(&SpaceUsage::data_blocks), AllOf(Ge(50), Le(52)));
+  expect_free_percent(&SpaceUsage::data_blocks, 50, 52);
   prune_on_all_hosts({"--max-size", "3200k"});
   EXPECT_EQ(list_files(), get_object_names(1400, 1500));
 }
@@ -101,6 +103,7 @@ TEST_P(PruneRaceTest, SimultaneousPrunersEvictWhatOneWould) {
 TEST_P(PruneRaceTest, KilledPrunerLeavesWorkForNextOne) {
   start_cache();
   create_objects(1500, 4096);
+  wait_for_open_file_count(0);
   for (const int removed_index : {0, 701}) {
     const auto pruner = spawn_poolfs(make_command({"--max-size", "400k", "--jobs", "1"}, 0));
     ASSERT_TRUE(
@@ -119,6 +122,7 @@ TEST_P(PruneRaceTest, WatchEnforcesMaxSizeOnNewFiles) {
       spawn_poolfs(make_command({"--max-size", "8k", "--watch", "--interval", "10ms"}, 1));
   for (int index = 0; index < 6; ++index) {
     write_file(get_cache() / std::to_string(index), "content");
+    wait_for_open_file_count(0);
     if (index < 2) continue;
     ASSERT_TRUE(wait_until([&] { return !fs::exists(get_cache() / std::to_string(index - 2)); }));
   }
@@ -143,7 +147,7 @@ TEST_P(PruneRaceTest, WatchKeepsMainJobRunningThroughTenTurnovers) {
     written_bytes += total.at("written_bytes").get<uint64_t>();
     ASSERT_TRUE(wait_until([&] { return fs::space(get_cache()).free >= capacity / 10; }));
   }
-  EXPECT_THAT(measure_free_percent(&SpaceUsage::data_blocks), AllOf(Ge(10), Le(20)));
+  expect_free_percent(&SpaceUsage::data_blocks, 10, 20);
 }
 
 }  // namespace

@@ -117,6 +117,7 @@ TEST_P(ControlTest, OtherAttributesAreUnsupportedAndDoNotDisableControl) {
 TEST_P(ControlTest, UserPrunesBelowDirectoryThatOnlyRootMayWrite) {
   start_cache({.size = "32M", .extra_arguments = {"--mount-option=--allow-other"}});
   create_objects(70, 256 << 10);
+  wait_for_open_file_count(0);
   run_shell_checked(R"(
       cd "$1"
       chmod 755 .
@@ -124,8 +125,7 @@ TEST_P(ControlTest, UserPrunesBelowDirectoryThatOnlyRootMayWrite) {
       exec 3< "$2"
       setpriv --reuid 1000 --regid 1000 --clear-groups /proc/self/fd/3 prune . --min-free 60%)",
                     {get_cache(), get_poolfs_binary()});
-  EXPECT_THAT(measure_free_percent(&SpaceUsage::data_blocks),
-              testing::AllOf(testing::Ge(60), testing::Le(75)));
+  expect_free_percent(&SpaceUsage::data_blocks, 60, 75);
 }
 
 TEST_P(ControlTest, PruneKeepsFileWithSomethingMountedOnIt) {
@@ -133,6 +133,7 @@ TEST_P(ControlTest, PruneKeepsFileWithSomethingMountedOnIt) {
   create_file("../outside", 1, 1h);
   create_file("mount point", 1, 1h);
   create_file("file", 1, 1h);
+  wait_for_open_file_count(0);
   run_shell_checked(R"(
       unshare --mount bash -ec 'mount --bind "$1/../outside" "$1/mount point"
                                 "$2" prune "$1" --max-age 0' bash "$1" "$2")",

@@ -8,6 +8,7 @@
 
 #include "common/os/file_descriptor.h"
 #include "frontend/mount_api/ioctl.h"
+#include "poolfs/admin.h"
 #include "support/result_assertions.h"
 #include "support/test_cluster.h"
 #include "txn/protocol.h"
@@ -86,8 +87,27 @@ class PruneFixture : public MountTest {
     return options;
   }
 
-  std::string prune_cache(std::vector<std::string> options) const {
-    return run_poolfs_checked(make_command(std::move(options), 1));
+  // A pruner keeps open files. The kernel reports a close after close(2) has returned, and a remote
+  // host publishes it with its next heartbeat.
+  void wait_for_open_file_count(uint64_t expected_count) const {
+    ASSERT_TRUE(wait_until([&] {
+      const PoolStatus status = REQUIRE(read_pool_status(pool_context_->pool));
+      uint64_t count = 0;
+      for (const HostStatus& host : status.hosts) count += host.open_file_count;
+      return count == expected_count;
+    }));
+  }
+
+  ProcessResult run_pruner(std::vector<std::string> options, int host_index = 1) const {
+    wait_for_open_file_count(0);
+    return run_poolfs(make_command(std::move(options), host_index));
+  }
+
+  // Expects success, and returns the standard output.
+  std::string prune_cache(std::vector<std::string> options, int host_index = 1) const {
+    const ProcessResult result = run_pruner(std::move(options), host_index);
+    EXPECT_EQ(result.exit_status, 0) << result.standard_error;
+    return result.standard_output;
   }
 
   // Counts neither orphans nor the reservations of idle hosts as used.
@@ -99,6 +119,18 @@ class PruneFixture : public MountTest {
       usage = REQUIRE(fuse::get_space_usage(cache.get())).*resource;
     }
     return 100 - 100 * static_cast<double>(usage.used) / static_cast<double>(usage.capacity);
+  }
+
+  // A remote host may refill a reservation in the background during one measurement.
+  void expect_free_percent(Usage SpaceUsage::*resource, double minimum,
+                           double maximum = 100) const {
+    double percent = 0;
+    EXPECT_TRUE(wait_until([&] {
+      percent = measure_free_percent(resource);
+      return percent >= minimum;
+    })) << percent
+        << " is below " << minimum;
+    EXPECT_LE(percent, maximum);
   }
 
   TestCluster* cluster_ = nullptr;

@@ -99,7 +99,7 @@ TEST_P(PruneResourceTest, KeepsFilesThatHoldNoneOfTheScarceResource) {
   EXPECT_EQ(list_files(), (Names{"empty", "linked"}));
 
   create_file("../outside", 16 << 20, 1h);
-  EXPECT_THAT(run_poolfs(make_command({"--min-free", "60%"}, 1)).standard_error,
+  EXPECT_THAT(run_pruner({"--min-free", "60%"}).standard_error,
               HasSubstr("too few free data_blocks, and the remaining files hold none"));
   EXPECT_EQ(list_files(), (Names{"empty", "linked"}));
 }
@@ -115,8 +115,9 @@ TEST_P(PruneResourceTest, OutdatedBackgroundScanDoesNotEndThePass) {
   REQUIRE(pruner.prefetch_scan());
   ASSERT_TRUE(wait_until([&] { return has_scanned.load(); }));
   create_objects(50, 256 << 10);
+  wait_for_open_file_count(0);
   EXPECT_EQ(REQUIRE(pruner.run_pass()).unmet_target, "");
-  EXPECT_GE(measure_free_percent(&SpaceUsage::data_blocks), 40);
+  expect_free_percent(&SpaceUsage::data_blocks, 40);
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ TEST_P(PruneTest, MinFreeCountsBytes) {
   create_objects(400, 256 << 10);
   ASSERT_LT(measure_free_percent(&SpaceUsage::data_blocks), 30);
   prune_cache({"--min-free", "40%"});
-  EXPECT_THAT(measure_free_percent(&SpaceUsage::data_blocks), AllOf(Ge(40), Le(41)));
+  expect_free_percent(&SpaceUsage::data_blocks, 40, 41);
   const Names names = list_files();
   EXPECT_EQ(names, get_object_names(400 - static_cast<int>(names.size()), 400));
 
@@ -63,7 +63,7 @@ TEST_P(PruneTest, MinFreeCountsRecordsOfEmptyFiles) {
   create_objects(850, 0);
   ASSERT_LT(measure_free_percent(&SpaceUsage::records), 20);
   prune_cache({"--min-free", "50%"});
-  EXPECT_THAT(measure_free_percent(&SpaceUsage::records), AllOf(Ge(50), Le(55)));
+  expect_free_percent(&SpaceUsage::records, 50, 55);
 }
 
 TEST_P(PruneTest, MinFreeCountsTableSlots) {
@@ -72,7 +72,7 @@ TEST_P(PruneTest, MinFreeCountsTableSlots) {
   create_objects(700, 0);
   ASSERT_LT(measure_free_percent(&SpaceUsage::table_slots), 50);
   prune_cache({"--min-free", "70%"});
-  EXPECT_THAT(measure_free_percent(&SpaceUsage::table_slots), AllOf(Ge(70), Le(72)));
+  expect_free_percent(&SpaceUsage::table_slots, 70, 72);
 }
 
 TEST_P(PruneTest, WorksOnFullPool) {
@@ -80,7 +80,7 @@ TEST_P(PruneTest, WorksOnFullPool) {
   EXPECT_THAT(run_shell(R"(cd "$1"; split -b 100k -a 5 /dev/zero)", {get_cache()}).standard_error,
               HasSubstr("No space left"));
   prune_cache({"--min-free", "10%"});
-  EXPECT_GE(measure_free_percent(&SpaceUsage::data_blocks), 10);
+  expect_free_percent(&SpaceUsage::data_blocks, 10);
 }
 
 TEST_P(PruneTest, DryRunListsOneLinePerFileAndRemovesNothing) {
@@ -118,9 +118,11 @@ TEST_P(PruneTest, KeepsBaseFilesDirectoriesAndTargetsOfSymlinks) {
   create_file("directory/file", 1, 1h);
   fs::create_symlink("../outside", get_cache() / "symlink");
   ASSERT_EQ(mkfifo((get_cache() / "fifo").c_str(), 0600), 0);
+  // An emptied directory is kept while it is newer than --max-age.
+  prune_cache({"--max-age", "30m"});
+  EXPECT_TRUE(fs::is_empty(get_cache() / "directory"));
   prune_cache({"--max-age", "0"});
   EXPECT_EQ(list_files(), (Names{"base", "fifo", "sealed/base"}));
-  EXPECT_TRUE(fs::exists(get_cache() / "directory"));
   EXPECT_TRUE(fs::exists(get_cache() / "../outside/file"));
 }
 
@@ -130,6 +132,7 @@ TEST_P(PruneTest, DoesNotEnterOtherMounts) {
   create_file("../outside/file", 1, 1h);
   create_file("file", 1, 1h);
   fs::create_directory(get_cache() / "mount_point");
+  wait_for_open_file_count(0);
   run_shell_checked(R"(
       unshare --mount bash -ec 'mount --bind "$1/../outside" "$1/mount_point"
                                 "$2" prune "$1/" --max-age 0' bash "$1" "$2")",
@@ -155,6 +158,7 @@ TEST_P(PruneTest, ReportsFilesThatUserMayNotRemoveAndContinues) {
   start_cache({.extra_arguments = {"--mount-option=--allow-other"}});
   create_file("protected/file", 1, 3h);
   create_file("public/file", 1, 2h);
+  wait_for_open_file_count(0);
   const ProcessResult result = run_shell(R"(
       cd "$1"
       chmod 755 . protected
@@ -171,12 +175,12 @@ TEST_P(PruneTest, ReportsTargetThatCannotBeMet) {
   start_cache({.size = "32M"});
   create_file("../outside", 16 << 20, 1h);
   create_file("file", 1, 1h);
-  ProcessResult result = run_poolfs(make_command({"--min-free", "1T"}, 0));
+  ProcessResult result = run_pruner({"--min-free", "1T"}, 0);
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("not below the pool's data capacity"));
   EXPECT_EQ(list_files(), Names{"file"});
 
-  result = run_poolfs(make_command({"--min-free", "60%"}, 0));
+  result = run_pruner({"--min-free", "60%"}, 0);
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("too few free data_blocks"));
 }

@@ -41,7 +41,9 @@ CheckReport wait_for_empty_heaps(const TestCluster& cluster, uint64_t reserved_r
       REQUIRE(fuse::reclaim_space(root.get()));
     }
     report = check_cluster(cluster);
-    return report.is_exact && report.orphan_count == 0 && report.records.retired == 0 &&
+    // Any further slot holds the lock of a directory whose close has not been processed yet.
+    return report.is_exact && report.used_table_slots == report.inode_count + report.name_count &&
+           report.orphan_count == 0 && report.records.retired == 0 &&
            report.records.reserved == reserved_record_count;
   }));
   EXPECT_EQ(report.errors, std::vector<std::string>{});

@@ -12,6 +12,8 @@ namespace {
 using std::chrono::hours;
 using std::chrono::milliseconds;
 
+// A descheduled server or proxy must not cause an outage.
+constexpr milliseconds kReconnectTimeout{6000};
 constexpr FileLock kExclusiveLock{.type = LockType::kExclusive, .owner = 1};
 constexpr FileLock kUnlock{.type = LockType::kUnlock, .owner = 1};
 
@@ -35,7 +37,7 @@ class OutageTest : public FileSystemFixture, public testing::WithParamInterface<
   }
 
   void join_with_timeout() {
-    host_ = join_host(proxy_->get_url(), {.reconnect_timeout = milliseconds(1500)});
+    host_ = join_host(proxy_->get_url(), {.reconnect_timeout = kReconnectTimeout});
   }
 
   void end_outage() {
@@ -74,7 +76,7 @@ TEST_P(OutageTest, CallsFailAfterTheTimeoutAndResume) {
   const ServerStatus status = host_->get_server_statuses().at(0);
   EXPECT_FALSE(status.is_connected);
   EXPECT_TRUE(status.is_timed_out);
-  EXPECT_GE(status.outage_duration, milliseconds(1500));
+  EXPECT_GE(status.outage_duration, kReconnectTimeout);
   // If each of these waited, the test would exceed its timeout.
   for (int count = 0; count < 2000; ++count) {
     ASSERT_TRUE(is_outage(read_to_end(file)));

@@ -167,7 +167,7 @@ TEST_F(ReconnectionTest, StartedBatchExecutesBeforeItIsFinished) {
 
 TEST_F(ReconnectionTest, TimeoutDetectsASilentPartition) {
   const auto pool =
-      REQUIRE(RemotePool::open_url(proxy_->get_url(), {.stall_timeout = milliseconds(1500)}));
+      REQUIRE(RemotePool::open_url(proxy_->get_url(), {.stall_timeout = milliseconds(4000)}));
   const auto connection = open_connection(*pool, 1);
   proxy_->arm_fault({.kind = FaultKind::kDelayRequest, .is_silent = true});
   EXPECT_ERRNO(store_value(*connection, 1), ECONNRESET);

@@ -12,7 +12,8 @@ using MemberOutageTest = FileSystemFixture;
 TEST_F(MemberOutageTest, HeartbeatContinuesAfterAnAbandonedWrite) {
   StripedServers servers;
   const TestHost host =
-      join_host(servers.get_url(), {.reconnect_timeout = std::chrono::milliseconds(1500)});
+      join_host(servers.get_url(), {.stall_timeout = std::chrono::hours(1),
+                                    .reconnect_timeout = std::chrono::milliseconds(1500)});
   const auto observer =
       REQUIRE(attach_pool(REQUIRE(open_pool(servers.get_url())), get_system_environment()));
   ReconnectingConnection connection(*observer);
