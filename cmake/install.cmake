@@ -12,6 +12,9 @@ endforeach()
 
 install(TARGETS poolfs_cli)
 install(PROGRAMS packaging/mount.poolfs packaging/poolfs-reserve-dax TYPE SBIN)
+# For a remount without a line in /etc/fstab, mount(8) takes the type from the mount table.
+file(CREATE_LINK mount.poolfs ${PROJECT_BINARY_DIR}/mount.fuse.poolfs SYMBOLIC)
+install(FILES ${PROJECT_BINARY_DIR}/mount.fuse.poolfs TYPE SBIN)
 install(FILES ${man_page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${bash_completion} DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
         RENAME poolfs)

@@ -63,3 +63,19 @@ as each CPU meets a new peak of concurrent requests.
 In both passing pairs (the second at commit 70bc4b8), the mapped survivors' maximum latency was about 3 s on
 overloaded CPUs, against 0.4 s in the two runs before them. The likely cause is
 [the change to `SCHED_IDLE`](fuse-scheduling.md#a-stall-of-seconds), which came in between.
+
+## Nodes before Linux 6.18
+
+Without `FUSE_NOTIFY_PRUNE`, the kernel keeps each unused entry until its memory is short, and the daemon keeps 700 bytes for it.
+
+| Option | Outcome |
+|---|---|
+| `FUSE_NOTIFY_INVAL_ENTRY` for idle files | Not built. It needs each file's name, takes the parent's lock, and also hits entries in use: it would detach a mount on the file |
+| Drop only the daemon's node | Not built. The node bounds the size and pages that the kernel still has, so every new node would have to assume the worst |
+| Reconfigure the superblock without a change (chosen) | The kernel then drops exactly the unused entries, as under memory pressure. That needs root, and includes sealed subtrees, so it waits for 65,536 idle nodes |
+
+In a Linux 6.1 guest, while one program opened distinct files with `O_PATH`:
+
+| Files | 20,000 | 40,000 | 60,000 | 80,000 | 160,000 | 240,000 |
+|---|---|---|---|---|---|---|
+| The daemon's `RssAnon`, kB | 22,412 | 36,268 | 50,248 | 62,116 | 65,268 | 61,588 |

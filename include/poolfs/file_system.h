@@ -324,6 +324,8 @@ class FileSystem {
   Timestamp get_time() const;
   uint64_t get_counter(Counter counter) const;
   uint32_t get_host_index() const;
+  // Changes FileSystemOptions::is_read_only for later calls.
+  void set_read_only(bool is_read_only);
   // True if operations wait for a network.
   bool is_remote() const;
   // Returns one element for each memory server. Never waits.

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # The steps of run-systemd, which run in the guest.
 device=/dev/dax0.0
-mount_points=(/mnt/{unit-dax,unit-tcp,fstab-dax,fstab-file,fstab-tcp})
+mount_points=(/mnt/{unit-dax,unit-tcp,unit-replicas,fstab-dax,fstab-file,fstab-tcp})
 PATH=/usr/sbin:/usr/bin
 unset -f poolfs
 
@@ -26,7 +26,7 @@ write_configuration() {
   cat >/etc/fstab <<END
 /dev/vda /var/lib/poolfs ext4 defaults 0 0
 $device /mnt/fstab-dax poolfs allow_other,nofail,x-systemd.requires-mounts-for=/var/lib/poolfs 0 0
-file:///dev/shm/pool /mnt/fstab-file poolfs nofail,exec,lazytime,comment=test 0 0
+file:///dev/shm/pool /mnt/fstab-file poolfs nofail,noexec,nosymfollow,lazytime,comment=test,http_listen=127.0.0.1:7470 0 0
 tcp://127.0.0.1:7468 /mnt/fstab-tcp poolfs _netdev,token_file=/etc/poolfs/token,x-systemd.after=listener.service 0 0
 END
   printf '%s\n' "POOL=$device" MOUNTPOINT=/mnt/unit-dax PRUNE_DIRECTORY=/mnt/unit-dax/cache \
@@ -34,6 +34,14 @@ END
   printf '%s\n' POOL_FILE=/dev/shm/served LISTEN=127.0.0.1:7468 POOL=tcp://127.0.0.1:7468 \
     MOUNTPOINT=/mnt/unit-tcp {SERVE,MOUNT}'_OPTIONS=--token-file /etc/poolfs/token' \
     >/etc/poolfs/tcp.conf
+  # Three instances stand for three machines.
+  local index machines=127.0.0.1:7500,127.0.0.1:7510,127.0.0.1:7520
+  for index in 0 1 2; do
+    printf '%s\n' "POOL_FILE=/dev/shm/replica$index" "MACHINES=$machines" "POOL=tcp://${machines//,/+}" \
+      "SERVE_OPTIONS=--this-machine 127.0.0.1:75${index}0 --size 96M --failover-timeout 10s --token-file /etc/poolfs/token" \
+      MOUNTPOINT=/mnt/unit-replicas 'MOUNT_OPTIONS=--reconnect-timeout never --token-file /etc/poolfs/token' \
+      >"/etc/poolfs/machine$index.conf"
+  done
   echo POOL=/dev/dax1.0 >/etc/poolfs/reserved.conf
   install -m 600 /proc/sys/kernel/random/uuid /etc/poolfs/token
 
@@ -61,7 +69,7 @@ install_files() {
   poolfs mkfs /dev/shm/pool --size 64M >/dev/null
   poolfs mkfs /dev/shm/served --size 64M >/dev/null
   systemctl --quiet --root / enable poolfs-{mount@dax,prune@dax,server@tcp,mount@tcp} listener \
-    remote-fs.target
+    poolfs-{replica@machine{0,1,2},mount@machine0} remote-fs.target
   # These would traverse the host's files, which is slow.
   systemctl --quiet --root / mask {getty,timers}.target ldconfig \
     systemd-{tmpfiles-setup,journal-flush,journal-catalog-update,sysusers,logind}
@@ -99,7 +107,7 @@ check_boot() {
 
 check_protections() {
   local unit pid
-  for unit in poolfs-{mount@dax,server@tcp}.service 'mnt-fstab\x2ddax.mount'; do
+  for unit in poolfs-{mount@dax,server@tcp,replica@machine0}.service 'mnt-fstab\x2ddax.mount'; do
     read -r pid <"/sys/fs/cgroup$(systemctl show --value --property ControlGroup "$unit")/cgroup.procs"
     assert_success test "$(<"/proc/$pid/oom_score_adj")" = -1000
   done
@@ -108,14 +116,51 @@ check_protections() {
   assert_success test -e /sys/bus/dax/drivers/device_dax/dax1.0
 }
 
-run_mkfs_as_nobody() { setpriv --reuid nobody poolfs mkfs /dev/shm/own --size 64M --force 2>&1; }
+run_mkfs_as_nobody() { setpriv --reuid nobody poolfs mkfs /dev/shm/own --size 64M "$@" 2>&1; }
 
 # The files stand for logind's state.
-check_logout_warning() {
+check_logout_protection() {
   install -D /dev/null /run/systemd/users/65534
-  assert_success grep enable-linger <<<"$(run_mkfs_as_nobody)"
+  assert_success grep enable-linger <<<"$(run_mkfs_as_nobody --force)"
+  assert_success test ! -e /dev/shm/own
+  assert_success run_mkfs_as_nobody --temporary
   install -D /dev/null /var/lib/systemd/linger/nobody
-  [[ $(run_mkfs_as_nobody) != *enable-linger* ]] || exit_with_journal "mkfs warns despite lingering"
+  assert_success run_mkfs_as_nobody --force
+}
+
+has_mount_flags() { [[ $(findmnt --noheadings --output VFS-OPTIONS "$1") == "$2" ]]; }
+get_upload_status() { curl --silent --output /dev/null --write-out '%{http_code}' --upload-file /etc/fstab http://127.0.0.1:7470/cache/entry; }
+
+# mount(8) finds the first mount in /etc/fstab, and the second only in the mount table.
+check_remount() {
+  assert_success has_mount_flags /mnt/fstab-file rw,nosuid,nodev,noexec,relatime,nosymfollow
+  poolfs cache create /mnt/fstab-file/cache
+  assert_success mount -o remount,ro /mnt/fstab-file
+  assert_success test "$(get_upload_status)" = 403
+  assert_success systemctl reload 'mnt-fstab\x2dfile.mount'
+  assert_success test "$(get_upload_status)" -lt 300
+  assert_success mount -o remount,ro,noexec /mnt/unit-tcp
+  assert_success mount -o remount,rw /mnt/unit-tcp
+  assert_success has_mount_flags /mnt/unit-tcp rw,nosuid,nodev,noexec,relatime
+}
+
+has_two_copies() {
+  poolfs status "$(sed -n s/^POOL=//p /etc/poolfs/machine0.conf)" --token-file /etc/poolfs/token --json |
+    jq --exit-status '.members | length == 3 and all(.is_redundant)'
+}
+
+# The unit restarts a killed server, which gets its lost files back from the others.
+check_replica_restart() {
+  local server_pid
+  echo content >/mnt/unit-replicas/file
+  wait_until has_two_copies
+  server_pid=$(get_main_pid poolfs-replica@machine0)
+  rm /dev/shm/replica0*
+  kill -KILL "$server_pid"
+  wait_until has_new_main_pid poolfs-replica@machine0 "$server_pid"
+  assert_success test "$(</mnt/unit-replicas/file)" = content
+  wait_until has_two_copies
+  assert_success test -s /dev/shm/replica0
 }
 
 check_daemon_restart() {

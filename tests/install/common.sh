@@ -44,14 +44,30 @@ check_mount_helper() (
   [[ $(<"$mount_point/greeting") == hello ]] || exit_with_error "the mount lacks the example's file"
   if touch "$mount_point/new" 2>/dev/null; then exit_with_error "the option ro had no effect"; fi
   flock --nonblock "$work_directory/lock" true || exit_with_error "the daemon holds its caller's lock"
+  if ((EUID == 0)); then check_remount "$1/sbin/mount.fuse.poolfs" "$mount_point"; fi
 )
+
+# check_remount HELPER MOUNT_POINT: the daemon has been started with --read-only.
+check_remount() {
+  local helper=("$1" "$work_directory/cluster/pool" "$2" -o)
+  "${helper[@]}" remount,rw,noexec,user_id=0
+  install /bin/true "$2/program"
+  if "$2/program" 2>/dev/null; then exit_with_error "remount,noexec had no effect"; fi
+  "${helper[@]}" remount,ro
+  "$2/program"
+  if rm "$2/program" 2>/dev/null; then exit_with_error "remount,ro had no effect"; fi
+  [[ $(findmnt --noheadings --output VFS-OPTIONS "$2") == ro,nosuid,nodev,relatime ]] ||
+    exit_with_error "the remount has dropped a flag"
+  [[ $("${helper[@]}" remount,allow_other 2>&1 || echo $?) == *"cannot set allow_other"*32 ]] ||
+    exit_with_error "the remount did not refuse allow_other"
+}
 
 check_mount_options() {
   local helper=("$1/sbin/mount.poolfs" file:///dev/shm/pool /mnt -f) command option
   command=$("${helper[@]}" -s -o 'exec,lazytime,comment="a,ro",http_read=1' -o allow_other)
   [[ $command == *" 'mount' '/dev/shm/pool' '/mnt' '--allow-other'" ]] ||
     exit_with_error "mount.poolfs would run $command"
-  for option in remount noexec; do
+  for option in user users; do
     [[ $("${helper[@]}" -s -o "$option" 2>&1 || echo $?) == *"$option is not supported"*32 ]] ||
       exit_with_error "mount.poolfs did not refuse $option"
   done

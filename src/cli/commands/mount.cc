@@ -147,6 +147,10 @@ void define_mount(CLI::App& program) {
       ->group("");
   command.add_flag("--read-only", arguments->daemon.mount_options.is_read_only,
                    "Refuse every change with EROFS");
+  command.add_flag("--noexec", arguments->daemon.mount_options.is_no_execute,
+                   "Refuse to run the mount's programs");
+  command.add_flag("--nosymfollow", arguments->daemon.mount_options.is_no_symlink_follow,
+                   "Refuse to follow the mount's symbolic links");
   add_size_option(command, "--content-cache", arguments->daemon.content_cache_size,
                   "Memory for copies of cache entries from a memory server, rounded down to a "
                   "power of two, and at least 32M");

@@ -21,7 +21,8 @@ struct MountInfo {
     while (!line.empty() && take_field(line, ' ') != "-") continue;
     is_poolfs = take_field(line, ' ') == "fuse.poolfs";
     take_field(line, ' ');
-    is_read_only = options.starts_with("ro") || !line.starts_with("rw");
+    is_superblock_read_only = !line.starts_with("rw");
+    is_read_only = options.starts_with("ro") || is_superblock_read_only;
   }
 
   // `text` is MAJOR:MINOR.
@@ -37,6 +38,7 @@ struct MountInfo {
   std::string_view escaped_mount_point;
   std::string_view options;
   bool is_poolfs;
+  bool is_superblock_read_only;
   bool is_read_only;  // The mount or its superblock.
 };
 

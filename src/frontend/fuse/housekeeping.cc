@@ -16,13 +16,13 @@ constexpr uint64_t kTicksPerUpdate = 2;
 
 void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-cleanup");
+  size_t busy_node_count = 0;
   while (sleep_unless_stopped(kTickInterval, stop_token)) {
     retry_inode_references_.advance_tick();
     threads_.advance_tick();
     mapped_reads_.advance_tick();
-    // A kernel that refuses the notification forgets nodes when it needs their memory.
-    const std::vector<uint64_t> idle_nodes = nodes_.collect_idle_nodes();
-    if (!idle_nodes.empty()) prune_nodes(device_, idle_nodes);
+    remount_monitor_.apply_mount_mode();
+    drop_idle_nodes(busy_node_count);
     for (const auto& handle : handles_.select_handles(
              [](const Handle& handle) { return handle.closing_tick_count > 0; })) {
       const std::scoped_lock lock(handle->closing_mutex);
@@ -32,6 +32,20 @@ void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
       if (!result && result.error().is_outage) handle->closing_tick_count = 1;
     }
   }
+}
+
+// A kernel that refuses the notification can only drop all unused entries, with the cached content
+// of sealed subtrees, so that waits for many idle nodes. `busy_node_count` bounds the idle nodes
+// that the kernel has kept despite the previous request.
+void PoolHandler::drop_idle_nodes(size_t& busy_node_count) {
+  busy_node_count = std::min(busy_node_count, nodes_.count_nodes());
+  const std::vector<uint64_t> idle_nodes = nodes_.collect_idle_nodes();
+  if (idle_nodes.empty() || prune_nodes(device_, idle_nodes) ||
+      idle_nodes.size() <= busy_node_count + max_idle_node_count_) {
+    return;
+  }
+  client_.drop_unused_entries();
+  busy_node_count = idle_nodes.size();
 }
 
 // For the programs that use the kernel's cached state without sending a request.

@@ -39,6 +39,8 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       client_(mount),
       file_cache_(file_system, mount, client_),
       mapped_reads_(mount.get_device_number()),
+      remount_monitor_(file_system, mount.get_device_number()),
+      max_idle_node_count_(mount.get_options().max_idle_node_count),
       housekeeping_thread_([this](const std::stop_token& token) { run_housekeeping(token); }),
       update_thread_([this](const std::stop_token& token) { run_kernel_updates(token); }) {}
 
@@ -157,6 +159,7 @@ Reply PoolHandler::route_call(const RequestContext& context) {
     case FUSE_READLINK:
       return read_symlink(context);
     case FUSE_STATFS:
+      remount_monitor_.apply_mount_mode();  // mount.poolfs waits for that with statfs().
       return request.write_reply(
           encode_space_usage(TRY(file_system_.get_space_usage(context.caller))));
     case FUSE_IOCTL:

@@ -11,6 +11,7 @@
 #include "frontend/fuse/page_cache/mapped_reads.h"
 #include "frontend/fuse/protocol/request.h"
 #include "frontend/fuse/session/kernel_mount.h"
+#include "frontend/fuse/session/remount_monitor.h"
 #include "frontend/fuse/tables/handle_table.h"
 #include "frontend/fuse/tables/node_table.h"
 #include "frontend/fuse/tables/retry_inode_references.h"
@@ -72,6 +73,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // housekeeping.cc
   void run_housekeeping(const std::stop_token& stop_token);
+  void drop_idle_nodes(size_t& busy_node_count);
   void run_kernel_updates(const std::stop_token& stop_token);
   Result<void> update_open_file(FileNode& file, const std::stop_token& stop_token);
 
@@ -181,6 +183,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   ClosingTasks closing_tasks_{file_system_};
   WriteTokens write_tokens_;
   RetryInodeReferences retry_inode_references_;
+  RemountMonitor remount_monitor_;
+  const size_t max_idle_node_count_;
   std::jthread housekeeping_thread_;
   std::jthread update_thread_;
 };

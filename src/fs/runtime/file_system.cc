@@ -41,6 +41,8 @@ uint32_t FileSystem::get_host_index() const {
   return static_cast<uint32_t>(volume_->get_membership().get_host_index());
 }
 
+void FileSystem::set_read_only(bool is_read_only) { volume_->set_read_only(is_read_only); }
+
 bool FileSystem::is_remote() const { return volume_->is_remote(); }
 
 std::vector<ServerStatus> FileSystem::get_server_statuses() const {

@@ -85,7 +85,8 @@ class Volume {
   const Layout& get_layout() const { return membership_.get_pool_context().layout; }
   Environment& get_environment() const { return membership_.get_pool_context().environment; }
   bool is_remote() const { return membership_.get_pool_context().pool->is_remote(); }
-  bool is_read_only() const { return options_.is_read_only; }
+  bool is_read_only() const { return is_read_only_; }
+  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
   bool updates_access_time() const { return options_.updates_access_time && !is_read_only(); }
   const ImageReader& get_image() const { return *image_; }
   Result<ImageInode> read_base_inode(ReconnectingConnection& connection, InodeNumber number) const {
@@ -224,6 +225,7 @@ class Volume {
   Result<void> prepare(const Caller& caller, const RetryAction& retry_action, Access& access);
 
   const FileSystemOptions options_;
+  std::atomic<bool> is_read_only_ = options_.is_read_only;
   SpaceSearchFunction* const search_for_space_;
   Membership membership_;
   std::unique_ptr<ImageReader> image_;

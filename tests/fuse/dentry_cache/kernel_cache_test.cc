@@ -1,7 +1,6 @@
 // What the kernel caches (R12), measured by the requests that reach the daemon.
 
 #include <sys/mount.h>
-#include <sys/utsname.h>
 
 #include "fuse/fixtures.h"
 
@@ -195,13 +194,6 @@ TEST_P(NodeLimitTest, UnusedNodesArePruned) {
               return 0;
             }),
             0);
-  // Earlier kernels forget unused nodes only when they shrink their cache, which a remount causes.
-  if (utsname system{}; uname(&system) == 0 && strverscmp(system.release, "6.18") < 0) {
-    EXPECT_EQ(run_in_process([&] {
-                return get_call_errno(mount(nullptr, local_.c_str(), nullptr, MS_REMOUNT, nullptr));
-              }),
-              0);
-  }
   EXPECT_TRUE(wait_until([&] { return observed_->count_nodes() <= kFileCount * 3 / 4; }));
 }
 

@@ -223,4 +223,15 @@ void LoopbackClient::close_file(uint64_t node_id) {
   page_thread_.start_task(std::bind_front(close_descriptor, page_state_));
 }
 
+// Each reconfiguration shrinks the superblock's entry cache. This one changes no option.
+void LoopbackClient::drop_unused_entries() {
+  if (!shrinking_thread_) shrinking_thread_.emplace("fuse-shrink", -1);
+  shrinking_thread_->start_task(
+      [state = State{state_->mount_point, state_->device_number}]() -> Result<void> {
+        const FileDescriptor context(fspick(TRY(state.open_root()).get(), "", FSPICK_EMPTY_PATH));
+        fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);
+        return {};
+      });
+}
+
 }  // namespace poolfs::fuse

@@ -66,6 +66,10 @@ class LoopbackClient {
   // Does not wait.
   void close_file(uint64_t node_id);
 
+  // Has the kernel drop every unused directory entry of the mount, as it would if memory were
+  // short. Does not wait, and has no effect unless the daemon runs as root. One thread calls this.
+  void drop_unused_entries();
+
  private:
   // Only the tasks of one thread use it. The descriptors are in that thread's table, and end with
   // it.
@@ -101,6 +105,7 @@ class LoopbackClient {
   UnsharedFilesThread write_back_thread_{"fuse-writeback", -1};
   // `write_back_thread_` may be waiting for the lock of the request that needs this one.
   UnsharedFilesThread page_thread_{"fuse-pages", -1};
+  std::optional<UnsharedFilesThread> shrinking_thread_;
 };
 
 }  // namespace poolfs::fuse

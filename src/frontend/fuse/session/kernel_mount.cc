@@ -90,6 +90,8 @@ Result<FileDescriptor> mount_with_fusermount(const std::filesystem::path& mount_
     option_list += character;
   }
   if (options.is_read_only) option_list += ",ro";
+  if (options.is_no_execute) option_list += ",noexec";
+  if (options.is_no_symlink_follow) option_list += ",nosymfollow";
   option_list += format_access_options(options);
 
   std::array<int, 2> sockets{};
@@ -111,7 +113,9 @@ Result<FileDescriptor> mount_directly(const std::filesystem::path& mount_point,
   const std::string option_list =
       fmt::format("fd={},rootmode={:o},user_id={},group_id={}{}", device.get(), S_IFDIR, getuid(),
                   getgid(), format_access_options(options));
-  const unsigned flags = MS_NODEV | MS_NOSUID | (options.is_read_only ? MS_RDONLY : 0);
+  const unsigned flags = MS_NODEV | MS_NOSUID | (options.is_read_only ? MS_RDONLY : 0) |
+                         (options.is_no_execute ? MS_NOEXEC : 0) |
+                         (options.is_no_symlink_follow ? MS_NOSYMFOLLOW : 0);
   if (mount(options.source.c_str(), mount_point.c_str(), kFileSystemType, flags,
             option_list.c_str()) != 0) {
     return make_system_error(fmt::format("cannot mount on {}", mount_point.native()));

@@ -14,6 +14,8 @@ namespace poolfs::fuse {
 struct KernelMountOptions {
   std::string source{};  // The first column of /proc/mounts.
   bool is_read_only = false;
+  bool is_no_execute = false;
+  bool is_no_symlink_follow = false;
   bool should_allow_other = false;
   bool should_force_kernel_permissions = false;
   // Permits id-mapped bind mounts, and needs `should_allow_other`. It is off because most requests
@@ -21,6 +23,8 @@ struct KernelMountOptions {
   bool should_allow_idmap = false;
   // Mounts and unmounts through the setuid helper instead of the system calls.
   bool should_use_fusermount = geteuid() != 0;
+  // Before Linux 6.18: the number of idle nodes above which the kernel must drop all unused ones.
+  size_t max_idle_node_count = 65536;
 
   // Only the kernel's own checks protect the users of one mount from each other. Each costs a
   // GETATTR, so a mount for one user omits them (journal/fuse-permissions.md).
