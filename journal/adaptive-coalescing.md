@@ -79,4 +79,4 @@ On loopback, 8 mounts made 5,500 to 5,800 operations/s with the window, and 5,50
 | Defect | Test that fails |
 |---|---|
 | A revocation keeps the epoch | `ReconnectionTest.NewSocketHidesNoRevocationOrRestart` |
-| Members of a group do not learn the broken socket | `CoalescingTest.AnyMemberOfABrokenGroupStopsItsDelayedRequest` |
+| Members of a group do not learn the broken socket | `BrokenGroupTest.AnyMemberStopsTheDelayedRequest` |

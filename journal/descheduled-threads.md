@@ -17,6 +17,8 @@ some and long tests still ended. A sleeping test needs no processor time. Of abo
 | `MountExhaustionTest` | the baseline included the lock of a directory whose close was pending | waits until no slot holds a lock |
 | `PruneRaceTest.SimultaneousPruners...` | other hosts' reservations count as used, up to 1.2% of the pool for each worker | smaller reservations, and the same limit of 52% |
 
+Denser and longer sleeps found three more. Two tests of coalescing stopped threads whose request was still in flight, and `BenchFaultTest` had a stall timeout of 3 s.
+
 Reading found two more. `prune` waits 300 ms for a close that a remote host publishes with its next heartbeat, up to 250 ms later, so
 its tests now wait for the count of open files. The tests of `bench` needed each kind of operation within one second. They now run an open
 loop with a long `--backlog-timeout`, which executes every scheduled operation.

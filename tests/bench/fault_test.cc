@@ -13,9 +13,8 @@ class BenchFaultTest : public MountTest {
   // Calls `inject_fault` when the measurement has begun.
   static ProcessResult run_bench(const TestCluster& cluster, const std::string& option,
                                  const std::function<void()>& inject_fault) {
-    const auto bench =
-        spawn_poolfs({"bench", cluster.get_mount(0), cluster.get_mount(1), "--json", "--rate=500",
-                      "--duration=3s", "--stall-timeout=3s", "--sizes=small", option});
+    const auto bench = spawn_poolfs({"bench", cluster.get_mount(0), cluster.get_mount(1), "--json",
+                                     "--rate=500", "--duration=3s", "--sizes=small", option});
     EXPECT_TRUE(wait_until([&] { return !bench->read_standard_error().empty(); }));
     inject_fault();
     return bench->wait_for_exit(kCommandTimeout).value();

@@ -56,14 +56,16 @@ class CoalescingTest : public FileSystemFixture {
   void add_queueing_delay() { proxy_->set_delay(milliseconds(3)); }
   uint64_t get_request_count() const { return server_->get_statistics().batch_count; }
 
-  // Each thread stores until a store fails, and records the error in `error_codes_`.
+  // Each thread stores until `should_finish_` is set or a store fails, and records the error in
+  // `error_codes_`.
   std::vector<std::jthread> start_stores() {
     for (auto& connection : connections_) connection = open_connection(*pool_, kIncarnation);
     return start_threads([this](uint64_t index, const std::stop_token& stop_token) {
-      while (error_codes_[index] == 0) {
+      while (error_codes_[index] == 0 && !should_finish_) {
         error_codes_[index] =
             get_errno(store_value(*connections_[index], ++store_counts_[index], stop_token));
       }
+      is_finished_[index] = true;
     });
   }
 
@@ -82,6 +84,8 @@ class CoalescingTest : public FileSystemFixture {
   std::unique_ptr<PoolConnection> connection_;
   std::array<std::unique_ptr<PoolConnection>, kThreadCount> connections_;
   std::array<std::atomic<int>, kThreadCount> error_codes_{};
+  std::array<std::atomic<bool>, kThreadCount> is_finished_{};
+  std::atomic<bool> should_finish_ = false;
   std::array<uint64_t, kThreadCount> store_counts_{};
 };
 
@@ -96,21 +100,22 @@ TEST_F(CoalescingTest, CongestedBatchesShareRequestsAndFailIndependently) {
   EXPECT_LT(get_request_count() - initial_request_count, kThreadCount * kBatchCount / 2);
 }
 
-TEST_F(CoalescingTest, AnyMemberOfABrokenGroupStopsItsDelayedRequest) {
+// The parameter is the index of the member that reconnects.
+class BrokenGroupTest : public CoalescingTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, BrokenGroupTest, testing::Values(0, 1));
+
+TEST_P(BrokenGroupTest, AnyMemberStopsTheDelayedRequest) {
   add_queueing_delay();
-  for (size_t member_index = 0; member_index < 2; ++member_index) {
-    std::ranges::fill(error_codes_, 0);
-    std::vector<std::jthread> threads = start_stores();
-    inject_fault_into_group({.kind = FaultKind::kDelayRequest, .cut_index = 1});
-    ASSERT_TRUE(wait_until([&] { return count_errors(ECONNRESET) >= 2; }));
-    std::vector<PoolConnection*> members;
-    for (size_t index = 0; index < kThreadCount; ++index) {
-      if (error_codes_[index] != 0) members.push_back(connections_[index].get());
-    }
-    threads.clear();
-    REQUIRE(members[member_index]->reconnect({}));
-    EXPECT_FALSE(proxy_->deliver_delayed_bytes());
+  std::vector<std::jthread> threads = start_stores();
+  inject_fault_into_group({.kind = FaultKind::kDelayRequest, .cut_index = 1});
+  ASSERT_TRUE(wait_until([&] { return count_errors(ECONNRESET) >= 2; }));
+  std::vector<PoolConnection*> members;
+  for (size_t index = 0; index < kThreadCount; ++index) {
+    if (error_codes_[index] != 0) members.push_back(connections_[index].get());
   }
+  threads.clear();
+  REQUIRE(members[GetParam()]->reconnect({}));
+  EXPECT_FALSE(proxy_->deliver_delayed_bytes());
 }
 
 TEST_F(CoalescingTest, StalledGroupDelaysNoOtherBatchAndEndsOnAStopRequest) {
@@ -118,12 +123,18 @@ TEST_F(CoalescingTest, StalledGroupDelaysNoOtherBatchAndEndsOnAStopRequest) {
   std::vector<std::jthread> threads = start_stores();
   inject_fault_into_group({.kind = FaultKind::kDelayRequest, .is_silent = true});
   for (int index = 0; index < 10; ++index) EXPECT_OK(store_value(*connection_, 0));
+  const size_t member_count = proxy_->get_broken_batch_count();
+  should_finish_ = true;
+  ASSERT_TRUE(wait_until([&] {
+    return std::cmp_equal(std::ranges::count_if(is_finished_, std::logical_not()), member_count);
+  }));
   EXPECT_EQ(count_errors(0), kThreadCount);
-  // Each thread must end while the later ones have no stop request yet.
-  for (std::jthread& thread : threads) thread = {};
-  EXPECT_EQ(error_codes_[0], EINTR);
-  EXPECT_GE(count_errors(ECONNRESET), 1);
-  EXPECT_EQ(count_errors(EINTR) + count_errors(ECONNRESET), kThreadCount);
+
+  const size_t index =
+      std::ranges::find_if(is_finished_, std::logical_not()) - is_finished_.begin();
+  threads[index] = {};
+  EXPECT_EQ(error_codes_[index], EINTR);
+  EXPECT_TRUE(wait_until([&] { return count_errors(ECONNRESET) == member_count - 1; }));
 }
 
 TEST_F(CoalescingTest, InvalidBatchFailsNoOtherBatch) {

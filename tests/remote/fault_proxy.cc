@@ -224,6 +224,7 @@ Result<void> FaultProxy::inject_fault(const Fault& fault, std::span<const PoolOp
                  std::span(connection.request).first(connection.sent_size)));
     if (fault.kind == FaultKind::kCutRequest) shutdown(server.get_descriptor(), SHUT_RDWR);
   }
+  broken_batch_count_ = 1 + std::ranges::count_if(batch, is_separator);
   if (fault.on_injection) fault.on_injection();
   {
     const std::scoped_lock lock(mutex_);

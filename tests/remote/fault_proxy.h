@@ -57,6 +57,8 @@ class FaultProxy {
   void arm_fault(Fault fault);
   FaultStatus get_fault_status();
   void disarm_fault();
+  // The number of batches in the request of the latest injected fault.
+  size_t get_broken_batch_count() const { return broken_batch_count_; }
 
   // After kDelayRequest. Each returns true if the server executed the delayed batch.
   bool deliver_delayed_bytes();
@@ -84,6 +86,7 @@ class FaultProxy {
 
   std::atomic<std::chrono::milliseconds> delay_{};
   std::atomic<LinkState> link_state_ = LinkState::kConnected;
+  std::atomic<size_t> broken_batch_count_ = 0;
   std::mutex mutex_;
   std::optional<Fault> fault_;
   FaultStatus fault_status_ = FaultStatus::kBatchNotReached;
