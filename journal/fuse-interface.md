@@ -45,6 +45,20 @@ Reading the kernel's `fuse_rmdir` showed one race beyond the design's six. The k
 that it looked up as dead, although the daemon may have removed a different one. If the first one
 comes back under its old name, it must get a new node, so UNLINK and RMDIR end the binding.
 
+## The path of a directory that was just looked up
+
+A GETATTR or OPENDIR checks the kernel's path of its directory. That was skipped if the thread's previous request was the LOOKUP of that directory, as in `stat`.
+But an open with `O_PATH` and a later `fstat` send the same two requests, and `..` then stayed outdated.
+
+| Option | Outcome |
+|---|---|
+| Inspect the caller | Not built. A path can lead through `/proc/self/fd` too |
+| Always check | Exact. But any running repair made every check a repair, so during continuous renames an unrelated directory got 6,800 `stat` calls in 4 s instead of 95,000 |
+| Always check, and let a running repair concern only directories that have lost a name (chosen) | 69,000 (one run each, at a load above 100) |
+
+GETATTR loads the rename version in its own batch. With a memory server, opening a directory that is not pinned takes one more round trip.
+While another host renames an ancestor 18,000 times a second, `stat("child")` now repairs the path each time, as `stat(".")` did: 785 calls instead of 132,000.
+
 ## FLUSH
 
 A `close` releases the process's `fcntl` locks, and the daemon hears of it only through FLUSH.

@@ -167,6 +167,11 @@ struct ResolvedPaths {
   bool has_access = false;
 };
 
+struct DirectoryState {
+  Attributes attributes;
+  uint64_t rename_version = 0;  // See FileSystem::get_directory_rename_version().
+};
+
 struct FileContent {
   Attributes attributes;  // As from lookup().
   size_t read_size = 0;
@@ -292,6 +297,8 @@ class FileSystem {
   Result<Listing> list_directory(const Caller& caller, InodeNumber directory);
   // Returns a value that changes whenever any directory is renamed.
   Result<uint64_t> get_directory_rename_version(const Caller& caller);
+  // That and get_attributes(), in the round trips of the latter.
+  Result<DirectoryState> get_directory_state(const Caller& caller, InodeNumber directory);
 
   // Fixes the name, mode and owner of `directory` and its ancestors. The caller must
   // own each directory that is not pinned yet.

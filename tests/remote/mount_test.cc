@@ -237,6 +237,8 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
     EXPECT_LE(repeated_fetch_count, 3 + read_count + check_count);
     EXPECT_EQ(count_exists("missing", false), 1);
     EXPECT_EQ(count_exists("foreign", true), 2);
+    fs::create_directory(cache / "directory");
+    EXPECT_EQ(count_median_round_trips([&](int) { get_status(cache / "directory"); }), 2);
   }
 }
 

@@ -108,7 +108,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // inode_requests.cc
   Reply get_attributes(const RequestContext& context);
-  Result<void> repair_path(const RequestContext& context);
+  Result<void> repair_path(const RequestContext& context, DentryMirror::Version version = {});
   Reply set_attributes(const RequestContext& context);
   Result<Attributes> truncate_handle(const RequestContext& context, Handle& handle,
                                      AttributeUpdate update);

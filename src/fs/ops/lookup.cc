@@ -64,6 +64,19 @@ Result<Attributes> FileSystem::get_attributes(const Caller& caller, InodeNumber 
   });
 }
 
+Result<DirectoryState> FileSystem::get_directory_state(const Caller& caller,
+                                                       InodeNumber directory) {
+  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<DirectoryState> {
+    const Inode inode = TRY(load_inode(context, directory));
+    const PoolOffset address = context.layout.get_directory_move_word();
+    context.txn.refresh(address);
+    const Attributes attributes = TRY(load_attributes(context, inode));
+    const std::span<const Word> words = TRY(context.txn.sample(address, 1));
+    TRY(context.txn.validate());
+    return DirectoryState{attributes, TRY(context.txn.resolve(address, words[0])).tag};
+  });
+}
+
 Result<void> FileSystem::update_content_states(const Caller& caller,
                                                std::span<ContentState> states) {
   constexpr size_t kMaxBatchSize = 2048;

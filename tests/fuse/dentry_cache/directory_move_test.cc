@@ -112,6 +112,24 @@ TEST_P(DirectoryMoveTest, ParentOfAnOpenDirectoryIsCurrentAfterFstat) {
   EXPECT_EQ(read_range(file, 0, 100), "new");
 }
 
+// An open with O_PATH ends with its LOOKUP, so the next call's requests equal those of one stat()
+// or open() of the old path.
+TEST_P(DirectoryMoveTest, ParentOfAPathDescriptorIsCurrentAfterItsFirstUse) {
+  current_path(first_);
+  for (const std::string name : {"fstat", "open"}) {
+    create_directory(second_ / "old" / name);
+    const FileDescriptor directory = open_file("old/" + name, O_PATH);
+    rename(second_ / "old" / name, second_ / "new" / name);
+    if (name == "fstat") {
+      get_status(directory);
+    } else {
+      EXPECT_TRUE(FileDescriptor(openat(directory.get(), ".", O_RDONLY | O_CLOEXEC)).is_valid());
+    }
+    const FileDescriptor file(openat(directory.get(), "../file", O_RDONLY | O_CLOEXEC));
+    EXPECT_EQ(read_range(file, 0, 100), "new") << name;
+  }
+}
+
 TEST_P(DirectoryMoveTest, MovedDirectoryCanBeRenamedWhileOtherRenamesRun) {
   // A rename between directories holds the kernel's rename lock of the whole mount.
   for (const char* name : {"left", "right"}) create_directory(first_ / name);

@@ -260,6 +260,7 @@ void DentryMirror::detach_node(Node* node) {
   if (node == nullptr) return;
   if (const BindingKey key{node->link.parent_id, node->link.name}; find_node(key) == node) {
     attached_.erase(key);
+    node->link.was_detached = true;
   }
   node->link.is_attached = false;
   node->link.checked_version.reset();

@@ -35,6 +35,7 @@ class DentryMirror {
     uint64_t parent_id = 0;
     std::string name{};
     bool is_attached = true;    // The kernel has it under this name.
+    bool was_detached = false;  // It has lost a name, so the kernel may have dropped its entry.
     bool is_pinned = false;     // Once set, the pin lasts until the kernel has forgotten the node.
     Version checked_version{};  // At which this link and those above it were current.
   };

@@ -27,10 +27,13 @@ Result<uint64_t> DentryRevalidator::load_version(const Caller& caller) {
 }
 
 Result<void> DentryRevalidator::repair_node(const Caller& caller, uint64_t node_id,
-                                            const PrepareWait& prepare_wait) {
-  if (!tree_.needs_check(node_id, std::nullopt)) return {};
+                                            const PrepareWait& prepare_wait,
+                                            DentryMirror::Version version) {
+  if (!tree_.needs_check(node_id, version)) return {};
   const Caller root{.stop_token = caller.stop_token};
-  return repair_at_version(root, node_id, TRY(load_version(root)), true, prepare_wait);
+  if (version) known_version_ = *version;
+  return repair_at_version(root, node_id, version ? *version : TRY(load_version(root)), true,
+                           prepare_wait);
 }
 
 Result<void> DentryRevalidator::repair_some_nodes(const std::stop_token& stop_token) {
@@ -51,10 +54,7 @@ Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t
                                                   uint64_t version, bool may_replace_alias,
                                                   const PrepareWait& prepare_wait) {
   if (!tree_.needs_check(node_id, version)) return {};
-  // If a repair's lookup races with a rename by this host, the kernel can drop the renamed entry,
-  // which the mirror shows as attached. So the mirror proves nothing while another repair runs, or
-  // after a failed lookup. The client runs this repair's lookup after that one.
-  if (running_repair_count_ == 0 && TRY(is_chain_current(caller, node_id, version))) {
+  if (TRY(is_chain_current(caller, node_id, version))) {
     tree_.mark_checked(node_id, version);
     return {};
   }
@@ -91,8 +91,12 @@ Result<bool> DentryRevalidator::has_name(const Caller& caller, InodeNumber paren
 
 Result<bool> DentryRevalidator::is_chain_current(const Caller& caller, uint64_t node_id,
                                                  uint64_t version) {
+  // If a repair's lookup races with a rename by this host, the kernel can drop the renamed entry,
+  // which the mirror shows as attached. So that proves nothing while another repair runs. The
+  // client runs this repair's lookup after that one.
+  const bool is_repair_running = running_repair_count_ > 0;
   for (const DentryMirror::Link& link : tree_.copy_chain(node_id)) {
-    if (!link.is_attached) return false;
+    if (!link.is_attached || (link.was_detached && is_repair_running)) return false;
     if (link.is_pinned || link.checked_version == version) break;
     if (!TRY(has_name(caller, nodes_.get_info(link.parent_id).inode, link.name, link.inode))) {
       return false;

@@ -16,8 +16,10 @@ class DentryRevalidator {
 
   // The version that was read last.
   DentryMirror::Version get_known_version() const;
-  // Returns once the kernel has the node at its current path, or fails with ESTALE.
-  Result<void> repair_node(const Caller& caller, uint64_t node_id, const PrepareWait& prepare_wait);
+  // Returns once the kernel has the node at its current path, or fails with ESTALE. `version` saves
+  // a round trip, and must have been loaded for the same request.
+  Result<void> repair_node(const Caller& caller, uint64_t node_id, const PrepareWait& prepare_wait,
+                           DentryMirror::Version version = {});
   // Repairs a bounded number of nodes, for the programs that send no request.
   Result<void> repair_some_nodes(const std::stop_token& stop_token);
   // Returns the path of a directory in the pool.

@@ -35,29 +35,31 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
       return context.request.write_reply(encode_attributes(*pinned));
     }
   }
+  if (!file) {
+    const DirectoryState state =
+        TRY(file_system_.get_directory_state(context.caller, context.node.inode));
+    if (should_reuse_pins)
+      directories_.store_pinned_attributes(node_id, state.attributes, context.start_time);
+    TRY(repair_path(context, state.rename_version));
+    return context.request.write_reply(encode_attributes(state.attributes));
+  }
   const Attributes attributes =
       TRY(file_system_.get_attributes(context.caller, context.node.inode));
-  if (S_ISDIR(attributes.mode)) {
-    if (should_reuse_pins)
-      directories_.store_pinned_attributes(node_id, attributes, context.start_time);
-    TRY(repair_path(context));
-  } else if (file) {
-    // The kernel does not take a new size from this reply then, so it gets that separately.
-    if (file->handle_count > 0 && file->has_pages() && !is_own_request(context)) {
-      TRY(file_cache_.synchronize_file(*file, attributes, context.request.prepare_wait));
-    }
-    file_cache_.report_attributes(*file, attributes, context.request.header.pid,
-                                  context.start_time);
+  // The kernel does not take a new size from this reply then, so it gets that separately.
+  if (file->handle_count > 0 && file->has_pages() && !is_own_request(context)) {
+    TRY(file_cache_.synchronize_file(*file, attributes, context.request.prepare_wait));
   }
+  file_cache_.report_attributes(*file, attributes, context.request.header.pid, context.start_time);
   return context.request.write_reply(encode_attributes(attributes));
 }
 
-// A directory that the thread has just looked up is in its place. Any other was reached from a
-// descriptor or the working directory, and the caller may go on to "..".
-Result<void> PoolHandler::repair_path(const RequestContext& context) {
-  if (context.follows_lookup || is_own_request(context)) return {};
+// The caller may go on to "..". Not even a LOOKUP as the thread's previous request proves that the
+// directory's path is current: it can belong to an earlier call, such as an open with O_PATH.
+Result<void> PoolHandler::repair_path(const RequestContext& context,
+                                      DentryMirror::Version version) {
+  if (is_own_request(context)) return {};
   return paths_.repair_node(context.caller, context.request.header.nodeid,
-                            context.request.prepare_wait);
+                            context.request.prepare_wait, version);
 }
 
 Reply PoolHandler::set_attributes(const RequestContext& context) {
