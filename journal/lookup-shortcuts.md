@@ -43,14 +43,35 @@ A record from an earlier call costs one ESTALE, which the kernel retries.
 I first meant to leave the RENAME unconditional, since every presumption equals a race that the daemon already handles.
 But a rare race would have become a certain result, such as a missing inotify event.
 
-What remains is which error a call gets if the kernel refuses it itself. A removed source gives EBUSY onto a mount point, EISDIR onto a sealed directory, and EACCES or EPERM
-into a forbidden one. A security module that denies the creation gives EACCES for an existing name, unless the caller has `no_new_privs`; `/proc` does not show a Landlock domain.
+## Errors of the kernel
+
+If the kernel refuses a call itself, it sends no further request, so the daemon cannot correct a presumed answer. In Linux 6.12, `lookup_open` computes `create_error`
+from the mount and the security modules, `fuse_atomic_open` sends the same LOOKUP from the same stack either way, and "absent" then returns that error.
+`do_renameat2` calls `security_path_rename` and `vfs_rename` after both lookups. So the order of errors cannot equal that of a local file system.
+POSIX permits any error that applies, which leaves the question whether each is true of the call:
+
+| Presumed | The truth | The kernel's error | Does it apply? |
+|---|---|---|---|
+| The new name is absent | It exists | EROFS | Yes: the open is for writing |
+| | | A security module's | Yes: it forbids the creation |
+| The source is the created file | It is gone, or another file | EBUSY for a mount on the target; EACCES or EPERM for the target's directory | Yes, whatever the source is |
+| | It is gone, or a directory | EISDIR for a sealed target | **No.** The daemon now remembers the names of sealed directories, as it did those of mutable ones |
+| | It has another owner | EOVERFLOW on an id-mapped mount | **No.** Such a daemon presumes nothing |
+| | It is gone | A security module's | Yes: it forbids renaming a file there |
+| | It has another type or owner | A security module's | **Open**, if the policy permits the replacement but not the created file. `/proc` shows neither a policy nor a Landlock domain. `no_new_privs` excludes unprivileged domains, and `--presume-lookups=no` all |
+
+| Option | Verdict |
+|---|---|
+| Presume only while most CREATEs take 0.4 ms or more | The first version. Which error a call got depended on the load |
+| Delete the shortcuts | Built, and passed the tests: `no-lookup-shortcuts.patch`, against 44d534bb. A publish then holds the directory's lock for five round trips again |
+| Always presume | Halves the publishes over loopback; see below |
+| Decide when mounting, by the server's address or an option (chosen) | Each mount has one behaviour |
 
 ## Cost and gain
 
 Three alternating runs of 3 s with 3 kB objects in four pinned directories, over io_uring, on a machine with a load of 270 on 32 cores.
 
-| Operations/s, and the daemon's CPU time for each | No shortcut | Always | Only if slow (chosen) |
+| Operations/s, and the daemon's CPU time for each | No shortcut | Always | Only if slow |
 |---|---|---|---|
 | Publishes, one client, loopback | 1,620–2,990; 170–240 µs | 750–1,190; 500–770 µs | 1,480–2,960; 180–320 µs |
 | Publishes, 32 clients, 3 ms added | 147–154; 1.5–1.7 ms | 263–294; 1.5–1.7 ms | |
@@ -59,7 +80,7 @@ Three alternating runs of 3 s with 3 kB objects in four pinned directories, over
 I expected an inspection to be cheaper than a loopback round trip, since `/proc/TID/syscall`, `stack` and `status` take 8, 16 and 17 µs.
 But it runs on [another thread](caller-inspection.md), and context switches were a third of the profile. So two heuristics skip it, which is always safe:
 
-- Nothing is presumed while most CREATEs take less than 0.4 ms.
+- By default, nothing is presumed for a server on a loopback address.
 - A LOOKUP is inspected only if its name contains `tmp`, has just been created, or is the target of such a file. Hits and misses pay a hash and two locks.
 
 ## Not removed

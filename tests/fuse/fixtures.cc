@@ -56,9 +56,11 @@ ObservedMount::ObservedMount(const TestCluster& cluster, const MountTransports& 
                              bool should_allow_other)
     : file_system_(REQUIRE(FileSystem::join(REQUIRE(open_pool(cluster.get_pool_location())),
                                             {.caches_pinned_names = true}))),
-      mount_(REQUIRE(fuse::KernelMount::create(path_, {.source = "observed",
-                                                       .should_allow_other = should_allow_other,
-                                                       .max_idle_node_count = 0}))),
+      mount_(REQUIRE(
+          fuse::KernelMount::create(path_, {.source = "observed",
+                                            .should_allow_other = should_allow_other,
+                                            .should_presume_lookups = file_system_->is_remote(),
+                                            .max_idle_node_count = 0}))),
       handler_(std::make_unique<fuse::PoolHandler>(
           *file_system_, REQUIRE(file_system_->get_attributes({}, kRootInode)), *mount_)),
       session_(REQUIRE(fuse::KernelSession::start(

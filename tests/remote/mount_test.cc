@@ -29,8 +29,9 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
     create_pool({.size = uint64_t{128} << 20, .max_hosts = 4});
     proxy_ = std::make_unique<FaultProxy>(server_->get_address());
     fs::create_directory(mount_point_);
-    daemon_ = spawn_poolfs({"mount", proxy_->get_url(), mount_point_, "--foreground",
-                            "--fuse-transport", GetParam(), get_mount_option()});
+    daemon_ =
+        spawn_poolfs({"mount", proxy_->get_url(), mount_point_, "--foreground", "--fuse-transport",
+                      GetParam(), "--presume-lookups=yes", get_mount_option()});
     ASSERT_TRUE(wait_until([&] {
       return run_shell("mountpoint -q \"$1\"", {mount_point_}).exit_status == 0;
     })) << daemon_->read_standard_error();
@@ -199,8 +200,6 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
     const auto get_name = [&](const char* prefix, int index) {
       return fmt::format("{}-{}", prefix, index);
     };
-    // The daemon avoids the lookups of a publish only if they are slower than an inspection.
-    proxy_->set_delay(std::chrono::milliseconds(1));
     const uint64_t publish_count = count_median_round_trips([&](int index) {
       const fs::path temporary_path = cache / get_name("tmp", index);
       FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0644));
@@ -208,7 +207,6 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
       file.reset();
       fs::rename(temporary_path, cache / get_name("published", index));
     });
-    proxy_->set_delay({});
     const auto fetch_object = [&](int index) {
       const FileDescriptor file(open((cache / get_name("foreign", index)).c_str(), O_RDONLY));
       std::string buffer(2 * content.size(), '\0');

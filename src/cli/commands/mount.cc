@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "daemon/mount_daemon.h"
+#include "pool/pool_url.h"
 
 namespace poolfs {
 namespace {
@@ -13,12 +14,23 @@ struct MountArguments {
   PoolArguments pool;
   MountDaemonOptions daemon;
   std::string transport = "auto";
+  std::optional<bool> should_presume_lookups;
   bool is_foreground = false;
 };
+
+bool is_network_location(const std::string& location) {
+  if (!location.starts_with(kTcpScheme)) return false;
+  const Result<PoolUrl> url = parse_pool_url(location);
+  return url && std::ranges::none_of(std::array{"127.", "[::1]:", "localhost:"}, [&](auto prefix) {
+           return url->members.front().front().starts_with(prefix);
+         });
+}
 
 // Serves the mount until it ends. Calls `on_ready` once programs can use it.
 Result<int> run_mount(MountArguments& arguments, const std::function<Result<void>()>& on_ready) {
   arguments.daemon.transport = fuse::get_transport_choices().at(arguments.transport);
+  arguments.daemon.mount_options.should_presume_lookups =
+      arguments.should_presume_lookups.value_or(is_network_location(arguments.pool.location));
   const auto daemon =
       TRY(MountDaemon::start(arguments.pool.location, arguments.pool.options, arguments.daemon));
   TRY(on_ready());
@@ -161,6 +173,11 @@ void define_mount(CLI::App& program) {
           "where it is enabled (auto)")
       ->check(CLI::IsMember(fuse::get_transport_choices()))
       ->capture_default_str();
+  command
+      .add_option("--presume-lookups", arguments->should_presume_lookups,
+                  "Save the round trips for the lookups of a create or rename (default: yes for a "
+                  "memory server whose address is not loopback)")
+      ->type_name("yes|no");
   add_reconnect_timeout_option(command, arguments->pool.options);
   add_http_options(command, arguments->daemon.http_options,
                    arguments->daemon.read_only_http_options);

@@ -36,6 +36,7 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       has_kernel_permissions_(mount.get_options().has_kernel_permissions()),
       is_remote_(file_system.is_remote()),
       nodes_(root),
+      shortcuts_(nodes_, directories_, threads_, mount),
       client_(mount),
       file_cache_(file_system, mount, client_),
       mapped_reads_(mount.get_device_number()),

@@ -171,7 +171,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   NodeTable nodes_;
   DentryMirror directories_{nodes_};
   ThreadTable threads_;
-  LookupShortcuts shortcuts_{nodes_, directories_, threads_, device_, has_kernel_permissions_};
+  LookupShortcuts shortcuts_;
   LoopbackClient client_;
   FileCache file_cache_;
   MappedReads mapped_reads_;

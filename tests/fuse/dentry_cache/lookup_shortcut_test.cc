@@ -20,7 +20,11 @@ class LookupShortcutTest : public ObservedMountTest {
   // with `mode`, which the other host has at `other_`, and in which this host has created "tmp".
   void check_in_directory(const std::function<void()>& body, bool should_allow_other = false,
                           mode_t mode = 0755) {
-    start_hosts({}, should_allow_other);
+    const TemporaryDirectory base;
+    for (const char* name : {"cached", "uncached"})
+      create_directory(base.get_path() / fmt::format("{}-sealed", name));
+    start_hosts({"--base", base.get_path(), "--seal=cached-sealed", "--seal=uncached-sealed"},
+                should_allow_other);
     other_ = remote_ / "cache";
     create_directory(other_);
     check_call(chmod(other_.c_str(), mode), "chmod");
@@ -166,6 +170,17 @@ TEST_P(LookupShortcutTest, RemovedSourceGivesEnoentForEveryTarget) {
     create_directories(other_ / "cached/uncached");
     for (const char* target :
          {"absent", "absent/", "source", "./source", "cached", "uncached", "cached/uncached"}) {
+      write_file("source", "new");
+      remove(other_ / "source");
+      EXPECT_EQ(try_rename("source", target), ENOENT) << target;
+    }
+  });
+}
+
+TEST_P(LookupShortcutTest, RemovedSourceGivesEnoentForASealedDirectory) {
+  check_in_directory([&] {
+    get_status("../cached-sealed");
+    for (const char* target : {"../cached-sealed", "../uncached-sealed"}) {
       write_file("source", "new");
       remove(other_ / "source");
       EXPECT_EQ(try_rename("source", target), ENOENT) << target;

@@ -7,9 +7,6 @@
 namespace poolfs::fuse {
 namespace {
 
-constexpr std::chrono::microseconds kBreakEvenDuration{400};
-constexpr int kFastCreationThreshold = 32;
-
 // Ends the thread's PresumedRename unless `key` can be its target. Returns true for the first
 // LOOKUP of a target in the source's directory.
 bool count_target_lookup(ThreadRecord& record, const BindingKey& key) {
@@ -24,20 +21,19 @@ bool count_target_lookup(ThreadRecord& record, const BindingKey& key) {
 
 }  // namespace
 
-void LookupShortcuts::record_creation(const BindingKey& key, uint64_t node_id,
-                                      std::chrono::nanoseconds duration) {
+void LookupShortcuts::record_creation(const BindingKey& key, uint64_t node_id) {
+  if (!is_enabled_) return;
   const std::scoped_lock lock(mutex_);
-  fast_creation_count_ = std::clamp(fast_creation_count_ + (duration < kBreakEvenDuration ? 1 : -1),
-                                    0, 2 * kFastCreationThreshold);
   get_created_file_slot(key) = {key.parent_id, std::string(key.name), node_id};
 }
 
 std::optional<uint64_t> LookupShortcuts::presume_node(const fuse_in_header& header,
                                                       const BindingKey& key, bool may_presume) {
+  if (!is_enabled_) return std::nullopt;
   const uint64_t created_id = take_created_node(key);
   const bool may_be_target = threads_.access_record(
       header.pid, [&](ThreadRecord& record) { return count_target_lookup(record, key); });
-  if (!may_presume || fast_creation_count_ >= kFastCreationThreshold) return std::nullopt;
+  if (!may_presume) return std::nullopt;
   if (created_id != 0) {
     return presume_source(header, key, created_id) ? std::optional(created_id) : std::nullopt;
   }
@@ -49,10 +45,11 @@ std::optional<uint64_t> LookupShortcuts::presume_node(const fuse_in_header& head
 // The kernel itself refuses to rename a file to a directory.
 Result<void> LookupShortcuts::check_found_child(uint32_t thread_id, const BindingKey& key,
                                                 const Attributes& child) {
-  if (!S_ISDIR(child.mode) || child.is_sealed) return {};
+  if (!is_enabled_ || !S_ISDIR(child.mode)) return {};
+  const bool is_known_sealed_name = child.is_sealed && !add_sealed_directory_name(key.name);
   const bool is_target = threads_.access_record(
       thread_id, [](const ThreadRecord& record) { return record.presumed_rename.has_value(); });
-  if (is_target && !directories_.has_entry(key)) return make_error(ESTALE);
+  if (is_target && !is_known_sealed_name && !directories_.has_entry(key)) return make_error(ESTALE);
   return {};
 }
 
@@ -77,6 +74,17 @@ uint64_t LookupShortcuts::take_created_node(const BindingKey& key) {
   const std::scoped_lock lock(mutex_);
   CreatedFile& file = get_created_file_slot(key);
   return key == BindingKey{file.parent_id, file.name} ? std::exchange(file.node_id, 0) : 0;
+}
+
+bool LookupShortcuts::add_sealed_directory_name(std::string_view name) {
+  const std::scoped_lock lock(mutex_);
+  return sealed_directory_names_.emplace(name).second;
+}
+
+bool LookupShortcuts::may_have_directory_named(const std::string& name) {
+  if (directories_.has_entry_named(name)) return true;
+  const std::scoped_lock lock(mutex_);
+  return sealed_directory_names_.contains(name);
 }
 
 // False if the kernel's own checks may end the call, with an error that depends on the true answer.
@@ -104,7 +112,7 @@ bool LookupShortcuts::presume_source(const fuse_in_header& header, const Binding
   const std::optional<RenameLookup> lookup = read_rename_lookup(header.pid);
   if (!lookup || !lookup->has_cached_entry || lookup->source_name != key.name) return false;
   // The kernel would end the call at a cached target that is a directory, or the same node.
-  if (directories_.has_entry_named(lookup->target_name) || !is_change_permitted(header) ||
+  if (may_have_directory_named(lookup->target_name) || !is_change_permitted(header) ||
       !invalidate_attributes(device_, node_id) || !nodes_.add_second_lookup(node_id)) {
     return false;
   }

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <mutex>
+#include <unordered_set>
 #include <vector>
 
 #include "frontend/fuse/dentry_cache/dentry_mirror.h"
+#include "frontend/fuse/session/kernel_mount.h"
 #include "frontend/fuse/tables/thread_table.h"
 
 namespace poolfs::fuse {
@@ -21,16 +23,18 @@ namespace poolfs::fuse {
 // kernel repeats the call. See journal/lookup-shortcuts.md. Thread-safe.
 class LookupShortcuts {
  public:
-  LookupShortcuts(NodeTable& nodes, DentryMirror& directories, ThreadTable& threads, int device,
-                  bool has_kernel_permissions)
+  // On an id-mapped mount, the kernel's checks also depend on the owners of both files.
+  LookupShortcuts(NodeTable& nodes, DentryMirror& directories, ThreadTable& threads,
+                  const KernelMount& mount)
       : nodes_(nodes),
         directories_(directories),
         threads_(threads),
-        device_(device),
-        has_kernel_permissions_(has_kernel_permissions) {}
+        device_(mount.get_device()),
+        has_kernel_permissions_(mount.get_options().has_kernel_permissions()),
+        is_enabled_(mount.get_options().should_presume_lookups &&
+                    !mount.get_options().should_allow_idmap) {}
 
-  // `duration` is that of the CREATE. Nothing is presumed while most are faster than an inspection.
-  void record_creation(const BindingKey& key, uint64_t node_id, std::chrono::nanoseconds duration);
+  void record_creation(const BindingKey& key, uint64_t node_id);
   // Must be called for every LOOKUP of a name. Returns the node of a regular file and counts one
   // lookup, or 0 for an absent name, or nothing if the pool must answer.
   std::optional<uint64_t> presume_node(const fuse_in_header& header, const BindingKey& key,
@@ -51,6 +55,9 @@ class LookupShortcuts {
 
   CreatedFile& get_created_file_slot(const BindingKey& key);
   uint64_t take_created_node(const BindingKey& key);
+  // Returns false if `name` was known.
+  bool add_sealed_directory_name(std::string_view name);
+  bool may_have_directory_named(const std::string& name);
   bool is_change_permitted(const fuse_in_header& header);
   bool presume_new_file(const fuse_in_header& header, const BindingKey& key);
   bool presume_source(const fuse_in_header& header, const BindingKey& key, uint64_t node_id);
@@ -63,8 +70,10 @@ class LookupShortcuts {
   ThreadTable& threads_;
   const int device_;
   const bool has_kernel_permissions_;
+  const bool is_enabled_;
   std::mutex mutex_;
-  std::atomic<int> fast_creation_count_ = 0;  // A saturating counter, which a slow one decrements.
+  // Those that any LOOKUP has found. DentryMirror has only the mutable directories.
+  std::unordered_set<std::string> sealed_directory_names_;
   // Names that have had no LOOKUP since their CREATE. The kernel needs one to give a name another
   // node, so its entry has that of the CREATE. A hash collision replaces the older name.
   std::vector<CreatedFile> created_files_{kCreatedFileSlotCount};

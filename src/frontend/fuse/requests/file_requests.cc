@@ -84,9 +84,7 @@ Reply PoolHandler::create_file(const RequestContext& context) {
   const Result<fuse_open_out> handle =
       add_file_handle(std::move(*file), add_lookup(context, node_id, attributes), arguments.flags);
   if (!handle) nodes_.forget_node(node_id, 1);
-  if (handle && is_remote_ && !is_unnamed) {
-    shortcuts_.record_creation(key, node_id, CachedSize::Clock::now() - context.start_time);
-  }
+  if (handle && !is_unnamed) shortcuts_.record_creation(key, node_id);
   fuse_entry_out entry = encode_entry(node_id, attributes);
   // With this count, the kernel refuses to link a file of O_TMPFILE | O_EXCL.
   if (is_unnamed) entry.attr.nlink = 0;

@@ -29,8 +29,7 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   // The kernel repeats a call only once, and a presumption can need that repetition.
   const bool may_presume =
       !context.deferred_error && !retry_inode_references_.is_retrying(thread_id);
-  const auto presumed_id =
-      is_remote_ ? shortcuts_.presume_node(context.request.header, key, may_presume) : std::nullopt;
+  const auto presumed_id = shortcuts_.presume_node(context.request.header, key, may_presume);
   if (presumed_id == 0) return reply_to_failed_lookup(context, key, make_error(ENOENT).value());
   if (presumed_id)
     return context.request.write_reply(encode_entry(*presumed_id, {.mode = S_IFREG}));
@@ -38,7 +37,7 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   std::optional<Attributes> parent;
   const Result<Attributes> child = find_child(context, key, parent);
   if (!child) return reply_to_failed_lookup(context, key, child.error());
-  if (is_remote_) TRY(shortcuts_.check_found_child(thread_id, key, *child));
+  TRY(shortcuts_.check_found_child(thread_id, key, *child));
   const bool is_cacheable = TRY(is_name_cacheable(context, *child, parent));
   if (is_rename_source_moved(context, key, *child)) {
     const uint64_t alias_id = nodes_.generate_alias_id();

@@ -21,6 +21,9 @@ struct KernelMountOptions {
   // Permits id-mapped bind mounts, and needs `should_allow_other`. It is off because most requests
   // then take seven more system calls, and it needs Linux 6.15 (journal/id-mapped-mounts.md).
   bool should_allow_idmap = false;
+  // Enables LookupShortcuts, which halve the round trips of a publish. They cost more than they
+  // save unless the pool is on another machine (journal/lookup-shortcuts.md).
+  bool should_presume_lookups = false;
   // Mounts and unmounts through the setuid helper instead of the system calls.
   bool should_use_fusermount = geteuid() != 0;
   // Before Linux 6.18: the number of idle nodes above which the kernel must drop all unused ones.
