@@ -51,10 +51,24 @@ No field tells a synchronous READ from an asynchronous one.
 In a stress test, one thread overlapped AIO with a `pread` into a mapping, another called `mmap`, and another host rewrote the input in a loop.
 72d6f97 gave 110 wrong results in about 600 rounds. Four runs now gave none in 1,498 rounds; 324 `pread` calls and 40 AIO reads got an error, since the two READs had different data.
 
-Two limits remain. A thread that uses 20 ms of CPU time without sleeping counts as not waiting for the READ: `/proc` shows nothing of a
-running thread, and one that polls for an asynchronous read never sleeps. A synchronous reader sleeps within microseconds, but a pause of its
-virtual CPU is charged to it. So each poll counts at most 5 ms, and a wrong result needs four such pauses and a concurrent `mmap`. A kernel without
-`CONFIG_TASK_IO_ACCOUNTING` has no `syscr`, and its callers count as untraceable.
+Those errors are gone for a call of up to 1 MiB, since all READs within it are now answered from one read of the pool. That read follows the inspection, so it lies within
+the call, and after each of the thread's submissions. A longer call would need an atomic read of any size, and memory for it. Telling its READs apart
+needs a change of the kernel: in Linux 6.12, `fuse_send_read` fills in the same arguments before it chooses between `fuse_async_req_send` and `fuse_simple_request`.
+
+A kernel without `CONFIG_TASK_IO_ACCOUNTING` has no `syscr`, and its callers count as untraceable.
+
+## A thread that is running
+
+`task_current_syscall` refuses a runnable thread. That is either a synchronous reader that is about to sleep, or a submitter, which may poll and never sleep.
+
+| Evidence that it is a submitter | Outcome |
+|---|---|
+| 20 ms of CPU time, in at least four increases | The first version. A pause of a virtual CPU is charged to its thread, so four of them and a concurrent `mmap` lost data |
+| `utime` in `/proc/TID/stat` | Not built. The kernel scales it from the total CPU time, so it also grows in kernel mode |
+| `PTRACE_INTERRUPT` | Not built. It gives EINTR to some calls, and conflicts with a debugger |
+| A sample of a perf timer that excludes kernel mode (chosen) | A proof, since a synchronous reader cannot reach user mode before the reply |
+
+Time now decides only when the timer starts. Where perf events are forbidden, the READ waits until the thread sleeps, and fails after 30 s of CPU time.
 
 ## Which kernels send asynchronous requests
 

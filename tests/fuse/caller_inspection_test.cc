@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "frontend/caller/thread_status.h"
+#include "frontend/caller/user_mode_probe.h"
 #include "fuse/fixtures.h"
 #include "support/shared_mapping.h"
 
@@ -49,6 +50,14 @@ class AsynchronousReads {
     for (const io_event& event : events) {
       if (event.res <= 0) throw std::runtime_error(fmt::format("a read returned {}", event.res));
     }
+  }
+
+  // Never sleeps. Returns the result of one read.
+  int64_t poll_for_read() const {
+    io_event event{};
+    timespec timeout{};
+    while (syscall(SYS_io_getevents, context_, 0, 1, &event, &timeout) == 0) continue;
+    return event.res;
   }
 
  private:
@@ -93,6 +102,45 @@ TEST_P(CallerInspectionTest, AsynchronousReadDoesNotOverwriteAReturnedBuffer) {
       if (mapping.load_byte(kOffset) != 's') ++overwritten_count;
     }
     return overwritten_count;
+  });
+  EXPECT_EQ(wait_for_exit(process), 0);
+}
+
+TEST_P(CallerInspectionTest, OverlappingReadsOfAChangingFileBothSucceed) {
+  if (!check_shared_mapping_support(first_)) return;
+  constexpr size_t kSize = 4 * kPageSize;
+  const SharedMapping mapping(create_files(kSize), kSize);
+  ForkedProcess process([&] {
+    const FileDescriptor other_input = open_file(second_ / "input", O_WRONLY);
+    const FileDescriptor input = open_file(first_ / "input", O_RDONLY);
+    for (const size_t part_count : {1, 4}) {
+      AsynchronousReads reads(first_ / "input", part_count, kSize / part_count);
+      for (int round = 0; round < 6; ++round) {
+        // Its writes are finite, since they can starve the reads on a slow machine.
+        const std::jthread writer([&] {
+          for (char value = 'a'; value <= 'z'; ++value)
+            write_range(other_input, 0, std::string(kSize, value));
+        });
+        reads.submit_reads();
+        check_call(pread(input.get(), mapping.get_data(), kSize, 0), "pread");
+        reads.wait_for_reads();
+        if (mapping.get_content() != std::string(kSize, *mapping.get_data())) return 1;
+      }
+    }
+    return 0;
+  });
+  EXPECT_EQ(wait_for_exit(process), 0);
+}
+
+TEST_P(CallerInspectionTest, ThreadThatNeverSleepsGetsItsAsynchronousRead) {
+  if (!check_shared_mapping_support(first_)) return;
+  if (!UserModeProbe::start(gettid())) GTEST_SKIP() << "perf_event_open is not permitted";
+  const SharedMapping mapping(create_files(kPageSize), kPageSize);
+  mapping.store_byte(0, 's');
+  ForkedProcess process([&] {
+    AsynchronousReads reads(first_ / "input", 1, kPageSize);
+    reads.submit_reads();
+    return reads.poll_for_read() == kPageSize ? 0 : 1;
   });
   EXPECT_EQ(wait_for_exit(process), 0);
 }
@@ -214,16 +262,30 @@ TEST(InspectionTest, BlockedInspectionTimesOutAndDelaysNoOther) {
   EXPECT_EQ(blocked.wait_for_result(60s).value(), 2);
 }
 
+// After the probe has started, the process runs only the kernel's code that frees its memory.
+TEST(InspectionTest, ProbeIgnoresKernelMode) {
+  if (!UserModeProbe::start(gettid())) GTEST_SKIP() << "perf_event_open is not permitted";
+  ForkedProcess process([] {
+    const Mapping memory({}, 64 * kMebibyte, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_POPULATE);
+    return raise(SIGSTOP);
+  });
+  ASSERT_TRUE(wait_until([&] { return process.read_state() == 'T'; }));
+  const UserModeProbe probe = UserModeProbe::start(process.get_pid()).value();
+  process.send_signal(SIGKILL);
+  process.wait_for_exit();
+  EXPECT_FALSE(probe.has_seen_user_mode());
+}
+
 // Linux charges a pause of a virtual CPU to the thread that was about to sleep on it. Files on a
 // tmpfs stand in for that thread's directory in /proc.
 TEST(InspectionTest, OneJumpOfTheRunTimeDoesNotEndTheWaitForASystemCall) {
   const pid_t thread_id = getpid();
   const Path directory = fmt::format("/proc/{}", thread_id);
   int poll_count = 0;
-  const auto advance_thread = [&] {
+  const auto advance_thread = [&](std::chrono::nanoseconds run_time) {
     write_file(directory / "schedstat", "5000000000");
     if (++poll_count == 2) write_file(directory / "syscall", "17 0 0 0 0 0 0 0x7f0000000000 0");
-    return true;
+    return run_time < 1s;
   };
   EXPECT_EQ(run_in_process([&] {
               check_call(unshare(CLONE_NEWNS), "unshare");
@@ -231,7 +293,7 @@ TEST(InspectionTest, OneJumpOfTheRunTimeDoesNotEndTheWaitForASystemCall) {
               check_call(mount("tmpfs", directory.c_str(), "tmpfs", 0, nullptr), "mount");
               write_file(directory / "syscall", "running");
               write_file(directory / "schedstat", "0");
-              const auto call = read_system_call(thread_id, 20ms, advance_thread);
+              const auto call = read_system_call(thread_id, advance_thread);
               return call ? call->number : 0;
             }),
             17);

@@ -9,11 +9,32 @@
 
 #include <fstream>
 
+#include "frontend/caller/caller_inspection.h"
+#include "frontend/caller/user_mode_probe.h"
+
 namespace poolfs {
 namespace {
 
-// A thread that runs this long after its READ has not been waiting for the reply.
-constexpr std::chrono::milliseconds kMaxRunTime{20};
+// A synchronous reader normally sleeps long before it has used this much CPU time.
+constexpr std::chrono::microseconds kRunTimeBeforeProbe{500};
+
+// The submitter of an asynchronous read may never sleep.
+Result<std::optional<SystemCall>> wait_for_system_call(uint32_t thread_id,
+                                                       const std::function<bool()>& should_retry) {
+  std::optional<Result<UserModeProbe>> probe;
+  bool has_timed_out = false;
+  const auto call = read_system_call(thread_id, [&](std::chrono::nanoseconds run_time) {
+    if (!probe && run_time >= kRunTimeBeforeProbe) {
+      if (is_io_uring_worker(thread_id)) return false;
+      probe = UserModeProbe::start(thread_id);
+    }
+    if (!should_retry() || (probe && *probe && (*probe)->has_seen_user_mode())) return false;
+    has_timed_out = run_time >= kAddressSpaceTimeout;
+    return !has_timed_out;
+  });
+  if (has_timed_out) return make_error(EAGAIN);
+  return call;
+}
 
 bool is_vector_read(int number) {
   return number == SYS_readv || number == SYS_preadv || number == SYS_preadv2;
@@ -61,19 +82,19 @@ std::optional<uint64_t> find_file_offset(const ReadOrigin& origin, const SystemC
 
 }  // namespace
 
-std::optional<ReadCall> find_read_call(const ReadOrigin& origin,
-                                       const std::function<bool()>& should_retry) {
+Result<std::optional<ReadCall>> find_read_call(const ReadOrigin& origin,
+                                               const std::function<bool()>& should_retry) {
   const uint32_t thread_id = origin.thread_id;
   const std::optional<uint64_t> read_count = count_finished_reads(thread_id);
-  const std::optional<SystemCall> call = read_system_call(thread_id, kMaxRunTime, should_retry);
+  const std::optional<SystemCall> call = TRY(wait_for_system_call(thread_id, should_retry));
   const std::optional<uint64_t> offset = call ? find_file_offset(origin, *call) : std::nullopt;
   if (!read_count || !offset) return std::nullopt;
   return ReadCall{*call, *read_count, *offset};
 }
 
-bool is_call_in_progress(uint32_t thread_id, const ReadCall& call) {
+Result<bool> is_call_in_progress(uint32_t thread_id, const ReadCall& call) {
   return may_wait_for_reply(thread_id) &&
-         read_system_call(thread_id, kMaxRunTime) == call.system_call &&
+         TRY(wait_for_system_call(thread_id, [] { return true; })) == call.system_call &&
          count_finished_reads(thread_id) == call.sequence_number;
 }
 

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include "common/result.h"
 #include "frontend/caller/thread_status.h"
 
 namespace poolfs {
@@ -23,12 +24,14 @@ struct ReadOrigin {
   uint32_t stat_inode_number = 0;
 };
 
-// Returns the call on that file in which the thread sleeps. While the thread runs, this
-// waits until it sleeps, has evidently left the kernel, or `should_retry` returns false.
-std::optional<ReadCall> find_read_call(const ReadOrigin& origin,
-                                       const std::function<bool()>& should_retry = {});
+// While the thread runs, these two wait until it sleeps or has provably left the kernel. They fail
+// with EAGAIN if it uses kAddressSpaceTimeout of CPU time without either.
+//
+// Returns the call on that file in which the thread sleeps. `should_retry` can end the wait.
+Result<std::optional<ReadCall>> find_read_call(const ReadOrigin& origin,
+                                               const std::function<bool()>& should_retry);
 // True if the thread has been in `call` since it was found, and still waits for a reply.
-bool is_call_in_progress(uint32_t thread_id, const ReadCall& call);
+Result<bool> is_call_in_progress(uint32_t thread_id, const ReadCall& call);
 
 // The bytes of the file from `file_offset` up to `end_offset` go to `address`.
 struct BufferPart {

@@ -1,14 +1,12 @@
 #include "frontend/caller/syscall_inspection.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 #include <vector>
 
@@ -169,12 +167,6 @@ std::optional<RenameLookup> inspect_rename(uint32_t thread_id, const SystemCall&
   std::string target = read_last_name(thread_id, call.arguments[has_directories ? 3 : 1]);
   if (source.empty() || target.empty() || source == target) return std::nullopt;
   return RenameLookup{std::move(source), std::move(target), has_cached_entry};
-}
-
-bool is_io_uring_worker(uint32_t thread_id) {
-  std::string name;
-  std::getline(std::ifstream(fmt::format("/proc/{}/comm", thread_id)), name);
-  return name.starts_with("iou-");
 }
 
 }  // namespace

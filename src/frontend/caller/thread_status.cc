@@ -92,6 +92,10 @@ bool is_thread_runnable(uint32_t thread_id) {
   return state == 'R';
 }
 
+bool is_io_uring_worker(uint32_t thread_id) {
+  return read_thread_file(thread_id, "comm").starts_with("iou-");
+}
+
 bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
   std::istringstream groups = ThreadStatus(thread_id).read_field("Groups");
   for (uint32_t group = 0; groups >> group;) {
@@ -218,12 +222,16 @@ std::vector<ProcessMapping> find_memory_mappings(uint32_t thread_id, std::string
   return mappings;
 }
 
-std::optional<SystemCall> read_system_call(uint32_t thread_id,
-                                           std::chrono::nanoseconds max_run_time,
-                                           const std::function<bool()>& should_retry) {
+std::optional<SystemCall> read_system_call(uint32_t thread_id) {
+  return read_system_call(thread_id,
+                          [](auto run_time) { return run_time < std::chrono::seconds(1); });
+}
+
+std::optional<SystemCall> read_system_call(
+    uint32_t thread_id, const std::function<bool(std::chrono::nanoseconds)>& should_retry) {
   using namespace std::chrono_literals;
   // A pause of a virtual CPU is charged to its thread, as one increase of any size.
-  constexpr int kMinIncreaseCount = 4;
+  constexpr std::chrono::nanoseconds kMaxIncrease = 250ms;
   std::optional<std::chrono::nanoseconds> previous_run_time;
   std::chrono::nanoseconds counted_run_time{};
   std::string text;
@@ -233,10 +241,9 @@ std::optional<SystemCall> read_system_call(uint32_t thread_id,
     if (text != "running") break;
     // A request can arrive before its thread has gone to sleep.
     const std::chrono::nanoseconds run_time = read_run_time(thread_id);
-    counted_run_time +=
-        std::min(run_time - previous_run_time.value_or(run_time), max_run_time / kMinIncreaseCount);
+    counted_run_time += std::min(run_time - previous_run_time.value_or(run_time), kMaxIncrease);
     previous_run_time = run_time;
-    if (counted_run_time >= max_run_time || (should_retry && !should_retry())) return std::nullopt;
+    if (!should_retry(counted_run_time)) return std::nullopt;
     std::this_thread::sleep_for(backoff.take_delay());
   }
   char* position = text.data();

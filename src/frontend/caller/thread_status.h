@@ -18,6 +18,7 @@ namespace poolfs {
 bool is_proc_of_own_namespace();
 
 bool is_thread_runnable(uint32_t thread_id);
+bool is_io_uring_worker(uint32_t thread_id);
 
 // The thread waits for its reply, so its groups cannot change while they are read.
 bool has_supplementary_group(uint32_t thread_id, uint32_t gid);
@@ -84,10 +85,11 @@ struct SystemCall {
 };
 
 // Returns the system call in which the thread waits for its reply. Returns nothing if the daemon
-// may not trace the thread, if it is a worker of the kernel, or if it uses more than `max_run_time`
-// of CPU time without sleeping. `should_retry` can end that wait earlier.
+// may not trace the thread, if it is a worker of the kernel, or if `should_retry` returns false.
+// That is called while the thread runs, with the CPU time that it has used since the first call.
 std::optional<SystemCall> read_system_call(
-    uint32_t thread_id, std::chrono::nanoseconds max_run_time = std::chrono::seconds(1),
-    const std::function<bool()>& should_retry = {});
+    uint32_t thread_id, const std::function<bool(std::chrono::nanoseconds)>& should_retry);
+// Retries for one second of CPU time.
+std::optional<SystemCall> read_system_call(uint32_t thread_id);
 
 }  // namespace poolfs

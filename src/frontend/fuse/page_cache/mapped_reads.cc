@@ -17,6 +17,7 @@ using MappingScan = std::optional<Inspection<Mappings>>;
 
 struct MappedCall {
   ReadCall call;
+  uint64_t size = 0;
   std::vector<BufferPart> parts;  // Those inside shared mappings of this mount.
 };
 
@@ -36,8 +37,8 @@ std::vector<BufferPart> clip_parts(const std::vector<BufferPart>& parts, uint64_
 }
 
 // Returns no parts if `read` is outside `call`, or that has returned.
-std::vector<BufferPart> find_mapped_parts(const ReadOrigin& origin, const MappedReads::Read& read,
-                                          const ReadCall& call, const MappingScan& scan) {
+Result<MappedCall> find_mapped_parts(const ReadOrigin& origin, const MappedReads::Read& read,
+                                     const ReadCall& call, const MappingScan& scan) {
   if (read.offset < call.file_offset) return {};
   const std::vector<BufferPart> buffers = read_buffer_parts(origin.thread_id, call);
   if (buffers.empty() || read.offset + read.requested_size > buffers.back().end_offset) return {};
@@ -57,8 +58,8 @@ std::vector<BufferPart> find_mapped_parts(const ReadOrigin& origin, const Mapped
       if (first < end) parts.push_back({first, offset, offset + end - first});
     }
   }
-  if (!parts.empty() && !is_call_in_progress(origin.thread_id, call)) return {};
-  return parts;
+  if (!parts.empty() && !TRY(is_call_in_progress(origin.thread_id, call))) return {};
+  return MappedCall{call, buffers.back().end_offset - call.file_offset, std::move(parts)};
 }
 
 // The data of one READ, and the parts of the call's buffer that it covers.
@@ -97,7 +98,7 @@ struct BufferUpdate {
   int apply_update() const {
     if (is_too_short ||
         !std::ranges::all_of(stored_parts, std::bind_front(&BufferUpdate::has_data, this))) {
-      return is_call_in_progress(origin.thread_id, call) ? EAGAIN : 0;
+      return is_call_in_progress(origin.thread_id, call).value_or(true) ? EAGAIN : 0;
     }
     return std::ranges::all_of(new_parts, std::bind_front(&BufferUpdate::store_part, this))
                ? 0
@@ -164,10 +165,48 @@ class MappedReads::ThreadState {
     progress_.may_have_ended = true;
   }
 
+  Reply complete_read(const ReadOrigin& origin, const Read& read, Reply size,
+                      const MappedCall& mapped, const FileReader& read_file,
+                      const Request& request) {
+    const std::span<std::byte> buffer = request.reply_buffer.first(read.requested_size);
+    const std::scoped_lock lock(store_mutex_);
+    if (!select_call(mapped.call.sequence_number)) return size;
+    if (size) size = apply_snapshot(mapped, read_file, read.offset, buffer, *size);
+    const Result<void> update = update_buffer(origin, read, mapped, buffer.first(size.value_or(0)),
+                                              request.session_stop_source->get_token());
+    if (size) TRY(update);
+    return size;
+  }
+
+ private:
+  struct CallProgress {
+    uint64_t sequence_number = 0;
+    uint64_t stored_end_offset = 0;
+    bool may_have_ended = false;
+    std::optional<std::vector<std::byte>> snapshot{};
+  };
+
+  // Invariant 3. `buffer` has the `size` bytes of an earlier read at `offset`.
+  Result<size_t> apply_snapshot(const MappedCall& mapped, const FileReader& read_file,
+                                uint64_t offset, std::span<std::byte> buffer, size_t size) {
+    const size_t max_size = std::min<size_t>(mapped.size, kMaxPayloadSize);
+    const size_t start = offset - mapped.call.file_offset;
+    if (!progress_.snapshot) {
+      std::vector<std::byte> data(max_size);
+      data.resize(TRY(read_file(mapped.call.file_offset, data)));
+      progress_.snapshot = std::move(data);
+    }
+    const std::span<const std::byte> snapshot = *progress_.snapshot;
+    // A shorter snapshot has the end of the file, and so covers every READ.
+    if (snapshot.size() == max_size && start + buffer.size() > max_size) return size;
+    const auto remainder = snapshot.subspan(std::min(start, snapshot.size()));
+    size = std::min(remainder.size(), buffer.size());
+    std::ranges::copy(remainder.first(size), buffer.begin());
+    return size;
+  }
+
   Result<void> update_buffer(const ReadOrigin& origin, const Read& read, const MappedCall& mapped,
                              std::span<const std::byte> data, const std::stop_token& stop_token) {
-    const std::scoped_lock lock(store_mutex_);
-    if (!select_call(mapped.call.sequence_number)) return {};
     const uint64_t stored_end = progress_.stored_end_offset;
     // The call sends its READs one at a time, in the order of their offsets.
     if (!clip_parts(mapped.parts, stored_end, read.offset).empty()) return {};
@@ -187,13 +226,6 @@ class MappedReads::ThreadState {
     progress_.may_have_ended |= is_short || !result;
     return result;
   }
-
- private:
-  struct CallProgress {
-    uint64_t sequence_number = 0;
-    uint64_t stored_end_offset = 0;
-    bool may_have_ended = false;
-  };
 
   static bool does_thread_exist(uint32_t thread_id) {
     return kill(static_cast<pid_t>(thread_id), 0) == 0 || errno != ESRCH;
@@ -217,9 +249,9 @@ class MappedReads::ThreadState {
   CallProgress progress_;
 };
 
-Result<void> MappedReads::store_data(const Read& read, std::span<const std::byte> data,
-                                     uint64_t fault_count, const Request& request) {
-  if (read.thread_id == 0) return {};
+Reply MappedReads::complete_read(const Read& read, Reply size, const FileReader& read_file,
+                                 uint64_t fault_count, const Request& request) {
+  if (read.thread_id == 0) return size;
   std::unique_lock lock(mutex_);
   std::shared_ptr<ThreadState>& element = threads_[read.thread_id];
   if (!element) element = std::make_shared<ThreadState>();
@@ -229,20 +261,21 @@ Result<void> MappedReads::store_data(const Read& read, std::span<const std::byte
   // munmap() holds mmap_lock until a WRITE that is queued behind the asynchronous READs. So a READ
   // waits for the scan only if its thread is in a call that covers it.
   const MappingScan scan = thread->start_scan(origin, fault_count);
-  if (has_found_no_mapping(scan)) return {};
-  const auto find_mapped_call = [=] {
-    const auto call = find_read_call(origin, [&] { return !has_found_no_mapping(scan); });
-    if (!call) return MappedCall{};
+  if (has_found_no_mapping(scan)) return size;
+  const auto find_mapped_call = [=]() -> Result<MappedCall> {
+    const auto call = TRY(find_read_call(origin, [&] { return !has_found_no_mapping(scan); }));
+    if (!call) return {};
     thread->record_call(*call);
-    return MappedCall{*call, find_mapped_parts(origin, read, *call, scan)};
+    return find_mapped_parts(origin, read, *call, scan);
   };
   request.prepare_wait();
   const std::stop_token stop_token = request.session_stop_source->get_token();
   const Result<MappedCall> mapped =
-      run_inspection(kAddressSpaceTimeout, find_mapped_call, stop_token);
+      run_inspection(kAddressSpaceTimeout, find_mapped_call, stop_token)
+          .and_then([](Result<MappedCall> call) { return call; });
   if (!mapped) thread->end_latest_call();
-  if (TRY(mapped).parts.empty()) return {};
-  return thread->update_buffer(origin, read, *mapped, data, stop_token);
+  if (TRY(mapped).parts.empty()) return size;
+  return thread->complete_read(origin, read, std::move(size), *mapped, read_file, request);
 }
 
 void MappedReads::advance_tick() {

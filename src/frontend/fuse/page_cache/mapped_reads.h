@@ -20,7 +20,9 @@ namespace poolfs::fuse {
 // 1. Only the first READ that covers a byte of a call stores it, and none does after a short or
 //    failed READ, which may have ended the call. So the call still needs a reply during each store.
 // 2. The thread's READs within the call's range wait for that store, so the call cannot return.
-// 3. A later READ of the same bytes fails if its data differs, unless the call has returned.
+// 3. All READs within the call's first MiB get their data from one *snapshot*. That is taken during
+//    the call, and so after the thread's submissions and before any of these replies.
+// 4. Any other READ of stored bytes fails if its data differs, unless the call has returned.
 class MappedReads {
  public:
   struct Read {
@@ -29,13 +31,15 @@ class MappedReads {
     uint64_t offset = 0;
     uint64_t requested_size = 0;
   };
+  using FileReader = std::function<Result<size_t>(uint64_t offset, std::span<std::byte> buffer)>;
 
   explicit MappedReads(dev_t device_number) : device_number_(device_number) {}
 
-  // Must precede the reply to every direct READ. `data` is empty for one that has failed.
+  // Must precede the reply to every direct READ. `size` is its result, with the data in the reply
+  // buffer of `request`. May replace both by those of the snapshot, which `read_file` reads.
   // `fault_count` must change with every READ into a page that can take stores.
-  Result<void> store_data(const Read& read, std::span<const std::byte> data, uint64_t fault_count,
-                          const Request& request);
+  Reply complete_read(const Read& read, Reply size, const FileReader& read_file,
+                      uint64_t fault_count, const Request& request);
   // Forgets the threads, whose IDs can be reused.
   void advance_tick();
 

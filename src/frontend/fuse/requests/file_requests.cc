@@ -127,17 +127,18 @@ Reply PoolHandler::read_file(const RequestContext& context) {
   if (!handle.node) return handle.file.read(context.caller, arguments.offset, buffer);
   // Only a read into the page cache lacks a lock owner.
   if ((arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
+    const auto read_range = [&](uint64_t offset, std::span<std::byte> output) {
+      return handle.file.read(context.caller, offset, output);
+    };
     Reply size = handle.file_position_check.run_transfer(
         {context.request.header.pid, arguments.flags, arguments.offset, handle.file,
          context.request.prepare_wait},
-        [&] { return handle.file.read(context.caller, arguments.offset, buffer); });
+        [&] { return read_range(arguments.offset, buffer); });
     if (!file_cache_.has_mappings()) return size;
-    const Result<void> store = mapped_reads_.store_data(
+    return mapped_reads_.complete_read(
         {context.request.header.pid, handle.file.get_initial_attributes().serial_number,
          arguments.offset, arguments.size},
-        buffer.first(size.value_or(0)), file_cache_.get_fault_count(), context.request);
-    if (size) TRY(store);
-    return size;
+        std::move(size), read_range, file_cache_.get_fault_count(), context.request);
   }
   Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,
                                       context.request.prepare_wait);
