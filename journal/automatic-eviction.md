@@ -73,6 +73,17 @@ replaced each candidate that another had evicted by the next oldest, a few at a 
 
 The hosts still had up to a quarter of that small pool unreported, and the lower rate has not been divided between the throttle and the machine's load.
 
+## A small tree on a full pool
+
+An operation that found the pool full evicted 32 entries, then twice as many, but at most a sixth of its sample. Eight threads of an import do that at once, and one that
+loses its candidates to another takes the next ones. 560 entries of up to 1.2 MB were imported into a mapped pool of 192 MiB, which holds about 300, at a load of 110 on 32 cores:
+
+| Step | Entries kept |
+|---|---|
+| 32, doubling | 131 to 281 in 30 imports |
+| Below 4,096 entries, that in proportion to the tree (chosen) | 265 to 300 in 80 imports |
+| One evicting operation for each host | Not built. A waiter holds a writer that the evictor may need, and other hosts would still overlap |
+
 ## Scale
 
 `poolfs_library_bench eviction-scale --files N`, one mapped host whose records are 98% used, three runs of the first walk:

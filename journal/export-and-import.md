@@ -35,4 +35,4 @@ and the shuffling of names across directories were chosen by reasoning, and were
 ## A smaller pool
 
 An import of 40,000 entries with 312 MiB into 166 MiB of data blocks kept 149, 152 and 164 MiB in three runs. With only 560 entries, 2 of 21 runs on a mapped pool
-kept none. The probable cause is that each thread that finds the pool full evicts 32 entries, and doubles that if another thread has taken the space.
+kept none. Each thread that found the pool full evicted 32 entries or more; [that step is now smaller](automatic-eviction.md#a-small-tree-on-a-full-pool).

@@ -7,7 +7,7 @@
 namespace poolfs::test {
 
 // The environment of one machine: `base`, with an offset on each of its clocks.
-class SkewedEnvironment final : public Environment {
+class SkewedEnvironment : public Environment {
  public:
   SkewedEnvironment(Environment& base, std::chrono::nanoseconds skew)
       : base_(base), wall_offset_(skew.count()) {}

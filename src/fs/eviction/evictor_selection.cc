@@ -15,6 +15,9 @@ constexpr size_t kCandidatesPerEviction = 6;
 constexpr size_t kMinEvictionsPerSample = 64;
 constexpr size_t kMaxEvictionsPerSample = 1024;
 constexpr size_t kEvictionsPerHazardScan = 64;
+// An operation's step in a tree with fewer entries shrinks in proportion, since every writer of
+// every host may take one at the same time.
+constexpr size_t kFullStepEntryCount = 4096;
 // Other hosts may have taken all the oldest candidates of a sample.
 constexpr int kMaxFailedSampleCount = 3;
 
@@ -151,7 +154,11 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
       // Treat the sample as partial, which limits this step to its oldest part. The operation's
       // need is unknown, and `file_count` could empty a small tree.
       const bool is_complete = std::exchange(sample.is_complete, false);
-      const TreeUsage debt{.file_count = static_cast<int64_t>(file_count)};
+      const size_t entry_count = std::max<int64_t>(
+          std::ssize(sample.candidates), is_complete ? 0 : get_known_usage(*tree).file_count);
+      const size_t step_size =
+          divide_up(file_count * std::min(entry_count, kFullStepEntryCount), kFullStepEntryCount);
+      const TreeUsage debt{.file_count = static_cast<int64_t>(step_size)};
       const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, [&](const auto& part) {
         return evict_entries(volume_, stop_token, writer, tree->get_index(), part);
       }));

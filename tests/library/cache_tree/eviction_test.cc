@@ -1,8 +1,11 @@
+#include <future>
 #include <thread>
 
 #include "bench/library/observed_pool.h"
 #include "fs/eviction/pressure.h"
+#include "support/commands.h"
 #include "support/library_fixture.h"
+#include "support/skewed_environment.h"
 
 namespace poolfs::test {
 namespace {
@@ -168,6 +171,78 @@ TEST_P(EvictionTest, FloodGetsNoErrorAndLeavesOtherTreeComplete) {
   }
   run_maintenance();
   EXPECT_EQ(count_names("team"), 326);
+}
+
+TEST_P(EvictionTest, WriteToAFullPoolEvictsFewEntriesOfASmallTree) {
+  create_tree("cache", kPoolSize);
+  size_t max_entry_count = 0;
+  for (size_t index = 0; index < 2 * kPoolSize / kMiB; ++index) {
+    publish_entries(first_, "cache", 1, kMiB / 2);
+    max_entry_count = std::max(max_entry_count, count_names("cache"));
+    ASSERT_LE(max_entry_count - count_names("cache"), 4);
+  }
+}
+
+// Runs a hook whenever the thread "evictor" reads the clock, and sums the sleeps of each thread.
+class EvictorHookEnvironment final : public SkewedEnvironment {
+ public:
+  EvictorHookEnvironment() : SkewedEnvironment(get_system_environment(), {}) {}
+
+  void set_hook(std::function<void()> hook) {
+    const std::scoped_lock lock(mutex_);
+    hook_ = std::move(hook);
+  }
+  static std::chrono::nanoseconds& get_sleep_time() {
+    thread_local std::chrono::nanoseconds sleep_time{};
+    return sleep_time;
+  }
+
+  std::chrono::nanoseconds get_monotonic_time() override {
+    std::array<char, 16> name{};
+    pthread_getname_np(pthread_self(), name.data(), name.size());
+    if (std::string_view(name.data()) == "evictor") {
+      const std::scoped_lock lock(mutex_);
+      if (hook_) hook_();
+    }
+    return SkewedEnvironment::get_monotonic_time();
+  }
+  void sleep_for(std::chrono::nanoseconds duration) override {
+    get_sleep_time() += duration;
+    SkewedEnvironment::sleep_for(duration);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::function<void()> hook_;
+};
+
+// The evictor is blocked during each write of its hook, so only the limit ends the delay.
+TEST_P(EvictionTest, WriteIsDelayedOnlyWhileItsHostEvictsFromANearlyFullPool) {
+  constexpr std::chrono::milliseconds kMaxDelay{500};
+  create_tree("cache", kPoolSize);
+  const Usage blocks = REQUIRE(first_->get_space_usage({})).data_blocks;
+  publish_entries(first_, "cache",
+                  (blocks.capacity * 97 / 100 - blocks.used) * kBlockSize / kEntrySize);
+  create_tree("cache", kPoolSize);  // Counts the entries.
+  EvictorHookEnvironment environment;
+  std::promise<TestHost> joined_host;
+  const std::shared_future<TestHost> host = joined_host.get_future();
+  const auto measure_write_delay = [&] {
+    return std::async(std::launch::async,
+                      [&] {
+                        pthread_setname_np(pthread_self(), "writer");  // It has inherited a name.
+                        EXPECT_OK(host.get()->publish_file({}, kRootInode, "other", 0644, {}));
+                        return EvictorHookEnvironment::get_sleep_time();
+                      })
+        .get();
+  };
+  std::atomic<bool> was_delayed = false;
+  environment.set_hook([&] { was_delayed = was_delayed || measure_write_delay() >= kMaxDelay; });
+  joined_host.set_value(pool_->join_mapped_host({.environment = &environment}));
+  publish_entries(host.get(), "cache", 1, 0);
+  EXPECT_TRUE(wait_until([&] { return was_delayed.load(); }));
+  environment.set_hook({});
+  EXPECT_TRUE(wait_until([&] { return measure_write_delay().count() == 0; }));
 }
 
 TEST_P(EvictionTest, NewTreeGetsItsShareFromTheLargest) {
