@@ -52,6 +52,16 @@ A frozen entry that is linked or moved out stays frozen. EXDEV would make `mv` c
 
 Files that 72d6f97 froze stay frozen, and are evicted only if they are entries. The changelog has a command that replaces them by copies.
 
+## Eviction during a build
+
+The tests of build caches first evicted only between builds. Now two further builds run while a random sixteenth of the entries is evicted again and again.
+ccache, sccache, Gradle, `poolfs go-cache`, and Bazel with `--remote_download_all` give the right outputs.
+
+A `GOCACHE` directory passed its one run by luck. Go gives the compiler the path of a hit, so a `prune` from `-toolexec` ends the build with "could not import".
+Nothing tells a file system that a closed file is still needed, and a minimum age would only move the limit, and turn a flood into ENOSPC. So the manual states that condition.
+
+Gradle failed twice in nine runs with a `NullPointerException`, which I took for an effect of eviction. Its stack was in `listFileSystems`, which reads the mount table.
+
 ## Wrong guesses
 
 - **"The length of a name tells ccache from Git."** It does for ccache 4.7, with 31 base32hex digits. ccache 4.14 writes `xx/` and 38 hexadecimal digits, exactly as

@@ -17,6 +17,7 @@ tar -czf "$local_directory/sources.tar.gz" -C "$archive_directory" .
 tac "$archive_directory"/*.txt >"$local_directory/expected"
 
 bazel_major_version=$(get_bazel_major_version)
+download_options=()
 
 write_workspace() {
   cat >MODULE.bazel <<'MODULE'
@@ -53,6 +54,7 @@ build_and_compare() {
   local workspace=$local_directory/host$1 options=(--disk_cache="$2/bazel-cache")
   [[ ${BAZEL_CACHE:-} != http ]] ||
     options=(--remote_cache="${urls[$1]}/bazel-http" --remote_retries=0)
+  options+=("${download_options[@]}")
   mkdir "$workspace"
   cd "$workspace"
   write_workspace
@@ -72,6 +74,9 @@ check_hits() {
 }
 
 fill_cache_then_expect_hits build_and_compare check_hits
+# By default, Bazel fetches the outputs of a hit only when a later action needs them.
+download_options=(--remote_download_all)
+build_during_eviction build_and_compare
 # From version 9 on, each output base links to an extracted archive in the repository cache.
 for extracted in "$local_directory"/host?.output/external/*archive; do
   ((bazel_major_version < 9)) || [[ -L $extracted ]] || exit_with_error "$extracted is not in the pool"

@@ -30,6 +30,7 @@ check_hits() {
 
 for mode in directory remote ${urls[0]:+http}; do
   fill_cache_then_expect_hits build_project check_hits
+  build_during_eviction build_project
   # The next eviction must find entries of the next mode.
   rm -rf "${mounts[0]}"/{ccache,remote}
 done

@@ -44,14 +44,15 @@ sum_file_space() {
   tr '\n' '\0' | du --files0-from=- --total --block-size=1 | tail -1 | cut -f1
 }
 
-# Evicts about half of what `prune` is willing to evict, after using all files in a random order.
-evict_random_half() {
+# evict_random_part DIVISOR: evicts about 1 / DIVISOR of what `prune` is willing to evict, after
+# using all files in a random order.
+evict_random_part() {
   is_in_cache_tree || return 0
   local tree=${mounts[0]} total_size entry_size
   find "$tree" -type f -print0 | shuf -z | xargs -0 touch -a -c
   total_size=$(find "$tree" -type f,l | sum_file_space)
   entry_size=$("$POOLFS_BINARY" prune "$tree" --max-age 0 --dry-run | sed -n '\,^/,p' | sum_file_space)
-  "$POOLFS_BINARY" prune "$tree" --max-size "$((total_size - entry_size / 2))B"
+  "$POOLFS_BINARY" prune "$tree" --max-size "$((total_size - entry_size / $1))B"
 }
 
 # Until the script exits, evicts whatever has been unused for a random time below a second.
@@ -93,7 +94,7 @@ repeat_with_eviction() {
   for index in "${!mounts[@]}"; do
     run_on_hosts "$1" "$index"
     # A tool's daemon may still extend its log, and then the size target is not met.
-    evict_random_half >/dev/null || (($? == 1))
+    evict_random_part 2 >/dev/null || (($? == 1))
   done
 }
 
@@ -107,9 +108,26 @@ fill_cache_then_expect_hits() {
   run_on_hosts "$2" "${indices[-1]}"
   is_in_cache_tree || return 0
   local summary
-  summary=$(evict_random_half)
+  summary=$(evict_random_part 2)
   [[ $summary == "removed "[1-9]* ]] || exit_with_error "prune found no cache entry: $summary"
   run_on_hosts "$1" "${#mounts[@]}"
+}
+
+# build_during_eviction BUILD_FUNCTION: follows fill_cache_then_expect_hits. Two hosts build while
+# random entries are evicted, however recently they were used.
+build_during_eviction() {
+  is_in_cache_tree || return 0
+  local pid
+  run_on_hosts "$1" "$((${#mounts[@]} + 1))" "$((${#mounts[@]} + 2))" &
+  pid=$!
+  while kill -0 "$pid" 2>/dev/null; do
+    # It fails if a build removes a file that it has listed, or exceeds its size target.
+    evict_random_part 16 2>/dev/null || true
+    sleep "0.$((RANDOM % 10))"
+  done >"$HOME/eviction.log"
+  wait "$pid"
+  awk '/^removed / { count += $2 } END { print count + 0, "entries evicted during two builds" }' \
+    "$HOME/eviction.log"
 }
 
 source_count=25
@@ -173,6 +191,7 @@ run_bazel() {
 }
 
 # run_gradle URL ARGUMENT...: builds the project in the working directory, with its cache at URL.
+# Its file watcher parses the mount table, and can crash on the mounts of concurrent tests.
 run_gradle() {
   local credentials="credentials { username = 'any'; password = System.getenv('TOKEN') }"
   cat >settings.gradle <<SETTINGS
@@ -185,7 +204,7 @@ buildCache {
   }
 }
 SETTINGS
-  GRADLE_USER_HOME=$PWD.home gradle --no-daemon "${@:2}"
+  GRADLE_USER_HOME=$PWD.home gradle --no-daemon --no-watch-fs "${@:2}"
 }
 
 # configure_sccache PATH_PREFIX URL: URL names the cache tree /cache.

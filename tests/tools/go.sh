@@ -38,3 +38,5 @@ check_hits() {
 }
 
 fill_cache_then_expect_hits build_and_compare check_hits
+# Go opens a hit of GOCACHE again later, and fails if it is gone.
+[[ ${GO_CACHE:-} != http ]] || build_during_eviction build_and_compare

@@ -32,6 +32,6 @@ tasks.register('sum') {
 }
 GRADLE
 
-sum_parts() { GRADLE_USER_HOME=$2/gradle expect_output 390 gradle --no-daemon --offline --quiet sum; }
+sum_parts() { GRADLE_USER_HOME=$2/gradle expect_output 390 gradle --no-daemon --no-watch-fs --offline --quiet sum; }
 
 repeat_with_eviction sum_parts

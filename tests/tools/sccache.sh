@@ -27,3 +27,4 @@ check_hits() {
 }
 
 fill_cache_then_expect_hits build_project check_hits
+build_during_eviction build_project
