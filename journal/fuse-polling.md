@@ -34,6 +34,8 @@ The daemon polls only after a reply, so an idle mount does not poll. An involunt
 four polls in a row that find nothing, suspend polling for 1 ms, doubling up to 512 ms while that
 repeats. The cost on an idle machine is one CPU per saturated mount instead of half of one.
 
+The suspension later became 16 to 8,192 requests, which needs no clock and wastes fewer polls at a low rate; see [regression-check.md](regression-check.md#the-remedy).
+
 Only one thread waits on the device. The kernel wakes a sleeping reader for every request, even one
 that a polling thread takes, which would bring the wake-up back. A second thread starts when three
 requests in a row were already queued. The first version sent that thread straight back to standby,

@@ -26,7 +26,21 @@ At 93d3de6 a mount's median publish over loopback took a quarter longer than at 
 fast links. At 60891bc that difference was 2 to 5%, and the throughput against 75d226d was 0.99 over io_uring and 0.96 over `/dev/fuse`. So
 io_uring on loopback lost a quarter by the time of the deletions, and `/dev/fuse` misses the 3% by a point.
 
-## Against bc2c8dd: missed by 8%
+### Which deletion cost the quarter
+
+72d6f97 was built with a switch for each deleted mechanism. `bench/compare_versions.py tcp --cache-tree --rounds 3 --seconds 2`:
+
+| Throughput against 72d6f97 | io_uring | `/dev/fuse` |
+|---|---|---|
+| 72d6f97 without the path prefetch | 1.06 | |
+| 72d6f97 without the server's per-CPU loops | 0.77 | |
+| Without both | 0.78 | 1.06 |
+| 44d534b | 0.79 | 1.02 |
+
+The [per-CPU loops](transport-speed.md) explain all of it. They applied only to a mount on the server's own machine, which can map the pool instead, so they stay deleted.
+I had expected the prefetch to matter too, but on loopback its reads of `/proc` cost more than the round trip that it saved. The 4% of `/dev/fuse` did not reproduce.
+
+## Against bc2c8dd: first missed by 8%
 
 At 93d3de6, the publish p99 was 0.94 to 1.10 times that of bc2c8dd in three pairs, and 1.37 to 1.51 in three pairs while the hypervisor withheld CPUs.
 `strace` showed the same FUSE requests for each operation, and one frequent new system call. `HolderSlot::publish_generation`
@@ -44,6 +58,45 @@ One profile on a loaded machine had about 18% more time in the daemon's own code
 
 The lock stays. One mount could extend it for all others in each tick, but that needs a new word in the format, and a restored copy that lacks
 that mount's slot could go unnoticed. Hosts of a DAX device or of a memory server never make the call.
+
+### The remedy
+
+The daemon's own code took 51 µs for each operation instead of 33, of about 230 in all. No function stood out: every request wakes the daemon with cold caches, so a
+function that only forwards a call had 1.3 µs. Waking CPUs was 40% of the machine's busy time, and the kernel's copy of file data 8%.
+
+But the p99 is the median plus the transfer of a 1.1 MB object, and that copy ran at 1.6 GB/s, where the daemon's own `memmove` was three times as fast.
+The kernel copies each page with `rep movsb`. A loop of those on the test machine, an AMD Zen 3, in GB/s:
+
+| Page offset of source, destination | Cached | Uncached destination |
+|---|---|---|
+| 0, 0 | 50 | 10.7 |
+| 0, 16: a page-aligned reply into a large `malloc` | 2.9 | 2.1 |
+| 0, 32 | 48 | 10.7 |
+| 2,048, 16 (chosen) | 43 | 9.8 |
+| 2,048, 0 | 48 | 10.5 |
+
+An Intel Xeon had no slow case, so expect no gain from the offset there. The rows below are cumulative. They are medians of five or six runs of 3 s in random order, in µs:
+
+| `bench/compare_versions.py peak` | Hit p50 | Hit p99 | Publish p50 | Publish p99 (range) | Daemon CPU for each operation |
+|---|---|---|---|---|---|
+| bc2c8dd | 659 | 2,138 | 754 | 1,892 (1,819–2,048) | 210 |
+| 44d534b | 754 | 2,458 | 893 | 2,163 (2,130–2,327) | 246 |
+| The only reader tests for a backlog at every eighth request, and polling is suspended for a number of requests instead of a time | 725 | 2,343 | 860 | 2,048 (1,819–2,261) | 233 |
+| Payload buffers start at page offset 2,048 | 664 | 1,655 | 819 | 1,794 (1,622–1,982) | 209 |
+
+With 4 clients on each of 8 mounts in a closed loop, the offset and the new suspension raised 45,500 operations/s to 49,400, and the sampling to 51,000. With one client on each,
+27,300 became 26,900, the hit p99 fell from 1.8 to 1.1 ms, and the daemon's CPU time rose from 156 to 213 µs, since it polls more.
+
+| Not kept | Result at the peak |
+|---|---|
+| Polling without suspensions, for 80 or 300 µs | My first guess, since only 5% of the replies were followed by a poll. The publish p99 was 1.5 and 2.1 times that of bc2c8dd |
+| The same only after requests that usually have a successor | 1.6 to 1.8 times, and the closed loop fell by 40% |
+| No polling | 7 to 13 µs less CPU time, but the closed loop fell from 26,900 to 21,100 |
+| `SCHED_BATCH` for the readers | The best on idle CPUs: p99 1,475 (hit) and 1,614 (publish). With all 32 CPUs busy and 2,000 operations/s, the publish p99 rose from 8 to 18 ms, and build hosts are busy |
+| A time slice of 0.1 or 0.2 ms for the readers | No gain on idle CPUs. On busy ones, the p50 fell by a fifth, but the publish p99 rose from 8.1 to 9.4 ms |
+| A second reader before each reply above 200 kB | p99 1,704 and 1,778: no change |
+| `vmsplice` and `splice` for large replies | No change of the p50 or the CPU time |
+| Huge pages for the buffer, the heap or the code; a position-dependent executable | No gain in the p50 |
 
 ## Across the moves and renames
 

@@ -22,6 +22,15 @@ class MappedMemory {
     return memory;
   }
 
+  // Private memory that is resident only in the small pages that were touched.
+  static Result<MappedMemory> allocate_pages(size_t size) {
+    MappedMemory memory =
+        TRY(create(size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1,
+                   "cannot allocate a buffer"));
+    madvise(memory.get_address(), size, MADV_NOHUGEPAGE);
+    return memory;
+  }
+
   template <typename T = void>
   T* get_address() const {
     return static_cast<T*>(address_.get());

@@ -14,26 +14,30 @@ bool DevicePoller::has_request() const {
 }
 
 void DevicePoller::poll_for_request() {
-  const Clock::time_point start = Clock::now();
-  if (start < resume_time_) return;
+  if (remaining_suspension_length_ > 0) {
+    --remaining_suspension_length_;
+    return;
+  }
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
   const bool was_preempted = std::exchange(preemption_count_, usage.ru_nivcsw) != usage.ru_nivcsw;
-  if (was_preempted && poll_count_ > 0) return suspend_polling(start);
+  if (was_preempted && poll_count_ > 0) return suspend_polling();
   ++poll_count_;
-  while (Clock::now() < start + kPollTime) {
+  const Clock::time_point deadline = Clock::now() + kPollTime;
+  while (Clock::now() < deadline) {
     if (has_request()) {
       consecutive_miss_count_ = 0;
       return;
     }
   }
-  if (++consecutive_miss_count_ == kMaxConsecutiveMissCount) suspend_polling(start);
+  if (++consecutive_miss_count_ == kMaxConsecutiveMissCount) suspend_polling();
 }
 
-void DevicePoller::suspend_polling(Clock::time_point now) {
-  suspension_ = poll_count_ >= kRecoveryPollCount ? kMinSuspension
-                                                  : std::min(2 * suspension_, kMaxSuspension);
-  resume_time_ = now + suspension_;
+void DevicePoller::suspend_polling() {
+  suspension_length_ = poll_count_ >= kRecoveryPollCount
+                           ? kMinSuspensionLength
+                           : std::min(2 * suspension_length_, kMaxSuspensionLength);
+  remaining_suspension_length_ = suspension_length_;
   poll_count_ = 0;
   consecutive_miss_count_ = 0;
 }

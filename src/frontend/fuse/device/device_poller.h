@@ -21,17 +21,18 @@ class DevicePoller {
   using Clock = std::chrono::steady_clock;
 
   static constexpr std::chrono::microseconds kPollTime{80};
-  static constexpr std::chrono::milliseconds kMinSuspension{1};
-  static constexpr std::chrono::milliseconds kMaxSuspension{512};
+  // In requests, so that failed polls delay the same small fraction of them at any request rate.
+  static constexpr uint32_t kMinSuspensionLength = 16;
+  static constexpr uint32_t kMaxSuspensionLength = 8192;
   // Polls without a suspension, after which the next suspension is short again.
   static constexpr uint64_t kRecoveryPollCount = 256;
   static constexpr int kMaxConsecutiveMissCount = 4;
 
-  void suspend_polling(Clock::time_point now);
+  void suspend_polling();
 
   const int device_;
-  Clock::time_point resume_time_{};
-  std::chrono::milliseconds suspension_ = kMinSuspension;
+  uint32_t suspension_length_ = kMinSuspensionLength;
+  uint32_t remaining_suspension_length_ = 0;
   uint64_t poll_count_ = 0;  // Since the last suspension.
   int consecutive_miss_count_ = 0;
   int64_t preemption_count_ = 0;

@@ -13,6 +13,8 @@ namespace {
 // Consecutive requests that were already queued, after which another thread starts reading. One
 // program produces up to two: a RELEASE does not wait for its reply.
 constexpr int kBacklogThreshold = 3;
+// In requests. A test for a queued request is a system call, so the only reader samples the queue.
+constexpr uint64_t kBacklogSampleInterval = 8;
 constexpr std::chrono::seconds kStandbyTimeout{10};
 constexpr int kMaxRemoteReaderCount = 16;
 // Beside io_uring, each FORGET would make its sender wake a thread on another CPU. While the
@@ -105,9 +107,11 @@ class DeviceTransport final : public Transport {
     DevicePoller poller(device_);
     int backlog_length = 0;
     bool should_poll = false;
-    while (!threads_.is_stopping()) {
+    for (uint64_t iteration = 0; !threads_.is_stopping(); ++iteration) {
       threads_.set_exhausted(false);
-      backlog_length = !is_remote_ && poller.has_request() ? backlog_length + 1 : 0;
+      const bool should_test_queue = !is_remote_ && (backlog_length > 0 || reader_count_ > 0 ||
+                                                     iteration % kBacklogSampleInterval == 0);
+      backlog_length = should_test_queue && poller.has_request() ? backlog_length + 1 : 0;
       if (!try_become_reader(backlog_length > 0)) {
         if (!stand_by()) return;
         continue;

@@ -2,9 +2,10 @@
 
 #include <csignal>
 
+#include "common/bits.h"
+#include "common/os/mapped_memory.h"
 #include "frontend/caller/caller_inspection.h"
 #include "frontend/caller/read_call.h"
-#include "frontend/fuse/protocol/payload_buffer.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -112,14 +113,14 @@ struct BufferUpdate {
   std::vector<BufferPart> new_parts;
   bool is_too_short = false;  // It ends the file before bytes that an earlier READ has stored.
   std::vector<std::byte> data{};
-  std::shared_ptr<PayloadBuffer> source{};  // A copy of `data` that only the kernel reads.
+  std::shared_ptr<MappedMemory> source{};  // A copy of `data` that only the kernel reads.
 };
 
 Result<void> run_update(BufferUpdate update, std::span<const std::byte> data,
                         const std::stop_token& stop_token) {
   if (update.stored_parts.empty() && update.new_parts.empty() && !update.is_too_short) return {};
   const auto source =
-      std::make_shared<PayloadBuffer>(TRY(PayloadBuffer::allocate(kMaxPayloadSize)));
+      std::make_shared<MappedMemory>(TRY(MappedMemory::allocate_pages(kMaxPayloadSize)));
   std::ranges::copy(data, source->get_bytes().begin());
   update.data.assign(data.begin(), data.end());
   update.source = source;

@@ -81,7 +81,7 @@ Result<io_uring> set_up_ring(std::span<std::byte> memory) {
 }  // namespace
 
 Result<std::unique_ptr<Ring>> Ring::create(int device) {
-  PayloadBuffer queue_memory = TRY(PayloadBuffer::allocate(size_t{2} * getpagesize()));
+  MappedMemory queue_memory = TRY(MappedMemory::allocate_pages(size_t{2} * getpagesize()));
   const io_uring ring = TRY(set_up_ring(queue_memory.get_bytes()));
   return std::unique_ptr<Ring>(new Ring(ring, device, std::move(queue_memory)));
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/os/mapped_memory.h"
 #include "frontend/fuse/uring/ring_entry.h"
 
 namespace poolfs::fuse {
@@ -41,11 +42,11 @@ class Ring {
   }
 
  private:
-  Ring(const io_uring& ring, int device, PayloadBuffer queue_memory)
+  Ring(const io_uring& ring, int device, MappedMemory queue_memory)
       : ring_(ring), queue_memory_(std::move(queue_memory)), device_(device) {}
 
   io_uring ring_;
-  PayloadBuffer queue_memory_;
+  MappedMemory queue_memory_;
   const int device_;
   pid_t thread_id_ = 0;
 };
