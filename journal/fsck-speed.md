@@ -34,3 +34,21 @@ reserved units for units that are not reserved. Those two were not measured sepa
 Ten times the files take about twenty times as long, so this is not linear in practice. Sorting is now a third
 of the profile, and random accesses to the ownership bitmaps and the records, which no longer fit a cache, are
 27%.
+
+## Through a memory server
+
+On 48 hosts, 192,000 files [took 175 s](replication-on-machines.md). Each listing page, shard, shard table and extent node was a round trip, and each worker four.
+
+| option | verdict |
+|---|---|
+| Check the trees breadth-first | Not built: a page's check needs the results of its children, and an error must name its inode. |
+| Keep the scan of the line and page heaps in memory | Not built: it omits records, and one damaged word would fail many directories. |
+| Prefetch the trees of all inodes of a table scan, level by level | Chosen. The checks are unchanged, and load whatever the prefetch has skipped. A mapped pool needs none. |
+
+A remote scan also covers 16,384 buckets instead of 256, and a host record takes three batches. The three changes were measured only together, with
+64 directories of 8 KiB files in a pool of 2 GiB, and not on separate machines:
+
+| | before | after |
+|---|---|---|
+| Requests for 10,000 files | 3,683 | 297 |
+| 100,000 files over loopback, idle machine, one run | 1.31 s | 0.33 s |

@@ -9,7 +9,7 @@ Result<std::vector<Word>> CheckPass::copy_record(RecordReference reference,
   const PoolOffset offset = TRY(reference.locate(layout_));
   TRY(owner_counts_.claim_record(reference, category));
   std::vector<Word> storage(reference.get_size() / kWordSize);
-  TRY(connection_.read_bytes(offset, std::as_writable_bytes(std::span(storage))));
+  TRY(loader_.read_record(offset, storage));
   return storage;
 }
 
@@ -71,17 +71,16 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
 
 Result<void> CheckPass::account_shards(const InodeRecord& directory,
                                        OwnerCounts::Category category) {
-  const PoolOffset line = layout_.get_unit(Heap::kLine, directory.line);
-  const uint64_t table_value =
-      TRY(load_word(connection_, get_word_address(line, kShardTableWord))).value;
+  std::array<Word, kWordsPerLine> words;
+  TRY(loader_.load_words(layout_.get_unit(Heap::kLine, directory.line), words));
+  const uint64_t table_value = words[kShardTableWord].value;
   if (table_value == 0) return {};
   const auto storage = TRY(copy_record(RecordReference(table_value), category));
   InodeSummary& summary = inodes_[directory.number];
   for (const ShardTableEntry& shard :
        TRY(decode_shard_table(layout_, std::as_bytes(std::span(storage))))) {
     TRY(owner_counts_.claim_units(Heap::kLine, shard.line, 1, category));
-    std::array<Word, kWordsPerLine> words;
-    TRY(load_words(connection_, layout_.get_unit(Heap::kLine, shard.line), words));
+    TRY(loader_.load_words(layout_.get_unit(Heap::kLine, shard.line), words));
     const auto root = ShardRoot::decode(words[kShardRootWord].value);
     summary.shard_versions.push_back(TRY(decode_shard_version(words[kShardVersionWord].value)));
     summary.shard_entry_count += words[kShardEntryCountWord].value;
@@ -108,7 +107,7 @@ Result<PageHeader> CheckPass::account_page(InodeNumber directory, uint64_t page,
                                            OwnerCounts::Category category) {
   TRY(owner_counts_.claim_units(Heap::kPage, page, 1, category));
   std::array<Word, kWordsPerPage> words;
-  TRY(load_words(connection_, layout_.get_unit(Heap::kPage, page), words));
+  TRY(loader_.load_words(layout_.get_unit(Heap::kPage, page), words));
   PageHeader expected = expected_link;
   for (uint32_t slot = 0; slot < PageHeader::kSlotCount; ++slot) {
     const uint64_t value = words[slot + 1].value;

@@ -13,6 +13,7 @@
 #include <unordered_map>
 
 #include "admin/fsck/owner_counts.h"
+#include "admin/fsck/structure_loader.h"
 #include "image/image_reader.h"
 #include "overlay/key_hash.h"
 
@@ -34,7 +35,8 @@ class CheckPass {
         layout_(connection.get_layout()),
         image_(image),
         convert_record_(convert_record),
-        owner_counts_(layout_) {}
+        owner_counts_(layout_),
+        loader_(connection) {}
 
   // Fails only if the pool cannot be read.
   Result<void> run();
@@ -97,6 +99,7 @@ class CheckPass {
 
   // check_table.cc
   Result<void> scan_buckets(uint64_t first_bucket, uint64_t bucket_count);
+  Result<void> prefetch_inode_trees(std::span<const PoolOperation> record_reads);
   Result<void> check_slot(SlotIndex slot, uint64_t value, std::span<const std::byte> record);
   Result<void> account_entry(SlotIndex slot, uint64_t value, std::span<const std::byte> record);
   Result<void> account_name(const DecodedName& name, RecordReference reference);
@@ -132,6 +135,7 @@ class CheckPass {
   const ImageReader& image_;
   const RecordConverter& convert_record_;
   OwnerCounts owner_counts_;
+  StructureLoader loader_;
   std::vector<std::string> local_errors_;
   std::vector<std::string> global_errors_;
   CheckReport counts_;

@@ -8,7 +8,9 @@
 namespace poolfs {
 namespace {
 
-constexpr uint64_t kBucketsPerBatch = 256;
+constexpr uint64_t kMappedBucketsPerScan = 256;
+// The words of these buckets fill one batch.
+constexpr uint64_t kRemoteBucketsPerScan = kMaxBatchBytes / kWordSize / kWordsPerBucket;
 constexpr size_t kMaxErrorCount = 100;
 // Hosts keep reclaiming for a moment after their last request.
 constexpr std::chrono::seconds kIdleTimeout{4};
@@ -56,8 +58,10 @@ Result<void> CheckPass::run() {
                      [&] { return fmt::format("host record {}", host); }));
   }
   const uint64_t bucket_count = layout_.get_geometry().bucket_count;
-  for (uint64_t bucket = 0; bucket < bucket_count; bucket += kBucketsPerBatch) {
-    TRY(record_error(scan_buckets(bucket, std::min(bucket_count - bucket, kBucketsPerBatch)), true,
+  const uint64_t scan_length =
+      connection_.is_remote() ? kRemoteBucketsPerScan : kMappedBucketsPerScan;
+  for (uint64_t bucket = 0; bucket < bucket_count; bucket += scan_length) {
+    TRY(record_error(scan_buckets(bucket, std::min(bucket_count - bucket, scan_length)), true,
                      [&] { return fmt::format("table buckets from {}", bucket); }));
   }
   TRY(record_error(check_bucket_versions_and_keys(), false, [] { return "overlay table"; }));

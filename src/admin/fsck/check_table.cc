@@ -51,6 +51,7 @@ Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_coun
   std::vector<PoolOperation> batch = records.make_reads();
   batch.insert(batch.end(), comparisons.begin(), comparisons.end());
   TRY(connection_.execute_reads(batch));
+  if (connection_.is_remote()) TRY(prefetch_inode_trees(std::span(batch).first(slots.size())));
 
   for (size_t index = 0; index < slots.size(); ++index) {
     const PoolOperation& comparison = batch[slots.size() + index];
@@ -71,6 +72,16 @@ Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_coun
     }
   }
   return {};
+}
+
+Result<void> CheckPass::prefetch_inode_trees(std::span<const PoolOperation> record_reads) {
+  for (const PoolOperation& read : record_reads) {
+    const std::span<const std::byte> record = RecordBatch::get_record(read);
+    const Result<EntryKey> key = decode_key(record);
+    if (!key || key->kind != RecordKind::kInode) continue;
+    if (const auto inode = decode_inode(layout_, record)) loader_.add_inode(*inode);
+  }
+  return loader_.prefetch_trees();
 }
 
 Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
