@@ -14,6 +14,9 @@ inline std::vector<MountTransports> get_remote_transports() {
   return {{"tcp", "dev"}, {"tcp", "uring"}};
 }
 
+// With this argument of `cluster up`, no call ends because an outage has lasted too long.
+inline constexpr const char* kNoReconnectTimeout = "--mount-option=--reconnect-timeout=never";
+
 // Two hosts of one pool, mounted at `first_` and `second_`.
 class TwoMountTest : public MountTest {
  protected:

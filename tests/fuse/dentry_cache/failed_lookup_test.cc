@@ -85,7 +85,9 @@ POOLFS_INSTANTIATE_MOUNT_TEST(FailedLookupTest);
 // Without --allow-other, no permission check precedes the lookup, so the lookup is what fails.
 class SingleUserFailedLookupTest : public FailedLookupTest {
  protected:
-  TestClusterOptions get_cluster_options() override { return {.host_count = 1}; }
+  TestClusterOptions get_cluster_options() override {
+    return {.host_count = 1, .extra_arguments = {kNoReconnectTimeout}};
+  }
 };
 
 TEST_P(SingleUserFailedLookupTest, CallerThatIsKilledWhileTheDaemonIsPausedChangesNothing) {

@@ -200,7 +200,14 @@ TEST_P(DirectoryLockOrderTest, HostsGetTheLockInTheOrderOfTheirArrival) {
 
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(DirectoryLockOrderTest, get_pool_transports());
 
-using LockOutageTest = LockOrderTest;
+class LockOutageTest : public LockOrderTest {
+ protected:
+  TestClusterOptions get_cluster_options() override {
+    TestClusterOptions options = LockOrderTest::get_cluster_options();
+    options.extra_arguments.emplace_back(kNoReconnectTimeout);
+    return options;
+  }
+};
 
 TEST_P(LockOutageTest, SignalEndsOneWaitAndTheOtherSurvivesTheOutage) {
   auto holder = start_holder({first_ / "lock"});

@@ -211,6 +211,10 @@ POOLFS_INSTANTIATE_MOUNT_TEST_ON(SlowNetworkTest, get_remote_transports());
 
 class ServerOutageTest : public TwoMountTest {
  protected:
+  TestClusterOptions get_cluster_options() override {
+    return {.extra_arguments = {kNoReconnectTimeout}};
+  }
+
   // Returns once the process waits in mkdirat() for the killed server. It exits with 0 or the
   // errno.
   std::unique_ptr<ForkedProcess> start_caller(const std::string& name) {
