@@ -11,6 +11,8 @@ All times are from a shared 32-core virtual machine, at a load average between 1
 
 ## Guests
 
+These results are on the host's clock. [guest-clock.md](guest-clock.md) has its replacement.
+
 | Question | Tried | Result |
 |---|---|---|
 | Accelerator | KVM, selected if QEMU can create a virtual machine | The probe succeeded, but the nested KVM never ran a kernel: 6.1 printed nothing for 40 s, and 6.12 ended in "KVM internal error". The detection was removed |
