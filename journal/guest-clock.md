@@ -34,6 +34,10 @@ The first guess, that some emulated CPU feature was the cost, was wrong: QEMU's 
 
 With 6 guests at a load of about 140, all 638 cases passed on each kernel: in 1,026 s and 4,000 s of CPU time on 6.1, and in 1,245 s and 4,900 s on 6.12.
 
+A repetition on 6.12 found a real race: `msync` gave EIO in `StoresDuringACopyIntoThePageAreKept`. A write-back listed the host's own changes before it read the pool,
+so it took a write that committed in between for another host's. It now lists them after the read. The case itself did not fail in 40 further runs. Stores and `sync_file_range`
+beside ten `pwrite` calls, over TCP on Linux 7.3, gave EIO in 8 of 1,800 rounds before the fix, and in none of 1,800 after it.
+
 ## Costs
 
 - The two CPUs of a guest run in turn, so they interleave less finely than parallel ones. `ACCELERATOR=tcg,thread=multi` still runs them in parallel.

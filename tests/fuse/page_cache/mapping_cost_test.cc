@@ -103,7 +103,9 @@ TEST(WritableMappingTest, PagesBeyondTheCopyLimitAreSavedOrReported) {
   };
   File writer = REQUIRE(host.open("file", O_RDWR | O_CREAT));
   REQUIRE(write_string(writer, 0, cache));
-  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)), kMaxCopyCount);
+  fuse::WritableMapping mapping(
+      REQUIRE(host.open("file", O_RDWR)), [] { return std::vector<fuse::ByteRange>(); },
+      kMaxCopyCount);
   std::vector<std::byte> buffer(kMaxAtomicWriteSize);
   for (size_t offset = 0; offset < kSize; offset += buffer.size()) {
     REQUIRE(mapping.read_pages({}, offset, buffer, kSize));
@@ -118,6 +120,25 @@ TEST(WritableMappingTest, PagesBeyondTheCopyLimitAreSavedOrReported) {
   EXPECT_ERRNO(mapping.write_pages({}, 2 * kBlockSize, get_page(2)), EIO);
   EXPECT_TRUE(REQUIRE(host.read_file("file")) == expected);
   EXPECT_EQ(fuse::WritableMapping::get_copy_count(), kMaxCopyCount);
+}
+
+TEST(WritableMappingTest, LocalChangesDuringAWriteBackAreNoConflict) {
+  const TestPool pool(Backend::kMapped, {});
+  const TestHost host = pool.join_host();
+  File writer = REQUIRE(host.open("file", O_RDWR | O_CREAT));
+  REQUIRE(write_string(writer, 0, "...."));
+  // The change of byte 1 is in progress. That of byte 2 begins and commits right after the listing.
+  const auto list_local_changes = [&] {
+    REQUIRE(write_string(writer, 2, "c"));
+    return std::vector{fuse::ByteRange{1, 1}};
+  };
+  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)), list_local_changes);
+  std::vector<std::byte> page(kBlockSize);
+  page.resize(REQUIRE(mapping.read_pages({}, 0, page, 4)));
+  page[0] = std::byte{'a'};
+  REQUIRE(write_string(writer, 1, "b"));
+  EXPECT_OK(mapping.write_pages({}, 0, page));
+  EXPECT_EQ(REQUIRE(host.read_file("file")), "abc.");
 }
 
 }  // namespace

@@ -99,7 +99,8 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     // The file has become immutable. Loads still work, and a write-back fails.
     if (!writer && writer.error().code == EPERM) return read_without_copy();
     if (writer) writer->track_content_version(file.content_version);
-    file.mapping = std::make_unique<WritableMapping>(TRY(std::move(writer)));
+    file.mapping = std::make_unique<WritableMapping>(TRY(std::move(writer)),
+                                                     [&file] { return file.copy_local_changes(); });
     file.unlock_count = 0;
     file.has_mapping = true;
     if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;

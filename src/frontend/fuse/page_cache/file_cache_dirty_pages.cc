@@ -18,7 +18,6 @@ void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std
   const Caller caller{.stop_token = prepare_wait()};
   const auto result = lock_unless_aborted(file.mapping_mutex).and_then([&](auto) -> Result<void> {
     if (!file.mapping) return make_error(EIO, "the kernel wrote back a page that it never read");
-    file.mark_local_changes();
     return file.mapping->write_pages(caller, offset, data);
   });
   if (result) return;
@@ -45,7 +44,6 @@ Result<void> FileCache::flush_dirty_pages(FileNode& file, const PrepareWait& pre
     // A notification works even if no path leads to the mount.
     if (!snapshot) start_invalidation(file, kWholeFile);
     if (!snapshot || !file.mapping) break;
-    file.mark_local_changes();
     TRY(file.mapping->write_snapshot(caller, range->offset, *snapshot, update_count));
     offset = range->offset + std::max<uint64_t>(snapshot->size(), 1);
   }

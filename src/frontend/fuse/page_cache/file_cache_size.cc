@@ -41,7 +41,7 @@ Result<void> FileCache::refresh_size(FileNode& file, const PrepareWait& prepare_
   // This precedes supersede(), after which other requests take the size for current.
   if (file.has_pages() && !old_size.is_exactly(*kernel_size)) {
     const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-    if (file.mapping) file.mark_local_changes();
+    if (file.mapping) file.mapping->mark_local_changes();
     const uint64_t start = std::min(old_end, *kernel_size);
     const uint64_t page_start = start - start % kBlockSize;
     const uint64_t end = std::min(old_size.get_upper_bound(), *kernel_size);

@@ -75,12 +75,10 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::optional<ByteRange> find_mapped_range(uint64_t offset) const {
     return mapping ? mapping->find_next_range(offset) : std::nullopt;
   }
-  // Tells `mapping` of each LocalChange in progress. Needs `mapping_mutex`.
-  void mark_local_changes() {
-    std::unique_lock lock(cache_mutex_);
-    const std::vector<ByteRange> ranges = local_changes_;
-    lock.unlock();
-    for (const ByteRange range : ranges) mapping->mark_overwritten(range);
+  // Returns the range of each LocalChange in progress.
+  std::vector<ByteRange> copy_local_changes() {
+    const std::scoped_lock lock(cache_mutex_);
+    return local_changes_;
   }
 
   const uint64_t node_id;

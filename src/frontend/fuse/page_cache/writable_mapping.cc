@@ -135,6 +135,8 @@ Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offse
   std::vector<std::byte> content(round_up(data.size(), kBlockSize));
   file_.set_no_access_time(true);
   const size_t size = TRY(file_.read(caller, offset, content));
+  // This must follow the read, because a local change can begin and commit during it.
+  mark_local_changes();
   zero_bytes(std::span(content).subspan(size));
   copy_bytes(data, original);
   const size_t end = std::min(size, data.size());
@@ -259,6 +261,10 @@ void WritableMapping::mark_overwritten(ByteRange range) {
                 std::min(range.get_end(), offset + kBlockSize) - start, true);
     limit_copies();
   }
+}
+
+void WritableMapping::mark_local_changes() {
+  for (const ByteRange range : list_local_changes_()) mark_overwritten(range);
 }
 
 void WritableMapping::forget_pages(ByteRange range) {

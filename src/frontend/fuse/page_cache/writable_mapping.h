@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <functional>
 #include <list>
 #include <map>
 #include <optional>
@@ -36,10 +37,16 @@ inline constexpr ByteRange kWholeFile{0, INT64_MAX};
 // dirty page, the correct value is unknown: the write-back keeps that change, and fails with EIO.
 class WritableMapping {
  public:
+  // Returns the ranges that calls of this host are changing.
+  using ListLocalChanges = std::function<std::vector<ByteRange>()>;
+
   // While all mappings together have more than `max_copy_count` copies, this one replaces its
   // oldest by hashes. The stores into such a page are not saved if another host changes it.
-  explicit WritableMapping(File file, size_t max_copy_count = (size_t{256} << 20) / kBlockSize)
-      : file_(std::move(file)), max_copy_count_(max_copy_count) {}
+  WritableMapping(File file, ListLocalChanges list_local_changes,
+                  size_t max_copy_count = (size_t{256} << 20) / kBlockSize)
+      : file_(std::move(file)),
+        list_local_changes_(std::move(list_local_changes)),
+        max_copy_count_(max_copy_count) {}
   WritableMapping(const WritableMapping&) = delete;
   WritableMapping& operator=(const WritableMapping&) = delete;
   ~WritableMapping();
@@ -67,6 +74,8 @@ class WritableMapping {
   void mark_invalidated(ByteRange range);
   // For a change of `range` that is ordered after every store into the pages that are now cached.
   void mark_overwritten(ByteRange range);
+  // Calls mark_overwritten() for each change of this host that is in progress.
+  void mark_local_changes();
   // The kernel must have neither these pages nor a WRITE of them in progress.
   void forget_pages(ByteRange range);
   static size_t get_copy_count() { return copy_count_; }
@@ -111,6 +120,7 @@ class WritableMapping {
   static inline std::atomic<size_t> copy_count_ = 0;
 
   File file_;
+  const ListLocalChanges list_local_changes_;
   const size_t max_copy_count_;
   bool has_mapping_lock_ = false;
   std::optional<Error> mapping_lock_error_;
