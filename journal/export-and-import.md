@@ -32,6 +32,15 @@ also takes a `get_attributes()`.
 [The manual](../docs/export.md#cost) has the times. Ten times the input took 4 to 9 times as long. The thread counts (8 mapped, 64 remote), the batch sizes
 and the shuffling of names across directories were chosen by reasoning, and were not measured separately, nor over a real network.
 
+Small files through a memory server were ten times slower than on a mapped pool, and I suspected sequential round trips. But coalescing left only 0.6 requests for each file.
+The 64 threads contended for the one mutex of the host's word cache, which every loaded word takes. Each map of the metadata cache now has up to 64 shards.
+
+| Idle machine with 32 CPUs, loopback | One mutex | Shards |
+|---|---|---|
+| Import of 100,000 files of 8 KiB, one run | 16.0 s, with 452 s of system time | 4.2 s, with 27 s |
+| Their export | 5.5 s | 5.5 s |
+| One mount with 16 clients, operations/s in three runs | 11,300–11,400 | 11,700–12,100 |
+
 ## A smaller pool
 
 An import of 40,000 entries with 312 MiB into 166 MiB of data blocks kept 149, 152 and 164 MiB in three runs. With only 560 entries, 2 of 21 runs on a mapped pool

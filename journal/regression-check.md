@@ -96,6 +96,8 @@ With 4 clients on each of 8 mounts in a closed loop, the offset and the new susp
 | A time slice of 0.1 or 0.2 ms for the readers | No gain on idle CPUs. On busy ones, the p50 fell by a fifth, but the publish p99 rose from 8.1 to 9.4 ms |
 | A second reader before each reply above 200 kB | p99 1,704 and 1,778: no change |
 | `vmsplice` and `splice` for large replies | No change of the p50 or the CPU time |
+| Non-temporal stores for file data | Publish p99 1,851 against 1,802, in seven later runs |
+| No lock call in `publish_generation` | In those runs, 2% off each p50, and nothing off a p99 |
 | Huge pages for the buffer, the heap or the code; a position-dependent executable | No gain in the p50 |
 
 ## Across the moves and renames

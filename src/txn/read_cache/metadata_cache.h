@@ -38,11 +38,17 @@ struct CachedAbsence {
 template <typename Key, typename Value>
 class CacheMap {
  public:
-  CacheMap(size_t entry_count, size_t mean_entry_size) : log_(entry_count, mean_entry_size) {}
+  CacheMap(size_t entry_count, size_t mean_entry_size)
+      : shards_(std::clamp<size_t>(entry_count / kMinEntriesPerShard, 1, kMaxShardCount)) {
+    for (auto& shard : shards_) {
+      shard = std::make_unique<Shard>(entry_count / shards_.size(), mean_entry_size);
+    }
+  }
 
   std::optional<Value> find(const Key& key) {
-    const std::scoped_lock lock(mutex_);
-    auto bytes = log_.find_value(get_key_bytes(key));
+    Shard& shard = get_shard(key);
+    const std::scoped_lock lock(shard.mutex);
+    auto bytes = shard.log.find_value(get_key_bytes(key));
     if (!bytes) return std::nullopt;
     Value value;
     if constexpr (std::is_same_v<Value, CachedCopy>) {
@@ -55,24 +61,43 @@ class CacheMap {
   }
 
   void insert(const Key& key, const Value& value) {
-    const std::scoped_lock lock(mutex_);
+    Shard& shard = get_shard(key);
+    const std::scoped_lock lock(shard.mutex);
     if constexpr (std::is_same_v<Value, CachedCopy>) {
       const size_t size = sizeof(value.guard_address) + sizeof(value.guard) + value.bytes.size();
-      auto bytes = log_.allocate_value(get_key_bytes(key), size);
+      auto bytes = shard.log.allocate_value(get_key_bytes(key), size);
       bytes = copy_bytes(get_bytes(value.guard_address), bytes);
       bytes = copy_bytes(get_bytes(value.guard), bytes);
       copy_bytes(value.bytes, bytes);
     } else {
-      copy_bytes(get_bytes(value), log_.allocate_value(get_key_bytes(key), sizeof(value)));
+      copy_bytes(get_bytes(value), shard.log.allocate_value(get_key_bytes(key), sizeof(value)));
     }
   }
 
   void erase(const Key& key) {
-    const std::scoped_lock lock(mutex_);
-    log_.erase_key(get_key_bytes(key));
+    Shard& shard = get_shard(key);
+    const std::scoped_lock lock(shard.mutex);
+    shard.log.erase_key(get_key_bytes(key));
   }
 
  private:
+  // Every word of every transaction takes a lock, so threads would convoy on a single one.
+  static constexpr size_t kMaxShardCount = 64;
+  static constexpr size_t kMinEntriesPerShard = 1024;
+
+  struct alignas(64) Shard {
+    Shard(size_t entry_count, size_t mean_entry_size) : log(entry_count, mean_entry_size) {}
+
+    std::mutex mutex;
+    CircularCache log;
+  };
+
+  Shard& get_shard(const Key& key) {
+    // Fibonacci hashing, since std::hash of an offset is the identity.
+    const uint64_t hash = std::hash<Key>()(key) * 0x9e3779b97f4a7c15;
+    return *shards_[(hash >> 32) * shards_.size() >> 32];
+  }
+
   static std::span<const std::byte> get_key_bytes(const Key& key) {
     if constexpr (std::is_same_v<Key, std::string>) {
       return std::as_bytes(std::span(key));
@@ -87,8 +112,7 @@ class CacheMap {
     return bytes.subspan(sizeof(field));
   }
 
-  std::mutex mutex_;
-  CircularCache log_;
+  std::vector<std::unique_ptr<Shard>> shards_;
 };
 
 // Only a remote host keeps these: a mapped host reads the pool as fast as its own memory.
