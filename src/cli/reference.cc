@@ -27,7 +27,7 @@ OptionReference describe_option(const CLI::Option& option) {
   if (option.get_positional()) {
     if (!choices.empty()) reference.description += ": " + choices;
   } else if (option.get_items_expected_max() > 0) {
-    const size_t name_end = type.find(':', type.starts_with("HOST:PORT") ? 5 : 0);
+    const size_t name_end = type.find(':', type.starts_with("HOST") ? type.find("PORT") : 0);
     reference.value = choices.empty() ? type.substr(0, name_end) : choices;
   }
   if (!option.get_default_str().empty()) {

@@ -2,10 +2,9 @@
 
 #include <dlfcn.h>
 #include <malloc.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
-
-#include <csignal>
 
 #include "common/os/descriptor_limit.h"
 #include "common/thread/interruptible_sleep.h"
@@ -29,7 +28,8 @@ void prepare_daemon_process() {
   // The daemon's calls on its own mount must reach the kernel. This disables `poolfs run`'s
   // library.
   std::ignore = dlsym(RTLD_NEXT, "open");
-  const sigset_t signals = get_termination_signals();
+  sigset_t signals = get_termination_signals();
+  sigaddset(&signals, kRetirementSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   mallopt(M_ARENA_MAX, kMaxMallocArenaCount);
   // The default limit suffices unless there are hundreds of threads.
@@ -49,11 +49,25 @@ std::jthread watch_termination_signals(std::function<void()> action) {
   });
 }
 
-Result<FileDescriptor> open_termination_event() {
-  const sigset_t signals = get_termination_signals();
+Result<FileDescriptor> open_termination_event(bool includes_retirement) {
+  sigset_t signals = get_termination_signals();
+  if (includes_retirement) sigaddset(&signals, kRetirementSignal);
   FileDescriptor event(signalfd(-1, &signals, SFD_CLOEXEC));
   if (!event.is_valid()) return make_system_error("signalfd");
   return event;
+}
+
+bool wait_for_event(const FileDescriptor& event, std::chrono::milliseconds timeout) {
+  pollfd request{.fd = event.get(), .events = POLLIN, .revents = 0};
+  return poll(&request, 1, static_cast<int>(timeout.count())) > 0;
+}
+
+bool take_retirement_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, kRetirementSignal);
+  const timespec timeout{};
+  return sigtimedwait(&signals, nullptr, &timeout) == kRetirementSignal;
 }
 
 }  // namespace poolfs

@@ -4,6 +4,7 @@
 
 #include "common/net/socket_address.h"
 #include "daemon/daemon_process.h"
+#include "daemon/predecessor.h"
 
 namespace poolfs {
 namespace {
@@ -52,7 +53,17 @@ Result<std::unique_ptr<MountDaemon>> MountDaemon::start(const std::string& pool_
 
 Result<void> MountDaemon::wait_for_end() {
   const FileDescriptor termination_event = TRY(open_termination_event());
-  session_->wait_for_end(termination_event.get());
+  session_->wait_for_end(TRY(open_termination_event(true)).get());
+  if (take_retirement_signal()) {
+    monitor_->stop_endpoint();
+    for (const auto& server : http_servers_) server->stop_accepting();
+    spdlog::info("replaced on {:?}; serving the remaining bind mounts and HTTP connections",
+                 mount_point_.native());
+    session_->wait_for_end(termination_event.get());
+    while (!wait_for_event(termination_event, std::chrono::seconds(1)) &&
+           http_statistics_.connection_count > 0) {
+    }
+  }
   spdlog::info("unmounting {:?}", mount_point_.native());
   file_system_->begin_leave();
   return {};
@@ -61,7 +72,11 @@ Result<void> MountDaemon::wait_for_end() {
 Result<void> MountDaemon::start_components(const std::string& pool_location,
                                            const PoolOptions& pool_options) {
   if (options_.mount_options.should_allow_idmap) TRY(check_mount_id_map_support());
-  mount_point_ = TRY(fuse::prepare_mount_point(options_.mount_point, options_.mount_options));
+  std::optional<Predecessor> predecessor;
+  if (options_.should_replace) predecessor = TRY(Predecessor::claim_mount(options_.mount_point));
+  mount_point_ = predecessor
+                     ? predecessor->get_mount_point()
+                     : TRY(fuse::prepare_mount_point(options_.mount_point, options_.mount_options));
   auto http_listeners = TRY(open_http_listeners(options_, mount_point_));
   // Each step of the startup may wait for a memory server.
   auto join_watcher = watch_termination_signals([&] {
@@ -81,7 +96,12 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   // The transport comes first, since the pool keeps only the start of a long description.
   TRY(monitor_->set_description(
       fmt::format("{} on {}, version {}", transport, mount_point_.native(), POOLFS_VERSION)));
+  if (predecessor) {
+    TRY(predecessor->wait_until_unused(options_.replace_timeout));
+    TRY(mount_->attach_beneath());
+  }
   TRY(start_http_servers(std::move(http_listeners)));
+  if (predecessor) TRY(predecessor->retire_daemon());
   spdlog::info("mounted {:?} on {:?} as host {}, over {}", pool_location, mount_point_.native(),
                file_system_->get_host_index(), transport);
   return {};
@@ -90,7 +110,9 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
 // A request passes through the handlers in the reverse order of their construction.
 Result<void> MountDaemon::start_fuse_session(const Attributes& root) {
   const fuse::KernelMountOptions& mount_options = options_.mount_options;
-  mount_ = TRY(fuse::KernelMount::create(mount_point_, mount_options));
+  mount_ =
+      TRY(options_.should_replace ? fuse::KernelMount::create_detached(mount_point_, mount_options)
+                                  : fuse::KernelMount::create(mount_point_, mount_options));
   pool_handler_.emplace(*file_system_, root, *mount_);
   run_service_.emplace(
       *file_system_, *pool_handler_,

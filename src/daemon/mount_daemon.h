@@ -19,6 +19,8 @@ struct MountDaemonOptions {
   fuse::KernelMountOptions mount_options;
   fuse::TransportChoice transport = fuse::TransportChoice::kAutomatic;
   uint64_t content_cache_size = uint64_t{512} << 20;
+  bool should_replace = false;
+  std::chrono::milliseconds replace_timeout = std::chrono::minutes(1);
   // An empty address turns each of these off.
   std::string metrics_address;
   http::Options http_options;

@@ -23,6 +23,7 @@ class MountMonitor {
   void add_metric_sources(MetricSources sources) {
     if (endpoint_) endpoint_->add_sources(std::move(sources));
   }
+  void stop_endpoint() { endpoint_.reset(); }
   ErrorCounts& get_error_counts() { return errors_; }
   // Like FileSystem::set_description(). Each later sample appends the counts of serious errors.
   Result<void> set_description(const std::string& description);

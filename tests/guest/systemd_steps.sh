@@ -172,6 +172,25 @@ check_daemon_restart() {
   wait_until has_host_count 2
 }
 
+# The bind mount stands for a container. The unit outlives the daemon that it has started with.
+check_reload() {
+  local old_pid new_pid
+  old_pid=$(get_main_pid poolfs-mount@tcp)
+  mkdir /mnt/unit-tcp/job /mnt/container
+  mount --bind /mnt/unit-tcp/job /mnt/container
+  assert_success systemctl reload poolfs-mount@tcp
+  assert_success has_new_main_pid poolfs-mount@tcp "$old_pid"
+  new_pid=$(get_main_pid poolfs-mount@tcp)
+  echo content >/mnt/container/file
+  umount /mnt/container
+  wait_until test ! -e "/proc/$old_pid"
+  assert_success test "$(get_main_pid poolfs-mount@tcp)" = "$new_pid"
+  assert_success test "$(</mnt/unit-tcp/job/file)" = content
+  kill -KILL "$new_pid"
+  wait_until has_new_main_pid poolfs-mount@tcp "$new_pid"
+  wait_until is_pool_mounted /mnt/unit-tcp
+}
+
 check_unmounted_pool() {
   wait_until test -e /sys/bus/dax/drivers/device_dax/dax0.0
   assert_success has_host_count 0

@@ -142,6 +142,13 @@ void define_mount(CLI::App& program) {
       ->required();
   command.add_flag("--foreground", arguments->is_foreground,
                    "Do not detach, and log to stderr instead of syslog");
+  CLI::Option* replace =
+      command.add_flag("--replace", arguments->daemon.should_replace,
+                       "Take the mount point and the listeners over from the running daemon, which "
+                       "serves its bind mounts until they end. Needs root and Linux 6.5");
+  add_duration_option(command, "--replace-timeout", arguments->daemon.replace_timeout,
+                      "How long to wait for an instant at which no program uses the mount point")
+      ->needs(replace);
   CLI::Option* allow_other =
       command.add_flag("--allow-other", arguments->daemon.mount_options.should_allow_other,
                        "Let all users use the mount, subject to file permissions");

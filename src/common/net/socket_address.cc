@@ -7,9 +7,15 @@
 #include <array>
 #include <charconv>
 #include <cstring>
+#include <map>
 #include <memory>
 
 namespace poolfs {
+namespace {
+
+std::map<std::string, FileDescriptor> inherited_listeners;  // By address.
+
+}  // namespace
 
 std::string remove_port(std::string_view address) {
   return std::string(address.ends_with(']') ? address : address.substr(0, address.rfind(':')));
@@ -91,7 +97,21 @@ Result<FileDescriptor> bind_socket(SocketAddress& address) {
   return listener;
 }
 
+void add_inherited_listener(FileDescriptor listener) {
+  SocketAddress address;
+  getsockname(listener.get(), address.get_pointer(), &address.size);
+  inherited_listeners[address.format_text()] = std::move(listener);
+}
+
+void shut_down_inherited_listeners() {
+  for (const auto& [address, listener] : inherited_listeners) shutdown(listener.get(), SHUT_RDWR);
+  inherited_listeners.clear();
+}
+
 Result<FileDescriptor> open_listener(SocketAddress& address) {
+  if (auto inherited = inherited_listeners.extract(address.format_text())) {
+    return std::move(inherited.mapped());
+  }
   FileDescriptor listener = TRY(bind_socket(address));
   if (listen(listener.get(), SOMAXCONN) == 0) return listener;
   return make_system_error("cannot listen on " + address.format_text());

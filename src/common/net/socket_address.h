@@ -43,6 +43,10 @@ Result<std::vector<SocketAddress>> resolve_address(std::string_view text);
 // TCP_NODELAY.
 Result<FileDescriptor> bind_socket(SocketAddress& address);
 Result<FileDescriptor> open_listener(SocketAddress& address);
+// Has open_listener() return another process's `listener` for its address. Not thread-safe.
+void add_inherited_listener(FileDescriptor listener);
+// Makes those that open_listener() has not returned refuse connections, in every process.
+void shut_down_inherited_listeners();
 
 template <typename T>
 Result<void> set_socket_option(int socket, int level, int option, const T& value) {

@@ -39,6 +39,12 @@ void ProcessHandle::send_signal(int signal_number) const {
   syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0);
 }
 
+Result<FileDescriptor> ProcessHandle::copy_descriptor(int descriptor) const {
+  FileDescriptor copy(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0)));
+  if (!copy.is_valid()) return make_system_error("pidfd_getfd");
+  return copy;
+}
+
 bool ProcessHandle::wait_for_exit(std::chrono::milliseconds timeout) const {
   pollfd exit_event{.fd = pidfd_.get(), .events = POLLIN, .revents = 0};
   const auto timeout_ms = static_cast<int>(std::clamp<int64_t>(timeout.count(), 0, INT_MAX));

@@ -25,6 +25,8 @@ class ProcessHandle {
   static Result<ProcessHandle> open(pid_t pid);
 
   void send_signal(int signal_number) const;
+  // Needs the permission to trace the process.
+  Result<FileDescriptor> copy_descriptor(int descriptor) const;
   // Returns false if the process is still running after `timeout`.
   bool wait_for_exit(std::chrono::milliseconds timeout) const;
 

@@ -10,6 +10,7 @@
 #include "frontend/fuse/page_cache/file_cache.h"
 #include "frontend/fuse/page_cache/mapped_reads.h"
 #include "frontend/fuse/protocol/request.h"
+#include "frontend/fuse/requests/successor_claim.h"
 #include "frontend/fuse/session/kernel_mount.h"
 #include "frontend/fuse/session/remount_monitor.h"
 #include "frontend/fuse/tables/handle_table.h"
@@ -183,6 +184,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   ClosingTasks closing_tasks_{file_system_};
   WriteTokens write_tokens_;
   RetryInodeReferences retry_inode_references_;
+  SuccessorClaim successor_claim_;
   RemountMonitor remount_monitor_;
   const size_t max_idle_node_count_;
   std::jthread housekeeping_thread_;

@@ -75,6 +75,10 @@ Server::~Server() {
   if (daemon_ != nullptr) MHD_stop_daemon(daemon_);
 }
 
+void Server::stop_accepting() {
+  if (is_accepting_.exchange(false)) unused_listener_.reset(MHD_quiesce_daemon(daemon_));
+}
+
 void Server::track_connection(void* server, MHD_Connection* connection, void** state,
                               MHD_ConnectionNotificationCode event) {
   Server& self = *static_cast<Server*>(server);
@@ -112,6 +116,8 @@ MHD_Result Server::handle_request(void* server, MHD_Connection* connection, cons
   const Response response = exchange->make_response();
   self.statistics_.record_response(exchange->get_method(), response,
                                    std::chrono::steady_clock::now() - exchange->get_start_time());
+  if (!self.is_accepting_)
+    MHD_add_response_header(response.body.get(), MHD_HTTP_HEADER_CONNECTION, "close");
   const bool is_miss =
       should_miss_on_outage && response.status == MHD_HTTP_SERVICE_UNAVAILABLE &&
       (exchange->get_method() == Method::kGet || exchange->get_method() == Method::kHead);

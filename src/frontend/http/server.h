@@ -33,6 +33,9 @@ class Server {
   // Interrupts the requests in progress.
   ~Server();
 
+  // Leaves new connections to another process, and closes each open one after its next response.
+  void stop_accepting();
+
  private:
   Server(const Listener& listener, FileSystem& file_system, Statistics& statistics);
 
@@ -53,6 +56,8 @@ class Server {
   AdmissionQueue change_queue_{kChangeSlotCount, statistics_.queued_count};
   std::stop_source stop_source_;
   MHD_Daemon* daemon_ = nullptr;
+  std::atomic<bool> is_accepting_ = true;
+  FileDescriptor unused_listener_;  // It must outlive `daemon_`.
 };
 
 }  // namespace poolfs::http

@@ -54,6 +54,14 @@ union EntryStateArguments {
   EntryState reply;
 };
 
+// What a daemon tells the one that replaces it, which may be of a later version.
+struct DaemonInfo {
+  int32_t pid = 0;
+  int32_t successor_pid = 0;  // Both are of the answering daemon's PID namespace.
+  uint32_t listener_count = 0;
+  std::array<int32_t, 13> listeners{};  // Its descriptors of listening TCP sockets.
+};
+
 // The kernel leaves the permission checks of the `system.` namespace to the file system.
 inline constexpr const char* kWriteTokenAttribute = "system.poolfs.write_token";
 
@@ -61,6 +69,8 @@ inline constexpr const char* kWriteTokenAttribute = "system.poolfs.write_token";
 inline constexpr unsigned kIoctlType = 0xB9;
 inline constexpr unsigned kSpaceUsageIoctl = _IOR(kIoctlType, 3, SpaceUsage);
 inline constexpr unsigned kEntryStateIoctl = _IOWR(kIoctlType, 16, EntryStateArguments);
+// Only for root. Fails with EALREADY while the process of an earlier call exists.
+inline constexpr unsigned kClaimMountIoctl = _IOR(kIoctlType, 64, DaemonInfo);
 // These fail with ENOKEY unless their write token is registered.
 inline constexpr unsigned kPinIoctl = _IOW(kIoctlType, 7, ControlArguments);
 inline constexpr unsigned kConditionalUnlinkIoctl = _IOW(kIoctlType, 8, ControlArguments);

@@ -9,6 +9,8 @@
 #include <charconv>
 #include <fstream>
 
+#include "common/os/child_process.h"
+
 namespace poolfs::fuse {
 namespace {
 
@@ -42,7 +44,8 @@ Result<struct statx> get_cached_status(int directory, const std::string& name) {
 }  // namespace
 
 LoopbackClient::LoopbackClient(const KernelMount& mount)
-    : state_(std::make_shared<State>(State{mount.get_mount_point(), mount.get_device_number()})) {}
+    : state_(std::make_shared<State>(
+          State{mount.get_mount_point(), mount.get_device_number(), mount.get_device()})) {}
 
 Result<FileDescriptor> LoopbackClient::State::open_child(int directory,
                                                          const std::string& name) const {
@@ -55,7 +58,14 @@ Result<FileDescriptor> LoopbackClient::State::open_child(int directory,
 
 Result<FileDescriptor> LoopbackClient::State::open_root() const {
   if (private_root >= 0) return FileDescriptor(dup(private_root));
-  return open_child(AT_FDCWD, TRY(find_mount_point(mount_point, device_number)));
+  Result<FileDescriptor> root =
+      find_mount_point(mount_point, device_number).and_then([this](const auto& path) {
+        return open_child(AT_FDCWD, path);
+      });
+  if (root || geteuid() != 0) return root;
+  // Bind mounts can outlast the mount point, as those of a replaced daemon do.
+  const ProcessHandle process = TRY(ProcessHandle::open(getpid()));
+  return open_private_mount(TRY(process.copy_descriptor(device)).get());
 }
 
 Result<FileDescriptor> LoopbackClient::State::open_path(const DirectoryPath& path) const {
@@ -226,12 +236,12 @@ void LoopbackClient::close_file(uint64_t node_id) {
 // Each reconfiguration shrinks the superblock's entry cache. This one changes no option.
 void LoopbackClient::drop_unused_entries() {
   if (!shrinking_thread_) shrinking_thread_.emplace("fuse-shrink", -1);
-  shrinking_thread_->start_task(
-      [state = State{state_->mount_point, state_->device_number}]() -> Result<void> {
-        const FileDescriptor context(fspick(TRY(state.open_root()).get(), "", FSPICK_EMPTY_PATH));
-        fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);
-        return {};
-      });
+  shrinking_thread_->start_task([state = State{state_->mount_point, state_->device_number,
+                                               state_->device}]() -> Result<void> {
+    const FileDescriptor context(fspick(TRY(state.open_root()).get(), "", FSPICK_EMPTY_PATH));
+    fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);
+    return {};
+  });
 }
 
 }  // namespace poolfs::fuse

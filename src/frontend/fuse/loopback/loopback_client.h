@@ -15,8 +15,8 @@ namespace poolfs::fuse {
 using DirectoryPath = std::vector<std::string>;
 
 // Makes system calls on the daemon's own mount, for the kernel state that no notification can
-// change. A call fails if no path leads to the root of the mount. It also fails after 2 s,
-// since the request that waits for it may hold a kernel lock that it needs. Thread-safe.
+// change. Except for root, a call fails if no path leads to the root of the mount. It also fails
+// after 2 s, since the request that waits for it may hold a kernel lock that it needs. Thread-safe.
 class LoopbackClient {
  public:
   // The hidden directory in which the calls look up nodes. No program can hold its lock, which a
@@ -85,6 +85,7 @@ class LoopbackClient {
 
     const std::filesystem::path mount_point;
     const dev_t device_number;
+    const int device;  // In the descriptor table of the main thread.
     boost::container::flat_map<uint64_t, int> descriptors{};
     // The root of a detached copy of the mount, or -1. A descriptor in it does not make `umount`
     // fail, but delays the daemon's end, so the copy ends with the last of `descriptors`.

@@ -70,6 +70,11 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
       return context.request.write_reply(
           fuse_ioctl_out{},
           TRY(load_entry_state(file_system_, context.caller, directory, get_name(arguments))));
+    case kClaimMountIoctl:
+      if (context.caller.uid != 0 || context.request.id_map != nullptr) return make_error(EPERM);
+      return context.request.write_reply(
+          fuse_ioctl_out{},
+          TRY(successor_claim_.grant_claim(static_cast<pid_t>(context.request.header.pid))));
     case kPinIoctl:
     case kUnpinIoctl:
     case kCreateBudgetTreeIoctl:

@@ -12,10 +12,10 @@
 
 #include <array>
 #include <cstring>
-#include <set>
 #include <vector>
 
 #include "common/os/child_process.h"
+#include "common/text.h"
 #include "frontend/caller/caller_inspection.h"
 #include "frontend/fuse/protocol/protocol.h"
 
@@ -23,27 +23,7 @@ namespace poolfs::fuse {
 namespace {
 
 constexpr const char* kFileSystemType = "fuse.poolfs";
-
-// Returns st_dev without a request to any daemon, or 0 unless `path` is the root of a pool.
-dev_t read_device_number(const std::filesystem::path& path) {
-  struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return 0;
-  return status.stx_ino == FUSE_ROOT_ID ? makedev(status.stx_dev_major, status.stx_dev_minor) : 0;
-}
-
-std::set<std::filesystem::path> list_poolfs_mounts() {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
-                                                    endmntent);
-  std::set<std::filesystem::path> mount_points;
-  mntent entry{};
-  std::vector<char> line(size_t{8} * PATH_MAX);
-  while (table && getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size()))) {
-    // The last entry for a directory covers the earlier ones.
-    mount_points.erase(entry.mnt_dir);
-    if (strcmp(entry.mnt_type, kFileSystemType) == 0) mount_points.insert(entry.mnt_dir);
-  }
-  return mount_points;
-}
+constexpr unsigned kAttachBeneathFlags = MOVE_MOUNT_F_EMPTY_PATH | 0x200;  // MOVE_MOUNT_BENEATH
 
 // A request gets ECONNABORTED or ECANCELED while the kernel is still tearing the connection down.
 bool is_daemon_gone(const std::filesystem::path& mount_point) {
@@ -106,13 +86,41 @@ Result<FileDescriptor> mount_with_fusermount(const std::filesystem::path& mount_
   return receive_descriptor(receiver.get());
 }
 
-Result<FileDescriptor> mount_directly(const std::filesystem::path& mount_point,
-                                      const KernelMountOptions& options) {
+Result<FileDescriptor> open_device() {
   FileDescriptor device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
   if (!device.is_valid()) return make_system_error("cannot open /dev/fuse");
-  const std::string option_list =
-      fmt::format("fd={},rootmode={:o},user_id={},group_id={}{}", device.get(), S_IFDIR, getuid(),
-                  getgid(), format_access_options(options));
+  return device;
+}
+
+std::string format_kernel_options(const FileDescriptor& device, const KernelMountOptions& options) {
+  return fmt::format("fd={},rootmode={:o},user_id={},group_id={}{}", device.get(), S_IFDIR,
+                     getuid(), getgid(), format_access_options(options));
+}
+
+// Each of `parameters` is NAME or NAME=VALUE. Returns the root.
+Result<FileDescriptor> create_detached_mount(const std::vector<std::string>& parameters,
+                                             unsigned attributes) {
+  const FileDescriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+  if (!context.is_valid()) return make_system_error("fsopen");
+  for (std::string_view value : parameters) {
+    const std::string name(take_field(value, '='));
+    if (fsconfig(context.get(), value.empty() ? FSCONFIG_SET_FLAG : FSCONFIG_SET_STRING,
+                 name.c_str(), value.empty() ? nullptr : value.data(), 0) != 0) {
+      return make_system_error("cannot set the mount option " + name);
+    }
+  }
+  if (fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0)
+    return make_system_error("cannot create a superblock");
+  FileDescriptor root(
+      fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NODEV | MOUNT_ATTR_NOSUID | attributes));
+  if (!root.is_valid()) return make_system_error("fsmount");
+  return root;
+}
+
+Result<FileDescriptor> mount_directly(const std::filesystem::path& mount_point,
+                                      const KernelMountOptions& options) {
+  FileDescriptor device = TRY(open_device());
+  const std::string option_list = format_kernel_options(device, options);
   const unsigned flags = MS_NODEV | MS_NOSUID | (options.is_read_only ? MS_RDONLY : 0) |
                          (options.is_no_execute ? MS_NOEXEC : 0) |
                          (options.is_no_symlink_follow ? MS_NOSYMFOLLOW : 0);
@@ -135,6 +143,30 @@ Result<std::filesystem::path> resolve_directory(const std::filesystem::path& pat
 }
 
 }  // namespace
+
+dev_t read_device_number(const std::filesystem::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return 0;
+  return status.stx_ino == FUSE_ROOT_ID ? makedev(status.stx_dev_major, status.stx_dev_minor) : 0;
+}
+
+std::set<std::filesystem::path> list_poolfs_mounts() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  std::set<std::filesystem::path> mount_points;
+  mntent entry{};
+  std::vector<char> line(size_t{8} * PATH_MAX);
+  while (table && getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size()))) {
+    // The last entry for a directory covers the earlier ones.
+    mount_points.erase(entry.mnt_dir);
+    if (strcmp(entry.mnt_type, kFileSystemType) == 0) mount_points.insert(entry.mnt_dir);
+  }
+  return mount_points;
+}
+
+Result<FileDescriptor> open_private_mount(int device) {
+  return create_detached_mount({fmt::format("fd={}", device)}, 0);
+}
 
 Result<void> detach_mount(const std::filesystem::path& mount_point,
                           const KernelMountOptions& options) {
@@ -176,12 +208,48 @@ Result<std::unique_ptr<KernelMount>> KernelMount::create(const std::filesystem::
   return std::unique_ptr<KernelMount>(new KernelMount(mount_point, options, std::move(device)));
 }
 
+Result<std::unique_ptr<KernelMount>> KernelMount::create_detached(
+    const std::filesystem::path& mount_point, const KernelMountOptions& options) {
+  TRY(prepare_caller_inspection());
+  FileDescriptor device = TRY(open_device());
+  std::vector<std::string> parameters = {"source=" + options.source, "subtype=poolfs",
+                                         options.is_read_only ? "ro" : "rw"};
+  const std::string option_list = format_kernel_options(device, options);
+  for (std::string_view rest = option_list; !rest.empty();)
+    parameters.emplace_back(take_field(rest, ','));
+  FileDescriptor root = TRY(create_detached_mount(
+      parameters, (options.is_read_only ? MOUNT_ATTR_RDONLY : 0) |
+                      (options.is_no_execute ? MOUNT_ATTR_NOEXEC : 0) |
+                      (options.is_no_symlink_follow ? MOUNT_ATTR_NOSYMFOLLOW : 0)));
+  return std::unique_ptr<KernelMount>(
+      new KernelMount(mount_point, options, std::move(device), std::move(root)));
+}
+
+// The kernel checks the capability and the flags before the descriptors.
+bool KernelMount::can_attach_beneath() {
+  return move_mount(-1, "", -1, "", kAttachBeneathFlags | MOVE_MOUNT_T_EMPTY_PATH) != 0 &&
+         errno == EBADF;
+}
+
+Result<void> KernelMount::attach_beneath() {
+  const FileDescriptor root = std::move(detached_root_);
+  if (move_mount(root.get(), "", AT_FDCWD, mount_point_.c_str(), kAttachBeneathFlags) == 0)
+    return {};
+  return make_system_error("cannot mount beneath " + mount_point_.native());
+}
+
+std::filesystem::path KernelMount::get_root_path() const {
+  if (!detached_root_.is_valid()) return mount_point_;
+  return fmt::format("/proc/self/fd/{}", detached_root_.get());
+}
+
 KernelMount::KernelMount(std::filesystem::path mount_point, KernelMountOptions options,
-                         FileDescriptor device)
+                         FileDescriptor device, FileDescriptor detached_root)
     : mount_point_(std::move(mount_point)),
       options_(std::move(options)),
       device_(std::move(device)),
-      device_number_(read_device_number(mount_point_)) {}
+      detached_root_(std::move(detached_root)),
+      device_number_(read_device_number(get_root_path())) {}
 
 void KernelMount::unmount() {
   const dev_t device_number = std::exchange(device_number_, 0);

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "common/os/file_descriptor.h"
@@ -36,6 +37,13 @@ struct KernelMountOptions {
   }
 };
 
+// Returns st_dev without a request to any daemon, or 0 unless `path` is the root of a pool.
+dev_t read_device_number(const std::filesystem::path& path);
+std::set<std::filesystem::path> list_poolfs_mounts();
+// Returns the root of a further, detached mount of the file system that the /dev/fuse descriptor
+// `device` serves. Needs root and Linux 5.15.
+Result<FileDescriptor> open_private_mount(int device);
+
 // Unmounts without a request to the daemon, also while files are open.
 Result<void> detach_mount(const std::filesystem::path& mount_point,
                           const KernelMountOptions& options);
@@ -55,6 +63,10 @@ class KernelMount {
   // `mount_point` is a result of prepare_mount_point().
   static Result<std::unique_ptr<KernelMount>> create(const std::filesystem::path& mount_point,
                                                      const KernelMountOptions& options);
+  // No path leads to this mount before attach_beneath().
+  static Result<std::unique_ptr<KernelMount>> create_detached(
+      const std::filesystem::path& mount_point, const KernelMountOptions& options);
+  static bool can_attach_beneath();
   KernelMount(const KernelMount&) = delete;
   KernelMount& operator=(const KernelMount&) = delete;
   ~KernelMount() { unmount(); }
@@ -63,15 +75,21 @@ class KernelMount {
   const std::filesystem::path& get_mount_point() const { return mount_point_; }
   dev_t get_device_number() const { return device_number_; }
   const KernelMountOptions& get_options() const { return options_; }
+  // The mount point, or a path in /proc while the mount is detached.
+  std::filesystem::path get_root_path() const;
+  // The mount point then leads to this mount as soon as the one on it is unmounted.
+  Result<void> attach_beneath();
   // Also works while files are open. Does nothing if no path leads to this mount.
   void unmount();
 
  private:
-  KernelMount(std::filesystem::path mount_point, KernelMountOptions options, FileDescriptor device);
+  KernelMount(std::filesystem::path mount_point, KernelMountOptions options, FileDescriptor device,
+              FileDescriptor detached_root = {});
 
   std::filesystem::path mount_point_;
   KernelMountOptions options_;
   FileDescriptor device_;
+  FileDescriptor detached_root_;
   dev_t device_number_;  // 0 once unmounted.
 };
 

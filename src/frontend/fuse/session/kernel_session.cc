@@ -74,7 +74,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(KernelMount& mount,
         pthread_setname_np(pthread_self(), "fuse-signals");
         while (sleep_unless_stopped(kTickInterval, stop_token)) dispatcher.stop_killed_requests();
       });
-  session->probe_.run_probe(mount.get_mount_point(), session->kernel_minor_version_);
+  session->probe_.run_probe(mount.get_root_path(), session->kernel_minor_version_);
   return session;
 }
 

@@ -1,0 +1,94 @@
+#include "daemon/predecessor.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+
+#include "common/net/socket_address.h"
+#include "daemon/daemon_process.h"
+#include "frontend/mount_api/ioctl.h"
+
+namespace poolfs {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{10};
+
+Result<fuse::DaemonInfo> send_claim(const std::filesystem::path& mount_point) {
+  const FileDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  fuse::DaemonInfo info;
+  if (!root.is_valid() || ioctl(root.get(), fuse::kClaimMountIoctl, &info) != 0) {
+    if (errno != EALREADY) return make_system_error("cannot replace " + mount_point.native());
+    return make_error(EALREADY, "another daemon is waiting to replace {}", mount_point.native());
+  }
+  if (info.successor_pid == getpid()) return info;
+  return make_error(ESRCH, "the daemon of {} is in another PID namespace", mount_point.native());
+}
+
+// systemd would otherwise stop the unit when the predecessor exits.
+void become_main_process() {
+  if (getenv("NOTIFY_SOCKET") == nullptr) return;
+  const Result<ProcessResult> result =
+      run_process({"systemd-notify", fmt::format("--pid={}", getpid())}, std::chrono::minutes(1));
+  if (result && result->exit_status == 0) return;
+  spdlog::error("systemd-notify failed: {}",
+                result ? result->standard_error : describe_error(result.error()));
+}
+
+}  // namespace
+
+Result<Predecessor> Predecessor::claim_mount(const std::filesystem::path& mount_point) {
+  if (!fuse::KernelMount::can_attach_beneath()) {
+    return make_error(EOPNOTSUPP, "--replace needs root and Linux 6.5");
+  }
+  Predecessor predecessor;
+  std::error_code error;
+  predecessor.mount_point_ = canonical(mount_point, error);
+  if (error) return make_error(error.value(), "{}: {}", mount_point.native(), error.message());
+  if (!fuse::list_poolfs_mounts().contains(predecessor.mount_point_)) {
+    return make_error(EINVAL, "{} is not a poolfs mount; omit --replace", mount_point.native());
+  }
+  predecessor.device_number_ = fuse::read_device_number(predecessor.mount_point_);
+  if (predecessor.device_number_ == 0) {
+    return make_error(EINVAL, "{} is not the root of its pool", mount_point.native());
+  }
+  const fuse::DaemonInfo info = TRY(send_claim(predecessor.mount_point_));
+  predecessor.process_ = TRY(ProcessHandle::open(info.pid));
+  for (const int listener : std::span(info.listeners).first(info.listener_count)) {
+    add_inherited_listener(TRY(predecessor.process_.copy_descriptor(listener)));
+  }
+  predecessor.termination_event_ = TRY(open_termination_event());
+  return predecessor;
+}
+
+Result<void> Predecessor::wait_until_unused(std::chrono::milliseconds timeout) const {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (bool is_first_attempt = true; is_mounted();) {
+    // This only marks an unused mount, with EAGAIN. The claim has cleared any earlier mark.
+    if (umount2(mount_point_.c_str(), MNT_EXPIRE) == 0 || errno != EBUSY) return {};
+    if (std::exchange(is_first_attempt, false)) {
+      spdlog::info("waiting until no program uses {:?}", mount_point_.native());
+    }
+    if (std::chrono::steady_clock::now() >= deadline ||
+        wait_for_event(termination_event_, kPollInterval)) {
+      return make_error(
+          EBUSY,
+          "{0} keeps its daemon, since it is in use or has a mount below it; see `fuser -vm {0}`",
+          mount_point_.native());
+    }
+  }
+  return make_error(ENOENT, "{} has been unmounted meanwhile", mount_point_.native());
+}
+
+Result<void> Predecessor::retire_daemon() const {
+  become_main_process();
+  process_.send_signal(kRetirementSignal);
+  shut_down_inherited_listeners();
+  for (int flags = 0; is_mounted();) {
+    if (umount2(mount_point_.c_str(), flags) == 0) break;
+    if (errno != EBUSY) return make_system_error("cannot unmount " + mount_point_.native());
+    if (wait_for_event(termination_event_, kPollInterval)) flags = MNT_DETACH;
+  }
+  return {};
+}
+
+}  // namespace poolfs
