@@ -99,6 +99,7 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
     const TreeUsage total = state.add_unreported_usage(own_usage, change_time, context.get_time());
     Report report{.debt = compute_debt(total, own_usage, limit, host_count_)};
     state.usage = total - report.debt;
+    report.stored_usage = state.usage;
     report.has_more_excess = (state.usage - limit).has_positive_count();
     for (size_t index = 0; index < counts.size(); ++index) {
       state.counts[index] += counts[index] - reported_counts[index];
@@ -218,7 +219,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
         is_scheduled && std::cmp_greater((tree.state.usage - pressure_limit).block_count,
                                          layout.get_unit_count(Heap::kData) / kThrottleDivisor);
     const SlotLock throttle(&is_throttled_);
-    const bool has_progress = TRY(evict_debt(stop_token, tree, limit, report.debt, thread_count));
+    const bool has_progress = TRY(evict_debt(stop_token, tree, limit, report, thread_count));
     has_evicted |= has_progress;
     if (has_progress && report.has_more_excess) retry_time = now;
     if (!retry_time) retry_time = later_time;

@@ -60,8 +60,14 @@ class Evictor {
     TreeUsage initial_own_evictions;
     TreeUsage counted_usage{};
   };
+  // The state before a complete sample, which may miss later changes.
+  struct SampleStart {
+    TreeUsage unreported_usage;
+    TreeUsage reported_usage;
+  };
   struct Report {
     TreeUsage debt;
+    std::optional<TreeUsage> stored_usage{};  // Empty if the report has failed.
     bool has_more_excess = false;
     bool starts_recount = false;
   };
@@ -77,16 +83,16 @@ class Evictor {
   Result<Report> report_usage(const std::stop_token& stop_token, const CacheTree& tree,
                               const TreeUsage& limit, bool may_start_recount);
   Result<bool> evict_debt(const std::stop_token& stop_token, const CacheTree& tree,
-                          const TreeUsage& limit, TreeUsage debt, size_t thread_count);
+                          const TreeUsage& limit, const Report& report, size_t thread_count);
   Result<TreeSample> take_sample(Worker& worker, const CacheTree& tree, size_t eviction_count);
   Result<Recount> start_recount(const std::stop_token& stop_token, uint16_t index);
   Result<void> continue_recount(const std::stop_token& stop_token);
   // Returns true once it has stored the result.
   Result<bool> advance_recount(const std::stop_token& stop_token, Recount& recount);
-  // Without `recount`, `covered_usage` is the unreported usage that `counted_usage` includes.
+  // `counted_usage` is that of `recount`, or if that is null, of the sample after `start`.
   Result<void> store_counted_usage(const std::stop_token& stop_token, uint16_t index,
                                    const TreeUsage& counted_usage, const Recount* recount,
-                                   TreeUsage covered_usage = {});
+                                   const SampleStart& start);
 
   Volume& volume_;
   std::atomic<int64_t> max_block_count_ = kUnlimitedUsage.block_count;

@@ -27,7 +27,7 @@ Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount
       }));
   recount.counted_usage = recount.counted_usage + usage;
   if (!recount.walker.is_finished()) return false;
-  TRY(store_counted_usage(stop_token, recount.index, recount.counted_usage, &recount));
+  TRY(store_counted_usage(stop_token, recount.index, recount.counted_usage, &recount, {}));
   return true;
 }
 
@@ -35,13 +35,16 @@ Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount
 // replaced evicted ones. So the usage moves only as far as those cannot explain the difference.
 Result<void> Evictor::store_counted_usage(const std::stop_token& stop_token, uint16_t index,
                                           const TreeUsage& counted_usage, const Recount* recount,
-                                          TreeUsage covered_usage) {
+                                          const SampleStart& start) {
+  TreeUsage covered_usage = start.unreported_usage;
   TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(index);
   const auto store_usage = [&](Context& context) -> Result<void> {
     auto tree = TRY(load_cache_tree(context.txn, index));
     if (!tree) return {};
-    tree->state.usage = counted_usage;
-    if (recount != nullptr) {
+    if (recount == nullptr) {
+      const TreeUsage reported_growth = tree->state.usage - start.reported_usage;
+      tree->state.usage = counted_usage + reported_growth.clamp_counts({}, kUnlimitedUsage);
+    } else {
       covered_usage = entry.get_usage();
       const TreeUsage usage = get_known_usage(*tree);
       const auto get_increase = [&](CacheCounter counter) {

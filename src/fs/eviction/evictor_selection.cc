@@ -82,7 +82,9 @@ Result<TreeSample> Evictor::take_sample(Worker& worker, const CacheTree& tree,
 }
 
 Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheTree& tree,
-                                 const TreeUsage& limit, TreeUsage debt, size_t thread_count) {
+                                 const TreeUsage& limit, const Report& report,
+                                 size_t thread_count) {
+  TreeUsage debt = report.debt;
   const TreeUsage usage = get_known_usage(tree).clamp_counts({1, 1}, kUnlimitedUsage);
   const double files_per_block =
       static_cast<double>(usage.file_count) / static_cast<double>(usage.block_count);
@@ -104,7 +106,8 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
       debt = (sample.usage - limit).clamp_counts({}, debt);
       if (!debt.has_positive_count()) {
         TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, /*recount=*/nullptr,
-                                written_usage - entry.get_evicted_usage()));
+                                {written_usage - entry.get_evicted_usage(),
+                                 report.stored_usage.value_or(tree.state.usage)}));
       }
     }
     const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, [&](const auto& part) {

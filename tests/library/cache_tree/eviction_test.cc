@@ -41,6 +41,7 @@ class EvictionTest : public LibraryTest {
   }
   size_t count_names(const std::string& path) { return REQUIRE(first_.list_names(path)).size(); }
   CacheTreeStatus get_status() { return REQUIRE(second_->get_cache_trees({})).at(0); }
+  void expect_sample_keeps_write(const std::function<void(const TestHost&)>& write);
 
   std::atomic<size_t> entry_count_ = 0;
 };
@@ -316,8 +317,8 @@ TEST_P(EvictionTest, RecountFindsTheFilesOfAHostThatNeverReports) {
   EXPECT_EQ(get_status().file_count, 256 + 1);
 }
 
-// Unreported removals make `host` count the tree. It publishes before each batch of that in turn.
-TEST_P(EvictionTest, CompleteSampleKeepsConcurrentWrites) {
+// Unreported removals make `host` count the tree. `write` runs before each batch of that in turn.
+void EvictionTest::expect_sample_keeps_write(const std::function<void(const TestHost&)>& write) {
   int remaining_batch_count = -1;
   for (int batch_index = 0;; ++batch_index) {
     TearDown();
@@ -325,7 +326,7 @@ TEST_P(EvictionTest, CompleteSampleKeepsConcurrentWrites) {
     create_tree("cache", 2 * kMiB);
     TestHost host;
     const auto observe_batch = [&](std::span<const PoolOperation>) {
-      if (remaining_batch_count-- == 0) publish_entries(host, "cache", 5);
+      if (remaining_batch_count-- == 0) write(host);
     };
     host = TestHost(REQUIRE(
         FileSystem::join(std::make_shared<bench::ObservedPool>(pool_->open(), observe_batch),
@@ -340,6 +341,17 @@ TEST_P(EvictionTest, CompleteSampleKeepsConcurrentWrites) {
     REQUIRE(host->run_maintenance());
     ASSERT_GE(get_status().file_count, count_names("cache")) << "batch " << batch_index;
   }
+}
+
+TEST_P(EvictionTest, CompleteSampleKeepsConcurrentWrites) {
+  expect_sample_keeps_write([&](const TestHost& host) { publish_entries(host, "cache", 5); });
+}
+
+TEST_P(EvictionTest, CompleteSampleKeepsAConcurrentReport) {
+  expect_sample_keeps_write([&](const TestHost&) {
+    publish_entries(second_, "cache", 5, 0);
+    REQUIRE(second_->run_maintenance());
+  });
 }
 
 TEST_P(EvictionTest, CountsTheEventsOfAllHosts) {
