@@ -81,7 +81,8 @@ loses its candidates to another takes the next ones. 560 entries of up to 1.2 MB
 | Step | Entries kept |
 |---|---|
 | 32, doubling | 131 to 281 in 30 imports |
-| Below 4,096 entries, that in proportion to the tree (chosen) | 265 to 300 in 80 imports |
+| Below 4,096 entries, that in proportion to the tree | 265 to 300 in 80 imports. But all threads then chose the same oldest entry, and one that lost it in every sample got ENOSPC: `TransferTest` failed 27 of 50 times |
+| The same, and a step that loses its candidates takes the next ones (chosen) | 262 to 302 in 40 imports; 0 of 210 failures |
 | One evicting operation for each host | Not built. A waiter holds a writer that the evictor may need, and other hosts would still overlap |
 
 ## Scale

@@ -162,9 +162,15 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
       const size_t step_size =
           divide_up(file_count * std::min(entry_count, kFullStepEntryCount), kFullStepEntryCount);
       const TreeUsage debt{.file_count = static_cast<int64_t>(step_size)};
-      const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, [&](const auto& part) {
-        return evict_entries(volume_, stop_token, writer, tree->get_index(), part);
-      }));
+      const auto evict_part = [&](const auto& part) -> Result<EvictionResult> {
+        EvictionResult result =
+            TRY(evict_entries(volume_, stop_token, writer, tree->get_index(), part));
+        // Concurrent operations choose the same few candidates, and one could lose them in every
+        // sample. So a reduced step goes on to the next ones, as it does after open files.
+        if (step_size < file_count && result.usage.file_count == 0) result.open_count = part.size();
+        return result;
+      };
+      const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, evict_part));
       if (evicted.file_count > 0) return true;
       if (is_complete && sample.candidates.empty()) break;
     }
