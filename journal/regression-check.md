@@ -40,6 +40,20 @@ io_uring on loopback lost a quarter by the time of the deletions, and `/dev/fuse
 The [per-CPU loops](transport-speed.md) explain all of it. They applied only to a mount on the server's own machine, which can map the pool instead, so they stay deleted.
 I had expected the prefetch to matter too, but on loopback its reads of `/proc` cost more than the round trip that it saved. The 4% of `/dev/fuse` did not reproduce.
 
+### After [the remedy](#the-remedy): two deletions still show
+
+`bench/compare_versions.py mapped` and `tcp`, with `--cache-tree --seconds 2`. Each figure of 5005c7a is from two rounds:
+
+| Throughput against 72d6f97 | 5005c7a | 72d6f97 without the deleted mechanism |
+|---|---|---|
+| Mapped, io_uring | 1.05, 1.06, 1.06 | |
+| Mapped, `/dev/fuse` | 0.62, 0.58, 0.63 | 0.63 without the [reader's binding](mount-speed.md#why-the-binding-was-deleted) |
+| One server, io_uring | 0.83, 0.79, 0.80 | 0.77 without the per-CPU loops |
+| One server, `/dev/fuse` | 1.03, 0.95, 0.92 | |
+
+The hypervisor withheld up to 1.3 CPUs. On a machine where it withheld none, the second row was 0.69 in four rounds (44d534b: 0.65), and the last 1.00 in seven.
+So the first table's 1.01 for a mapped pool over `/dev/fuse` does not reproduce.
+
 ## Against bc2c8dd: first missed by 8%
 
 At 93d3de6, the publish p99 was 0.94 to 1.10 times that of bc2c8dd in three pairs, and 1.37 to 1.51 in three pairs while the hypervisor withheld CPUs.
