@@ -3,6 +3,8 @@
 
 #include "pair_fixture.h"
 #include "pool/protocol/batch_codec.h"
+#include "pool/striped/striped_member.h"
+#include "pool/striped/striped_step.h"
 
 namespace poolfs::test {
 namespace {
@@ -16,21 +18,25 @@ class ReplicatedOperationTest : public PairFixture {
   void SetUp() override {
     PairFixture::SetUp();
     start_pair();
+    socket_ = REQUIRE(ClientSocket::connect_to(first_.port.get_address(), kCommandTimeout, {}));
+    REQUIRE(socket_->authenticate(derive_token_key(""), {.connection_id = 1}, {}));
+    route_.log_id = fetch_status(first_).backup_log_id;
   }
+
+  FrameType get_result_type(std::span<const Operation> batch) {
+    ByteBuffer request;
+    REQUIRE(encode_batch(batch, request, &route_));
+    REQUIRE(send_all(socket_->get_descriptor(), request));
+    std::vector<iovec> buffers;
+    append_bulk_buffers(batch, Operation::Kind::kRead, buffers);
+    return REQUIRE(socket_->receive_reply(buffers, kMaxFrameBodySize, {})).type;
+  }
+
+  std::optional<ClientSocket> socket_;
+  BackupRoute route_;
 };
 
 TEST_F(ReplicatedOperationTest, ReadOfAnUnacknowledgedWriteNeedsTheBackup) {
-  auto socket = REQUIRE(ClientSocket::connect_to(first_.port.get_address(), kCommandTimeout, {}));
-  REQUIRE(socket.authenticate(derive_token_key(""), {.connection_id = 1}, {}));
-  const BackupRoute route{.log_id = fetch_status(first_).backup_log_id};
-  const auto get_result_type = [&](const std::vector<Operation>& batch) {
-    ByteBuffer request;
-    REQUIRE(encode_batch(batch, request, &route));
-    REQUIRE(send_all(socket.get_descriptor(), request));
-    std::vector<iovec> buffers;
-    append_bulk_buffers(batch, Operation::Kind::kRead, buffers);
-    return REQUIRE(socket.receive_reply(buffers, kMaxFrameBodySize, {})).type;
-  };
   ByteBuffer bytes(kMinBulkSize);
   Word word;
   const Dependency dependency{.min_length = 16, .source_distance = 1};
@@ -46,8 +52,38 @@ TEST_F(ReplicatedOperationTest, ReadOfAnUnacknowledgedWriteNeedsTheBackup) {
     for (size_t index = 0; index < batches.size(); ++index) {
       EXPECT_EQ(get_result_type(batches[index]), expected_type) << "batch " << index;
     }
-    EXPECT_EQ(get_result_type({Operation::make_store(kOffset, {1, 0})}), FrameType::kLoggedResult);
+    EXPECT_EQ(get_result_type(std::array{Operation::make_store(kOffset, {1, 0})}),
+              FrameType::kLoggedResult);
   }
+}
+
+TEST_F(ReplicatedOperationTest, ReadOfAStripeWaitsOnlyForWritesOfThatStripe) {
+  constexpr uint32_t kStripeSize = 8 << 20;
+  const StripeGeometry geometry{.region = {kOffset, 2 * uint64_t{kStripeSize}},
+                                .stripe_size = kStripeSize,
+                                .member_count = 2,
+                                .first_data_member = 1};
+  const Word version{.value = 1};
+  const auto get_step_result_type = [&](const std::vector<Operation>& batch) {
+    StripedStep step(geometry);
+    BatchCursor cursor{.failed_index = batch.size()};
+    step.assign_operations(batch, cursor, version);
+    EXPECT_NE(step.is_prevalidated(), step.has_write(1));
+    return get_result_type(step.get_batch(1));
+  };
+  ByteBuffer bytes(100);
+  Operation comparison = Operation::make_compare({}, {});
+  comparison.desired = version;
+  set_peer_partition(true);
+  get_step_result_type({Operation::make_write(kOffset + kStripeSize, bytes)});
+  EXPECT_EQ(get_step_result_type({Operation::make_read(kOffset, bytes), comparison}),
+            FrameType::kCleanResult);
+  EXPECT_EQ(get_step_result_type({Operation::make_read(kOffset + kStripeSize, bytes), comparison}),
+            FrameType::kLoggedResult);
+  Word word;
+  EXPECT_EQ(
+      get_result_type(std::array{Operation::make_load(get_high_water_mark_address(0), {&word, 1})}),
+      FrameType::kLoggedResult);
 }
 
 TEST_F(ReplicatedOperationTest, BackupEqualsThePrimaryAfterEachRandomBatch) {

@@ -1,5 +1,6 @@
 #include "pool/striped/striped_step.h"
 
+#include "common/bits.h"
 #include "pool/mapped/batch_executor.h"
 #include "pool/striped/striped_member.h"
 
@@ -135,11 +136,13 @@ void StripedStep::append_version_loads() {
         PoolOperation::make_load(read_pieces_[index].version_word, {&stripe_versions_[index], 1}));
   }
   // A restart of member 0 on an older copy lowers its positions, and this step may not ask it. A
-  // writer in a later run has changed the run ID of the high-water mark.
+  // writer in a later run has changed the run ID of the high-water mark. Its position is not read:
+  // every write raises that, so with replicas this read would wait for their log.
   for (MemberBatch& member : std::span(members_).subspan(1)) {
     if (!is_prevalidated_ || member.batch.empty()) continue;
     member.batch.push_back(
-        PoolOperation::make_load(get_high_water_mark_address(0), {&member.high_water_mark, 1}));
+        PoolOperation::make_read(get_high_water_mark_address(0) + offsetof(Word, tag),
+                                 get_writable_bytes(member.high_water_mark.tag)));
   }
 }
 

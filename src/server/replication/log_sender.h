@@ -15,6 +15,7 @@ namespace poolfs {
 struct Effect {
   PoolOffset offset{};
   std::span<const std::byte> bytes;
+  size_t unchanged_suffix_size = 0;  // The log has whole words, but a kRaise keeps the tag.
 };
 
 struct LogPoint {

@@ -1,7 +1,5 @@
 #include "server/replication/primary_run.h"
 
-#include <bit>
-
 #include "common/bits.h"
 #include "pool/mapped/batch_executor.h"
 #include "pool/protocol/batch_codec.h"
@@ -10,9 +8,6 @@ namespace poolfs {
 namespace {
 
 using Kind = PoolOperation::Kind;
-
-constexpr uint64_t kTrackedBlockSize = 256;
-constexpr uint64_t kMaxTrackedBlockCount = uint64_t{1} << 20;
 
 Region get_accessed_region(const PoolOperation& operation) {
   if (operation.is_dependent()) return operation.get_resolved_range();
@@ -23,18 +18,7 @@ Region get_accessed_region(const PoolOperation& operation) {
 }  // namespace
 
 PrimaryRun::PrimaryRun(const ReplicaOptions& options, const PoolMemory& memory)
-    : options_(options),
-      memory_(memory),
-      write_sequences_(std::min(std::bit_ceil(divide_up(memory.get_size(), kTrackedBlockSize)),
-                                kMaxTrackedBlockCount)) {}
-
-void PrimaryRun::for_each_write_sequence(Region region, const auto& visit) {
-  const uint64_t end = to_integer(region.offset) + region.size;
-  for (uint64_t index = to_integer(region.offset) / kTrackedBlockSize;
-       index * kTrackedBlockSize < end; ++index) {
-    visit(write_sequences_[index & (write_sequences_.size() - 1)]);
-  }
-}
+    : options_(options), memory_(memory), writes_(memory.get_size()) {}
 
 Result<ReplyPlan> PrimaryRun::finish_batch(std::span<const PoolOperation> operations,
                                            const BackupRoute& route) {
@@ -69,6 +53,7 @@ Result<void> PrimaryRun::collect_effects(std::span<const PoolOperation> operatio
       effects_.push_back({operation.offset, get_bytes(operation.desired)});
     } else if (operation.kind == Kind::kRaise) {
       add_word_effect(operation.offset);
+      effects_.back().unchanged_suffix_size = sizeof(Word::tag);
     }
   }
   if (effects_.empty()) return {};
@@ -86,21 +71,24 @@ uint64_t PrimaryRun::append_effects(std::span<const Effect> effects, uint64_t su
   if (join_log_) join_log_->append_effects(effects, point, 0);
   if (backup_log_) backup_log_->append_effects(effects, point, subscriber_id);
   for (const Effect& effect : effects) {
-    for_each_write_sequence({effect.offset, effect.bytes.size()},
-                            [this](uint64_t& sequence) { sequence = sequence_; });
+    writes_.add_write({effect.offset, effect.bytes.size() - effect.unchanged_suffix_size},
+                      sequence_);
   }
+  writes_.discard_writes_through(
+      std::min(get_acknowledged_sequence(backup_log_), get_acknowledged_sequence(join_log_)));
   release_replies();
   return sequence_;
 }
 
-bool PrimaryRun::has_read_unacknowledged_bytes(std::span<const PoolOperation> operations) {
-  uint64_t latest_sequence = 0;
-  for (const PoolOperation& operation : operations) {
-    for_each_write_sequence(get_accessed_region(operation), [&](uint64_t sequence) {
-      latest_sequence = std::max(latest_sequence, sequence);
-    });
-  }
-  return latest_sequence > backup_log_->get_acknowledged_point().sequence;
+uint64_t PrimaryRun::get_acknowledged_sequence(const std::unique_ptr<LogSender>& log) const {
+  return log ? log->get_acknowledged_point().sequence : sequence_;
+}
+
+bool PrimaryRun::has_read_unacknowledged_bytes(std::span<const PoolOperation> operations) const {
+  const uint64_t acknowledged_sequence = get_acknowledged_sequence(backup_log_);
+  return std::ranges::any_of(operations, [&](const PoolOperation& operation) {
+    return writes_.has_write_after(get_accessed_region(operation), acknowledged_sequence);
+  });
 }
 
 void PrimaryRun::begin_join(std::unique_ptr<LogSender> log) {

@@ -10,6 +10,7 @@
 
 #include "pool/integrity/batch_history.h"
 #include "server/replication/log_sender.h"
+#include "server/replication/write_tracker.h"
 
 namespace poolfs {
 
@@ -46,8 +47,9 @@ class PrimaryRun {
   Result<void> collect_effects(std::span<const PoolOperation> operations);
   void add_word_effect(PoolOffset address);
   uint64_t append_effects(std::span<const Effect> effects, uint64_t subscriber_id);
-  bool has_read_unacknowledged_bytes(std::span<const PoolOperation> operations);
-  void for_each_write_sequence(Region region, const auto& visit);
+  // Returns `sequence_` if `log` is null.
+  uint64_t get_acknowledged_sequence(const std::unique_ptr<LogSender>& log) const;
+  bool has_read_unacknowledged_bytes(std::span<const PoolOperation> operations) const;
 
   const ReplicaOptions& options_;
   const PoolMemory& memory_;
@@ -62,8 +64,7 @@ class PrimaryRun {
   bool has_two_backups_ = false;
   uint64_t sequence_ = 0;
   uint64_t released_sequence_ = 0;
-  // The sequence of the latest logged write to each block. Distant blocks share an element.
-  std::vector<uint64_t> write_sequences_;
+  WriteTracker writes_;
   // Of the current batch.
   std::vector<Effect> effects_;
 };
