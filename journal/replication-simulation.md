@@ -74,5 +74,8 @@ variants it takes 131 core-seconds; the variants are compiled without optimizati
 
 ## One slow recovery in 132,000 seeds
 
-At 6fdc0c9, seed 235000169 exceeds the simulator's limit of 1 s for a recovery. A primary loses its hosts during a planned move, and hands over. Its partner then hands back, for the reason
-"its backup asks for the role", and retires. No answer is wrong. An outdated status of that backup is the suspected cause. This is not fixed.
+At 6fdc0c9, seed 235000169 exceeded the simulator's limit of 1 s for a recovery. The guess was an outdated status, and it was wrong. In a move, the replica that stays
+takes the role, since the newcomer copies from it. No host reached it, so it handed over, which ended the join. As the backup it saw the newcomer again, and asked again.
+The seed's file was small enough to end that cycle; a real one would have served hosts for 50 ms of every 500, until the partition ended.
+
+Such a replica now asks only after a host has reached it. A timer was the alternative, and would repeat the stall at each expiry. The model already lets a handover begin at any time, so it is unchanged.

@@ -100,6 +100,25 @@ TEST_F(ReplicaRaceTest, BackupThatTookOverConfirmsNoReadOfItsFormerPrimary) {
   }
 }
 
+TEST_F(ReplicaRaceTest, MoveWaitsUntilHostsReachTheReplicaThatStays) {
+  Fault partition = inject_fault("cut-hosts", backup_);
+  ServerMachine& target = cluster_.add_replica(backup_.get_address());
+  wait_for_role(backup_, ReplicaRole::kPrimary);
+  // The join must not end before the role has returned.
+  Fault pause = inject_fault("pause", target);
+  wait_for_role(primary_, ReplicaRole::kPrimary);
+  pause.repair_machine();
+  const uint64_t state_id = primary_.get_status()->state_id;
+  expect_success(cluster_.wait_for_service(kMaxFailoverTime));
+  expect_success(cluster_.run_for(5s));
+  EXPECT_EQ(primary_.get_status()->state_id, state_id);
+
+  partition.repair_machine();
+  expect_success(cluster_.run_for(5s));
+  EXPECT_EQ(target.get_status()->role, ReplicaRole::kBackup);
+  EXPECT_EQ(primary_.get_status()->role, ReplicaRole::kUnassigned);
+}
+
 TEST_F(ReplicaRaceTest, IdleMemberKeepsItsRoles) {
   for (Host& host : cluster_.get_hosts()) host.get_node().is_paused = true;
   const uint64_t state_id = primary_.get_status()->state_id;

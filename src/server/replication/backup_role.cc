@@ -8,7 +8,7 @@ void Replica::handle_status_as_target(const ReplicaStatusFields& peer) {
     state_.contact_tick = tick_count_;
   } else if (role_ == ReplicaRole::kBackup && peer.is_newcomer()) {
     // The newcomer names this replica as its peer, and therefore replaces the primary.
-    request_handover(HandoverReason::kMove);
+    if (!is_cut_off_from_hosts_) request_handover(HandoverReason::kMove);
   } else if (tickets_.is_claiming() && peer.is_claiming != 0 &&
              peer.record.log_id == record_.log_id + (role_ == ReplicaRole::kSuspended ? 1 : 0) &&
              tick_count_ - state_.start_tick > options_.timeout_tick_count / 4) {

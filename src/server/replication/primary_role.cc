@@ -156,6 +156,7 @@ void Replica::consider_handover(const ReplicaStatusFields& backup) {
       run_->has_two_backups_) {
     return;
   }
+  is_cut_off_from_hosts_ = !is_move;
   const std::unique_ptr<LogSender> log = std::move(run_->backup_log_);
   set_role(ReplicaRole::kSuspended,
            is_move ? "its backup asks for the role" : "hosts reach only its backup");

@@ -142,6 +142,7 @@ Result<ByteBuffer> Replica::handle_status_request(const Frame& frame) {
   std::string address;
   const auto request =
       TRY(decode_message<StatusRequest>(FrameType::kStatusRequest, frame, address));
+  if (request.process_id == 0) is_cut_off_from_hosts_ = false;
   if (request.process_id != 0) {
     peers_.record_request(address, request.process_id);
   } else if (run_) {

@@ -114,6 +114,8 @@ class Replica {
   uint64_t state_id_ = environment_.generate_id();
   uint64_t tick_count_ = 0;
   uint32_t failover_count_ = 0;
+  // It has handed over because no host reached it, and none has since. A move then waits (rule 17).
+  bool is_cut_off_from_hosts_ = false;
   std::unique_ptr<PrimaryRun> run_;
   std::unique_ptr<LogReceiver> receiver_;  // Of kJoining and kBackup.
 
