@@ -55,7 +55,7 @@ Result<size_t> MemberConnection::check_result(Result<size_t> result) {
 }
 
 Result<void> MemberConnection::ensure_connected(const std::stop_token& stop_token) {
-  if (is_connected_) return {};
+  if (is_connected_ && get_latest_word()) return {};
   TRY(connection_->reconnect(stop_token));
   run_id_ = pool_.get_latest_point().run_id;
   is_connected_ = true;

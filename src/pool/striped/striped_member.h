@@ -46,7 +46,6 @@ class MemberConnection {
   }
   Result<void> load_words(PoolOffset address, std::span<Word> words,
                           const std::stop_token& stop_token);
-  void require_reconnection() { is_connected_ = false; }
   Result<void> ensure_connected(const std::stop_token& stop_token);
 
  private:

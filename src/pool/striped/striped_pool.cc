@@ -91,9 +91,13 @@ class StripedPool::Connection final : public PoolConnection {
   Result<void> reconnect(const std::stop_token& stop_token) override {
     is_connected_ = false;
     pending_high_water_marks_.clear();
+    TRY(connect_members(stop_token));
+    // The attempt covers the retries, since the members of a lost machine return one by one.
+    const SingleFlight::Attempt attempt =
+        is_verified() ? nullptr : pool_.verification_.begin_or_await_attempt(stop_token);
     Result<void> result;
     do {
-      for (MemberConnection& member : members_) TRY(member.ensure_connected(stop_token));
+      TRY(connect_members(stop_token));
       result = verify_high_water_marks(stop_token);
     } while (!result && result.error().code == ECONNRESET);
     is_connected_ = result.has_value();
@@ -116,25 +120,29 @@ class StripedPool::Connection final : public PoolConnection {
     return has_access;
   }
 
-  Result<void> verify_high_water_marks(const std::stop_token& stop_token) {
-    std::vector<uint64_t> run_ids(members_.size());
-    std::ranges::transform(members_, run_ids.begin(), &MemberConnection::get_run_id);
-    const auto is_verified = [&] {
-      const std::scoped_lock lock(pool_.mutex_);
-      return run_ids == pool_.verified_run_ids_;
-    };
-    if (is_verified()) return {};
-    const SingleFlight::Attempt attempt = pool_.verification_.begin_or_await_attempt(stop_token);
-    if (is_verified()) return {};
-    TRY(verify_all_high_water_marks(members_, stop_token));
-    const std::scoped_lock lock(pool_.mutex_);
-    pool_.verified_run_ids_ = std::move(run_ids);
+  Result<void> connect_members(const std::stop_token& stop_token) {
+    for (MemberConnection& member : members_) TRY(member.ensure_connected(stop_token));
     return {};
   }
 
-  // Another process has verified a run of some member that this connection has not seen.
+  bool is_verified() const {
+    const std::scoped_lock lock(pool_.mutex_);
+    return std::ranges::equal(members_, pool_.verified_run_ids_, {}, &MemberConnection::get_run_id);
+  }
+
+  Result<void> verify_high_water_marks(const std::stop_token& stop_token) {
+    if (is_verified()) return {};
+    TRY(verify_all_high_water_marks(members_, stop_token));
+    const std::scoped_lock lock(pool_.mutex_);
+    pool_.verified_run_ids_.resize(members_.size());
+    std::ranges::transform(members_, pool_.verified_run_ids_.begin(),
+                           &MemberConnection::get_run_id);
+    return {};
+  }
+
+  // Another process has verified a run of some member that this connection has not seen. The next
+  // verification finds that member, since its batch fails.
   tl::unexpected<Error> report_refused_high_water_mark() {
-    for (MemberConnection& member : members_) member.require_reconnection();
     const std::scoped_lock lock(pool_.mutex_);
     pool_.verified_run_ids_.clear();
     return make_error(ECONNRESET, "{}: a server has restarted", pool_.location_);
