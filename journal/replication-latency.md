@@ -16,7 +16,7 @@ of a hit, and 1.5x for a publish.
 | **The host asks the backup in parallel** | 1, 1.5 | Built and chosen |
 
 The first form of the last option had the host wait until the backup had applied the reply's batch count. Under load some write
-is always in flight, so every read would have waited. The primary therefore tracks the latest logged write of each 256-byte block.
+is always in flight, so every read would have waited. The primary therefore tracks the latest logged write of each 256-byte block ([now exactly](replication-placement.md#reads-waited-for-the-log)).
 A read of acknowledged blocks needs only the backup's word that the log was open at some time after the call began. If the backup
 takes over in between, the read is ordered at that instant. In a trace with two hosts, 141 of 3,761 reads touched an unacknowledged block.
 

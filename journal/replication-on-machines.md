@@ -119,8 +119,7 @@ An unreplicated pool on the same machines alternated with this one. Each cell is
 In the third run with two copies, the closed loop had left the pool 92 to 95% full, where eviction delays writes.
 
 The likely cause of the tail and of the throughput is the log: all writes of a member cross one link, whereas hosts use 24. The slowest link's 55 MB/s
-allows 29,000 operations/s. A miss touches no data member, and its p99 rose only 1.3 to 1.6 times. More members than machines, with varied pairings, would spread each
-machine's log and catch-up over many links. That was not built.
+allows 29,000 operations/s. A miss touches no data member, and its p99 rose only 1.3 to 1.6 times. [replication-placement.md](replication-placement.md) continues from here.
 
 ### Run 3: the faults of run 2 again (94f8048, 250 s)
 
@@ -150,4 +149,5 @@ Each kind of run was made once, and not three times.
 - Machines 0 and 1 hold member 0 and a data member, so they carry twice the packets of the others.
 - `fsck` over TCP took 175 s, with one round trip for each listing page and extent node.
 - Once the load stopped after an overload, the pool was only 75% full.
-- `ExistingPoolGainsACopyAndSurvivesTheLossOfItsFile` failed once with EIO in a parallel run, before clusters had their own loopback addresses. 116 later runs passed, so the cause is unproven.
+- `ExistingPoolGainsACopyAndSurvivesTheLossOfItsFile` failed once with EIO in a parallel run, before clusters had their own loopback addresses. 180 later runs passed, so the cause is unproven.
+  One path to that EIO existed: a new replica listens a second time after it has created its file, and exits if its port was taken in between. `cluster up` then reported success with one copy. It now fails with that server's log.

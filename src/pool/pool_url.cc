@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "common/net/socket_address.h"
+#include "pool/ring_placement.h"
 
 namespace poolfs {
 namespace {
@@ -22,16 +23,6 @@ Result<std::vector<std::string>> split_addresses(const std::string& list, char s
     addresses.push_back(address);
   }
   return addresses;
-}
-
-Result<std::string> get_replica_address(const std::string& machine, uint32_t replica_index) {
-  const std::string address = add_default_port(machine, kDefaultPort);
-  const uint16_t port = TRY(split_address(address)).port;
-  if (port == 0 || port == UINT16_MAX) {
-    return make_error(EINVAL, "{}: the port must be 1 to 65534, since the next is used too",
-                      machine);
-  }
-  return replace_port(address, port + replica_index);
 }
 
 Result<PoolUrl> parse_members(const std::string& location) {
@@ -58,17 +49,27 @@ std::string format_member_url(const MemberAddresses& addresses) {
   return fmt::format("{}{}", kTcpScheme, fmt::join(addresses, "+"));
 }
 
+Result<std::string> get_replica_address(const std::string& machine, uint32_t file_index) {
+  const std::string address = add_default_port(machine, kDefaultPort);
+  const uint16_t port = TRY(split_address(address)).port;
+  if (port == 0 || port + file_index > UINT16_MAX) {
+    return make_error(EINVAL, "{}: a replica would use port {}, which is not within 1 to 65535",
+                      machine, port + file_index);
+  }
+  return replace_port(address, port + file_index);
+}
+
 Result<std::vector<MemberAddresses>> expand_ring(const std::vector<std::string>& machines) {
   std::vector<MemberAddresses> members;
   std::set<std::string> addresses;
-  for (size_t index = 0; index < machines.size(); ++index) {
-    std::string first = TRY(get_replica_address(machines[index], 0));
-    std::string second = TRY(get_replica_address(machines[(index + 1) % machines.size()], 1));
-    members.push_back({std::move(first), std::move(second)});
-    for (const std::string& address : members.back()) {
-      if (addresses.insert(address).second) continue;
-      return make_error(EINVAL, "two machines would use {}; each needs its port and the next",
-                        address);
+  const std::vector<MemberPlacement> placements = compute_ring_placement(machines.size());
+  for (const MemberPlacement& placement : placements) {
+    MemberAddresses& member = members.emplace_back();
+    for (const auto& [machine_index, file_index] : placement) {
+      member.push_back(TRY(get_replica_address(machines[machine_index], file_index)));
+      if (addresses.insert(member.back()).second) continue;
+      return make_error(EINVAL, "two machines would use {}; each needs {} consecutive ports",
+                        member.back(), placements.back()[1].file_index + 1);
     }
   }
   return members;

@@ -27,8 +27,9 @@ struct PoolUrl {
 Result<PoolUrl> parse_pool_url(const std::string& location);
 std::string format_member_url(const MemberAddresses& addresses);
 
-// Each of `machines` is HOST or HOST:PORT. Machine K has replica 0 of member K on its port, and
-// replica 1 of the previous member on the next port.
+// `machine` is HOST or HOST:PORT. Each of its files is served on a port of its own.
+Result<std::string> get_replica_address(const std::string& machine, uint32_t file_index);
+// Returns the addresses for compute_ring_placement().
 Result<std::vector<MemberAddresses>> expand_ring(const std::vector<std::string>& machines);
 
 }  // namespace poolfs

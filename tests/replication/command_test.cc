@@ -1,7 +1,10 @@
 // What the commands show of replicas, and what they refuse.
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "pair_fixture.h"
+#include "pool/ring_placement.h"
+#include "pool/striped/striped_layout.h"
 
 namespace poolfs::test {
 namespace {
@@ -83,18 +86,25 @@ TEST_F(ReplicaCommandTest, StatusAndMetricsShowTheCopies) {
     return run_shell_checked("curl -fsS http://$1/metrics", {metrics_port.get_address()});
   };
   wait_for_match(read_metrics, R"((poolfs_server_replica_copies\{member="0"\} 2))");
+  // `status` reports a server that takes a second to answer as unreachable.
+  nlohmann::json member;
+  const auto has_primary = [&](const std::string& url) {
+    member = nlohmann::json::parse(run_poolfs_checked({"status", url, "--json"}))["members"][0];
+    return member["replicas"][0]["role"] == "primary";
+  };
   // One address suffices while that server runs.
-  const auto status = nlohmann::json::parse(
-      run_poolfs_checked({"status", "tcp://" + first_.port.get_address(), "--json"}));
-  EXPECT_EQ(status["members"][0]["replicas"][0]["role"], "primary");
+  EXPECT_TRUE(wait_until([&] { return has_primary("tcp://" + first_.port.get_address()); }));
 
   second_.server.stop_process(SIGTERM);
   wait_for_match(read_metrics, R"((poolfs_server_replica_copies\{member="0"\} 1))");
   EXPECT_THAT(read_metrics(),
               HasSubstr(R"(poolfs_server_replica_role{member="0",role="primary"} 1)"));
-  EXPECT_THAT(run_poolfs_checked({"status", url_}), HasSubstr("member 0 has only one copy"));
-  const auto member =
-      nlohmann::json::parse(run_poolfs_checked({"status", url_, "--json"}))["members"][0];
+  wait_for_match(
+      [&] {
+        return run_poolfs_checked({"status", url_});
+      },
+      "(member 0 has only one copy)");
+  ASSERT_TRUE(wait_until([&] { return has_primary(url_); }));
   EXPECT_EQ(member["copy_count"], 1);
   EXPECT_EQ(member["replicas"][1]["role"], "unreachable");
 }
@@ -114,6 +124,40 @@ TEST(ReplicatedClusterTest, ExistingPoolGainsACopyAndSurvivesTheLossOfItsFile) {
     EXPECT_EQ(read_file(cluster.get_mount(replica_index) / "file"), "content");
     run_poolfs_checked({"cluster", "restart", directory, "--server", "--member=0", "--replica",
                         std::to_string(replica_index)});
+  }
+}
+
+TEST(ReplicatedClusterTest, StartFailsIfAReplicaExitsBeforeItHasCaughtUp) {
+  const TestCluster cluster({.pool = "tcp"},
+                            {.host_count = 1, .replica_count = 2, .should_check_pool = false});
+  cluster.kill_server(0, 1);
+  write_file(cluster.get_directory() / "pool.1", "another file");
+  expect_refusal({"cluster", "restart", cluster.get_directory(), "--server", "--replica=1"},
+                 "has a size of 12 bytes");
+}
+
+TEST(PoolUrlTest, SixMachinesHaveAMetadataPairAndAMemberOnEveryOtherLink) {
+  std::vector<std::string> members;
+  std::ranges::transform(REQUIRE(parse_pool_url("tcp://a:1+b:1+c:1+d:1+e:1+f:1")).members,
+                         std::back_inserter(members),
+                         [](const auto& member) { return member[0] + "+" + member[1]; });
+  EXPECT_THAT(members, ElementsAre("a:1+f:2", "b:1+c:2", "c:1+d:2", "d:1+e:2", "e:1+b:2", "b:3+d:4",
+                                   "c:3+e:4", "d:3+b:4", "e:3+c:4", "b:5+e:6", "c:5+b:6", "d:5+c:6",
+                                   "e:5+d:6"));
+}
+
+TEST(RingPlacementTest, EverySizeHasDistinctFilesAndTwoMachinesForEachMember) {
+  for (size_t count = kMinRingSize; count <= kMaxMemberCount; ++count) {
+    const std::vector<MemberPlacement> members = compute_ring_placement(count);
+    EXPECT_LE(members.size(), kMaxMemberCount);
+    std::set<std::pair<size_t, uint32_t>> files;
+    for (const MemberPlacement& member : members) {
+      EXPECT_NE(member[0].machine_index, member[1].machine_index) << count;
+      for (const auto& [machine_index, file_index] : member) {
+        EXPECT_LT(machine_index, count);
+        EXPECT_TRUE(files.emplace(machine_index, file_index).second) << count;
+      }
+    }
   }
 }
 

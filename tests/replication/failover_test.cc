@@ -107,6 +107,11 @@ TEST_F(FailoverTest, PrimaryThatNoHostReachesHandsOverWithoutACopy) {
 TEST_F(FailoverTest, RestartedArbiterDecidesTheNextFailover) {
   arbiter_.stop_process(SIGKILL);
   wait_for_match([&] { return run_poolfs_checked({"status", url_}); }, "(has no arbiter)");
+  // Otherwise one replica could report its obsolete ticket as valid in the wait for redundancy.
+  ASSERT_TRUE(wait_until([&] {
+    return fetch_status(first_).has_valid_ticket == 0 &&
+           fetch_status(second_).has_valid_ticket == 0;
+  }));
   start_arbiter();
   kill_and_restart(find_primary());
 }

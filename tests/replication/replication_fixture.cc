@@ -1,5 +1,8 @@
 #include "replication_fixture.h"
 
+#include <spdlog/sinks/basic_file_sink.h>
+#include <spdlog/spdlog.h>
+
 namespace poolfs::test {
 namespace {
 
@@ -32,6 +35,29 @@ void TestServer::stop_process(int signal_number) {
 
 void TestServer::wait_for_message(const std::string& text) const {
   wait_for_match([this] { return process_->read_standard_error(); }, ("(" + text + ")").c_str());
+}
+
+HostLog::HostLog() {
+  spdlog::default_logger()->sinks().push_back(
+      std::make_shared<spdlog::sinks::basic_file_sink_mt>(path_.string()));
+}
+
+HostLog::~HostLog() { spdlog::default_logger()->sinks().pop_back(); }
+
+void HostLog::wait_for_message(const std::string& text, size_t expected_count) const {
+  const auto has_messages = [&] {
+    spdlog::default_logger()->flush();
+    const std::string log = read_file(path_);
+    size_t count = 0;
+    for (size_t offset = log.find(text); offset != std::string::npos;
+         offset = log.find(text, offset + 1)) {
+      ++count;
+    }
+    return count >= expected_count;
+  };
+  if (!wait_until(has_messages)) {
+    throw std::runtime_error(fmt::format("fewer than {} hosts logged '{}'", expected_count, text));
+  }
 }
 
 TestHost join_pool(const std::string& url) {

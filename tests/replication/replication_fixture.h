@@ -31,12 +31,29 @@ class TestServer {
   std::unique_ptr<ChildProcess> process_;
 };
 
+// While it exists, records the log of the hosts in this process. Create it before them.
+class HostLog {
+ public:
+  HostLog();
+  HostLog(const HostLog&) = delete;
+  HostLog& operator=(const HostLog&) = delete;
+  ~HostLog();
+
+  void wait_for_message(const std::string& text, size_t expected_count) const;
+
+ private:
+  TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.get_path() / "log";
+};
+
 TestHost join_pool(const std::string& url);
 MemberReport fetch_member(const std::string& url, size_t member_index = 0);
 
 // Publishes files until it is stopped, and reads each through a second host. No call may fail.
 class Workload {
  public:
+  static constexpr size_t kHostCount = 2;
+
   explicit Workload(const std::string& url);
 
   // Returns after an operation that began after this call.

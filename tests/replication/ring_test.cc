@@ -3,7 +3,10 @@
 
 #include <list>
 
+#include "pool/ring_placement.h"
 #include "replication_fixture.h"
+#include "tools/cluster/server_set.h"
+#include "tools/replicas/machine_ring.h"
 
 namespace poolfs::test {
 namespace {
@@ -11,24 +14,13 @@ namespace {
 class RingTest : public testing::Test {
  protected:
   struct Machine {
-    // Reserves two consecutive ports.
-    Machine() {
-      while (!next_port) {
-        address = port.emplace().get_address();
-        const uint16_t number = REQUIRE(split_address(address)).port;
-        next_port =
-            bind_socket(REQUIRE(resolve_address(fmt::format("127.0.0.1:{}", number + 1)))[0]);
-      }
-    }
-
     void destroy_machine() {
       server.stop_process(SIGKILL);
-      run_shell_checked("rm -f $1 $1.1", {path});
+      run_shell_checked("rm -f $1 $1.?", {path});
     }
 
-    std::optional<ReservedPort> port;
-    Result<FileDescriptor> next_port = make_error(ENOENT);
-    std::string address;
+    // Consecutive ports cannot be reserved. These are below the kernel's ephemeral range.
+    std::string address = generate_loopback_address() + ":27468";
     TemporaryDirectory directory;
     std::filesystem::path path = directory.get_path() / "pool";
     TestServer server;
@@ -64,12 +56,25 @@ class RingTest : public testing::Test {
     wait_for_redundancy(get_url());
   }
 
+  // Until then, a host of the workload would lose the member with its last known replica.
+  void wait_for_announcement(const Machine& machine, uint32_t file_index) const {
+    const std::string address = REQUIRE(get_replica_address(machine.address, file_index));
+    host_log_.wait_for_message(address + " is announced", Workload::kHostCount);
+  }
+
   // Starts a machine with a new address in the place of another.
   void start_replacement(size_t index) {
     ring_[index] = &machines_.emplace_back();
     start_machine(*ring_[index]);
-    ring_[index]->server.wait_for_message("pool has a backup now");
-    ring_[index]->server.wait_for_message("pool.1 is now backup");
+    for (const MemberPlacement& member : compute_ring_placement(ring_.size())) {
+      for (const auto& [machine_index, file_index] : member) {
+        if (machine_index != index) continue;
+        ring_[index]->server.wait_for_message(
+            get_replica_path("pool", file_index).string() +
+            (file_index % 2 == 0 ? " has a backup now" : " is now backup"));
+        wait_for_announcement(*ring_[index], file_index);
+      }
+    }
     wait_for_redundancy(get_url());
   }
 
@@ -77,6 +82,7 @@ class RingTest : public testing::Test {
     return fetch_member(get_url(), member_index).replicas[0].status.value_or(ReplicaStatus());
   }
 
+  HostLog host_log_;
   std::list<Machine> machines_;
   std::vector<Machine*> ring_;
 };
@@ -93,12 +99,12 @@ TEST_P(RingSizeTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
     wait_for_redundancy(get_url());
   }
   expect_files(get_url(), workload.finish_workload());
-  for (size_t index = 0; index < ring_.size(); ++index) {
+  for (size_t index = 0; index < compute_ring_placement(ring_.size()).size(); ++index) {
     EXPECT_TRUE(wait_until([&] { return fetch_first_replica(index).is_serving(); })) << index;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, RingSizeTest, testing::Values(3, 8), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, RingSizeTest, testing::Values(3, 6), testing::PrintToStringParamName());
 
 TEST_F(RingTest, HostsFollowReplacementsWithNewAddresses) {
   start_ring();
@@ -110,6 +116,50 @@ TEST_F(RingTest, HostsFollowReplacementsWithNewAddresses) {
   }
   ring_[0]->destroy_machine();
   expect_files(get_url(), workload.finish_workload());
+}
+
+TEST_F(RingTest, MetadataMachinesFindAnArbiterAfterAllOthersHaveNewAddresses) {
+  start_ring(6);
+  EXPECT_FALSE(exists(get_replica_path(ring_.front()->path, 1)));
+  EXPECT_FALSE(exists(ring_.back()->path));
+  Workload workload(get_url());
+  for (size_t index = 1; index < ring_.size() - 1; ++index) {
+    ring_[index]->destroy_machine();
+    start_replacement(index);
+    for (const Machine* machine : {ring_.front(), ring_.back()}) {
+      machine->server.wait_for_message(ring_[1]->address + " is a possible arbiter");
+    }
+  }
+  expect_files(get_url(), workload.finish_workload());
+}
+
+TEST_F(RingTest, ExistingPoolOfFiveServersGainsACopyOnSixMachines) {
+  add_machines(5);
+  for (size_t index = 0; index < ring_.size(); ++index) {
+    Machine& machine = *ring_[index];
+    if (index == 0) {
+      run_poolfs_checked({"mkfs", machine.path, "--size=48M", "--servers=5"});
+    } else {
+      run_poolfs_checked({"mkfs", machine.path, fmt::format("--member={}", index),
+                          "--of=tcp://" + ring_[0]->address});
+    }
+    machine.server.start_process(
+        {"serve", machine.path, "--threads=2", "--listen", machine.address});
+  }
+  const uint64_t file_count =
+      Workload(fmt::format("tcp://{}", fmt::join(get_addresses(), ","))).finish_workload();
+  for (Machine* machine : ring_) machine->server.stop_process(SIGTERM);
+  start_ring(6);
+  ring_[1]->server.wait_for_message("pool.2: is not used, since the pool has no member 5");
+  ring_[4]->destroy_machine();
+  expect_files(get_url(), file_count);
+}
+
+TEST_F(RingTest, LastOfSixMachinesRefusesAMemberOfItsOwn) {
+  add_machines(6);
+  write_file(ring_.back()->path, "member");
+  EXPECT_THAT(run_poolfs(get_arguments(*ring_.back())).standard_error,
+              HasSubstr("append a further machine"));
 }
 
 TEST_F(RingTest, MovedReplicasRetireOnlyAfterTheCopy) {
@@ -143,6 +193,7 @@ TEST_F(RingTest, ExistingPoolGainsACopyWhileItIsMounted) {
   first.server.stop_process(SIGTERM);
   start_ring();
   workload.wait_for_progress();
+  wait_for_announcement(*ring_[1], 1);
   first.destroy_machine();
   expect_files(get_url(), workload.finish_workload());
 }

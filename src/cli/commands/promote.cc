@@ -7,6 +7,9 @@
 namespace poolfs {
 namespace {
 
+// --force disregards a replica that does not answer, so a busy one must not count as stopped.
+constexpr std::chrono::seconds kStatusTimeout{15};
+
 struct PromoteArguments {
   PoolArguments pool;
   bool is_forced = false;
@@ -19,7 +22,7 @@ Result<int> run_promote(const PromoteArguments& arguments) {
   }
   const TokenKey key = TRY(load_token_key(arguments.pool.options.token_file));
   const std::vector<MemberReport> members =
-      fetch_member_reports(TRY(parse_pool_url(location)), key);
+      fetch_member_reports(TRY(parse_pool_url(location)), key, {.timeout = kStatusTimeout});
   int exit_status = kExitSuccess;
   for (size_t index = 0; index < members.size(); ++index) {
     if (members[index].find_primary() != nullptr) {

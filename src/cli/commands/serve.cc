@@ -7,6 +7,7 @@
 #include "cli/mkfs_options.h"
 #include "common/os/descriptor_limit.h"
 #include "pool/pool_url.h"
+#include "pool/ring_placement.h"
 #include "server/server_metrics.h"
 #include "tools/replicas/machine_ring.h"
 #include "txn/connection/reconnecting_connection.h"
@@ -158,7 +159,8 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
           .add_option("--machines", arguments.ring.machines,
                       "Keep two copies of the pool on these machines, at least three, which all "
                       "run this command. "
-                      "Each has the files POOL and POOL.1, and uses its port (7468) and the next")
+                      "Each has the files POOL and POOL.1, or from six machines on up to POOL.9, "
+                      "and serves them on consecutive ports from 7468")
           ->delimiter(',')
           ->allow_extra_args(false)
           ->transform(make_address_transform(false))
@@ -190,9 +192,9 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
       ->needs(peer);
   add_duration_option(command, "--failover-timeout", options.failover_timeout,
                       "Silence after which a replica continues without its peer");
-  add_size_option(
-      command, "--copy-window", options.copy_window_size,
-      "Bytes that a catch-up sends per round trip. More is faster, and delays other traffic");
+  add_size_option(command, "--copy-window", options.copy_window_size,
+                  "Bytes that a catch-up sends per round trip, divided among the members of a "
+                  "machine. More is faster, and delays other traffic");
 
   command.option_defaults()->group("Options for a new pool, used if none of --machines has a file");
   const size_t own_option_count = command.get_options().size();
@@ -225,7 +227,8 @@ void define_serve(CLI::App& program) {
       return make_error(EINVAL, "--failover-timeout must be {}ms to {}h",
                         kMinFailoverTimeout.count(), kMaxFailoverTimeout.count());
     }
-    arguments->new_pool.server_count = static_cast<uint32_t>(arguments->ring.machines.size());
+    arguments->new_pool.server_count =
+        static_cast<uint32_t>(compute_ring_placement(arguments->ring.machines.size()).size());
     if (arguments->new_pool.size != 0) {
       arguments->ring.make_first_member = [options = arguments->new_pool](const auto& path) {
         return run_mkfs(path, options);

@@ -36,7 +36,7 @@ struct MemberIdentity {
   bool is_known() const { return file_size != 0; }
 };
 
-// A replica appends its own address.
+// A replica of the same member appends its own address.
 struct StatusRequest {
   uint64_t request_id = 0;  // Of a replica: its `state_id`.
   uint64_t process_id = 0;  // 0 from a host.

@@ -24,7 +24,7 @@ const Peer* PeerTable::find_process(uint64_t process_id) const {
 }
 
 void PeerTable::record_request(const std::string& address, uint64_t process_id) {
-  if (peers_.size() < kMaxPeerCount && find_process(process_id) == nullptr &&
+  if (!address.empty() && peers_.size() < kMaxPeerCount && find_process(process_id) == nullptr &&
       std::ranges::find(peers_, address, &Peer::address) == peers_.end()) {
     peers_.push_back({address});
   }

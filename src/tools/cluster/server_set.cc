@@ -16,6 +16,11 @@ std::string add_suffixes(const std::string& name, uint32_t member_index, uint32_
 
 }  // namespace
 
+std::string generate_loopback_address() {
+  const auto generate_octet = [] { return 1 + generate_random_id() % 254; };
+  return fmt::format("127.{}.{}.{}", generate_octet(), generate_octet(), generate_octet());
+}
+
 std::string get_server_name(uint32_t member_index, uint32_t replica_index) {
   return add_suffixes("server", member_index, replica_index);
 }
@@ -28,8 +33,7 @@ ServerSet::ServerSet(std::filesystem::path directory, std::string ip_address,
       replica_count_(std::clamp(replica_count, 1U, 2U)) {}
 
 Result<void> ServerSet::assign_addresses(const ServerCounts& counts) {
-  const auto generate_octet = [] { return 1 + generate_random_id() % 254; };
-  ip_address_ = fmt::format("127.{}.{}.{}", generate_octet(), generate_octet(), generate_octet());
+  ip_address_ = generate_loopback_address();
   replica_count_ = counts.replica_count;
   const bool needs_arbiter = counts.member_count == 1 && replica_count_ > 1;
   ports_.resize(counts.member_count * replica_count_ + (needs_arbiter ? 1 : 0));
@@ -82,6 +86,7 @@ Result<void> ServerSet::restart_servers(std::optional<uint32_t> member_index,
                       directory_.string());
   }
   std::vector<Daemon> daemons = get_daemons();
+  std::vector<const Daemon*> started_daemons;
   for (uint32_t index = 0; index < daemons.size(); ++index) {
     const bool is_selected =
         (!member_index || member_index == index / replica_count_) &&
@@ -89,6 +94,11 @@ Result<void> ServerSet::restart_servers(std::optional<uint32_t> member_index,
     if (!is_selected) continue;
     TRY(stop_daemons({&daemons[index], 1}, kStopGracePeriod));
     TRY(start_server(daemons[index], index, server_options));
+    started_daemons.push_back(&daemons[index]);
+  }
+  // A replica can fail after it has begun to listen, which also ends the wait for the catch-up.
+  for (const Daemon* daemon : started_daemons) {
+    TRY(daemon->wait_until_ready([daemon] { return daemon->is_running(); }));
   }
   return {};
 }

@@ -7,6 +7,9 @@
 
 namespace poolfs {
 
+// Returns a random IPv4 address, on which no other program is likely to use a port.
+std::string generate_loopback_address();
+
 struct ServerCounts {
   uint32_t member_count = 1;
   uint32_t replica_count = 1;

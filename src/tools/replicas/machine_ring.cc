@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "common/bits.h"
 #include "pool/remote/remote_pool.h"
+#include "pool/ring_placement.h"
 #include "pool/striped/striped_member.h"
 #include "poolfs/make_pool.h"
 #include "tools/replicas/replication_report.h"
@@ -20,10 +22,11 @@ std::optional<SocketAddress> find_local_address(const std::string& address) {
   return std::nullopt;
 }
 
-Result<size_t> find_own_index(const RingOptions& ring, std::span<const MemberAddresses> members) {
+Result<size_t> find_own_index(const RingOptions& ring,
+                              std::span<const std::string> machine_addresses) {
   std::vector<size_t> indices;
-  for (size_t index = 0; index < members.size(); ++index) {
-    if (ring.own_machine.empty() ? find_local_address(members[index][0]).has_value()
+  for (size_t index = 0; index < machine_addresses.size(); ++index) {
+    if (ring.own_machine.empty() ? find_local_address(machine_addresses[index]).has_value()
                                  : ring.own_machine == ring.machines[index]) {
       indices.push_back(index);
     }
@@ -36,15 +39,29 @@ Result<size_t> find_own_index(const RingOptions& ring, std::span<const MemberAdd
 
 // A machine's own name often resolves to a loopback address, so only a ring that is entirely local
 // listens on the addresses of its names.
-std::string choose_listen_address(const std::string& address,
-                                  std::span<const MemberAddresses> members) {
-  const auto is_local = [](const MemberAddresses& member) {
-    return find_local_address(member[0]).has_value();
-  };
-  if (std::ranges::all_of(members, is_local)) return address;
+std::string choose_listen_address(const std::string& address, bool is_ring_local) {
+  if (is_ring_local) return address;
   const std::optional<SocketAddress> local = find_local_address(address);
   const bool is_ipv6 = local && local->storage.ss_family == AF_INET6;
   return (is_ipv6 ? "[::]" : "0.0.0.0") + address.substr(remove_port(address).size());
+}
+
+std::vector<std::string> list_third_machines(const MemberPlacement& placement,
+                                             std::span<const std::string> machine_addresses) {
+  std::vector<std::string> addresses;
+  for (size_t distance = 1; distance < machine_addresses.size(); ++distance) {
+    const size_t index = (placement[1].machine_index + distance) % machine_addresses.size();
+    if (index != placement[0].machine_index) addresses.push_back(machine_addresses[index]);
+  }
+  return addresses;
+}
+
+Result<void> check_no_member_file(const std::filesystem::path& path, size_t machine_count) {
+  if (std::error_code error; !exists(path, error)) return {};
+  return make_error(EEXIST,
+                    "{}: exists, but the last of {} machines keeps only a copy of member 0; if "
+                    "the file is a member of the pool, append a further machine to --machines",
+                    path.string(), machine_count);
 }
 
 // A machine that does not answer may have a pool, so all must answer.
@@ -70,13 +87,12 @@ Result<void> create_first_member(const RingOptions& ring,
 // zero, the member has never held data, and a new file equals any that was lost.
 Result<void> create_further_member(const MemberAddresses& first_member, uint32_t member_index,
                                    const std::filesystem::path& path, const TokenKey& key) {
-  const auto is_missing = [&](const ReplicaReport& replica) {
-    return replica.status && replica.status->is_serving() &&
-           member_index < replica.status->identity.member_count;
-  };
   const auto obstacle = make_error(EAGAIN, "waits for a pool that has a member {}", member_index);
-  if (std::ranges::none_of(fetch_member_report(first_member, key).replicas, is_missing))
-    return obstacle;
+  const MemberReport report = fetch_member_report(first_member, key, {.is_from_server = true});
+  if (report.find_primary() == nullptr) return obstacle;
+  if (member_index >= report.find_primary()->identity.member_count) {
+    return make_error(ERANGE, "is not used, since the pool has no member {}", member_index);
+  }
   const auto pool = RemotePool::open_url(format_member_url(first_member), key,
                                          {.reconnect_timeout = std::chrono::seconds(2)});
   if (!pool) return obstacle;
@@ -101,8 +117,8 @@ Result<void> create_further_member(const MemberAddresses& first_member, uint32_t
 
 }  // namespace
 
-std::filesystem::path get_replica_path(const std::filesystem::path& path, uint32_t replica_index) {
-  return replica_index == 0 ? path.string() : fmt::format("{}.{}", path.string(), replica_index);
+std::filesystem::path get_replica_path(const std::filesystem::path& path, uint32_t file_index) {
+  return file_index == 0 ? path.string() : fmt::format("{}.{}", path.string(), file_index);
 }
 
 Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
@@ -115,25 +131,42 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
                       count, kMinRingSize, kMaxMemberCount);
   }
   const std::vector<MemberAddresses> members = TRY(expand_ring(ring.machines));
-  const size_t own_index = TRY(find_own_index(ring, members));
+  std::vector<std::string> machine_addresses(count);
+  for (size_t index = 0; index < count; ++index) {
+    machine_addresses[index] = TRY(get_replica_address(ring.machines[index], 0));
+  }
+  const size_t own_index = TRY(find_own_index(ring, machine_addresses));
+  if (has_metadata_machines(count) && own_index == count - 1) {
+    TRY(check_no_member_file(common_options.path, count));
+  }
+  const bool is_ring_local = std::ranges::all_of(machine_addresses, [](const std::string& address) {
+    return find_local_address(address).has_value();
+  });
+  const std::vector<MemberPlacement> placements = compute_ring_placement(count);
   std::vector<ReplicaServiceOptions> replicas;
-  for (const uint32_t replica_index : {0, 1}) {
-    const auto member_index = static_cast<uint32_t>((own_index + count - replica_index) % count);
+  for (uint32_t member_index = 0; member_index < placements.size(); ++member_index) {
+    const MemberPlacement& placement = placements[member_index];
+    const size_t replica_index = placement[0].machine_index == own_index ? 0 : 1;
+    if (placement[replica_index].machine_index != own_index) continue;
     ReplicaServiceOptions& options = replicas.emplace_back(common_options);
-    options.path = get_replica_path(common_options.path, replica_index);
+    options.path = get_replica_path(common_options.path, placement[replica_index].file_index);
     options.member_index = member_index;
     options.own_address = members[member_index][replica_index];
     options.peer_address = members[member_index][1 - replica_index];
-    options.server.listen_address = choose_listen_address(options.own_address, members);
-    for (size_t distance = 2; distance < count; ++distance) {
-      options.arbiter_addresses.push_back(members[(member_index + distance) % count][0]);
-    }
+    options.server.listen_address = choose_listen_address(options.own_address, is_ring_local);
+    options.arbiter_addresses = list_third_machines(placement, machine_addresses);
+    // A metadata machine has no other replica, whose peer could be the arbiter.
+    if (has_metadata_machines(count) && member_index == 0) options.arbiter_member = members[1];
     if (replica_index != 0) continue;
     options.prefers_primary_role = true;
     options.create_member = [ring, members, member_index, path = options.path, key] {
       return member_index == 0 ? create_first_member(ring, members, path, key)
                                : create_further_member(members[0], member_index, path, key);
     };
+  }
+  // All replicas of a machine catch up at once, and their queues add up on its link.
+  for (ReplicaServiceOptions& options : replicas) {
+    options.copy_window_size /= divide_up(replicas.size(), 2);
   }
   return replicas;
 }

@@ -1,5 +1,5 @@
-// `poolfs serve --machines`: every machine runs the same command. Machine K has replica 0 of member
-// K and replica 1 of the previous member, and is an arbiter for the others.
+// `poolfs serve --machines`: every machine runs the same command. Each has the replicas that
+// pool/ring_placement.h assigns to it, and is an arbiter for the other members.
 #pragma once
 
 #include "tools/replicas/replica_service.h"
@@ -13,9 +13,9 @@ struct RingOptions {
   std::function<Result<void>(const std::filesystem::path&)> make_first_member;
 };
 
-std::filesystem::path get_replica_path(const std::filesystem::path& path, uint32_t replica_index);
+std::filesystem::path get_replica_path(const std::filesystem::path& path, uint32_t file_index);
 
-// Returns this machine's two replicas, with the path and the other settings of `common_options`.
+// Returns this machine's replicas, with the path and the other settings of `common_options`.
 Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
     const RingOptions& ring, const ReplicaServiceOptions& common_options, const TokenKey& key);
 

@@ -28,23 +28,33 @@ Result<std::string> choose_own_address(const ReplicaServiceOptions& options) {
 
 // A replica's other machines are also the arbiters of the other replicas of this process. So a
 // replacement machine with a new name becomes known as an arbiter.
-void update_arbiters(ReplicaService& service,
-                     std::span<const std::unique_ptr<ReplicaService>> services) {
-  std::vector<std::string> addresses;
-  for (const auto& other : services) {
-    if (other.get() == &service) continue;
-    other->visit_server([&](MemoryServer& server) {
+void update_arbiters(std::span<const std::unique_ptr<ReplicaService>> services) {
+  std::vector<std::pair<const ReplicaService*, std::string>> peers;
+  for (const auto& service : services) {
+    service->visit_server([&](MemoryServer& server) {
       for (const Peer& peer : server.get_replica()->list_responsive_peers()) {
-        addresses.push_back(peer.address);
+        peers.emplace_back(service.get(), peer.address);
       }
     });
   }
-  std::ranges::copy(service.get_options().arbiter_addresses, std::back_inserter(addresses));
-  service.visit_server(
-      [&](MemoryServer& server) { server.get_replica()->set_arbiters(addresses); });
+  for (const auto& service : services) {
+    std::vector<std::string> addresses;
+    for (const auto& [owner, address] : peers) {
+      if (owner != service.get()) addresses.push_back(address);
+    }
+    std::ranges::copy(service->list_arbiters(), std::back_inserter(addresses));
+    service->visit_server(
+        [&](MemoryServer& server) { server.get_replica()->set_arbiters(addresses); });
+  }
 }
 
 }  // namespace
+
+std::vector<std::string> ReplicaService::list_arbiters() {
+  std::vector<std::string> addresses = arbiter_follower_.get_addresses();
+  std::ranges::copy(options_.arbiter_addresses, std::back_inserter(addresses));
+  return addresses;
+}
 
 Result<void> ReplicaService::restart_server() {
   const std::scoped_lock lock(mutex_);
@@ -103,8 +113,8 @@ Result<void> ReplicaService::maintain_replica() {
   const auto lacks_file = [](const Peer& peer) {
     return peer.status->record.state == FileState::kAbsent;
   };
-  if (options_.create_member && status.record.state == FileState::kAbsent && !peers.empty() &&
-      std::ranges::all_of(peers, lacks_file)) {
+  if (options_.create_member && !is_unused_ && status.record.state == FileState::kAbsent &&
+      !peers.empty() && std::ranges::all_of(peers, lacks_file)) {
     return create_member();
   }
   return {};
@@ -112,7 +122,9 @@ Result<void> ReplicaService::maintain_replica() {
 
 Result<void> ReplicaService::create_member() {
   Result<void> result = options_.create_member();
-  if (result || result.error().code != EAGAIN) return result;
+  if (result) return result;
+  is_unused_ = result.error().code == ERANGE;
+  if (!is_unused_ && result.error().code != EAGAIN) return result;
   if (std::exchange(creation_obstacle_, result.error().message) != result.error().message) {
     spdlog::info("{}: {}", options_.path.string(), creation_obstacle_);
   }
@@ -181,6 +193,7 @@ void ReplicaService::report_wait(const ReplicaStatus& status, std::span<const Pe
 
 Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> services,
                                const std::stop_token& stop_token) {
+  if (services.empty()) return {};
   std::stop_source stop_source;
   const std::stop_callback forwarder(stop_token, [&] { stop_source.request_stop(); });
   std::atomic<bool> has_had_role = false;
@@ -188,7 +201,6 @@ Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> 
   const auto maintain_service = [&](ReplicaService& service) {
     std::chrono::milliseconds delay = kMaintenancePeriod;
     while (sleep_unless_stopped(delay, stop_source.get_token())) {
-      update_arbiters(service, services);
       service.visit_server([&](MemoryServer& server) {
         if (server.get_replica()->get_status().role != ReplicaRole::kUnassigned)
           has_had_role = true;
@@ -204,6 +216,8 @@ Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> 
   };
   std::vector<std::jthread> threads;
   for (const auto& service : services) threads.emplace_back(maintain_service, std::ref(*service));
+  while (sleep_unless_stopped(kMaintenancePeriod, stop_source.get_token()))
+    update_arbiters(services);
   threads.clear();
   return first_failure;
 }

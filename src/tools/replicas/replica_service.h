@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/memory_server.h"
+#include "tools/replicas/member_follower.h"
 
 namespace poolfs {
 
@@ -11,20 +12,25 @@ struct ReplicaServiceOptions {
   std::string own_address{};  // By default, the listen address, or this machine's name.
   std::string peer_address{};
   std::vector<std::string> arbiter_addresses{};
+  // The servers of this member are arbiters too, also after they were replaced under new names.
+  MemberAddresses arbiter_member{};
   std::optional<uint32_t> member_index{};  // If set, the file must be this member.
   bool prefers_primary_role = false;
   std::chrono::milliseconds failover_timeout{400};
   uint64_t copy_window_size = uint64_t{1} << 20;
   // Called while neither replica has a file. Creates the member at `path`, or fails with EAGAIN.
+  // After ERANGE, which means that the pool has no such member, it is not called again.
   std::function<Result<void>()> create_member{};
 };
 
 class ReplicaService {
  public:
   ReplicaService(ReplicaServiceOptions options, const TokenKey& key)
-      : options_(std::move(options)), key_(key) {}
+      : options_(std::move(options)), key_(key), arbiter_follower_(options_.arbiter_member, key) {}
 
   const ReplicaServiceOptions& get_options() const { return options_; }
+  // Thread-safe.
+  std::vector<std::string> list_arbiters();
   // Opens the file again, and returns once the server listens.
   Result<void> restart_server();
   // Call this periodically. It fails for a wrong configuration, or if it cannot create the file.
@@ -41,10 +47,12 @@ class ReplicaService {
 
   const ReplicaServiceOptions options_;
   const TokenKey key_;
+  MemberFollower arbiter_follower_;
   std::mutex mutex_;  // Guards changes of `server_`.
   std::unique_ptr<MemoryServer> server_;
   bool had_file_ = false;  // At the latest restart_server().
   bool was_peer_absent_ = false;
+  bool is_unused_ = false;
   std::string creation_obstacle_;
   // Of report_wait().
   uint64_t waiting_state_id_ = 0;

@@ -69,12 +69,14 @@ bool MemberReport::is_redundant() const {
          find_backup()->handover_reason != HandoverReason::kMove;
 }
 
-MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKey& key) {
+MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKey& key,
+                                 const ReportOptions& options) {
   MemberReport member;
+  const StatusRequest request{.process_id = options.is_from_server ? generate_random_id() : 0};
   MemberAddresses known_addresses = addresses;
   for (size_t index = 0; index < known_addresses.size(); ++index) {
     const std::string address = known_addresses[index];
-    const auto status = ControlClient(address, key, std::chrono::seconds(1)).fetch_status();
+    const auto status = ControlClient(address, key, options.timeout).fetch_status(request);
     const auto is_same = [&](const auto& other) { return other.state_id == status->state_id; };
     if (status && find_status(member, is_same) != nullptr) continue;
     if (status || index < addresses.size()) member.replicas.push_back({address, status});
@@ -86,10 +88,11 @@ MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKe
   return member;
 }
 
-std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKey& key) {
+std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKey& key,
+                                               const ReportOptions& options) {
   std::vector<std::future<MemberReport>> futures;
   for (const MemberAddresses& addresses : url.members) {
-    futures.push_back(std::async(std::launch::async, fetch_member_report, addresses, key));
+    futures.push_back(std::async(std::launch::async, fetch_member_report, addresses, key, options));
   }
   std::vector<MemberReport> members;
   size_t member_count = futures.size();

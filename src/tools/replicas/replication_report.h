@@ -25,9 +25,16 @@ struct MemberReport {
   bool is_redundant() const;
 };
 
-// A server that does not answer delays these by a second.
-MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKey& key);
-std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKey& key);
+struct ReportOptions {
+  // Unlike a host's request, a server's prevents no handover (rule 17 of docs/replication.md).
+  bool is_from_server = false;
+  std::chrono::seconds timeout{1};  // For each server that does not answer.
+};
+
+MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKey& key,
+                                 const ReportOptions& options = {});
+std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKey& key,
+                                               const ReportOptions& options = {});
 
 // Returns the address of the replica with the latest complete file, and the request that promotes
 // it. Unless `is_forced`, fails if another replica may be later, or may yet become the primary.

@@ -10,8 +10,8 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kStallTimeout{100};
 constexpr milliseconds kFastPollPeriod{20};
-// While there is no backup. A replacement is announced for longer before its peer may be stopped.
-constexpr milliseconds kDegradedPollPeriod{50};
+// While there is no backup. One lost machine puts up to ten members into that state, on every host.
+constexpr milliseconds kDegradedPollPeriod{250};
 constexpr milliseconds kSlowPollPeriod{1000};
 // After the first primary has answered, the other listed addresses get this long to contradict it.
 constexpr milliseconds kFirstStatusTimeout{200};
@@ -41,6 +41,7 @@ void ReplicaLocator::add_server(const std::string& address, bool is_listed) {
       std::ranges::find(servers_, address, &Server::address) != servers_.end()) {
     return;
   }
+  if (!is_listed) spdlog::info("{} is announced as a replica", address);
   Server& server = servers_.emplace_back(Server{address, is_listed});
   server.poller = std::jthread([this, &server] { run_poller(server, stop_source_.get_token()); });
 }
