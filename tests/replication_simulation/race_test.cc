@@ -119,6 +119,15 @@ TEST_F(ReplicaRaceTest, MoveWaitsUntilHostsReachTheReplicaThatStays) {
   EXPECT_EQ(primary_.get_status()->role, ReplicaRole::kUnassigned);
 }
 
+TEST_F(ReplicaRaceTest, UnacknowledgedTicketDoesNotMakeThePrimarySole) {
+  Fault partition = inject_fault("cut-replicas", primary_);
+  inject_fault("kill", cluster_.get_machines().at("arbiter0")).repair_machine();
+  expect_success(cluster_.run_for(2s));
+  EXPECT_FALSE(primary_.get_status()->is_serving());
+  partition.repair_machine();
+  expect_success(check_final_failover(cluster_));
+}
+
 TEST_F(ReplicaRaceTest, IdleMemberKeepsItsRoles) {
   for (Host& host : cluster_.get_hosts()) host.get_node().is_paused = true;
   const uint64_t state_id = primary_.get_status()->state_id;
