@@ -13,6 +13,7 @@ All runs use the load of [the docs](../docs/replication.md#on-separate-machines)
 | B | 8 x 8 cores, 24 | 16 GiB | 120 to 230 |
 | C | 8 x 8 cores, 48 | 16 GiB | 50 to 240 |
 | D | 12 x 4 cores, 24 | 32 GiB | 100 to 320 |
+| E | 8 x 4 cores, 24 | 16 GiB | Not measured |
 
 ## Reads waited for the log
 
@@ -57,6 +58,16 @@ Many members needed further changes. Their gains were not measured separately:
 | Hosts polled each degraded member every 50 ms, which would be 19,000 polls/s from 48 hosts | 250 ms. The test that had needed 50 ms now waits for the hosts' log |
 | Ten catch-ups had a window of 1 MiB each. On C, eight had ended after 21 s, while the hosts completed as little as 1,000 operations/s | They share the window. On D a catch-up did not raise the p99, except under a backlog |
 | The metadata machines have no other peer, and would never learn an arbiter with a new name | They follow the addresses of member 1 |
+
+## All changes together
+
+On E the old code also carried the peak, so much of the distance from the first campaign's figures is due to the machines. The pools began empty.
+
+| E | Closed loop | Hit at the peak | Publish at the peak | Miss p50 |
+|---|---|---|---|---|
+| One copy | 52,300, 52,300, 50,600 | 6.0 / 27, 6.0 / 42, 5.2 / 40 | 7.5 / 44, 7.9 / 69, 7.1 / 59 | 3.6, 3.5, 3.2 |
+| Before (44d534b) | 24,900, 26,600, 25,700 | 11 / 38, 14 / 193, 13 / 81 | 15 / 86, 20 / 260, 20 / 132 | 7.3, 8.9, 8.7 |
+| After | 27,100, 28,600, 27,500 | 11 / 80, 12 / 100, 8.5 / 37 | 18 / 108, 18 / 127, 14 / 63 | 4.7, 6.9, 4.4 |
 
 ## What did not help, or was not built
 
