@@ -48,5 +48,16 @@ TEST(CircularCacheTest, KeepsAKeyThatIsInUse) {
   EXPECT_FALSE(log.find_value(get_key_bytes(1)));
 }
 
+// With small entries, the sets of the index fill before the log does.
+TEST(CircularCacheTest, KeepsAKeyThatIsInUseInAFullSet) {
+  CircularCache log(64, 256);
+  const uint64_t hot_key = 0;
+  log.allocate_value(get_key_bytes(hot_key), 16);
+  for (uint64_t key = 1; key < 10'000; ++key) {
+    log.allocate_value(get_key_bytes(key), 16);
+    ASSERT_TRUE(log.find_value(get_key_bytes(hot_key))) << "after key " << key;
+  }
+}
+
 }  // namespace
 }  // namespace poolfs

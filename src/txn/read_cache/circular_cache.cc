@@ -14,6 +14,14 @@ uint64_t hash_bytes(std::span<const std::byte> key) { return XXH3_64bits(key.dat
 
 uint16_t get_hash_tag(uint64_t hash) { return static_cast<uint16_t>(hash >> 48); }
 
+auto& select_set(auto& sets, uint64_t hash) { return sets[hash & (sets.size() - 1)]; }
+
+// A set is ordered from its most to its least recently used entry.
+auto* move_to_front(auto& set, auto& entry) {
+  std::rotate(set.data(), &entry, &entry + 1);
+  return set.data();
+}
+
 }  // namespace
 
 std::optional<std::span<const std::byte>> CircularCache::find_value(
@@ -32,7 +40,11 @@ std::span<std::byte> CircularCache::allocate_value(std::span<const std::byte> ke
   const uint64_t hash = hash_bytes(key);
   Entry* entry = find_entry(key, hash);
   if (entry == nullptr) {
-    entry = &*std::ranges::min_element(sets_[hash & (sets_.size() - 1)], {}, &Entry::position);
+    auto& set = select_set(sets_, hash);
+    // The first entry that has been overwritten or erased, or else the least recently used.
+    entry = move_to_front(
+        set, *std::find_if(set.begin(), set.end() - 1,
+                           [this](const Entry& other) { return get_age(other) > log_size_; }));
   } else if (entry->value_size == size && get_age(*entry) <= log_size_ / 2) {
     return get_value(*entry);
   }
@@ -49,10 +61,11 @@ void CircularCache::erase_key(std::span<const std::byte> key) {
 }
 
 CircularCache::Entry* CircularCache::find_entry(std::span<const std::byte> key, uint64_t hash) {
-  for (Entry& entry : sets_[hash & (sets_.size() - 1)]) {
+  auto& set = select_set(sets_, hash);
+  for (Entry& entry : set) {
     if (entry.hash_tag == get_hash_tag(hash) && entry.key_size == key.size() &&
         get_age(entry) <= log_size_ && std::memcmp(get_key(entry), key.data(), key.size()) == 0) {
-      return &entry;
+      return move_to_front(set, entry);
     }
   }
   return nullptr;
