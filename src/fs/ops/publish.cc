@@ -44,6 +44,7 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
 
 // Stores `inode` under the name of `target`, and drops the link of the file that it replaces.
 Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode) {
+  TRY(split_large_root(context, inode));
   TRY(store_inode(context, inode));
   const DirectoryShard shard = TRY(enter_shard(context, directory));
   if (target.replaced) TRY(drop_link(context, *target.replaced));

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "fs/cache_tree/cache_trees.h"
+#include "fs/data/extent_tree.h"
 #include "fs/directory/ancestors.h"
 #include "fs/directory/names.h"
 #include "fs/inode/last_use.h"
@@ -65,6 +66,7 @@ Result<void> move_inode(Context& context, Inode& inode, const Side& destination)
     set_short_name(inode, destination.name.entry_name);
     TRY(store_inode(context, inode));
   } else if (assign_cache_tree(inode, parent, destination.freezes_new_inode)) {
+    TRY(split_large_root(context, inode));
     TRY(store_inode(context, inode));
   }
   TRY(update_change_time(context, inode));
