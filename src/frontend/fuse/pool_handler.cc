@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/thread/urgent_scope.h"
 #include "frontend/caller/mount_id_maps.h"
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/requests/protections.h"
@@ -26,6 +27,13 @@ bool has_capability(uint32_t thread_id, uint32_t uid, const MountIdMap* id_map,
   }
   return has_effective_capability(thread_id, uid, query.capability) &&
          has_id_mappings(thread_id, query.uid, query.gid);
+}
+
+// During these, the kernel makes all other changes and uncached lookups in the directory wait.
+bool holds_directory_lock(uint32_t opcode) {
+  return opcode == FUSE_CREATE || opcode == FUSE_MKNOD || opcode == FUSE_MKDIR ||
+         opcode == FUSE_SYMLINK || opcode == FUSE_LINK || opcode == FUSE_UNLINK ||
+         opcode == FUSE_RMDIR || opcode == FUSE_RENAME || opcode == FUSE_RENAME2;
 }
 
 }  // namespace
@@ -91,6 +99,7 @@ Reply PoolHandler::handle_request(Request& request) {
   // consume the state that the call's LOOKUP has left for the next one.
   if (header.opcode == FUSE_GETXATTR && is_unsupported_attribute_query(request))
     return make_error(EOPNOTSUPP);
+  const UrgentScope urgent_scope(holds_directory_lock(header.opcode));
   RequestContext context{request, make_caller(request), nodes_.get_info(header.nodeid),
                          CachedSize::Clock::now(), paths_.get_known_version()};
   if (is_own_request(context)) context.caller.uid = 0;

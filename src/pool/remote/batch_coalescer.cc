@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "common/thread/urgent_scope.h"
 #include "pool/protocol/batch_codec.h"
 
 namespace poolfs {
@@ -16,6 +17,8 @@ constexpr int kGatherDelaysPerRoundTrip = 4;
 constexpr std::chrono::microseconds kMaxGatherDelay{800};
 constexpr int kRoundTripsPerStall = 4;
 constexpr std::chrono::milliseconds kMaxStallTime{100};
+// Urgent batches may exceed the window by this many requests. See journal/urgent-batches.md.
+constexpr size_t kExtraUrgentRequestCount = 3;
 
 size_t estimate_transfer_size(std::span<const PoolOperation> batch) {
   // A dependent operation usually returns a small part of its `length`. With this divisor, the
@@ -31,7 +34,7 @@ size_t estimate_transfer_size(std::span<const PoolOperation> batch) {
 
 }  // namespace
 
-// Batches that travel in one request. The thread of the first one sends it.
+// Batches that travel in one request. The thread of the first one, or of an urgent one, sends it.
 struct BatchCoalescer::Group {
   explicit Group(uint64_t member_epoch) : epoch(member_epoch) {}
 
@@ -57,7 +60,7 @@ RequestOutcome BatchCoalescer::execute_batch(std::span<PoolOperation> batch, uin
   }
   window_.record_arrival(batch_count_++);
   if (!next_group_) {
-    if (get_next_send_time() <= Clock::now()) {
+    if (may_exceed_window() || get_next_send_time() <= Clock::now()) {
       return send_request(lock, batch, 1, epoch, stop_token);
     }
     next_group_ = std::make_shared<Group>(epoch);
@@ -75,6 +78,12 @@ BatchCoalescer::Clock::time_point BatchCoalescer::get_next_send_time() const {
   return std::max(gather_deadline_, send_times_[send_times_.size() - *limit] + stall_time);
 }
 
+bool BatchCoalescer::may_exceed_window() const {
+  if (!UrgentScope::is_thread_urgent()) return false;
+  const std::optional<size_t> limit = window_.get_request_limit();
+  return !limit || send_times_.size() < *limit + kExtraUrgentRequestCount;
+}
+
 RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperation> batch,
                                                 const std::stop_token& stop_token) {
   const std::shared_ptr<Group> group = next_group_;
@@ -84,8 +93,11 @@ RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperat
   group->operations.insert(group->operations.end(), batch.begin(), batch.end());
 
   const std::stop_callback forwarder(stop_token, [&] { group->stop_source.request_stop(); });
-  if (is_first_member) {
-    group->promise.set_value(send_group_when_due(lock, *group));
+  if (may_exceed_window() || (is_first_member && wait_until_due(lock, *group))) {
+    next_group_.reset();
+    group->promise.set_value(send_request(lock, group->operations, group->batch_count, group->epoch,
+                                          group->stop_source.get_token()));
+    group->send_time_changed.notify_one();
   } else {
     lock.unlock();
   }
@@ -98,15 +110,16 @@ RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperat
   return {find_failed_index(batch)};
 }
 
-RequestOutcome BatchCoalescer::send_group_when_due(Lock& lock, Group& group) {
+bool BatchCoalescer::wait_until_due(Lock& lock, Group& group) {
   const std::stop_token stop_token = group.stop_source.get_token();
-  for (auto send_time = get_next_send_time();
-       send_time > Clock::now() && !stop_token.stop_requested(); send_time = get_next_send_time()) {
-    group.send_time_changed.wait_until(lock, stop_token, send_time,
-                                       [&] { return get_next_send_time() < send_time; });
+  const auto is_sent = [&] { return next_group_.get() != &group; };
+  while (!is_sent()) {
+    const Clock::time_point send_time = get_next_send_time();
+    if (send_time <= Clock::now() || stop_token.stop_requested()) return true;
+    group.send_time_changed.wait_until(
+        lock, stop_token, send_time, [&] { return is_sent() || get_next_send_time() < send_time; });
   }
-  next_group_.reset();
-  return send_request(lock, group.operations, group.batch_count, group.epoch, stop_token);
+  return false;
 }
 
 RequestOutcome BatchCoalescer::send_request(Lock& lock, std::span<PoolOperation> operations,

@@ -1,5 +1,6 @@
 // Sends concurrent batches as one request while the network or the server has a queue. A batch that
-// finds room in the congestion window is sent at once, by itself and without a copy.
+// finds room in the congestion window is sent at once, by itself and without a copy. A batch in an
+// UrgentScope may exceed the window, and its request includes the waiting batches.
 //
 // Invariants:
 // 1. All members of a group have the same epoch, and get the same `broken_socket_id`. So each one
@@ -41,10 +42,12 @@ class BatchCoalescer {
 
   // Returns a time in the past if a request may be sent now.
   Clock::time_point get_next_send_time() const;
-  // These three take `lock` locked, and leave it unlocked.
+  bool may_exceed_window() const;
+  // Returns false if an urgent member has sent `group` meanwhile.
+  bool wait_until_due(Lock& lock, Group& group);
+  // These two take `lock` locked, and leave it unlocked.
   RequestOutcome execute_in_group(Lock& lock, std::span<PoolOperation> batch,
                                   const std::stop_token& stop_token);
-  RequestOutcome send_group_when_due(Lock& lock, Group& group);
   RequestOutcome send_request(Lock& lock, std::span<PoolOperation> operations, size_t batch_count,
                               uint64_t epoch, const std::stop_token& stop_token);
 
