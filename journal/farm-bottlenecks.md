@@ -2,7 +2,8 @@
 
 At 72d6f97, a striped pool lost to nginx on the same eight servers: half its throughput with small objects, and a p99 of seconds through
 the mount. This is the order in which the limits showed, and what each remedy gave. [docs/farm-performance.md](../docs/farm-performance.md) has the method and the
-current figures. Related decisions: [one-round-trip insertion](insertion-in-one-round-trip.md), [skipped commits](skipped-commit.md).
+current figures. Related decisions: [one-round-trip insertion](insertion-in-one-round-trip.md), [skipped commits](skipped-commit.md), and later
+[urgent batches](urgent-batches.md) and [batch counts](batch-counts.md).
 
 ## How to read the numbers
 
@@ -82,3 +83,18 @@ Spreading each machine's replication log over many links, by more members than m
 Spreading the metadata over the members. Member 0's exchange rate is the remaining limit of the p50s and of the mount's throughput. But a batch relies on the order of its operations
 on one server: a commit there is one round trip, and over several members it would be three (write intents, the status word, clean-up). Placing whole directories on members would keep
 one round trip, but needs a status word and an allocator on each member, and a rename between them. That is a new format.
+
+Its upper bound is what 6 hosts get from a pool of their own, at the same rate for each host. That gives member 0 an eighth of its load, and flatters the result, since the data members have an eighth too.
+These are single runs of 3 to 6 s, beside runs of all 48 hosts that alternated between coalescers.
+
+| | 48 hosts | 6 hosts | nginx, 48 hosts |
+|---|---|---|---|
+| HTTP peak: publish; hit | 8.9 / 48; 6.4 / 31 | 4.5 / 47; 3.4 / 27 | 3.8 / 46; 3.5 / 40 |
+| Mount peak: publish; hit | 19 / 533; 14 / 440 | 11 / 83; 7.7 / 45 | |
+| Mount, small, operations/s for each host | 740 | 1,790 | |
+
+So it could halve the medians, and raise the mount's closed loop to at most 86,000 operations/s. HTTP's p99 would stay. The six hosts did not include the slowest, so the mount's p99 does not compare.
+
+The design would give each directory a *home member*, by a hash of its inode number, with its names, its shards and the inodes created in it. Each member needs its own table, record, line and page heaps,
+and worker words, so a host holds a reservation on each. A rename across directories, as Bazel's from `tmp/`, and any later change of that inode, become commits on two members in three round trips.
+Hazard slots, fencing and the validation of a path would span members, and so would the high-water marks that detect an old copy. With four hot directories it spreads over at most four members.
