@@ -98,6 +98,9 @@ An Intel Xeon had no slow case, so expect no gain from the offset there. The row
 | The only reader tests for a backlog at every eighth request, and polling is suspended for a number of requests instead of a time | 725 | 2,343 | 860 | 2,048 (1,819–2,261) | 233 |
 | Payload buffers start at page offset 2,048 | 664 | 1,655 | 819 | 1,794 (1,622–1,982) | 209 |
 
+A later build that also had checksums of records and file data ran three times three rounds of 5 s. Against bc2c8dd, its publish p99 was 0.91, 0.92 and 0.95
+(the worst round 1.07), and its hit p99 0.75, 0.75 and 0.81. The publish p50 was still 6 to 10% higher.
+
 With 4 clients on each of 8 mounts in a closed loop, the offset and the new suspension raised 45,500 operations/s to 49,400, and the sampling to 51,000. With one client on each,
 27,300 became 26,900, the hit p99 fell from 1.8 to 1.1 ms, and the daemon's CPU time rose from 156 to 213 µs, since it polls more.
 
