@@ -28,6 +28,7 @@ class ReplacementTest : public MountTest {
   }
 
   void TearDown() override {
+    if (IsSkipped()) return;
     umount2(container_.c_str(), MNT_DETACH);
     for (const auto& daemon : daemons_) daemon->send_signal(SIGTERM);
     while (!daemons_.empty()) wait_for_oldest_daemon();
