@@ -44,7 +44,8 @@ Reply PoolHandler::list_extended_attributes(const RequestContext& context) {
   for (const std::string& name :
        TRY(file_system_.list_extended_attributes(context.caller, context.node.inode))) {
     if (get_attribute_namespace(name) != AttributeNamespace::kTrusted ||
-        has_effective_capability(request.header.pid, request.header.uid, CAP_SYS_ADMIN)) {
+        (has_effective_capability(request.header.pid, request.header.uid, CAP_SYS_ADMIN) &&
+         has_daemon_uid_map(request.header.pid))) {
       names.append(name).push_back('\0');
     }
   }
