@@ -282,6 +282,9 @@ class FileSystem {
   // and with EBUSY while any host has it open.
   Result<void> unlink(const Caller& caller, InodeNumber parent, std::string_view name,
                       const std::optional<UnlinkCondition>& condition = std::nullopt);
+  // Fails with ECANCELED unless `name` refers to `inode`, which may be in use.
+  Result<void> unlink_inode(const Caller& caller, InodeNumber parent, std::string_view name,
+                            InodeNumber inode);
   Result<void> remove_directory(const Caller& caller, InodeNumber parent, std::string_view name);
   // With a `condition`, fails with ESTALE unless that holds.
   Result<void> rename(const Caller& caller, InodeNumber source_parent, std::string_view source_name,
@@ -333,6 +336,8 @@ class FileSystem {
   uint32_t get_host_index() const;
   // Changes FileSystemOptions::is_read_only for later calls.
   void set_read_only(bool is_read_only);
+  // Returns the name for an Origin::host_id, or "" once other hosts have taken all its records.
+  Result<std::string> find_host_name(const Caller& caller, uint32_t host_id);
   // True if operations wait for a network.
   bool is_remote() const;
   // Returns one element for each memory server. Never waits.

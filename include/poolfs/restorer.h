@@ -7,8 +7,8 @@ namespace poolfs {
 // A host that gives files the attributes that they had in another pool, including those that no
 // system call can set. It acts as root. Thread-safe.
 //
-// Of `attributes`, it uses the permission bits, the owner, the times except `change_time`,
-// `is_immutable` and `publish_directory`, which is 0 or a directory of this pool.
+// Of `attributes`, it uses the permission bits, the owner, the origin, the times except
+// `change_time`, `is_immutable` and `publish_directory`, which is 0 or a directory of this pool.
 class Restorer {
  public:
   // Joins the pool as a new host. Destruction leaves it.

@@ -81,6 +81,19 @@ struct Caller {
   std::function<bool(const CapabilityQuery& query)> has_capability{};
 };
 
+// Who created an inode, and when. It never changes. All fields are 0 for an inode of the base image
+// or of version 1.0.
+struct Origin {
+  Timestamp birth_time = 0;
+  uint32_t uid = 0;
+  uint32_t host_id = 0;  // compute_host_id() of the name of the creating host.
+
+  bool is_known() const { return birth_time != 0; }
+  bool operator==(const Origin&) const = default;
+};
+
+uint32_t compute_host_id(std::string_view host_name);
+
 struct Attributes {
   InodeNumber inode{};
   uint32_t serial_number = 0;
@@ -110,6 +123,7 @@ struct Attributes {
   // The directory of a cache tree in which a regular file was published, and is a cache entry.
   InodeNumber publish_directory{};
   bool has_extended_attributes = false;
+  Origin origin{};
 };
 
 // The fields that are set change in one atomic step.

@@ -38,7 +38,10 @@ Result<EntryKey> decode_key(std::span<const std::byte> record) {
     const size_t offset = header.kind == RecordKind::kName ? sizeof(NameRecord) : kKeyNameOffset;
     if (record.size() >= offset + header.name_length) {
       const auto* name = reinterpret_cast<const char*>(record.data() + offset);
-      return EntryKey{header.kind, header.owner, {name, header.name_length}};
+      return EntryKey{
+          header.kind == RecordKind::kInodeWithOrigin ? RecordKind::kInode : header.kind,
+          header.owner,
+          {name, header.name_length}};
     }
   }
   return make_error(EIO, "a record of {} bytes is shorter than its key", record.size());
@@ -70,11 +73,17 @@ Result<std::span<const Extent>> decode_extents(const Layout& layout,
 }
 
 Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byte> bytes) {
-  if (bytes.size() < sizeof(InodeRecord)) {
+  InodeRecord record;
+  if (bytes.size() >= sizeof(KeyHeader)) record.kind = view_as_array<KeyHeader>(bytes).front().kind;
+  const size_t header_size = record.get_stored_size();
+  if (bytes.size() < header_size) {
     return make_error(EIO, "an inode record has only {} bytes", bytes.size());
   }
-  const InodeRecord& record = view_as_array<InodeRecord>(bytes).front();
-  if (record.kind != RecordKind::kInode || !is_valid_type(record.mode) ||
+  // Each copy has a constant size, so that the compiler inlines it.
+  const bool has_origin = record.kind == RecordKind::kInodeWithOrigin;
+  has_origin ? copy_bytes(bytes.first(sizeof(InodeRecord)), get_writable_bytes(record))
+             : copy_bytes(bytes.first(offsetof(InodeRecord, origin)), get_writable_bytes(record));
+  if ((!has_origin && record.kind != RecordKind::kInode) || !is_valid_type(record.mode) ||
       record.size > (S_ISLNK(record.mode) ? kMaxSymlinkLength : kMaxFileSize) ||
       record.line >= layout.get_unit_count(Heap::kLine) ||
       (record.has_flag(kInvalidating) && !S_ISDIR(record.mode)) ||
@@ -82,8 +91,8 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
       (record.has_flag(kImmutable) && !S_ISREG(record.mode) && !S_ISDIR(record.mode))) {
     return make_error(EIO, "the record of inode {} is invalid", to_integer(record.number));
   }
-  return DecodedInode{
-      record, TRY(decode_extents(layout, bytes.subspan(sizeof(InodeRecord)), record.tree_height))};
+  return DecodedInode{record,
+                      TRY(decode_extents(layout, bytes.subspan(header_size), record.tree_height))};
 }
 
 Result<DecodedName> decode_name(std::span<const std::byte> bytes) {

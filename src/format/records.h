@@ -25,6 +25,7 @@ constexpr uint32_t get_base_serial_number(InodeNumber inode) {
 // takes the table slot of the record that it replaces.
 enum class RecordKind : uint8_t {
   kInode = 0x01,
+  kInodeWithOrigin = 0x11,  // Its key has kInode.
   kName = 0x12,
   kLocks = 0x03,
   kExtendedAttributes = 0x04,
@@ -113,7 +114,12 @@ struct InodeRecord {
   uint32_t reserved_checksum = 0;
   InodeNumber parent{};  // Of a directory. Of a regular file, Attributes::publish_directory.
   uint64_t device = 0;   // Of a device. Of a directory, its DirectoryLabel.
+  Origin origin{};       // Stored only if it is known, so that an older record never grows (R8).
 
+  size_t get_stored_size() const {
+    return kind == RecordKind::kInodeWithOrigin ? sizeof(InodeRecord)
+                                                : offsetof(InodeRecord, origin);
+  }
   // The line of an overlay inode never changes, and no other inode has it meanwhile.
   uint32_t get_serial_number() const {
     return is_base_inode(number) ? get_base_serial_number(number)
@@ -133,9 +139,10 @@ struct InodeRecord {
   bool is_orphan() const { return link_count == 0 && !has_flag(kDeleted); }
   bool needs_reclamation() const { return is_orphan() || has_flag(kHasExcessBlocks); }
 };
-static_assert(sizeof(InodeRecord) == 64 && offsetof(InodeRecord, kind) == 8 &&
-              offsetof(InodeRecord, mode) == 12 && offsetof(InodeRecord, size) == 32 &&
-              offsetof(InodeRecord, reserved_checksum) == 44 && kMaxFileBlocks <= UINT32_MAX);
+static_assert(sizeof(InodeRecord) == 80 && offsetof(InodeRecord, origin) == 64 &&
+              offsetof(InodeRecord, kind) == 8 && offsetof(InodeRecord, mode) == 12 &&
+              offsetof(InodeRecord, size) == 32 && offsetof(InodeRecord, reserved_checksum) == 44 &&
+              kMaxFileBlocks <= UINT32_MAX);
 
 struct DecodedInode {
   InodeRecord record;

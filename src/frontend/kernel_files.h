@@ -14,6 +14,7 @@ class KernelFiles {
   virtual bool has_mappings() { return false; }
   virtual bool has_mapping(InodeNumber /*inode*/) { return false; }
   virtual bool has_record_lock(InodeNumber /*inode*/) { return false; }
+  virtual bool reports_birth_times() { return false; }
 };
 
 }  // namespace poolfs

@@ -199,7 +199,7 @@ Result<void> Host::raise_hazard_count(ReconnectingConnection& connection, uint32
 
 Result<void> Host::write_info(ReconnectingConnection& connection, std::string_view description) {
   HostInfo info{.incarnation = pool_context_.incarnation, .pid = static_cast<uint32_t>(getpid())};
-  gethostname(info.host_name.data(), info.host_name.size() - 1);
+  name_.copy(info.host_name.data(), info.host_name.size() - 1);
   description.copy(info.description.data(), info.description.size() - 1);
   auto write =
       PoolOperation::make_write(pool_context_.layout.get_host_info(index_), get_bytes(info));

@@ -4,6 +4,7 @@
 // record, and leaves again. A recoverer that pauses or dies is a host that paused or died.
 #pragma once
 
+#include "host/host_name.h"
 #include "host/host_table.h"
 #include "host/worker/worker_set.h"
 
@@ -25,6 +26,7 @@ class Host {
   Result<void> leave();
 
   HostIndex get_index() const { return index_; }
+  uint32_t get_id() const { return id_; }  // For Origin::host_id.
   PoolContext& get_pool_context() { return pool_context_; }
   uint64_t get_counter(Counter counter) const;
 
@@ -44,6 +46,8 @@ class Host {
   Result<void> clear_hazards();
 
   const HostIndex index_;
+  const std::string name_ = get_own_host_name();
+  const uint32_t id_ = compute_host_id(name_);
   // Declared before the connections, so that it is released after them.
   const std::unique_ptr<LivenessLock> liveness_lock_;
   PoolContext pool_context_;

@@ -31,6 +31,8 @@ std::string describe_tree(const TestHost& host, const std::string& path = ".") {
     text +=
         fmt::format("{}={}\n", name, REQUIRE(host->get_extended_attribute({}, file.inode, name)));
   }
+  if (!S_ISDIR(file.mode))
+    text += fmt::format("{} {} {}\n", file.origin.birth_time, file.origin.uid, file.origin.host_id);
   if (S_ISLNK(file.mode)) text += REQUIRE(host.read_symlink(path)) + '\n';
   if (S_ISREG(file.mode)) {
     File handle = REQUIRE(host.open(path, O_RDONLY | O_NOATIME));

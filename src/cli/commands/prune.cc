@@ -161,6 +161,26 @@ class PruneCommand {
   prune::Pruner pruner_;
 };
 
+void add_origin_options(CLI::App& command, prune::OriginFilter& filter) {
+  const auto add_option = [&command](const char* name, const char* type_name, auto& field,
+                                     auto* parse, const char* description) {
+    const auto store_value = [name, &field, parse](const std::string& text) {
+      const auto value = parse(text);
+      if (!value) throw CLI::ValidationError(name, describe_error(value.error()));
+      field = *value;
+    };
+    command.add_option_function<std::string>(name, store_value, description)->type_name(type_name);
+  };
+  add_option("--created-on", "HOST", filter.host_id, prune::parse_host_id,
+             "In place of a target: remove the entries that this host created, even if in use");
+  add_option("--created-by", "USER", filter.uid, prune::parse_user_id,
+             "The same for a user name or ID. An entry must match all --created options");
+  add_option("--created-since", "TIME", filter.start_time, prune::parse_birth_time,
+             "The same for entries from this time on, such as 2027-01-08T21:30:00Z");
+  add_option("--created-before", "TIME", filter.end_time, prune::parse_birth_time,
+             "The same for entries from before this time");
+}
+
 void define_prune(CLI::App& program) {
   auto arguments = std::make_shared<PruneArguments>();
   prune::PruneOptions& options = arguments->options;
@@ -184,6 +204,7 @@ void define_prune(CLI::App& program) {
   const CLI::Option* max_age = add_duration_option(command, "--max-age", arguments->max_age,
                                                    "Evict files unused for this long, such as 7d")
                                    ->check(check_target_unit);
+  add_origin_options(command, options.origin_filter);
   CLI::Option* dry_run = command.add_flag("--dry-run", options.is_dry_run,
                                           "Print what would be removed, and remove nothing");
   CLI::Option* watch =
@@ -197,8 +218,13 @@ void define_prune(CLI::App& program) {
   command.add_flag("--verbose", arguments->is_verbose, "Print each removed file");
 
   set_action(command, [=]() -> Result<int> {
-    if (!*max_size && !*min_free && !*max_age) {
-      throw CLI::RequiredError("--max-size, --min-free or --max-age");
+    const bool has_target = *max_size || *min_free || *max_age;
+    if (arguments->options.origin_filter.is_empty()) {
+      if (!has_target)
+        throw CLI::RequiredError("a --created option, --max-size, --min-free or --max-age");
+    } else if (has_target) {
+      throw CLI::ValidationError(
+          "the --created options exclude --max-size, --min-free and --max-age");
     }
     if (arguments->interval.count() == 0) {
       throw CLI::ValidationError("--interval", "must be at least 1ms");

@@ -40,6 +40,7 @@ bool holds_directory_lock(uint32_t opcode) {
 
 PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const KernelMount& mount)
     : file_system_(file_system),
+      mount_(mount),
       device_(mount.get_device()),
       has_kernel_permissions_(mount.get_options().has_kernel_permissions()),
       is_remote_(file_system.is_remote()),
@@ -161,6 +162,7 @@ Reply PoolHandler::route_call(const RequestContext& context) {
       return rename_entry(context, arguments.newdir, arguments.flags);
     }
     case FUSE_GETATTR:
+    case kStatxOpcode:
       return get_attributes(context);
     case FUSE_SETATTR:
       return set_attributes(context);

@@ -40,6 +40,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   bool has_mappings() override { return file_cache_.has_mappings(); }
   bool has_mapping(InodeNumber inode) override;
   bool has_record_lock(InodeNumber inode) override { return lock_owners_.has_owner(inode); }
+  bool reports_birth_times() override { return mount_.get_minor_version() >= kStatxMinorVersion; }
   // These answer the LOOKUP and the OPEN that give the kernel a file that is open already.
   Result<fuse_entry_out> add_node_for_handle(const Request& request, InodeNumber inode);
   Result<fuse_open_out> adopt_file(const Request& request, File file, uint32_t flags);
@@ -166,6 +167,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Result<void> mark_locks_closing(Handle& handle, const Caller& caller);
 
   FileSystem& file_system_;
+  const KernelMount& mount_;
   const int device_;
   const bool has_kernel_permissions_;
   const bool is_remote_;

@@ -14,6 +14,7 @@ constexpr auto kOpcodeNames =
                                {FUSE_FORGET, "forget"},
                                {FUSE_BATCH_FORGET, "batch_forget"},
                                {FUSE_GETATTR, "getattr"},
+                               {kStatxOpcode, "statx"},
                                {FUSE_SETATTR, "setattr"},
                                {FUSE_READLINK, "readlink"},
                                {FUSE_SYMLINK, "symlink"},

@@ -28,6 +28,12 @@ Result<EntryState> get_entry_state(int directory_fd, std::string_view name) {
   return arguments.reply;
 }
 
+Result<std::string> find_host_name(int directory_fd, uint32_t host_id) {
+  HostNameArguments arguments{host_id};
+  if (::ioctl(directory_fd, kHostNameIoctl, &arguments) != 0) return make_error(errno);
+  return arguments.name.data();
+}
+
 Result<void> DirectoryControl::pin_directory() { return send_request(kPinIoctl, {}); }
 
 Result<void> DirectoryControl::unpin_directory(std::string_view name) {
@@ -53,6 +59,12 @@ Result<void> DirectoryControl::unlink_if_unchanged(std::string_view name,
   ControlArguments arguments = TRY(make_arguments(name));
   arguments.condition = condition;
   return send_request(kConditionalUnlinkIoctl, arguments);
+}
+
+Result<void> DirectoryControl::unlink_inode(std::string_view name, InodeNumber inode) {
+  ControlArguments arguments = TRY(make_arguments(name));
+  arguments.condition.inode = inode;
+  return send_request(kUnlinkInodeIoctl, arguments);
 }
 
 Result<void> DirectoryControl::reclaim_space(ReclaimScope scope) {

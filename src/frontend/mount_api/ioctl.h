@@ -45,6 +45,7 @@ struct EntryState {
   bool is_independent = false;
   bool is_published = false;  // Its `publish_directory` is the directory of the request.
   uint32_t reserved = 0;
+  Origin origin{};
 };
 // Padding would show the daemon's memory to the caller.
 static_assert(std::has_unique_object_representations_v<EntryState>);
@@ -62,6 +63,11 @@ struct DaemonInfo {
   std::array<int32_t, 13> listeners{};  // Its descriptors of listening TCP sockets.
 };
 
+union HostNameArguments {
+  uint32_t host_id = 0;
+  std::array<char, kMaxNameLength + 1> name;  // The reply, NUL-terminated.
+};
+
 // The kernel leaves the permission checks of the `system.` namespace to the file system.
 inline constexpr const char* kWriteTokenAttribute = "system.poolfs.write_token";
 
@@ -69,11 +75,13 @@ inline constexpr const char* kWriteTokenAttribute = "system.poolfs.write_token";
 inline constexpr unsigned kIoctlType = 0xB9;
 inline constexpr unsigned kSpaceUsageIoctl = _IOR(kIoctlType, 3, SpaceUsage);
 inline constexpr unsigned kEntryStateIoctl = _IOWR(kIoctlType, 16, EntryStateArguments);
+inline constexpr unsigned kHostNameIoctl = _IOWR(kIoctlType, 40, HostNameArguments);
 // Only for root. Fails with EALREADY while the process of an earlier call exists.
 inline constexpr unsigned kClaimMountIoctl = _IOR(kIoctlType, 64, DaemonInfo);
 // These fail with ENOKEY unless their write token is registered.
 inline constexpr unsigned kPinIoctl = _IOW(kIoctlType, 7, ControlArguments);
 inline constexpr unsigned kConditionalUnlinkIoctl = _IOW(kIoctlType, 8, ControlArguments);
+inline constexpr unsigned kUnlinkInodeIoctl = _IOW(kIoctlType, 41, ControlArguments);
 inline constexpr unsigned kReclaimIoctl = _IOW(kIoctlType, 9, ControlArguments);
 inline constexpr unsigned kReclaimOrphansIoctl = _IOW(kIoctlType, 10, ControlArguments);
 inline constexpr unsigned kCreateCacheTreeIoctl = _IOW(kIoctlType, 11, ControlArguments);
@@ -85,6 +93,8 @@ inline constexpr unsigned kUnpinIoctl = _IOW(kIoctlType, 12, ControlArguments);
 Result<SpaceUsage> get_space_usage(int directory_fd);
 // FileSystem::get_attributes() for `name`, which may be ".". It ignores anything mounted there.
 Result<EntryState> get_entry_state(int directory_fd, std::string_view name);
+// FileSystem::find_host_name().
+Result<std::string> find_host_name(int directory_fd, uint32_t host_id);
 
 // Sends requests that change the pool. Each fails with EROFS on a read-only mount.
 class DirectoryControl {
@@ -99,6 +109,7 @@ class DirectoryControl {
   Result<void> create_cache_tree(const CacheTreeOptions& options);
   // FileSystem::unlink() with a condition.
   Result<void> unlink_if_unchanged(std::string_view name, const UnlinkCondition& condition);
+  Result<void> unlink_inode(std::string_view name, InodeNumber inode);
   // FileSystem::reclaim_space() on the host that serves the directory. Needs permission to create
   // files in it, with which a user can cause the same work anyway.
   Result<void> reclaim_space(ReclaimScope scope = ReclaimScope::kEverything);

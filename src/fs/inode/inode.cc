@@ -109,7 +109,8 @@ Inode create_inode(Context& context, uint32_t mode, uint32_t gid) {
                      .mode = static_cast<uint16_t>(mode),
                      .uid = context.caller.uid,
                      .gid = gid,
-                     .link_count = 1},
+                     .link_count = 1,
+                     .origin = {time, context.caller.uid, context.host.get_id()}},
           .root = {},
           .entry = make_unique_entry(context.layout, {RecordKind::kInode, number}),
           .initial_times = {time, time, time}};
@@ -134,7 +135,10 @@ Result<void> store_inode(Context& context, Inode& inode) {
   Allocator& allocator = context.get_allocator();
   TRY(count_usage_change(context, inode));
   const bool is_new = !inode.is_in_overlay();
-  const size_t size = sizeof(InodeRecord) + inode.root.size_bytes();
+  inode.record.kind =
+      inode.record.origin.is_known() ? RecordKind::kInodeWithOrigin : RecordKind::kInode;
+  const auto header = get_bytes(inode.record).first(inode.record.get_stored_size());
+  const size_t size = header.size() + inode.root.size_bytes();
   Priority priority = Priority::kNormal;
   if (is_new) {
     TRY(allocate_line(context, inode));
@@ -144,7 +148,7 @@ Result<void> store_inode(Context& context, Inode& inode) {
     TRY(allocator.free_record(inode.entry.reference));
   }
 
-  const auto bytes = context.txn.build_record({get_bytes(inode.record), std::as_bytes(inode.root)});
+  const auto bytes = context.txn.build_record({header, std::as_bytes(inode.root)});
   // A record that shrinks stays in the data heap if the record heap is full.
   const bool stays_in_block = !is_new && inode.entry.reference.get_heap() == Heap::kData &&
                               priority == Priority::kNormal &&
@@ -244,7 +248,8 @@ Attributes get_partial_attributes(const Inode& inode) {
           .is_independent = record.is_independent(),
           .cache_tree = record.cache_tree,
           .publish_directory = S_ISREG(record.mode) ? record.parent : kNoInode,
-          .has_extended_attributes = record.has_flag(kHasExtendedAttributes)};
+          .has_extended_attributes = record.has_flag(kHasExtendedAttributes),
+          .origin = record.origin};
 }
 
 }  // namespace poolfs

@@ -78,10 +78,11 @@ Result<void> add_first_link(Context& context, Inode& inode) {
   return update_change_time(context, inode);
 }
 
-void restore_permissions(InodeRecord& record, const Attributes& attributes) {
+void restore_record(InodeRecord& record, const Attributes& attributes) {
   record.mode = (record.mode & S_IFMT) | (attributes.mode & ALLPERMS);
   record.uid = attributes.uid;
   record.gid = attributes.gid;
+  record.origin = attributes.origin;
 }
 
 Result<void> restore_times(Context& context, Inode& inode, const Attributes& attributes) {
@@ -93,7 +94,7 @@ Result<void> restore_times(Context& context, Inode& inode, const Attributes& att
 Result<InodeNumber> bind_restored_file(Context& context, Inode& directory, std::string_view name,
                                        Inode& inode, const Attributes& attributes) {
   Target target = TRY(find_target(context, directory, name, {}));
-  restore_permissions(inode.record, attributes);
+  restore_record(inode.record, attributes);
   inode.record.parent = attributes.publish_directory;
   assign_cache_tree(inode, directory, attributes.is_immutable);
   TRY(bind_target(context, directory, target, inode));
@@ -212,7 +213,7 @@ Result<void> Restorer::set_node_attributes(InodeNumber node, const Attributes& a
     Inode inode = TRY(load_inode(context, node));
     if (inode.is_directory()) return make_error(EISDIR);
     TRY(check_not_sealed(inode));
-    restore_permissions(inode.record, attributes);
+    restore_record(inode.record, attributes);
     TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));
     return restore_times(context, inode, attributes);

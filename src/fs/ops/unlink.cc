@@ -68,6 +68,15 @@ Result<void> FileSystem::unlink(const Caller& caller, InodeNumber parent, std::s
       });
 }
 
+Result<void> FileSystem::unlink_inode(const Caller& caller, InodeNumber parent,
+                                      std::string_view name, InodeNumber inode) {
+  return remove_child(
+      *volume_, caller, parent, name, [inode](Context&, const Inode& found) -> Result<void> {
+        if (found.is_directory()) return make_error(EISDIR);
+        return found.record.number == inode ? Result<void>() : make_error(ECANCELED);
+      });
+}
+
 Result<void> FileSystem::remove_directory(const Caller& caller, InodeNumber parent,
                                           std::string_view name) {
   if (name == "..") return make_error(ENOTEMPTY);

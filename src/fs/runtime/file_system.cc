@@ -43,6 +43,12 @@ uint32_t FileSystem::get_host_index() const {
 
 void FileSystem::set_read_only(bool is_read_only) { volume_->set_read_only(is_read_only); }
 
+Result<std::string> FileSystem::find_host_name(const Caller& caller, uint32_t host_id) {
+  return volume_->run_with_connection(caller.stop_token, [=](ReconnectingConnection& connection) {
+    return poolfs::find_host_name(connection, host_id);
+  });
+}
+
 bool FileSystem::is_remote() const { return volume_->is_remote(); }
 
 std::vector<ServerStatus> FileSystem::get_server_statuses() const {

@@ -97,8 +97,9 @@ void separate_other_files(CacheTree& tree) {
 
 class TreeScanner {
  public:
-  TreeScanner(int root_fd, size_t thread_count, const ScanObserver& observer)
-      : root_fd_(root_fd), thread_count_(thread_count), observer_(observer) {}
+  TreeScanner(int root_fd, size_t thread_count, const ScanObserver& observer,
+              const OriginFilter& filter)
+      : root_fd_(root_fd), thread_count_(thread_count), observer_(observer), filter_(filter) {}
 
   Result<CacheTree> scan_tree() {
     const std::filesystem::path root_path = TRY(get_absolute_path(root_fd_));
@@ -188,14 +189,17 @@ class TreeScanner {
                                  .is_published = file.is_published}) != CacheEntryKind::kNone;
   }
 
-  // `files` are in one directory. One that is gone or of a special type keeps a link count of 0.
+  // `files` are in one directory. One that is gone, special or filtered out keeps a link count of
+  // 0.
   Result<void> read_file_states(DirectoryCursor& cursor, std::span<CacheFile> files) const {
     const int descriptor = TRY(cursor.open_directory(*files[0].directory));
     for (CacheFile& file : files) {
       const Result<fuse::EntryState> state = read_entry_state(descriptor, file.name);
       if (!state && state.error().code != ENOENT) return tl::make_unexpected(state.error());
       if (!state || (!S_ISREG(state->mode) && !S_ISLNK(state->mode))) continue;
+      if (!filter_.matches_origin(state->origin)) continue;
       assign_state(file, *state);
+      file.ignores_use = !filter_.is_empty();
       file.is_entry = is_cache_entry(file, *state);
     }
     observer_.report_scanned_files(files.size());
@@ -225,6 +229,7 @@ class TreeScanner {
   int root_fd_;
   size_t thread_count_;
   const ScanObserver& observer_;
+  const OriginFilter& filter_;
   std::string root_name_;
   std::string root_parent_name_;
   std::set<std::string> mount_points_;
@@ -246,8 +251,9 @@ std::string CacheDirectory::get_path() const {
   return path;
 }
 
-Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer) {
-  return TreeScanner(root_fd, thread_count, observer).scan_tree();
+Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer,
+                                  const OriginFilter& filter) {
+  return TreeScanner(root_fd, thread_count, observer, filter).scan_tree();
 }
 
 Result<FileDescriptor> open_directory_at(int parent_fd, const char* path, int flags) {

@@ -11,6 +11,7 @@
 
 #include "common/os/file_descriptor.h"
 #include "frontend/mount_api/ioctl.h"
+#include "tools/prune/origin_filter.h"
 
 namespace poolfs::prune {
 
@@ -44,6 +45,7 @@ struct CacheFile {
   uint32_t link_count = 0;
   bool is_published = false;
   bool is_entry = false;
+  bool ignores_use = false;  // It is to be removed even if it is open, or has been used since.
 
   std::string get_path() const { return directory->get_path() + name; }
 };
@@ -77,9 +79,10 @@ struct ScanObserver {
   std::function<void(const std::string& path, const Error& error)> report_failure;
 };
 
-// Leaves out the files of the base image, other mounts, and what symbolic links point to. A
-// directory that cannot be read is reported and skipped.
-Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer);
+// Leaves out the files that do not match `filter`, those of the base image, other mounts, and what
+// symbolic links point to. A directory that cannot be read is reported and skipped.
+Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer,
+                                  const OriginFilter& filter = {});
 
 // `flags` is O_RDONLY or O_PATH. Fails with ENOENT if the directory is gone, or if `path` has a
 // symbolic link or a mount point.

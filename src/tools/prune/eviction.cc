@@ -23,6 +23,7 @@ class NameRemover {
     const int descriptor = TRY(cursor_.open_directory(*file.directory));
     directory_ = file.directory;
     if (directory_ != previous_directory) control_ = fuse::DirectoryControl(descriptor);
+    if (file.ignores_use) return control_.unlink_inode(file.name, file.state.inode);
     UnlinkCondition condition = file.state;
     // Removing one hard link sets the change time of the others. A use still shows in the other
     // times.

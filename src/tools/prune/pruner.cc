@@ -63,7 +63,8 @@ Result<std::string> Pruner::scan_and_evict(int root_fd) {
   bool should_scan =
       background_scan_.valid()
           ? background_scan_.wait_for(Clock::duration(0)) == std::future_status::ready
-          : is_scan_allowed && (options_.max_size || options_.max_age);
+          : is_scan_allowed &&
+                (options_.max_size || options_.max_age || !options_.origin_filter.is_empty());
   for (int scan_count = 0;; should_scan = true) {
     if (should_scan) {
       scan_count += background_scan_.valid() ? 0 : 1;
@@ -116,8 +117,9 @@ Result<Pruner::Scan> Pruner::scan_tree() {
     record_failure(path, error);
   };
   const FileDescriptor root = TRY(open_root(options_.directory));
-  CacheTree tree = TRY(
-      scan_cache_tree(root.get(), options_.thread_count, {report_scanned_files, report_failure}));
+  CacheTree tree =
+      TRY(scan_cache_tree(root.get(), options_.thread_count, {report_scanned_files, report_failure},
+                          options_.origin_filter));
   const auto end_time = Clock::now();
   return Scan{std::move(tree), end_time + kScanPauseFactor * (end_time - start_time)};
 }
@@ -231,13 +233,13 @@ Result<SpaceDeficit> Pruner::measure_deficit(int root_fd) const {
 std::vector<Victim> Pruner::select_victims(SpaceDeficit& deficit, Timestamp now) {
   std::vector<Victim> victims;
   uint64_t kept_bytes = tree_bytes_;
-  const auto exceeds_size_or_age = [&](const CacheFile& file) {
-    return kept_bytes > options_.max_size.value_or(kept_bytes) ||
+  const auto must_be_removed = [&](const CacheFile& file) {
+    return file.ignores_use || kept_bytes > options_.max_size.value_or(kept_bytes) ||
            (options_.max_age && std::chrono::nanoseconds(file.last_use_time) <=
                                     std::chrono::nanoseconds(now) - *options_.max_age);
   };
   const auto try_select = [&](const Victim& victim) {
-    if (!exceeds_size_or_age(victim.names[0]) && !deficit.is_reduced_by(victim.names)) return false;
+    if (!must_be_removed(victim.names[0]) && !deficit.is_reduced_by(victim.names)) return false;
     victims.push_back(victim);
     deficit.subtract_file(victim.names);
     kept_bytes -= victim.get_byte_count();
@@ -247,7 +249,7 @@ std::vector<Victim> Pruner::select_victims(SpaceDeficit& deficit, Timestamp now)
     if (!try_select(victim)) skipped_files_.push_back(victim);
   }
   while (!remaining_files_.empty() &&
-         (deficit.find_scarce_resource() != nullptr || exceeds_size_or_age(remaining_files_[0]))) {
+         (deficit.find_scarce_resource() != nullptr || must_be_removed(remaining_files_[0]))) {
     const Victim victim{take_inode(remaining_files_)};
     if (!try_select(victim)) skipped_files_.push_back(victim);
   }

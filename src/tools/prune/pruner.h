@@ -28,6 +28,8 @@ struct PruneOptions {
   uint64_t min_free_bytes = 0;
   bool is_dry_run = false;
   size_t thread_count = 1;
+  // Unless it is empty, the only target is the removal of every entry that matches.
+  OriginFilter origin_filter{};
 };
 
 struct PruneReport {

@@ -25,6 +25,9 @@ using ExtendedAttributes = std::map<std::string, std::string>;
 // Calls `visit(key, field)` for each number or flag that tar has no field for.
 void visit_extra_fields(auto& entry, const auto& visit) {
   visit("poolfs.last_use", entry.attributes.last_use_time);
+  visit("poolfs.birth_time", entry.attributes.origin.birth_time);
+  visit("poolfs.creator_uid", entry.attributes.origin.uid);
+  visit("poolfs.creator_host", entry.attributes.origin.host_id);
   visit("poolfs.immutable", entry.attributes.is_immutable);
   visit("poolfs.pinned", entry.attributes.is_pinned);
   visit("poolfs.independent", entry.attributes.is_independent);

@@ -38,9 +38,10 @@ SCENARIO(paths) {
     if (PRINT(lstat(path, &status)) == 0) print_status(status);
     if (PRINT(stat(path, &status)) == 0) print_status(status);
     if (struct statx extended{};
-        PRINT(statx(AT_FDCWD, path, 0, STATX_BASIC_STATS, &extended)) == 0) {
+        PRINT(statx(AT_FDCWD, path, 0, STATX_BASIC_STATS | STATX_BTIME, &extended)) == 0) {
       PRINT(extended.stx_ino == status.st_ino && extended.stx_mode == status.st_mode);
       PRINT(extended.stx_mnt_id);
+      PRINT((extended.stx_mask & STATX_BTIME) != 0 && extended.stx_btime.tv_sec > 0);
     }
     PRINT(access(path, X_OK));
     char resolved[PATH_MAX] = {};

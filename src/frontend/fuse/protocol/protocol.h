@@ -19,6 +19,17 @@ inline constexpr uint64_t kInitDirectIoAllowMmap = uint64_t{1} << 36;  // Linux 
 inline constexpr uint64_t kInitAllowIdmap = uint64_t{1} << 40;         // Linux 6.12.
 inline constexpr uint64_t kInitOverIoUring = uint64_t{1} << 41;        // Linux 6.14.
 
+// Linux 6.6. Its arguments start like those of GETATTR.
+inline constexpr uint32_t kStatxOpcode = 52;
+inline constexpr uint32_t kStatxMinorVersion = 39;
+
+// Followed by a `struct statx`.
+struct StatxReplyHeader {
+  uint64_t timeout_seconds = 0;
+  uint32_t timeout_nanoseconds = 0;
+  std::array<uint32_t, 5> unused{};
+};
+
 inline constexpr int kNotifyPrune = 9;  // Linux 6.18.
 
 // Followed by `count` node IDs.

@@ -27,7 +27,8 @@ Result<EntryState> load_entry_state(FileSystem& file_system, const Caller& calle
                     .uid = attributes.uid,
                     .cache_tree = attributes.cache_tree,
                     .is_independent = attributes.is_independent,
-                    .is_published = attributes.publish_directory == directory};
+                    .is_published = attributes.publish_directory == directory,
+                    .origin = attributes.origin};
 }
 
 Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNumber directory,
@@ -39,6 +40,10 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
   }
   if (request == kConditionalUnlinkIoctl) {
     return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
+  }
+  if (request == kUnlinkInodeIoctl) {
+    return file_system.unlink_inode(caller, directory, get_name(arguments),
+                                    arguments.condition.inode);
   }
   if (request == kCreateCacheTreeIoctl || request == kCreateIndependentCacheTreeIoctl) {
     return file_system.create_cache_tree(
@@ -57,6 +62,13 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
 Reply PoolHandler::run_ioctl(const RequestContext& context) {
   const auto header = context.request.take_arguments<fuse_ioctl_in>();
   if ((header.flags & FUSE_IOCTL_DIR) == 0) return make_error(ENOTTY);
+  if (header.cmd == kHostNameIoctl) {
+    const auto host_id = context.request.take_value<uint32_t>();
+    HostNameArguments reply{.name = {}};
+    TRY(file_system_.find_host_name(context.caller, host_id))
+        .copy(reply.name.data(), kMaxNameLength);
+    return context.request.write_reply(fuse_ioctl_out{}, reply);
+  }
   const InodeNumber directory = context.node.inode;
   const auto all_arguments = context.request.take_value<BudgetArguments>();
   const ControlArguments& arguments = all_arguments.control;
@@ -81,6 +93,7 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
     case kCreateCacheTreeIoctl:
     case kCreateIndependentCacheTreeIoctl:
     case kConditionalUnlinkIoctl:
+    case kUnlinkInodeIoctl:
     case kReclaimIoctl:
     case kReclaimOrphansIoctl:
       if (!write_tokens_.has_grant({arguments.write_token, directory, context.caller.uid})) {

@@ -19,7 +19,7 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
   if (file && file->has_immutable_pages &&
       (context.request.take_arguments<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0) {
     if (const Attributes attributes = file->copy_attributes(); attributes.is_immutable) {
-      return context.request.write_reply(encode_attributes(attributes));
+      return write_attributes(context.request, attributes);
     }
   }
   // Saving a store sets the mtime, which stat() of a path should show.
@@ -32,7 +32,7 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
     const std::optional<Attributes> pinned = directories_.find_pinned_attributes(node_id);
     if (pinned && is_thread_checking_permission(context.request.header.pid)) {
       TRY(repair_path(context));  // A rename may have preceded the pin.
-      return context.request.write_reply(encode_attributes(*pinned));
+      return write_attributes(context.request, *pinned);
     }
   }
   if (!file) {
@@ -41,7 +41,7 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
     if (should_reuse_pins)
       directories_.store_pinned_attributes(node_id, state.attributes, context.start_time);
     TRY(repair_path(context, state.rename_version));
-    return context.request.write_reply(encode_attributes(state.attributes));
+    return write_attributes(context.request, state.attributes);
   }
   const Attributes attributes =
       TRY(file_system_.get_attributes(context.caller, context.node.inode));
@@ -50,7 +50,7 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
     TRY(file_cache_.synchronize_file(*file, attributes, context.request.prepare_wait));
   }
   file_cache_.report_attributes(*file, attributes, context.request.header.pid, context.start_time);
-  return context.request.write_reply(encode_attributes(attributes));
+  return write_attributes(context.request, attributes);
 }
 
 // The caller may go on to "..". Not even a LOOKUP as the thread's previous request proves that the

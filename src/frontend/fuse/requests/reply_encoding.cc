@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/os/extended_status.h"
 #include "frontend/file_status.h"
 
 namespace poolfs::fuse {
@@ -38,6 +39,14 @@ fuse_attr_out encode_attributes(const Attributes& attributes) {
   encode_time(status.st_mtim, encoded.mtime, encoded.mtimensec);
   encode_time(status.st_ctim, encoded.ctime, encoded.ctimensec);
   return reply;
+}
+
+size_t write_attributes(Request& request, const Attributes& attributes) {
+  const fuse_attr_out reply = encode_attributes(attributes);
+  if (request.header.opcode != kStatxOpcode) return request.write_reply(reply);
+  return request.write_reply(StatxReplyHeader{reply.attr_valid, reply.attr_valid_nsec},
+                             make_extended_status(make_file_status(attributes),
+                                                  make_timespec(attributes.origin.birth_time)));
 }
 
 fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes,

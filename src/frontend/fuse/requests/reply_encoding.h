@@ -1,7 +1,7 @@
 // Encodes library results for the kernel, and decides what the kernel may cache (R12).
 #pragma once
 
-#include "frontend/fuse/protocol/protocol.h"
+#include "frontend/fuse/protocol/request.h"
 #include "poolfs/types.h"
 
 namespace poolfs::fuse {
@@ -11,6 +11,8 @@ inline constexpr uint64_t kUnlimitedTimeout = uint64_t{1} << 40;
 inline constexpr auto kUnlimitedNameTimeout = std::chrono::nanoseconds::max();
 
 fuse_attr_out encode_attributes(const Attributes& attributes);
+// Answers a GETATTR or a STATX.
+size_t write_attributes(Request& request, const Attributes& attributes);
 // A `node_id` of 0 makes a negative entry.
 fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes,
                             std::chrono::nanoseconds name_timeout = {});

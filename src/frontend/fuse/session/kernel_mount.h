@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <set>
@@ -79,6 +80,9 @@ class KernelMount {
   std::filesystem::path get_root_path() const;
   // The mount point then leads to this mount as soon as the one on it is unmounted.
   Result<void> attach_beneath();
+  // Of the kernel's FUSE protocol. 0 before FUSE_INIT.
+  uint32_t get_minor_version() const { return minor_version_; }
+  void set_minor_version(uint32_t version) { minor_version_ = version; }
   // Also works while files are open. Does nothing if no path leads to this mount.
   void unmount();
 
@@ -91,6 +95,7 @@ class KernelMount {
   FileDescriptor device_;
   FileDescriptor detached_root_;
   dev_t device_number_;  // 0 once unmounted.
+  std::atomic<uint32_t> minor_version_ = 0;
 };
 
 }  // namespace poolfs::fuse

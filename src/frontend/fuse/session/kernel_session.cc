@@ -74,7 +74,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(KernelMount& mount,
         pthread_setname_np(pthread_self(), "fuse-signals");
         while (sleep_unless_stopped(kTickInterval, stop_token)) dispatcher.stop_killed_requests();
       });
-  session->probe_.run_probe(mount.get_root_path(), session->kernel_minor_version_);
+  session->probe_.run_probe(mount.get_root_path(), mount.get_minor_version());
   return session;
 }
 
@@ -97,7 +97,7 @@ Result<void> KernelSession::negotiate_features(TransportChoice choice) {
     return make_error(EPROTO, "the kernel has FUSE version {}.{}; poolfs needs 7.{} (Linux 5.11)",
                       offer.major, offer.minor, kOldestMinorVersion);
   }
-  kernel_minor_version_ = offer.minor;
+  mount_.set_minor_version(offer.minor);
   const uint64_t kernel_flags = offer.flags | uint64_t{offer.flags2} << 32;
   if ((kernel_flags & kInitDirectIoAllowMmap) == 0) {
     spdlog::warn("MAP_SHARED will fail with ENODEV outside sealed subtrees; it needs Linux 6.6");

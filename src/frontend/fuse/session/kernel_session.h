@@ -42,7 +42,6 @@ class KernelSession {
   KernelMount& mount_;
   AsyncProbe probe_;
   Dispatcher dispatcher_{probe_};
-  uint32_t kernel_minor_version_ = 0;
   std::string transport_description_;
   FileDescriptor disconnect_event_;
   std::unique_ptr<Transport> device_transport_;

@@ -7,6 +7,11 @@ std::span<std::byte> get_status_bytes(struct stat& status) {
   return std::as_writable_bytes(std::span(&status, 1));
 }
 
+int finish_status_call(const RpcCall& call, int64_t result, timespec* birth_time) {
+  if (birth_time != nullptr) *birth_time = call.reply.birth_time;
+  return std::min<int64_t>(result, 0);
+}
+
 }  // namespace
 
 int64_t Client::run_call(RpcCall& call, Path path, bool follows_link) {
@@ -22,9 +27,9 @@ int64_t Client::run_call(RpcCall call, Handle& handle) {
   return connection_.run_call(call);
 }
 
-int Client::get_status(Path path, bool follows_link, struct stat& status) {
+int Client::get_status(Path path, bool follows_link, struct stat& status, timespec* birth_time) {
   RpcCall call{.request = {Operation::kGetStatus}, .output = get_status_bytes(status)};
-  return std::min<int64_t>(run_call(call, path, follows_link), 0);
+  return finish_status_call(call, run_call(call, path, follows_link), birth_time);
 }
 
 int Client::check_access(Path path, int mask) {
@@ -62,9 +67,10 @@ long Client::read_file(Handle& handle, uint64_t offset, std::span<std::byte> buf
   }
 }
 
-int Client::get_status(Handle& handle, struct stat& status) {
-  const RpcCall call{.request = {Operation::kGetFileStatus}, .output = get_status_bytes(status)};
-  return std::min<int64_t>(run_call(call, handle), 0);
+int Client::get_status(Handle& handle, struct stat& status, timespec* birth_time) {
+  RpcCall call{.request = {.operation = Operation::kGetFileStatus, .handle_id = handle.id},
+               .output = get_status_bytes(status)};
+  return finish_status_call(call, connection_.run_call(call), birth_time);
 }
 
 // As on the mount, other hosts of a mapped pool see the access time once close() has returned.

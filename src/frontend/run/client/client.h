@@ -32,7 +32,7 @@ class Client {
   int get_descriptor() const { return connection_.get_descriptor(); }
 
   // Leaves st_dev 0.
-  int get_status(Path path, bool follows_link, struct stat& status);
+  int get_status(Path path, bool follows_link, struct stat& status, timespec* birth_time = nullptr);
   int check_access(Path path, int mask);
   // Like check_access() with F_OK, but falls back at any symbolic link.
   int check_link_free_path(Path path);
@@ -42,7 +42,7 @@ class Client {
 
   // A short count means the end of the file.
   long read_file(Handle& handle, uint64_t offset, std::span<std::byte> buffer);
-  int get_status(Handle& handle, struct stat& status);
+  int get_status(Handle& handle, struct stat& status, timespec* birth_time = nullptr);
   void close_file(Handle& handle);
   // Returns the token of the handle's ControlKind::kReopen name.
   std::optional<Token> prepare_reopen(Handle& handle);

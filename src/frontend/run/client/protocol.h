@@ -53,6 +53,7 @@ struct RpcRequest {
 struct Reply {
   uint64_t handle_id = 0;
   uint64_t stat_inode_number = 0;
+  timespec birth_time{};  // With a status. 0 if the mount reports none.
 };
 // Padding would show the daemon's memory to the process.
 static_assert(std::has_unique_object_representations_v<Reply>);

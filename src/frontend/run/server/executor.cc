@@ -16,12 +16,14 @@ int64_t write_output(const RpcCall& call, std::span<const std::byte> bytes) {
   return std::ssize(bytes);
 }
 
-int64_t write_status(const RpcCall& call, const Attributes& attributes) {
+}  // namespace
+
+int64_t Executor::write_status(RpcCall& call, const Attributes& attributes) const {
+  if (kernel_.reports_birth_times())
+    call.reply.birth_time = make_timespec(attributes.origin.birth_time);
   const struct stat status = make_file_status(attributes);
   return write_output(call, std::as_bytes(std::span(&status, 1)));
 }
-
-}  // namespace
 
 int64_t encode_result(const Result<int64_t>& result) {
   if (result) return *result;
@@ -41,7 +43,7 @@ Result<PathTarget> Executor::find_target(const RpcCall& call, InodeNumber direct
   return target;
 }
 
-Result<int64_t> Executor::run_path_call(const RpcCall& call, InodeNumber directory) const {
+Result<int64_t> Executor::run_path_call(RpcCall& call, InodeNumber directory) const {
   const RpcRequest& request = call.request;
   if (request.operation == Operation::kGetStatus) {
     return write_status(call, TRY(find_target(call, directory, PathPurpose::kStat)).attributes);
@@ -68,7 +70,7 @@ Result<File> Executor::open_file(const RpcCall& call, InodeNumber directory,
   return std::move(*target.file);
 }
 
-Result<int64_t> Executor::run_file_call(const RpcCall& call, File& file) const {
+Result<int64_t> Executor::run_file_call(RpcCall& call, File& file) const {
   const InodeNumber inode = file.get_initial_attributes().inode;
   if (kernel_.has_mapping(inode) || call.request.offset > kMaxFileSize) return request_fallback();
   if (call.request.operation == Operation::kRead) {

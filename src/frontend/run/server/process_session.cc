@@ -92,7 +92,7 @@ Result<int64_t> ProcessSession::run_path_call(RpcCall& call) {
   return 0;
 }
 
-Result<int64_t> ProcessSession::run_handle_call(const RpcCall& call) {
+Result<int64_t> ProcessSession::run_handle_call(RpcCall& call) {
   const Operation operation = call.request.operation;
   std::shared_ptr<SessionFile> file;
   {

@@ -47,7 +47,7 @@ class ProcessSession {
  private:
   Result<void> decode_call(Slot& slot, RpcCall& call);
   Result<int64_t> run_path_call(RpcCall& call);
-  Result<int64_t> run_handle_call(const RpcCall& call);
+  Result<int64_t> run_handle_call(RpcCall& call);
 
   const Executor executor_;
   UserQuotas& quotas_;

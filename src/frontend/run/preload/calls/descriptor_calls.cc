@@ -56,10 +56,10 @@ Outcome emulate_lseek(int fd, off_t offset, int whence) {
   });
 }
 
-Outcome emulate_fstat(int fd, struct stat* status) {
+Outcome emulate_fstat(int fd, struct stat* status, timespec* birth_time) {
   if (status == nullptr) return std::nullopt;
   return emulate_file_call(fd, [&](EmulatedFile& file) {
-    const int result = file.get_client().get_status(file.handle, *status);
+    const int result = file.get_client().get_status(file.handle, *status, birth_time);
     if (result == 0) status->st_dev = file.mount->device;
     return result;
   });

@@ -33,7 +33,7 @@ Outcome emulate_open(int directory_fd, const char* path, int flags);
 Outcome emulate_read(int fd, void* buffer, size_t size, std::optional<off_t> offset,
                      size_t buffer_size = SIZE_MAX);
 Outcome emulate_lseek(int fd, off_t offset, int whence);
-Outcome emulate_fstat(int fd, struct stat* status);
+Outcome emulate_fstat(int fd, struct stat* status, timespec* birth_time = nullptr);
 Outcome emulate_fadvise(int fd, off_t offset, off_t length, int advice);
 Outcome emulate_isatty(int fd);
 Outcome emulate_fcntl(int fd, int command);

@@ -1,9 +1,9 @@
 // Calls on paths. Invalid arguments go to the kernel, which knows the order of their errors.
 #include <fcntl.h>
-#include <sys/sysmacros.h>
 
 #include <climits>
 
+#include "common/os/extended_status.h"
 #include "frontend/run/preload/calls/handlers.h"
 #include "frontend/run/preload/descriptors.h"
 #include "frontend/run/preload/mounts/location.h"
@@ -12,24 +12,21 @@ namespace poolfs::preload {
 namespace {
 
 Outcome get_status(int directory_fd, const char* path, struct stat& status, int flags,
-                   int& mount_id) {
+                   int& mount_id, timespec* birth_time = nullptr) {
   if ((flags & ~(AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_EMPTY_PATH)) != 0) return std::nullopt;
   if ((flags & AT_EMPTY_PATH) != 0 && is_emulated_descriptor(directory_fd) &&
       read_path(path) == "") {
-    return emulate_fstat(directory_fd, &status);
+    return emulate_fstat(directory_fd, &status, birth_time);
   }
   PathLocation location(directory_fd, path);
   return location.emulate_call([&](const Scope&) {
     const bool follows_link = (flags & AT_SYMLINK_NOFOLLOW) == 0;
-    const int result = location.get_client().get_status(location.get_path(), follows_link, status);
+    const int result =
+        location.get_client().get_status(location.get_path(), follows_link, status, birth_time);
     if (result == 0) status.st_dev = location.get_mount().device;
     mount_id = location.get_mount().id;
     return result;
   });
-}
-
-statx_timestamp convert_time(const timespec& time) {
-  return {time.tv_sec, static_cast<uint32_t>(time.tv_nsec), {}};
 }
 
 }  // namespace
@@ -45,29 +42,15 @@ Outcome emulate_statx(int directory_fd, const char* path, int flags, unsigned ma
   if ((mask & ~(STATX_BASIC_STATS | STATX_BTIME)) != 0) return std::nullopt;
   struct stat basic {};
   int mount_id = -1;
-  const Outcome outcome = get_status(directory_fd, path, basic, flags, mount_id);
+  timespec birth_time{};
+  const Outcome outcome = get_status(directory_fd, path, basic, flags, mount_id, &birth_time);
   if (outcome != 0) return outcome;
   if (const Scope scope; !run::is_buffer_writable(std::as_writable_bytes(std::span(status, 1)))) {
     return std::nullopt;
   }
-  *status = {};
-  status->stx_mask = STATX_BASIC_STATS | (mount_id >= 0 ? STATX_MNT_ID : 0);
+  *status = make_extended_status(basic, (mask & STATX_BTIME) != 0 ? birth_time : timespec{});
+  status->stx_mask |= mount_id >= 0 ? STATX_MNT_ID : 0;
   status->stx_mnt_id = std::max(mount_id, 0);
-  status->stx_blksize = basic.st_blksize;
-  status->stx_nlink = basic.st_nlink;
-  status->stx_uid = basic.st_uid;
-  status->stx_gid = basic.st_gid;
-  status->stx_mode = basic.st_mode;
-  status->stx_ino = basic.st_ino;
-  status->stx_size = basic.st_size;
-  status->stx_blocks = basic.st_blocks;
-  status->stx_atime = convert_time(basic.st_atim);
-  status->stx_ctime = convert_time(basic.st_ctim);
-  status->stx_mtime = convert_time(basic.st_mtim);
-  status->stx_rdev_major = major(basic.st_rdev);
-  status->stx_rdev_minor = minor(basic.st_rdev);
-  status->stx_dev_major = major(basic.st_dev);
-  status->stx_dev_minor = minor(basic.st_dev);
   return 0;
 }
 
