@@ -75,6 +75,11 @@ struct CheckReport {
 
 // Completes transactions that are in flight, as any host would, and changes nothing else.
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool);
+// Also reads all file data outside the base image. Fails with ENOTSUP if the pool has no checksums.
+Result<CheckReport> check_pool_and_data(const std::shared_ptr<Pool>& pool);
+// Corrects each record with one flipped bit, and removes each file with damaged data. It joins as a
+// host, and others may go on working. Returns a description of each change.
+Result<std::vector<std::string>> repair_pool(const std::shared_ptr<Pool>& pool);
 
 // Fails with EUCLEAN if `pool` is mapped, and was in use when it was copied or when its machine
 // lost power. No host or server can use such a pool before accept_pool().

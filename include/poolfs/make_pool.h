@@ -41,6 +41,8 @@ struct MakePoolOptions {
   bool should_overwrite = false;
   // Called from any thread, one call at a time.
   std::function<void(const MakePoolProgress&)> report_progress{};
+  // Of records and file data. A mismatch gives EIO.
+  bool has_checksums = true;
 };
 
 // Creates a pool file, or formats a DAX device. A file appears at `path` complete or not at all,

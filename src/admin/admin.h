@@ -7,6 +7,8 @@
 namespace poolfs {
 
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& environment);
+Result<std::vector<std::string>> repair_pool(const std::shared_ptr<Pool>& pool,
+                                             Environment& environment);
 Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
                         Environment& environment);
 // The caller has excluded the other users of `pool` on this machine.

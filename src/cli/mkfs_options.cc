@@ -51,6 +51,9 @@ void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
       ->type_name("PATH");
   add_duration_option(command, "--lease", options.lease,
                       "Time without a heartbeat after which a host is expired");
+  command.add_flag_callback(
+      "--no-checksums", [&options] { options.has_checksums = false; },
+      "Store no checksums of records and file data, so that a flipped bit goes unnoticed");
   command.add_flag("--force", options.should_overwrite,
                    "Overwrite an existing pool or other data, unless it is in use");
   add_capacity_option(command, "--max-entries", options.max_entries,

@@ -13,6 +13,7 @@ struct FormatOptions {
   std::chrono::milliseconds lease = std::chrono::seconds(120);
   uint32_t member_count = 1;    // The memory servers over which the data heap is striped.
   bool is_zero_filled = false;  // True for a new file: formatting then skips clearing the words.
+  bool has_checksums = true;
 
   // Tests shrink these, to reach overflow, reuse and exhaustion quickly.
   uint32_t workers_per_host = 0;

@@ -53,8 +53,9 @@ T choose_count(T requested, uint64_t default_count) {
 
 }  // namespace
 
-Layout::Layout(const Geometry& geometry, bool is_striped)
+Layout::Layout(const Geometry& geometry, LayoutFeatures features)
     : geometry_(geometry),
+      features_(features),
       host_area_size_(round_up(kHostInfoSize + geometry.hazard_slots_per_host * sizeof(InodeNumber),
                                kUnitSizes[Heap::kLine])),
       words_per_worker_(round_up(
@@ -70,7 +71,7 @@ Layout::Layout(const Geometry& geometry, bool is_striped)
   };
   append_region(kSuperblockSize + geometry.image_size);
   append_heap(Heap::kRecord);
-  if (!is_striped) append_heap(Heap::kData);
+  if (!features.is_striped) append_heap(Heap::kData);
   host_areas_ = append_region(geometry.max_hosts * host_area_size_);
   heartbeats_ = append_region(geometry.max_hosts * kWordSize);
   descriptors_ =
@@ -86,12 +87,13 @@ Layout::Layout(const Geometry& geometry, bool is_striped)
   append_heap(Heap::kPage);
   table_ = append_region(get_table_word_count() * kWordSize);
   words_end_ = end_;
-  if (is_striped) append_heap(Heap::kData);
+  if (features.has_checksums) append_region(get_unit_count(Heap::kData) * kBlockChecksumSize);
+  if (features.is_striped) append_heap(Heap::kData);
 }
 
-Result<Layout> Layout::compute(const Geometry& geometry, bool is_striped) {
+Result<Layout> Layout::compute(const Geometry& geometry, LayoutFeatures features) {
   TRY(check_ranges(geometry));
-  const uint64_t size = compute_size(geometry, is_striped);
+  const uint64_t size = compute_size(geometry, features);
   if (size > geometry.pool_size) {
     return make_error(ENOSPC,
                       "a pool of {} bytes is too small: a base image of {} bytes, {} hosts and {} "
@@ -100,13 +102,13 @@ Result<Layout> Layout::compute(const Geometry& geometry, bool is_striped) {
                       geometry.pool_size, geometry.image_size, geometry.max_hosts,
                       geometry.unit_counts[Heap::kRecord], size);
   }
-  return Layout(geometry, is_striped);
+  return Layout(geometry, features);
 }
 
 Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options) {
   TRY(check_range("the entry limit", options.max_entries, 0, kMaxEntries));
   TRY(check_range("the server count", options.member_count, 1, kMaxMemberCount));
-  const bool is_striped = options.member_count > 1;
+  const LayoutFeatures features{options.member_count > 1, options.has_checksums};
   const uint64_t overlay_size = pool_size - std::min(pool_size, options.image_size);
   const uint64_t entry_count =
       choose_count(options.max_entries,
@@ -143,14 +145,15 @@ Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options)
   // A directory with one file takes five records and 16/15 pages, so the records run out first.
   set_unit_count(Heap::kPage, options.listing_page_count, entry_count / 4 + worker_count);
   set_unit_count(Heap::kData, options.data_block_count, kMinDataBlocks);
-  TRY(Layout::compute(geometry, is_striped));
+  TRY(Layout::compute(geometry, features));
 
   if (options.data_block_count == 0) {
     // One block of slack covers the alignment of the regions that follow the longer bitmap.
-    const uint64_t spare_size = pool_size - Layout::compute_size(geometry, is_striped);
+    const uint64_t spare_size = pool_size - Layout::compute_size(geometry, features);
     const uint64_t usable_size = spare_size - std::min(spare_size, kBlockSize);
+    const uint64_t size_per_block = kBlockSize + (options.has_checksums ? kBlockChecksumSize : 0);
     geometry.unit_counts[Heap::kData] +=
-        usable_size / (kUnitsPerBitmapWord * kBlockSize + kWordSize) * kUnitsPerBitmapWord;
+        usable_size / (kUnitsPerBitmapWord * size_per_block + kWordSize) * kUnitsPerBitmapWord;
   }
   return geometry;
 }

@@ -4,7 +4,8 @@
 //
 // `words` holds the global, host and worker words, the bitmaps, the line and page heaps, and last
 // the overlay table, so that the highest address of a transaction is a table slot if it writes one.
-// In a striped pool the data heap follows the words, as pool/striped/striped_layout.h requires.
+// The checksums of the data blocks follow the words. In a striped pool the data heap comes last, as
+// pool/striped/striped_layout.h requires.
 #pragma once
 
 #include <array>
@@ -32,6 +33,7 @@ inline constexpr uint32_t kGlobalWordCount = 16;
 inline constexpr uint32_t kReservationSlotCount = 704;
 inline constexpr uint32_t kMaxTransactionWords = 768;
 inline constexpr uint32_t kDescriptorEntrySize = 32;
+inline constexpr uint64_t kBlockChecksumSize = 8;
 
 enum class Heap : uint8_t { kRecord, kData, kLine, kPage };
 inline constexpr std::array kHeaps = {Heap::kRecord, Heap::kData, Heap::kLine, Heap::kPage};
@@ -80,13 +82,19 @@ constexpr PoolOffset get_word_address(PoolOffset first_word, uint64_t word_index
   return first_word + word_index * kWordSize;
 }
 
+// The feature bits that change the regions.
+struct LayoutFeatures {
+  bool is_striped = false;
+  bool has_checksums = false;
+};
+
 class Layout {
  public:
   // Fails if a field of `geometry` is out of range, or if the regions exceed its pool size.
-  static Result<Layout> compute(const Geometry& geometry, bool is_striped = false);
+  static Result<Layout> compute(const Geometry& geometry, LayoutFeatures features = {});
   // The bytes that the regions of `geometry` take, whatever its pool size is.
-  static uint64_t compute_size(const Geometry& geometry, bool is_striped = false) {
-    return to_integer(Layout(geometry, is_striped).end_);
+  static uint64_t compute_size(const Geometry& geometry, LayoutFeatures features = {}) {
+    return to_integer(Layout(geometry, features).end_);
   }
 
   const Geometry& get_geometry() const { return geometry_; }
@@ -98,7 +106,8 @@ class Layout {
   }
   // The first byte after the last region.
   PoolOffset get_end() const { return end_; }
-  bool is_striped() const { return words_end_ != end_; }
+  bool is_striped() const { return features_.is_striped; }
+  bool has_checksums() const { return features_.has_checksums; }
   bool is_word_address(PoolOffset address) const {
     return address >= global_words_ && address < words_end_ && to_integer(address) % kWordSize == 0;
   }
@@ -109,6 +118,10 @@ class Layout {
   uint64_t get_unit_count(Heap heap) const { return geometry_.unit_counts[heap]; }
   PoolOffset get_unit(Heap heap, uint64_t unit) const {
     return heaps_[heap] + unit * kUnitSizes[heap];
+  }
+  // Of `unit` of the data heap. Requires has_checksums().
+  PoolOffset get_block_checksum(uint64_t unit) const {
+    return words_end_ + unit * kBlockChecksumSize;
   }
   uint64_t get_bitmap_word_count(Heap heap) const {
     return get_unit_count(heap) / kUnitsPerBitmapWord;
@@ -186,7 +199,7 @@ class Layout {
  private:
   static constexpr uint32_t kWorkerHeaderWords = 2 * kWordsPerLine;
 
-  Layout(const Geometry& geometry, bool is_striped);
+  Layout(const Geometry& geometry, LayoutFeatures features);
 
   PoolOffset get_worker_word(WorkerIndex worker, uint64_t index) const {
     return get_word_address(worker_words_,
@@ -194,6 +207,7 @@ class Layout {
   }
 
   Geometry geometry_;
+  LayoutFeatures features_;
   uint64_t host_area_size_;
   uint64_t words_per_worker_;
   PerHeap<PoolOffset> heaps_;

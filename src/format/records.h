@@ -111,7 +111,7 @@ struct InodeRecord {
   uint32_t line = 0;
   uint64_t size = 0;
   uint32_t block_count = 0;
-  uint32_t reserved_checksum = 0;
+  uint32_t checksum = 0;
   InodeNumber parent{};  // Of a directory. Of a regular file, Attributes::publish_directory.
   uint64_t device = 0;   // Of a device. Of a directory, its DirectoryLabel.
   Origin origin{};       // Stored only if it is known, so that an older record never grows (R8).
@@ -141,7 +141,7 @@ struct InodeRecord {
 };
 static_assert(sizeof(InodeRecord) == 80 && offsetof(InodeRecord, origin) == 64 &&
               offsetof(InodeRecord, kind) == 8 && offsetof(InodeRecord, mode) == 12 &&
-              offsetof(InodeRecord, size) == 32 && offsetof(InodeRecord, reserved_checksum) == 44 &&
+              offsetof(InodeRecord, size) == 32 && offsetof(InodeRecord, checksum) == 44 &&
               kMaxFileBlocks <= UINT32_MAX);
 
 struct DecodedInode {
@@ -174,7 +174,7 @@ struct NameRecord {
   InodeNumber inode{};
   ShardVersion insert_version{};
   uint32_t serial_number = 0;  // Of `inode`, so that a listing loads no inode. 0 in a whiteout.
-  uint32_t reserved_checksum = 0;
+  uint32_t checksum = 0;
 };
 static_assert(sizeof(NameRecord) == 40 && offsetof(NameRecord, kind) == 8 &&
               offsetof(NameRecord, inode) == 16 && offsetof(NameRecord, serial_number) == 32);
@@ -205,7 +205,7 @@ struct LockRecord {
   RecordKind kind = RecordKind::kLocks;
   uint8_t name_length = 1;
   std::array<uint8_t, 2> unused{};
-  uint32_t reserved_checksum = 0;
+  uint32_t checksum = 0;
   std::array<uint8_t, 16> header_padding{};
   char name = 0;
   std::array<uint8_t, 15> padding{};
@@ -251,7 +251,7 @@ struct ExtendedAttributeRecord {
   RecordKind kind = RecordKind::kExtendedAttributes;
   uint8_t name_length = 0;
   std::array<uint8_t, 2> unused{};
-  uint32_t reserved_checksum = 0;
+  uint32_t checksum = 0;
   std::array<uint8_t, 16> padding{};
 };
 static_assert(sizeof(ExtendedAttributeRecord) == kKeyNameOffset &&
@@ -265,7 +265,7 @@ struct CacheTreeRecord {
   RecordKind kind = RecordKind::kCacheTree;
   uint8_t name_length = 0;
   std::array<uint8_t, 2> unused{};
-  uint32_t reserved_checksum = 0;
+  uint32_t checksum = 0;
   InodeNumber root{};
   uint64_t max_block_count = 0;  // The budget, or 0.
 };

@@ -46,7 +46,8 @@ Result<Superblock> plan_superblock(uint64_t pool_size, const FormatOptions& opti
   Geometry geometry = TRY(plan_geometry(pool_size, options));
   geometry.hash_seed = hash_seed;
   Superblock superblock = encode_superblock(geometry);
-  if (options.member_count == 1) return superblock;
+  if (options.has_checksums) superblock.features |= kChecksumFeature;
+  if (options.member_count == 1) return make_member_superblock(superblock, 0);
   const bool has_metadata_member = options.member_count >= options.min_count_for_metadata_member;
   superblock.features |= kStripingFeature | (has_metadata_member ? kMetadataMemberFeature : 0);
   const Layout layout = TRY(superblock.compute_layout());

@@ -17,9 +17,11 @@ inline constexpr uint64_t kMetadataMemberFeature = 4;  // Member 0 holds no stri
 // The pool may have records that version 1.0 would misread or leak. The first host of a later
 // version sets it in an older pool.
 inline constexpr uint64_t kExtendedRecordsFeature = 8;
+inline constexpr uint64_t kChecksumFeature = 16;  // See format/checksums.h.
 // The bits of Superblock::features that this program implements.
-inline constexpr uint64_t kSupportedFeatures =
-    kStripingFeature | kReplicationFeature | kMetadataMemberFeature | kExtendedRecordsFeature;
+inline constexpr uint64_t kSupportedFeatures = kStripingFeature | kReplicationFeature |
+                                               kMetadataMemberFeature | kExtendedRecordsFeature |
+                                               kChecksumFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
@@ -46,7 +48,9 @@ struct Superblock {
   uint64_t get_file_size() const {
     return is_striped() ? label.geometry.get_member_size(label.member_index) : geometry.pool_size;
   }
-  Result<Layout> compute_layout() const { return Layout::compute(geometry, is_striped()); }
+  Result<Layout> compute_layout() const {
+    return Layout::compute(geometry, {is_striped(), (features & kChecksumFeature) != 0});
+  }
   bool needs_upgrade() const {
     return format_version < kFormatVersion || upgrade_state != UpgradeState::kComplete;
   }

@@ -35,15 +35,30 @@ Source add_matching_slot(Snapshot& snapshot, std::span<const PoolOperation, 2> b
   return {slot.index, 1};
 }
 
-// Reads the start of each of the first extents in the inode record. If those are index entries,
-// their block count is 0, so the server skips the reads.
-void add_content(Snapshot& snapshot, Source inode_slot, Source inode_record) {
+// Reads the start of each of the first extents in the inode record, and its checksums. If those are
+// index entries, their block count is 0, so the server skips the reads.
+void add_content(Snapshot& snapshot, const Layout& layout, Source inode_slot, Source inode_record) {
   for (size_t index = 0; index < kExtentPrefixSizes.size(); ++index) {
-    const size_t position = sizeof(InodeRecord) + index * sizeof(Extent);
-    Dependency extent = select_index(position + offsetof(Extent, target), 63, 1);
-    extent.count = {offsetof(Extent, block_count) * 8, 32};
-    extent.count_scale = kBlockSize;
-    snapshot.add_dependent_bytes(inode_record, extent, kExtentPrefixSizes[index], inode_slot);
+    // Reads `size_per_block` bytes for each block, at `base` + that size * the block's pool index.
+    const auto add_read = [&](PoolOffset base, uint16_t size_per_block, size_t max_block_count) {
+      constexpr int kShift = std::countr_zero(kBlockSize);
+      const size_t position = sizeof(InodeRecord) + index * sizeof(Extent);
+      Dependency extent = select_index(position + offsetof(Extent, target), 31, size_per_block);
+      extent.index.first_bit += kShift;
+      extent.condition = {8 * sizeof(Extent) - 1, 1};  // Extent::kUnwrittenBit is 0.
+      extent.count = {offsetof(Extent, block_count) * 8, 32};
+      extent.count_scale = size_per_block;
+      snapshot.add_dependent_bytes(inode_record, extent, base, max_block_count * size_per_block,
+                                   inode_slot);
+    };
+    // These reads run on member 0, which has all checksums, but not the stripes of other members.
+    const size_t size = layout.is_striped() ? kMaxAtomicWriteSize : kExtentPrefixSizes[index];
+    if (!layout.is_striped()) add_read({}, kBlockSize, size / kBlockSize);
+    if (!layout.has_checksums()) continue;
+    const uint64_t first_block = to_integer(layout.get_data_heap().offset) / kBlockSize;
+    add_read(
+        PoolOffset{to_integer(layout.get_block_checksum(0)) - first_block * kBlockChecksumSize},
+        kBlockChecksumSize, size / kBlockSize);
   }
 }
 
@@ -77,7 +92,7 @@ std::optional<Source> add_lookup(Snapshot& snapshot, const Layout& layout,
     snapshot.add_dependent_words(
         record, select_index(offsetof(InodeRecord, line), 32, kUnitSizes[Heap::kLine]),
         layout.get_unit(Heap::kLine, 0), kWordsPerLine);
-    if (read_scope == DependentReadScope::kContent) add_content(snapshot, slot, record);
+    if (read_scope == DependentReadScope::kContent) add_content(snapshot, layout, slot, record);
   }
   return name_record;
 }

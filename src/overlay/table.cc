@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "format/checksums.h"
 #include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
@@ -70,7 +71,7 @@ Result<void> read_slot(Transaction& txn, SlotIndex slot, uint64_t value, TableEn
   entry.position = get_slot_position(value);
   entry.reference = RecordReference(value);
   entry.record = TRY(txn.copy_record(txn.get_layout().get_slot(slot), entry.reference));
-  return {};
+  return verify_record(txn.get_layout(), entry.record);
 }
 
 Result<bool> match_slot(Transaction& txn, const EntryKey& key, SlotIndex slot, TableEntry& entry) {

@@ -1,13 +1,14 @@
 // The commit phase of a transaction.
 #include <algorithm>
 
+#include "format/checksums.h"
 #include "pool/mapped/batch_executor.h"
 #include "txn/commit_operations.h"
 #include "txn/transaction.h"
 
 namespace poolfs {
 
-std::span<const std::byte> Transaction::build_record(
+std::span<std::byte> Transaction::build_record(
     std::initializer_list<std::span<const std::byte>> parts) {
   size_t size = 0;
   for (const auto& part : parts) size += part.size();
@@ -15,6 +16,13 @@ std::span<const std::byte> Transaction::build_record(
   std::span<std::byte> remainder = record;
   for (const auto& part : parts) remainder = copy_bytes(part, remainder);
   zero_bytes(remainder);
+  return record;
+}
+
+std::span<std::byte> Transaction::build_table_record(
+    std::initializer_list<std::span<const std::byte>> parts) {
+  const std::span<std::byte> record = build_record(parts);
+  set_record_checksum(get_layout(), record);
   return record;
 }
 

@@ -280,18 +280,25 @@ std::optional<CachedCopy> Transaction::find_cached_record(PoolOffset slot) {
   return offset ? find_cached_copy(slot, *word, *offset) : std::nullopt;
 }
 
-Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, PoolOffset offset,
-                                                             size_t size) {
+std::span<const std::byte> Transaction::find_known_bytes(PoolOffset guard, const Word& guard_word,
+                                                         Region region) {
+  const auto [offset, size] = region;
   for (const StagedWrite& write : staged_writes_) {
     if (write.offset == offset && write.bytes.size() >= size) return write.bytes.first(size);
   }
+  const auto hint = find_cached_copy(guard, guard_word, offset);
+  if (!hint || hint->bytes.size() < size) return {};
   const std::span<std::byte> copy = allocate_bytes(size);
+  std::copy_n(hint->bytes.begin(), size, copy.begin());
+  return copy;
+}
+
+Result<std::span<const std::byte>> Transaction::copy_guarded(PoolOffset guard, PoolOffset offset,
+                                                             size_t size) {
   const Word guard_word = TRY(load_original(guard));
-  if (const auto hint = find_cached_copy(guard, guard_word, offset);
-      hint && hint->bytes.size() >= size) {
-    std::copy_n(hint->bytes.begin(), size, copy.begin());
-    return copy;
-  }
+  if (const auto bytes = find_known_bytes(guard, guard_word, {offset, size}); !bytes.empty())
+    return bytes;
+  const std::span<std::byte> copy = allocate_bytes(size);
   Word word;
   if (memory_ != nullptr && memory_->try_read(offset, copy) && memory_->try_load(guard, word) &&
       word == guard_word) {

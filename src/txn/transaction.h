@@ -48,7 +48,9 @@ class Transaction {
   }
 
   // Concatenates `parts` in the arena, and pads them with zeros to a size that a record can have.
-  std::span<const std::byte> build_record(std::initializer_list<std::span<const std::byte>> parts);
+  std::span<std::byte> build_record(std::initializer_list<std::span<const std::byte>> parts);
+  // The same with the checksum of a record of the overlay table.
+  std::span<std::byte> build_table_record(std::initializer_list<std::span<const std::byte>> parts);
 
   // Returns the value of a word, or the value that this attempt has stored to it.
   Result<uint64_t> load(PoolOffset address) {
@@ -149,8 +151,11 @@ class Transaction {
   // which makes this instant the linearization point. Later copies of bytes are validated against
   // `guards` alone, so every transaction that frees those bytes must write one of `guards`.
   Result<void> restrict_validation(std::span<const PoolOffset> guards);
-  // Like execute_guarded_reads(), into the arena. Reads nothing if this attempt has staged the
-  // bytes, or the host has a valid copy.
+  // Returns the bytes if this attempt has staged them, or the host has a copy that is valid for
+  // `guard_word`. Otherwise the result is empty.
+  std::span<const std::byte> find_known_bytes(PoolOffset guard, const Word& guard_word,
+                                              Region region);
+  // Like execute_guarded_reads(), into the arena. Reads nothing if the bytes are known.
   Result<std::span<const std::byte>> copy_guarded(PoolOffset guard, PoolOffset offset, size_t size);
   Result<std::span<const std::byte>> copy_record(PoolOffset guard, RecordReference reference) {
     return copy_guarded(guard, TRY(reference.locate(get_layout())), reference.get_size());

@@ -6,7 +6,7 @@
 namespace poolfs::test {
 
 PoolEditor::PoolEditor(BufferPool& pool)
-    : pool_(pool), layout_(REQUIRE(Layout::compute(get_object<Superblock>({}).geometry))) {}
+    : pool_(pool), layout_(REQUIRE(get_object<Superblock>({}).compute_layout())) {}
 
 PoolOffset PoolEditor::locate_record(PoolOffset word) const {
   return REQUIRE(RecordReference(get_value(word)).locate(layout_));

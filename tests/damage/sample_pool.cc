@@ -10,7 +10,8 @@ namespace {
 
 constexpr uint64_t kPoolSize = uint64_t{3} << 20;
 
-void format_sample_pool(const std::shared_ptr<Pool>& pool, Environment& environment) {
+void format_sample_pool(const std::shared_ptr<Pool>& pool, Environment& environment,
+                        bool has_checksums) {
   std::vector<ImageItem> items = {
       {.path = "usr", .mode = S_IFDIR | 0755},
       {.path = "usr/cc", .mode = S_IFREG | 0755, .content = make_sample_content("cc", 5000)},
@@ -29,6 +30,7 @@ void format_sample_pool(const std::shared_ptr<Pool>& pool, Environment& environm
   const FormatOptions options = {.image_size = plan.get_size(),
                                  .max_hosts = 4,
                                  .is_zero_filled = true,
+                                 .has_checksums = has_checksums,
                                  .workers_per_host = 2,
                                  .hazard_slots_per_host = 16,
                                  .removal_log_capacity = 4,
@@ -104,10 +106,10 @@ std::string make_sample_content(std::string_view label, size_t size) {
   return content;
 }
 
-PoolContent make_sample_pool() {
+PoolContent make_sample_pool(bool has_checksums) {
   SeededEnvironment environment(1, Liveness::kUnknown);
   const auto pool = std::make_shared<BufferPool>(PoolContent(kPoolSize / sizeof(Word)));
-  format_sample_pool(pool, environment);
+  format_sample_pool(pool, environment, has_checksums);
   const TestHost first(REQUIRE(FileSystem::join(pool, environment.make_host_options())));
   const TestHost second(REQUIRE(FileSystem::join(pool, environment.make_host_options())));
   change_base_files(first);

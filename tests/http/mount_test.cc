@@ -46,6 +46,29 @@ class HttpMountTest : public MountTest {
 };
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(HttpMountTest, get_pool_transports());
 
+TEST_P(HttpMountTest, FlippedBitReachesNoFrontEnd) {
+  const std::string content = "the content of a damaged object";
+  HttpClient client(start_daemon());
+  write_file(cache_ / "damaged", content);
+  write_file(cache_ / "intact", "intact");
+  const Path pool_path = cluster_->get_directory() / "pool";
+  const auto offset = static_cast<off_t>(read_file(pool_path).find(content));
+  write_range(open_file(pool_path, O_WRONLY), offset, "u");
+
+  EXPECT_EQ(client.execute_request("GET /cache/damaged").status, 503);
+  for (const char* script : {R"(LC_ALL=C od "$2")", R"(LC_ALL=C "$1" run od "$2")"}) {
+    EXPECT_THAT(run_shell(script, {get_poolfs_binary(), cache_ / "damaged"}).standard_error,
+                HasSubstr("Input/output error"));
+  }
+  const std::string location = cluster_->get_pool_location();
+  EXPECT_THAT(run_poolfs({"fsck", "--data", location}).standard_output,
+              HasSubstr("wrong checksum"));
+  EXPECT_THAT(run_poolfs({"fsck", "--repair", location}).standard_output,
+              HasSubstr(R"(removed entry "damaged")"));
+  EXPECT_EQ(client.execute_request("GET /cache/damaged").status, 404);
+  EXPECT_EQ(read_file(cache_ / "intact"), "intact");
+}
+
 TEST_P(HttpMountTest, ReadOnlyMountRecordsUse) {
   const FileDescriptor directory = open_file(cache_, O_RDONLY);
   const auto get_state = [&](const char* name) {

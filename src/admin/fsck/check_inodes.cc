@@ -4,16 +4,18 @@
 
 namespace poolfs {
 
-Result<std::vector<Word>> CheckPass::copy_record(RecordReference reference,
+Result<std::vector<Word>> CheckPass::copy_record(uint64_t checked_reference,
                                                  OwnerCounts::Category category) {
+  const RecordReference reference(checked_reference);
   const PoolOffset offset = TRY(reference.locate(layout_));
   TRY(owner_counts_.claim_record(reference, category));
   std::vector<Word> storage(reference.get_size() / kWordSize);
   TRY(loader_.read_record(offset, storage));
+  TRY(verify_referenced_record(layout_, checked_reference, std::as_bytes(std::span(storage))));
   return storage;
 }
 
-Result<void> CheckPass::account_inode(const DecodedInode& inode, RecordReference reference) {
+Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot, const Word& word) {
   const InodeRecord& record = inode.record;
   if (has_inode_summary(record.number, record.mode)) {
     inodes_[record.number].record = record;
@@ -23,7 +25,7 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, RecordReference
   }
   const OwnerCounts::Category category =
       record.is_orphan() ? &HeapAccount::orphaned : &HeapAccount::live;
-  TRY(owner_counts_.claim_record(reference, category));
+  TRY(owner_counts_.claim_record(RecordReference(word.value), category));
   if (record.has_flag(kDeleted)) return {};
   ++counts_.inode_count;
   if (record.has_flag(kHasExtendedAttributes)) ++missing_attribute_counts_[record.number];
@@ -32,7 +34,11 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, RecordReference
   if (S_ISDIR(record.mode)) TRY(account_shards(record, category));
 
   BlockTotals totals;
+  if (checks_data_ && !record.is_orphan())
+    totals.verified_end_block = divide_up(record.size, kBlockSize);
   TRY(account_extents(inode.root, record.tree_height, category, totals));
+  if (totals.has_damaged_data && TRY(load_word(connection_, layout_.get_slot(slot))) == word)
+    damaged_files_.insert(record.number);
   if (totals.block_count != record.block_count) {
     return make_error(EIO, "it records {} blocks, but maps {}", record.block_count,
                       totals.block_count);
@@ -50,7 +56,7 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
     if (extent.first_block < totals.end_block)
       return make_error(EIO, "extents overlap at block {}", extent.first_block);
     if (height > 0) {
-      const auto storage = TRY(copy_record(RecordReference(extent.target), category));
+      const auto storage = TRY(copy_record(extent.target, category));
       const auto child =
           TRY(decode_extents(layout_, std::as_bytes(std::span(storage)), height - 1));
       if (child.front().first_block != extent.first_block) {
@@ -63,8 +69,10 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
     if (const auto unit = find_data_unit(layout_, extent)) {
       TRY(owner_counts_.claim_units(Heap::kData, *unit, extent.block_count, category));
     }
-    totals = {totals.block_count + extent.block_count, extent.get_end_block(),
-              extent.is_unwritten() ? totals.written_end_block : extent.get_end_block()};
+    totals.block_count += extent.block_count;
+    totals.end_block = extent.get_end_block();
+    if (!extent.is_unwritten()) totals.written_end_block = totals.end_block;
+    if (!TRY(is_data_intact(extent, totals.verified_end_block))) totals.has_damaged_data = true;
   }
   return {};
 }
@@ -75,7 +83,7 @@ Result<void> CheckPass::account_shards(const InodeRecord& directory,
   TRY(loader_.load_words(layout_.get_unit(Heap::kLine, directory.line), words));
   const uint64_t table_value = words[kShardTableWord].value;
   if (table_value == 0) return {};
-  const auto storage = TRY(copy_record(RecordReference(table_value), category));
+  const auto storage = TRY(copy_record(table_value, category));
   InodeSummary& summary = inodes_[directory.number];
   for (const ShardTableEntry& shard :
        TRY(decode_shard_table(layout_, std::as_bytes(std::span(storage))))) {

@@ -10,10 +10,12 @@
 
 #include <sys/stat.h>
 
+#include <set>
 #include <unordered_map>
 
 #include "admin/fsck/owner_counts.h"
 #include "admin/fsck/structure_loader.h"
+#include "format/checksums.h"
 #include "image/image_reader.h"
 #include "overlay/key_hash.h"
 
@@ -25,22 +27,42 @@ using RecordConverter =
 
 // check_pool() for a pool whose superblock has been read. `convert_record` may be empty.
 Result<CheckReport> check_attached_pool(PoolContext& pool_context,
-                                        const RecordConverter& convert_record);
+                                        const RecordConverter& convert_record,
+                                        bool checks_data = false);
+
+// Like attach_pool(), but fails with ENOTSUP for a pool without checksums.
+Result<std::unique_ptr<PoolContext>> attach_checksummed_pool(const std::shared_ptr<Pool>& pool,
+                                                             Environment& environment);
+
+// Returns the base image for a CheckPass.
+Result<std::unique_ptr<ImageReader>> open_checked_image(ReconnectingConnection& connection);
 
 class CheckPass {
  public:
   CheckPass(ReconnectingConnection& connection, const ImageReader& image,
-            const RecordConverter& convert_record)
+            const RecordConverter& convert_record, bool checks_data)
       : connection_(connection),
         layout_(connection.get_layout()),
         image_(image),
         convert_record_(convert_record),
+        checks_data_(checks_data),
         owner_counts_(layout_),
         loader_(connection) {}
 
   // Fails only if the pool cannot be read.
   Result<void> run();
   CheckReport make_report(bool is_exact) const;
+  // The slots whose entries had any error, which a concurrent change may have caused.
+  const std::vector<SlotIndex>& get_suspect_slots() const { return suspect_slots_; }
+  // The files with a data block whose validated copy has a wrong checksum.
+  const std::set<InodeNumber>& get_damaged_files() const { return damaged_files_; }
+  struct FileName {
+    InodeNumber parent{};
+    std::string name;
+    InodeNumber inode{};
+  };
+  // Returns names that get_damaged_files() had during the pass.
+  Result<std::vector<FileName>> list_damaged_names();
 
  private:
   // What the pass has seen of a directory or a base inode. For a base inode, the counts of names
@@ -76,6 +98,8 @@ class CheckPass {
     uint64_t block_count = 0;
     uint64_t end_block = 0;
     uint64_t written_end_block = 0;
+    uint64_t verified_end_block = 0;  // The content of the blocks before it is verified.
+    bool has_damaged_data = false;
   };
   struct ListingSlot {
     uint64_t position = 0;  // page * kWordsPerPage + slot
@@ -101,14 +125,14 @@ class CheckPass {
   Result<void> scan_buckets(uint64_t first_bucket, uint64_t bucket_count);
   Result<void> prefetch_inode_trees(std::span<const PoolOperation> record_reads);
   Result<void> check_slot(SlotIndex slot, uint64_t value, std::span<const std::byte> record);
-  Result<void> account_entry(SlotIndex slot, uint64_t value, std::span<const std::byte> record);
+  Result<void> account_entry(SlotIndex slot, const Word& word, std::span<const std::byte> record);
   Result<void> account_name(const DecodedName& name, RecordReference reference);
   Result<void> check_bucket_versions_and_keys();
   Result<void> check_reclaim_bitmap();
 
   // check_inodes.cc
-  Result<void> account_inode(const DecodedInode& inode, RecordReference reference);
-  Result<std::vector<Word>> copy_record(RecordReference reference, OwnerCounts::Category category);
+  Result<void> account_inode(const DecodedInode& inode, SlotIndex slot, const Word& word);
+  Result<std::vector<Word>> copy_record(uint64_t checked_reference, OwnerCounts::Category category);
   Result<void> account_extents(std::span<const Extent> node, uint32_t height,
                                OwnerCounts::Category category, BlockTotals& totals);
   Result<void> account_shards(const InodeRecord& directory, OwnerCounts::Category category);
@@ -119,6 +143,10 @@ class CheckPass {
   Result<void> check_inode(InodeNumber number, const InodeSummary& summary);
   Result<void> check_reachable(InodeNumber directory);
   Result<void> check_attribute_records() const;
+
+  // check_data.cc
+  // `extent` is a leaf. The caller validates a result of false.
+  Result<bool> is_data_intact(const Extent& extent, uint64_t end_block);
 
   // check_names.cc
   Result<void> check_names();
@@ -134,6 +162,7 @@ class CheckPass {
   const Layout& layout_;
   const ImageReader& image_;
   const RecordConverter& convert_record_;
+  const bool checks_data_;
   OwnerCounts owner_counts_;
   StructureLoader loader_;
   std::vector<std::string> local_errors_;
@@ -156,6 +185,9 @@ class CheckPass {
   // By bucket: the stored guard and the expected one, unless both are 0.
   std::unordered_map<uint64_t, std::pair<uint64_t, uint64_t>> bucket_versions_;
   std::vector<SlotIndex> slots_to_reclaim_;
+  std::vector<SlotIndex> suspect_slots_;
+  std::set<InodeNumber> damaged_files_;
+  std::vector<std::byte> data_buffer_;
 };
 
 }  // namespace poolfs

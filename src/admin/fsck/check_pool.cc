@@ -104,21 +104,30 @@ CheckReport CheckPass::make_report(bool is_exact) const {
   return report;
 }
 
+Result<std::unique_ptr<ImageReader>> open_checked_image(ReconnectingConnection& connection) {
+  const size_t cache_size = connection.is_remote() ? FileSystemOptions().image_cache_size : 0;
+  return ImageReader::open(connection, connection.get_layout().get_image(), cache_size);
+}
+
 Result<CheckReport> check_attached_pool(PoolContext& pool_context,
-                                        const RecordConverter& convert_record) {
+                                        const RecordConverter& convert_record, bool checks_data) {
   Environment& environment = pool_context.environment;
   ReconnectingConnection connection(pool_context);
-  const size_t cache_size = connection.is_remote() ? FileSystemOptions().image_cache_size : 0;
-  const auto image =
-      TRY(ImageReader::open(connection, pool_context.layout.get_image(), cache_size));
+  const auto image = TRY(open_checked_image(connection));
   const Result<void> image_result = image->validate(connection);
 
   const auto deadline = environment.get_monotonic_time() + kIdleTimeout;
+  std::set<InodeNumber> damaged_files;
   for (int pass_count = 1;; ++pass_count) {
     const auto status_words = TRY(load_status_words(connection));
-    CheckPass pass(connection, *image, convert_record);
+    CheckPass pass(connection, *image, convert_record, checks_data && pass_count == 1);
     TRY(pass.run());
+    if (pass_count == 1) damaged_files = pass.get_damaged_files();
     CheckReport report = pass.make_report(TRY(load_status_words(connection)) == status_words);
+    for (const InodeNumber inode : damaged_files) {
+      report.errors.push_back(
+          fmt::format("inode {}: a data block has a wrong checksum", to_integer(inode)));
+    }
     if (!image_result) report.errors.push_back(describe_error(image_result.error()));
     // Always allow a second pass: the first is inexact if it has itself completed a dead host's
     // transaction.
@@ -137,6 +146,21 @@ Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& e
 
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool) {
   return check_pool(pool, get_system_environment());
+}
+
+Result<std::unique_ptr<PoolContext>> attach_checksummed_pool(const std::shared_ptr<Pool>& pool,
+                                                             Environment& environment) {
+  auto pool_context = TRY(attach_pool(pool, environment));
+  if (pool_context->layout.has_checksums()) return pool_context;
+  return make_error(ENOTSUP,
+                    "{}: the pool has no checksums; copy it into a new one with `poolfs export` "
+                    "and `poolfs import`",
+                    pool->get_location());
+}
+
+Result<CheckReport> check_pool_and_data(const std::shared_ptr<Pool>& pool) {
+  const auto pool_context = TRY(attach_checksummed_pool(pool, get_system_environment()));
+  return check_attached_pool(*pool_context, {}, true);
 }
 
 }  // namespace poolfs

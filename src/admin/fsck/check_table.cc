@@ -66,10 +66,10 @@ Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_coun
       return check_slot(slots[index], comparison.expected.value, record);
     }();
     TRY(record_error(local_result, true, describe_object));
-    if (local_result) {
-      TRY(record_error(account_entry(slots[index], comparison.expected.value, record), false,
-                       describe_object));
-    }
+    const Result<void> result =
+        local_result ? account_entry(slots[index], comparison.expected, record) : Result<void>();
+    TRY(record_error(result, false, describe_object));
+    if (!local_result || !result) suspect_slots_.push_back(slots[index]);
   }
   return {};
 }
@@ -86,6 +86,7 @@ Result<void> CheckPass::prefetch_inode_trees(std::span<const PoolOperation> reco
 
 Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
                                    std::span<const std::byte> record) {
+  TRY(verify_record(layout_, record));
   const Geometry& geometry = layout_.get_geometry();
   const EntryKey key = TRY(decode_key(record));
   const auto hash = KeyHash::compute(geometry, key);
@@ -112,15 +113,15 @@ Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
   return {};
 }
 
-Result<void> CheckPass::account_entry(SlotIndex slot, uint64_t value,
+Result<void> CheckPass::account_entry(SlotIndex slot, const Word& word,
                                       std::span<const std::byte> record) {
   ++counts_.used_table_slots;
   const EntryKey key = TRY(decode_key(record));
-  const RecordReference reference(value);
+  const RecordReference reference(word.value);
   if (key.kind == RecordKind::kInode) {
     const DecodedInode inode = TRY(decode_inode(layout_, record));
     if (inode.record.needs_reclamation()) slots_to_reclaim_.push_back(slot);
-    return account_inode(inode, reference);
+    return account_inode(inode, slot, word);
   }
   TRY(owner_counts_.claim_record(reference, &HeapAccount::live));
   if (key.kind == RecordKind::kName) return account_name(TRY(decode_name(record)), reference);

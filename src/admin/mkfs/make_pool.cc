@@ -70,6 +70,7 @@ Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, cons
                                      .max_hosts = options.max_hosts,
                                      .lease = options.lease,
                                      .member_count = options.server_count,
+                                     .has_checksums = options.has_checksums,
                                      .record_count = options.record_count,
                                      .word_line_count = options.word_line_count,
                                      .listing_page_count = options.listing_page_count};

@@ -14,11 +14,14 @@ struct FsckArguments {
   bool is_json = false;
   bool should_accept = false;
   bool is_forced = false;
+  bool checks_data = false;
+  bool should_repair = false;
 };
 
 struct FsckResult {
   CheckReport report;
   std::string refusal{};  // Why hosts and servers refuse the file, if they do.
+  std::vector<std::string> repairs{};
 };
 
 struct NamedHeap {
@@ -34,7 +37,7 @@ constexpr std::array<NamedHeap, 4> kHeaps = {{
 }};
 
 void print_json_report(const std::string& location, const FsckResult& fsck_result) {
-  const auto& [report, refusal] = fsck_result;
+  const auto& [report, refusal, repairs] = fsck_result;
   nlohmann::ordered_json heaps;
   for (const NamedHeap& heap : kHeaps) {
     const HeapAccount& account = report.*heap.account;
@@ -49,6 +52,7 @@ void print_json_report(const std::string& location, const FsckResult& fsck_resul
                    {"is_exact", report.is_exact},
                    {"errors", report.errors},
                    {"refusal", refusal},
+                   {"repairs", repairs},
                    {"heaps", heaps},
                    {"used_table_slots", report.used_table_slots},
                    {"inode_count", report.inode_count},
@@ -69,7 +73,8 @@ void print_accounts(const CheckReport& report) {
 }
 
 void print_text_report(const std::string& location, const FsckResult& fsck_result) {
-  const auto& [report, refusal] = fsck_result;
+  const auto& [report, refusal, repairs] = fsck_result;
+  for (const std::string& repair : repairs) fmt::print("{}\n", escape_control_characters(repair));
   if (report.is_exact) print_accounts(report);
   for (const std::string& error : report.errors) {
     fmt::print("error: {}\n", escape_control_characters(error));
@@ -107,7 +112,10 @@ Result<int> accept_member(const FsckArguments& arguments, const std::shared_ptr<
 
 Result<FsckResult> check_and_accept_pool(const FsckArguments& arguments,
                                          const std::shared_ptr<Pool>& pool) {
-  FsckResult result{.report = TRY(check_pool(pool))};
+  FsckResult result;
+  if (arguments.should_repair) result.repairs = TRY(repair_pool(pool));
+  result.report = TRY(arguments.checks_data || arguments.should_repair ? check_pool_and_data(pool)
+                                                                       : check_pool(pool));
   if (arguments.should_accept && (result.report.errors.empty() || arguments.is_forced)) {
     TRY(accept_pool(pool));
     if (!arguments.is_json) fmt::print("{}: accepted\n", arguments.pool.location);
@@ -157,6 +165,12 @@ void define_fsck(CLI::App& program) {
       "its machine lost power. Every earlier host must then mount it again");
   command.add_flag("--force", arguments->is_forced, "Accept the file even if it is damaged")
       ->needs(accept);
+  command.add_flag("--data", arguments->checks_data, "Also verify the checksums of all file data");
+  command
+      .add_flag("--repair", arguments->should_repair,
+                "Like --data, but first correct each record with one flipped bit, and remove each "
+                "file with damaged data")
+      ->excludes(accept);
   set_action(command, [arguments] { return run_fsck(*arguments); });
 }
 

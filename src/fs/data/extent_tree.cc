@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/checksums.h"
+
 namespace poolfs {
 namespace {
 
@@ -11,6 +13,7 @@ Result<Node> load_child(Context& context, const Inode& inode, const Extent& entr
                         uint32_t height) {
   const auto bytes = TRY(context.txn.copy_record(get_inode_slot(context.layout, inode),
                                                  RecordReference(entry.target)));
+  TRY(verify_referenced_record(context.layout, entry.target, bytes));
   const Node child = TRY(decode_extents(context.layout, bytes, height - 1));
   // A child must start at its parent's key. Since keys ascend in every node, a damaged tree then
   // cannot refer to one subtree twice, which could make a walk take exponential time.
@@ -145,7 +148,8 @@ Result<void> write_nodes(Context& context, const Inode& inode, Node entries, Ext
       context.txn.cache_copy(get_inode_slot(context.layout, inode),
                              TRY(reference.locate(context.layout)), bytes);
     }
-    output.push_back({node.front().first_block, 0, reference.get_value()});
+    output.push_back(
+        {node.front().first_block, 0, make_checked_reference(context.layout, reference, bytes)});
   }
   return {};
 }

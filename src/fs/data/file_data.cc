@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fs/data/block_checksums.h"
+
 namespace poolfs {
 namespace {
 
@@ -21,9 +23,14 @@ Result<void> read_block_prefix(Context& context, const Inode& inode, uint64_t bl
     if (!find_data_unit(context.layout, extent)) {
       return context.get_image().read_data(context.worker.connection, source, output);
     }
-    copy_bytes(
-        TRY(context.txn.copy_guarded(get_inode_slot(context.layout, inode), source, output.size())),
-        output);
+    const PoolOffset slot = get_inode_slot(context.layout, inode);
+    const auto known_bytes = context.txn.find_known_bytes(
+        slot, TRY(context.txn.load_original(slot)), {source, output.size()});
+    if (known_bytes.empty()) {
+      const auto read = PoolOperation::make_read(source, output);
+      return execute_verified_reads(context, inode, {&read, 1}, offset + output.size());
+    }
+    copy_bytes(known_bytes, output);
   }
   return {};
 }
@@ -51,7 +58,9 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
                           std::span<const std::byte> data,
                           DataLifetime lifetime = DataLifetime::kAttempt) {
   Allocator& allocator = context.get_allocator();
-  const auto stage_bytes = [&](PoolOffset target, std::span<const std::byte> bytes) {
+  const auto stage_bytes = [&](uint64_t unit, std::span<const std::byte> bytes) {
+    const PoolOffset target = context.layout.get_unit(Heap::kData, unit);
+    stage_block_checksums(context, unit, bytes);
     const bool is_in_data = std::less_equal()(data.data(), bytes.data()) &&
                             std::less()(bytes.data(), data.data() + data.size());
     is_in_data&& lifetime == DataLifetime::kOperation ? context.txn.stage_data(target, bytes)
@@ -70,10 +79,11 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
         allocator.take_range(Heap::kData, is_whole ? whole_blocks.end - block : 1);
     const PoolOffset target = context.layout.get_unit(Heap::kData, units.first_unit);
     if (is_whole) {
-      stage_bytes(target, data.subspan(block * kBlockSize - offset, units.count * kBlockSize));
+      stage_bytes(units.first_unit,
+                  data.subspan(block * kBlockSize - offset, units.count * kBlockSize));
     } else {
       const auto bytes = TRY(merge_block(context, inode, block, new_size, offset, data));
-      stage_bytes(target, bytes);
+      stage_bytes(units.first_unit, bytes);
       // The next write probably continues in this block.
       if (inode.is_in_overlay()) {
         context.txn.cache_copy(get_inode_slot(context.layout, inode), target, bytes);
@@ -134,23 +144,23 @@ uint64_t get_first_appendable_block(const Inode& inode) {
   return next - inode.root.begin() < 2 ? 0 : std::prev(next)->first_block;
 }
 
-// Runs `reads`. `tail` is the part of the output that lies in the partial last block, which each
-// append replaces. So only the inode's slot can validate it. After a conflict, a mapped host copies
-// `tail` first, which is quick enough to succeed between two appends, and then ignores appends for
-// the rest.
+// Runs `reads` for the bytes up to `end`. `tail` is the part of the output that lies in the partial
+// last block, which each append replaces. So only the inode's slot can validate it. After a
+// conflict, a mapped host copies `tail` first, which is quick enough to succeed between two
+// appends, and then ignores appends for the rest.
 Result<void> execute_data_reads(Context& context, const Inode& inode,
-                                std::span<PoolOperation> reads, std::span<std::byte> tail) {
-  const PoolOffset slot = get_inode_slot(context.layout, inode);
+                                std::span<PoolOperation> reads, uint64_t end,
+                                std::span<std::byte> tail) {
   if (should_ignore_appends(context, inode) && !context.volume.is_remote()) {
     PoolOperation& last = reads.back();
     if (!tail.empty() && static_cast<std::byte*>(last.output) + last.length > tail.data()) {
       last.length -= tail.size();
       const auto tail_read = PoolOperation::make_read(last.offset + last.length, tail);
-      TRY(context.txn.execute_guarded_reads(slot, {&tail_read, 1}));
+      TRY(execute_verified_reads(context, inode, {&tail_read, 1}, end));
     }
     TRY(ignore_appends(context, inode));
   }
-  return context.txn.execute_guarded_reads(slot, reads);
+  return execute_verified_reads(context, inode, reads, end);
 }
 
 }  // namespace
@@ -186,8 +196,8 @@ Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
   fill_hole(end);
   if (reads.empty()) return output.size();
   const uint64_t tail_start = std::max(offset, inode.record.size / kBlockSize * kBlockSize);
-  auto result =
-      execute_data_reads(context, inode, reads, output.subspan(std::min(tail_start, end) - offset));
+  auto result = execute_data_reads(context, inode, reads, end,
+                                   output.subspan(std::min(tail_start, end) - offset));
   if (!result) zero_bytes(output);
   TRY(std::move(result));
   return output.size();

@@ -40,8 +40,8 @@ Result<void> write_name_record(Context& context, const DirectoryShard& shard, Na
                           .inode = name.inode,
                           .insert_version = shard.version,
                           .serial_number = name.serial_number};
-  const auto bytes =
-      context.txn.build_record({get_bytes(record), std::as_bytes(std::span(name.entry_name))});
+  const auto bytes = context.txn.build_table_record(
+      {get_bytes(record), std::as_bytes(std::span(name.entry_name))});
   const RecordReference reference =
       TRY(context.get_allocator().write_record(bytes, Priority::kNormal));
   if (bytes.size() <= kInodeSlotHintOffset) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/checksums.h"
 #include "fs/inode/last_use.h"
 
 namespace poolfs {
@@ -98,8 +99,9 @@ Result<std::span<const ShardTableEntry>> load_shards(Context& context, const Ino
   const PoolOffset address = get_inode_word(context.layout, directory, kShardTableWord);
   const uint64_t value = TRY(context.txn.load(address));
   if (value == 0) return std::span<const ShardTableEntry>();
-  return decode_shard_table(context.layout,
-                            TRY(context.txn.copy_record(address, RecordReference(value))));
+  const auto bytes = TRY(context.txn.copy_record(address, RecordReference(value)));
+  TRY(verify_referenced_record(context.layout, value, bytes));
+  return decode_shard_table(context.layout, bytes);
 }
 
 Result<void> store_shards(Context& context, const Inode& directory,
@@ -113,7 +115,7 @@ Result<void> store_shards(Context& context, const Inode& directory,
   const auto bytes = txn.build_record({std::as_bytes(shards)});
   const RecordReference reference = TRY(context.get_allocator().write_record(bytes, priority));
   txn.cache_copy(address, TRY(reference.locate(context.layout)), bytes);
-  return txn.store(address, kHasRecord | reference.get_value());
+  return txn.store(address, kHasRecord | make_checked_reference(context.layout, reference, bytes));
 }
 
 Result<void> prefetch_usable_shards(Context& context, const Inode& directory) {

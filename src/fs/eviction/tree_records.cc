@@ -18,7 +18,7 @@ EntryKey make_key(uint64_t tree, std::string_view name = {}) {
 // Returns true if it has inserted the record.
 Result<bool> store_record(Context& context, std::span<const std::byte> record) {
   Allocator& allocator = context.get_allocator();
-  const auto bytes = context.txn.build_record({record});
+  const auto bytes = context.txn.build_table_record({record});
   TableEntry entry = TRY(find_entry(context.txn, TRY(decode_key(bytes))));
   const bool is_new = !entry.is_present;
   if (!is_new) TRY(allocator.free_record(entry.reference));

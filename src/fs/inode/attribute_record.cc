@@ -34,7 +34,7 @@ Result<void> store_extended_attributes(Context& context, Inode& inode,
 
   const ExtendedAttributeRecord header{.inode = inode.record.number};
   const auto bytes =
-      context.txn.build_record({get_bytes(header), std::as_bytes(std::span(content))});
+      context.txn.build_table_record({get_bytes(header), std::as_bytes(std::span(content))});
   // A record in the data heap stays there, so that each heap gets back what it gives.
   const bool is_in_block = entry.is_present && entry.reference.get_heap() == Heap::kData;
   const Heap heap = is_in_block ? Heap::kData : Allocator::get_record_heap(bytes.size());

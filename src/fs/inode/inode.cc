@@ -148,7 +148,7 @@ Result<void> store_inode(Context& context, Inode& inode) {
     TRY(allocator.free_record(inode.entry.reference));
   }
 
-  const auto bytes = context.txn.build_record({header, std::as_bytes(inode.root)});
+  const auto bytes = context.txn.build_table_record({header, std::as_bytes(inode.root)});
   // A record that shrinks stays in the data heap if the record heap is full.
   const bool stays_in_block = !is_new && inode.entry.reference.get_heap() == Heap::kData &&
                               priority == Priority::kNormal &&

@@ -1,4 +1,5 @@
 // Reads and frees the copies that retain_name() has made.
+#include "format/checksums.h"
 #include "format/retention_words.h"
 #include "fs/listing/listing_scan.h"
 #include "fs/listing/retained_names.h"
@@ -78,8 +79,9 @@ Result<void> visit_retained_names(
     std::vector<RemovedName> names;
     names.reserve(copies.records.size());
     for (const CopiedRecord& copy : copies.records) {
-      names.push_back({TRY(decode_name(copy.bytes.subspan(sizeof(RetainedHeader)))),
-                       decode_header(copy).remove_version});
+      const auto record = copy.bytes.subspan(sizeof(RetainedHeader));
+      TRY(verify_record(connection.get_layout(), record));
+      names.push_back({TRY(decode_name(record)), decode_header(copy).remove_version});
     }
     visit_names(names);
     return {};

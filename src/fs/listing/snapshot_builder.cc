@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/checksums.h"
 #include "fs/listing/listing_scan.h"
 #include "fs/listing/retained_names.h"
 #include "host/worker/removal_log.h"
@@ -88,6 +89,7 @@ class SnapshotBuilder {
       const CopiedRecords copies = TRY(copy_listed_records(connection_, std::move(slots)));
       changes.reserve(changes.size() + copies.records.size());
       for (const auto& [slot, bytes] : copies.records) {
+        TRY(verify_record(connection_.get_layout(), bytes));
         const DecodedName name = TRY(decode_name(bytes));
         if (is_inserted_by_snapshot(name))
           changes.push_back(make_keyed_entry(name, slot.key, slot.word.tag));
@@ -217,8 +219,9 @@ class SnapshotBuilder {
       const LoggedRemoval& entry = entries[index];
       const RemovalLogState& removal_log = removal_logs[entry.worker];
       if (entry.position < removal_log.get_tail() || entry.position >= removal_log.head) continue;
-      names.push_back(
-          {TRY(decode_name(RecordBatch::get_record(reads[index]))), entry.remove_version});
+      const auto bytes = RecordBatch::get_record(reads[index]);
+      TRY(verify_record(layout, bytes));
+      names.push_back({TRY(decode_name(bytes)), entry.remove_version});
     }
     return names;
   }

@@ -112,7 +112,7 @@ Result<void> store_locks(Context& context, LockSet& set, LockVector& locks) {
     if (index < record_count) {
       const LockRecord header{.inode = set.inode, .name = static_cast<char>(index)};
       const auto part = std::span(locks).subspan(index * kLocksPerRecord);
-      const auto bytes = txn.build_record(
+      const auto bytes = txn.build_table_record(
           {get_bytes(header), std::as_bytes(part.first(std::min(part.size(), kLocksPerRecord)))});
       const Priority priority =
           locks.size() <= set.locks.size() ? Priority::kEmergency : Priority::kNormal;

@@ -11,16 +11,18 @@
 namespace poolfs {
 namespace {
 
-// Calls `transfer` with each atomic part of `size` bytes, until one is short or fails.
+// Calls `transfer` with each atomic part of `size` bytes, until one is short or fails. A read
+// never hides an error, since its short count means the end of the file.
 template <typename Transfer>
-Result<size_t> transfer_in_parts(size_t size, const Transfer& transfer) {
+Result<size_t> transfer_in_parts(Access access, size_t size, const Transfer& transfer) {
   size_t total = 0;
   do {
     const size_t part_size = std::min(size - total, kMaxAtomicWriteSize);
     Result<size_t> count = transfer(total, part_size);
     // After an outage, the failed part may have been written. A short count would claim that it was
     // not, so return the error.
-    if (!count) return total > 0 && !count.error().is_outage ? total : count;
+    if (!count)
+      return access == Access::kWrite && total > 0 && !count.error().is_outage ? total : count;
     total += *count;
     if (*count < part_size) break;
   } while (total < size);
@@ -62,7 +64,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
                           std::span<const std::byte> data, std::optional<uint64_t> required_size) {
   if (!file.is_writable()) return make_error(EBADF);
   if (data.empty()) return 0;
-  return transfer_in_parts(data.size(), [&](size_t start, size_t size) {
+  return transfer_in_parts(Access::kWrite, data.size(), [&](size_t start, size_t size) {
     VersionChange change;
     const auto write_part = [&](Context& context, BlockRange& blocks) -> Result<size_t> {
       Inode inode = TRY(load_mutable_file(context, file));
@@ -138,7 +140,7 @@ Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::
     if (const auto count = cache.read_content(state_->get_inode_number(), offset, buffer))
       return *count;
   }
-  return transfer_in_parts(buffer.size(), [&](size_t start, size_t size) {
+  return transfer_in_parts(Access::kRead, buffer.size(), [&](size_t start, size_t size) {
     const auto read = can_use_copies ? read_immutable_part : read_part;
     return read(*state_, caller, offset + start, buffer.subspan(start, size));
   });

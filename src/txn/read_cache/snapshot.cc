@@ -52,12 +52,9 @@ Snapshot::Source Snapshot::add_record(Source slot, Heap heap, bool is_whole_unit
   return record;
 }
 
-void Snapshot::add_dependent_bytes(Source source, const Dependency& dependency, size_t max_size,
-                                   Source guard) {
-  // The dependent read would run on member 0, which does not store the stripes of the other
-  // members.
-  if (layout_.is_striped()) return;
-  add_dependent_step(Role::kBytes, source, dependency, {}, max_size);
+void Snapshot::add_dependent_bytes(Source source, const Dependency& dependency, PoolOffset base,
+                                   size_t max_size, Source guard) {
+  add_dependent_step(Role::kBytes, source, dependency, base, max_size);
   steps_.back().guard = guard;
 }
 
@@ -143,8 +140,9 @@ const Snapshot::LoadedWord* Snapshot::find_word(PoolOffset address) const {
 std::span<const std::byte> Snapshot::find_bytes(PoolOffset guard, const Word& guard_word,
                                                 PoolOffset offset) const {
   for (const Copy& copy : copies_) {
-    if (copy.guard.address == guard && copy.guard.word == guard_word && copy.offset == offset) {
-      return copy.bytes;
+    if (copy.guard.address == guard && copy.guard.word == guard_word && copy.offset <= offset &&
+        offset < copy.offset + copy.bytes.size()) {
+      return copy.bytes.subspan(to_integer(offset) - to_integer(copy.offset));
     }
   }
   return {};

@@ -41,8 +41,8 @@ class Snapshot {
   // the bytes after the record's end are read too.
   Source add_record(Source slot, Heap heap, bool is_whole_unit = false);
   // Reads up to `max_size` bytes that are reachable from the word of `guard`.
-  void add_dependent_bytes(Source source, const Dependency& dependency, size_t max_size,
-                           Source guard);
+  void add_dependent_bytes(Source source, const Dependency& dependency, PoolOffset base,
+                           size_t max_size, Source guard);
 
   // Replaces `batch` by the added steps, followed by the second load of each word (invariant 1).
   void build_batch(std::vector<PoolOperation>& batch);

@@ -24,7 +24,7 @@ Superblock plan_pool(const ClusterOptions& cluster_options) {
 
 uint64_t compute_memory_size(const Superblock& superblock) {
   return superblock.is_striped() ? compute_striped_memory_size(superblock.label.geometry)
-                                 : Layout::compute_size(superblock.geometry);
+                                 : to_integer(superblock.compute_layout()->get_end());
 }
 
 // Records whether an outage overlaps its lifetime.

@@ -35,6 +35,21 @@ std::optional<uint64_t> find_unit(const Layout& layout, Heap heap, PoolOffset of
                       layout.get_unit_count(heap));
 }
 
+// A region with `unit_size` bytes for each unit of `heap`, which only the unit's owner may store
+// to.
+struct UnitArray {
+  Heap heap;
+  PoolOffset start;
+  uint64_t unit_size;
+};
+
+std::array<UnitArray, 3> list_unit_arrays(const Layout& layout) {
+  return {{{Heap::kRecord, layout.get_unit(Heap::kRecord, 0), kSmallRecordSize},
+           {Heap::kData, layout.get_unit(Heap::kData, 0), kBlockSize},
+           {Heap::kData, layout.get_block_checksum(0),
+            layout.has_checksums() ? kBlockChecksumSize : 0}}};
+}
+
 }  // namespace
 
 PoolMonitor::PoolMonitor(std::span<std::byte> memory, bool should_poison,
@@ -98,6 +113,10 @@ std::string PoolMonitor::describe_offset(PoolOffset offset) const {
   if (const auto index =
           find_word(offset, layout_.get_reclaim_word(0), layout_.get_reclaim_word_count())) {
     return fmt::format("reclaim bitmap[{}]", *index);
+  }
+  if (const auto unit = find_element(offset, layout_.get_block_checksum(0), kBlockChecksumSize,
+                                     layout_.get_unit_count(Heap::kData))) {
+    return fmt::format("checksum of data block {}", *unit);
   }
   if (offset == layout_.get_directory_move_word()) return "directory_move";
 
@@ -171,9 +190,10 @@ bool PoolMonitor::may_store(HostIndex host, PoolOffset offset, uint64_t length) 
   };
   const Geometry& geometry = layout_.get_geometry();
   const std::vector<WorkerIndex> workers = list_owned_workers(host);
-  for (const Heap heap : kPlainHeaps) {
-    const auto first_unit = find_unit(layout_, heap, offset);
-    const auto last_unit = find_unit(layout_, heap, offset + (length - 1));
+  for (const auto& [heap, start, unit_size] : list_unit_arrays(layout_)) {
+    const uint64_t unit_count = layout_.get_unit_count(heap);
+    const auto first_unit = find_element(offset, start, unit_size, unit_count);
+    const auto last_unit = find_element(offset + (length - 1), start, unit_size, unit_count);
     if (!first_unit || !last_unit) continue;
     for (uint64_t unit = *first_unit; unit <= *last_unit; ++unit) {
       if (!is_reserved(workers, heap, unit)) return false;
@@ -195,8 +215,12 @@ bool PoolMonitor::may_store(HostIndex host, PoolOffset offset, uint64_t length) 
 void PoolMonitor::poison_units(Heap heap, uint64_t bitmap_index, uint64_t mask) {
   for (; mask != 0; mask &= mask - 1) {
     const uint64_t unit = bitmap_index * kUnitsPerBitmapWord + std::countr_zero(mask);
-    std::ranges::fill(memory_.subspan(to_integer(layout_.get_unit(heap, unit)), kUnitSizes[heap]),
-                      kPoison);
+    for (const UnitArray& array : list_unit_arrays(layout_)) {
+      if (array.heap != heap) continue;
+      std::ranges::fill(
+          memory_.subspan(to_integer(array.start) + unit * array.unit_size, array.unit_size),
+          kPoison);
+    }
     poison_observer_(layout_.get_unit(heap, unit));
   }
 }

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "host/worker/worker.h"
+
+namespace poolfs {
+
+// The body of a transaction. Replaces one record with a flipped bit by a corrected copy: that of
+// `slot`, or else an extent node or the shard table of its inode. Returns false if there is none.
+Result<bool> correct_one_record(Worker& worker, SlotIndex slot);
+
+}  // namespace poolfs
