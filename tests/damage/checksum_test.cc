@@ -33,6 +33,10 @@ class ChecksumTest : public testing::TestWithParam<bool> {
   }
   std::vector<std::string> run_repair() { return REQUIRE(repair_pool(pool_, environment_)); }
   void flip_bit(PoolOffset offset) const { editor_.get_object<uint8_t>(offset) ^= 4; }
+  void overwrite_records(const std::vector<PoolOffset>& offsets) const {
+    for (const PoolOffset offset : offsets)
+      editor_.get_object<Word>(offset) = {UINT64_MAX, 0x55555555};
+  }
   PoolOffset locate_entry(SlotIndex slot) const {
     return editor_.locate_record(layout_.get_slot(slot));
   }
@@ -165,12 +169,75 @@ TEST_P(ChecksumTest, RepairRemovesOnlyTheDamagedFiles) {
   EXPECT_THAT(run_repair(), IsEmpty());
 }
 
-TEST_P(ChecksumTest, RecordWithTwoFlippedBitsStaysReported) {
-  const PoolOffset record = locate_entry(editor_.find_inode_slot("files"));
-  flip_bit(record);
-  flip_bit(record + 20);
+TEST_P(ChecksumTest, RepairDropsFilesWithOverwrittenRecordsAndFreesTheirSpace) {
+  const TestHost host = join_host();
+  std::vector<std::string> names = REQUIRE(host.list_names("files"));
+  File open_file = REQUIRE(host.open("files/large", O_RDONLY));
+  const RecordReference node(editor_.get_root_extent("files/sparse", 1).target);
+  overwrite_records({locate_entry(editor_.find_inode_slot("files/large")),
+                     locate_entry(editor_.find_inode_slot("files/small")),
+                     locate_entry(editor_.find_name_slot("files/symlink")),
+                     REQUIRE(node.locate(layout_))});
+  EXPECT_EQ(run_repair().size(), 6);  // Five names, and one link count.
+  EXPECT_THAT(list_errors(), IsEmpty());
+  for (const char* name : {"large", "small", "hard_link", "symlink", "sparse"})
+    std::erase(names, name);
+  EXPECT_EQ(REQUIRE(host.list_names("files")), names);
+  EXPECT_ERRNO(read_to_end(open_file), ESTALE);
+  REQUIRE(host->reclaim_space());
+  EXPECT_THAT(list_errors(), IsEmpty());
+}
+
+TEST_P(ChecksumTest, RepairEmptiesADirectoryWhoseFilesAreAllDamaged) {
+  std::vector<PoolOffset> records;
+  for (const std::string& name : REQUIRE(join_host().list_names("many"))) {
+    const std::string path = "many/" + name;
+    records.push_back(locate_entry(records.size() % 2 == 0 ? editor_.find_name_slot(path)
+                                                           : editor_.find_inode_slot(path)));
+  }
+  overwrite_records(records);
+  run_repair();
+  EXPECT_THAT(list_errors(), IsEmpty());
+  EXPECT_OK(join_host().remove_directory("many"));
+}
+
+// Dropping one of these would lose a whole tree, or restore content of the base image.
+TEST_P(ChecksumTest, OverwrittenRecordOfADirectoryOrABaseFileStaysReported) {
+  overwrite_records(
+      {locate_entry(editor_.find_inode_slot("files")), locate_entry(editor_.find_name_slot("a/b")),
+       locate_entry(editor_.find_inode_slot("base_link")),
+       locate_entry(editor_.find_slot(
+           {RecordKind::kName, REQUIRE(join_host().find_inode("base")), "removed"}))});
+  // The repair joins as a host, which changes the words before the bitmaps.
+  const auto copy_bitmaps_and_table = [&] {
+    const auto words =
+        std::span(pool_->get_content())
+            .subspan(to_integer(layout_.get_bitmap_word(Heap::kRecord, 0)) / kWordSize);
+    return PoolContent(words.begin(), words.end());
+  };
+  const PoolContent content = copy_bitmaps_and_table();
   EXPECT_THAT(run_repair(), IsEmpty());
-  EXPECT_THAT(list_errors(), Contains(HasSubstr("wrong checksum")));
+  EXPECT_TRUE(copy_bitmaps_and_table() == content);
+  EXPECT_THAT(list_errors(), Contains(HasSubstr("wrong checksum")).Times(4));
+}
+
+TEST_P(ChecksumTest, InterruptedRepairCanBeRepeated) {
+  overwrite_records({locate_entry(editor_.find_inode_slot("files/small")),
+                     locate_entry(editor_.find_name_slot("files/symlink"))});
+  std::vector<PoolContent> snapshots;
+  const std::function<void()> take_snapshot = [&] {
+    snapshots.push_back(pool_->get_content());
+    pool_->observe_next_commit(take_snapshot);
+  };
+  pool_->observe_next_commit(take_snapshot);
+  run_repair();
+  ASSERT_GE(snapshots.size(), 5);
+  for (PoolContent& snapshot : snapshots) {
+    const auto pool = std::make_shared<BufferPool>(std::move(snapshot));
+    SeededEnvironment environment(3, Liveness::kGone);
+    REQUIRE(repair_pool(pool, environment));
+    EXPECT_THAT(REQUIRE(check_pool_and_data(pool)).errors, IsEmpty());
+  }
 }
 
 TEST(NoChecksumTest, RepairIsRefused) {

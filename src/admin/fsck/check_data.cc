@@ -24,17 +24,21 @@ Result<bool> CheckPass::is_data_intact(const Extent& extent, uint64_t end_block)
   return true;
 }
 
+Result<std::string> CheckPass::copy_name(const NameSummary& name) {
+  std::vector<Word> storage(name.reference.get_size() / kWordSize);
+  const auto bytes = std::as_writable_bytes(std::span(storage));
+  TRY(connection_.read_bytes(TRY(name.reference.locate(layout_)), bytes));
+  const auto copy = decode_name(bytes);
+  const bool is_same =
+      copy && verify_record(layout_, bytes) && copy->record.checksum == name.record.checksum;
+  return std::string(is_same ? copy->name : "");
+}
+
 Result<std::vector<CheckPass::FileName>> CheckPass::list_damaged_names() {
   std::vector<FileName> names;
-  for (const auto& [record, reference] : names_) {
-    if (!damaged_files_.contains(record.inode)) continue;
-    std::vector<Word> storage(reference.get_size() / kWordSize);
-    const auto bytes = std::as_writable_bytes(std::span(storage));
-    TRY(connection_.read_bytes(TRY(reference.locate(layout_)), bytes));
-    // The copy is not validated, so it may be another record by now.
-    if (const auto name = decode_name(bytes);
-        name && verify_record(layout_, bytes) && name->record.inode == record.inode)
-      names.push_back({name->record.parent, std::string(name->name), record.inode});
+  for (const NameSummary& name : names_) {
+    if (damaged_files_.contains(name.record.inode))
+      names.push_back({name.record.parent, TRY(copy_name(name)), name.record.inode});
   }
   return names;
 }

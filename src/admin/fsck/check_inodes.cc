@@ -11,7 +11,10 @@ Result<std::vector<Word>> CheckPass::copy_record(uint64_t checked_reference,
   TRY(owner_counts_.claim_record(reference, category));
   std::vector<Word> storage(reference.get_size() / kWordSize);
   TRY(loader_.read_record(offset, storage));
-  TRY(verify_referenced_record(layout_, checked_reference, std::as_bytes(std::span(storage))));
+  const Result<void> result =
+      verify_referenced_record(layout_, checked_reference, std::as_bytes(std::span(storage)));
+  has_damaged_node_ = !result;
+  TRY(result);
   return storage;
 }
 
@@ -36,7 +39,11 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot,
   BlockTotals totals;
   if (checks_data_ && !record.is_orphan())
     totals.verified_end_block = divide_up(record.size, kBlockSize);
-  TRY(account_extents(inode.root, record.tree_height, category, totals));
+  has_damaged_node_ = false;
+  const Result<void> extent_result =
+      account_extents(inode.root, record.tree_height, category, totals);
+  if (has_damaged_node_) slots_with_damaged_extents_[record.number] = {slot, word};
+  TRY(extent_result);
   if (totals.has_damaged_data && TRY(load_word(connection_, layout_.get_slot(slot))) == word)
     damaged_files_.insert(record.number);
   if (totals.block_count != record.block_count) {
@@ -141,6 +148,15 @@ Result<PageHeader> CheckPass::account_page(InodeNumber directory, uint64_t page,
   return expected;
 }
 
+bool CheckPass::has_matching_counts(const InodeSummary& directory) const {
+  const auto counts = ShardCounts::decode(directory.shard_entry_count);
+  // Format 1, which needs `convert_record_`, has no record count.
+  return counts.entry_count == directory.entry_count &&
+         (convert_record_ || counts.record_count == directory.name_record_count) &&
+         extract_bits(directory.shard_subdirectory_count - directory.subdirectory_count, 0,
+                      ShardRoot::kSubdirectoryBits) == 0;
+}
+
 Result<void> CheckPass::check_inode(InodeNumber number, const InodeSummary& summary) {
   if (!summary.record) return make_error(EIO, "its names have changed, but it has no record");
   const InodeRecord& record = *summary.record;
@@ -165,12 +181,7 @@ Result<void> CheckPass::check_inode(InodeNumber number, const InodeSummary& summ
     lost_whiteout_count_ -= base.entry_count + summary.entry_count;
     return {};
   }
-  const auto counts = ShardCounts::decode(summary.shard_entry_count);
-  // Format 1, which needs `convert_record_`, has no record count.
-  if (counts.entry_count != summary.entry_count ||
-      (!convert_record_ && counts.record_count != summary.name_record_count) ||
-      extract_bits(summary.shard_subdirectory_count - summary.subdirectory_count, 0,
-                   ShardRoot::kSubdirectoryBits) != 0) {
+  if (!has_matching_counts(summary)) {
     return make_error(EIO, "the counts of its shards do not match its entries");
   }
   if (record.is_orphan()) {

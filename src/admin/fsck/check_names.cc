@@ -87,6 +87,11 @@ Result<void> CheckPass::check_file_links() {
                        describe_object));
     }
     if (name_count == summary.link_count) continue;
+    if (name_count < summary.link_count) {
+      excess_links_.push_back(
+          {summary.number, static_cast<uint32_t>(summary.link_count - name_count)});
+      --unexplained_error_count_;
+    }
     const auto error =
         has_record ? make_error(EIO, "it has {} names, but a link count of {}", name_count,
                                 summary.link_count)

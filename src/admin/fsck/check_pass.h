@@ -13,6 +13,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "admin/fsck/drop_records.h"
 #include "admin/fsck/owner_counts.h"
 #include "admin/fsck/structure_loader.h"
 #include "format/checksums.h"
@@ -51,7 +52,9 @@ class CheckPass {
 
   // Fails only if the pool cannot be read.
   Result<void> run();
-  CheckReport make_report(bool is_exact) const;
+  // True if no transaction has run during the pass.
+  bool is_exact() const { return !is_disturbed_; }
+  CheckReport make_report() const;
   // The slots whose entries had any error, which a concurrent change may have caused.
   const std::vector<SlotIndex>& get_suspect_slots() const { return suspect_slots_; }
   // The files with a data block whose validated copy has a wrong checksum.
@@ -63,6 +66,8 @@ class CheckPass {
   };
   // Returns names that get_damaged_files() had during the pass.
   Result<std::vector<FileName>> list_damaged_names();
+  // Requires is_exact(). After these steps, another pass may find further ones.
+  Result<std::vector<RepairStep>> plan_repair();
 
  private:
   // What the pass has seen of a directory or a base inode. For a base inode, the counts of names
@@ -121,6 +126,8 @@ class CheckPass {
   Result<void> add_error(const Error& error, bool is_local,
                          const std::function<std::string()>& describe_object);
 
+  Result<void> check_structures();
+
   // check_table.cc
   Result<void> scan_buckets(uint64_t first_bucket, uint64_t bucket_count);
   Result<void> prefetch_inode_trees(std::span<const PoolOperation> record_reads);
@@ -141,12 +148,19 @@ class CheckPass {
   Result<PageHeader> account_page(InodeNumber directory, uint64_t page, uint32_t height,
                                   const PageHeader& expected_link, OwnerCounts::Category category);
   Result<void> check_inode(InodeNumber number, const InodeSummary& summary);
+  bool has_matching_counts(const InodeSummary& directory) const;
   Result<void> check_reachable(InodeNumber directory);
   Result<void> check_attribute_records() const;
 
   // check_data.cc
   // `extent` is a leaf. The caller validates a result of false.
   Result<bool> is_data_intact(const Extent& extent, uint64_t end_block);
+  // Returns "" if the record has been reused since the pass.
+  Result<std::string> copy_name(const NameSummary& name);
+
+  // plan_repair.cc
+  void plan_name_drops(std::vector<RepairStep>& steps);
+  Result<void> plan_file_drops(std::vector<RepairStep>& steps);
 
   // check_names.cc
   Result<void> check_names();
@@ -186,6 +200,11 @@ class CheckPass {
   std::unordered_map<uint64_t, std::pair<uint64_t, uint64_t>> bucket_versions_;
   std::vector<SlotIndex> slots_to_reclaim_;
   std::vector<SlotIndex> suspect_slots_;
+  std::vector<SlotWord> damaged_slots_;  // Their own records have a wrong checksum.
+  std::unordered_map<InodeNumber, SlotWord> slots_with_damaged_extents_;
+  bool has_damaged_node_ = false;  // Set by copy_record(), for a wrong checksum.
+  std::vector<ExcessLinks> excess_links_;
+  int64_t unexplained_error_count_ = 0;  // All but excess links and leaks.
   std::set<InodeNumber> damaged_files_;
   std::vector<std::byte> data_buffer_;
 };

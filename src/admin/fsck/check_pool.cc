@@ -44,6 +44,7 @@ Result<void> check_hosts(ReconnectingConnection& connection) {
 Result<void> CheckPass::add_error(const Error& error, bool is_local,
                                   const std::function<std::string()>& describe_object) {
   if (error.code != EIO && error.code != ESTALE) return tl::make_unexpected(error);
+  ++unexplained_error_count_;
   std::vector<std::string>& errors = is_local ? local_errors_ : global_errors_;
   if (errors.size() < kMaxErrorCount) {
     errors.push_back(fmt::format("{}: {}", describe_object(), describe_error(error)));
@@ -52,6 +53,13 @@ Result<void> CheckPass::add_error(const Error& error, bool is_local,
 }
 
 Result<void> CheckPass::run() {
+  const auto status_words = TRY(load_status_words(connection_));
+  TRY(check_structures());
+  if (TRY(load_status_words(connection_)) != status_words) is_disturbed_ = true;
+  return {};
+}
+
+Result<void> CheckPass::check_structures() {
   TRY(record_error(check_hosts(connection_), true, [] { return "host table"; }));
   for (uint32_t host = 0; host < layout_.get_geometry().max_hosts; ++host) {
     TRY(record_error(check_host_record(connection_, HostIndex{host}), false,
@@ -87,13 +95,18 @@ Result<void> CheckPass::run() {
   for (const Heap heap : kHeaps) {
     TRY(record_error(owner_counts_.compare_with_bitmap(connection_, heap), false,
                      [&] { return fmt::format("{} heap", kHeapNames[heap]); }));
+    const auto leaks = owner_counts_.get_leaked_units(heap);
+    if (leaks.empty()) continue;
+    global_errors_.push_back(
+        fmt::format("{0} heap: {0} {1} is leaked: allocated, but without an owner",
+                    kHeapNames[heap], leaks.front().first_unit));
   }
   return {};
 }
 
-CheckReport CheckPass::make_report(bool is_exact) const {
+CheckReport CheckPass::make_report() const {
   CheckReport report = counts_;
-  report.is_exact = is_exact && !is_disturbed_;
+  report.is_exact = is_exact();
   report.errors = local_errors_;
   if (report.is_exact)
     report.errors.insert(report.errors.end(), global_errors_.begin(), global_errors_.end());
@@ -119,11 +132,10 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
   const auto deadline = environment.get_monotonic_time() + kIdleTimeout;
   std::set<InodeNumber> damaged_files;
   for (int pass_count = 1;; ++pass_count) {
-    const auto status_words = TRY(load_status_words(connection));
     CheckPass pass(connection, *image, convert_record, checks_data && pass_count == 1);
     TRY(pass.run());
     if (pass_count == 1) damaged_files = pass.get_damaged_files();
-    CheckReport report = pass.make_report(TRY(load_status_words(connection)) == status_words);
+    CheckReport report = pass.make_report();
     for (const InodeNumber inode : damaged_files) {
       report.errors.push_back(
           fmt::format("inode {}: a data block has a wrong checksum", to_integer(inode)));

@@ -70,6 +70,8 @@ Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_coun
         local_result ? account_entry(slots[index], comparison.expected, record) : Result<void>();
     TRY(record_error(result, false, describe_object));
     if (!local_result || !result) suspect_slots_.push_back(slots[index]);
+    if (!local_result && !verify_record(layout_, record))
+      damaged_slots_.push_back({slots[index], comparison.expected});
   }
   return {};
 }

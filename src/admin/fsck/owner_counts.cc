@@ -70,6 +70,14 @@ Result<void> OwnerCounts::claim_removed_records(ReconnectingConnection& connecti
   return {};
 }
 
+void OwnerCounts::add_leaked_unit(Heap heap, uint64_t unit) {
+  std::vector<UnitRange>& ranges = leaked_units_[heap];
+  if (unit % kUnitsPerBitmapWord == 0 || ranges.empty() ||
+      ranges.back().first_unit + ranges.back().count != unit)
+    ranges.push_back({unit, 0});
+  ++ranges.back().count;
+}
+
 Result<void> OwnerCounts::compare_with_bitmap(ReconnectingConnection& connection, Heap heap) {
   HeapAccount& account = accounts_[heap];
   Result<void> first_mismatch;
@@ -82,10 +90,10 @@ Result<void> OwnerCounts::compare_with_bitmap(ReconnectingConnection& connection
       const bool is_free = extract_bits(words[index / kUnitsPerBitmapWord].value,
                                         index % kUnitsPerBitmapWord, 1) == 0;
       account.free += is_free ? 1 : 0;
-      if (is_free == is_claimed_[heap][unit] && first_mismatch) {
-        first_mismatch = make_error(
-            EIO, "{} {} is {}", kHeapNames[heap], unit,
-            is_free ? "in use, but marked free" : "leaked: allocated, but without an owner");
+      if (!is_free && !is_claimed_[heap][unit]) add_leaked_unit(heap, unit);
+      if (is_free && is_claimed_[heap][unit] && first_mismatch) {
+        first_mismatch =
+            make_error(EIO, "{} {} is in use, but marked free", kHeapNames[heap], unit);
       }
     }
   }

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "alloc/allocator.h"
 #include "poolfs/admin.h"
-#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 
@@ -20,16 +20,21 @@ class OwnerCounts {
   Result<void> claim_reservations(ReconnectingConnection& connection);
   Result<void> claim_removed_records(ReconnectingConnection& connection);
   // Compares the claims with the bitmap and the usage words, and checks that unused words are 0.
+  // A leak is no error here, but is added to get_leaked_units().
   Result<void> compare_with_bitmap(ReconnectingConnection& connection, Heap heap);
+  // Each range lies in one bitmap word.
+  std::span<const UnitRange> get_leaked_units(Heap heap) const { return leaked_units_[heap]; }
   const HeapAccount& get_account(Heap heap) const { return accounts_[heap]; }
 
  private:
+  void add_leaked_unit(Heap heap, uint64_t unit);
   Result<void> check_unused_words(ReconnectingConnection& connection, Heap heap);
 
   const Layout& layout_;
   PerHeap<std::vector<bool>> is_claimed_;
   PerHeap<std::vector<bool>> is_reserved_;
   PerHeap<HeapAccount> accounts_;
+  PerHeap<std::vector<UnitRange>> leaked_units_;
 };
 
 }  // namespace poolfs

@@ -9,63 +9,108 @@
 namespace poolfs {
 namespace {
 
-Result<void> correct_records(const PoolContext& pool_context, std::span<const SlotIndex> slots,
-                             std::vector<std::string>& changes) {
-  if (slots.empty()) return {};
-  Environment& environment = pool_context.environment;
-  const auto joined =
-      TRY(JoinedVolume::join(TRY(attach_pool(pool_context.pool, environment)),
-                             {.has_maintenance_thread = false, .environment = &environment}));
-  for (const SlotIndex slot : slots) {
-    while (true) {
-      const Result<bool> is_corrected = joined->volume.run(
-          {}, Access::kReclaim,
-          [slot](Context& context) { return correct_one_record(context.worker, slot); });
-      // EIO is other damage, which the next check reports.
-      if ((!is_corrected && is_corrected.error().code == EIO) || !TRY(is_corrected)) break;
-      changes.push_back(fmt::format("corrected a flipped bit in a record of table slot {}",
-                                    static_cast<uint64_t>(slot)));
-    }
-  }
-  return {};
-}
+// The first pass is inexact if it has itself completed a dead host's transaction.
+constexpr int kMaxInexactPassCount = 4;
 
-Result<void> remove_names(const PoolContext& pool_context,
-                          std::span<const CheckPass::FileName> names,
-                          std::vector<std::string>& changes) {
-  if (names.empty()) return {};
-  const auto file_system =
-      TRY(FileSystem::join(pool_context.pool, {.has_maintenance_thread = false,
-                                               .environment = &pool_context.environment}));
-  for (const auto& [parent, name, inode] : names) {
-    const Result<void> result = file_system->unlink_inode({}, parent, name, inode);
-    const std::string entry =
-        fmt::format("entry {:?} of directory {}, whose data is damaged", name, to_integer(parent));
-    changes.push_back(
-        result ? "removed " + entry
-               : fmt::format("did not remove {}: {}", entry, describe_error(result.error())));
+class PoolRepair {
+ public:
+  explicit PoolRepair(PoolContext& pool_context)
+      : pool_context_(pool_context),
+        connection_(pool_context),
+        host_options_{.has_maintenance_thread = false, .environment = &pool_context.environment} {}
+
+  // Each kind of change can expose damage that the previous pass could not reach.
+  Result<std::vector<std::string>> repair_all() {
+    image_ = TRY(open_checked_image(connection_));
+    for (int inexact_count = 0; inexact_count < kMaxInexactPassCount;) {
+      const uint64_t repair_count =
+          TRY(load_word(connection_, get_repair_word(pool_context_.layout))).value;
+      CheckPass pass(connection_, *image_, no_converter_, false);
+      TRY(pass.run());
+      if (TRY(correct_records(pass.get_suspect_slots()))) continue;
+      if (!pass.is_exact()) {
+        ++inexact_count;
+      } else if (!TRY(apply_steps(TRY(pass.plan_repair()), repair_count))) {
+        break;
+      }
+    }
+    joined_.reset();
+    TRY(remove_damaged_files());
+    return changes_;
   }
-  return {};
-}
+
+ private:
+  // Joins the pool at the first change.
+  auto run_change(const auto& body) -> decltype(body(std::declval<Context&>())) {
+    if (!joined_)
+      joined_ = TRY(JoinedVolume::join(
+          TRY(attach_pool(pool_context_.pool, pool_context_.environment)), host_options_));
+    return joined_->volume.run({}, Access::kWrite, body);
+  }
+
+  // These two return true if they have changed anything. They skip what fails with EIO, which is
+  // other damage that the next check reports.
+  Result<bool> correct_records(std::span<const SlotIndex> slots) {
+    const size_t old_count = changes_.size();
+    for (const SlotIndex slot : slots) {
+      const Result<bool> is_corrected =
+          run_change([slot](Context& context) { return correct_one_record(context.worker, slot); });
+      if ((!is_corrected && is_corrected.error().code == EIO) || !TRY(is_corrected)) continue;
+      changes_.push_back(fmt::format("corrected a flipped bit in a record of table slot {}",
+                                     static_cast<uint64_t>(slot)));
+    }
+    return changes_.size() != old_count;
+  }
+
+  // `initial_count` is the value of the repair word before the pass that has found `steps`.
+  Result<bool> apply_steps(std::span<const RepairStep> steps, uint64_t initial_count) {
+    const PoolOffset repair_word = get_repair_word(pool_context_.layout);
+    uint64_t count = initial_count;
+    for (const RepairStep& step : steps) {
+      const Result<std::string> change = run_change([&](Context& context) -> Result<std::string> {
+        if (TRY(context.txn.load(repair_word)) != count)
+          return make_error(EBUSY, "another `fsck --repair` is running");
+        TRY(context.txn.store(repair_word, count + 1));
+        return apply_repair_step(context, step);
+      });
+      if (!change && (change.error().code == EIO || change.error().code == ECANCELED)) continue;
+      if (!TRY(change).empty()) changes_.push_back(*change);
+      ++count;
+    }
+    return count != initial_count;
+  }
+
+  Result<void> remove_damaged_files() {
+    CheckPass pass(connection_, *image_, no_converter_, true);
+    TRY(pass.run());
+    if (pass.get_damaged_files().empty()) return {};
+    const auto file_system = TRY(FileSystem::join(pool_context_.pool, host_options_));
+    for (const auto& [parent, name, inode] : TRY(pass.list_damaged_names())) {
+      const Result<void> result = file_system->unlink_inode({}, parent, name, inode);
+      const std::string entry = fmt::format("entry {:?} of directory {}, whose data is damaged",
+                                            name, to_integer(parent));
+      changes_.push_back(
+          result ? "removed " + entry
+                 : fmt::format("did not remove {}: {}", entry, describe_error(result.error())));
+    }
+    return {};
+  }
+
+  PoolContext& pool_context_;
+  ReconnectingConnection connection_;
+  const FileSystemOptions host_options_;
+  const RecordConverter no_converter_;
+  std::unique_ptr<ImageReader> image_;
+  std::unique_ptr<JoinedVolume> joined_;
+  std::vector<std::string> changes_;
+};
 
 }  // namespace
 
 Result<std::vector<std::string>> repair_pool(const std::shared_ptr<Pool>& pool,
                                              Environment& environment) {
   const auto pool_context = TRY(attach_checksummed_pool(pool, environment));
-  ReconnectingConnection connection(*pool_context);
-  const auto image = TRY(open_checked_image(connection));
-  const RecordConverter no_converter;
-  // A corrected record can lead to data that the pass could not reach, so another pass follows.
-  for (std::vector<std::string> changes;;) {
-    CheckPass pass(connection, *image, no_converter, true);
-    TRY(pass.run());
-    const size_t old_count = changes.size();
-    TRY(correct_records(*pool_context, pass.get_suspect_slots(), changes));
-    if (changes.size() != old_count) continue;
-    TRY(remove_names(*pool_context, TRY(pass.list_damaged_names()), changes));
-    return changes;
-  }
+  return PoolRepair(*pool_context).repair_all();
 }
 
 Result<std::vector<std::string>> repair_pool(const std::shared_ptr<Pool>& pool) {

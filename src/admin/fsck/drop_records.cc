@@ -1,0 +1,94 @@
+#include "admin/fsck/drop_records.h"
+
+#include "fs/directory/names.h"
+
+namespace poolfs {
+namespace {
+
+// Returns the entry of `slot` without reading its record.
+Result<TableEntry> load_damaged_entry(Context& context, SlotIndex slot) {
+  const Geometry& geometry = context.layout.get_geometry();
+  const uint64_t value = TRY(context.txn.load(context.layout.get_slot(slot)));
+  TableEntry entry;
+  entry.is_present = true;
+  entry.position = get_slot_position(value);
+  entry.slot = slot;
+  entry.reference = RecordReference(value);
+  // Only an overflow position needs the home bucket, from which it has a fixed distance.
+  const uint64_t distance = KeyHash().get_bucket(geometry, entry.position);
+  entry.hash.home_bucket =
+      (static_cast<uint64_t>(slot) / kWordsPerBucket + geometry.bucket_count - distance) %
+      geometry.bucket_count;
+  return entry;
+}
+
+// Stores an orphan without extents for the inode of `name`, so that reclamation frees its line and
+// its extended attributes. The old record leaks for now: if the damage is in the word of `slot`,
+// that refers to a unit which the inode does not own.
+Result<void> replace_by_orphan(Context& context, const NameRecord& name, SlotIndex slot) {
+  Transaction& txn = context.txn;
+  InodeRecord orphan{.number = name.inode,
+                     .flags = kDeleting,
+                     .mode = S_IFREG,
+                     .line = name.serial_number - kFirstOverlaySerialNumber};
+  const TableEntry attributes = TRY(find_entry(txn, {RecordKind::kExtendedAttributes, name.inode}));
+  orphan.set_flag(kHasExtendedAttributes, attributes.is_present);
+  TableEntry entry = TRY(load_damaged_entry(context, slot));
+  entry.hash = KeyHash::compute(context.layout.get_geometry(), {RecordKind::kInode, name.inode});
+  const auto bytes = txn.build_table_record({get_bytes(orphan).first(orphan.get_stored_size())});
+  TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, Priority::kNormal)),
+                  bytes));
+  TRY(invalidate_guard(txn, entry));  // The overwrite guard, since the file's blocks will be freed.
+  return set_reclaim_bit(txn, slot, true);
+}
+
+Result<std::string> apply_step(Context& context, const DamagedName& name) {
+  Inode directory = TRY(load_directory(context, name.directory));
+  const DirectoryShard shard = TRY(enter_shard(context, directory));
+  TRY(add_to_counts(context, shard, -1, 0));
+  TRY(count_record_changes(context, shard, 0, 1));
+  TRY(free_listing_slot(context, name.position));
+  TableEntry entry = TRY(load_damaged_entry(context, name.slot));
+  TRY(context.get_allocator().free_record(entry.reference));
+  TRY(remove_entry(context.txn, entry));
+  return fmt::format("removed a damaged entry of directory {}", to_integer(name.directory));
+}
+
+Result<std::string> apply_step(Context& context, const NameOfDamagedFile& file) {
+  const NameRecord& record = file.record;
+  Inode directory = TRY(load_directory(context, record.parent));
+  Name name = TRY(find_name(context, directory, file.name));
+  // With only an extent node damaged, hosts can still change the names and the link count.
+  if (name.inode != record.inode ||
+      TRY(context.txn.load_original(context.layout.get_slot(file.inode_slot.slot))) !=
+          file.inode_slot.word) {
+    return make_error(ECANCELED);
+  }
+  TRY(remove_name(context, TRY(enter_shard(context, directory)), name));
+  TRY(context.txn.add_to_write_set(context.layout.get_slot(file.inode_slot.slot)));
+  if (file.is_last_name) TRY(replace_by_orphan(context, record, file.inode_slot.slot));
+  return fmt::format("removed entry {:?} of directory {}, whose inode is damaged", file.name,
+                     to_integer(record.parent));
+}
+
+Result<std::string> apply_step(Context& context, const ExcessLinks& links) {
+  Inode inode = TRY(load_inode(context, links.inode));
+  inode.record.link_count -= links.count;
+  TRY(store_inode(context, inode));
+  return fmt::format("lowered the link count of inode {} to {}", to_integer(links.inode),
+                     inode.record.link_count);
+}
+
+Result<std::string> apply_step(Context& context, const LeakedUnits& leak) {
+  TRY(context.get_allocator().free_range(leak.heap, leak.units.first_unit, leak.units.count));
+  return "";
+}
+
+}  // namespace
+
+Result<std::string> apply_repair_step(Context& context, const RepairStep& step) {
+  context.priority = Priority::kEmergency;
+  return std::visit([&](const auto& arguments) { return apply_step(context, arguments); }, step);
+}
+
+}  // namespace poolfs

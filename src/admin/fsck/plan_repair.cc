@@ -1,0 +1,78 @@
+// Derives the steps of drop_records.h from an exact pass.
+#include "admin/fsck/check_pass.h"
+
+namespace poolfs {
+
+// The counts of a directory show whether all its damaged names can be dropped. A subdirectory would
+// be missing from its count. A whiteout, or a name that hides a base entry, would add less than 1
+// to the entry count.
+void CheckPass::plan_name_drops(std::vector<RepairStep>& steps) {
+  std::unordered_map<uint64_t, SlotIndex> slots_by_value;
+  for (const auto& [slot, word] : damaged_slots_)
+    slots_by_value[kHasRecord | RecordReference(word.value).get_value()] = slot;
+  std::map<InodeNumber, std::vector<DamagedName>> names_by_directory;
+  for (const auto& [position, value, directory] : listing_slots_) {
+    if (!slots_by_value.contains(value)) continue;
+    names_by_directory[directory].push_back({slots_by_value[value],
+                                             directory,
+                                             {static_cast<uint32_t>(position / kWordsPerPage),
+                                              static_cast<uint32_t>(position % kWordsPerPage)}});
+  }
+  for (const auto& [directory, names] : names_by_directory) {
+    InodeSummary summary = inodes_[directory];
+    summary.entry_count += std::ssize(names);
+    summary.name_record_count += std::ssize(names);
+    if (has_matching_counts(summary)) steps.insert(steps.end(), names.begin(), names.end());
+  }
+}
+
+// Removes one name of each file. Nothing in a damaged record can be trusted, so the hash of the
+// inode's key identifies its slot.
+Result<void> CheckPass::plan_file_drops(std::vector<RepairStep>& steps) {
+  const Geometry& geometry = layout_.get_geometry();
+  std::unordered_multimap<uint64_t, SlotWord> slots_by_fingerprint;
+  for (const SlotWord& slot : damaged_slots_)
+    slots_by_fingerprint.emplace(get_slot_tag(slot.word.value) / kProbePositionCount, slot);
+  std::map<InodeNumber, NameOfDamagedFile> files;
+  for (const NameSummary& name : names_) {
+    const InodeNumber inode = name.record.inode;
+    if (has_inode_summary(inode, uint32_t{name.record.type} << kTypeShift)) continue;
+    std::vector<SlotWord> slots;
+    if (const auto file = slots_with_damaged_extents_.find(inode);
+        file != slots_with_damaged_extents_.end()) {
+      slots.push_back(file->second);
+    } else if (!std::ranges::binary_search(files_, inode, {}, &FileSummary::number)) {
+      const auto hash = KeyHash::compute(geometry, {RecordKind::kInode, inode});
+      for (auto [match, end] = slots_by_fingerprint.equal_range(hash.fingerprint); match != end;
+           ++match) {
+        const auto& [slot, word] = match->second;
+        if (hash.get_bucket(geometry, get_slot_position(word.value)) ==
+            static_cast<uint64_t>(slot) / kWordsPerBucket)
+          slots.push_back(match->second);
+      }
+    }
+    if (slots.size() != 1) continue;
+    const bool is_only_name = !files.contains(inode);
+    files[inode] = {name.record, TRY(copy_name(name)), slots.front(), is_only_name};
+  }
+  for (const auto& [inode, file] : files) steps.emplace_back(file);
+  return {};
+}
+
+Result<std::vector<RepairStep>> CheckPass::plan_repair() {
+  std::vector<RepairStep> steps;
+  if (!suspect_slots_.empty()) {
+    plan_name_drops(steps);
+    if (steps.empty()) TRY(plan_file_drops(steps));
+  } else if (local_errors_.empty() && unexplained_error_count_ == 0) {
+    // With any other error, the pass may have missed a name or the owner of a unit.
+    steps.assign(excess_links_.begin(), excess_links_.end());
+    for (const Heap heap : {Heap::kRecord, Heap::kData}) {
+      for (const UnitRange& units : owner_counts_.get_leaked_units(heap))
+        steps.emplace_back(LeakedUnits{heap, units});
+    }
+  }
+  return steps;
+}
+
+}  // namespace poolfs
