@@ -169,6 +169,20 @@ TEST_P(ChecksumTest, RepairRemovesOnlyTheDamagedFiles) {
   EXPECT_THAT(run_repair(), IsEmpty());
 }
 
+// The repair joins the pool after its check, and first waits for a free host record.
+TEST_P(ChecksumTest, RepairKeepsAFileThatWasRewrittenAfterTheCheck) {
+  const TestHost host = join_host();
+  TestHost last_host = join_host();
+  flip_bit(locate_content(0));
+  environment_.observe_sleeps([&] {
+    if (std::exchange(last_host, {}).operator->() != nullptr)
+      REQUIRE(host.write_file("files/large", "rewritten"));
+  });
+  EXPECT_THAT(run_repair(), ElementsAre(HasSubstr("has changed since the check")));
+  environment_.observe_sleeps({});
+  EXPECT_EQ(REQUIRE(host.read_file("files/large")), "rewritten");
+}
+
 TEST_P(ChecksumTest, RepairDropsFilesWithOverwrittenRecordsAndFreesTheirSpace) {
   const TestHost host = join_host();
   std::vector<std::string> names = REQUIRE(host.list_names("files"));

@@ -45,7 +45,7 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot,
   if (has_damaged_node_) slots_with_damaged_extents_[record.number] = {slot, word};
   TRY(extent_result);
   if (totals.has_damaged_data && TRY(load_word(connection_, layout_.get_slot(slot))) == word)
-    damaged_files_.insert(record.number);
+    damaged_files_[record.number] = static_cast<uint64_t>(get_transaction_id(word));
   if (totals.block_count != record.block_count) {
     return make_error(EIO, "it records {} blocks, but maps {}", record.block_count,
                       totals.block_count);

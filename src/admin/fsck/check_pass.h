@@ -10,7 +10,7 @@
 
 #include <sys/stat.h>
 
-#include <set>
+#include <map>
 #include <unordered_map>
 
 #include "admin/fsck/drop_records.h"
@@ -57,8 +57,9 @@ class CheckPass {
   CheckReport make_report() const;
   // The slots whose entries had any error, which a concurrent change may have caused.
   const std::vector<SlotIndex>& get_suspect_slots() const { return suspect_slots_; }
-  // The files with a data block whose validated copy has a wrong checksum.
-  const std::set<InodeNumber>& get_damaged_files() const { return damaged_files_; }
+  // The files with a data block whose validated copy has a wrong checksum, and their content
+  // versions.
+  const std::map<InodeNumber, uint64_t>& get_damaged_files() const { return damaged_files_; }
   struct FileName {
     InodeNumber parent{};
     std::string name;
@@ -205,7 +206,7 @@ class CheckPass {
   bool has_damaged_node_ = false;  // Set by copy_record(), for a wrong checksum.
   std::vector<ExcessLinks> excess_links_;
   int64_t unexplained_error_count_ = 0;  // All but excess links and leaks.
-  std::set<InodeNumber> damaged_files_;
+  std::map<InodeNumber, uint64_t> damaged_files_;
   std::vector<std::byte> data_buffer_;
 };
 

@@ -130,13 +130,13 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
   const Result<void> image_result = image->validate(connection);
 
   const auto deadline = environment.get_monotonic_time() + kIdleTimeout;
-  std::set<InodeNumber> damaged_files;
+  std::map<InodeNumber, uint64_t> damaged_files;
   for (int pass_count = 1;; ++pass_count) {
     CheckPass pass(connection, *image, convert_record, checks_data && pass_count == 1);
     TRY(pass.run());
     if (pass_count == 1) damaged_files = pass.get_damaged_files();
     CheckReport report = pass.make_report();
-    for (const InodeNumber inode : damaged_files) {
+    for (const auto& [inode, version] : damaged_files) {
       report.errors.push_back(
           fmt::format("inode {}: a data block has a wrong checksum", to_integer(inode)));
     }

@@ -4,6 +4,7 @@
 #include "admin/admin.h"
 #include "admin/fsck/check_pass.h"
 #include "admin/fsck/correct_records.h"
+#include "fs/directory/names.h"
 #include "fs/runtime/joined_volume.h"
 
 namespace poolfs {
@@ -11,6 +12,22 @@ namespace {
 
 // The first pass is inexact if it has itself completed a dead host's transaction.
 constexpr int kMaxInexactPassCount = 4;
+
+// Fails with ECANCELED unless the file still has `content_version`: a host may have rewritten it
+// since the pass. Returns the version after the removal.
+Result<uint64_t> remove_unchanged_file(Context& context, const CheckPass::FileName& file,
+                                       uint64_t content_version) {
+  context.priority = Priority::kEmergency;
+  Inode directory = TRY(load_directory(context, file.parent));
+  Name name = TRY(find_name(context, directory, file.name));
+  Inode inode = TRY(load_named_inode(context, name));
+  if (name.inode != file.inode || inode.content_version != content_version)
+    return make_error(ECANCELED, "it has changed since the check");
+  const DirectoryShard shard = TRY(enter_shard(context, directory));
+  TRY(drop_link(context, inode));
+  TRY(remove_name(context, shard, name));
+  return inode.content_version;
+}
 
 class PoolRepair {
  public:
@@ -34,7 +51,6 @@ class PoolRepair {
         break;
       }
     }
-    joined_.reset();
     TRY(remove_damaged_files());
     return changes_;
   }
@@ -83,12 +99,14 @@ class PoolRepair {
   Result<void> remove_damaged_files() {
     CheckPass pass(connection_, *image_, no_converter_, true);
     TRY(pass.run());
-    if (pass.get_damaged_files().empty()) return {};
-    const auto file_system = TRY(FileSystem::join(pool_context_.pool, host_options_));
-    for (const auto& [parent, name, inode] : TRY(pass.list_damaged_names())) {
-      const Result<void> result = file_system->unlink_inode({}, parent, name, inode);
+    std::map<InodeNumber, uint64_t> versions = pass.get_damaged_files();
+    for (const CheckPass::FileName& file : TRY(pass.list_damaged_names())) {
+      uint64_t& version = versions[file.inode];
+      const Result<uint64_t> result = run_change(
+          [&](Context& context) { return remove_unchanged_file(context, file, version); });
+      version = result.value_or(version);
       const std::string entry = fmt::format("entry {:?} of directory {}, whose data is damaged",
-                                            name, to_integer(parent));
+                                            file.name, to_integer(file.parent));
       changes_.push_back(
           result ? "removed " + entry
                  : fmt::format("did not remove {}: {}", entry, describe_error(result.error())));
