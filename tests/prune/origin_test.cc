@@ -53,10 +53,12 @@ TEST_P(OriginTest, PruneRemovesTheEntriesThatMatchAllOptions) {
   EXPECT_EQ(run_shell_checked(R"(cd "$2"; "$1" origin other_host unknown)",
                               {get_poolfs_binary(), get_cache()}),
             "1970-01-01T00:00:10Z id:00000abc 5 other_host\n- - - unknown\n");
-  const FileDescriptor open_entry = open_file(get_cache() / "match", O_RDONLY);
-  prune_cache({"--created-on=build7", "--created-by=5", "--created-since=1970-01-01T01:00:10+01:00",
-               "--created-before=1970-01-01T00:00:20Z"});
+  FileDescriptor open_entry = open_file(get_cache() / "match", O_RDONLY);
+  run_poolfs_checked({"prune", get_cache(1), "--created-on=build7", "--created-by=5",
+                      "--created-since=1970-01-01T01:00:10+01:00",
+                      "--created-before=1970-01-01T00:00:20Z"});
   EXPECT_EQ(list_files(), (Names{"early", "late", "other_user", "other_host", "unknown"}));
+  open_entry.reset();
   prune_cache({"--created-on=id:00000abc"});
   prune_cache({"--created-by=root"});
   EXPECT_EQ(list_files(), (Names{"early", "late", "unknown"}));
