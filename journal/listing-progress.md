@@ -57,6 +57,8 @@ Fewer than 2 restarts is the gain of the count by itself, as in `RenamesInAnothe
   own ring. The same runs then took 2 restarts, and 0.07 to 0.7 s and 1.1 to 2.0 s.
 - The first simulator test of that race failed with and without the fix. Its pool had 256 records, and the copies had filled it. That is the
   remaining limit: without free records or pages, a listing is only lock-free.
+- That the remote variant of `RestartsAtMostTwice` failed because a remote writer does not copy its previous removal. Doing so changed nothing.
+  Its copies had filled the 256 records in one of 64 third attempts. The pool of that test now has space for a copy from every rename.
 
 ## Left
 

@@ -18,8 +18,11 @@ class SimulatedListingTest : public testing::TestWithParam<bool> {
     // Enough for two equal collects of the shards.
     constexpr uint64_t kMaxAccessesBetweenPauses = 160;
     constexpr int kMaxPauseCount = 400;
+    constexpr int kRenameCountLimit = 8;  // During one pause.
     Random random(seed);
-    Scenario scenario(GetParam());
+    // A remote writer copies every removed name, and the frozen clock lets no copy expire. Without
+    // space for all of them, the number of restarts has no bound.
+    Scenario scenario(GetParam(), 1, 3, 1, kMaxPauseCount * kRenameCountLimit);
     Process& process = scenario.victim_host.process;
     const InodeNumber directory = scenario.first_directory;
     uint64_t max_restart_count = 0;
@@ -40,7 +43,7 @@ class SimulatedListingTest : public testing::TestWithParam<bool> {
                                  [&] { process.pause(); });
       scenario.cluster.run_fibers();
       if (!process.is_paused()) break;
-      for (uint64_t count = random.generate_below(8); count > 0; --count) {
+      for (uint64_t count = random.generate_below(kRenameCountLimit); count > 0; --count) {
         std::string& name = names[random.generate_below(names.size())];
         scenario.execute_checked(scenario.survivor,
                                  make_rename(directory, name, directory, free_name));

@@ -10,7 +10,7 @@ namespace poolfs::simulation {
 using enum OperationKind;
 
 Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
-                   uint32_t workers_per_host)
+                   uint32_t workers_per_host, uint32_t retained_name_count)
     : cluster({.simulator = {.is_remote = is_remote, .is_clock_frozen = true},
                .format = {.max_hosts = max_hosts,
                           .lease = kLeaseTicks * kTickInterval,
@@ -21,9 +21,9 @@ Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
                           .fingerprint_bits = 2,
                           .extent_fanout = 4,
                           .bucket_count = 16,
-                          .record_count = 256,
+                          .record_count = 256 + retained_name_count,
                           .word_line_count = 128,
-                          .listing_page_count = 128,
+                          .listing_page_count = 128 + retained_name_count / kNamesPerListingPage,
                           .data_block_count = 128,
                           .stripe_size = kBlockSize},
                .has_base_content = true}) {

@@ -26,9 +26,9 @@ class Scenario : public ScenarioTree {
   static constexpr uint32_t kFileSize = 11 * kBlockSize;
   static constexpr Payload kSmallPayload{.source_offset = 1, .length = 100};
 
-  // The clock is frozen.
+  // The clock is frozen. The pool gets additional space for `retained_name_count` copies of names.
   explicit Scenario(bool is_remote, uint32_t member_count = 1, uint32_t max_hosts = 3,
-                    uint32_t workers_per_host = 1);
+                    uint32_t workers_per_host = 1, uint32_t retained_name_count = 0);
 
   // Runs the action, and calls `stop` before its access with `access_index`. Returns false if the
   // action has no such access.
