@@ -57,3 +57,5 @@ File data is not corrected, since a cache can compute it again.
 ## Found on the way
 
 `File::read()` returned the bytes before a failed part as a short count, which its callers take for the end of the file.
+
+The first repair removed a file with damaged data by its inode number, and so deleted one that a host had rewritten in place since the check. It now compares the content version.
