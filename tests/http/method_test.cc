@@ -246,6 +246,22 @@ TEST_F(HttpTest, DownloadNeverMixesVersions) {
   EXPECT_LT(mutable_client.receive_bytes(content.size()).size(), content.size());
 }
 
+TEST_F(HttpTest, DownloadOfAnUnlinkedMutableFileCompletesUnlessItWasWritten) {
+  const std::string content = generate_content(1, 16 * kMebibyte);
+  for (const bool is_written : {false, true}) {
+    REQUIRE(other_.write_file("cache/mutable", content));
+    File file = REQUIRE(other_.open("cache/mutable", O_WRONLY));
+    HttpClient client(url_);
+    client.send_headers("GET /cache/mutable");
+    ASSERT_EQ(client.receive_headers().status, 200);
+    if (is_written) REQUIRE(write_string(file, 0, "new"));
+    REQUIRE(other_.unlink("cache/mutable"));
+    const std::string body = client.receive_bytes(content.size());
+    EXPECT_EQ(body.size() < content.size(), is_written);
+    EXPECT_TRUE(content.starts_with(body));
+  }
+}
+
 TEST_F(HttpTest, PutsRaceForDirectoriesAndNames) {
   const auto put_objects = [&] {
     HttpClient client(url_);

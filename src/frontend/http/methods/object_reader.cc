@@ -1,8 +1,18 @@
 #include "frontend/http/methods/object_reader.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 namespace poolfs::http {
+namespace {
+
+std::array<uint64_t, 2> compute_hash(std::span<const std::byte> bytes) {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {hash.low64, hash.high64};
+}
+
+}  // namespace
 
 bool is_missing_object(const Error& error) {
   return std::ranges::count(std::array{ENOENT, ENOTDIR, EXDEV, ELOOP, EISDIR, ENXIO}, error.code) >
@@ -18,7 +28,10 @@ Result<ObjectReader> ObjectReader::open(const Request& request, std::string_view
       /*requires_cache_tree=*/true, prefix_size > 0 ? &reader.file_ : nullptr);
   if (!content && is_missing_object(content.error())) return make_error(ENOENT);
   reader.content_ = TRY(content);
-  if (reader.file_) reader.file_->defer_release();
+  if (!reader.file_) return reader;
+  reader.file_->defer_release();
+  if (!reader.content_.attributes.is_immutable)
+    reader.digests_.push_back({0, reader.content_.read_size, compute_hash(reader.get_prefix())});
   return reader;
 }
 
@@ -49,15 +62,30 @@ Result<size_t> ObjectReader::read_part(const Request& request, uint64_t offset,
 Result<size_t> ObjectReader::read_open_file(const Request& request, uint64_t offset,
                                             std::span<std::byte> output) {
   const size_t count = TRY(file_->read(request.caller, offset, output));
-  // The body of a file that is written in place must not mix two versions.
-  const Attributes& initial = content_.attributes;
-  if (count == 0 ||
-      (!initial.is_immutable &&
-       TRY(request.file_system.get_attributes(request.caller, initial.inode)).content_version !=
-           initial.content_version)) {
-    return make_error(ESTALE);
-  }
+  if (count == 0) return make_error(ESTALE);
+  if (content_.attributes.is_immutable) return count;
+  digests_.push_back({offset, count, compute_hash(output.first(count))});
+  TRY(check_version(request));
   return count;
+}
+
+// The body of a file that is written in place must not mix two versions. But the version also
+// changes with the link count, as when the name is replaced. The reader then continues with the new
+// version, if that has all the bytes read so far.
+Result<void> ObjectReader::check_version(const Request& request) {
+  Attributes& known = content_.attributes;
+  for (std::vector<std::byte> bytes;;) {
+    const Attributes current = TRY(request.file_system.get_attributes(request.caller, known.inode));
+    if (current.content_version == known.content_version) return {};
+    if (current.link_count == known.link_count || current.size != known.size)
+      return make_error(ESTALE);
+    known = current;
+    for (const PartDigest& digest : digests_) {
+      bytes.resize(digest.size);
+      bytes.resize(TRY(file_->read(request.caller, digest.offset, bytes)));
+      if (compute_hash(bytes) != digest.hash) return make_error(ESTALE);
+    }
+  }
 }
 
 }  // namespace poolfs::http

@@ -23,12 +23,20 @@ class ObjectReader {
   Result<size_t> read_part(const Request& request, uint64_t offset, std::span<std::byte> output);
 
  private:
+  struct PartDigest {
+    uint64_t offset;
+    size_t size;
+    std::array<uint64_t, 2> hash;
+  };
+
   Result<size_t> read_open_file(const Request& request, uint64_t offset,
                                 std::span<std::byte> output);
+  Result<void> check_version(const Request& request);
 
   FileContent content_;
   std::unique_ptr<std::byte[]> prefix_;  // The first `content_.read_size` bytes.
   std::optional<File> file_;             // For the rest.
+  std::vector<PartDigest> digests_;      // Of everything read from a mutable `file_`.
 };
 
 }  // namespace poolfs::http
