@@ -39,6 +39,11 @@ TEST_P(AttributeCallTest, CallsReachAnotherHost) {
   EXPECT_EQ(list_attributes(remote), "trusted.a\0user.a\0"s);
   EXPECT_EQ(run_as_user({}, [&] { return list_attributes(remote) == "user.a\0"s ? 0 : 1; }), 0);
   EXPECT_EQ(run_as_user({}, [&] { return set_attribute(remote, "user.a", ""); }), EACCES);
+  const auto list_in_user_namespace = [&] {
+    check_call(unshare(CLONE_NEWUSER), "unshare");
+    return list_attributes(remote) == "user.a\0"s ? 0 : 1;
+  };
+  EXPECT_EQ(run_in_process(list_in_user_namespace), 0);
   EXPECT_EQ(removexattr(remote.c_str(), "trusted.a"), 0);
   run_shell_checked(R"(cp -a "$1" "$2")", {local, first_ / "copy"});
   EXPECT_EQ(list_attributes(second_ / "copy"), "user.a\0"s);
