@@ -168,7 +168,7 @@ class Allocator {
   std::vector<uint32_t> changed_slots_;
   std::vector<Reservation> freed_;
   uint32_t slot_limit_ = 0;    // Every slot from here on is empty.
-  uint32_t staged_limit_ = 0;  // The latest attempt listed no slot from here on.
+  uint32_t staged_limit_ = 0;  // `slot_limit_` at the latest stage_reservation().
   bool needs_reload_ = false;
   bool keeps_surplus_ = false;
   bool skips_full_scan_ = false;

@@ -27,7 +27,7 @@ Result<Word> resolve_word(ReconnectingConnection& connection, PoolOffset address
 Result<void> resolve_words(ReconnectingConnection& connection, PoolOffset address,
                            std::span<Word> words);
 
-// These return only clean words.
+// load_word() and load_words() apply resolve_word() to each word, so they return only clean words.
 Result<Word> load_word(ReconnectingConnection& connection, PoolOffset address);
 Result<void> load_words(ReconnectingConnection& connection, PoolOffset address,
                         std::span<Word> words);

@@ -49,7 +49,7 @@ class Transaction {
 
   // Concatenates `parts` in the arena, and pads them with zeros to a size that a record can have.
   std::span<std::byte> build_record(std::initializer_list<std::span<const std::byte>> parts);
-  // The same with the checksum of a record of the overlay table.
+  // Like build_record(), and sets the checksum that a record of the overlay table has.
   std::span<std::byte> build_table_record(std::initializer_list<std::span<const std::byte>> parts);
 
   // Returns the value of a word, or the value that this attempt has stored to it.
@@ -178,8 +178,9 @@ class Transaction {
   // Makes the commit write `bytes` to `offset` before its first CAS. `bytes` must outlive the
   // attempt.
   void stage_write(PoolOffset offset, std::span<const std::byte> bytes);
-  // The same for `bytes` that stay unchanged until run_transaction returns. A remote host sends
-  // them with its next batch, and only once.
+  // Like stage_write(), for `bytes` that stay unchanged until run_transaction returns. A remote
+  // host sends them with its next batch, and a retry that stages the same write does not send them
+  // again (see DataWrites).
   void stage_data(PoolOffset offset, std::span<const std::byte> bytes) {
     metadata_cache_ != nullptr ? data_writes_.add_write(offset, bytes) : stage_write(offset, bytes);
   }

@@ -129,7 +129,8 @@ CacheEntryKind classify_cache_entry(const FileLocation& location) {
   using enum CacheEntryKind;
   if (S_ISLNK(location.file_mode) && location.is_directory_independent) return kWriteOnce;
   if (!S_ISREG(location.file_mode)) return kNone;
-  // These come first, so that Go also works in an independent directory.
+  // Test for kRewritable first. Go rewrites its entries in place, so they must not become
+  // kWriteOnce, and thus immutable, even if `is_directory_independent`.
   if (is_go_entry(location) || is_temporary_file(location)) return kRewritable;
   return location.is_directory_independent || location.is_published || is_write_once_entry(location)
              ? kWriteOnce

@@ -242,15 +242,16 @@ Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, N
 }
 
 Result<void> split_large_root(Context& context, Inode& inode) {
-  // For the inode, its name, two shard tables and two retained names, so that the leaves cause
-  // no ENOSPC.
+  // The records that the rest of the transaction may allocate: the inode, its name, two shard
+  // tables and two retained names. The root is split only if these remain, so its leaves cause no
+  // ENOSPC.
   constexpr uint32_t kOtherRecordCount = 6;
   if (!context.layout.is_striped() || !inode.record.is_immutable() ||
       inode.record.tree_height > 0 ||
       sizeof(InodeRecord) + inode.root.size_bytes() <= kSmallRecordSize) {
     return {};
   }
-  // replace_extents() leaves no root with a single child.
+  // At least 2 leaves, to keep the invariant of replace_extents() that no root has a single child.
   const auto leaf_count =
       std::max<uint32_t>(2, divide_up(inode.root.size_bytes(), kSmallRecordSize));
   if (!TRY(context.get_allocator().try_require(Heap::kRecord, leaf_count + kOtherRecordCount))) {

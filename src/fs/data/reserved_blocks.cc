@@ -137,7 +137,8 @@ class BlockLoan {
     writer_.worker.allocator->set_keeps_surplus(false);
   }
 
-  // Returns the count, which is below `max_count` only if `range` has no more.
+  // Frees up to `max_count` unwritten blocks of `range` into the reservation of `writer_`. Returns
+  // their count, which is below `max_count` only if `range` has no more.
   Result<uint64_t> borrow_blocks(BlockRange range, uint64_t max_count) {
     uint64_t count = 0;
     while (count < max_count) {

@@ -38,7 +38,7 @@ void prefetch_listing_slot(Context& context, ListingPosition position);
 void refresh_listing_slot(Context& context, ListingPosition position);
 bool has_listing_slot_hint(Context& context, ListingPosition position, RecordReference record);
 
-// Returns any used slot of the shard with `line`, and its record.
+// Returns a copy of one name record of the shard with `line`, or nothing if the shard has none.
 Result<std::optional<std::span<const std::byte>>> copy_any_listed_record(Context& context,
                                                                          uint32_t line);
 

@@ -75,7 +75,7 @@ Result<std::pair<uint32_t, uint32_t>> choose_shard(Context& context, const Inode
   return std::pair(static_cast<uint32_t>(shards.size()), line);
 }
 
-// Returns the shards, after starting to load them.
+// Returns the shard table of `directory`, and calls Transaction::refresh() for each shard's line.
 Result<std::span<const ShardTableEntry>> refresh_shards(Context& context, const Inode& directory) {
   const auto shards = TRY(load_shards(context, directory));
   for (const ShardTableEntry& shard : shards) {

@@ -14,7 +14,8 @@ namespace {
 
 // A removal adds about 9 words to the write set.
 constexpr size_t kGroupSize = 32;
-// The first conflicts only refresh cached words. Each further one halves the group.
+// The first conflicts are usually caused by stale cached words, so a group keeps its size for this
+// many. Each further conflict halves it.
 constexpr uint32_t kMaxFullGroupConflicts = 2;
 
 using Group = std::span<const EvictionCandidate* const>;

@@ -36,7 +36,8 @@ TreeUsage divide_usage(const TreeUsage& usage, int64_t divisor) {
   return {usage.block_count / divisor + 1, usage.file_count / divisor + 1};
 }
 
-// A host's own growth, and its part of the remaining excess.
+// Returns the part of the excess of `total` over `limit` that this host evicts: at most
+// `own_usage`, plus 1 / `host_count` of the excess, plus `min_part`.
 TreeUsage compute_debt(const TreeUsage& total, const TreeUsage& own_usage, const TreeUsage& limit,
                        int64_t host_count) {
   const TreeUsage excess = (total - limit).clamp_counts({}, kUnlimitedUsage);
@@ -249,7 +250,8 @@ Result<void> Evictor::continue_recount(const std::stop_token& stop_token) {
   if (!recount_) return {};
   Environment& environment = volume_.get_environment();
   const nanoseconds deadline = environment.get_monotonic_time() + kRecountTimePerCall;
-  // An error has lost a part of the walk, and so ends the recount.
+  // `recount_` stays empty if advance_recount() fails: the failed step has taken pages from the
+  // walker without counting their files, so the recount cannot continue.
   Recount recount = *std::exchange(recount_, std::nullopt);
   while (!TRY(advance_recount(stop_token, recount))) {
     if (environment.get_monotonic_time() < deadline) continue;

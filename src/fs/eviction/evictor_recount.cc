@@ -31,8 +31,9 @@ Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount
   return true;
 }
 
-// A `recount` has seen any part of the changes since its start, and may have missed the files that
-// replaced evicted ones. So the usage moves only as far as those cannot explain the difference.
+// The walk of a `recount` is no snapshot. It may have missed any part of the change since
+// `initial_usage`, and the files that replaced those `evicted` meanwhile. So `counted_usage` only
+// bounds the true usage, and the known usage is clamped to these bounds instead of being replaced.
 Result<void> Evictor::store_counted_usage(const std::stop_token& stop_token, uint16_t index,
                                           const TreeUsage& counted_usage, const Recount* recount,
                                           const SampleStart& start) {

@@ -30,8 +30,9 @@ size_t count_needed_candidates(std::span<const EvictionCandidate> candidates, Tr
   return count;
 }
 
-// Evicts the oldest candidates for `debt`. Only an open one is replaced by the next: other hosts
-// evict the next ones faster than this host could try them.
+// Evicts the oldest candidates of `sample` until they cover `debt`. After the first call of
+// `evict_part`, it tries only one further candidate for each that was open. A candidate that is
+// gone gets no substitute: the host that evicted it is probably evicting the next ones too.
 Result<TreeUsage> evict_oldest_candidates(
     TreeSample& sample, const TreeUsage& debt,
     const std::function<Result<EvictionResult>(std::span<const EvictionCandidate>)>& evict_part) {

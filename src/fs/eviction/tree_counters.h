@@ -23,7 +23,8 @@ struct CacheEvent {
   }
 };
 
-// The changes of one attempt. A rename concerns two trees; a recount corrects any further one.
+// The usage changes of one attempt, for at most two trees, as in a rename. add_change() drops a
+// change of a third tree, whose usage the next recount corrects.
 class UsageChanges {
  public:
   struct Change {

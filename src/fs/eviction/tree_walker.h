@@ -71,7 +71,9 @@ class TreeWalker {
   bool has_unvisited_directories() const {
     return !directories_.empty() || !directory_pages_.empty();
   }
-  // Unless `keeps_key`, adds the minimum of the keys of as many leaves as the page can have.
+  // Pushes `page` onto `queue`, unless its height or index is invalid. Unless `keeps_key` or
+  // `is_depth_first_`, it first increases `page.key` by the minimum of n exponential random values,
+  // where n is the maximum number of leaves below the page.
   void add_page(ReconnectingConnection& connection, PageQueue& queue, Page page,
                 bool keeps_key) const;
   void add_directory(const InodeRecord& record, const InodeRecord& parent);

@@ -35,7 +35,8 @@ Result<void> store_extended_attributes(Context& context, Inode& inode,
   const ExtendedAttributeRecord header{.inode = inode.record.number};
   const auto bytes =
       context.txn.build_table_record({get_bytes(header), std::as_bytes(std::span(content))});
-  // A record in the data heap stays there, so that each heap gets back what it gives.
+  // A record in the data heap stays there even if it shrinks. The transaction then frees and
+  // allocates one unit of the same heap, which permits Priority::kEmergency (R8).
   const bool is_in_block = entry.is_present && entry.reference.get_heap() == Heap::kData;
   const Heap heap = is_in_block ? Heap::kData : Allocator::get_record_heap(bytes.size());
   const bool is_replacement = entry.is_present && entry.reference.get_heap() == heap;

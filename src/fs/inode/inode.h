@@ -79,7 +79,8 @@ Result<void> store_time(Context& context, Inode& inode, InodeWord word, Timestam
 // The pool time, which is no earlier than the change time of `inode`.
 Result<Timestamp> get_next_change_time(Context& context, const Inode& inode);
 Result<void> update_change_time(Context& context, Inode& inode);
-// Sets the modification and change times.
+// Sets the modification and change times to now, and the last-use time unless `inode` is a
+// directory.
 Result<void> update_modify_time(Context& context, Inode& inode);
 
 // The attributes that the record holds.

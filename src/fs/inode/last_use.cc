@@ -26,7 +26,8 @@ bool is_recent(Timestamp time, Timestamp now) {
   return time > now - kUseResolution && time < now + kUseResolution;
 }
 
-// The rule of `relatime`, except that a recent touch or read also stands for this read.
+// The rule of `relatime`, except that an access time within kUseResolution of `now` needs no update
+// if it is not before `modify_time`, or is after `change_time`.
 bool needs_access_time(const InodeTimes& times, Timestamp now) {
   const auto [access_time, modify_time, change_time] = times;
   if (is_recent(access_time, now) && (access_time >= modify_time || access_time > change_time)) {

@@ -36,7 +36,8 @@ Result<void> check_may_link(const Caller& caller, const Inode& inode);
 Result<void> check_may_open_with_create(const Caller& caller, const Inode& directory,
                                         const Inode& inode);
 
-// Drops the set-user-ID bit of a file, and its set-group-ID bit unless that grants nothing.
+// Clears S_ISUID. Clears S_ISGID too if the file has S_IXGRP, or if `caller` fails
+// is_in_group_or_capable() for its group.
 void clear_privilege_bits(const Caller& caller, Inode& inode);
 
 }  // namespace poolfs

@@ -15,7 +15,8 @@ constexpr nanoseconds kMinRetentionTime = std::chrono::seconds(1);
 // assumed to advance by less than this in between. If it advances more, the listing may have to
 // retry.
 constexpr uint64_t kVersionMargin = 512;
-// The removals of one rename. An eviction has more, which can cost the listing another attempt.
+// The removal log entries that catch_up_with_request() copies: a rename removes at most 2 name
+// records. An eviction removes more in one transaction, which can cost the listing another attempt.
 constexpr uint64_t kCatchUpRemovalCount = 2;
 // A copy is made only if this many units remain for it and for the rest of the transaction.
 constexpr uint32_t kRequiredRecordCount = 8;

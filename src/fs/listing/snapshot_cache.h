@@ -14,7 +14,7 @@ namespace poolfs {
 class SnapshotCache {
  public:
   std::shared_ptr<const SnapshotState> find_snapshot(InodeNumber directory);
-  // Keeps a snapshot with a later snapshot version, if it has one.
+  // Caches `snapshot`, unless the cached snapshot of `directory` has the same or a later version.
   void store_snapshot(InodeNumber directory, std::shared_ptr<const SnapshotState> snapshot);
   // Called once a second. Drops the snapshots that nobody has held for several calls.
   void drop_idle_snapshots();

@@ -61,7 +61,9 @@ struct GrantOutcome {
   bool has_queue_entries = false;
   size_t min_predecessor_count = SIZE_MAX;  // Over the entries of the queue.
   uint64_t lock_hash = 0;                   // Of the entries that the attempt loaded.
-  // Unless `has_stored_locks`, only a timeout can grant more while these comparisons succeed.
+  // Compare the slot of the first lock record, and the record of each host with an entry. While all
+  // succeed, another attempt grants nothing unless a waiter's timeout has ended. Empty if
+  // `has_stored_locks`.
   std::vector<PoolOperation> comparisons;
 };
 

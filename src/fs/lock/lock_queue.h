@@ -19,7 +19,8 @@ class LockQueue {
  public:
   using FinishedWaiters = std::vector<std::pair<uint64_t, Result<void>>>;
 
-  // Waits in a queue of its own.
+  // Blocks until `lock` is set, as the only waiter of a temporary LockQueue. Fails with EINTR once
+  // `stop_token` is stopped.
   static Result<void> wait_for_lock(File& file, const FileLock& lock,
                                     const std::stop_token& stop_token);
   // Sets `lock` unless a holder or a waiter precedes it. Does not join the queue.

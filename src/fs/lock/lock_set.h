@@ -34,7 +34,7 @@ inline LockKind get_lock_kind(const FileLock& lock) {
 LockEntry make_lock_entry(const Context& context, OpenFile& file, const FileLock& lock,
                           LockKind kind);
 
-// These two ignore the owners and the states.
+// are_overlapping() and are_incompatible() ignore the `owner` and the `state` of both entries.
 inline bool are_overlapping(const LockEntry& left, const LockEntry& right) {
   return left.kind == right.kind && left.first_byte <= right.last_byte &&
          right.first_byte <= left.last_byte;

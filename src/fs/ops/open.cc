@@ -66,7 +66,8 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
     TRY(require_write_access(context));
     TRY(apply_update(context, inode, {.size = 0}, true));
   }
-  // The batch that sets the hazard slot also fetches cached words for the touch that often follows.
+  // A touch or a write often follows an open. So the batch that sets the hazard slot also fetches
+  // the inode's times, and the overwrite guard if `file` is writable, into the metadata cache.
   if (context.volume.is_remote() && inode.is_in_overlay()) {
     refresh_times(context, inode);
     if (file.is_writable()) context.txn.prefetch(get_overwrite_guard(context.layout, inode));

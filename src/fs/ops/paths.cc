@@ -11,7 +11,8 @@ namespace {
 
 // The read set of a longer path could exceed the limits of a batch.
 constexpr size_t kMaxNamesPerTransaction = 256;
-// The search of a snapshot is linear, so larger groups take more CPU time than they save.
+// The paths that use_files() looks up in one transaction. Snapshot::find_word() is a linear search,
+// so a larger group costs more CPU time than its fewer round trips save.
 constexpr size_t kFilesPerLookup = 128;
 static_assert(2 * kFilesPerLookup < kMaxTransactionWords);
 

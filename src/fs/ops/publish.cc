@@ -199,7 +199,8 @@ Result<InodeNumber> Restorer::publish_file(InodeNumber file, InodeNumber parent,
   return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
     Inode directory = TRY(load_directory(context, parent));
     Inode inode = TRY(load_inode(context, file));
-    // The host that had it open has expired.
+    // An unnamed file is an orphan. If the host that had `file` open has expired, a reclaimer has
+    // ignored its hazard slot and may have begun to free the file (R9).
     if (inode.record.has_flag(kDeleting) || inode.record.has_flag(kDeleted)) {
       return make_error(ESTALE);
     }

@@ -52,9 +52,10 @@ Result<std::vector<SlotWord>> select_unchanged_slots(Volume& volume,
 Result<Outcome> reclaim_inode(Context& context, Inode& inode, const Word& scanned_word,
                               std::span<const InodeNumber> protected_inodes) {
   if (!inode.record.needs_reclamation()) return Outcome::kSkipped;
-  // R9: the hazard scan is valid only for the slot word that was loaded before it. If the slot has
-  // changed, a host may have opened the inode since. An inode with kDeleting and blocks beyond the
-  // size cannot be read, and need no scan.
+  // R9: `protected_inodes` is valid only for `scanned_word`, which was loaded before the hazard
+  // scan. If the slot has changed, a host may have opened the inode since. Two cases need no scan:
+  // an inode with kDeleting cannot be opened, and blocks beyond the size (kHasExcessBlocks) cannot
+  // be read.
   const bool is_scanned =
       TRY(context.txn.load_original(get_inode_slot(context.layout, inode))) == scanned_word;
   if (inode.record.has_flag(kDeleting) ||
@@ -139,7 +140,9 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
   return outcomes;
 }
 
-// Takes one step on each slot. Without `writer`, each transaction borrows one.
+// Scans the hazard slots, and then frees as much of each of `slots` as one transaction can. The
+// words of `slots` must have been loaded before this call (R9). If `writer` is null, each
+// transaction borrows a worker.
 Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_token,
                                    std::span<const SlotWord> slots, ReclaimProgress& progress,
                                    const WorkerLease* writer = nullptr) {

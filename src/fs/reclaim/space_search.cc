@@ -43,7 +43,8 @@ class SpaceSearch {
 
  private:
   bool retry_operation() {
-    // The transactions of the search itself reset this.
+    // Restore the operation's `skips_full_scan_`, which each Volume::run_reclamation() of the
+    // search clears in the allocator.
     allocator_.set_skips_full_scan(skips_full_scan_);
     if (retry_operation_()) return true;
     for (const Heap heap : kHeaps) exhausted_heaps_[heap] |= allocator_.get_exhausted_heaps()[heap];

@@ -1,4 +1,5 @@
-// What calls leave for the end of an outage of the memory server.
+// Transactions and cleanups that failed with a temporary error, such as an outage of the memory
+// server, and are repeated later.
 #include <spdlog/spdlog.h>
 
 #include "common/thread/abortable_wait.h"

@@ -12,8 +12,8 @@ namespace poolfs {
 // True if the call ended while it waited, so that a later one can succeed.
 inline bool is_temporary(const Error& error) { return error.code == EINTR || error.is_outage; }
 
-// Reports the end of a wait as an outage, unless `stop_token` has caused it. A RetryReason
-// that no loop has handled becomes EIO.
+// Converts ETIMEDOUT, and an EINTR that `stop_token` has not requested, to EIO with `is_outage`
+// set. A RetryReason that no loop has handled becomes a plain EIO. Other errors are unchanged.
 tl::unexpected<Error> translate_error(const Error& error, const std::stop_token& stop_token);
 
 // Thread-safe.

@@ -7,7 +7,7 @@
 namespace poolfs {
 namespace {
 
-// Reads before the layout is known.
+// Reads the superblock without a PoolContext, which needs the layout that the superblock defines.
 class SuperblockReader final : public PoolReader {
  public:
   explicit SuperblockReader(Pool& pool) : pool_connection_(pool.create_connection(0)) {}
@@ -223,8 +223,9 @@ Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> b
   if (reconnection) return result;
   if (is_remote()) abandon_connection();
   const bool is_unreachable = reconnection.error().code == ETIMEDOUT;
-  // Only a timeout can end. After any other error the write can never be resolved, so the
-  // incarnation ends, and its recovery resolves the write.
+  // After ETIMEDOUT the server may become reachable again, and the deferred task then resolves the
+  // write. After any other error this host cannot resolve it, so the incarnation ends, and its
+  // recovery resolves the write.
   if (!is_unreachable) pool_context_.is_fenced = true;
   return make_error(is_unreachable ? ETIMEDOUT : EIO,
                     "the outcome of a write is unknown, since this host lost its access: {}",

@@ -100,7 +100,7 @@ class ReconnectingConnection final : public PoolReader {
   const std::stop_token* exchange_stop_token(const std::stop_token* stop_token) {
     return std::exchange(stop_token_, stop_token);
   }
-  // True also after an abort.
+  // True if a stop was requested on `*stop_token_`, `abort_token_` or this thread's AbortScope.
   bool is_stop_requested() const;
 
   // For a batch without kWrite and kStore. May fail with kConnectionBroken.

@@ -21,7 +21,7 @@ class CircularCache {
         log_size_(entry_count * mean_entry_size),
         log_(std::make_unique_for_overwrite<std::byte[]>(log_size_)) {}
 
-  // The spans are valid until the next call.
+  // A span from find_value() or allocate_value() is valid until the next call on this cache.
   std::optional<std::span<const std::byte>> find_value(std::span<const std::byte> key);
   // Replaces any value of `key` by `size` bytes, which the caller must fill.
   std::span<std::byte> allocate_value(std::span<const std::byte> key, size_t size);
