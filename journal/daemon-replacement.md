@@ -57,3 +57,9 @@ The design that remains, for `/dev/fuse`:
 5. Page copies and half-read listings must be in that file too, or their calls fail.
 
 Step 3 adds stores to each change, and steps 4 and 5 replace most tables of the front end.
+
+## Restrictions and the pool's identity
+
+The first version took its flags from the command line alone, so `systemctl reload` undid a `remount,ro,noexec`. It also accepted any pool.
+The flags now come from mountinfo too: `statvfs` does not tell a read-only mount point from a read-only superblock, and only the latter stops HTTP uploads.
+The pools are compared by ID, since one pool has many locations.

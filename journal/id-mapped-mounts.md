@@ -35,3 +35,8 @@ The guess was 5 µs for the seven system calls of a request, and a loss of a few
 Without it, the handler is not in the chain. Untried: skipping the LOOKUPs that need no identity.
 
 The tests call `mount_setattr` themselves. No container runtime was run: crun 1.8 refused the test machine's hybrid cgroups.
+
+## Root of a container
+
+The first version treated the user who is mapped to 0 as the pool's superuser, on the wrong guess that the kernel's checks confine it to the map.
+They do not for `fchmod` after another host's `chown`, nor for an ioctl. `Caller::is_id_mapped` now sends that user through the capability checks, which translate the file's IDs.

@@ -334,6 +334,8 @@ class FileSystem {
   Timestamp get_time() const;
   uint64_t get_counter(Counter counter) const;
   uint32_t get_host_index() const;
+  // A random number that mkfs has chosen. Copies of a pool share it.
+  uint64_t get_pool_id() const;
   // Changes FileSystemOptions::is_read_only for later calls.
   void set_read_only(bool is_read_only);
   // Returns the name for an Origin::host_id, or "" once other hosts have taken all its records.

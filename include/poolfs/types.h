@@ -79,6 +79,8 @@ struct Caller {
   uint32_t umask = 0;
   // Called only when a permission check would otherwise fail. Empty means no capabilities.
   std::function<bool(const CapabilityQuery& query)> has_capability{};
+  // `uid` is the result of a mount's ID map, so that 0 bypasses no permission check.
+  bool is_id_mapped = false;
 };
 
 // Who created an inode, and when. It never changes. All fields are 0 for an inode of the base image

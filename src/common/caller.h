@@ -17,7 +17,7 @@ inline Caller make_caller(uint32_t uid, uint32_t gid, std::vector<uint32_t> grou
           }};
 }
 
-inline bool is_superuser(const Caller& caller) { return caller.uid == 0; }
+inline bool is_superuser(const Caller& caller) { return caller.uid == 0 && !caller.is_id_mapped; }
 
 // True for the superuser too.
 inline bool is_in_group(const Caller& caller, uint32_t gid) {

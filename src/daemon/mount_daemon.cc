@@ -78,6 +78,8 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
                      ? predecessor->get_mount_point()
                      : TRY(fuse::prepare_mount_point(options_.mount_point, options_.mount_options));
   auto http_listeners = TRY(open_http_listeners(options_, mount_point_));
+  // After the listeners, since one that is opened read-only would stay so after `remount,rw`.
+  if (predecessor) predecessor->add_restrictions(options_.mount_options);
   // Each step of the startup may wait for a memory server.
   auto join_watcher = watch_termination_signals([&] {
     spdlog::error("a signal ended the wait to join {:?}", pool_location);
@@ -89,6 +91,7 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
                                        .content_cache_size = options_.content_cache_size}));
   join_watcher = {};
   const auto startup_watcher = watch_termination_signals([this] { file_system_->begin_leave(); });
+  if (predecessor) TRY(predecessor->check_pool_id(file_system_->get_pool_id(), pool_location));
   const Attributes root = TRY(file_system_->get_attributes({}, kRootInode));
   monitor_ = TRY(MountMonitor::start(*file_system_, latencies_, options_.metrics_address));
   TRY(start_fuse_session(root));
@@ -98,6 +101,7 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
       fmt::format("{} on {}, version {}", transport, mount_point_.native(), POOLFS_VERSION)));
   if (predecessor) {
     TRY(predecessor->wait_until_unused(options_.replace_timeout));
+    TRY(predecessor->check_restrictions_unchanged());
     TRY(mount_->attach_beneath());
   }
   TRY(start_http_servers(std::move(http_listeners)));

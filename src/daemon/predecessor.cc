@@ -3,8 +3,12 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
+
+#include <fstream>
 
 #include "common/net/socket_address.h"
+#include "common/os/mount_info.h"
 #include "daemon/daemon_process.h"
 #include "frontend/mount_api/ioctl.h"
 
@@ -52,12 +56,52 @@ Result<Predecessor> Predecessor::claim_mount(const std::filesystem::path& mount_
     return make_error(EINVAL, "{} is not the root of its pool", mount_point.native());
   }
   const fuse::DaemonInfo info = TRY(send_claim(predecessor.mount_point_));
+  predecessor.pool_id_ = info.pool_id;
+  predecessor.restrictions_ = TRY(predecessor.read_restrictions());
   predecessor.process_ = TRY(ProcessHandle::open(info.pid));
   for (const int listener : std::span(info.listeners).first(info.listener_count)) {
     add_inherited_listener(TRY(predecessor.process_.copy_descriptor(listener)));
   }
   predecessor.termination_event_ = TRY(open_termination_event());
   return predecessor;
+}
+
+Result<Predecessor::Restrictions> Predecessor::read_restrictions() const {
+  struct statx status {};
+  if (statx(AT_FDCWD, mount_point_.c_str(), AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) != 0) {
+    return make_system_error("cannot replace " + mount_point_.native());
+  }
+  std::ifstream lines(kMountInfoPath);
+  for (std::string line; std::getline(lines, line);) {
+    if (const MountInfo mount(line); std::cmp_equal(mount.id, status.stx_mnt_id)) {
+      return Restrictions{
+          .is_superblock_read_only = mount.is_superblock_read_only,
+          .is_read_only = mount.is_read_only,
+          .is_no_execute = mount.options.find("noexec") != std::string_view::npos,
+          .is_no_symlink_follow = mount.options.find("nosymfollow") != std::string_view::npos};
+    }
+  }
+  return make_error(ENOENT, "{} does not list {}", kMountInfoPath, mount_point_.native());
+}
+
+Result<void> Predecessor::check_pool_id(uint64_t pool_id, const std::string& pool_location) const {
+  if (pool_id == pool_id_) return {};
+  return make_error(EINVAL, "{} is a mount of another pool than {}; unmount it, and omit --replace",
+                    mount_point_.native(), pool_location);
+}
+
+void Predecessor::add_restrictions(fuse::KernelMountOptions& options) const {
+  options.is_read_only |= restrictions_.is_superblock_read_only;
+  options.is_mount_point_read_only |= restrictions_.is_read_only;
+  options.is_no_execute |= restrictions_.is_no_execute;
+  options.is_no_symlink_follow |= restrictions_.is_no_symlink_follow;
+}
+
+Result<void> Predecessor::check_restrictions_unchanged() const {
+  if (TRY(read_restrictions()) == restrictions_) return {};
+  return make_error(
+      EAGAIN, "{} keeps its daemon, since it has been remounted meanwhile; repeat the command",
+      mount_point_.native());
 }
 
 Result<void> Predecessor::wait_until_unused(std::chrono::milliseconds timeout) const {

@@ -3,10 +3,9 @@
 // (journal/daemon-replacement.md).
 //
 // 1. The path leads to one of the two mounts at every instant, and each listening socket stays
-// open.
+//    open.
 // 2. The path changes only while no program uses the old mount through it. Otherwise a program
-// would
-//    be on two hosts at once, and get EXDEV from a rename, or wait for its own lock.
+//    would be on two hosts at once, and get EXDEV from a rename, or wait for its own lock.
 #pragma once
 
 #include "common/os/child_process.h"
@@ -20,6 +19,11 @@ class Predecessor {
   static Result<Predecessor> claim_mount(const std::filesystem::path& mount_point);
 
   const std::filesystem::path& get_mount_point() const { return mount_point_; }
+  Result<void> check_pool_id(uint64_t pool_id, const std::string& pool_location) const;
+  // Adds the old mount's ro, noexec and nosymfollow to `options`.
+  void add_restrictions(fuse::KernelMountOptions& options) const;
+  // Fails if a remount has changed them since claim_mount().
+  Result<void> check_restrictions_unchanged() const;
   // Fails after `timeout` or a termination signal.
   Result<void> wait_until_unused(std::chrono::milliseconds timeout) const;
   // The new mount is beneath the old one, which cannot be undone. So if a program has begun to use
@@ -27,10 +31,22 @@ class Predecessor {
   Result<void> retire_daemon() const;
 
  private:
+  struct Restrictions {
+    bool is_superblock_read_only = false;
+    bool is_read_only = false;
+    bool is_no_execute = false;
+    bool is_no_symlink_follow = false;
+
+    bool operator==(const Restrictions&) const = default;
+  };
+
+  Result<Restrictions> read_restrictions() const;
   bool is_mounted() const { return fuse::read_device_number(mount_point_) == device_number_; }
 
   std::filesystem::path mount_point_;
   dev_t device_number_ = 0;
+  uint64_t pool_id_ = 0;
+  Restrictions restrictions_;
   ProcessHandle process_;
   FileDescriptor termination_event_;
 };

@@ -65,7 +65,8 @@ Caller PoolHandler::make_caller(const Request& request) {
           .stop_token = request.stop_token,
           .get_protection_level = get_protection_level,
           .has_unknown_groups = request.id_map != nullptr && request.id_map->groups.ranges.empty(),
-          .looks_up_new_names = true};
+          .looks_up_new_names = true,
+          .is_id_mapped = request.id_map != nullptr};
 }
 
 bool PoolHandler::can_block(uint32_t opcode) const {
@@ -103,7 +104,10 @@ Reply PoolHandler::handle_request(Request& request) {
   const UrgentScope urgent_scope(holds_directory_lock(header.opcode));
   RequestContext context{request, make_caller(request), nodes_.get_info(header.nodeid),
                          CachedSize::Clock::now(), paths_.get_known_version()};
-  if (is_own_request(context)) context.caller.uid = 0;
+  if (is_own_request(context)) {
+    context.caller.uid = 0;
+    context.caller.is_id_mapped = false;
+  }
   // /proc may show other credentials than those of the request, so a capability counts only where
   // the kernel checks permissions too. It checks none for an ioctl.
   if (has_kernel_permissions_ && header.opcode != FUSE_IOCTL) {

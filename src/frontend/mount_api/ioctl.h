@@ -61,6 +61,7 @@ struct DaemonInfo {
   int32_t successor_pid = 0;  // Both are of the answering daemon's PID namespace.
   uint32_t listener_count = 0;
   std::array<int32_t, 13> listeners{};  // Its descriptors of listening TCP sockets.
+  uint64_t pool_id = 0;
 };
 
 union HostNameArguments {

@@ -41,6 +41,8 @@ uint32_t FileSystem::get_host_index() const {
   return static_cast<uint32_t>(volume_->get_membership().get_host_index());
 }
 
+uint64_t FileSystem::get_pool_id() const { return volume_->get_layout().get_geometry().hash_seed; }
+
 void FileSystem::set_read_only(bool is_read_only) { volume_->set_read_only(is_read_only); }
 
 Result<std::string> FileSystem::find_host_name(const Caller& caller, uint32_t host_id) {

@@ -2,11 +2,14 @@
 #include <gmock/gmock.h>
 #include <sys/mount.h>
 
+#include "frontend/mount_api/ioctl.h"
 #include "fuse/fixtures.h"
 #include "fuse/user_namespace.h"
 
 namespace poolfs::test {
 namespace {
+
+constexpr uid_t kOwner = 7;
 
 class IdMappedMountTest : public MultiUserTest {
  protected:
@@ -66,6 +69,30 @@ class IdMappedMountTest : public MultiUserTest {
         first_id, [&] { return execute_script(script); }, plain_mount);
   }
 
+  // Returns the errno of user `uid`'s fchmod() after another host has given kOwner's directory to
+  // `new_owner`. The kernel checks the owner that it has cached, so only the transaction can
+  // refuse.
+  int try_fchmod_after_chown(uid_t uid, uid_t new_owner) const {
+    create_directory(second_ / "directory");
+    check_call(chown((second_ / "directory").c_str(), kOwner, kOwner), "chown");
+    ForkedProcess other_host([&] {
+      if (!wait_until([&] { return exists(second_ / "directory/opened"); })) return 1;
+      check_call(chown((second_ / "directory").c_str(), new_owner, kOwner), "chown");
+      write_file(second_ / "changed", "");
+      return 0;
+    });
+    const int error_code = run_in_container(100000, [&] {
+      check_call(setuid(uid), "setuid");
+      const FileDescriptor directory = open_file("directory", O_RDONLY);
+      check_call(fchmod(directory.get(), 0750), "fchmod");
+      check_call(mkdir("directory/opened", 0700), "mkdir");
+      if (!wait_until([] { return try_stat("changed") == 0; })) return ETIMEDOUT;
+      return get_call_errno(fchmod(directory.get(), 0777));
+    });
+    EXPECT_EQ(other_host.wait_for_exit(), 0);
+    return error_code;
+  }
+
   TemporaryDirectory target_;
 };
 
@@ -88,31 +115,40 @@ TEST_P(IdMappedMountTest, ContainersWithDifferentHostIdsShareFiles) {
       run_as_user({6}, [&] { return get_call_errno(unlink((first_ / "team/file").c_str())); }), 0);
 }
 
-// The kernel checks fchmod() against the owner that it has cached, so only the transaction refuses.
 TEST_P(IdMappedMountTest, TransactionChecksTheCurrentOwner) {
   if (!check_support()) return;
-  constexpr uid_t kOwner = 7;
-  constexpr uid_t kFirstId = 100000;
-  create_directory(second_ / "directory");
-  check_call(chown((second_ / "directory").c_str(), kOwner, kOwner), "chown");
-  ForkedProcess other_host([&] {
-    if (!wait_until([&] { return exists(second_ / "directory/opened"); })) return 1;
-    check_call(chown((second_ / "directory").c_str(), kOwner + 1, kOwner), "chown");
-    write_file(second_ / "changed", "");
-    return 0;
-  });
-  EXPECT_EQ(run_in_container(kFirstId,
-                             [&] {
-                               check_call(setuid(kOwner), "setuid");
-                               const FileDescriptor directory = open_file("directory", O_RDONLY);
-                               check_call(fchmod(directory.get(), 0750), "fchmod");
-                               check_call(mkdir("directory/opened", 0700), "mkdir");
-                               if (!wait_until([] { return try_stat("changed") == 0; }))
-                                 return ETIMEDOUT;
-                               return get_call_errno(fchmod(directory.get(), 0777));
-                             }),
+  EXPECT_EQ(try_fchmod_after_chown(kOwner, kOwner + 1), EPERM);
+}
+
+TEST_P(IdMappedMountTest, RootHasNoCapabilityForAnUnmappedOwner) {
+  if (!check_support()) return;
+  EXPECT_EQ(try_fchmod_after_chown(0, 70000), EPERM);
+}
+
+TEST_P(IdMappedMountTest, RootKeepsItsCapabilitiesForAMappedOwner) {
+  if (!check_support()) return;
+  EXPECT_EQ(try_fchmod_after_chown(0, kOwner + 1), 0);
+  EXPECT_EQ(run_script(100000, R"(chmod 1700 directory; cd directory; echo a >tmp; chown 5:6 tmp
+      chmod 0 tmp; echo b >>tmp; touch -d @1 tmp; mv tmp file; cat file; ls; rm file)"),
+            0);
+}
+
+// The owner is in the map, since the kernel otherwise refuses the write token before any ioctl.
+TEST_P(IdMappedMountTest, RootCannotPinOrPruneAsTheSuperuser) {
+  if (!check_support()) return;
+  run_shell_checked(R"(cd "$1"; mkdir -m 755 tree; touch tree/file; chown 7 tree)", {second_});
+  const auto send_request = [&](const auto& request) {
+    return run_in_container(100000, [&] {
+      const FileDescriptor directory = open_file("tree", O_RDONLY);
+      const Result<void> result = request(directory.get());
+      return result ? 0 : result.error().code;
+    });
+  };
+  EXPECT_EQ(send_request([](int fd) { return fuse::DirectoryControl(fd).pin_directory(); }), EPERM);
+  EXPECT_EQ(send_request([](int fd) { return fuse::DirectoryControl(fd).create_cache_tree({}); }),
             EPERM);
-  EXPECT_EQ(other_host.wait_for_exit(), 0);
+  EXPECT_EQ(send_request([](int fd) { return fuse::unlink_if_unchanged(fd, "file", {}); }), EACCES);
+  EXPECT_EQ(send_request([](int fd) { return fuse::reclaim_space(fd); }), EACCES);
 }
 
 TEST_P(IdMappedMountTest, ThreadWithTwoIdentitiesHasNeither) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <sys/file.h>
 #include <sys/mount.h>
+#include <sys/statvfs.h>
 
 #include <csignal>
 
@@ -68,6 +69,32 @@ class ReplacementTest : public MountTest {
     return false;
   }
 
+  // The daemon applies the new mode before it answers statfs().
+  void remount_pool(unsigned flags) const {
+    check_call(mount(nullptr, mount_point_.c_str(), nullptr,
+                     MS_REMOUNT | MS_NOSUID | MS_NODEV | flags, nullptr),
+               "remount");
+    get_mount_flags();
+  }
+
+  unsigned long get_mount_flags() const {
+    struct statvfs status {};
+    check_call(statvfs(mount_point_.c_str(), &status), "statvfs");
+    return status.f_flag;
+  }
+
+  bool try_upload() const {
+    return REQUIRE(run_process({"curl", "--noproxy", "*", "-fsS", "-X", "PUT", "-d", "content",
+                                http_port_.get_address() + "/job/entry"},
+                               kCommandTimeout))
+               .exit_status == 0;
+  }
+
+  void replace_daemon() {
+    wait_for_message(start_successor(), "mounted");
+    wait_for_oldest_daemon();
+  }
+
   TemporaryDirectory directory_;
   const Path mount_point_ = directory_.get_path() / "mount";
   const Path container_ = directory_.get_path() / "container";
@@ -126,6 +153,51 @@ TEST_P(ReplacementTest, WaitsUntilTheMountPointIsUnused) {
               HasSubstr("not a poolfs mount"));
 }
 
+TEST_P(ReplacementTest, KeepsRestrictionsUntilTheNextRemount) {
+  if (!check_support()) return;
+  remount_pool(MS_RDONLY | MS_NOEXEC | MS_NOSYMFOLLOW);
+  const unsigned long expected_flags = get_mount_flags();
+  replace_daemon();
+  EXPECT_FALSE(try_upload());
+  EXPECT_EQ(get_mount_flags(), expected_flags);
+  remount_pool(0);
+  write_file(mount_point_ / "file", "content");
+  EXPECT_TRUE(try_upload());
+}
+
+TEST_P(ReplacementTest, ReadOnlyMountPointKeepsItsWritableSuperblock) {
+  if (!check_support()) return;
+  remount_pool(MS_BIND | MS_RDONLY);
+  replace_daemon();
+  EXPECT_NE(get_mount_flags() & ST_RDONLY, 0);
+  EXPECT_TRUE(try_upload());
+}
+
+TEST_P(ReplacementTest, FailsAfterARemountDuringItsWait) {
+  if (!check_support()) return;
+  FileDescriptor directory = open_file(mount_point_ / "job", O_PATH);
+  ChildProcess& successor = start_successor();
+  wait_for_message(successor, "waiting until");
+  remount_pool(MS_NOEXEC);
+  directory.reset();
+  EXPECT_THAT(REQUIRE(successor.wait_for_exit(kCommandTimeout)).standard_error,
+              HasSubstr("remounted meanwhile"));
+  daemons_.pop_back();
+  EXPECT_NE(get_mount_flags() & ST_NOEXEC, 0);
+}
+
+TEST_P(ReplacementTest, RefusesAnotherPool) {
+  if (!check_support()) return;
+  const dev_t device_number = get_status(mount_point_).st_dev;
+  location_ = directory_.get_path() / "pool";
+  run_poolfs_checked({"mkfs", location_, "--size", "64M"});
+  const ProcessResult result = run_poolfs(make_command({"--replace"}));
+  EXPECT_NE(result.exit_status, 0);
+  EXPECT_THAT(result.standard_error, HasSubstr("another pool than " + location_));
+  EXPECT_EQ(get_status(mount_point_).st_dev, device_number);
+  EXPECT_TRUE(try_upload());
+}
+
 TEST_P(ReplacementTest, NoCallFailsOrRunsTwice) {
   if (!check_support()) return;
   constexpr const char* kScript = R"SH(
@@ -141,10 +213,7 @@ TEST_P(ReplacementTest, NoCallFailsOrRunsTwice) {
       REQUIRE(ChildProcess::spawn({"bash", "-ec", kScript, "bash", mount_point_ / "job",
                                    http_port_.get_address(), metrics_port_.get_address()}));
   EXPECT_TRUE(wait_until([&] { return exists(other_ / "entry"); }));
-  for (int round = 0; round < 3; ++round) {
-    wait_for_message(start_successor(), "mounted");
-    wait_for_oldest_daemon();
-  }
+  for (int round = 0; round < 3; ++round) replace_daemon();
   write_file(other_ / "stop", "");
   const ProcessResult result = REQUIRE(job->wait_for_exit(kCommandTimeout));
   EXPECT_EQ(result.exit_status, 0) << result.standard_error;

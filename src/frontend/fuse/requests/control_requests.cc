@@ -1,6 +1,7 @@
 // The requests of `poolfs cache`, `poolfs pin` and `poolfs prune`, as ioctl.h defines them.
 #include <unistd.h>
 
+#include "common/caller.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/mount_api/ioctl.h"
 
@@ -83,10 +84,11 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
           fuse_ioctl_out{},
           TRY(load_entry_state(file_system_, context.caller, directory, get_name(arguments))));
     case kClaimMountIoctl:
-      if (context.caller.uid != 0 || context.request.id_map != nullptr) return make_error(EPERM);
+      if (!is_superuser(context.caller)) return make_error(EPERM);
       return context.request.write_reply(
           fuse_ioctl_out{},
-          TRY(successor_claim_.grant_claim(static_cast<pid_t>(context.request.header.pid))));
+          TRY(successor_claim_.grant_claim(static_cast<pid_t>(context.request.header.pid),
+                                           file_system_.get_pool_id())));
     case kPinIoctl:
     case kUnpinIoctl:
     case kCreateBudgetTreeIoctl:
@@ -100,8 +102,8 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
         return make_error(ENOKEY);
       }
       // A pin binds root too.
-      if ((header.cmd == kPinIoctl || header.cmd == kUnpinIoctl) && context.caller.uid != 0 &&
-          context.caller.uid != geteuid()) {
+      if ((header.cmd == kPinIoctl || header.cmd == kUnpinIoctl) && !is_superuser(context.caller) &&
+          (context.caller.is_id_mapped || context.caller.uid != geteuid())) {
         return make_error(EPERM);
       }
       TRY(header.cmd == kUnpinIoctl

@@ -18,11 +18,11 @@ bool has_socket_option(int descriptor, int option, int expected_value) {
 
 }  // namespace
 
-Result<DaemonInfo> SuccessorClaim::grant_claim(pid_t pid) {
+Result<DaemonInfo> SuccessorClaim::grant_claim(pid_t pid, uint64_t pool_id) {
   const std::scoped_lock lock(mutex_);
   if (successor_ && !successor_->wait_for_exit({})) return make_error(EALREADY);
   successor_ = TRY(ProcessHandle::open(pid));
-  DaemonInfo info{.pid = getpid(), .successor_pid = pid};
+  DaemonInfo info{.pid = getpid(), .successor_pid = pid, .pool_id = pool_id};
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
     const int descriptor = parse_integer<int>(entry.path().filename().native());

@@ -12,7 +12,7 @@ namespace poolfs::fuse {
 class SuccessorClaim {
  public:
   // Answers kClaimMountIoctl. `pid` is the successor's, in the daemon's PID namespace.
-  Result<DaemonInfo> grant_claim(pid_t pid);
+  Result<DaemonInfo> grant_claim(pid_t pid, uint64_t pool_id);
 
  private:
   std::mutex mutex_;

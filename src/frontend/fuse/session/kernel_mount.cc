@@ -218,9 +218,10 @@ Result<std::unique_ptr<KernelMount>> KernelMount::create_detached(
   for (std::string_view rest = option_list; !rest.empty();)
     parameters.emplace_back(take_field(rest, ','));
   FileDescriptor root = TRY(create_detached_mount(
-      parameters, (options.is_read_only ? MOUNT_ATTR_RDONLY : 0) |
-                      (options.is_no_execute ? MOUNT_ATTR_NOEXEC : 0) |
-                      (options.is_no_symlink_follow ? MOUNT_ATTR_NOSYMFOLLOW : 0)));
+      parameters,
+      (options.is_read_only || options.is_mount_point_read_only ? MOUNT_ATTR_RDONLY : 0) |
+          (options.is_no_execute ? MOUNT_ATTR_NOEXEC : 0) |
+          (options.is_no_symlink_follow ? MOUNT_ATTR_NOSYMFOLLOW : 0)));
   return std::unique_ptr<KernelMount>(
       new KernelMount(mount_point, options, std::move(device), std::move(root)));
 }

@@ -16,6 +16,8 @@ namespace poolfs::fuse {
 struct KernelMountOptions {
   std::string source{};  // The first column of /proc/mounts.
   bool is_read_only = false;
+  // Only for create_detached(): the state after `remount,bind,ro`, with a writable superblock.
+  bool is_mount_point_read_only = false;
   bool is_no_execute = false;
   bool is_no_symlink_follow = false;
   bool should_allow_other = false;
