@@ -1,8 +1,11 @@
 #include "cli/mkfs_options.h"
 
+#include <pwd.h>
+
 #include <optional>
 
 #include "cli/progress_line.h"
+#include "common/os/child_process.h"
 #include "common/units.h"
 #include "pool/striped/striped_layout.h"
 
@@ -28,7 +31,41 @@ std::string format_progress(const MakePoolProgress& progress) {
                      format_size(progress.total));
 }
 
+// logind's RemoveIPC, which is on by default, exempts system users and users who linger.
+bool is_removed_at_logout(const std::filesystem::path& path) {
+  constexpr uid_t kFirstRegularUserId = 1000;
+  std::error_code error;
+  if (geteuid() < kFirstRegularUserId ||
+      !weakly_canonical(absolute(path, error), error).native().starts_with("/dev/shm/") ||
+      !std::filesystem::exists(fmt::format("/run/systemd/users/{}", geteuid()), error)) {
+    return false;
+  }
+  const passwd* user = getpwuid(geteuid());  // NOLINT(concurrency-mt-unsafe): the only caller.
+  if (user != nullptr &&
+      std::filesystem::exists(fmt::format("/var/lib/systemd/linger/{}", user->pw_name), error)) {
+    return false;
+  }
+  const Result<ProcessResult> setting =
+      run_process({"busctl", "get-property", "org.freedesktop.login1", "/org/freedesktop/login1",
+                   "org.freedesktop.login1.Manager", "RemoveIPC"},
+                  std::chrono::minutes(1));
+  return !setting || setting->standard_output != "b false\n";
+}
+
 }  // namespace
+
+void add_temporary_option(CLI::App& command, bool& is_temporary) {
+  command.add_flag("--temporary", is_temporary,
+                   "Create the pool even if logind will delete it at your last logout");
+}
+
+Result<void> check_pool_survives_logout(const std::filesystem::path& path) {
+  if (!is_removed_at_logout(path)) return {};
+  return make_error(EPERM,
+                    "{}: logind would delete this pool at your last logout (RemoveIPC); run "
+                    "`loginctl enable-linger`, or accept that with --temporary",
+                    path.native());
+}
 
 void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
   add_size_option(command, "--size", options.size,

@@ -1,8 +1,6 @@
-#include <pwd.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/mkfs_options.h"
-#include "common/os/child_process.h"
 #include "common/units.h"
 #include "poolfs/admin.h"
 #include "txn/connection/reconnecting_connection.h"
@@ -30,34 +28,8 @@ void describe_member(const std::string& path, const Superblock& superblock) {
       geometry.member_count - 1, format_size(geometry.get_member_size(1)));
 }
 
-// logind's RemoveIPC, which is on by default, exempts system users and users who linger.
-bool is_removed_at_logout(const std::filesystem::path& path) {
-  constexpr uid_t kFirstRegularUserId = 1000;
-  std::error_code error;
-  if (geteuid() < kFirstRegularUserId ||
-      !weakly_canonical(absolute(path, error), error).native().starts_with("/dev/shm/") ||
-      !std::filesystem::exists(fmt::format("/run/systemd/users/{}", geteuid()), error)) {
-    return false;
-  }
-  const passwd* user = getpwuid(geteuid());  // NOLINT(concurrency-mt-unsafe): the only caller.
-  if (user != nullptr &&
-      std::filesystem::exists(fmt::format("/var/lib/systemd/linger/{}", user->pw_name), error)) {
-    return false;
-  }
-  const Result<ProcessResult> setting =
-      run_process({"busctl", "get-property", "org.freedesktop.login1", "/org/freedesktop/login1",
-                   "org.freedesktop.login1.Manager", "RemoveIPC"},
-                  std::chrono::minutes(1));
-  return !setting || setting->standard_output != "b false\n";
-}
-
 Result<int> make_and_describe_pool(const MkfsArguments& arguments) {
-  if (!arguments.is_temporary && is_removed_at_logout(arguments.path)) {
-    return make_error(EPERM,
-                      "{}: logind would delete this pool at your last logout (RemoveIPC); run "
-                      "`loginctl enable-linger`, or accept that with --temporary",
-                      arguments.path);
-  }
+  if (!arguments.is_temporary) TRY(check_pool_survives_logout(arguments.path));
   if (arguments.member_index == 0) {
     TRY(run_mkfs(arguments.path, arguments.options));
   } else {
@@ -111,8 +83,7 @@ void define_mkfs(CLI::App& program) {
   command.add_option("POOL", arguments->path, "Pool file to create, or DAX device")->required();
   add_mkfs_options(command, arguments->options);
   add_member_options(command, *arguments);
-  command.add_flag("--temporary", arguments->is_temporary,
-                   "Create the pool even if logind will delete it at your last logout");
+  add_temporary_option(command, arguments->is_temporary);
   set_action(command, [arguments] { return make_and_describe_pool(*arguments); });
 }
 

@@ -26,6 +26,7 @@ struct ServeArguments {
   RingOptions ring;
   MakePoolOptions new_pool;
   std::string metrics_address;
+  bool is_temporary = false;
 };
 
 sigset_t get_stop_signals() {
@@ -199,6 +200,7 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
   command.option_defaults()->group("Options for a new pool, used if none of --machines has a file");
   const size_t own_option_count = command.get_options().size();
   add_mkfs_options(command, arguments.new_pool);
+  add_temporary_option(command, arguments.is_temporary);
   command.remove_option(command.get_option("--force"));
   command.remove_option(command.get_option("--servers"));
   const std::vector<CLI::Option*> all_options = command.get_options();
@@ -230,6 +232,7 @@ void define_serve(CLI::App& program) {
     arguments->new_pool.server_count =
         static_cast<uint32_t>(compute_ring_placement(arguments->ring.machines.size()).size());
     if (arguments->new_pool.size != 0) {
+      if (!arguments->is_temporary) TRY(check_pool_survives_logout(arguments->pool_path));
       arguments->ring.make_first_member = [options = arguments->new_pool](const auto& path) {
         return run_mkfs(path, options);
       };
