@@ -39,11 +39,16 @@ TEST(BatchCoalescerTest, UrgentBatchSendsTheWaitingBatchesOnItsOwnThread) {
   std::array<std::jthread, kOtherThreadCount> threads;
   for (uint64_t index = 0; index < kOtherThreadCount; ++index) {
     threads[index] = std::jthread([&, index](const std::stop_token& stop_token) {
-      while (!stop_token.stop_requested()) execute_comparison(PoolOffset{index * sizeof(Word)});
+      while (!stop_token.stop_requested()) {
+        execute_comparison(PoolOffset{index * sizeof(Word)});
+        // Different pauses make some batches arrive while a request is in flight.
+        std::this_thread::sleep_for(std::chrono::milliseconds(2 * index));
+      }
     });
   }
   const UrgentScope urgent_scope(true);
   EXPECT_TRUE(wait_until([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
     execute_comparison(kUrgentOffset);
     return shared_urgent_request_count >= 10;
   }));
