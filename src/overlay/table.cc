@@ -356,7 +356,7 @@ Result<TableEntry> load_entry_at(Transaction& txn, SlotIndex slot) {
   return entry;
 }
 
-Result<void> list_entry(Transaction& txn, const TableEntry& entry) {
+Result<void> add_entry_to_write_set(Transaction& txn, const TableEntry& entry) {
   return txn.add_to_write_set(entry.is_present ? txn.get_layout().get_slot(entry.slot)
                                                : get_bucket_version_address(txn, entry.hash));
 }

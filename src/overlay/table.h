@@ -42,7 +42,7 @@ Result<TableEntry> load_entry_at(Transaction& txn, SlotIndex slot);
 
 // Makes the commit conflict with every change of `entry`. Adds its slot to the write set, or if it
 // is absent, its home bucket's version.
-Result<void> list_entry(Transaction& txn, const TableEntry& entry);
+Result<void> add_entry_to_write_set(Transaction& txn, const TableEntry& entry);
 // The version of the home bucket of `entry`. It changes with every insertion of the key, and with
 // invalidate_guard(), but not when the entry is replaced.
 Result<Word> load_guard(Transaction& txn, const TableEntry& entry);

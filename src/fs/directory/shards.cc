@@ -46,8 +46,8 @@ Result<std::pair<uint32_t, uint32_t>> choose_shard(Context& context, const Inode
   const Word table_word = TRY(txn.load_original(table_address));
   // A mapped host remembers its own shard for as long as `table_word` is unchanged. That saves
   // copying and searching a table that grows with the number of hosts.
-  auto& metadata_cache = get_worker_state(context.worker).shard_hints;
-  ShardHint& hint = metadata_cache[directory.record.line % metadata_cache.size()];
+  auto& hints = get_worker_state(context.worker).shard_hints;
+  ShardHint& hint = hints[directory.record.line % hints.size()];
   if (hint.table_address == table_address && hint.table_word == table_word)
     return std::pair(hint.index, hint.line);
 
@@ -166,7 +166,7 @@ Result<void> count_record_changes(Context& context, const DirectoryShard& shard,
 }
 
 Result<void> require_unchanged_permissions(Context& context, const Inode& directory) {
-  if (!directory.is_in_overlay()) return list_entry(context.txn, directory.entry);
+  if (!directory.is_in_overlay()) return add_entry_to_write_set(context.txn, directory.entry);
   const auto shards = TRY(load_shards(context, directory));
   if (shards.empty())
     return context.txn.add_to_write_set(get_inode_word(context.layout, directory, kShardTableWord));

@@ -195,7 +195,8 @@ Result<void> File::mark_running(const Caller& caller) {
 // check whether it still needs its mapping lock.
 Result<void> File::claim_mapping(const Caller& caller) {
   const auto invalidate_inode = [&](Context& context) -> Result<void> {
-    return list_entry(context.txn, TRY(load_inode(context, state_->get_inode_number())).entry);
+    return add_entry_to_write_set(context.txn,
+                                  TRY(load_inode(context, state_->get_inode_number())).entry);
   };
   const auto try_claim = [&]() -> Result<std::optional<LockEntry>> {
     const FileLock claim{.type = LockType::kExclusive,

@@ -35,7 +35,6 @@ struct RetryAction {
   Kind kind{};
   InodeNumber inode{};
 };
-inline constexpr int kNeedsRetryAction = EINPROGRESS;
 
 // One attempt of one operation.
 struct Context {
