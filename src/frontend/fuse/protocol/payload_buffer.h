@@ -15,7 +15,8 @@ namespace poolfs::fuse {
 class PayloadBuffer {
  public:
   static Result<PayloadBuffer> allocate(size_t size) {
-    return PayloadBuffer(TRY(MappedMemory::allocate_pages(kPageOffset + size)));
+    return PayloadBuffer(
+        TRY(MappedMemory::allocate_pages(round_up(kPageOffset + size, getpagesize()))));
   }
 
   std::span<std::byte> get_bytes() const { return memory_.get_bytes().subspan(kPageOffset); }
