@@ -63,7 +63,7 @@ class SimulatedListingTest : public testing::TestWithParam<bool> {
 // The third attempt of a listing requests retention, and must succeed.
 TEST_P(SimulatedListingTest, RestartsAtMostTwice) {
   uint64_t max_restart_count = 0;
-  for (uint64_t seed = 0; seed < 350 && !HasFailure(); seed += kSamplingPeriod) {
+  for (uint64_t seed = 0; seed < 350 && !HasFailure(); ++seed) {
     max_restart_count =
         std::max(max_restart_count, list_during_renames(seed, [](Scenario&, Random&) {}));
   }
@@ -72,7 +72,7 @@ TEST_P(SimulatedListingTest, RestartsAtMostTwice) {
 
 TEST_P(SimulatedListingTest, IsExactWhileRetainedNamesAreFreed) {
   uint64_t max_restart_count = 0;
-  for (uint64_t seed = 0; seed < 350 && !HasFailure(); seed += kSamplingPeriod) {
+  for (uint64_t seed = 0; seed < 350 && !HasFailure(); ++seed) {
     int remaining_count = 8;
     const auto reclaim_space = [&](Scenario& scenario, Random& random) {
       if (random.is_one_in(4) && remaining_count-- > 0)
