@@ -102,13 +102,14 @@ class TouchMerger {
   Timestamp start_time_ = 0;
 };
 
-bool is_removed(Volume& volume, InodeNumber number) {
+Result<bool> is_removed(Volume& volume, InodeNumber number) {
   const Result<bool> is_orphan = volume.run({}, Access::kRead, [&](Context& context) {
     return load_unrecovered_inode(context, number).map([](const Inode& inode) {
       return inode.record.is_orphan();
     });
   });
-  return is_orphan ? *is_orphan : is_orphan.error().code == ESTALE;
+  if (!is_orphan && is_orphan.error().code == ESTALE) return true;
+  return is_orphan;
 }
 
 Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, InodeNumber number,
@@ -156,7 +157,7 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
   if (file != nullptr) file->advance_version({old_version, attributes.content_version});
   // An error is ignored: the file then keeps its spare blocks until it is freed.
   if (should_trim_spare_blocks) std::ignore = trim_spare_blocks(volume, number);
-  if (slot_after != slot_before && is_removed(volume, number)) attributes.link_count = 0;
+  if (slot_after != slot_before && TRY(is_removed(volume, number))) attributes.link_count = 0;
   if (!is_invalidating) return attributes;
   // The change has committed, but operations that have read the old attributes can still commit.
   // Loading the inode completes the invalidation, which fails them. That must precede the return,
