@@ -296,9 +296,10 @@ TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackIsSaved) {
   const TestHost other_host = join_mapped_host();
   EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'b');
 
-  mapping.store_byte(0, 'a');
+  // The store follows the outage, during which a periodic write-back would fail it too.
   proxy_->set_link_state(LinkState::kConnected);
   EXPECT_TRUE(wait_until([&] { return try_stat(mount_point_) == 0; }));
+  mapping.store_byte(0, 'a');
   EXPECT_EQ(mapping.try_sync(), 0);
   EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'a');
 }
