@@ -2,12 +2,24 @@
 
 #include <grp.h>
 
+#include <fstream>
 #include <list>
 
 #include "frontend/fuse/timed_handler.h"
 #include "support/result_assertions.h"
 
 namespace poolfs::test {
+namespace {
+
+// The daemon repairs the paths of moved directories at any time, by lookups on its own mount.
+bool is_daemon_lookup(const fuse_in_header& header) {
+  if (header.opcode != FUSE_LOOKUP) return false;
+  std::string thread_name;
+  std::ifstream(fmt::format("/proc/self/task/{}/comm", header.pid)) >> thread_name;
+  return thread_name.starts_with("fuse-");
+}
+
+}  // namespace
 
 void TwoMountTest::SetUp() {
   MountTest::SetUp();
@@ -87,7 +99,8 @@ fuse::Reply ObservedMount::handle_request(fuse::Request& request) {
   static const std::vector<std::string> kOpcodeNames = fuse::get_opcode_names();
   const uint32_t opcode = request.header.opcode;
   std::unique_lock lock(mutex_);
-  if (opcode < kOpcodeNames.size()) ++request_counts_[kOpcodeNames[opcode]];
+  if (opcode < kOpcodeNames.size() && !is_daemon_lookup(request.header))
+    ++request_counts_[kOpcodeNames[opcode]];
   const bool is_selected =
       opcode == hook_opcode_ &&
       (opcode != FUSE_LOOKUP || fuse::Request(request).take_name() == hook_name_);
