@@ -103,7 +103,7 @@ class TouchMerger {
 };
 
 Result<bool> is_removed(Volume& volume, InodeNumber number) {
-  const Result<bool> is_orphan = volume.run({}, Access::kRead, [&](Context& context) {
+  Result<bool> is_orphan = volume.run({}, Access::kRead, [&](Context& context) {
     return load_unrecovered_inode(context, number).map([](const Inode& inode) {
       return inode.record.is_orphan();
     });
