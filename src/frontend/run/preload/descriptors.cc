@@ -1,6 +1,7 @@
 #include "frontend/run/preload/descriptors.h"
 
 #include <fcntl.h>
+#include <sys/vfs.h>
 
 #include <utility>
 
@@ -75,12 +76,20 @@ int move_descriptor(int source_fd, int target_fd) {
   return result;
 }
 
+// A dead daemon's error precedes ESTALE, as it does for a descriptor of the kernel.
+int query_removed_file_error(int placeholder_fd) {
+  struct statfs status {};
+  const int result = call_kernel(SYS_fstatfs, placeholder_fd, &status);
+  return result < 0 ? result : -ESTALE;
+}
+
 int replace_placeholder(int fd, EmulatedFile& file) {
   int real_fd = reopen_by_path(fd, file.path.data(), file);
   if (real_fd < 0 && real_fd != -EMFILE) {
     const int path_error = real_fd;
     real_fd = reopen_by_handle(fd, file);
-    if (real_fd == kFallback) return path_error == -ENOENT ? -ESTALE : path_error;
+    if (real_fd == kFallback)
+      return path_error == -ENOENT ? query_removed_file_error(fd) : path_error;
   }
   if (real_fd < 0) return real_fd;
   call_kernel(SYS_lseek, real_fd, file.offset, SEEK_SET);
