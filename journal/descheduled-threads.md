@@ -36,3 +36,12 @@ seems to be below its protected size, and only evictions trigger a recount.
 | Take all unreported usage, and add back only its growth | chosen. The test over TCP failed 3 of 27 runs before, and 0 of 72 after |
 
 A complete sample still replaces what another host reports during it. A recount allows for those reports.
+
+## Found by repeating the suite
+
+| test | cause | change |
+|---|---|---|
+| `random-faults/*_preload`, in both runs at a load above 90 | **A bug.** Under `poolfs run`, `futimens` gave EBADF if the daemon died after the open | such calls give the mount's error |
+| `LiveFsckTest` | each of 16 short passes had to overlap a write; the test took up to 34 of its 60 s | a larger table; 9 s |
+| `NodeOfALateReply...`, once | by reading: the count included a lookup of the daemon's own path repair | those are not counted |
+| `StoreThatUndoesATimedOutWriteBack...`, once | by reading: a periodic write-back during the outage fails the second store too | that store follows the outage |
