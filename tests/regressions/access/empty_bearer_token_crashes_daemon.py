@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""A request with an empty Bearer token gets 401, and the mount keeps working (SEC8).
+
+A client whose token variable is unset sends "Authorization: Bearer ". With --control it sends a
+wrong token instead.
+"""
+import http.client
+import secrets
+
+from access_harness import Cluster, get_outcome, read_file, run_test, wait_until, write_file
+
+
+def test(binary, is_control):
+    with Cluster(binary) as cluster:
+        host = cluster.start_host(
+            "--http-token-file", cluster.write_token("token", secrets.token_hex(16))
+        )
+        cluster.run_command("cache", "create", f"{host.path}/cache")
+        write_file(f"{host.path}/cache/object")
+        token = "wrong" if is_control else ""
+        try:
+            status = host.send_request(
+                "GET", "/cache/object", headers={"Authorization": f"Bearer {token}"}
+            )[0]
+        except (OSError, http.client.HTTPException) as error:
+            status = repr(error)
+        violations = [] if status in (400, 401) else [f"the request got {status}"]
+        if wait_until(lambda: host.process.poll() is not None, 2):
+            print(host.read_log())
+            violations.append(f"the daemon ended with status {host.process.returncode}")
+        content = get_outcome(lambda: read_file(f"{host.path}/cache/object"))
+        if content != b"content":
+            violations.append(f"a read on the mount gives {content}")
+        return violations
+
+
+run_test(test)

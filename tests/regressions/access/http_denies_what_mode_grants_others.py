@@ -1,0 +1,35 @@
+#!/usr/bin/env python3
+"""A local HTTP client has the access of its user, with the groups of the user database (SEC9).
+
+User nobody is not in group root, so it can read a file of root:root with mode 0604 in a directory
+with mode 0705, on the mount and over HTTP. With --control the modes are 0644 and 0755.
+"""
+import os
+import pwd
+
+from access_harness import Cluster, make_directory, read_file, run_as_user, run_test, write_file
+
+
+def test(binary, is_control):
+    user = pwd.getpwnam("nobody")
+    group_bits = 0o050 if is_control else 0
+    with Cluster(binary) as cluster:
+        host = cluster.start_host("--allow-other")
+        cluster.run_command("cache", "create", f"{host.path}/cache")
+        os.chmod(f"{host.path}/cache", 0o755)
+        make_directory(f"{host.path}/cache/directory", 0o705 | group_bits)
+        write_file(f"{host.path}/cache/directory/file", mode=0o644)
+        write_file(f"{host.path}/cache/file", mode=0o604 | group_bits & 0o040)
+        violations = []
+        for path in ("/cache/file", "/cache/directory/file"):
+            content, response = run_as_user(
+                user.pw_uid,
+                lambda: (read_file(host.path + path), host.send_request("GET", path)),
+                user.pw_gid,
+            )
+            if response != (200, content):
+                violations.append(f"{path} is readable on the mount, but GET gives {response}")
+        return violations
+
+
+run_test(test)

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""Following a symbolic link and reading a file count as use, also the second time.
+
+In an independent directory, one program follows a symbolic link every 0.1 s for 7 s, and reads an
+entry as often through one descriptor, which it then closes. 1.5 s later, `prune --max-age 5s` runs.
+Expected: both remain. With --control, the link is last followed on a host that has never followed
+it, and each read opens the entry again.
+"""
+import os
+import time
+
+from listener_harness import Cluster, run_test
+
+
+def test(binary, is_control):
+    with Cluster(binary) as cluster:
+        host, other_host = cluster.start_host(), cluster.start_host()
+        tree = cluster.create_tree(f"{host.path}/cache", "--independent")
+        host.send_request("PUT", "/cache/entry", b"content")
+        os.symlink(".", f"{tree}/link")
+        descriptor = os.open(f"{tree}/entry", os.O_RDONLY)
+        for _ in range(70):
+            os.stat(f"{tree}/link")
+            os.pread(descriptor, 100, 0)
+            if is_control:
+                os.close(descriptor)
+                descriptor = os.open(f"{tree}/entry", os.O_RDONLY)
+            time.sleep(0.1)
+        os.close(descriptor)
+        if is_control:
+            os.stat(f"{other_host.path}/cache/link")
+        time.sleep(1.5)
+        print(cluster.run_command("prune", tree, "--max-age", "5s", check=False).stdout, end="")
+        return [
+            f"--max-age 5s removed '{name}', which was used 1.5 s earlier"
+            for name in ("link", "entry")
+            if not os.path.lexists(f"{tree}/{name}")
+        ]
+
+
+run_test(test)

@@ -1,0 +1,22 @@
+#!/usr/bin/env python3
+"""Once another host has moved the working directory, `..` is its new parent (B2).
+With --control, the move runs on the same host."""
+import os
+
+from mount_harness import read_file, run_test, write_file
+
+
+def test_parent(cluster, is_control):
+    first, second = cluster.start_hosts(2)
+    for name in ("old", "new"):
+        os.mkdir(f"{second}/{name}")
+        write_file(f"{second}/{name}/name", name.encode())
+    os.mkdir(f"{second}/old/child")
+    os.chdir(f"{first}/old/child")
+    mover = first if is_control else second
+    os.rename(f"{mover}/old/child", f"{mover}/new/child")
+    if (content := read_file("../name")) != b"new":
+        return f"../name has {content}, expected b'new'"
+
+
+run_test(test_parent)

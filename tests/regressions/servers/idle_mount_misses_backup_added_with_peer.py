@@ -1,0 +1,54 @@
+#!/usr/bin/env python3
+"""REP1, REP12: once every member is redundant, the loss of one machine fails no call of a running
+mount.
+
+A pool has two members and a mount. Each server in turn is restarted with --peer. When `status`
+shows both members as redundant, member 1's original server is killed. Expected: the mount reads an
+earlier file. With --control, the mount reads that file once before the kill.
+"""
+import os
+import signal
+import time
+
+from servers_harness import read_file, run_test, write_file
+
+
+def test(network, is_control):
+    network.run_local_command(
+        "mkfs", network.get_pool_path("a0"), "--size", "128M", "--servers", "2", "--max-hosts", "8"
+    )
+    network.start_single_server("a0")
+    time.sleep(0.5)
+    network.run_command(
+        "a1",
+        "mkfs",
+        network.get_pool_path("a1"),
+        "--member",
+        "1",
+        "--of",
+        "tcp://" + network.get_endpoint("a0"),
+    )
+    network.start_single_server("a1")
+    network.start_arbiter("arbiter")
+    time.sleep(0.5)
+    url = f"tcp://{network.get_endpoint('a0')},{network.get_endpoint('a1')}"
+    path = network.mount_pool("host", url, "--reconnect-timeout", "5s")
+    content = os.urandom(1 << 20)
+    write_file(path + "/file", content)
+    for server, peer in (("a0", "b0"), ("a1", "b1")):
+        network.stop_server(server)
+        network.start_peer_server(server, peer, "arbiter")
+        network.start_peer_server(peer, server, "arbiter")
+        time.sleep(3)
+    assert network.wait_for_redundancy(url) and len(network.get_members(url)) == 2
+    if is_control:
+        assert read_file(path + "/file") == content
+    time.sleep(5)
+    network.stop_server("a1", signal.SIGKILL)
+    result = read_file(path + "/file")
+    if result != content:
+        print(network.read_log("b1", 2) + network.read_log("host", 2))
+        return f"the read gives {result!r:.40} although member 1's backup has taken over"
+
+
+run_test(test)
