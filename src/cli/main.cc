@@ -7,6 +7,7 @@
 #include <span>
 
 #include "cli/command.h"
+#include "common/os/standard_streams.h"
 
 namespace poolfs {
 namespace {
@@ -38,6 +39,9 @@ void reject_empty_arguments(std::span<char*> arguments) {
 }
 
 int run_program(int argument_count, char** arguments) {
+  if (const Result<void> result = reserve_standard_streams(); !result) {
+    throw std::runtime_error(describe_error(result.error()));
+  }
   spdlog::set_default_logger(spdlog::stderr_color_mt("poolfs"));
   spdlog::cfg::load_env_levels();
 

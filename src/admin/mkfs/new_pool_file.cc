@@ -6,6 +6,7 @@
 
 #include "common/net/socket_address.h"
 #include "common/os/environment.h"
+#include "common/os/standard_streams.h"
 #include "pool/mapped/backing_store.h"
 
 namespace poolfs {
@@ -72,6 +73,7 @@ NewPoolFile::NewPoolFile(std::filesystem::path path, FileDescriptor file, bool s
 
 Result<NewPoolFile> NewPoolFile::create(const std::filesystem::path& path, bool should_overwrite) {
   TRY(check_replaceable(path, should_overwrite));
+  TRY(reserve_standard_streams());
   FileDescriptor file(open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_system_error(fmt::format("cannot create {}", path.native()));
   return NewPoolFile(path, std::move(file), should_overwrite);

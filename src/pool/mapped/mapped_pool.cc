@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "common/os/standard_streams.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/integrity/replica_record.h"
 #include "pool/mapped/backing_store.h"
@@ -72,6 +73,7 @@ Result<std::shared_ptr<MappedPool>> add_location(Result<std::shared_ptr<MappedPo
 
 Result<std::shared_ptr<MappedPool>> MappedPool::open_path(const std::filesystem::path& path,
                                                           const MappedPoolOptions& options) {
+  TRY(reserve_standard_streams());
   FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOCTTY));
   if (!file.is_valid() && errno == EISDIR) {
     return make_error(EISDIR, "{}: is a directory, not a pool; `findmnt` shows the pool of a mount",
@@ -83,6 +85,7 @@ Result<std::shared_ptr<MappedPool>> MappedPool::open_path(const std::filesystem:
 
 Result<std::shared_ptr<MappedPool>> MappedPool::create_file(const std::filesystem::path& path,
                                                             uint64_t size) {
+  TRY(reserve_standard_streams());
   FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_system_error(path.string());
   auto pool = allocate_backing_store(file.get(), size).and_then([&] {
@@ -126,6 +129,7 @@ Result<bool> MappedPool::is_device() const {
 
 Result<FileDescriptor> MappedPool::reopen_file() const {
   const std::string path = fmt::format("/proc/self/fd/{}", file_.get());
+  TRY(reserve_standard_streams());
   FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (!file.is_valid()) return make_system_error(location_);
   return file;

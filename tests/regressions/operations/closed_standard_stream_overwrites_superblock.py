@@ -9,7 +9,7 @@ from operations_harness import run_test, write_file
 
 def check_behaviour(fixture):
     failures = []
-    for index, (command, descriptors) in enumerate([("mount", [2])]):
+    for index, (command, descriptors) in enumerate([("mount", [2]), ("mount", [0, 1, 2])]):
         pool = fixture.create_pool(f"pool{index}")
         mount_point = fixture.mount_pool(pool)
         write_file(mount_point + "/saved", b"saved")
