@@ -15,7 +15,8 @@ std::string get_offered_token(MHD_Connection* connection) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view value =
       find_header(connection, MHD_HTTP_HEADER_AUTHORIZATION).value_or("");
-  if (strncasecmp(value.data(), kScheme.data(), kScheme.size()) == 0) {
+  if (value.size() >= kScheme.size() &&
+      strncasecmp(value.data(), kScheme.data(), kScheme.size()) == 0) {
     return std::string(value.substr(kScheme.size()));
   }
   char* password = nullptr;
