@@ -7,6 +7,7 @@
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 #include "fs/lock/locks.h"
+#include "fs/runtime/lease.h"
 
 namespace poolfs {
 namespace {
@@ -65,6 +66,7 @@ Result<void> OpenFile::protect_inode(Context& context, const Inode& inode) {
   // taking a hazard slot: none can be cleared during an outage, so failed opens would use them all
   // up.
   if (context.worker.connection.is_remote()) TRY(context.worker.connection.ensure_ready());
+  TRY(renew_expired_lease(context));
   if (hazard_slot == nullptr) hazard_slot = TRY(volume.get_hazards().acquire_slot());
   hazard_slot->inode.store(inode.record.number, std::memory_order_release);
   TRY(context.host.raise_hazard_count(context.worker.connection, hazard_slot->index));

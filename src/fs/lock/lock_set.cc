@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "fs/runtime/lease.h"
 #include "host/host_table.h"
 
 namespace poolfs {
 namespace {
 
 constexpr size_t kMaxLockRecords = 32;
+// Host::claim() never generates it, so an entry with it is abandoned.
+constexpr uint64_t kUnusedIncarnation = 1;
 
 Result<TableEntry> find_lock_record(Context& context, InodeNumber inode, size_t index) {
   const auto name = static_cast<char>(index);
@@ -19,22 +22,39 @@ bool conflicts_with(const LockEntry& lock, const LockEntry& request) {
          !is_held_by_requester(lock, request);
 }
 
-// Replaces the owner's locks in the range of `request`, and merges neighbours of the same type.
+// True if the two ranges overlap or are adjacent.
+bool are_mergeable(const LockEntry& left, const LockEntry& right) {
+  return left.first_byte <= right.last_byte + 1 && right.first_byte <= left.last_byte + 1;
+}
+
+void extend_range(LockEntry& lock, const LockEntry& other) {
+  lock.first_byte = std::min(lock.first_byte, other.first_byte);
+  lock.last_byte = std::max(lock.last_byte, other.last_byte);
+}
+
+// Replaces the owner's locks in the range of `request`, and merges neighbours of the same type and
+// handle. The owner's other handles keep their entries, which may then overlap, so that each fails
+// if the lock is broken.
 std::vector<LockEntry> apply_request(const LockVector& locks, const LockEntry& request) {
   std::vector<LockEntry> result;
   LockEntry merged = request;
   for (const LockEntry& lock : locks) {
-    if (!is_held_by_requester(lock, request) || lock.last_byte + 1 < request.first_byte ||
-        request.last_byte + 1 < lock.first_byte) {
+    const bool is_same_handle = lock.handle == request.handle;
+    if (!is_held_by_requester(lock, request) || !are_mergeable(lock, request) ||
+        (lock.type == request.type ? !is_same_handle : !are_overlapping(lock, request))) {
       result.push_back(lock);
     } else if (lock.type == request.type) {
-      merged.first_byte = std::min(merged.first_byte, lock.first_byte);
-      merged.last_byte = std::max(merged.last_byte, lock.last_byte);
+      extend_range(merged, lock);
     } else {
       if (lock.first_byte < request.first_byte)
         result.emplace_back(lock).last_byte = request.first_byte - 1;
       if (lock.last_byte > request.last_byte)
         result.emplace_back(lock).first_byte = request.last_byte + 1;
+      if (is_same_handle || request.type == LockType::kUnlock) continue;
+      LockEntry& converted = result.emplace_back(lock);
+      converted.type = request.type;
+      converted.first_byte = std::max(lock.first_byte, request.first_byte);
+      converted.last_byte = std::min(lock.last_byte, request.last_byte);
     }
   }
   if (request.type != LockType::kUnlock) result.push_back(merged);
@@ -66,21 +86,32 @@ Result<void> remove_excess_queue_entries(Context& context, const LockSet& set, L
   return {};
 }
 
-// Makes this host's record live again if it is expired, and then retries the attempt. After a
-// pause, the record stays expired until the next heartbeat, and any host could break a lock that
-// was granted in that time.
-Result<void> renew_expired_lease(Context& context) {
-  const HostIndex index = context.host.get_index();
-  const Word word = TRY(context.txn.load_original(context.layout.get_host_word(index)));
-  const auto record = HostRecord::decode(word.value);
-  if (record.state != HostState::kExpired || record.incarnation != get_incarnation(context))
-    return {};
-  context.host.get_pool_context().has_seen_expiry = true;
-  TRY(change_host_state(context.txn.get_connection(), index, word, HostState::kLive));
-  // The validation fails, and so replaces a remote host's cached copy of `word`. Otherwise the next
-  // attempt would find the expired record again.
-  TRY(context.txn.validate());
-  return request_retry(RetryReason::kConflict);
+// Gives each entry of `locks` that is also in `set` its old index, so that few records change. New
+// entries fill the gaps. A remaining gap keeps an abandoned entry, or gets one. `locks` must have
+// no more entries than `set`.
+Result<void> keep_entry_indices(Context& context, const LockSet& set, LockVector& locks) {
+  LockVector result(set.locks, context.txn.get_arena());
+  std::vector<LockEntry*> gaps;
+  std::vector<LockEntry*> abandoned_entries;
+  for (LockEntry& entry : result) {
+    if (const auto match = std::ranges::find(locks, entry); match != locks.end()) {
+      locks.erase(match);
+    } else if (TRY(load_owner_state(context, entry)) == HostState::kDead) {
+      abandoned_entries.push_back(&entry);
+    } else {
+      gaps.push_back(&entry);
+      entry = {.incarnation = kUnusedIncarnation};
+    }
+  }
+  std::ranges::copy(abandoned_entries, std::back_inserter(gaps));
+  for (size_t index = 0; index < locks.size(); ++index) *gaps[index] = locks[index];
+  locks = std::move(result);
+  return {};
+}
+
+std::span<const LockEntry> select_record_entries(std::span<const LockEntry> locks, size_t index) {
+  locks = locks.subspan(std::min(locks.size(), index * kLocksPerRecord));
+  return locks.first(std::min(locks.size(), kLocksPerRecord));
 }
 
 }  // namespace
@@ -102,18 +133,25 @@ Result<LockSet> load_locks(Context& context, InodeNumber inode) {
 Result<void> store_locks(Context& context, LockSet& set, LockVector& locks) {
   TRY(remove_excess_queue_entries(context, set, locks));
   if (std::ranges::equal(locks, set.locks)) return {};
+  // R8: closing a gap rewrites every later record, for which the emergency reserve is too small.
+  if (locks.size() > kLocksPerRecord && locks.size() <= set.locks.size() &&
+      !TRY(has_space_for(context, locks.size()))) {
+    TRY(keep_entry_indices(context, set, locks));
+  }
   const size_t record_count = divide_up(locks.size(), kLocksPerRecord);
-  if (record_count > kMaxLockRecords) return make_error(ENOLCK);
+  if (record_count > std::min(kMaxLockRecords, set.entries.size())) return make_error(ENOLCK);
   Transaction& txn = context.txn;
+  // R2: every change of the locks writes the slot of the first record.
+  TRY(add_entry_to_write_set(txn, set.entries.front()));
   for (size_t index = 0; index < set.entries.size(); ++index) {
+    const auto part = select_record_entries(locks, index);
+    if (std::ranges::equal(part, select_record_entries(set.locks, index))) continue;
     TableEntry& entry = set.entries[index];
     const bool was_present = entry.is_present;
     if (was_present) TRY(context.get_allocator().free_record(entry.reference));
     if (index < record_count) {
       const LockRecord header{.inode = set.inode, .name = static_cast<char>(index)};
-      const auto part = std::span(locks).subspan(index * kLocksPerRecord);
-      const auto bytes = txn.build_table_record(
-          {get_bytes(header), std::as_bytes(part.first(std::min(part.size(), kLocksPerRecord)))});
+      const auto bytes = txn.build_table_record({get_bytes(header), std::as_bytes(part)});
       const Priority priority =
           locks.size() <= set.locks.size() ? Priority::kEmergency : Priority::kNormal;
       TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, priority)),
@@ -127,6 +165,23 @@ Result<void> store_locks(Context& context, LockSet& set, LockVector& locks) {
       TRY(set_reclaim_bit(txn, entry.slot, entry.is_present));
   }
   return {};
+}
+
+Result<bool> remove_first_locks(Context& context, InodeNumber inode,
+                                const std::function<bool(const LockEntry&)>& is_selected) {
+  LockSet set = TRY(load_locks(context, inode));
+  LockVector locks(context.txn.get_arena());
+  std::optional<size_t> record_index;
+  for (size_t index = 0; index < set.locks.size(); ++index) {
+    const size_t current_index = index / kLocksPerRecord;
+    if (record_index.value_or(current_index) == current_index && is_selected(set.locks[index])) {
+      record_index = current_index;
+    } else {
+      locks.push_back(set.locks[index]);
+    }
+  }
+  TRY(store_locks(context, set, locks));
+  return record_index.has_value();
 }
 
 Result<HostState> load_owner_state(Context& context, const LockEntry& lock) {
@@ -183,6 +238,17 @@ Result<std::optional<LockEntry>> find_live_conflict(Context& context, const Lock
     if (!conflict) conflict = lock;
   }
   return conflict;
+}
+
+LockEntry merge_owner_range(const LockVector& locks, LockEntry lock) {
+  for (LockEntry previous; std::exchange(previous, lock) != lock;) {
+    for (const LockEntry& other : locks) {
+      if (is_held_by_requester(other, lock) && other.type == lock.type &&
+          are_mergeable(other, lock))
+        extend_range(lock, other);
+    }
+  }
+  return lock;
 }
 
 Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,

@@ -20,6 +20,10 @@ Result<LockSet> load_locks(Context& context, InodeNumber inode);
 // `locks` may have up to kLocksPerRecord more entries than `set`. Removes its last queue entries if
 // there is no space for them, so that they never make a request fail.
 Result<void> store_locks(Context& context, LockSet& set, LockVector& locks);
+// Removes the selected locks of the first record that has any, which works on a full pool. Returns
+// false if there is none.
+Result<bool> remove_first_locks(Context& context, InodeNumber inode,
+                                const std::function<bool(const LockEntry&)>& is_selected);
 
 inline uint64_t get_incarnation(const Context& context) {
   return context.host.get_pool_context().incarnation;
@@ -56,6 +60,8 @@ Result<void> check_not_broken(const Context& context, const OpenFile& file, cons
 // handle is being closed only if there is no other.
 Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockVector& locks,
                                                     const LockEntry& request);
+// Extends `lock` over the adjacent entries that its owner has set through other handles.
+LockEntry merge_owner_range(const LockVector& locks, LockEntry lock);
 // Applies a `request` that has no live conflict to `locks`, and breaks the conflicting locks of
 // expired hosts.
 Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,

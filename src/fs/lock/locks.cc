@@ -42,11 +42,35 @@ void defer_unlock(const OpenFile& file, const FileLock& lock, LockKind kind) {
       });
 }
 
+// For a release that would rewrite more lock records than a full pool allows in one transaction.
+Result<void> remove_locks_in_steps(
+    const OpenFile& file, const Caller& caller,
+    const std::function<bool(const Context&, const LockEntry&)>& is_selected) {
+  const auto remove_locks = [&](Context& context) {
+    return remove_first_locks(context, file.get_inode_number(),
+                              [&](const LockEntry& lock) { return is_selected(context, lock); });
+  };
+  while (TRY(file.volume.run(caller, Access::kCoordinate, remove_locks))) {
+  }
+  return {};
+}
+
 Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& caller,
                                                   const FileLock& lock, LockKind kind) {
-  auto conflict = file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
-    return try_set_lock(context, file, lock, kind);
-  });
+  const auto run_request = [&] {
+    return file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
+      return try_set_lock(context, file, lock, kind);
+    });
+  };
+  const auto is_in_range = [&](const Context& context, const LockEntry& entry) {
+    const LockEntry request = make_lock_entry(context, file, lock, kind);
+    return is_held_by_requester(entry, request) && entry.first_byte >= request.first_byte &&
+           entry.last_byte <= request.last_byte;
+  };
+  auto conflict = run_request();
+  if (!conflict && conflict.error().code == ENOSPC && lock.type == LockType::kUnlock) {
+    conflict = remove_locks_in_steps(file, caller, is_in_range).and_then(run_request);
+  }
   if (!conflict && conflict.error().is_outage && lock.type == LockType::kUnlock) {
     defer_unlock(file, lock, kind);
   }
@@ -109,6 +133,11 @@ Result<void> release_handle_locks(OpenFile& file) {
     return store_locks(context, set, locks);
   };
   Result<void> result = file.volume.run({}, Access::kCoordinate, release);
+  if (!result && result.error().code == ENOSPC) {
+    result = remove_locks_in_steps(file, {}, [&](const Context&, const LockEntry& lock) {
+      return is_set_through(lock, file);
+    });
+  }
   if (result || !result.error().is_outage) return result;
   file.volume.defer_transaction(
       fmt::format("release the locks of handle {}", file.handle_number.load()), release);
@@ -159,8 +188,10 @@ Result<std::optional<FileLock>> File::find_conflicting_lock(const Caller& caller
   uint64_t incarnation = 0;
   const auto find_conflict = [&](Context& context) -> Result<std::optional<LockEntry>> {
     incarnation = get_incarnation(context);
-    return find_live_conflict(context, TRY(load_locks(context, state_->get_inode_number())).locks,
-                              make_lock_entry(context, *state_, lock, get_lock_kind(lock)));
+    const LockSet set = TRY(load_locks(context, state_->get_inode_number()));
+    const auto conflict = TRY(find_live_conflict(
+        context, set.locks, make_lock_entry(context, *state_, lock, get_lock_kind(lock))));
+    return conflict ? std::optional(merge_owner_range(set.locks, *conflict)) : std::nullopt;
   };
   const std::optional<LockEntry> conflict = TRY(find_lasting_conflict(
       *state_, caller, [&] { return state_->volume.run(caller, Access::kRead, find_conflict); }));

@@ -190,6 +190,24 @@ TEST_P(LockTest, BrokenLockFailsItsHandleWithIoError) {
   EXPECT_EQ(REQUIRE(second_.read_file("file")), "content");
 }
 
+TEST_P(LockTest, BrokenLockFailsEachHandleThatHasSetAPartOfIt) {
+  // The second request extends, repeats or converts the first.
+  for (const FileLock& lock :
+       {make_lock(kShared, 4, 7), make_lock(kShared), make_lock(kExclusive)}) {
+    File earlier = open_file(second_);
+    File later = open_file(second_);
+    ASSERT_OK(try_lock(earlier, make_lock(kShared, 0, 3)));
+    ASSERT_OK(try_lock(later, lock));
+    File breaker = open_file(first_);
+    const auto merged = REQUIRE(breaker.find_conflicting_lock({}, make_lock(kExclusive, 0, 0)));
+    EXPECT_EQ(merged.value_or(FileLock{.last_byte = 0}).last_byte, lock.last_byte);
+    expire_second_host();
+    ASSERT_OK(try_lock(breaker, make_lock(kExclusive)));
+    EXPECT_ERRNO(write_string(earlier, 0, "late"), EIO);
+    EXPECT_ERRNO(write_string(later, 0, "late"), EIO);
+  }
+}
+
 TEST_P(LockTest, LockThatPrecedesTheFirstHeartbeatAfterAnExpiryIsNotBroken) {
   File resumed = open_file(second_);
   File contender = open_file(first_);

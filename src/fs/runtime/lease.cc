@@ -1,0 +1,22 @@
+#include "fs/runtime/lease.h"
+
+#include "host/host_table.h"
+
+namespace poolfs {
+
+Result<void> renew_expired_lease(Context& context) {
+  const HostIndex index = context.host.get_index();
+  PoolContext& pool_context = context.host.get_pool_context();
+  const Word word = TRY(context.txn.load_original(context.layout.get_host_word(index)));
+  const auto record = HostRecord::decode(word.value);
+  if (record.state != HostState::kExpired || record.incarnation != pool_context.incarnation)
+    return {};
+  pool_context.has_seen_expiry = true;
+  TRY(change_host_state(context.txn.get_connection(), index, word, HostState::kLive));
+  // The validation fails, and so replaces a remote host's cached copy of `word`. Otherwise the next
+  // attempt would find the expired record again.
+  TRY(context.txn.validate());
+  return request_retry(RetryReason::kConflict);
+}
+
+}  // namespace poolfs
