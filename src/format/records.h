@@ -113,8 +113,9 @@ struct InodeRecord {
   uint32_t block_count = 0;
   uint32_t checksum = 0;
   InodeNumber parent{};  // Of a directory. Of a regular file, Attributes::publish_directory.
-  uint64_t device = 0;   // Of a device. Of a directory, its DirectoryLabel.
-  Origin origin{};       // Stored only if it is known, so that an older record never grows (R8).
+  // Of a device. Of a directory, its DirectoryLabel. Of a regular file, has_reserved_overwrites().
+  uint64_t device = 0;
+  Origin origin{};  // Stored only if it is known, so that an older record never grows (R8).
 
   size_t get_stored_size() const {
     return kind == RecordKind::kInodeWithOrigin ? sizeof(InodeRecord)
@@ -130,6 +131,9 @@ struct InodeRecord {
   }
   void set_label(const DirectoryLabel& label) { device = std::bit_cast<uint64_t>(label); }
   bool is_independent() const { return get_label().is_independent != 0; }
+  // True once fallocate has covered a written block, whose overwrite then needs the spare blocks.
+  bool has_reserved_overwrites() const { return S_ISREG(mode) && device != 0; }
+  void set_reserved_overwrites(bool is_set) { device = is_set ? 1 : 0; }
   bool has_flag(InodeFlag flag) const { return (flags & flag) != 0; }
   void set_flag(InodeFlag flag, bool is_set = true) {
     flags = static_cast<uint8_t>(is_set ? flags | flag : flags & ~flag);

@@ -141,8 +141,14 @@ Result<void> write_nodes(Context& context, const Inode& inode, Node entries, Ext
     const size_t start = entries.size() * index / node_count;
     const Node node = entries.subspan(start, entries.size() * (index + 1) / node_count - start);
     const auto bytes = context.txn.build_record({std::as_bytes(node)});
-    const RecordReference reference =
-        TRY(context.get_allocator().write_record(bytes, context.priority));
+    Allocator& allocator = context.get_allocator();
+    // A small node takes a block if no record is free, since a file's spare blocks supply no
+    // record.
+    const bool uses_record =
+        Allocator::get_record_heap(bytes.size()) == Heap::kRecord &&
+        (context.priority == Priority::kEmergency || TRY(allocator.try_require(Heap::kRecord, 1)));
+    const RecordReference reference = TRY(
+        allocator.write_record(bytes, context.priority, uses_record ? Heap::kRecord : Heap::kData));
     // The next write probably changes the last of these nodes.
     if (index + 1 == node_count && inode.is_in_overlay()) {
       context.txn.cache_copy(get_inode_slot(context.layout, inode),

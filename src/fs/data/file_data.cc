@@ -245,6 +245,7 @@ Result<void> resize_data(Context& context, Inode& inode, uint64_t size) {
     TRY(invalidate_overwrite_guard(context, inode));
   inode.record.size = size;
   if (is_growing) return {};
+  if (size == 0) inode.record.set_reserved_overwrites(false);
   context.priority = Priority::kEmergency;
   return trim_excess_blocks(context, inode);
 }

@@ -71,7 +71,7 @@ Result<size_t> File::read_mapped_range(const Caller& caller, uint64_t offset,
   };
   const size_t size = TRY(state_->volume.run(caller, Access::kRead, read_and_check));
   if (unreserved_blocks.first == unreserved_blocks.end) return size;
-  BlockReserver reserver(*state_, caller);
+  BlockReserver reserver(*state_, caller, ReservationLifetime::kMapping);
   const Result<void> result = reserver.reserve_range(unreserved_blocks);
   if (result) reserver.keep_blocks();
   // The mapping of an immutable file needs no blocks, and must still serve loads.

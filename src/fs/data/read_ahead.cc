@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "pool/protocol/wire_format.h"
+#include "poolfs/abort_scope.h"
 
 namespace poolfs {
 namespace {
@@ -61,7 +62,12 @@ Result<size_t> ReadAhead::read_prefix(uint64_t offset, std::span<std::byte> outp
     Fetcher* fetcher = find_fetcher(offset + total_size);
     if (fetcher == nullptr) break;
     if (fetcher->is_fetching()) {
-      if (!fetcher->state_changed.wait(lock, stop_token, [&] { return !fetcher->is_fetching(); })) {
+      std::stop_source stop_source;
+      const auto request_stop = [&] { stop_source.request_stop(); };
+      const std::stop_callback on_stop(stop_token, request_stop);
+      const std::stop_callback on_abort(AbortScope::get_current_token(), request_stop);
+      if (!fetcher->state_changed.wait(lock, stop_source.get_token(),
+                                       [&] { return !fetcher->is_fetching(); })) {
         return make_error(EINTR);
       }
       // Only a reader that has waited gets the error. A later one tries again by itself.

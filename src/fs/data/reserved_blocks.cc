@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/data/file_data.h"
+#include "fs/lock/lock_set.h"
 #include "fs/lock/locks.h"
 #include "fs/reclaim/reclaim.h"
 
@@ -28,15 +29,6 @@ BlockRange get_spare_range(const Layout& layout, uint64_t block_count) {
   return {kSpareBlocks.first, kSpareBlocks.first + kMinSpareBlockCount + node_count};
 }
 
-void append_range(std::vector<BlockRange>& ranges, BlockRange range) {
-  if (range.first == range.end) return;
-  if (!ranges.empty() && ranges.back().end == range.first) {
-    ranges.back().end = range.end;
-  } else {
-    ranges.push_back(range);
-  }
-}
-
 Result<void> copy_base_blocks(Context& context, Inode& inode, BlockRange range) {
   const uint64_t offset = range.first * kBlockSize;
   const auto bytes = context.txn.allocate_bytes((range.end - range.first) * kBlockSize);
@@ -56,17 +48,29 @@ Result<void> map_unwritten_blocks(Context& context, Inode& inode, BlockRange ran
   return replace_extents(context, inode, range, extents);
 }
 
-// Handles the first hole or base image extent of `range`, as far as `max_count` blocks go. Returns
-// the blocks that it reserved. The range continues at their end, also if there are none.
-Result<BlockRange> reserve_first_hole(Context& context, Inode& inode, BlockRange range,
-                                      uint64_t max_count) {
+struct ReservationStep {
+  // The base image extent that was copied, or with `target` 0 the hole that was filled. The range
+  // continues at its end, also if it is empty.
+  Extent replaced;
+  bool has_skipped_unwritten_blocks = false;
+  bool has_written_blocks = false;  // Skipped or copied.
+};
+
+// Handles the first hole or base image extent of `range`, as far as `max_count` blocks go. The
+// caller stores the inode.
+Result<ReservationStep> reserve_first_hole(Context& context, Inode& inode, BlockRange range,
+                                           uint64_t max_count) {
   if (inode.record.has_flag(kHasExcessBlocks)) {
     return context.request_retry_action(RetryAction::kTrimExcessBlocks, inode.record.number);
   }
+  ReservationStep step;
   uint64_t block = range.first;
   for (int count = 0; count < kMaxSkippedExtentCount && block < range.end; ++count) {
     const auto extent = TRY(find_next_extent(context, inode, block));
     const bool is_hole = !extent || extent->first_block > block;
+    if (!is_hole) {
+      (extent->is_unwritten() ? step.has_skipped_unwritten_blocks : step.has_written_blocks) = true;
+    }
     if (!is_hole && find_data_unit(context.layout, *extent)) {
       block = extent->get_end_block();
       continue;
@@ -75,17 +79,19 @@ Result<BlockRange> reserve_first_hole(Context& context, Inode& inode, BlockRange
     if (extent) end = std::min(end, is_hole ? extent->first_block : extent->get_end_block());
     TRY(is_hole ? map_unwritten_blocks(context, inode, {block, end})
                 : copy_base_blocks(context, inode, {block, end}));
-    TRY(store_inode(context, inode));
-    return BlockRange{is_hole ? block : end, end};
+    step.replaced.block_count = end - block;
+    if (!is_hole)
+      step.replaced.target = extent->target + (block - extent->first_block) * kBlockSize;
+    break;
   }
-  return BlockRange{block, block};
+  step.replaced.first_block = block;
+  return step;
 }
 
 // Frees up to `max_count` blocks of the last unwritten extent in `range`, and returns them.
-Result<BlockRange> free_unwritten_blocks(Context& context, InodeNumber number, BlockRange range,
+Result<BlockRange> free_unwritten_blocks(Context& context, Inode& inode, BlockRange range,
                                          uint64_t max_count) {
   context.priority = Priority::kEmergency;
-  Inode inode = TRY(load_unrecovered_inode(context, number));
   const ExtentVector extents = TRY(find_extents(context, inode, range));
   const auto extent =
       std::find_if(extents.rbegin(), extents.rend(), std::mem_fn(&Extent::is_unwritten));
@@ -98,16 +104,15 @@ Result<BlockRange> free_unwritten_blocks(Context& context, InodeNumber number, B
   return freed;
 }
 
-// Frees every unwritten block of `range`.
-Result<void> free_range(Volume& volume, InodeNumber number, BlockRange range) {
-  for (uint64_t first = range.first; first < range.end;) {
-    const BlockRange window{first, std::min(range.end, first + kBlocksPerTransaction)};
-    const BlockRange freed = TRY(volume.run({}, Access::kWrite, [&](Context& context) {
-      return free_unwritten_blocks(context, number, window, kBlocksPerTransaction);
-    }));
-    if (freed.first <= window.first) first = window.end;
-  }
-  return {};
+// A page fault accepts reserved blocks without a commit, so the mapping lock stands for it. Makes
+// the commit conflict with a new mapping lock.
+Result<bool> is_mapped_by_other_handle(Context& context, const OpenFile& file) {
+  const LockSet set = TRY(load_locks(context, file.get_inode_number()));
+  TRY(add_entry_to_write_set(context.txn, set.entries.front()));
+  return std::ranges::any_of(
+      TRY(select_unabandoned_locks(context, set)), [&](const LockEntry& lock) {
+        return lock.kind == LockKind::kMapping && !is_set_through(lock, file);
+      });
 }
 
 // Moves a file's reserved blocks into the reservation of one worker, where no other host can take
@@ -142,10 +147,12 @@ class BlockLoan {
   Result<uint64_t> borrow_blocks(BlockRange range, uint64_t max_count) {
     uint64_t count = 0;
     while (count < max_count) {
-      const BlockRange freed = TRY(file_.volume.run_reclamation(writer_, {}, [&](Context& context) {
-        return free_unwritten_blocks(context, file_.get_inode_number(), range,
+      const auto free_blocks = [&](Context& context) -> Result<BlockRange> {
+        Inode inode = TRY(load_unrecovered_inode(context, file_.get_inode_number()));
+        return free_unwritten_blocks(context, inode, range,
                                      std::min(max_count - count, kBlocksPerTransaction));
-      }));
+      };
+      const BlockRange freed = TRY(file_.volume.run_reclamation(writer_, {}, free_blocks));
       if (freed.first == freed.end) break;
       borrowed_ranges_.push_back(freed);
       count += freed.end - freed.first;
@@ -161,7 +168,10 @@ class BlockLoan {
       const uint64_t count = context.get_allocator().count_available_units(Heap::kData);
       if (count == 0) return BlockRange{range.end, range.end};
       Inode inode = TRY(load_unrecovered_inode(context, file_.get_inode_number()));
-      return reserve_first_hole(context, inode, range, std::min(count, max_count));
+      const Extent hole =
+          TRY(reserve_first_hole(context, inode, range, std::min(count, max_count))).replaced;
+      if (hole.block_count > 0) TRY(store_inode(context, inode));
+      return BlockRange{hole.first_block, hole.get_end_block()};
     };
     while (range.first < range.end && max_count > 0) {
       const BlockRange returned = TRY(file_.volume.run_reclamation(writer_, {}, reserve_next_hole));
@@ -178,6 +188,7 @@ class BlockLoan {
 
 struct BlockCoverage {
   bool is_complete = false;  // Every block is a data block of the file.
+  uint64_t data_count = 0;
   uint64_t unwritten_count = 0;
 };
 
@@ -190,16 +201,48 @@ Result<BlockCoverage> get_coverage(Context& context, const Inode& inode, BlockRa
     if (find_data_unit(context.layout, extent)) total_count += count;
     if (extent.is_unwritten()) unwritten_count += count;
   }
-  return BlockCoverage{total_count == range.end - range.first, unwritten_count};
+  return BlockCoverage{total_count == range.end - range.first, total_count, unwritten_count};
+}
+
+// Returns the spare blocks that no write needs.
+Result<BlockRange> find_surplus_blocks(Context& context, const Inode& inode) {
+  if (TRY(find_mapping_host(context, inode.record.number))) return BlockRange{};
+  const BlockCoverage coverage = TRY(get_coverage(context, inode, {0, kSpareBlocks.first}));
+  const uint64_t reserved_count =
+      inode.record.has_reserved_overwrites() && !inode.record.is_immutable()
+          ? coverage.data_count
+          : coverage.unwritten_count;
+  const auto leaf = TRY(load_last_leaf(context, inode));
+  const uint64_t end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
+  if (reserved_count == 0) return BlockRange{kSpareBlocks.first, end_block};
+  return BlockRange{get_spare_range(context.layout, reserved_count).end, end_block};
 }
 
 }  // namespace
 
 BlockReserver::~BlockReserver() {
   // An error is ignored: the file then keeps the blocks until it is truncated or freed.
-  for (const BlockRange range : reserved_ranges_) {
-    std::ignore = free_range(file_.volume, file_.get_inode_number(), range);
+  std::ignore = restore_extents();
+}
+
+Result<void> BlockReserver::restore_extents() {
+  for (; !replaced_extents_.empty(); replaced_extents_.pop_back()) {
+    const Extent& extent = replaced_extents_.back();
+    const auto restore_extent = [&](Context& context) -> Result<uint64_t> {
+      context.priority = Priority::kEmergency;
+      Inode inode = TRY(load_unrecovered_inode(context, file_.get_inode_number()));
+      if (inode.content_version != content_version_ ||
+          TRY(is_mapped_by_other_handle(context, file_))) {
+        return make_error(EBUSY);
+      }
+      TRY(replace_extents(context, inode, {extent.first_block, extent.get_end_block()},
+                          std::span(&extent, extent.target != 0 ? 1 : 0)));
+      TRY(store_inode(context, inode));
+      return inode.content_version;
+    };
+    content_version_ = TRY(file_.volume.run({}, Access::kWrite, restore_extent));
   }
+  return {};
 }
 
 Result<void> BlockReserver::reserve_range(BlockRange range) {
@@ -208,7 +251,7 @@ Result<void> BlockReserver::reserve_range(BlockRange range) {
   const BlockRange spare = get_spare_range(file_.volume.get_layout(), total_count - spare_count);
   // If this call has reserved no block, any remaining spare block suffices: the missing ones have
   // become the extent nodes that they were reserved for.
-  const uint64_t required_count = reserved_ranges_.empty() ? 1 : spare.end - spare.first;
+  const uint64_t required_count = has_added_blocks_ ? spare.end - spare.first : 1;
   if (file_.has_reserved_blocks && spare_count >= required_count) return {};
   TRY(fill_holes(spare));
   file_.has_reserved_blocks = true;
@@ -220,9 +263,8 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
   Volume& volume = file_.volume;
   const uint64_t missing_count =
       TRY(volume.run(caller_, Access::kRead, [&](Context& context) -> Result<uint64_t> {
-        const uint64_t count = range.end - range.first;
-        return count -
-               std::min<uint64_t>(count, TRY(load_mutable_file(context, file_)).record.block_count);
+        const Inode inode = TRY(load_mutable_file(context, file_));
+        return range.end - range.first - TRY(get_coverage(context, inode, range)).data_count;
       }));
   const auto has_free_space = [&]() -> Result<bool> {
     const Usage usage =
@@ -242,19 +284,30 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
   Inode inode;
   uint64_t old_version = 0;
   uint64_t end_block = 0;
-  const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
+  const auto reserve_next_hole = [&](Context& context) -> Result<Extent> {
     inode = TRY(load_mutable_file(context, file_));
     old_version = inode.content_version;
-    const BlockRange reserved =
+    const ReservationStep step =
         TRY(reserve_first_hole(context, inode, range, kBlocksPerTransaction));
+    const bool reserves_overwrites = lifetime_ == ReservationLifetime::kFile &&
+                                     step.has_written_blocks &&
+                                     !inode.record.has_reserved_overwrites();
+    if (reserves_overwrites) inode.record.set_reserved_overwrites(true);
+    // Skipped blocks may be those of a call that has yet to fail. The new content version keeps it
+    // from freeing them.
+    if (step.replaced.block_count > 0 || step.has_skipped_unwritten_blocks || reserves_overwrites) {
+      TRY(store_inode(context, inode));
+    }
     const auto leaf = TRY(load_last_leaf(context, inode));
     end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
-    return reserved;
+    return step.replaced;
   };
   while (range.first < range.end) {
-    const BlockRange reserved = TRY(file_.volume.run(caller_, Access::kWrite, reserve_next_hole));
-    append_range(reserved_ranges_, reserved);
-    range.first = reserved.end;
+    const Extent replaced = TRY(file_.volume.run(caller_, Access::kWrite, reserve_next_hole));
+    if (std::exchange(content_version_, inode.content_version) != old_version) keep_blocks();
+    if (replaced.block_count > 0) replaced_extents_.push_back(replaced);
+    has_added_blocks_ = has_added_blocks_ || replaced.block_count > 0;
+    range.first = replaced.get_end_block();
     file_.advance_version({old_version, inode.content_version});
   }
   const uint64_t total_count = inode.record.block_count;
@@ -338,18 +391,27 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
 }
 
 Result<void> trim_spare_blocks(Volume& volume, InodeNumber number) {
-  const BlockRange surplus =
-      TRY(volume.run({}, Access::kRead, [&](Context& context) -> Result<BlockRange> {
-        if (TRY(find_mapping_host(context, number))) return BlockRange{};
-        const Inode inode = TRY(load_inode(context, number));
-        const uint64_t unwritten_count =
-            TRY(get_coverage(context, inode, {0, kSpareBlocks.first})).unwritten_count;
-        const auto leaf = TRY(load_last_leaf(context, inode));
-        const uint64_t end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
-        if (unwritten_count == 0) return BlockRange{kSpareBlocks.first, end_block};
-        return BlockRange{get_spare_range(context.layout, unwritten_count).end, end_block};
-      }));
-  return free_range(volume, number, surplus);
+  struct Surplus {
+    BlockRange blocks;
+    std::optional<uint64_t> content_version{};  // At which `blocks` was determined.
+  };
+  Surplus surplus;
+  const auto trim_last_extent = [&](Context& context) -> Result<Surplus> {
+    Inode inode = TRY(load_inode(context, number));
+    const BlockRange blocks = inode.content_version == surplus.content_version
+                                  ? surplus.blocks
+                                  : TRY(find_surplus_blocks(context, inode));
+    if (blocks.first >= blocks.end) return Surplus{};
+    if (!context.txn.get_worker()) return context.request_retry_action(RetryAction::kBorrowWriter);
+    const BlockRange window{std::max(blocks.first, blocks.end - kBlocksPerTransaction), blocks.end};
+    const BlockRange freed =
+        TRY(free_unwritten_blocks(context, inode, window, kBlocksPerTransaction));
+    return Surplus{{blocks.first, std::max(freed.first, window.first)}, inode.content_version};
+  };
+  do {
+    surplus = TRY(volume.run({}, Access::kRead, trim_last_extent));
+  } while (surplus.blocks.first < surplus.blocks.end);
+  return {};
 }
 
 }  // namespace poolfs

@@ -18,17 +18,22 @@ namespace poolfs {
 // A file's spare blocks let a full pool overwrite this many blocks at once.
 inline constexpr uint64_t kOverwriteBlockCount = 8;
 
-// Reserves blocks in several transactions. Destruction frees them, unless keep_blocks() was called.
+// How long the overwrite of a written block stays reserved. An unwritten block always stays so.
+enum class ReservationLifetime { kMapping, kFile };
+
+// Reserves blocks in several transactions. Destruction frees them, unless keep_blocks() was called
+// or another call may rely on them: the file has changed since, or another handle has mapped it.
 class BlockReserver {
  public:
-  BlockReserver(OpenFile& file, const Caller& caller) : file_(file), caller_(caller) {}
+  BlockReserver(OpenFile& file, const Caller& caller, ReservationLifetime lifetime)
+      : file_(file), caller_(caller), lifetime_(lifetime) {}
   BlockReserver(const BlockReserver&) = delete;
   BlockReserver& operator=(const BlockReserver&) = delete;
   ~BlockReserver();
 
   // Reserves the holes of `range` and the spare blocks, and copies its base image blocks.
   Result<void> reserve_range(BlockRange range);
-  void keep_blocks() { reserved_ranges_.clear(); }
+  void keep_blocks() { replaced_extents_.clear(); }
 
  private:
   struct BlockCounts {
@@ -39,10 +44,14 @@ class BlockReserver {
   Result<void> check_free_space(BlockRange range);
   // Returns the file's blocks as they are afterwards.
   Result<BlockCounts> fill_holes(BlockRange range);
+  Result<void> restore_extents();
 
   OpenFile& file_;
   const Caller& caller_;
-  std::vector<BlockRange> reserved_ranges_;
+  const ReservationLifetime lifetime_;
+  std::vector<Extent> replaced_extents_;  // Of the base image, or holes with `target` 0.
+  uint64_t content_version_ = 0;          // After this object's latest transaction.
+  bool has_added_blocks_ = false;
 };
 
 // True if the write-back of `range` needs no BlockReserver.
@@ -77,7 +86,7 @@ Result<size_t> run_write(OpenFile& file, const Caller& caller, const Body& body)
   }
 }
 
-// Frees the spare blocks that the file's unwritten blocks do not need, unless it is mapped.
+// Frees the spare blocks that the file's reserved blocks do not need, unless it is mapped.
 Result<void> trim_spare_blocks(Volume& volume, InodeNumber number);
 
 }  // namespace poolfs

@@ -51,7 +51,9 @@ Result<size_t> read_immutable_part(OpenFile& file, const Caller& caller, uint64_
           return read_part(file, {.stop_token = token}, chunk_offset, chunk);
         });
   });
-  const size_t count = TRY(file.read_ahead->read_prefix(offset, buffer, caller.stop_token));
+  const Result<size_t> prefix = file.read_ahead->read_prefix(offset, buffer, caller.stop_token);
+  if (!prefix) return translate_error(prefix.error(), caller.stop_token);
+  const size_t count = *prefix;
   const uint64_t end = offset + count;
   // Return if read-ahead has served the whole request. A read of an empty file goes on to
   // read_part(), which sets its access time.
@@ -87,17 +89,25 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
   });
 }
 
+// Only the first transaction takes space, so a refusal leaves the file unchanged. It splits the
+// extent at `offset`, and zeroes the partial blocks at both ends. The later ones only free blocks.
 Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, uint64_t end) {
-  while (offset < end) {
+  const uint64_t last_block_offset = end / kBlockSize * kBlockSize;
+  for (bool is_first = true; is_first || offset < last_block_offset; is_first = false) {
     VersionChange change;
     offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
+      if (!is_first) context.priority = Priority::kEmergency;
       Inode inode = TRY(load_mutable_file(context, file));
       // If another host has the file mapped for writing, it may have pages of this range whose
       // write-back relies on their blocks. So the blocks stay reserved.
       const auto claimer = TRY(find_mapping_host(context, file.get_inode_number()));
-      const bool is_mapped_elsewhere = claimer && *claimer != context.host.get_index();
-      const uint64_t next_offset = TRY(punch_hole(
-          context, inode, offset, end, is_mapped_elsewhere ? OldBlocks::kKeep : OldBlocks::kFree));
+      const OldBlocks old_blocks =
+          claimer && *claimer != context.host.get_index() ? OldBlocks::kKeep : OldBlocks::kFree;
+      const uint64_t next_offset =
+          TRY(punch_hole(context, inode, offset, is_first ? end : last_block_offset, old_blocks));
+      if (is_first && next_offset < end && last_block_offset < end) {
+        TRY(punch_hole(context, inode, last_block_offset, end, old_blocks));
+      }
       change = TRY(store_changed_inode(context, inode));
       return next_offset;
     }));
@@ -163,7 +173,7 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   if (length > kMaxFileSize || offset > kMaxFileSize - length) return make_error(EFBIG);
   const uint64_t end = offset + length;
   if (is_punch) return punch_range(*state_, caller, offset, end);
-  BlockReserver reserver(*state_, caller);
+  BlockReserver reserver(*state_, caller, ReservationLifetime::kFile);
   TRY(reserver.reserve_range(get_block_range(offset, end)));
   VersionChange change;
   TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {

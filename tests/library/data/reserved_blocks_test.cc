@@ -149,6 +149,81 @@ TEST_P(ReservedBlocksTest, RefusedAllocationChangesNothing) {
   }
 }
 
+TEST_P(ReservedBlocksTest, RefusedAllocationKeepsNoCopyOfBaseBlocks) {
+  File file = REQUIRE(first_.open("base_file", O_RDWR));
+  const auto count_free_blocks = [this] {
+    REQUIRE(first_->reclaim_space());
+    REQUIRE(second_->reclaim_space());
+    const Usage usage = REQUIRE(first_->get_space_usage({})).data_blocks;
+    return usage.capacity - usage.used;
+  };
+  // The first count passes the estimate of the free space, and fails at the spare blocks.
+  for (const uint64_t free_count : {kBlockCount + 4, kBlockCount / 2}) {
+    while (count_free_blocks() > free_count) {
+      const uint64_t count = std::min<uint64_t>(count_free_blocks() - free_count, 128);
+      REQUIRE(append_string(*filler_, std::string(count * kBlockSize, 'f')));
+    }
+    const uint64_t old_count = count_free_blocks();
+    EXPECT_ERRNO(file.allocate({}, 0, 0, kSize), ENOSPC);
+    EXPECT_EQ(count_free_blocks(), old_count);
+    EXPECT_TRUE(REQUIRE(second_.read_file("base_file")) == generate_content(9, kSize));
+  }
+}
+
+TEST_P(ReservedBlocksTest, AllocatedWrittenBlocksStayReservedAfterClose) {
+  const std::string content = generate_content(1, 64 * kBlockSize);
+  ASSERT_OK(write_string(*file_, 0, content));
+  ASSERT_OK(file_->allocate({}, 0, 0, content.size()));
+  file_.reset();
+  ASSERT_OK(first_.set_attributes("file", {.size = content.size()}));
+  file_ = REQUIRE(first_.open("file", O_RDWR));
+  for (uint64_t offset = 0; offset < content.size(); offset += 2 * kBlockSize) {
+    fill_pool();
+    ASSERT_OK(write_string(*file_, offset, "new"));
+  }
+  EXPECT_EQ(REQUIRE(second_.get_attributes("file")).device, 0);
+}
+
+TEST_P(ReservedBlocksTest, HoleIsPunchedWholeOrNotAtAll) {
+  constexpr uint64_t kHoleSize = 3 * kMaxAtomicWriteSize + 100;
+  File file = REQUIRE(first_.open("base_file", O_RDWR));
+  std::string expected = generate_content(9, kSize);
+  fill_pool();
+  for (int index = 0; first_.write_file(fmt::format("block{}", index), "x"); ++index) {
+  }
+  EXPECT_ERRNO(file.allocate({}, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, 0, kHoleSize), ENOSPC);
+  EXPECT_TRUE(REQUIRE(second_.read_file("base_file")) == expected);
+  ASSERT_OK(filler_->set_attributes({}, {.size = 0}));
+  REQUIRE(second_->reclaim_space());
+  ASSERT_OK(file.allocate({}, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, 50, kHoleSize));
+  expected.replace(50, kHoleSize, kHoleSize, '\0');
+  EXPECT_TRUE(REQUIRE(second_.read_file("base_file")) == expected);
+}
+
+TEST_P(ReservedBlocksTest, UnlocksOfManyRangesSucceedOnAFullPool) {
+  constexpr uint64_t kRangeCount = 1000;
+  File other = REQUIRE(first_.open("file", O_RDWR));
+  const auto make_lock = [](LockType type, uint64_t byte, uint64_t owner) {
+    return FileLock{.type = type, .owner = owner, .first_byte = byte, .last_byte = byte};
+  };
+  // The ranges of three owners alternate, so each has some in every lock record.
+  std::optional<File> closed = REQUIRE(first_.open("file", O_RDWR));
+  for (uint64_t byte = 0; byte < 2 * kRangeCount; ++byte) {
+    File& file = byte % 3 == 0 ? *file_ : byte % 3 == 1 ? other : *closed;
+    REQUIRE(file.set_lock({}, make_lock(LockType::kExclusive, byte, byte % 3), false));
+  }
+  fill_pool();
+  ASSERT_OK(file_->set_lock({}, make_lock(LockType::kUnlock, 0, 0), false));
+  ASSERT_OK(other.set_lock({}, {.type = LockType::kUnlock, .owner = 1}, false));
+  closed.reset();
+  File observer = REQUIRE(second_.open("file", O_RDWR));
+  for (uint64_t byte = 0; byte < 2 * kRangeCount; byte += 7) {
+    const auto lock =
+        REQUIRE(observer.find_conflicting_lock({}, make_lock(LockType::kShared, byte, 9)));
+    ASSERT_EQ(lock.has_value(), byte % 3 == 0 && byte > 0) << "byte " << byte;
+  }
+}
+
 TEST_P(ReservedBlocksTest, WrittenFileKeepsNoSpareBlockAfterClose) {
   ASSERT_OK(file_->allocate({}, 0, 0, 3 * kBlockSize));
   ASSERT_OK(write_string(*file_, 0, generate_content(1, 3 * kBlockSize)));
