@@ -81,6 +81,10 @@ class File {
   // Gives a file of create_unnamed_file() its first name, as if it were renamed there.
   Result<InodeNumber> publish(const Caller& caller, InodeNumber parent, std::string_view name,
                               PublishCondition condition = {});
+  // The same for a `path` below `start`, in one atomic step. Its directory must be in a cache tree
+  // (EXDEV).
+  Result<InodeNumber> publish_entry(const Caller& caller, InodeNumber start, std::string_view path,
+                                    PublishCondition condition = {});
 
   // Sets or clears O_NOATIME for later reads, as fcntl(2) can.
   void set_no_access_time(bool is_set);

@@ -65,6 +65,69 @@ TEST_P(PublishRaceTest, LoserOfAMoveAndAnInsertionCommits) {
   EXPECT_EQ(skipped_count, 0);
 }
 
+// The renamer may have derived its file from the one that it replaces.
+TEST_P(PublishRaceTest, LoserOfAConditionalRenameCommits) {
+  const int skipped_count = explore_publication([](Scenario& scenario) {
+    Operation rename = make_rename(scenario.empty_directory, "n1", scenario.empty_directory, "n0");
+    rename.has_rename_condition = true;
+    scenario.execute_checked(scenario.survivor, rename);
+  });
+  EXPECT_EQ(skipped_count, 0);
+}
+
+// Pauses a publication of n6/n2/n0 at each access. If the name is absent after `change_path`, which
+// makes that path unusable, the publication must fail.
+void explore_path_change(bool is_remote,
+                         const std::function<Result<void>(FileSystem&, Scenario&)>& change_path) {
+  int refused_count = 0;
+  bool is_paused = true;
+  for (uint64_t access_index = 0; is_paused; ++access_index) {
+    Scenario scenario(is_remote);
+    FileSystem& survivor = *scenario.survivor_host.file_system;
+    ASSERT_TRUE(survivor.create_cache_tree({}, scenario.empty_directory, {}));
+    ASSERT_TRUE(survivor.set_attributes({}, kRootInode, {.mode = 0777}));
+    for (const InodeNumber directory : {scenario.first_directory, scenario.empty_directory}) {
+      ASSERT_TRUE(survivor.set_attributes({}, directory, {.mode = 0777}));
+    }
+    Result<InodeNumber> publication;
+    const auto publish = [&] {
+      publication = scenario.victim_host.file_system->publish_entry({.uid = 7, .gid = 7},
+                                                                    kRootInode, "n6/n2/n0", {});
+    };
+    is_paused = scenario.run_victim([&](Scenario&) { return publish; }, access_index,
+                                    [&] { scenario.victim_host.process.pause(); });
+    bool was_published = false;
+    scenario.run_as_survivor([&] {
+      EXPECT_TRUE(change_path(survivor, scenario));
+      was_published = survivor.lookup({}, scenario.empty_directory, "n0").has_value();
+    });
+    scenario.victim_host.process.resume();
+    scenario.cluster.run_fibers();
+    ASSERT_EQ(publication.has_value(), was_published) << "pause before access " << access_index;
+    refused_count += publication ? 0 : 1;
+  }
+  EXPECT_GT(refused_count, 0);
+}
+
+TEST_P(PublishRaceTest, PublicationAndRenameOfItsDirectory) {
+  explore_path_change(GetParam(), [](FileSystem& host, Scenario& scenario) {
+    return host.rename({}, scenario.first_directory, "n2", scenario.first_directory, "n5");
+  });
+}
+
+TEST_P(PublishRaceTest, PublicationAndRenameOfAnAncestor) {
+  explore_path_change(GetParam(), [](FileSystem& host, Scenario&) {
+    return host.rename({}, kRootInode, "n6", kRootInode, "n9");
+  });
+}
+
+TEST_P(PublishRaceTest, PublicationAndChmodOfAnAncestor) {
+  explore_path_change(GetParam(), [](FileSystem& host, Scenario& scenario) -> Result<void> {
+    TRY(host.set_attributes({}, scenario.first_directory, {.mode = 0700}));
+    return {};
+  });
+}
+
 POOLFS_INSTANTIATE_RACE_TEST(PublishRaceTest);
 
 }  // namespace

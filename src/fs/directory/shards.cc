@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/checksums.h"
+#include "fs/directory/path_guards.h"
 #include "fs/inode/last_use.h"
 
 namespace poolfs {
@@ -201,6 +202,7 @@ Result<void> finish_invalidating(Context& context, Inode& directory) {
                                                      : context.txn.add_to_write_set(address));
   }
   TRY(context.txn.add_to_write_set(get_inode_word(context.layout, directory, kShardTableWord)));
+  TRY(invalidate_path_guards(context, directory.record.number));
   directory.record.set_flag(kInvalidating, false);
   directory.record.set_flag(kClearsShardTimes, false);
   return store_inode(context, directory);

@@ -1,14 +1,16 @@
 #pragma once
 
-#include "fs/inode/inode.h"
+#include "fs/directory/path_guards.h"
 
 namespace poolfs {
 
 // `entry_name` may be "." or "..".
 Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view entry_name);
 // Returns the directory of the last name of `path`, and that name. It is empty for `start` itself.
+// Appends each directory of the path, from `start` on, to `directories`.
 Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::string_view path,
-                                                       InodeNumber start = kRootInode);
+                                                       InodeNumber start = kRootInode,
+                                                       PathDirectories* directories = nullptr);
 // Returns the attributes in the record of `inode`. Only a sealed inode also gets its times, which
 // then need no pool access.
 Result<Attributes> get_lookup_attributes(Context& context, const Inode& inode);

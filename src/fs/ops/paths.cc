@@ -155,15 +155,18 @@ Result<Inode> find_regular_file(Context& context, std::string_view path, bool re
 }  // namespace
 
 Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::string_view path,
-                                                       InodeNumber start) {
+                                                       InodeNumber start,
+                                                       PathDirectories* directories) {
   TRY(check_name_count(path));
   Inode inode = TRY(load_directory(context, start));
-  std::string_view entry_name = take_name(path);
-  for (; !path.empty(); entry_name = take_name(path)) {
+  while (true) {
+    if (directories != nullptr)
+      directories->push_back({inode.record.number, inode.content_version});
+    const std::string_view entry_name = take_name(path);
+    if (path.empty()) return std::pair(inode, entry_name);
     inode = TRY(look_up_inode(context, inode.record.number, entry_name));
     if (!inode.is_directory()) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENOTDIR);
   }
-  return std::pair(inode, entry_name);
 }
 
 Result<ResolvedPaths> FileSystem::resolve_paths(const Caller& caller, const PathQuery& query) {

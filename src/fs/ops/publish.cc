@@ -59,17 +59,47 @@ namespace {
 // The content is staged first, so that a remote host sends it beside the lookup of the name.
 Result<InodeNumber> publish_content(Context& context, Inode& directory, std::string_view entry_name,
                                     uint32_t mode, std::span<const std::byte> content,
-                                    PublishCondition condition, OverwriteDetector* detector) {
+                                    PublishCondition condition, const PathDirectories& path = {},
+                                    OverwriteDetector* detector = nullptr) {
   Inode inode = TRY(make_child_inode(context, directory, S_IFREG | (mode & ALLPERMS)));
   if (!content.empty()) TRY(write_data(context, inode, 0, content, DataLifetime::kOperation));
   prefetch_new_inode(context, inode);
   Target target = TRY(find_target(context, directory, entry_name, condition));
   if (detector != nullptr && target.replaced &&
-      TRY(detector->is_overwritten(context, directory, target.name))) {
+      TRY(detector->is_overwritten(context, path, directory, target.name))) {
     return make_error(EALREADY);  // A success would commit the allocations.
   }
   mark_published_file(inode, directory);
   return bind_target(context, directory, target, inode);
+}
+
+// Storing the inode writes its table slot, so a reclaimer that has loaded it as an orphan
+// conflicts.
+Result<InodeNumber> publish_open_file(Context& context, OpenFile& file, Inode& directory,
+                                      std::string_view name, PublishCondition condition) {
+  Target target = TRY(find_target(context, directory, name, condition));
+  Inode inode = TRY(load_open_file(context, file));
+  TRY(add_first_link(context, inode));
+  TRY(store_last_use(context, inode));
+  mark_published_file(inode, directory);
+  return bind_target(context, directory, target, inode);
+}
+
+// Calls `publish` with the directories of `path`, the last of them and the last name, in one
+// transaction that commits only while the path is unchanged.
+template <typename Publish>
+Result<InodeNumber> publish_at_path(Volume& volume, const Caller& caller, InodeNumber start,
+                                    std::string_view path, const Publish& publish) {
+  return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+    PathDirectories directories;
+    auto [directory, name] = TRY(find_parent(context, path, start, &directories));
+    if (name.empty() || path.ends_with('/')) return make_error(EISDIR);
+    if (directory.record.cache_tree == 0) return make_error(EXDEV);
+    refresh_path_guards(context, directories);
+    const InodeNumber number = TRY(publish(context, directories, directory, name));
+    TRY(require_unchanged_path(context, directories));
+    return number;
+  });
 }
 
 }  // namespace
@@ -83,7 +113,7 @@ Result<InodeNumber> FileSystem::publish_file(const Caller& caller, InodeNumber p
   return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
     prefetch_creation(context, parent, name);
     Inode directory = TRY(load_directory(context, parent));
-    return publish_content(context, directory, name, mode, content, condition, nullptr);
+    return publish_content(context, directory, name, mode, content, condition);
   });
 }
 
@@ -95,14 +125,13 @@ Result<InodeNumber> FileSystem::publish_entry(const Caller& caller, InodeNumber 
   volume_->get_evictor().wait_while_throttled(caller.stop_token);
   OverwriteDetector detector;
   const bool may_skip_commit = condition.allows_missing && volume_->is_remote();
-  auto result = volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
-    auto [directory, name] = TRY(find_parent(context, path, start));
-    if (name.empty() || path.ends_with('/')) return make_error(EISDIR);
-    if (directory.record.cache_tree == 0) return make_error(EXDEV);
+  const auto publish = [&](Context& context, const PathDirectories& directories, Inode& directory,
+                           std::string_view name) {
     prefetch_creation(context, directory.record.number, name);
     return publish_content(context, directory, name, directory.record.mode & DEFFILEMODE, content,
-                           condition, may_skip_commit ? &detector : nullptr);
-  });
+                           condition, directories, may_skip_commit ? &detector : nullptr);
+  };
+  auto result = publish_at_path(*volume_, caller, start, path, publish);
   return !result && result.error().code == EALREADY ? kNoInode : result;
 }
 
@@ -125,19 +154,21 @@ Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber d
   return File(std::move(file));
 }
 
-// Storing the inode writes its table slot, so a reclaimer that has loaded it as an orphan
-// conflicts.
 Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std::string_view name,
                                   PublishCondition condition) {
   return state_->volume.run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
     Inode directory = TRY(load_directory(context, parent));
-    Target target = TRY(find_target(context, directory, name, condition));
-    Inode inode = TRY(load_open_file(context, *state_));
-    TRY(add_first_link(context, inode));
-    TRY(store_last_use(context, inode));
-    mark_published_file(inode, directory);
-    return bind_target(context, directory, target, inode);
+    return publish_open_file(context, *state_, directory, name, condition);
   });
+}
+
+Result<InodeNumber> File::publish_entry(const Caller& caller, InodeNumber start,
+                                        std::string_view path, PublishCondition condition) {
+  const auto publish = [&](Context& context, const PathDirectories&, Inode& directory,
+                           std::string_view name) {
+    return publish_open_file(context, *state_, directory, name, condition);
+  };
+  return publish_at_path(state_->volume, caller, start, path, publish);
 }
 
 }  // namespace poolfs

@@ -4,6 +4,7 @@
 #include "fs/data/extent_tree.h"
 #include "fs/directory/ancestors.h"
 #include "fs/directory/names.h"
+#include "fs/directory/path_guards.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 
@@ -145,7 +146,14 @@ Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
     Side target{target_directory, TRY(find_name(context, target_directory, target_name,
                                                 DependentReadScope::kInsertion))};
     if (condition && !condition(source.name.inode, target.name.inode)) return make_error(ESTALE);
-    return rename_entry(context, source, target, mode);
+    // The outcome depends on the replaced file, so OverwriteDetector must order no publication
+    // before it.
+    if (condition && target.name.exists()) TRY(invalidate_guard(context.txn, target.name.entry));
+    TRY(rename_entry(context, source, target, mode));
+    for (const Side* side : {&source, &target}) {
+      if (side->is_directory()) TRY(invalidate_path_guards(context, side->inode->record.number));
+    }
+    return {};
   });
 }
 

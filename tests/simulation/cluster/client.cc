@@ -150,7 +150,10 @@ Result<void> Client::call_file_system(const Caller& caller, const HistoryEntry& 
       return file_system.remove_directory(caller, inode, name);
     default:
       return file_system.rename(caller, inode, name, operation.target_parent, operation.target_name,
-                                operation.rename_mode);
+                                operation.rename_mode,
+                                operation.has_rename_condition
+                                    ? [](InodeNumber, InodeNumber) { return true; }
+                                    : RenameCondition());
   }
 }
 

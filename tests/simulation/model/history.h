@@ -83,9 +83,10 @@ struct Operation {
   LockType lock_type = LockType::kUnlock;
   // For kCreateCacheTree: each parent and name below `inode` that may refer to a directory.
   std::vector<std::pair<InodeNumber, std::string>> subdirectories{};
-  bool is_cache_entry = false;       // kPublishFile calls publish_entry().
-  bool is_release_deferred = false;  // For kClose.
-  bool is_page_fault = false;        // Makes a kRead use read_mapped_range().
+  bool is_cache_entry = false;        // kPublishFile calls publish_entry().
+  bool has_rename_condition = false;  // It always holds.
+  bool is_release_deferred = false;   // For kClose.
+  bool is_page_fault = false;         // Makes a kRead use read_mapped_range().
   // After this delay, a stop is requested through the caller's token.
   std::optional<std::chrono::nanoseconds> interrupt_delay{};
 };

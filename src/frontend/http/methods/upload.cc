@@ -134,19 +134,19 @@ Result<void> Upload::publish_object() {
   if (file_) TRY(start_write());
   TRY(finish_write());
   const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
-  if (!file_) {
-    const auto result = request_.file_system.publish_entry(
-        request_.caller, kRootInode, request_.path.format_text(), buffer_, request_.condition);
-    if (result || !is_missing_object(result.error())) return result.map([](InodeNumber) {});
+  const std::string path = request_.path.format_text();
+  const auto publish = [&] {
+    return file_ ? file_->publish_entry(request_.caller, kRootInode, path, request_.condition)
+                 : request_.file_system.publish_entry(request_.caller, kRootInode, path, buffer_,
+                                                      request_.condition);
+  };
+  if (const auto result = publish(); result || !is_missing_object(result.error())) {
+    return result.map([](InodeNumber) {});
   }
   // This creates the missing directories, or finds out why the path is invalid.
-  const std::string_view name = request_.path.get_name();
   TRY(retry_directory_races([&]() -> Result<InodeNumber> {
-    const Attributes parent = TRY(try_make_directories(request_, request_.path.get_parent_depth()));
-    return file_ ? file_->publish(request_.caller, parent.inode, name, request_.condition)
-                 : request_.file_system.publish_file(request_.caller, parent.inode, name,
-                                                     get_file_mode(parent), buffer_,
-                                                     request_.condition);
+    TRY(try_make_directories(request_, request_.path.get_parent_depth()));
+    return publish();
   }));
   return {};
 }

@@ -1,0 +1,27 @@
+// R2 for a commit that depends on every directory of a path.
+//
+// Each directory has several *path guards*. Such a commit writes one guard of each directory, which
+// its worker selects, so concurrent commits rarely share a word. A rename of the directory, or a
+// change of its attributes, writes all of its guards. The guards are bucket versions of the overlay
+// table: writing one with its value unchanged only makes other transactions retry.
+#pragma once
+
+#include "fs/inode/inode.h"
+
+namespace poolfs {
+
+struct PathDirectory {
+  InodeNumber number{};
+  uint64_t content_version = 0;
+
+  bool operator==(const PathDirectory&) const = default;
+};
+using PathDirectories = std::vector<PathDirectory>;
+
+// Lets a remote host's next batch fetch the words that require_unchanged_path() loads.
+void refresh_path_guards(Context& context, const PathDirectories& directories);
+// The next two must follow the attempt's table lookups, which load a bucket's version themselves.
+Result<void> require_unchanged_path(Context& context, const PathDirectories& directories);
+Result<void> invalidate_path_guards(Context& context, InodeNumber directory);
+
+}  // namespace poolfs
