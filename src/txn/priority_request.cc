@@ -14,6 +14,9 @@ constexpr unsigned kHashBits = 19;
 constexpr unsigned kTimeoutShift = kHashBits * kMaxPriorityWordCount;
 constexpr int kMaxPublishAttempts = 8;
 constexpr int kPollsPerTimeout = 64;
+// An operation that loses this often although it has priority depends on more contended words than
+// a request can name.
+constexpr uint32_t kMaxFailureCount = 16;
 
 // Never returns 0, which stands for an unused hash field.
 uint64_t hash_address(PoolOffset address) {
@@ -25,7 +28,9 @@ nanoseconds decode_timeout(uint64_t value) {
                   kMaxPriorityRequestTimeout);
 }
 
+// A request without a hash covers every address.
 bool has_address(uint64_t value, PoolOffset address) {
+  if (extract_bits(value, 0, kTimeoutShift) == 0) return true;
   for (unsigned shift = 0; shift < kTimeoutShift; shift += kHashBits) {
     if (extract_bits(value, shift, kHashBits) == hash_address(address)) return true;
   }
@@ -68,13 +73,15 @@ Result<Word> PriorityRequest::wait_for_end(PoolOffset address, const Word& word)
 Result<void> PriorityRequest::publish_words(std::span<const PoolOffset> addresses,
                                             nanoseconds timeout) {
   uint64_t value = std::bit_width<uint64_t>(std::min(timeout, kMaxPriorityRequestTimeout).count());
+  failure_count_ = is_published() ? failure_count_ + 1 : 0;
+  const size_t hash_count = failure_count_ < kMaxFailureCount ? addresses.size() : 0;
   for (size_t index = 0; index < kMaxPriorityWordCount; ++index) {
-    value = value << kHashBits | (index < addresses.size() ? hash_address(addresses[index]) : 0);
+    value = value << kHashBits | (index < hash_count ? hash_address(addresses[index]) : 0);
   }
   // The first contended address selects the request word. So operations that lose the same address
   // compete for one request word, and get priority one after another.
-  const PoolOffset address =
-      get_address(connection_.get_layout(), hash_address(addresses.front()) % kWordCount);
+  const PoolOffset address = get_address(
+      connection_.get_layout(), hash_count == 0 ? 0 : hash_address(addresses.front()) % kWordCount);
   if (is_published() && address != address_) withdraw_words();
   address_ = address;
   Word current = is_published() ? word_ : find_recent_word(connection_, address).value_or(Word{});

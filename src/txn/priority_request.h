@@ -2,7 +2,7 @@
 //
 // After a few conflicts, the operation *requests priority* for the words that it keeps losing, with
 // a timeout. A transaction that is about to change one of them first waits until the priority
-// request ends.
+// request ends. If the operation still keeps losing, its request covers every word.
 //
 // Invariants:
 // 1. No safety property depends on a priority request. It is in no read set.
@@ -29,7 +29,7 @@ class PriorityRequest {
 
   bool is_published() const { return word_.value != 0; }
   // Replaces this operation's priority request. May give up, if other operations keep requesting
-  // priority.
+  // priority. Without `addresses`, the request covers every word.
   Result<void> publish_words(std::span<const PoolOffset> addresses,
                              std::chrono::nanoseconds timeout);
   void withdraw_words();
@@ -46,6 +46,7 @@ class PriorityRequest {
   ReconnectingConnection& connection_;
   PoolOffset address_{};
   Word word_;
+  uint32_t failure_count_ = 0;  // Consecutive attempts that have failed with a published request.
 };
 
 }  // namespace poolfs

@@ -14,15 +14,16 @@ class SimulatedListingTest : public testing::TestWithParam<bool> {
   // The victim lists a directory several times. After every few of its pool accesses the survivor
   // renames the entries, and then calls `interfere`. Returns the most restarts of one listing.
   static uint64_t list_during_renames(uint64_t seed,
-                                      const std::function<void(Scenario&, Random&)>& interfere) {
+                                      const std::function<void(Scenario&, Random&)>& interfere,
+                                      bool has_space_for_copies = true) {
     // Enough for two equal collects of the shards.
     constexpr uint64_t kMaxAccessesBetweenPauses = 160;
     constexpr int kMaxPauseCount = 400;
     constexpr int kRenameCountLimit = 8;  // During one pause.
     Random random(seed);
-    // A remote writer copies every removed name, and the frozen clock lets no copy expire. Without
-    // space for all of them, the number of restarts has no bound.
-    Scenario scenario(GetParam(), 1, 3, 1, kMaxPauseCount * kRenameCountLimit);
+    // A remote writer copies every removed name, and the frozen clock lets no copy expire.
+    Scenario scenario(GetParam(), 1, 3, 1,
+                      has_space_for_copies ? kMaxPauseCount * kRenameCountLimit : 0);
     Process& process = scenario.victim_host.process;
     const InodeNumber directory = scenario.first_directory;
     uint64_t max_restart_count = 0;
@@ -68,6 +69,16 @@ TEST_P(SimulatedListingTest, RestartsAtMostTwice) {
         std::max(max_restart_count, list_during_renames(seed, [](Scenario&, Random&) {}));
   }
   EXPECT_EQ(max_restart_count, 2);
+}
+
+// Four attempts may lack a record, and the fifth has priority over the renames.
+TEST_P(SimulatedListingTest, EndsWithoutSpaceForRetainedNames) {
+  for (uint64_t seed = 0; seed < 350 && !HasFailure(); ++seed) {
+    EXPECT_LE(list_during_renames(
+                  seed, [](Scenario&, Random&) {}, false),
+              4)
+        << "seed " << seed;
+  }
 }
 
 TEST_P(SimulatedListingTest, IsExactWhileRetainedNamesAreFreed) {

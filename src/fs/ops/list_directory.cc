@@ -21,6 +21,8 @@ constexpr uint64_t kMinRecordCountForRemovalLogs = 4096;
 // A retention request makes writers copy records, so a listing first makes this many attempts with
 // the removal logs alone.
 constexpr int kAttemptCountWithoutRetention = 2;
+// Writers retain nothing on a full pool. After this many attempts, a listing has them wait instead.
+constexpr int kAttemptCountWithoutPriority = 4;
 // The requested retention time, as a multiple of the duration of the attempt that failed.
 constexpr int kRetentionTimeFactor = 8;
 
@@ -84,34 +86,53 @@ class DirectoryLister {
     std::optional<std::chrono::nanoseconds> retention_time;
     for (int attempt_count = 1;; ++attempt_count) {
       const auto start_time = volume_.get_environment().get_monotonic_time();
-      std::vector<RemovalLogState> removal_logs;
-      if (attempt_count > 1 || snapshot_version.record_count >= kMinRecordCountForRemovalLogs) {
-        removal_logs = TRY(run_with_connection(load_removal_log_states));
-        snapshot_version = TRY(load_snapshot_version(volume_, caller_, directory_, retention_time));
-        if (snapshot_version.is_removed)
-          return std::make_shared<const SnapshotState>(SnapshotState{snapshot_version});
-      }
-      // An attempt is incomplete only if a record was removed during it. If no shard version has
-      // changed since, the pages and the counts disagree, which is damage.
-      if (attempt_count > 1 &&
-          snapshot_version.count_events() == snapshot->snapshot_version.count_events()) {
-        return make_error(EIO, "directory {} lists {} name records, but its shards count {}",
-                          to_integer(directory_), snapshot->records.get_size(),
-                          snapshot_version.record_count);
-      }
-      snapshot = std::make_shared<const SnapshotState>(
-          TRY(run_with_connection([&](ReconnectingConnection& connection) {
-            if (attempt_count > 1) connection.add_count(Counter::kListingRestarts);
-            return advance_snapshot(connection, directory_, *snapshot, snapshot_version,
-                                    removal_logs, retention_time.has_value());
-          })));
-      if (snapshot->is_complete()) return snapshot;
+      const auto run = [&] {
+        return run_attempt(attempt_count, *snapshot, snapshot_version, retention_time);
+      };
+      const auto run_with_priority =
+          [&](ReconnectingConnection& connection) -> Result<SharedState> {
+        PriorityRequest request(connection);
+        TRY(request.publish_words({}, kMaxPriorityRequestTimeout));
+        Result<SharedState> result = run();
+        if (request.is_published()) request.withdraw_words();
+        return result;
+      };
+      snapshot =
+          TRY(attempt_count > kAttemptCountWithoutPriority ? run_with_connection(run_with_priority)
+                                                           : run());
+      if (snapshot->snapshot_version.is_removed || snapshot->is_complete()) return snapshot;
       if (is_stopped_or_aborted(caller_.stop_token)) return make_error(EINTR);
       if (attempt_count >= kAttemptCountWithoutRetention) {
         retention_time =
             kRetentionTimeFactor * (volume_.get_environment().get_monotonic_time() - start_time);
       }
     }
+  }
+
+  Result<SharedState> run_attempt(int attempt_count, const SnapshotState& snapshot,
+                                  SnapshotVersion snapshot_version,
+                                  std::optional<std::chrono::nanoseconds> retention_time) {
+    std::vector<RemovalLogState> removal_logs;
+    if (attempt_count > 1 || snapshot_version.record_count >= kMinRecordCountForRemovalLogs) {
+      removal_logs = TRY(run_with_connection(load_removal_log_states));
+      snapshot_version = TRY(load_snapshot_version(volume_, caller_, directory_, retention_time));
+      if (snapshot_version.is_removed)
+        return std::make_shared<const SnapshotState>(SnapshotState{snapshot_version});
+    }
+    // An attempt is incomplete only if a record was removed during it. If no shard version has
+    // changed since, the pages and the counts disagree, which is damage.
+    if (attempt_count > 1 &&
+        snapshot_version.count_events() == snapshot.snapshot_version.count_events()) {
+      return make_error(EIO, "directory {} lists {} name records, but its shards count {}",
+                        to_integer(directory_), snapshot.records.get_size(),
+                        snapshot_version.record_count);
+    }
+    return std::make_shared<const SnapshotState>(
+        TRY(run_with_connection([&](ReconnectingConnection& connection) {
+          if (attempt_count > 1) connection.add_count(Counter::kListingRestarts);
+          return advance_snapshot(connection, directory_, snapshot, snapshot_version, removal_logs,
+                                  retention_time.has_value());
+        })));
   }
 
   Volume& volume_;
