@@ -18,7 +18,9 @@ constexpr PerHeap<uint32_t> kMaxKeptSlots = {{12, 32, 6, 4}};
 // adjust_reservation() shrinks a reservation this many slots below kMaxUsedSlots, so that no
 // operation has to.
 constexpr uint32_t kBackgroundSlotMargin = 16;
+// Per transaction, in which each slot and its bitmap word are two words of the write set.
 constexpr size_t kMaxReturnedSlots = 128;
+constexpr size_t kMaxTakenSlots = 128;
 
 constexpr uint64_t kProbeWordCount = 64;
 constexpr uint64_t kScanWordCount = 4096;
@@ -66,9 +68,11 @@ Result<void> Allocator::add_usage(Heap heap, int64_t unit_count) {
 
 // Takes free units from the `word_count` bitmap words at the cursor, and moves the cursor on.
 Result<void> Allocator::take_from_bitmap(Heap heap, uint32_t required_count, uint64_t word_count) {
-  const uint64_t first_index = cursors_[heap].value_or(0);
-  std::vector<Word> words(std::min(word_count, layout_.get_bitmap_word_count(heap) - first_index));
-  const uint64_t visited_count = TRY(run_with_reservation([&]() -> Result<uint64_t> {
+  uint64_t first_index = cursors_[heap].value_or(0);
+  const uint64_t end_index =
+      std::min(first_index + word_count, layout_.get_bitmap_word_count(heap));
+  std::vector<Word> words;
+  const auto take_units = [&]() -> Result<uint64_t> {
     txn_.prefetch(layout_.get_usage_word(worker_, heap));
     const auto load = PoolOperation::make_load(layout_.get_bitmap_word(heap, first_index), words);
     TRY(txn_.execute_loads({&load, 1}));
@@ -78,6 +82,7 @@ Result<void> Allocator::take_from_bitmap(Heap heap, uint32_t required_count, uin
                                 ? batch_sizes_[heap] - 1 + expected_counts_[heap]
                                 : 0);
       if (held_counts_[heap] >= target_count) return index - std::min<size_t>(index, 1);
+      if (changed_slots_.size() == kMaxTakenSlots) return index;
       const PoolOffset address = layout_.get_bitmap_word(heap, first_index + index);
       const Word word = TRY(txn_.resolve(address, words[index]));
       const uint32_t mask =
@@ -89,8 +94,12 @@ Result<void> Allocator::take_from_bitmap(Heap heap, uint32_t required_count, uin
       TRY(add_usage(heap, std::popcount(mask)));
     }
     return words.size();
-  }));
-  cursors_[heap] = (first_index + visited_count) % layout_.get_bitmap_word_count(heap);
+  };
+  do {
+    words.resize(end_index - first_index);
+    first_index += TRY(run_with_reservation(take_units));
+  } while (first_index < end_index && held_counts_[heap] < required_count);
+  cursors_[heap] = first_index % layout_.get_bitmap_word_count(heap);
   return {};
 }
 

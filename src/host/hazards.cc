@@ -52,8 +52,11 @@ Result<void> HazardTable::clear_slots(ReconnectingConnection& connection,
     batch.push_back(PoolOperation::make_write(
         connection.get_layout().get_hazard_slot(host, slot->index), get_bytes(kEmptySlot)));
   }
-  if (batch.empty()) return {};
-  Result<void> result = connection.execute_private_writes(batch);
+  Result<void> result;
+  for (size_t start = 0; result && start < batch.size(); start += kMaxBatchOperations) {
+    result = connection.execute_private_writes(
+        std::span(batch).subspan(start, std::min(batch.size() - start, kMaxBatchOperations)));
+  }
   for (HazardSlot* slot : slots) result ? release_slot(*slot) : release_uncleared_slot(*slot);
   lock.lock();
   clearing_count_ -= slots.size();

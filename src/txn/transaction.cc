@@ -259,6 +259,8 @@ Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
 
 Result<void> Transaction::restrict_validation(std::span<const PoolOffset> guards) {
   for (const PoolOffset guard : guards) TRY(load(guard));
+  // R9: the hazard store must precede a comparison of the whole read set, and this is the last one.
+  if (needs_hazard_store()) is_validated_ = false;
   TRY(validate());
   for (Access& access : accesses_)
     access.is_compared = std::ranges::count(guards, access.address) > 0;

@@ -1,17 +1,19 @@
 #include <fcntl.h>
 #include <immintrin.h>
 #include <sys/file.h>
+#include <sys/random.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <random>
 #include <string>
+#include <system_error>
 #include <thread>
 
 #include "common/os/boot_id.h"
 #include "common/os/boot_records.h"
 #include "common/os/environment.h"
 #include "common/os/file_descriptor.h"
+#include "common/os/standard_streams.h"
 
 namespace poolfs {
 namespace {
@@ -52,8 +54,12 @@ class SystemEnvironment final : public Environment {
   }
 
   uint64_t generate_random() override {
-    std::random_device device("/dev/urandom");
-    return std::uniform_int_distribution<uint64_t>()(device);
+    // getrandom() needs no descriptor, and 8 bytes are never cut short.
+    uint64_t value = 0;
+    while (getrandom(&value, sizeof(value), 0) < 0) {
+      if (errno != EINTR) throw std::system_error(errno, std::generic_category(), "getrandom");
+    }
+    return value;
   }
 
   void sleep_for(std::chrono::nanoseconds duration) override {
@@ -64,6 +70,7 @@ class SystemEnvironment final : public Environment {
 
   Result<std::unique_ptr<LivenessLock>> acquire_liveness_lock(uint64_t incarnation) override {
     const std::string path = get_state_file_path(incarnation);
+    TRY(reserve_standard_streams());
     const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
     if (descriptor < 0) return make_system_error(path);
     auto lock = std::make_unique<StateFileLock>(descriptor);

@@ -42,8 +42,10 @@ Result<void> write_name_record(Context& context, const DirectoryShard& shard, Na
                           .serial_number = name.serial_number};
   const auto bytes = context.txn.build_table_record(
       {get_bytes(record), std::as_bytes(std::span(name.entry_name))});
-  const RecordReference reference =
-      TRY(context.get_allocator().write_record(bytes, Priority::kNormal));
+  // R8: a whiteout that replaces a record takes no more space, once the removal log has freed that.
+  const Priority priority =
+      !name.exists() && name.entry.is_present ? context.priority : Priority::kNormal;
+  const RecordReference reference = TRY(context.get_allocator().write_record(bytes, priority));
   if (bytes.size() <= kInodeSlotHintOffset) {
     const auto hint = context.txn.allocate_bytes(sizeof(uint32_t));
     copy_bytes(get_bytes(static_cast<uint32_t>(name.inode_slot)), hint);

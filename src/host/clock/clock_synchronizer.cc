@@ -82,10 +82,13 @@ bool ClockSynchronizer::is_other_live_host(std::span<const HostWords> hosts, siz
 Result<void> ClockSynchronizer::start_clock(bool can_wait) {
   const auto hosts = TRY(load_host_table(connection_));
   const auto heartbeats = TRY(load_heartbeats(connection_));
+  Environment& environment = connection_.get_pool_context().environment;
   bool has_peer = false;
   for (size_t index = 0; index < hosts.size(); ++index) {
-    has_peer |=
-        is_other_live_host(hosts, index) && Heartbeat::decode(heartbeats[index]).pool_time != 0;
+    has_peer =
+        has_peer ||
+        (is_other_live_host(hosts, index) && Heartbeat::decode(heartbeats[index]).pool_time != 0 &&
+         environment.probe_liveness(hosts[index].get_record().incarnation) != Liveness::kGone);
   }
   const auto published = ClockWord::decode(TRY(load_clock_word()).value);
   clock_.reset(published);
@@ -96,7 +99,9 @@ Result<void> ClockSynchronizer::start_clock(bool can_wait) {
   if (!is_synchronized) {
     const std::chrono::milliseconds lease(
         connection_.get_layout().get_geometry().lease_milliseconds);
-    if (wall_lead < 0ns || (has_peer && !can_wait && wall_lead > lease)) {
+    // Peers that miss their ticks may only be paused, and then outvote this host's wall clock.
+    // follow_majority() moves the pool time once they have resumed or expired.
+    if (wall_lead < 0ns || (has_peer && (can_wait ? !does_wall_clock_fit : wall_lead > lease))) {
       clock_.catch_up({published.time + kMaxWordAge.count(), published.generation});
     } else {
       clock_.catch_up_with_wall_clock();
