@@ -8,7 +8,7 @@
 
 **Fix.** From its fifth attempt on, a listing publishes a [priority request for every word](bug-path-query-starves-beside-writers.md), so the writers wait. Each attempt keeps the records that the previous ones found, so it needs to read only the pages and what has changed.
 
-That test cannot return to the small pool: its bound of two restarts is a property of the retention, which needs space. The new one has the same seeds and workload, and a bound of four.
+That test cannot return to the small pool: its bound of two restarts is a property of the retention, which needs space. The new one has the same seeds and workload, and a bound of four. It passes without the fix too, since its renames are too few to starve the listing. Only the script fails without it.
 
 **Cost.** Such an attempt delays all changes by up to 0.27 s. A directory whose pages alone take longer than that to read can still restart.
 
