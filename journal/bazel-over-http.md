@@ -17,7 +17,7 @@ build failed with "Missing digest". The listener now checks and uses the blobs f
 The first batched version still took 518 round trips. It fetched every record, but a lookup skips its scan only if it also has a hint for the slot.
 
 A blob that is replaced between its lookup and the commit of its use is looked up again, so that is no miss. An output directory that has only a
-`root_directory_digest` is not checked. Bazel 7 and 9 send a `tree_digest`.
+`root_directory_digest` was [not checked at first](bug-bazel-directory-digest-is-unchecked.md). Bazel 7 and 9 send a `tree_digest`.
 
 ## Digests
 

@@ -72,6 +72,8 @@ struct Caller {
   // The caller may be in further groups, so a mode's "other" bits grant only what its "group" bits
   // grant too.
   bool has_unknown_groups = false;
+  // Optional. Returns true only if a group is not among those further groups.
+  std::function<bool(uint32_t)> lacks_group{};
   // It looks up each name before it creates it, as the kernel does. That lookup is no cache miss.
   bool looks_up_new_names = false;
   // Cleared from the mode of a new file or directory. Its group bits are ignored in a directory of

@@ -35,7 +35,8 @@ inline bool is_access_permitted(const Caller& caller, uint32_t mode, uint32_t ui
   }
   if (caller.uid == uid) return grants(6);
   if (grants(3)) return grants(0) || is_in_group(caller, gid);
-  return grants(0) && !caller.has_unknown_groups && !is_in_group(caller, gid);
+  return grants(0) && !is_in_group(caller, gid) &&
+         (!caller.has_unknown_groups || (caller.lacks_group && caller.lacks_group(gid)));
 }
 
 }  // namespace poolfs

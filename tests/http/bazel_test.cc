@@ -82,6 +82,33 @@ TEST_F(HttpBazelTest, ActionResultIsAMissWithoutEachOfItsBlobs) {
   }
 }
 
+TEST_F(HttpBazelTest, ChecksAnOutputDirectoryWithoutATree) {
+  const std::string child = encode_field(1, encode_file("nested file"));
+  const std::string root =
+      encode_field(1, encode_file("root file")) + encode_field(2, encode_file(child));
+  const std::string result = encode_field(3, encode_field(5, encode_digest(root)));
+  ASSERT_EQ(send_request("PUT /" + result_path_, result).status, 201);
+  for (const std::string& blob :
+       std::vector<std::string>{root, child, "root file", "nested file"}) {
+    EXPECT_EQ(send_request("GET /" + result_path_).status, 404) << blob;
+    ASSERT_EQ(send_request("PUT /" + get_blob_path(blob), blob).status, 201);
+  }
+  EXPECT_EQ(send_request("GET /" + result_path_).body, result);
+}
+
+TEST_F(HttpBazelTest, RootMayHaveTheNameOfAKind) {
+  const std::string result = encode_field(2, encode_file("blob"));
+  for (const char* root : {"/cache/first/cas", "/cache/second/ac"}) {
+    const std::string path = fmt::format("{}/ac/ac{}", root, std::string(62, '0'));
+    const std::string blob_path = fmt::format("{}/cas/{}", root, compute_sha256("blob"));
+    ASSERT_EQ(send_request("PUT " + blob_path, "blob").status, 201);
+    EXPECT_EQ(send_request("PUT " + path, result).status, 201) << root;
+    EXPECT_EQ(send_request("GET " + path).body, result) << root;
+    ASSERT_EQ(send_request("DELETE " + blob_path).status, 204);
+    EXPECT_EQ(send_request("GET " + path).status, 404) << root;
+  }
+}
+
 TEST_F(HttpBazelTest, ChecksTheEndOfALargeActionResult) {
   const std::string result =
       encode_field(5, generate_content(1, 3 << 20)) + encode_field(2, encode_file("blob"));

@@ -75,7 +75,9 @@ TEST_F(HttpTest, AmbiguousFramingEndsTheConnection) {
         "Content-Length: 13\r\nIf-None-Match:\r\n\t*", "Content-: 13\r\n Length",
         "Transfer-Encoding: chunked\r\nTransfer-Encoding: gzip", "Transfer-Encoding: gzip, chunked",
         "Content-Length: 13\r\nName: value\rTransfer-Encoding: chunked",
-        "Content-Length: 13\r\nContent-Encoding: identity\r\nContent-Encoding: gzip"}) {
+        "Content-Length: 13\r\nContent-Encoding: identity\r\nContent-Encoding: gzip",
+        "Content-Length: 13\r\nContent-Range: identity\r\nContent-Range: bytes 1-13/14",
+        "Content-Length: 13\r\n:", "Content-Length: 13\r\n:path: /\r\nName: value"}) {
     for (const char* method : {"PUT", "GET"}) {
       HttpClient client(url_);
       client.send_bytes(fmt::format(
@@ -86,6 +88,34 @@ TEST_F(HttpTest, AmbiguousFramingEndsTheConnection) {
       EXPECT_THAT(client.receive_bytes(4096), Not(HasSubstr("HTTP/1.1 2"))) << headers;
       ASSERT_EQ(REQUIRE(other_.read_file("cache/object")), "old") << method << ' ' << headers;
     }
+  }
+}
+
+TEST_F(HttpTest, RefusesANulAtEveryPositionWithinAString) {
+  REQUIRE(other_.write_file("cache/object", "old"));
+  const std::string head =
+      "PUT /cache/object.tmp HTTP/1.1\r\nHost: localhost\r\nContent-Length: 10\r\nIf-Match: "
+      "*\r\n\r\n";
+  for (size_t position = 1; position < head.size(); ++position) {
+    HttpClient client(url_);
+    client.send_bytes(std::string(head).insert(position, 1, '\0') + "0123456789\r\n\r\n");
+    EXPECT_THAT(client.receive_bytes(12), Not(HasSubstr("HTTP/1.1 2"))) << position;
+    ASSERT_EQ(REQUIRE(other_.read_file("cache/object")), "old") << position;
+    ASSERT_THAT(REQUIRE(other_.list_names("cache")), ElementsAre("object")) << position;
+  }
+}
+
+TEST_F(HttpTest, AcceptsEachValidFormOfAHead) {
+  REQUIRE(other_.write_file("cache/object", ""));
+  HttpClient client(url_);
+  for (const char* head :
+       {"HEAD /cache/object HTTP/1.1\r\n\r\n", "HEAD /cache/object HTTP/1.1\nHost: localhost\n\n",
+        "\r\nHEAD  /cache/object? HTTP/1.1\r\nHost:localhost\r\n\r\n",
+        "HEAD /cache/object?a=b+c&d&=%00 HTTP/1.1\r\nA: \t b \r\nEmpty:\r\n\r\n",
+        "HEAD /cache/object?&a HTTP/1.1\r\nEmpty: \r\nCookie: a=b; c=d\r\n\r\n",
+        "HEAD /.miss-on-outage/cache/object HTTP/1.0\r\n\r\n"}) {
+    client.send_bytes(head);
+    ASSERT_EQ(client.receive_headers().status, 200) << head;
   }
 }
 

@@ -262,6 +262,19 @@ TEST_F(HttpTest, DownloadOfAnUnlinkedMutableFileCompletesUnlessItWasWritten) {
   }
 }
 
+TEST_F(HttpTest, DownloadFailsAfterAWriteThatRestoresTheTime) {
+  const std::string content = generate_content(1, 16 * kMebibyte);
+  REQUIRE(other_.write_file("cache/mutable", content));
+  const Timestamp time = REQUIRE(other_.get_attributes("cache/mutable")).modify_time;
+  HttpClient client(url_);
+  client.send_headers("GET /cache/mutable");
+  ASSERT_EQ(client.receive_headers().status, 200);
+  File file = REQUIRE(other_.open("cache/mutable", O_WRONLY));
+  REQUIRE(write_string(file, 0, "new"));
+  REQUIRE(other_.set_attributes("cache/mutable", {.modify_time = time}));
+  EXPECT_LT(client.receive_bytes(content.size()).size(), content.size());
+}
+
 TEST_F(HttpTest, PutsRaceForDirectoriesAndNames) {
   const auto put_objects = [&] {
     HttpClient client(url_);

@@ -132,6 +132,31 @@ Result<uid_t> query_interface(const SocketAddress& peer, const SocketAddress& lo
   return reply->idiag_uid;
 }
 
+struct SocketEntry {
+  uid_t uid;
+  uint64_t inode;
+};
+
+Result<SocketEntry> search_socket_table(const SocketAddress& peer, const SocketAddress& local) {
+  const Endpoint source = get_endpoint(peer);
+  const std::string key =
+      fmt::format(" {} {} ", format_endpoint(source), format_endpoint(get_endpoint(local)));
+  std::ifstream table(source.is_ipv6 ? "/proc/net/tcp6" : "/proc/net/tcp");
+  for (std::string line; std::getline(table, line);) {
+    const size_t position = line.find(key);
+    if (position == std::string::npos) continue;
+    std::istringstream fields(line.substr(position + key.size()));
+    std::string ignored;
+    unsigned state = 0;
+    uid_t uid = 0;
+    uint64_t inode = 0;
+    fields >> std::hex >> state >> std::dec >> ignored >> ignored >> ignored >> uid >> ignored >>
+        inode;
+    if (fields && is_open_connection(state, inode)) return SocketEntry{uid, inode};
+  }
+  return make_unknown_peer_error();
+}
+
 }  // namespace
 
 Result<bool> is_local_address(const SocketAddress& address) {
@@ -156,23 +181,11 @@ Result<uid_t> query_socket_owner(const SocketAddress& peer, const SocketAddress&
 }
 
 Result<uid_t> search_socket_owner(const SocketAddress& peer, const SocketAddress& local) {
-  const Endpoint source = get_endpoint(peer);
-  const std::string key =
-      fmt::format(" {} {} ", format_endpoint(source), format_endpoint(get_endpoint(local)));
-  std::ifstream table(source.is_ipv6 ? "/proc/net/tcp6" : "/proc/net/tcp");
-  for (std::string line; std::getline(table, line);) {
-    const size_t position = line.find(key);
-    if (position == std::string::npos) continue;
-    std::istringstream fields(line.substr(position + key.size()));
-    std::string ignored;
-    unsigned state = 0;
-    uid_t uid = 0;
-    uint64_t inode = 0;
-    fields >> std::hex >> state >> std::dec >> ignored >> ignored >> ignored >> uid >> ignored >>
-        inode;
-    if (fields && is_open_connection(state, inode)) return uid;
-  }
-  return make_unknown_peer_error();
+  return TRY(search_socket_table(peer, local)).uid;
+}
+
+Result<uint64_t> search_socket_inode(const SocketAddress& peer, const SocketAddress& local) {
+  return TRY(search_socket_table(peer, local)).inode;
 }
 
 Result<uid_t> find_socket_owner(const SocketAddress& peer, const SocketAddress& local) {

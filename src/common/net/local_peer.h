@@ -16,6 +16,8 @@ Result<uid_t> query_socket_owner(const SocketAddress& peer, const SocketAddress&
 Result<uid_t> search_socket_owner(const SocketAddress& peer, const SocketAddress& local);
 // Tries both. Fails with EACCES if the user namespace of this process does not map the user.
 Result<uid_t> find_socket_owner(const SocketAddress& peer, const SocketAddress& local);
+// Returns the number by which /proc/PID/fd names that socket.
+Result<uint64_t> search_socket_inode(const SocketAddress& peer, const SocketAddress& local);
 
 // Fails with EACCES unless the peer of `socket` is root, the owner of `pool_file`, or the user of
 // this process. Each of them can open the pool anyway. The group and other bits of the mode prove

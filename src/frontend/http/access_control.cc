@@ -88,7 +88,10 @@ Result<Caller> AccessControl::identify_peer(int socket) const {
   if (getpeername(socket, peer.get_pointer(), &peer.size) != 0) {
     return make_system_error("cannot identify the peer");
   }
-  return find_local_caller(options_, owner);
+  return find_local_caller(options_, owner, [peer, local, owner](uint32_t gid) {
+    const Result<uint64_t> inode = search_socket_inode(peer, local);
+    return inode && is_socket_open_without_group(*inode, owner, gid);
+  });
 }
 
 }  // namespace poolfs::http

@@ -97,16 +97,16 @@ void Server::track_connection(void* server, MHD_Connection* connection, void** s
 // Runs once for the headers, then for each part of the body, and last with `*data_size` 0. A
 // request that is cut off never gets that last call.
 MHD_Result Server::handle_request(void* server, MHD_Connection* connection, const char* target,
-                                  const char* method_name, const char*, const char* data,
-                                  size_t* data_size, void** state) {
+                                  const char* method_name, const char* version, const char* data,
+                                  size_t* data_size, void** state) try {
   Server& self = *static_cast<Server*>(server);
   auto* exchange = static_cast<Exchange*>(*state);
+  const RequestLine line{method_name, target, version};
   const bool should_miss_on_outage = std::string_view(target).starts_with(kMissOnOutagePrefix);
   if (should_miss_on_outage) target += kMissOnOutagePrefix.size() - 1;
   if (exchange == nullptr) {
-    const Method method = parse_method(method_name);
-    *state = exchange =
-        new Exchange(connection, method, self.admit_request(connection, method, target));
+    *state = exchange = new Exchange(connection, parse_method(method_name),
+                                     self.admit_request(connection, line, target));
     if (!exchange->should_refuse_body()) return MHD_YES;
   } else if (*data_size > 0) {
     self.statistics_.received_bytes += *data_size;
@@ -123,11 +123,15 @@ MHD_Result Server::handle_request(void* server, MHD_Connection* connection, cons
       (exchange->get_method() == Method::kGet || exchange->get_method() == Method::kHead);
   return MHD_queue_response(connection, is_miss ? MHD_HTTP_NOT_FOUND : response.status,
                             response.body.get());
+} catch (const std::exception& error) {
+  spdlog::error("closing an HTTP connection after an exception: {}", error.what());
+  return MHD_NO;
 }
 
-Result<Request> Server::admit_request(MHD_Connection* connection, Method method,
-                                      const char* target) {
-  TRY(check_framing(connection));
+Result<Request> Server::admit_request(MHD_Connection* connection, const RequestLine& line,
+                                      const char* path_text) {
+  const Method method = parse_method(line.method);
+  TRY(check_framing(connection, line));
   TRY(access_control_.check_request(connection, method));
   const auto handle = *static_cast<ConnectionTable::Handle*>(
       MHD_get_connection_info(connection, MHD_CONNECTION_INFO_SOCKET_CONTEXT)->socket_context);
@@ -136,7 +140,7 @@ Result<Request> Server::admit_request(MHD_Connection* connection, Method method,
     handle->caller->stop_token = stop_source_.get_token();
   }
   connections_.record_admission(handle);
-  ObjectPath path = TRY(ObjectPath::parse(target));
+  ObjectPath path = TRY(ObjectPath::parse(path_text));
   const PublishCondition condition = TRY(parse_preconditions(connection, is_change(method)));
   return Request{file_system_,    *handle->caller,
                  std::move(path), is_change(method) ? change_queue_ : read_queue_,

@@ -46,7 +46,8 @@ class Server {
                                    const char* method_name, const char* version, const char* data,
                                    size_t* data_size, void** state);
 
-  Result<Request> admit_request(MHD_Connection* connection, Method method, const char* target);
+  Result<Request> admit_request(MHD_Connection* connection, const RequestLine& line,
+                                const char* path_text);
 
   FileSystem& file_system_;
   Statistics& statistics_;

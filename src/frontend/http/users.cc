@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/caller.h"
+#include "frontend/caller/thread_status.h"
 
 namespace poolfs::http {
 namespace {
@@ -60,6 +61,15 @@ Result<void> check_search_permission(const Caller& caller, const std::filesystem
   return {};
 }
 
+bool has_matching_entry(const std::filesystem::path& directory, const auto& matches) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (matches(entry->path())) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<Caller> find_remote_caller(const Options& options) {
@@ -72,7 +82,23 @@ Result<Caller> find_remote_caller(const Options& options) {
                                                    : load_caller(getpwnam_r, name.data());
 }
 
-Result<Caller> find_local_caller(const Options& options, uid_t uid) {
+bool is_socket_open_without_group(uint64_t socket_inode, uid_t uid, gid_t gid) {
+  const std::string socket_name = fmt::format("socket:[{}]", socket_inode);
+  return has_matching_entry("/proc", [&](const std::filesystem::path& process) {
+    struct stat status {};
+    const uint32_t process_id = std::strtoul(process.filename().c_str(), nullptr, 10);
+    // The descriptors come last, because a process that has exited shows no groups.
+    return process_id != 0 && stat(process.c_str(), &status) == 0 && status.st_uid == uid &&
+           status.st_gid != gid && !has_supplementary_group(process_id, gid) &&
+           has_matching_entry(process / "fd", [&](const std::filesystem::path& descriptor) {
+             std::error_code error;
+             return read_symlink(descriptor, error) == socket_name;
+           });
+  });
+}
+
+Result<Caller> find_local_caller(const Options& options, uid_t uid,
+                                 std::function<bool(uint32_t)> lacks_group) {
   if (uid == geteuid()) return get_process_caller();
   if (!options.should_allow_other) {
     return make_error(EACCES, "user {} cannot use a mount of user {} without --allow-other", uid,
@@ -80,6 +106,7 @@ Result<Caller> find_local_caller(const Options& options, uid_t uid) {
   }
   Caller caller = TRY(load_caller(getpwuid_r, uid));
   caller.has_unknown_groups = true;
+  caller.lacks_group = std::move(lacks_group);
   for (auto path = options.mount_point; uid != 0 && path.has_relative_path();) {
     path = path.parent_path();
     if (!check_search_permission(caller, path)) {

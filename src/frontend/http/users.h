@@ -10,6 +10,10 @@ namespace poolfs::http {
 
 Result<Caller> find_remote_caller(const Options& options);
 // Fails with EACCES unless a process of `uid` could enter the mount.
-Result<Caller> find_local_caller(const Options& options, uid_t uid);
+Result<Caller> find_local_caller(const Options& options, uid_t uid,
+                                 std::function<bool(uint32_t)> lacks_group);
+// True if a process of `uid` that is not in group `gid` has the socket open. Searches all
+// processes.
+bool is_socket_open_without_group(uint64_t socket_inode, uid_t uid, gid_t gid);
 
 }  // namespace poolfs::http

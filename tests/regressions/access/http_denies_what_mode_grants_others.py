@@ -29,6 +29,11 @@ def test(binary, is_control):
             )
             if response != (200, content):
                 violations.append(f"{path} is readable on the mount, but GET gives {response}")
+            status, _ = run_as_user(
+                user.pw_uid, lambda: host.send_request("GET", path), user.pw_gid, groups=[0]
+            )
+            if not is_control and status != 403:
+                violations.append(f"GET {path} gives {status} to a process in the denied group")
         return violations
 
 

@@ -1,8 +1,5 @@
 #include "frontend/fuse/session/remount_monitor.h"
 
-#include <fcntl.h>
-#include <poll.h>
-
 #include <fstream>
 
 #include "common/os/mount_info.h"
@@ -10,14 +7,10 @@
 namespace poolfs::fuse {
 
 RemountMonitor::RemountMonitor(FileSystem& file_system, dev_t device_number)
-    : file_system_(file_system),
-      device_number_(device_number),
-      mount_table_(open(kMountInfoPath, O_RDONLY | O_CLOEXEC)) {}
+    : file_system_(file_system), device_number_(device_number) {}
 
 void RemountMonitor::apply_mount_mode() {
   const std::scoped_lock lock(mutex_);
-  pollfd change{.fd = mount_table_.get(), .events = POLLPRI, .revents = 0};
-  if (poll(&change, 1, 0) == 0) return;
   std::ifstream lines(kMountInfoPath);
   for (std::string line; std::getline(lines, line);) {
     if (const MountInfo mount(line); mount.device == device_number_) {

@@ -4,7 +4,6 @@
 
 #include <mutex>
 
-#include "common/os/file_descriptor.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs::fuse {
@@ -15,13 +14,12 @@ class RemountMonitor {
  public:
   RemountMonitor(FileSystem& file_system, dev_t device_number);
 
-  // Takes one system call unless the mount table has changed.
+  // Reads the mount table, for which poll() reports no remount from another mount namespace.
   void apply_mount_mode();
 
  private:
   FileSystem& file_system_;
   const dev_t device_number_;
-  const FileDescriptor mount_table_;
   std::mutex mutex_;
 };
 

@@ -22,10 +22,13 @@ enum FieldNumber : protozero::pbf_tag_type {
   kActionResultStderrDigest = 8,
   kOutputFileDigest = 2,
   kOutputDirectoryTreeDigest = 3,
+  kOutputDirectoryRootDirectoryDigest = 5,
   kTreeRoot = 1,
   kTreeChildren = 2,
   kDirectoryFiles = 1,
+  kDirectoryDirectories = 2,
   kFileNodeDigest = 2,
+  kDirectoryNodeDigest = 2,
   kDigestHash = 1,
   kDigestSizeBytes = 2,
 };
@@ -70,16 +73,39 @@ std::optional<std::set<Digest>> parse_digests(std::string_view message,
   return digests;
 }
 
+Result<std::string> read_blob(const Request& request, const BazelCache& cache,
+                              const Digest& digest) {
+  if (digest.size > kMaxMessageSize) return make_error(ENOENT);
+  auto blob = TRY(ObjectReader::open(request, cache.format_path(kBlobDirectory, digest.hash)));
+  if (blob.get_size() != digest.size) return make_error(ENOENT);
+  return blob.read_all(request);
+}
+
 Result<std::set<Digest>> read_tree(const Request& request, const BazelCache& cache,
                                    const Digest& digest) {
-  if (digest.size > kMaxMessageSize) return make_error(ENOENT);
-  auto tree = TRY(ObjectReader::open(request, cache.format_path(kBlobDirectory, digest.hash)));
-  if (tree.get_size() != digest.size) return make_error(ENOENT);
-  auto files = parse_digests(TRY(tree.read_all(request)),
+  auto files = parse_digests(TRY(read_blob(request, cache, digest)),
                              {{kTreeRoot, kDirectoryFiles, kFileNodeDigest},
                               {kTreeChildren, kDirectoryFiles, kFileNodeDigest}});
   if (!files) return make_error(ENOENT);
   return std::move(*files);
+}
+
+// Adds the Directory messages `pending`, and everything below them, to `blobs`.
+Result<void> add_directories(const Request& request, const BazelCache& cache,
+                             std::set<Digest> pending, std::set<Digest>& blobs) {
+  std::set<Digest> visited;
+  while (!pending.empty()) {
+    const auto insertion = visited.insert(pending.extract(pending.begin()));
+    if (!insertion.inserted) continue;
+    const std::string message = TRY(read_blob(request, cache, *insertion.position));
+    auto files = parse_digests(message, {{kDirectoryFiles, kFileNodeDigest}});
+    auto children = parse_digests(message, {{kDirectoryDirectories, kDirectoryNodeDigest}});
+    if (!files || !children) return make_error(ENOENT);
+    blobs.merge(*files);
+    pending.merge(*children);
+  }
+  blobs.merge(visited);
+  return {};
 }
 
 Result<void> use_blobs(const Request& request, const BazelCache& cache, std::set<Digest> blobs,
@@ -107,15 +133,20 @@ Result<void> use_blobs(const Request& request, const BazelCache& cache, std::set
 Result<void> use_output_blobs(const Request& request, const BazelCache& cache,
                               ObjectReader& object) {
   if (object.get_size() > kMaxMessageSize) return {};
-  const std::string_view message = TRY(object.read_all(request));
+  const std::string message = TRY(object.read_all(request));
   auto blobs = parse_digests(message, {{kActionResultOutputFiles, kOutputFileDigest},
                                        {kActionResultStdoutDigest},
                                        {kActionResultStderrDigest}});
   if (!blobs) return {};
   const auto trees =
       parse_digests(message, {{kActionResultOutputDirectories, kOutputDirectoryTreeDigest}});
-  if (!trees) return {};
-  auto result = use_blobs(request, cache, std::move(*blobs), {trees->begin(), trees->end()});
+  const auto directories = parse_digests(
+      message, {{kActionResultOutputDirectories, kOutputDirectoryRootDirectoryDigest}});
+  if (!trees || !directories) return {};
+  // A command selects one format for all of its output directories. A Tree contains its root.
+  auto result =
+      trees->empty() ? add_directories(request, cache, *directories, *blobs) : Result<void>();
+  if (result) result = use_blobs(request, cache, std::move(*blobs), {trees->begin(), trees->end()});
   if (result || !(is_missing_object(result.error()) || result.error().code == EACCES))
     return result;
   return make_error(ENOENT, "a blob of this action result is missing, unreadable or damaged");

@@ -32,4 +32,22 @@ std::optional<BazelCache> find_bazel_cache(const ObjectPath& path, std::string_v
   return cache;
 }
 
+Result<std::optional<BazelCache>> find_action_cache(const Request& request) {
+  const ObjectPath& path = request.path;
+  for (const std::string_view kind : {kActionDirectory, kBlobDirectory}) {
+    if (!path.get_name().starts_with(kActionDirectory)) break;
+    const auto disk_cache = find_bazel_cache(path, kind);
+    if (!disk_cache || !disk_cache->has_disk_layout) continue;
+    const auto location = request.find_location(path.get_depth() - 2);
+    if (!location && location.error().code == EPERM) break;
+    const auto [root, depth, child] = TRY(location);
+    if (depth < path.get_depth() - 2) break;
+    const auto blobs = request.file_system.lookup(request.caller, root.inode, kBlobDirectory);
+    if (!blobs && blobs.error().code == ENOENT) break;
+    TRY(blobs);
+    return BazelCache{fmt::format("{}/{}", disk_cache->root, kind)};
+  }
+  return find_bazel_cache(path, kActionDirectory);
+}
+
 }  // namespace poolfs::http

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "frontend/http/methods/object_path.h"
+#include "frontend/http/methods/request.h"
 
 namespace poolfs::http {
 
@@ -20,5 +20,9 @@ struct BazelCache {
 
 // Returns the cache in whose directory `kind` the `path` names an entry.
 std::optional<BazelCache> find_bazel_cache(const ObjectPath& path, std::string_view kind);
+// Returns the cache of which the request names an action result. If ROOT is itself named like a
+// KIND and DIGEST starts with "ac", the path fits both layouts. The directory ROOT/cas then
+// decides.
+Result<std::optional<BazelCache>> find_action_cache(const Request& request);
 
 }  // namespace poolfs::http

@@ -1,5 +1,7 @@
 #include "frontend/http/methods/download.h"
 
+#include <spdlog/spdlog.h>
+
 #include "frontend/http/bazel/action_result.h"
 
 namespace poolfs::http {
@@ -14,12 +16,15 @@ struct Download {
 };
 
 // A failure closes the connection, so the client gets fewer bytes than the Content-Length.
-ssize_t read_download(void* download, uint64_t offset, char* buffer, size_t size) {
+ssize_t read_download(void* download, uint64_t offset, char* buffer, size_t size) try {
   auto& [request, object] = *static_cast<Download*>(download);
   const AdmissionQueue::Slot slot = request.queue.acquire_slot();
   const Result<size_t> count =
       object.read_part(request, offset, std::as_writable_bytes(std::span(buffer, size)));
   return count ? *count : MHD_CONTENT_READER_END_WITH_ERROR;
+} catch (const std::exception& error) {
+  spdlog::error("ending a download after an exception: {}", error.what());
+  return MHD_CONTENT_READER_END_WITH_ERROR;
 }
 
 void delete_download(void* download) { delete static_cast<Download*>(download); }
@@ -37,7 +42,7 @@ Result<ObjectReader> open_path(const Request& request, Method method, const std:
 // layout too. Other listeners save a miss this second round trip.
 Result<ObjectReader> open_object(const Request& request, Method method) {
   const ObjectPath& path = request.path;
-  const auto action_cache = find_bazel_cache(path, kActionDirectory);
+  const auto action_cache = TRY(find_action_cache(request));
   auto object = open_path(request, method, path.format_text(), action_cache);
   if (object || object.error().code != ENOENT || !request.is_listener_read_only) return object;
   auto cache = action_cache ? action_cache : find_bazel_cache(path, kBlobDirectory);

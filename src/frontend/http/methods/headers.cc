@@ -12,20 +12,21 @@ namespace {
 constexpr std::array kUniqueNames = {
     MHD_HTTP_HEADER_CONTENT_LENGTH,   MHD_HTTP_HEADER_TRANSFER_ENCODING,
     MHD_HTTP_HEADER_CONTENT_ENCODING, MHD_HTTP_HEADER_HOST,
-    MHD_HTTP_HEADER_IF_MATCH,         MHD_HTTP_HEADER_IF_NONE_MATCH};
+    MHD_HTTP_HEADER_IF_MATCH,         MHD_HTTP_HEADER_IF_NONE_MATCH,
+    MHD_HTTP_HEADER_CONTENT_RANGE};
 
 struct Header {
   const char* name;
   const char* value;
 };
 
-std::vector<Header> list_headers(MHD_Connection* connection) {
+std::vector<Header> list_headers(MHD_Connection* connection, MHD_ValueKind kind = MHD_HEADER_KIND) {
   const auto add_header = [](void* headers, MHD_ValueKind, const char* name, const char* value) {
     static_cast<std::vector<Header>*>(headers)->push_back({name, value});
     return MHD_YES;
   };
   std::vector<Header> headers;
-  MHD_get_connection_values(connection, MHD_HEADER_KIND, add_header, &headers);
+  MHD_get_connection_values(connection, kind, add_header, &headers);
   return headers;
 }
 
@@ -36,9 +37,34 @@ bool is_token(std::string_view text) {
   });
 }
 
-// libmicrohttpd 0.9 appends a continuation line to the header's name. For that, it copies the name
-// to an address after the receive buffer, where the value stays.
-bool is_folded(const Header& header) { return std::less()(header.value, header.name); }
+// libmicrohttpd 0.9 parses the head of a request in place, into C strings. It therefore drops what
+// follows a NUL, takes a line with an empty name for the end of the head, and appends a folded line
+// to a copy of the header's name. Returns true if the strings follow each other, with nothing
+// between them but the separators that the parser has replaced with NULs, and blanks.
+bool is_head_parsed_completely(MHD_Connection* connection, const RequestLine& line) {
+  std::string_view rest(
+      line.method,
+      MHD_get_connection_info(connection, MHD_CONNECTION_INFO_REQUEST_HEADER_SIZE)->header_size);
+  const auto skip_string = [&rest](const char* text, size_t max_separator_size) {
+    const size_t offset = text - rest.data();
+    if (offset >= rest.size()) return false;
+    const std::string_view gap = rest.substr(0, offset);
+    rest.remove_prefix(offset + strlen(text));
+    return gap.find_first_not_of(" \t", max_separator_size) == std::string_view::npos;
+  };
+  if (!skip_string(line.method, 0) || !skip_string(line.target, 1)) return false;
+  // The query is ignored. An empty one leaves a second separator.
+  const std::vector<Header> query = list_headers(connection, MHD_GET_ARGUMENT_KIND);
+  if (!query.empty() && query.front().name == rest.data() + 1) {
+    rest.remove_prefix(line.version - rest.data());
+  }
+  if (!skip_string(line.version, 2)) return false;
+  const bool has_carriage_returns = rest.starts_with(std::string_view("\0\0", 2));
+  for (const Header& header : list_headers(connection)) {
+    if (!skip_string(header.name, 2) || !skip_string(header.value, 1)) return false;
+  }
+  return rest.size() == 2 || (rest.size() == 4 && has_carriage_returns && rest[1] == '\0');
+}
 
 }  // namespace
 
@@ -48,11 +74,14 @@ std::optional<std::string_view> find_header(MHD_Connection* connection, const ch
   return std::string_view(value, std::string_view(value).find_last_not_of(" \t") + 1);
 }
 
-Result<void> check_framing(MHD_Connection* connection) {
+Result<void> check_framing(MHD_Connection* connection, const RequestLine& line) {
+  if (MHD_VERSION < 0x01000000 && !is_head_parsed_completely(connection, line)) {
+    return make_error(kAmbiguousFraming,
+                      "the request has a NUL, mixed line ends, a header without a name, or a "
+                      "header that continues on a second line");
+  }
   std::array<bool, kUniqueNames.size()> is_present{};
   for (const Header& header : list_headers(connection)) {
-    if (is_folded(header))
-      return make_error(kAmbiguousFraming, "a header continues on a second line");
     if (!is_token(header.name) ||
         std::string_view(header.value).find('\r') != std::string_view::npos) {
       return make_error(kAmbiguousFraming, "header '{}' has an invalid character", header.name);

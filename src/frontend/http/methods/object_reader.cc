@@ -35,17 +35,15 @@ Result<ObjectReader> ObjectReader::open(const Request& request, std::string_view
   return reader;
 }
 
-Result<std::string_view> ObjectReader::read_all(const Request& request) {
-  if (file_) {
-    auto bytes = std::make_unique_for_overwrite<std::byte[]>(get_size());
-    std::ranges::copy(get_prefix(), bytes.get());
-    prefix_ = std::move(bytes);
-    for (size_t& offset = content_.read_size; offset < get_size();) {
-      offset += TRY(read_open_file(request, offset, {&prefix_[offset], get_size() - offset}));
-    }
-    file_.reset();
+Result<std::string> ObjectReader::read_all(const Request& request) {
+  std::string text(get_size(), '\0');
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(text));
+  std::ranges::copy(get_prefix(), bytes.begin());
+  for (size_t offset = content_.read_size; offset < get_size();) {
+    const size_t size = std::min<uint64_t>(get_size() - offset, kMaxWholeFileSize);
+    offset += TRY(read_open_file(request, offset, bytes.subspan(offset, size)));
   }
-  return std::string_view(reinterpret_cast<const char*>(prefix_.get()), get_size());
+  return text;
 }
 
 Result<size_t> ObjectReader::read_part(const Request& request, uint64_t offset,
@@ -65,27 +63,38 @@ Result<size_t> ObjectReader::read_open_file(const Request& request, uint64_t off
   if (count == 0) return make_error(ESTALE);
   if (content_.attributes.is_immutable) return count;
   digests_.push_back({offset, count, compute_hash(output.first(count))});
-  TRY(check_version(request));
+  TRY(check_attributes(request));
+  if (offset + count >= get_size()) TRY(check_digests(request));
   return count;
 }
 
-// The body of a file that is written in place must not mix two versions. But the version also
-// changes with the link count, as when the name is replaced. The reader then continues with the new
-// version, if that has all the bytes read so far.
-Result<void> ObjectReader::check_version(const Request& request) {
+Result<void> ObjectReader::check_attributes(const Request& request) {
   Attributes& known = content_.attributes;
-  for (std::vector<std::byte> bytes;;) {
-    const Attributes current = TRY(request.file_system.get_attributes(request.caller, known.inode));
-    if (current.content_version == known.content_version) return {};
-    if (current.link_count == known.link_count || current.size != known.size)
-      return make_error(ESTALE);
-    known = current;
-    for (const PartDigest& digest : digests_) {
-      bytes.resize(digest.size);
-      bytes.resize(TRY(file_->read(request.caller, digest.offset, bytes)));
-      if (compute_hash(bytes) != digest.hash) return make_error(ESTALE);
-    }
+  const Attributes current = TRY(request.file_system.get_attributes(request.caller, known.inode));
+  if (std::tie(current.size, current.mode, current.uid, current.gid) !=
+      std::tie(known.size, known.mode, known.uid, known.gid)) {
+    return make_error(ESTALE);
   }
+  if (current.content_version != known.content_version) {
+    if (current.modify_time != known.modify_time) return make_error(ESTALE);
+    has_new_version_ = true;
+  }
+  known.content_version = current.content_version;
+  known.modify_time = current.modify_time;
+  return {};
+}
+
+// The body of a file that is written in place must not mix two versions, even if the writer
+// restores its time. But each store of the inode changes the version, so only the content can tell.
+Result<void> ObjectReader::check_digests(const Request& request) {
+  if (!std::exchange(has_new_version_, false)) return {};
+  std::vector<std::byte> bytes;
+  for (const PartDigest& digest : digests_) {
+    bytes.resize(digest.size);
+    bytes.resize(TRY(file_->read(request.caller, digest.offset, bytes)));
+    if (compute_hash(bytes) != digest.hash) return make_error(ESTALE);
+  }
+  return check_attributes(request);
 }
 
 }  // namespace poolfs::http

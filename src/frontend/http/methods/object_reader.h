@@ -17,8 +17,8 @@ class ObjectReader {
 
   uint64_t get_size() const { return content_.attributes.size; }
   std::span<std::byte> get_prefix() const { return {prefix_.get(), content_.read_size}; }
-  // Extends the prefix to the whole file, and returns it.
-  Result<std::string_view> read_all(const Request& request);
+  // Returns a copy of the whole file. read_part() then gives the same bytes, or fails.
+  Result<std::string> read_all(const Request& request);
   // For increasing offsets. Frees the prefix once `offset` is beyond it.
   Result<size_t> read_part(const Request& request, uint64_t offset, std::span<std::byte> output);
 
@@ -31,12 +31,14 @@ class ObjectReader {
 
   Result<size_t> read_open_file(const Request& request, uint64_t offset,
                                 std::span<std::byte> output);
-  Result<void> check_version(const Request& request);
+  Result<void> check_attributes(const Request& request);
+  Result<void> check_digests(const Request& request);
 
   FileContent content_;
   std::unique_ptr<std::byte[]> prefix_;  // The first `content_.read_size` bytes.
   std::optional<File> file_;             // For the rest.
   std::vector<PartDigest> digests_;      // Of everything read from a mutable `file_`.
+  bool has_new_version_ = false;         // Since the first of `digests_` was computed or checked.
 };
 
 }  // namespace poolfs::http

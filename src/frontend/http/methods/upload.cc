@@ -130,7 +130,10 @@ Result<void> Upload::start_write() {
 }
 
 Result<void> Upload::publish_object() {
-  if (verifier_) TRY(verifier_->check_digest(buffer_));
+  if (auto match = verifier_ ? verifier_->check_digest(buffer_) : Result<void>(); !match) {
+    const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
+    if (!TRY(find_action_cache(request_))) return match;
+  }
   if (file_) TRY(start_write());
   TRY(finish_write());
   const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
