@@ -7,6 +7,7 @@
  * verify: -DMAX_FAULTS=3 -DMAX_REQUESTS=1
  * verify: -DMAX_HANDOVERS=2 -DMAX_REQUESTS=1
  * verify: -DMAX_FAULTS=3 -DMAX_REQUESTS=0 -DMAX_JOINS=2
+ * verify: -DMAX_REQUESTS=1 -DMAX_HANDOVERS=1 -DHAS_CHECKSUMS
  * verify: -DSERVER_COUNT=3 -DMAX_REQUESTS=1
  *
  * Any step may be delayed without bound, which covers pauses and partitions. A fault is a restart of
@@ -60,6 +61,7 @@ typedef File {
   byte log_id;
   byte partner = NOBODY;
   byte word;
+  bool is_unverified;          /* Its process was killed while it changed the content checksum. */
 };
 typedef Server {
   mtype role = UNASSIGNED;
@@ -201,7 +203,7 @@ inline withdraw_replica() { end_run(); clear_tickets(); set_role(UNASSIGNED) }
 
 #define store_record(new_state, new_term, new_log_id, new_partner) \
   files[s].state = new_state; files[s].term = new_term; \
-  files[s].log_id = new_log_id; files[s].partner = new_partner
+  files[s].log_id = new_log_id; files[s].partner = new_partner; files[s].is_unverified = false
 
 inline become_sole() {
   store_record(SOLE, files[s].term + 2, 0,
@@ -416,11 +418,13 @@ inline add_ticket() {
 #define is_older(p) (files[p].term < files[s].term || \
   (files[p].term == files[s].term && files[p].state == INCOMPLETE))
 #endif
+#define is_preferred(p) (files[s].state != INCOMPLETE && files[p].state != INCOMPLETE && \
+  files[s].term == files[p].term && files[s].is_unverified != files[p].is_unverified -> \
+  files[p].is_unverified : files[s].state == PAIRED && files[p].term <= files[s].term)
 #define may_serve_without(p) (files[s].state == SOLE -> \
   servers[s].role == UNASSIGNED && is_older(p) && can_accept_log(p) && \
     (files[s].partner == p || (files[p].partner == s && files[p].term == files[s].term)) : \
-  (servers[s].is_claiming || (servers[s].role == UNASSIGNED && files[s].state == PAIRED && \
-                              files[p].term <= files[s].term)) && \
+  (servers[s].is_claiming || (servers[s].role == UNASSIGNED && is_preferred(p))) && \
     has_same_log(p) && servers[p].role == UNASSIGNED && files[s].partner == p)
 #ifdef DEFECT_NOBODY_WITHDRAWS
 #define may_withdraw(p) false
@@ -449,8 +453,8 @@ inline serve_without(p) {
 #else
 #define has_no_role(p) (servers[p].role == UNASSIGNED)
 #endif
-#define get_rank(p) (8 * files[p].term + 4 * (servers[p].role != UNASSIGNED) + \
-  2 * (files[p].state == SOLE) + (files[p].state == PAIRED))
+#define get_rank(p) (16 * files[p].term + 8 * !files[p].is_unverified + \
+  4 * (servers[p].role != UNASSIGNED) + 2 * (files[p].state == SOLE) + (files[p].state == PAIRED))
 #define is_outranked(p) (p == s || p == NOBODY || \
   (has_no_role(p) && files[p].state != INCOMPLETE && get_rank(p) < get_rank(s)))
 
@@ -512,7 +516,7 @@ end:
 #define copy_file(source, destination) \
   destination.state = source.state; destination.term = source.term; \
   destination.log_id = source.log_id; destination.partner = source.partner; \
-  destination.word = source.word
+  destination.word = source.word; destination.is_unverified = source.is_unverified
 
 /* Rule 9. */
 inline restart_process() {
@@ -583,6 +587,10 @@ end:
        end_run(); set_role(SUSPENDED); skip }
 
   /* A restart, during which the file may be copied, or replaced by that copy or an empty file. */
+#ifdef HAS_CHECKSUMS
+  :: d_step { may_fail && (servers[s].role == PRIMARY || is_receiving(s)) ->
+       restart_process(); files[s].is_unverified = true }
+#endif
   :: atomic { d_step { may_fail -> restart_process() };
        if
        :: skip

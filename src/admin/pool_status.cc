@@ -8,6 +8,7 @@
 #include "fs/reclaim/reclaim.h"
 #include "fs/reclaim/space_usage.h"
 #include "host/worker/worker_ownership.h"
+#include "pool/mapped/mapped_pool.h"
 #include "poolfs/admin.h"
 #include "txn/record_batch.h"
 
@@ -70,7 +71,8 @@ Result<uint64_t> count_orphans(ReconnectingConnection& connection) {
 }  // namespace
 
 Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
-  const auto pool_context = TRY(attach_pool(pool, get_system_environment()));
+  const auto pool_context =
+      TRY(attach_pool(TRY(isolate_replica_file(pool)), get_system_environment()));
   ReconnectingConnection connection(*pool_context);
   const Geometry& geometry = pool_context->layout.get_geometry();
   PoolStatus status;

@@ -30,7 +30,9 @@ std::string describe_state(const ReplicaStatus& status) {
   }
   if (status.is_claiming != 0) return "waits for the arbiter or its peer";
   if (status.is_serving() || status.role == ReplicaRole::kBackup) return "current";
-  return fmt::format("file state: {}", get_file_state_name(status.record.state));
+  return fmt::format(
+      "file state: {}{}", get_file_state_name(status.record.state),
+      status.checksum_state == ChecksumState::kDamaged ? ", with a wrong checksum" : "");
 }
 
 }  // namespace

@@ -36,7 +36,14 @@ ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const To
     : configuration_(configuration),
       key_(key),
       dirty_flag_(std::move(dirty_flag)),
-      replica_(configuration.options, configuration.file, *this) {}
+      replica_(configuration.options, configuration.file, *this) {
+  if (replica_.get_status().checksum_state == ChecksumState::kDamaged) {
+    spdlog::warn(
+        "{}: has a wrong checksum; it waits for a copy from its peer, or for `poolfs promote "
+        "--force`",
+        configuration.name);
+  }
+}
 
 void ReplicaDriver::start_timer() {
   timer_ = std::jthread(std::bind_front(&ReplicaDriver::run_timer, this));
@@ -112,6 +119,7 @@ Result<ReplicaDriver::Admission> ReplicaDriver::admit_host(uint64_t previous_run
   const Lock lock(*this);
   PrimaryRun* run = replica_.get_primary_run();
   if (run == nullptr) return make_error(ECANCELED);
+  run->ensure_run_stored();
   const BatchHistory& history = run->get_history();
   return Admission{history.get_run_id(), TRY(history.find_last_position(previous_run_id)),
                    run->append_barrier()};
@@ -124,6 +132,7 @@ Result<ReplyPlan> ReplicaDriver::execute_batch(
   if (!can_write) TRY(execute_operations());
   const Lock lock(*this);
   PrimaryRun* run = TRY(find_run(run_id));
+  const ContentChecksum::Change change = replica_.begin_change(operations);
   if (can_write) TRY(execute_operations());
   replica_.record_host_contact();
   return run->finish_batch(operations, route);

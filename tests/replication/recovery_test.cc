@@ -1,5 +1,6 @@
 // Replicas that return with other files, and two failures at once.
 #include "pair_fixture.h"
+#include "pool/mapped/mapped_pool.h"
 
 namespace poolfs::test {
 namespace {
@@ -35,6 +36,8 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         FileDamage{"Absent", "rm $1"}, FileDamage{"Empty", ": >$1"},
         FileDamage{"Old", "cp $1.old $1"}, FileDamage{"Unreplicated", "cp $1.unreplicated $1"},
+        FileDamage{"Term", "printf '\\1' | dd of=$1 bs=1 seek=2085 conv=notrunc"},
+        FileDamage{"ZeroedInsideABatch", "dd if=/dev/zero of=$1 bs=1K count=1 conv=notrunc"},
         FileDamage{"Torn", "cp $1.torn $1"}, FileDamage{"Truncated", "truncate -s 1M $1"},
         FileDamage{"Superblock", "dd if=/dev/urandom of=$1 bs=8 seek=1 count=300 conv=notrunc"},
         FileDamage{"Content", "dd if=/dev/urandom of=$1 bs=4K seek=1 count=7000 conv=notrunc"}),
@@ -126,6 +129,69 @@ TEST_F(TwoFailuresTest, AcceptedFileServesAfterBothWereTorn) {
   start_machine(second_);
   expect_forced_promotion("is damaged", file_count);
   wait_for_redundancy(url_);
+}
+
+TEST_F(TwoFailuresTest, DamagedOnlyCopyOverwritesNothingWithoutTheOperator) {
+  second_.server.stop_process(SIGTERM);
+  const uint64_t file_count = Workload(url_).finish_workload();
+  first_.server.stop_process(SIGTERM);
+  const auto pool = REQUIRE(MappedPool::open_path(first_.path));
+  std::byte& damaged_byte = pool->get_mapped_bytes()[1 << 20];
+  damaged_byte ^= std::byte{1};
+  start_machine(first_);
+  start_machine(second_);
+  first_.server.wait_for_message("cannot prove that its file is the latest");
+  damaged_byte ^= std::byte{1};  // For the check of the files.
+  expect_forced_promotion("has a wrong checksum", file_count);
+}
+
+TEST_F(TwoFailuresTest, AcceptedFileCatchesUpUnlessItWasUsed) {
+  first_.server.stop_process(SIGTERM);
+  const uint64_t file_count = Workload(url_).finish_workload();
+  run_poolfs_checked({"fsck", "--accept", first_.path});
+  start_machine(first_);
+  wait_for_redundancy(url_);
+
+  first_.server.stop_process(SIGTERM);
+  expect_files(url_, file_count);
+  run_poolfs_checked({"fsck", "--accept", first_.path});
+  REQUIRE(join_pool(first_.path).write_file("single", "content"));
+  start_machine(first_);
+  second_.server.wait_for_message("does not overwrite the file of");
+  first_.server.stop_process(SIGTERM);
+  EXPECT_EQ(REQUIRE(join_pool(first_.path).read_file("single")), "content");
+
+  // Each file may now have changes that the other lacks.
+  second_.server.stop_process(SIGTERM);
+  start_machine(first_);
+  start_machine(second_);
+  EXPECT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("may lack changes"));
+}
+
+TEST_F(TwoFailuresTest, PromotionPrefersALaterFileToAnAcceptedOne) {
+  first_.server.stop_process(SIGTERM);
+  const uint64_t file_count = Workload(url_).finish_workload();
+  second_.server.stop_process(SIGTERM);
+  run_poolfs_checked({"fsck", "--accept", first_.path});
+  start_machine(first_);
+  start_machine(second_);
+  run_poolfs_checked({"promote", url_, "--force"});
+  expect_files(url_, file_count);
+}
+
+TEST_F(TwoFailuresTest, InspectionNeverWritesToTheFileOfAReplica) {
+  for (const std::string command : {"fsck", "status"}) {
+    EXPECT_THAT(run_poolfs({command, first_.path}).standard_error,
+                HasSubstr("its server is running"));
+  }
+  first_.server.stop_process(SIGTERM);
+  const std::string content = read_file(first_.path);
+  run_poolfs_checked({"fsck", first_.path});
+  run_poolfs_checked({"status", first_.path});
+  const auto pool = REQUIRE(isolate_replica_file(REQUIRE(MappedPool::open_path(first_.path))));
+  auto store = PoolOperation::make_store(PoolOffset{1 << 20}, {1, 2});
+  REQUIRE(pool->create_connection(0)->execute({&store, 1}, {}));
+  EXPECT_TRUE(read_file(first_.path) == content);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Sequences that neither a sweep nor a few hundred seeds reach.
 #include <gtest/gtest.h>
 
+#include "pool/striped/striped_member.h"
 #include "replication_simulation/simulator/recovery_checks.h"
 
 namespace poolfs::replication_simulation {
@@ -58,6 +59,25 @@ TEST_F(ReplicaRaceTest, FailedResumptionsKeepTheBatchHistory) {
     wait_for_role(primary_, ReplicaRole::kPrimary);
     inject_fault("kill", backup_).repair_machine();
     wait_for_role(primary_, ReplicaRole::kUnassigned);
+  }
+  expect_success(check_final_failover(cluster_));
+}
+
+TEST_F(ReplicaRaceTest, RestartPrefersTheFileWithAMatchingChecksum) {
+  // A kill inside a batch leaves no checksum.
+  for (const bool has_checksum : {true, false}) {
+    const Result<RedundantPair> pair = check_recovery(cluster_);
+    ASSERT_TRUE(pair);
+    pair->primary->stop_process();
+    pair->backup->stop_process();
+    FileContent content = pair->primary->get_file();
+    const auto covered_words = std::span(content).subspan(kMemberHeaderSize / sizeof(Word));
+    std::ranges::fill(covered_words.first(covered_words.size() - 1), Word{1, 1});
+    if (!has_checksum) content[to_integer(get_high_water_mark_address(0)) / sizeof(Word)] = {};
+    pair->primary->replace_file(content);
+    pair->primary->start_process();
+    pair->backup->start_process();
+    wait_for_role(*pair->backup, ReplicaRole::kPrimary);
   }
   expect_success(check_final_failover(cluster_));
 }

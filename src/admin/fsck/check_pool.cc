@@ -2,6 +2,7 @@
 #include "admin/fsck/check_pass.h"
 #include "host/host_table.h"
 #include "host/worker/worker_check.h"
+#include "pool/mapped/mapped_pool.h"
 #include "poolfs/file_system.h"
 #include "txn/worker_words.h"
 
@@ -152,7 +153,7 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
 }
 
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& environment) {
-  const auto pool_context = TRY(attach_pool(pool, environment));
+  const auto pool_context = TRY(attach_pool(TRY(isolate_replica_file(pool)), environment));
   return check_attached_pool(*pool_context, {});
 }
 
@@ -162,7 +163,7 @@ Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool) {
 
 Result<std::unique_ptr<PoolContext>> attach_checksummed_pool(const std::shared_ptr<Pool>& pool,
                                                              Environment& environment) {
-  auto pool_context = TRY(attach_pool(pool, environment));
+  auto pool_context = TRY(attach_pool(TRY(isolate_replica_file(pool)), environment));
   if (pool_context->layout.has_checksums()) return pool_context;
   return make_error(ENOTSUP,
                     "{}: the pool has no checksums; copy it into a new one with `poolfs export` "

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "pool/mapped/batch_executor.h"
+
 namespace poolfs {
 namespace {
 
@@ -23,9 +25,18 @@ Result<void> BatchHistory::begin_run(const PoolMemory& memory, uint64_t run_id) 
   run_id_ = run_id;
   address_ = kBatchHistoryOffset + (oldest - runs.begin()) * sizeof(Word);
   position_ = latest->value + 1;
-  auto store = PoolOperation::make_store(address_, {.value = position_, .tag = run_id_});
-  TRY(memory.execute({&store, 1}));
   return {};
+}
+
+bool BatchHistory::ensure_run_stored() {
+  if (memory_ == nullptr) return false;
+  bool is_first_call = false;
+  std::call_once(store_flag_, [&] {
+    BatchExecutor(*memory_).push_back(
+        PoolOperation::make_store(address_, {.value = position_, .tag = run_id_}));
+    is_run_stored_ = is_first_call = true;
+  });
+  return is_first_call;
 }
 
 Result<uint64_t> BatchHistory::find_last_position(uint64_t run_id) const {
@@ -46,7 +57,7 @@ bool BatchHistory::load_current_word(Word& word) {
 
 bool BatchHistory::is_intact() {
   Word word;
-  return memory_ == nullptr || load_current_word(word);
+  return !is_run_stored_ || load_current_word(word);
 }
 
 Result<uint64_t> BatchHistory::advance_position() {

@@ -1,7 +1,9 @@
 // Lets a client prove that a memory server's pool has everything that the client wrote or read.
 //
 // A run is the lifetime of one server process, and has a random ID. The position counts the batches
-// of all runs. The pool has one word {last position, run ID} for each of the latest runs.
+// of all runs. The pool has one word {last position, run ID} for each of the latest runs. A run
+// gets its word when it admits its first client, so restarts without clients displace no earlier
+// run.
 //
 // Invariants:
 // 1. The server advances the position after it has executed a batch, and before it replies. A copy
@@ -24,8 +26,12 @@ inline constexpr size_t kBatchHistoryRunCount = 124;
 // The server's side. Thread-safe.
 class BatchHistory {
  public:
-  // Replaces the oldest run in `memory`. Without this call, nothing is recorded.
+  // Selects the word of the oldest run in `memory`. Without this call, nothing is recorded.
   Result<void> begin_run(const PoolMemory& memory, uint64_t run_id);
+  // Must precede the admission of each client. The first call replaces the oldest run, and returns
+  // true.
+  bool ensure_run_stored();
+  bool is_run_stored() const { return is_run_stored_; }
 
   uint64_t get_run_id() const { return run_id_; }
   PoolOffset get_run_address() const { return address_; }
@@ -44,6 +50,8 @@ class BatchHistory {
   uint64_t run_id_ = 0;
   PoolOffset address_{};
   std::atomic<uint64_t> position_ = 0;  // At most the position in the pool.
+  std::once_flag store_flag_;
+  std::atomic<bool> is_run_stored_ = false;
   std::atomic<bool> is_overwritten_ = false;
 };
 

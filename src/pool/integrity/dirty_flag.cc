@@ -9,6 +9,7 @@
 #include <xxhash.h>
 
 #include "common/os/boot_id.h"
+#include "pool/integrity/replica_record.h"
 #include "pool/mapped/file_lock.h"
 
 namespace poolfs {
@@ -120,6 +121,7 @@ Result<std::shared_ptr<DirtyFlag>> DirtyFlag::acquire(const MappedPool& pool, bo
   auto flag = std::make_shared<DirtyFlag>(pool, std::move(file), identity, reference);
   if (!flag->is_device()) flag->slot_ = TRY(ProcessSlot::acquire(pool));
   TRY(flag->raise_generation());
+  if (!is_exclusive) record_unreplicated_use(pool.get_memory());
   TRY(pool.sync_prefix(to_integer(kDirtyFlagOffset) + sizeof(Word)));
   return flag;
 }

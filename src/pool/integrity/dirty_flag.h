@@ -32,7 +32,8 @@ inline constexpr PoolOffset kTrailerReferenceOffset{2064};
 // Held by a process while it may store to a mapped pool. Must not outlive the pool.
 class DirtyFlag {
  public:
-  // Fails like check_dirty_flag(). With `is_exclusive`, no other process can be a holder.
+  // Fails like check_dirty_flag(). With `is_exclusive`, which is for a replica's server, no other
+  // process can be a holder.
   static Result<std::shared_ptr<DirtyFlag>> acquire(const MappedPool& pool,
                                                     bool is_exclusive = false);
 

@@ -3,24 +3,66 @@
 #include <array>
 #include <bit>
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "pool/mapped/batch_executor.h"
 
 namespace poolfs {
+namespace {
 
 using RecordWords = std::array<Word, 2>;
+
+// The three high bytes of the stored `state`.
+constexpr uint64_t kCheckCodeMask = 0xffff'ff00;
+// Each byte of a check code is nonzero, so damage to one byte cannot imitate a record without one.
+constexpr uint64_t kCheckCodeMarker = 0x8080'8000;
+
+// Covers only the first word, because a killed process can leave an earlier second word.
+uint64_t compute_check_code(const Word& first_word) {
+  return (XXH3_64bits(&first_word, sizeof(first_word)) & kCheckCodeMask) | kCheckCodeMarker;
+}
+
+}  // namespace
 
 ReplicaRecord load_replica_record(const PoolMemory& memory) {
   RecordWords words;
   memory.try_load(kReplicaRecordOffset, words[0]);
   memory.try_load(kReplicaRecordOffset + sizeof(Word), words[1]);
-  return std::bit_cast<ReplicaRecord>(words);
+  const uint64_t check_code = words[0].value & kCheckCodeMask;
+  words[0].value ^= check_code;
+  const auto record = std::bit_cast<ReplicaRecord>(words);
+  // A new pool has no check code, and neither has a record of version 1.1.
+  if (check_code == 0 && record.state == FileState::kUnreplicated) return {};
+  if ((check_code != 0 && check_code != compute_check_code(words[0])) ||
+      record.state > FileState::kSole) {
+    return {.state = FileState::kDamaged};
+  }
+  return record;
 }
 
 void store_replica_record(const PoolMemory& memory, const ReplicaRecord& record) {
-  const auto words = std::bit_cast<RecordWords>(record);
+  auto words = std::bit_cast<RecordWords>(record);
+  if (words[0] != Word{}) words[0].value |= compute_check_code(words[0]);
   BatchExecutor executor(memory);
   executor.push_back(PoolOperation::make_store(kReplicaRecordOffset + sizeof(Word), words[1]));
   executor.push_back(PoolOperation::make_store(kReplicaRecordOffset, words[0]));
+}
+
+void record_acceptance(const PoolMemory& memory) {
+  ReplicaRecord record = load_replica_record(memory);
+  if (record.state == FileState::kUnreplicated) return;
+  record.state = FileState::kUnreplicated;
+  record.log_id = kUnusedAcceptedLogId;
+  store_replica_record(memory, record);
+}
+
+void record_unreplicated_use(const PoolMemory& memory) {
+  ReplicaRecord record = load_replica_record(memory);
+  if (!record.is_accepted_and_unused()) return;
+  record.term += kPromotionTermIncrement;
+  record.log_id = 0;
+  store_replica_record(memory, record);
 }
 
 }  // namespace poolfs

@@ -65,4 +65,9 @@ class MappedPool final : public Pool {
   PoolMemory memory_;
 };
 
+// For a reader that holds no dirty flag, and that completes the transactions that it finds. Only
+// its server may write a replica's file, so for such a file this returns a copy-on-write mapping,
+// or fails with EBUSY while the server runs. Any other `pool` is returned unchanged.
+Result<std::shared_ptr<Pool>> isolate_replica_file(std::shared_ptr<Pool> pool);
+
 }  // namespace poolfs

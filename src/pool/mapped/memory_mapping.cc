@@ -8,7 +8,8 @@
 
 namespace poolfs {
 
-Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment) {
+Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment,
+                                              bool is_copy_on_write) {
   size_t reserved_size = size + alignment;
   const std::string error_context = fmt::format("cannot map {} bytes", size);
   MemoryMapping mapping(TRY(MappedMemory::create(
@@ -16,8 +17,8 @@ Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uin
   void* address = mapping.reservation_.get_address();
 
   std::align(alignment, size, address, reserved_size);
-  if (mmap(address, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0) ==
-      MAP_FAILED) {
+  const int flags = is_copy_on_write ? MAP_PRIVATE | MAP_NORESERVE : MAP_SHARED;
+  if (mmap(address, size, PROT_READ | PROT_WRITE, flags | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
     return make_system_error(error_context);
   }
   mapping.bytes_ = {static_cast<std::byte*>(address), size};

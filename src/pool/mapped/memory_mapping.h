@@ -11,11 +11,12 @@ namespace poolfs {
 
 inline constexpr uint64_t kHugePageSize = uint64_t{2} << 20;
 
-// Owns a shared, writable mapping that asks for huge pages.
+// Owns a writable mapping that asks for huge pages.
 class MemoryMapping {
  public:
   // Maps the first `size` bytes of `descriptor` at a multiple of `alignment`.
-  static Result<MemoryMapping> map_file(int descriptor, uint64_t size, uint64_t alignment);
+  static Result<MemoryMapping> map_file(int descriptor, uint64_t size, uint64_t alignment,
+                                        bool is_copy_on_write = false);
 
   std::span<std::byte> get_bytes() const { return bytes_; }
 

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "pool/integrity/content_checksum.h"
 #include "pool/integrity/replica_record.h"
 #include "pool/protocol/wire_format.h"
 
@@ -53,7 +54,9 @@ struct ReplicaStatusFields {
   HandoverReason handover_reason = HandoverReason::kNone;
   uint8_t is_claiming = 0;
   uint8_t has_valid_ticket = 0;  // Its log is open, and the ticket's arbiter answers.
-  uint32_t failover_count = 0;   // How often this process became sole while it had a ticket.
+  uint16_t failover_count = 0;   // How often this process became sole while it had a ticket.
+  ChecksumState checksum_state = ChecksumState::kVerified;  // Differs only before the first role.
+  uint8_t reserved = 0;
   // Of a primary: its open logs, or 0.
   uint64_t backup_log_id = 0;
   uint64_t join_log_id = 0;

@@ -61,7 +61,7 @@ class MemberConnection {
 Result<void> verify_all_high_water_marks(std::span<MemberConnection> members,
                                          const std::stop_token& stop_token);
 
-// Makes `member` accept the other members in any state. No server may be running.
+// Makes `member` accept the other members in any state. No batch may write meanwhile.
 Result<void> clear_high_water_marks(const PoolMemory& member);
 
 // Does not validate the label. It is zero in a pool that is not striped.

@@ -52,7 +52,7 @@ Result<uint64_t> Replica::accept_log(const Frame& record) {
   } else {
     set_role(ReplicaRole::kJoining, "it catches up with the primary");
   }
-  receiver_ = std::make_unique<LogReceiver>(options_, file_, environment_, !is_handover);
+  receiver_ = std::make_unique<LogReceiver>(options_, file_, checksum_, environment_, !is_handover);
   return begin.log_id;
 }
 

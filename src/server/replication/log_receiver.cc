@@ -5,9 +5,11 @@
 namespace poolfs {
 
 LogReceiver::LogReceiver(const ReplicaOptions& options, const ReplicaFile& file,
-                         ReplicaEnvironment& environment, bool needs_copy)
+                         ContentChecksum& checksum, ReplicaEnvironment& environment,
+                         bool needs_copy)
     : memory_(file.memory),
       chunks_(file, options.chunk_size),
+      checksum_(checksum),
       environment_(environment),
       hash_count_(needs_copy ? 0 : chunks_.get_chunk_count()),
       synchronized_bytes_(needs_copy ? 0 : memory_.get_size()) {}
@@ -28,6 +30,7 @@ Result<void> LogReceiver::apply_effects(FrameReader& reader) {
     const bool is_word = size == sizeof(Word) && to_integer(offset) % sizeof(Word) == 0;
     auto operation = is_word ? PoolOperation::make_store(offset, TRY(reader.read_value<Word>()))
                              : PoolOperation::make_write(offset, TRY(reader.read_bytes(size)));
+    const ContentChecksum::Change change(checksum_, {{offset, size}});
     TRY(memory_.execute({&operation, 1}));
   }
   if (subscriber_id != 0) environment_.notify_subscriber(subscriber_id);
@@ -57,6 +60,7 @@ Result<void> LogReceiver::apply_chunk(FrameReader& reader) {
     return make_error(EPROTO, "chunk {} of {} bytes was not requested", chunk_index, bytes.size());
   }
   missing_chunks_.pop_front();
+  const ContentChecksum::Change change(checksum_, {chunks_.get_region(chunk_index)});
   chunks_.write_chunk(chunk_index, bytes);
   synchronized_bytes_ += bytes.size();
   copied_bytes_ += bytes.size();

@@ -10,7 +10,7 @@ namespace poolfs {
 
 class LogReceiver {
  public:
-  LogReceiver(const ReplicaOptions& options, const ReplicaFile& file,
+  LogReceiver(const ReplicaOptions& options, const ReplicaFile& file, ContentChecksum& checksum,
               ReplicaEnvironment& environment, bool needs_copy);
 
   bool is_copy_complete() const { return synchronized_bytes_ == memory_.get_size(); }
@@ -29,6 +29,7 @@ class LogReceiver {
 
   const PoolMemory& memory_;
   const ChunkedFile chunks_;
+  ContentChecksum& checksum_;
   ReplicaEnvironment& environment_;
   uint64_t applied_size_ = 0;
   uint64_t hash_count_;

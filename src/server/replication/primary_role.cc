@@ -1,4 +1,5 @@
 // The steps of a Replica whose role is kPrimary.
+#include "pool/striped/striped_member.h"
 #include "server/replication/replica.h"
 
 namespace poolfs {
@@ -37,11 +38,27 @@ void Replica::handle_status_as_primary(const std::string& address,
   }
   const bool can_join =
       is_sole() ? peer.can_accept_log() : run_->backup_log_ != nullptr && peer.is_newcomer();
-  // Only a forced promotion can have made this replica the primary of an older history.
+  // After a forced promotion of this replica, or if the peer's file was accepted and used alone.
   const bool has_later_history = peer.record.is_complete() && peer.record.term > record_.term;
   if (can_join && !has_later_history && !run_->join_log_) {
+    adopt_acceptance(peer.record);
     run_->begin_join(open_log(address, peer, environment_.generate_id(), true));
+  } else if (can_join && has_later_history &&
+             std::exchange(state_.refused_state_id, peer.state_id) != peer.state_id) {
+    environment_.report_event(fmt::format(
+        "does not overwrite the file of {}, whose term {} exceeds {}, since it may have the only "
+        "copy of some changes; stop that server, move its file away, and start it again",
+        address, peer.record.term, record_.term));
   }
+}
+
+// The operator has accepted the peer's file, but this one is at least as recent. The other members
+// were accepted too, and so lack the runs that this file's high-water marks name.
+void Replica::adopt_acceptance(const ReplicaRecord& peer_record) {
+  // A log would lack these stores.
+  if (!peer_record.is_accepted_and_unused() || !is_sole() || run_->join_log_) return;
+  std::ignore = clear_high_water_marks(file_.memory);  // The first page exists.
+  checksum_.accept_content();
 }
 
 std::unique_ptr<LogSender> Replica::open_log(const std::string& address,

@@ -20,6 +20,13 @@ Region get_accessed_region(const PoolOperation& operation) {
 PrimaryRun::PrimaryRun(const ReplicaOptions& options, const PoolMemory& memory)
     : options_(options), memory_(memory), writes_(memory.get_size()) {}
 
+void PrimaryRun::ensure_run_stored() {
+  if (!history_.ensure_run_stored()) return;
+  effects_.clear();
+  add_run_effect();
+  append_effects(effects_, 0);
+}
+
 Result<ReplyPlan> PrimaryRun::finish_batch(std::span<const PoolOperation> operations,
                                            const BackupRoute& route) {
   TRY(collect_effects(operations));
@@ -40,6 +47,7 @@ Result<ReplyPlan> PrimaryRun::finish_batch(std::span<const PoolOperation> operat
 // file and commit unseen.
 Result<void> PrimaryRun::collect_effects(std::span<const PoolOperation> operations) {
   effects_.clear();
+  effect_words_.clear();
   bool is_skipped = false;
   for (const PoolOperation& operation : operations) {
     is_skipped =
@@ -52,18 +60,24 @@ Result<void> PrimaryRun::collect_effects(std::span<const PoolOperation> operatio
                (operation.kind == Kind::kCas && operation.observed == operation.expected)) {
       effects_.push_back({operation.offset, get_bytes(operation.desired)});
     } else if (operation.kind == Kind::kRaise) {
-      add_word_effect(operation.offset);
+      const uint64_t value = TRY(memory_.load_word(operation.offset)).value;
+      add_word_effect(operation.offset,
+                      {std::max(value, operation.expected.value), operation.expected.tag});
       effects_.back().unchanged_suffix_size = sizeof(Word::tag);
     }
   }
   if (effects_.empty()) return {};
   TRY(history_.advance_position());
-  add_word_effect(history_.get_run_address());
+  add_run_effect();
   return {};
 }
 
-void PrimaryRun::add_word_effect(PoolOffset address) {
-  effects_.push_back({address, memory_.get_bytes({address, sizeof(Word)})});
+void PrimaryRun::add_word_effect(PoolOffset address, const Word& word) {
+  effects_.push_back({address, get_bytes(effect_words_.emplace_back(word))});
+}
+
+void PrimaryRun::add_run_effect() {
+  add_word_effect(history_.get_run_address(), {history_.get_position(), history_.get_run_id()});
 }
 
 uint64_t PrimaryRun::append_effects(std::span<const Effect> effects, uint64_t subscriber_id) {
@@ -93,10 +107,8 @@ bool PrimaryRun::has_read_unacknowledged_bytes(std::span<const PoolOperation> op
 
 void PrimaryRun::begin_join(std::unique_ptr<LogSender> log) {
   join_log_ = std::move(log);
-  // A join without a copy lacks only this word.
-  effects_.clear();
-  add_word_effect(history_.get_run_address());
-  append_effects(effects_, 0);
+  // Gives the log the current position.
+  append_effects({}, 0);
 }
 
 bool PrimaryRun::waits_for_join() const {
@@ -112,6 +124,7 @@ void PrimaryRun::release_replies() {
 }
 
 void PrimaryRun::erase_run() {
+  if (!history_.is_run_stored()) return;
   BatchExecutor(memory_).push_back(PoolOperation::make_store(history_.get_run_address(), {}));
 }
 

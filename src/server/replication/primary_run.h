@@ -28,6 +28,8 @@ class PrimaryRun {
   BatchHistory& get_history() { return history_; }
   uint64_t get_released_sequence() const { return released_sequence_; }
 
+  // Must precede the admission of each host.
+  void ensure_run_stored();
   // `operations` have been executed, and have their observed words and all their inputs. Fails with
   // ESTALE if the file was overwritten.
   Result<ReplyPlan> finish_batch(std::span<const PoolOperation> operations,
@@ -45,7 +47,8 @@ class PrimaryRun {
   void erase_run();
 
   Result<void> collect_effects(std::span<const PoolOperation> operations);
-  void add_word_effect(PoolOffset address);
+  void add_word_effect(PoolOffset address, const Word& word);
+  void add_run_effect();
   uint64_t append_effects(std::span<const Effect> effects, uint64_t subscriber_id);
   // Returns `sequence_` if `log` is null.
   uint64_t get_acknowledged_sequence(const std::unique_ptr<LogSender>& log) const;
@@ -67,6 +70,8 @@ class PrimaryRun {
   WriteTracker writes_;
   // Of the current batch.
   std::vector<Effect> effects_;
+  // No effect refers to the file, which another program may overwrite before the effect is logged.
+  std::deque<Word> effect_words_;
 };
 
 }  // namespace poolfs

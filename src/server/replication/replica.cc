@@ -1,10 +1,10 @@
 #include "server/replication/replica.h"
 
+#include "pool/mapped/batch_executor.h"
+
 namespace poolfs {
 namespace {
 
-// A promoted file outranks every term that an unreachable replica can have reached alone.
-constexpr uint32_t kPromotionTermIncrement = 1 << 12;
 // A sole file also outranks a partner whose term an unfinished handover or move has raised by 1.
 constexpr uint32_t kSoleTermIncrement = 2;
 
@@ -19,7 +19,17 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
     : options_(std::move(options)),
       file_(std::move(file)),
       environment_(environment),
-      record_(load_record(file_)) {}
+      record_(load_record(file_)),
+      checksum_(file_.memory, file_.checksum_address, file_.checksummed_region,
+                record_.state != FileState::kUnreplicated) {}
+
+ContentChecksum::Change Replica::begin_change(std::span<const PoolOperation> operations) {
+  std::vector<Region> regions;
+  for (const PoolOperation& operation : operations) {
+    if (operation.can_write()) regions.push_back({operation.offset, get_access_length(operation)});
+  }
+  return {checksum_, std::move(regions)};
+}
 
 ReplicaStatus Replica::get_status() const {
   ReplicaStatus status{{.process_id = options_.process_id,
@@ -29,7 +39,8 @@ ReplicaStatus Replica::get_status() const {
                         .role = role_,
                         .is_claiming = tickets_.is_claiming(),
                         .has_valid_ticket = (run_ || receiver_) && tickets_.has_valid_ticket(),
-                        .failover_count = failover_count_}};
+                        .failover_count = failover_count_,
+                        .checksum_state = checksum_.get_state()}};
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
@@ -50,6 +61,7 @@ ReplicaStatus Replica::get_status() const {
 void Replica::store_record(const ReplicaRecord& record) {
   record_ = record;
   store_replica_record(file_.memory, record);
+  checksum_.accept_content();
 }
 
 Result<void> Replica::ensure_file_marked() {
@@ -160,6 +172,9 @@ void Replica::handle_promotion(const Promotion& promotion) {
   if (promotion.state_id != state_id_ || !record_.is_complete() || has_log || is_sole()) return;
   become_sole("an operator promoted it",
               static_cast<uint32_t>(promotion.max_term) + kPromotionTermIncrement);
+  for (const Peer& peer : peers_.list_responsive_peers()) {
+    if (check_same_member(file_.identity, *peer.status)) adopt_acceptance(peer.status->record);
+  }
 }
 
 Result<void> Replica::handle_reply(const std::string& address, const Frame& reply) {
@@ -203,7 +218,11 @@ void Replica::handle_status(const std::string& address, const ReplicaStatus& pee
 // Rules 8 and 14.
 bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
   const bool is_unassigned = role_ == ReplicaRole::kUnassigned;
-  if (record_.state == FileState::kUnreplicated) return peer.record.state == FileState::kAbsent;
+  if (checksum_.get_state() == ChecksumState::kDamaged) return false;
+  if (record_.state == FileState::kUnreplicated) {
+    return peer.record.state == FileState::kAbsent ||
+           (peer.role == ReplicaRole::kUnassigned && record_.supersedes_partner(peer.record));
+  }
   if (record_.state == FileState::kSole) {
     // If this file were an old copy, its partner would have a later term.
     const bool is_partner =
@@ -217,11 +236,16 @@ bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
            (peer.can_accept_log() || peer.record.state == FileState::kAbsent);
   }
   // A partner that had become sole would have cleared the log's ID, which a handover raises by 1.
-  // Of two replicas without tickets, only the latest primary proceeds.
+  // Of two replicas without tickets, only one proceeds: that with the more reliable content, or
+  // else the latest primary.
   const bool was_primary = record_.state == FileState::kPaired && peer.record.term <= record_.term;
+  const bool has_choice = record_.is_complete() && peer.record.is_complete() &&
+                          peer.record.term == record_.term &&
+                          checksum_.get_state() != peer.checksum_state;
+  const bool is_preferred = has_choice ? checksum_.get_state() < peer.checksum_state : was_primary;
   const auto [earlier_log_id, later_log_id] = std::minmax(peer.record.log_id, record_.log_id);
   const bool has_same_log = later_log_id - earlier_log_id <= 1;
-  return (tickets_.is_claiming() || (is_unassigned && was_primary)) && has_same_log &&
+  return (tickets_.is_claiming() || (is_unassigned && is_preferred)) && has_same_log &&
          peer.role == ReplicaRole::kUnassigned && peer.record.replica_id == record_.partner_id;
 }
 

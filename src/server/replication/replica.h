@@ -35,6 +35,9 @@ class Replica {
   // For a primary that has received a request of a host. It then does not hand over (rule 17).
   void record_host_contact() { state_.contact_tick = tick_count_; }
 
+  // For a primary. The result must exist while `operations` are executed.
+  ContentChecksum::Change begin_change(std::span<const PoolOperation> operations);
+
   void handle_tick();
   bool has_join() const { return run_ && run_->join_log_; }
   // Performs a bounded part of a join's copy. Call it until it returns false, and again after each
@@ -85,6 +88,7 @@ class Replica {
   void handle_status_as_primary(const std::string& address, const ReplicaStatusFields& peer);
   std::unique_ptr<LogSender> open_log(const std::string& address, const ReplicaStatusFields& target,
                                       uint64_t log_id, bool needs_copy);
+  void adopt_acceptance(const ReplicaRecord& peer_record);
   void update_ticket();
   void continue_move();
   void adopt_join_target();
@@ -105,6 +109,7 @@ class Replica {
   const ReplicaFile file_;
   ReplicaEnvironment& environment_;
   ReplicaRecord record_;
+  ContentChecksum checksum_;
   PeerTable peers_{options_};
   // What the primary or its backup last announced, for the hosts that reach only this replica.
   std::vector<std::string> relayed_addresses_;
@@ -113,7 +118,7 @@ class Replica {
   ReplicaRole role_ = ReplicaRole::kUnassigned;
   uint64_t state_id_ = environment_.generate_id();
   uint64_t tick_count_ = 0;
-  uint32_t failover_count_ = 0;
+  uint16_t failover_count_ = 0;
   // It has handed over because no host reached it, and none has since. A move then waits (rule 17).
   bool is_cut_off_from_hosts_ = false;
   std::unique_ptr<PrimaryRun> run_;
@@ -130,6 +135,8 @@ class Replica {
     uint64_t handover_expiry_tick = 0;
     // Of a primary in a move: it has asked its backup to withdraw.
     bool is_retiring_backup = false;
+    // Of a primary: the `state_id` of the latest peer that it has reported as having a later term.
+    uint64_t refused_state_id = 0;
     // Of a suspended primary: stays open until the last record has arrived.
     std::unique_ptr<LogStream> ended_stream{};
   } state_;

@@ -12,6 +12,9 @@ struct ReplicaFile {
   // The bytes that describe this file and not the member, in ascending order. They include the
   // ReplicaRecord, and are neither hashed nor copied (rules 12 and 13 of docs/replication.md).
   std::vector<Region> local_regions{};
+  // The word of the ContentChecksum, which is local too, and the bytes that it covers.
+  PoolOffset checksum_address{};
+  Region checksummed_region{};
 };
 
 class ChunkedFile {

@@ -119,6 +119,7 @@ Result<ServerHello> HostSession::admit_host(const ClientHello& client_hello) {
   if (!context_.is_pool_intact()) {
     return refuse_client_hello(RefusalCause::kPoolOverwritten, {ECANCELED, {}});
   }
+  context_.history.ensure_run_stored();
   ServerHello server_hello{
       .pool_size = context_.memory.get_size(),
       .run_id = context_.history.get_run_id(),

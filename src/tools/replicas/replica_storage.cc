@@ -1,12 +1,13 @@
 #include "tools/replicas/replica_storage.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "admin/mkfs/new_pool_file.h"
 #include "admin/pool_member.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/protocol/handshake.h"
+#include "pool/striped/striped_member.h"
 
 namespace poolfs {
 namespace {
@@ -33,21 +34,21 @@ Superblock copy_superblock(const MappedPool& pool) {
   return superblock;
 }
 
+// Ignores the words that a server may store between an overwrite and its detection: the content
+// checksum of member 0, and everything from the dirty flag on.
 bool has_zero_header(const MappedPool& pool) {
-  return std::ranges::all_of(
-      pool.get_mapped_bytes().first(std::min<size_t>(pool.get_size(), kSuperblockSize)),
-      [](std::byte byte) { return byte == std::byte{0}; });
+  std::array<Word, to_integer(kDirtyFlagOffset) / sizeof(Word)> words{};
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(words));
+  pool.get_memory().try_read({}, bytes.first(std::min<size_t>(bytes.size(), pool.get_size())));
+  words[to_integer(get_high_water_mark_address(0)) / sizeof(Word)] = {};
+  return std::ranges::all_of(words, [](const Word& word) { return word == Word{}; });
 }
 
-// The record comes first, and reset_dirty_flag() writes it to storage before the file stops
-// counting as damaged (rule 13 of docs/replication.md).
 Result<void> write_header(const MappedPool& pool, const Superblock& superblock) {
   store_replica_record(pool.get_memory(),
                        {.state = FileState::kIncomplete, .replica_id = generate_random_id()});
-  constexpr Word kRefusedMark{.value = 1};
-  std::array batch = {PoolOperation::make_store(kDirtyFlagOffset, kRefusedMark),
-                      PoolOperation::make_write({}, get_bytes(superblock))};
-  TRY(pool.get_memory().execute(batch));
+  auto write = PoolOperation::make_write({}, get_bytes(superblock));
+  TRY(pool.get_memory().execute({&write, 1}));
   return reset_dirty_flag(pool, TRY(get_trailer_offset(superblock)), generate_random_id());
 }
 
@@ -108,30 +109,31 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   }
   replica.pool = pool;
   replica.file.memory = pool->get_memory();
+  const PoolOffset trailer_offset = TRY(get_trailer_offset(superblock));
+  // No member has a high-water mark for itself.
+  replica.file.checksum_address = get_high_water_mark_address(superblock.label.member_index);
+  replica.file.checksummed_region = {PoolOffset{kSuperblockSize},
+                                     to_integer(trailer_offset) - kSuperblockSize};
   replica.file.local_regions = {
       {kProcessSlotsOffset, kProcessSlotCount * sizeof(uint32_t)},
+      {replica.file.checksum_address, sizeof(Word)},
       {kDirtyFlagOffset, to_integer(kBatchHistoryOffset) - to_integer(kDirtyFlagOffset)},
-      {TRY(get_trailer_offset(superblock)), sizeof(Word)}};
+      {trailer_offset, sizeof(Word)}};
   return replica;
 }
 
 Result<void> prepare_replica_file(const std::filesystem::path& path, const Superblock& superblock,
                                   uint64_t file_size) {
-  const std::shared_ptr<MappedPool> pool = TRY(map_existing_file(path));
-  if (!pool) {
-    const NewPoolFile file = TRY(NewPoolFile::create(TRY(resolve_pool_path(path)), false));
-    TRY(write_header(*TRY(file.allocate_pool(file_size)), superblock));
-    return file.publish_file();
-  }
-  TRY(check_overwritable(*pool, superblock, file_size));
-  const int descriptor = pool->get_file().get();
-  const auto size = static_cast<off_t>(file_size);
-  // Until the header is written, a truncated file must keep counting as damaged.
-  store_replica_record(pool->get_memory(), {.state = FileState::kDamaged});
-  if (ftruncate(descriptor, size) != 0 || fallocate(descriptor, 0, 0, size) != 0) {
-    return make_system_error(fmt::format("{}: cannot allocate {} bytes", path.string(), size));
-  }
-  return write_header(*TRY(MappedPool::open_path(path)), superblock);
+  std::shared_ptr<MappedPool> pool = TRY(map_existing_file(path));
+  const bool has_old_file = pool != nullptr;
+  if (has_old_file) TRY(check_overwritable(*pool, superblock, file_size));
+  pool.reset();
+  // The program that has damaged the old file may still write to it, so its inode is not reused.
+  const NewPoolFile file = TRY(NewPoolFile::create(TRY(resolve_pool_path(path)), has_old_file));
+  // The file system may have space for only one of the two files.
+  if (has_old_file && truncate(path.c_str(), 0) != 0) return make_system_error(path.string());
+  TRY(write_header(*TRY(file.allocate_pool(file_size)), superblock));
+  return file.publish_file();
 }
 
 }  // namespace poolfs

@@ -17,7 +17,7 @@ MemberIdentity make_member_identity(const Superblock& superblock, uint64_t file_
 // Changes nothing. A file that has no bytes, or starts with zeros, counts as absent.
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path);
 
-// Turns an absent or damaged file into an incomplete replica of the member that has `superblock`
+// Replaces an absent or damaged file by an incomplete replica of the member that has `superblock`
 // and `file_size`. Fails with EEXIST, and changes nothing, if the file may hold anything else.
 Result<void> prepare_replica_file(const std::filesystem::path& path, const Superblock& superblock,
                                   uint64_t file_size);

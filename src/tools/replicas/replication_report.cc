@@ -15,14 +15,20 @@ const ReplicaStatus* find_status(const MemberReport& member, const auto& predica
 }
 
 // Within a term, both files have every confirmed change. The order then selects the replica that
-// would proceed without an operator.
+// would proceed without an operator. An accepted file comes last, since it may be torn.
 auto compute_rank(const ReplicaReport& replica) {
   const ReplicaStatus status = replica.status.value_or(ReplicaStatus());
   return std::tuple(replica.status && status.record.is_complete(), status.record.term,
+                    status.record.state != FileState::kUnreplicated,
+                    -static_cast<int>(status.checksum_state),
                     status.role != ReplicaRole::kUnassigned, status.record.state);
 }
 
 Result<void> check_latest(const MemberReport& member, const ReplicaReport& latest) {
+  if (latest.status->checksum_state == ChecksumState::kDamaged) {
+    return make_error(EIO, "the file of {} has a wrong checksum, and no other file is as recent",
+                      latest.address);
+  }
   for (const auto& [address, status] : member.replicas) {
     if (!status) return make_error(EHOSTDOWN, "{}: {}", address, describe_error(status.error()));
     if (!status->record.is_complete()) {
@@ -33,8 +39,17 @@ Result<void> check_latest(const MemberReport& member, const ReplicaReport& lates
       return make_error(EBUSY, "{} can still win its ticket until its server is restarted",
                         address);
     }
-    if (address != latest.address && latest.status->record.term == 0) {
+    if (address == latest.address) continue;
+    if (latest.status->record.term == 0) {
       return make_error(ENODATA, "neither file has been a replica, so they cannot be compared");
+    }
+    if (status->record.state == FileState::kUnreplicated) {
+      return make_error(ENODATA, "the file of {} is unreplicated, so they cannot be compared",
+                        address);
+    }
+    if (latest.status->record.state == FileState::kUnreplicated &&
+        !latest.status->record.supersedes_partner(status->record)) {
+      return make_error(ENODATA, "the accepted file may lack changes of {}", address);
     }
   }
   const uint64_t partner_id = latest.status->record.partner_id;

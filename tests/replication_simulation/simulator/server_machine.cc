@@ -1,5 +1,6 @@
 #include "replication_simulation/simulator/server_machine.h"
 
+#include "pool/striped/striped_member.h"
 #include "replication_simulation/simulator/simulated_driver.h"
 #include "server/session/host_session.h"
 
@@ -9,9 +10,11 @@ namespace {
 // Longer than the hosts' poll period, as for a pool of a real size.
 constexpr Duration kFirstAllocationTime = 400ms;
 constexpr size_t kDirtyFlagIndex = to_integer(kDirtyFlagOffset) / sizeof(Word);
+constexpr PoolOffset kChecksumAddress = get_high_water_mark_address(0);
 
 std::vector<Region> list_local_regions(uint64_t file_size) {
-  return {{kDirtyFlagOffset, to_integer(kBatchHistoryOffset) - to_integer(kDirtyFlagOffset)},
+  return {{kChecksumAddress, sizeof(Word)},
+          {kDirtyFlagOffset, to_integer(kBatchHistoryOffset) - to_integer(kDirtyFlagOffset)},
           {PoolOffset{file_size - sizeof(Word)}, sizeof(Word)}};
 }
 
@@ -78,6 +81,11 @@ void ServerMachine::start_server(std::shared_ptr<ServerProcess> shared_state) {
                .local_regions = list_local_regions(options_.file_size)},
       .mark_file_replicated = [] { return Result<void>(); }};
   configuration.options.process_id = process_->context.process->arbiter.get_run_id();
+  if (!file_.empty()) {
+    configuration.file.checksum_address = kChecksumAddress;
+    configuration.file.checksummed_region = {PoolOffset{kMemberHeaderSize},
+                                             options_.file_size - kMemberHeaderSize - sizeof(Word)};
+  }
   if (!file_.empty() || is_file_damaged_) {
     configuration.file.identity = {.pool_id = 1, .file_size = options_.file_size};
   }

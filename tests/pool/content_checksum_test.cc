@@ -1,0 +1,73 @@
+#include "pool/integrity/content_checksum.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "pool/integrity/replica_record.h"
+
+namespace poolfs {
+namespace {
+
+class ReplicaFileTest : public testing::Test {
+ protected:
+  static constexpr PoolOffset kAddress{1024};
+  static constexpr Region kCoveredRegion{PoolOffset{4096}, 4096};
+
+  ContentChecksum load_checksum() const { return {memory_, kAddress, kCoveredRegion, true}; }
+
+  std::vector<Word> words_ = std::vector<Word>(3 * 4096 / sizeof(Word));
+  std::span<std::byte> bytes_ = std::as_writable_bytes(std::span(words_));
+  PoolMemory memory_{bytes_, false};
+};
+
+TEST_F(ReplicaFileTest, ChecksumFollowsOverlappingAndUnalignedChanges) {
+  ContentChecksum checksum = load_checksum();
+  EXPECT_EQ(checksum.get_state(), ChecksumState::kUnverified);
+  checksum.accept_content();
+  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
+  for (int round = 0; round < 1000; ++round) {
+    std::vector<Region> regions(1 + random() % 6);
+    for (Region& region : regions) region = {PoolOffset{3000 + random() % 6000}, random() % 2000};
+    {
+      const ContentChecksum::Change change(checksum, regions);
+      for (const Region& region : regions) {
+        std::ranges::generate(memory_.get_bytes(region),
+                              [&] { return static_cast<std::byte>(random()); });
+      }
+      ASSERT_NE(load_checksum().get_state(), ChecksumState::kDamaged);
+    }
+    ASSERT_EQ(load_checksum().get_state(), ChecksumState::kVerified);
+  }
+}
+
+TEST_F(ReplicaFileTest, ChecksumDetectsEachChangedByte) {
+  load_checksum().accept_content();
+  for (std::byte& byte : memory_.get_bytes(kCoveredRegion)) {
+    byte = std::byte{0x80};
+    ASSERT_EQ(load_checksum().get_state(), ChecksumState::kDamaged);
+    byte = {};
+  }
+}
+
+TEST_F(ReplicaFileTest, RecordDetectsEachFlippedBitOfItsFirstWord) {
+  store_replica_record(memory_, {FileState::kPaired, 4, 77, 1, 2});
+  EXPECT_EQ(load_replica_record(memory_).term, 4);
+  for (std::byte& byte : memory_.get_bytes({kReplicaRecordOffset, sizeof(Word)})) {
+    for (int bit = 0; bit < 8; ++bit) {
+      byte ^= std::byte{1} << bit;
+      EXPECT_EQ(load_replica_record(memory_).state, FileState::kDamaged);
+      byte ^= std::byte{1} << bit;
+    }
+  }
+}
+
+TEST_F(ReplicaFileTest, RecordOfVersion11IsValid) {
+  const ReplicaRecord record{FileState::kSole, 4, 0, 1, 2};
+  std::memcpy(&bytes_[to_integer(kReplicaRecordOffset)], &record, sizeof(record));
+  EXPECT_EQ(load_replica_record(memory_).state, FileState::kSole);
+  EXPECT_EQ(load_replica_record(memory_).term, 4);
+}
+
+}  // namespace
+}  // namespace poolfs

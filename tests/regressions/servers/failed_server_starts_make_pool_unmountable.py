@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""NET12: a pool survives any number of failed starts of a server.
+
+Member 1 of a striped pool is started 130 times with a --metrics-listen port that is in use, and
+then correctly. Expected: a new mount reads an earlier file. With --control, 3 starts fail.
+"""
+import os
+
+from servers_harness import read_file, run_test, wait_until, write_file
+
+
+def test(network, is_control):
+    def start_server(node):
+        write_file(f"{network.directory}/{node}.log", b"")
+        network.start_single_server(node)
+        assert wait_until(lambda: "listening on" in network.read_log(node), 30)
+
+    network.run_local_command(
+        "mkfs", network.get_pool_path("a"), "--size", "64M", "--servers", "2", "--max-hosts", "8"
+    )
+    start_server("a")
+    first_url, endpoint = "tcp://" + network.get_endpoint("a"), network.get_endpoint("b")
+    pool_path, url = network.get_pool_path("b"), f"{first_url},{endpoint}"
+    network.run_command("b", "mkfs", pool_path, "--member", "1", "--of", first_url)
+    start_server("b")
+    content = os.urandom(1 << 20)
+    write_file(network.mount_pool("host", url) + "/file", content)
+    network.unmount_pool("host")
+    network.stop_server("b")
+    for _ in range(3 if is_control else 130):
+        result = network.run_command(
+            "b", "serve", pool_path, "--listen", endpoint, "--metrics-listen", endpoint
+        )
+        assert result.returncode > 0, result.stderr
+    start_server("b")
+    path = network.try_mount("host", url)
+    if path is None:
+        return "the mount failed: " + network.read_log("host", 1).strip()
+    return None if read_file(path + "/file") == content else "the file is unreadable"
+
+
+run_test(test, timeout=280)
