@@ -104,6 +104,8 @@ class File {
   // server is back.
   Result<void> set_lock(const Caller& caller, const FileLock& lock, bool should_wait);
   Result<std::optional<FileLock>> find_conflicting_lock(const Caller& caller, const FileLock& lock);
+  // Returns false if reads and writes fail because a lock of this handle has been broken.
+  Result<bool> has_intact_locks(const Caller& caller);
   // For a caller that learns of the last close late: while this is set, a request that conflicts
   // with a lock of this handle waits up to 2 s for the handle to close before it reports that.
   Result<void> set_closing(const Caller& caller, bool is_closing);
@@ -121,10 +123,13 @@ class File {
   // 2 s.
   Result<void> claim_mapping(const Caller& caller);
   // Reads up to kMaxAtomicWriteSize bytes, and reserves their blocks without setting the mtime.
+  // Also fails with EIO if a lock of `lock_holder`, another handle of the file, has been broken.
   Result<size_t> read_mapped_range(const Caller& caller, uint64_t offset,
-                                   std::span<std::byte> buffer);
-  // Writes the bytes that the stores have changed, and no others. Never changes the size.
-  Result<void> save_mapped_stores(const Caller& caller, const MappedStores& stores);
+                                   std::span<std::byte> buffer, const File* lock_holder = nullptr);
+  // Writes the bytes that the stores have changed, and no others. Never changes the size. Commits
+  // only while the locks of `lock_holders`, other handles of the file, are intact.
+  Result<void> save_mapped_stores(const Caller& caller, const MappedStores& stores,
+                                  std::span<const std::shared_ptr<File>> lock_holders = {});
 
  private:
   friend class FileSystem;

@@ -282,6 +282,29 @@ INSTANTIATE_TEST_SUITE_P(, AllowOtherMountTest, testing::Values("dev", "uring"),
 class TimedOutMountTest : public RemoteMountTest {
  protected:
   std::string get_mount_option() const override { return "--reconnect-timeout=3s"; }
+
+  void end_outage() {
+    proxy_->set_link_state(LinkState::kConnected);
+    EXPECT_TRUE(wait_until([&] { return try_stat(mount_point_) == 0; }));
+  }
+
+  // Starts an outage, and stores an 'x' to the first byte.
+  void store_during_outage(const FileDescriptor& file) {
+    const SharedMapping mapping(file, 1);
+    mapping.load_byte(0);
+    proxy_->set_link_state(LinkState::kResetting);
+    mapping.store_byte(0, 'x');
+    EXPECT_EQ(get_call_errno(close(dup(file.get()))), EIO);
+  }
+
+  // The store must not be saved after the release of the lock that protects it.
+  void lose_store_in_outage(const FileDescriptor& file) {
+    FileDescriptor lock_file = open_file(mount_point_ / "lock", O_RDWR | O_CREAT);
+    ASSERT_EQ(set_record_lock(lock_file, F_SETLK, F_WRLCK), 0);
+    store_during_outage(file);
+    EXPECT_EQ(get_call_errno(close(lock_file.release())), EIO);
+    end_outage();
+  }
 };
 
 TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackIsSaved) {
@@ -296,12 +319,62 @@ TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackIsSaved) {
   const TestHost other_host = join_mapped_host();
   EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'b');
 
-  // The store follows the outage, during which a periodic write-back would fail it too.
+  mapping.store_byte(0, 'a');
   proxy_->set_link_state(LinkState::kConnected);
   EXPECT_TRUE(wait_until([&] { return try_stat(mount_point_) == 0; }));
-  mapping.store_byte(0, 'a');
   EXPECT_EQ(mapping.try_sync(), 0);
   EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'a');
+}
+
+TEST_P(TimedOutMountTest, TimedOutWriteBackIsNotRepeatedOverAnotherHostsWrite) {
+  if (!check_shared_mapping_support(mount_point_)) return;
+  write_file(mount_point_ / "file", std::string(kPageSize, 'a'));
+  const SharedMapping mapping(open_file(mount_point_ / "file", O_RDWR), kPageSize);
+  mapping.store_byte(0, 'b');
+  proxy_->arm_fault({.kind = FaultKind::kLoseReply, .min_size = kPageSize, .on_injection = [this] {
+                       proxy_->set_link_state(LinkState::kResetting);
+                     }});
+  EXPECT_EQ(mapping.try_sync(), EIO);
+  const TestHost other_host = join_mapped_host();
+  EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'b');
+  File other_file = REQUIRE(other_host.open("file", O_RDWR));
+  REQUIRE(write_string(other_file, 0, "c"));
+  end_outage();
+  EXPECT_EQ(read_file(mount_point_ / "file").at(0), 'c');
+}
+
+TEST_P(TimedOutMountTest, StoresOfAnOutageAreSavedWithoutAFurtherCall) {
+  if (!check_shared_mapping_support(mount_point_)) return;
+  write_file(mount_point_ / "file", "old");
+  store_during_outage(open_file(mount_point_ / "file", O_RDWR));
+  proxy_->set_link_state(LinkState::kConnected);
+  const TestHost other_host = join_mapped_host();
+  EXPECT_TRUE(wait_until([&] { return REQUIRE(other_host.read_file("file")) == "xld"; }));
+}
+
+TEST_P(TimedOutMountTest, StoresOfAnOutagePrecedeLaterCalls) {
+  if (!check_shared_mapping_support(mount_point_)) return;
+  write_file(mount_point_ / "file", "old");
+  const FileDescriptor file = open_file(mount_point_ / "file", O_RDWR);
+  store_during_outage(file);
+  end_outage();
+  write_range(file, 0, "w");
+  EXPECT_EQ(get_call_errno(fsync(file.get())), 0);
+  EXPECT_EQ(read_range(file, 0, 3), "wld");
+}
+
+TEST_P(TimedOutMountTest, RenameAndLinkReportLostStoresOnce) {
+  if (!check_shared_mapping_support(mount_point_)) return;
+  const Path path = mount_point_ / "file";
+  const Path target = mount_point_ / "target";
+  for (const auto publish_file : {::link, ::rename}) {
+    write_file(path, "old");
+    lose_store_in_outage(open_file(path, O_RDWR));
+    EXPECT_EQ(get_call_errno(publish_file(path.c_str(), target.c_str())), EIO);
+    EXPECT_EQ(get_call_errno(publish_file(path.c_str(), target.c_str())), 0);
+    EXPECT_EQ(read_file(target), "old");
+    fs::remove(target);
+  }
 }
 
 TEST_P(TimedOutMountTest, EveryCloseOfTheWriterReportsLostStoresUntilFsyncHas) {
@@ -310,15 +383,8 @@ TEST_P(TimedOutMountTest, EveryCloseOfTheWriterReportsLostStoresUntilFsyncHas) {
   write_file(path, "old");
   const FileDescriptor file = open_file(path, O_RDWR);
   const auto close_duplicate = [&] { return get_call_errno(close(dup(file.get()))); };
-  {
-    const SharedMapping mapping(file, 3);
-    mapping.load_byte(0);
-    proxy_->set_link_state(LinkState::kResetting);
-    mapping.store_byte(0, 'x');
-    EXPECT_EQ(close_duplicate(), EIO);
-  }
-  proxy_->set_link_state(LinkState::kConnected);
-  EXPECT_TRUE(wait_until([&] { return try_stat(path) == 0; }));
+  lose_store_in_outage(file);
+  EXPECT_EQ(close_duplicate(), EIO);
   EXPECT_EQ(read_file(path), "old");
   EXPECT_EQ(get_call_errno(close(open_file(path, O_RDWR).release())), 0);
   EXPECT_EQ(close_duplicate(), EIO);

@@ -9,7 +9,7 @@ namespace poolfs::fuse {
 
 bool PoolHandler::has_mapping(InodeNumber inode) {
   const auto file = has_mappings() ? nodes_.find_file(static_cast<uint64_t>(inode)) : nullptr;
-  return file && file->has_mapping;
+  return (file && file->has_mapping) || file_cache_.has_failed_stores(inode);
 }
 
 // An alias is reachable only by the name of this LOOKUP. It keeps a mode that passes the kernel's

@@ -48,6 +48,16 @@ void PoolHandler::drop_idle_nodes(size_t& busy_node_count) {
   busy_node_count = idle_nodes.size();
 }
 
+void PoolHandler::run_mapping_updates(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "fuse-mappings");
+  const PrepareWait prepare_wait = [&] { return stop_token; };
+  while (sleep_unless_stopped(kTickInterval, stop_token)) {
+    std::ignore = file_cache_.save_retained_stores(std::nullopt, prepare_wait);
+  }
+  // This logs what the unmount loses.
+  file_cache_.save_or_discard_retained_stores(prepare_wait);
+}
+
 // For the programs that use the kernel's cached state without sending a request.
 void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-update");

@@ -17,6 +17,13 @@ bool is_handle_request(uint32_t opcode) {
          opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
 }
 
+// A WRITE and a FLUSH save retained stores too, but not in every case.
+bool depends_on_content(uint32_t opcode) {
+  return opcode == FUSE_OPEN || opcode == FUSE_READ || opcode == FUSE_GETATTR ||
+         opcode == kStatxOpcode || opcode == FUSE_SETATTR || opcode == FUSE_FSYNC ||
+         opcode == FUSE_FALLOCATE || opcode == FUSE_COPY_FILE_RANGE;
+}
+
 // `uid` and `query` have IDs of the pool.
 bool has_capability(uint32_t thread_id, uint32_t uid, const MountIdMap* id_map,
                     CapabilityQuery query) {
@@ -73,7 +80,6 @@ bool PoolHandler::can_block(uint32_t opcode) const {
   switch (opcode) {
     case FUSE_FORGET:
     case FUSE_BATCH_FORGET:
-    case FUSE_FSYNC:
       return false;
     // Even a test for a lock waits for the RELEASE of a closed handle.
     case FUSE_GETLK:
@@ -145,6 +151,10 @@ void PoolHandler::continue_system_call(RequestContext& context) {
 
 Reply PoolHandler::route_call(const RequestContext& context) {
   Request& request = context.request;
+  if (file_cache_.has_retained_stores() && depends_on_content(request.header.opcode) &&
+      !is_own_request(context)) {
+    TRY(file_cache_.save_retained_stores(context.node.inode, request.prepare_wait));
+  }
   switch (request.header.opcode) {
     case FUSE_LOOKUP:
       return look_up_name(context);

@@ -37,7 +37,9 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   InodeNumber get_inode(uint64_t node_id) { return nodes_.get_info(node_id).inode; }
 
   // bypassing_calls.cc
-  bool has_mappings() override { return file_cache_.has_mappings(); }
+  bool has_mappings() override {
+    return file_cache_.has_mappings() || file_cache_.has_failed_stores();
+  }
   bool has_mapping(InodeNumber inode) override;
   bool has_record_lock(InodeNumber inode) override { return lock_owners_.has_owner(inode); }
   bool reports_birth_times() override { return mount_.get_minor_version() >= kStatxMinorVersion; }
@@ -76,6 +78,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   // housekeeping.cc
   void run_housekeeping(const std::stop_token& stop_token);
   void drop_idle_nodes(size_t& busy_node_count);
+  void run_mapping_updates(const std::stop_token& stop_token);
   void run_kernel_updates(const std::stop_token& stop_token);
   Result<void> update_open_file(FileNode& file, const std::stop_token& stop_token);
 
@@ -105,6 +108,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply make_symlink(const RequestContext& context);
   Reply link_inode(const RequestContext& context);
   Reply remove_entry(const RequestContext& context);
+  Result<void> save_published_file(const RequestContext& context, InodeNumber inode,
+                                   FileNode* file);
   Result<void> save_named_file(const RequestContext& context, const BindingKey& key);
   Reply rename_entry(const RequestContext& context, uint64_t target_parent_id, uint32_t flags);
 
@@ -148,7 +153,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Result<size_t> write_or_append(const RequestContext& context, Handle& handle,
                                  const fuse_write_in& arguments,
                                  std::unique_lock<std::timed_mutex>& append_lock, bool& is_moved);
-  static Reply sync_file(const RequestContext& context);
+  Reply sync_file(const RequestContext& context);
   Reply allocate_range(const RequestContext& context);
   Reply copy_range(const RequestContext& context);
   void invalidate_changed_pages(const RequestContext& context, FileNode& file, uint64_t offset,
@@ -191,6 +196,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   const size_t max_idle_node_count_;
   std::jthread housekeeping_thread_;
   std::jthread update_thread_;
+  std::jthread mapping_thread_{std::bind_front(&PoolHandler::run_mapping_updates, this)};
 };
 
 // The reply to a request that returns no data.

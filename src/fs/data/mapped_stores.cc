@@ -3,6 +3,7 @@
 
 #include "fs/data/file_data.h"
 #include "fs/data/reserved_blocks.h"
+#include "fs/lock/locks.h"
 
 namespace poolfs {
 namespace {
@@ -23,12 +24,14 @@ MappedStores trim_dirty_range(const MappedStores& stores) {
 }
 
 Result<void> flush_dirty_pages(OpenFile& file, const Caller& caller,
-                               const MappedStores& untrimmed_range) {
+                               const MappedStores& untrimmed_range,
+                               std::span<OpenFile* const> lock_holders) {
   const MappedStores stores = trim_dirty_range(untrimmed_range);
   if (stores.modified.empty()) return {};
   VersionChange change;
   TRY(run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
     Inode inode = TRY(load_mutable_file(context, file));
+    for (OpenFile* holder : lock_holders) TRY(check_handle_locks(context, *holder));
     change = {inode.content_version, inode.content_version};
     // The read ends at the file's size, so stores beyond it are dropped, as if they had preceded
     // the truncation.
@@ -53,12 +56,13 @@ Result<void> flush_dirty_pages(OpenFile& file, const Caller& caller,
 }  // namespace
 
 Result<size_t> File::read_mapped_range(const Caller& caller, uint64_t offset,
-                                       std::span<std::byte> buffer) {
+                                       std::span<std::byte> buffer, const File* lock_holder) {
   if (!state_->is_readable() || !state_->is_writable()) return make_error(EBADF);
   if (buffer.size() > kMaxAtomicWriteSize) return make_error(EINVAL);
   BlockRange unreserved_blocks;
   const auto read_and_check = [&](Context& context) -> Result<size_t> {
     const Inode inode = TRY(load_open_file(context, *state_));
+    if (lock_holder != nullptr) TRY(check_handle_locks(context, *lock_holder->state_));
     // Check the reservation before reading. The read may restrict the validation to ignore appends,
     // after which an append could free an extent node that this check copies.
     const uint64_t size =
@@ -79,18 +83,22 @@ Result<size_t> File::read_mapped_range(const Caller& caller, uint64_t offset,
   return size;
 }
 
-Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& stores) {
+Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& stores,
+                                      std::span<const std::shared_ptr<File>> lock_holders) {
   if (!state_->is_writable()) return make_error(EBADF);
   const size_t size = stores.modified.size();
   if (size != stores.original.size() || size > kMaxAtomicWriteSize) return make_error(EINVAL);
-  Result<void> result = flush_dirty_pages(*state_, caller, stores);
+  std::vector<OpenFile*> holders;
+  for (const auto& holder : lock_holders) holders.push_back(holder->state_.get());
+  Result<void> result = flush_dirty_pages(*state_, caller, stores, holders);
   if (result || result.error().code != ENOSPC) return result;
   // On a full pool, the spare blocks cover kOverwriteBlockCount blocks at a time. An unaligned part
   // touches one block more than its size.
   constexpr size_t kPartSize = (kOverwriteBlockCount - 1) * kBlockSize;
   for (size_t start = 0; start < size; start += kPartSize) {
     TRY(flush_dirty_pages(*state_, caller,
-                          select_dirty_range(stores, start, std::min(size - start, kPartSize))));
+                          select_dirty_range(stores, start, std::min(size - start, kPartSize)),
+                          holders));
   }
   return {};
 }

@@ -201,6 +201,14 @@ Result<std::optional<FileLock>> File::find_conflicting_lock(const Caller& caller
                   conflict->first_byte, conflict->last_byte};
 }
 
+Result<bool> File::has_intact_locks(const Caller& caller) {
+  if (state_->lock_incarnation == 0) return true;
+  return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
+    const LockSet set = TRY(load_locks(context, state_->get_inode_number()));
+    return check_not_broken(context, *state_, set).has_value();
+  });
+}
+
 Result<void> File::set_closing(const Caller& caller, bool is_closing) {
   if (state_->lock_incarnation == 0) return {};
   return state_->volume.run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {

@@ -34,6 +34,11 @@ void FileCache::remove_handle(FileNode& file, bool is_read_write) {
   }
   if (!is_read_write || --file.read_write_handle_count > 0) return;
   const std::scoped_lock lock(file.mapping_mutex);
+  end_closed_mapping(file);
+}
+
+void FileCache::end_closed_mapping(FileNode& file) {
+  if (file.mapping && file.mapping->has_retained_pages()) return;
   if (file.read_write_handle_count > 0 || !std::exchange(file.was_mapped, false)) return;
   --mapped_file_count_;
   if (!file.mapping) return;
@@ -95,10 +100,9 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
   if (file.read_write_handle_count == 0) return read_without_copy();
   const bool is_first_read = !file.mapping;
   if (is_first_read) {
-    Result<File> writer = file_system_.open(caller, file.inode, O_RDWR);
+    Result<File> writer = open_for_mapping(file, caller);
     // The file has become immutable. Loads still work, and a write-back fails.
     if (!writer && writer.error().code == EPERM) return read_without_copy();
-    if (writer) writer->track_content_version(file.content_version);
     file.mapping = std::make_unique<WritableMapping>(TRY(std::move(writer)),
                                                      [&file] { return file.copy_local_changes(); });
     file.unlock_count = 0;
@@ -109,11 +113,40 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
   if (file.has_new_read_write_handle.exchange(false)) file.mapping->forget_claim_error();
   file.fault_index = ++fault_count_;
   const uint64_t visible_size = file.copy_size().get_upper_bound();
-  const size_t size = TRY(file.mapping->read_pages(caller, offset, buffer, visible_size));
+  const size_t size = TRY(read_mapped_pages(file, source, caller, offset, buffer, visible_size));
   if (offset + size > visible_size) file.content_version = kUnknownVersion;
   lock.unlock();
   if (is_first_read) prepare_client(file, caller.stop_token);
   return size;
+}
+
+Result<File> FileCache::open_for_mapping(FileNode& file, const Caller& caller) {
+  Result<File> writer = file_system_.open(caller, file.inode, O_RDWR);
+  if (writer) writer->track_content_version(file.content_version);
+  return writer;
+}
+
+// Another host may have had its own pages since the mapping lock was lost, so all of these go.
+Result<size_t> FileCache::read_mapped_pages(FileNode& file, File& source, const Caller& caller,
+                                            uint64_t offset, std::span<std::byte> buffer,
+                                            uint64_t visible_size) {
+  TRY(write_retained_pages(file, caller));
+  const auto read_range = [&] {
+    return file.mapping->read_pages(caller, offset, buffer, visible_size, &source);
+  };
+  Result<size_t> size = read_range();
+  if (size || size.error().code != EIO || size.error().is_outage ||
+      !TRY(file.mapping->has_lost_mapping_lock(caller))) {
+    return size;
+  }
+  Result<File> writer = open_for_mapping(file, caller);
+  if (!writer && writer.error().code == EPERM) {
+    file.has_uncopied_pages = true;
+    return source.read(caller, offset, buffer);
+  }
+  file.mapping->replace_file(TRY(std::move(writer)));
+  start_invalidation(file, kWholeFile);
+  return read_range();
 }
 
 void FileCache::start_invalidation(FileNode& file, ByteRange range) {

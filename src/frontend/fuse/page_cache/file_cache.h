@@ -1,5 +1,6 @@
 #pragma once
 
+#include <unordered_map>
 #include <unordered_set>
 
 #include "frontend/fuse/loopback/loopback_client.h"
@@ -43,6 +44,8 @@ class FileCache {
   uint64_t get_fault_count() const { return fault_count_; }
   // Writes back and drops the pages of `range`, which a LocalChange in progress has changed.
   Result<void> invalidate_pages(FileNode& file, ByteRange range, const PrepareWait& prepare_wait);
+  Result<void> wait_for_invalidations(FileNode& file, const PrepareWait& prepare_wait,
+                                      std::optional<std::chrono::milliseconds> timeout = {});
   // These take the current attributes of the file.
   Result<void> synchronize_pages(FileNode& file, const Attributes& attributes,
                                  const PrepareWait& prepare_wait);
@@ -54,10 +57,11 @@ class FileCache {
   // file_cache_dirty_pages.cc
   // Stays true after end_unused_mapping(), since a read may have pinned a page that is now dropped.
   bool has_mappings() const { return mapped_file_count_ > 0; }
-  // A WRITE of the page cache. Records a failure in `file`.
-  static void write_pages(FileNode& file, uint64_t offset, std::span<const std::byte> data,
-                          const PrepareWait& prepare_wait);
-  // These return once the stores through this host's mappings are in the pool.
+  // A WRITE of the page cache. No interrupt ends it, since its thread ID is that of any program
+  // that has started the write-back. The pages are saved, retained or recorded as lost.
+  void write_pages(FileNode& file, uint64_t offset, std::span<const std::byte> data,
+                   const PrepareWait& prepare_wait);
+  // These return once the stores through this host's mappings are in the pool, or recorded as lost.
   // Compares every cached page with its copy, which works while the request holds the inode's lock.
   Result<void> flush_dirty_pages(FileNode& file, const PrepareWait& prepare_wait);
   // Has the kernel write the dirty pages.
@@ -71,6 +75,19 @@ class FileCache {
   // Answers a READ of the LoopbackClient, which shows that `range` is not cached.
   static Result<size_t> refuse_own_read(FileNode& file, ByteRange range,
                                         const PrepareWait& prepare_wait);
+
+  // file_cache_failed_stores.cc. The kernel can forget a node meanwhile, so these take an inode.
+  bool has_retained_stores() const { return retaining_file_count_ > 0; }
+  bool has_failed_stores() const { return has_retained_stores() || lossy_inode_count_ > 0; }
+  bool has_failed_stores(InodeNumber inode);
+  // Must precede each other access to the file's content. Without `inode`, all files are saved.
+  // Fails only if stores stay retained.
+  Result<void> save_retained_stores(std::optional<InodeNumber> inode,
+                                    const PrepareWait& prepare_wait);
+  // For a lock that is released whatever the result. No store may be saved after that.
+  void save_or_discard_retained_stores(const PrepareWait& prepare_wait);
+  // Fails if stores have been lost since the previous call for `inode`.
+  Result<void> take_lost_store_error(InodeNumber inode);
 
   // file_cache_size.cc
   // For the attributes in the reply to a request of `thread_id` that began at `start_time`.
@@ -87,13 +104,23 @@ class FileCache {
   std::shared_ptr<const FileList> list_paged_files();
   // Needs the file's `mapping_mutex`.
   void end_mapping(FileNode& file);
+  // So do these. The first has an effect if the file has no O_RDWR handle and no retained page.
+  void end_closed_mapping(FileNode& file);
+  Result<size_t> read_mapped_pages(FileNode& file, File& source, const Caller& caller,
+                                   uint64_t offset, std::span<std::byte> buffer,
+                                   uint64_t visible_size);
+  Result<File> open_for_mapping(FileNode& file, const Caller& caller);
+  Result<void> write_retained_pages(FileNode& file, const Caller& caller);
+  // Follows each saving: takes over the mapping's loss, and lists the file if it retains pages.
+  void record_saving_outcome(FileNode& file);
+
+  void record_loss(FileNode& file, const Error& error);
+  FileList list_retaining_files(std::optional<InodeNumber> inode);
   Result<std::vector<std::byte>> read_cached_pages(FileNode& file, ByteRange range,
                                                    bool should_evict,
                                                    const std::stop_token& stop_token);
   // For after each use of the LoopbackClient's descriptor, which may follow end_mapping().
   void close_if_unmapped(FileNode& file);
-  Result<void> wait_for_invalidations(FileNode& file, const PrepareWait& prepare_wait,
-                                      std::optional<std::chrono::milliseconds> timeout = {});
   // Needs the file's `mapping_mutex`, and does not wait.
   void start_invalidation(FileNode& file, ByteRange range);
   // For a new WritableMapping. After a failure, later calls may have to drop more pages.
@@ -109,6 +136,11 @@ class FileCache {
   std::mutex mutex_;
   std::unordered_set<std::shared_ptr<FileNode>> paged_files_;  // Open, and read into pages.
   std::shared_ptr<const FileList> paged_file_list_;            // A copy of it, or null.
+  std::unordered_set<std::shared_ptr<FileNode>> retaining_files_;
+  // The errno of each inode's lost stores, until an fsync(), rename() or link() has reported it.
+  std::unordered_map<InodeNumber, int> lost_store_errnos_;
+  std::atomic<size_t> retaining_file_count_ = 0;
+  std::atomic<size_t> lossy_inode_count_ = 0;
 };
 
 }  // namespace poolfs::fuse

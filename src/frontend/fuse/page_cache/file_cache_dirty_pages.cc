@@ -1,6 +1,4 @@
 // Saving the stores through writable mappings.
-#include <spdlog/spdlog.h>
-
 #include "frontend/fuse/page_cache/file_cache.h"
 
 namespace poolfs::fuse {
@@ -15,23 +13,23 @@ constexpr size_t kMaxEvictedFileCount = 4;
 
 void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std::byte> data,
                             const PrepareWait& prepare_wait) {
+  const AbortScope unabortable_scope({});
   const Caller caller{.stop_token = prepare_wait()};
-  const auto result = lock_unless_aborted(file.mapping_mutex).and_then([&](auto) -> Result<void> {
-    if (!file.mapping) return make_error(EIO, "the kernel wrote back a page that it never read");
-    return file.mapping->write_pages(caller, offset, data);
-  });
-  if (result) return;
-  file.write_back_errno = result.error().code == EINTR ? EIO : result.error().code;
-  if (file.write_back_error_count++ == file.reported_error_count) {
-    spdlog::warn("cannot write back the file with st_ino {}: {}",
-                 file.copy_attributes().serial_number, describe_error(result.error()));
+  // A RELEASE can arrive during the wait for the mutex.
+  const auto lock_holders = file.copy_lock_holders();
+  const std::scoped_lock lock(file.mapping_mutex);
+  if (!file.mapping) {
+    return record_loss(file, {EIO, "the kernel wrote back a page that it never read"});
   }
+  std::ignore = file.mapping->write_pages(caller, offset, data, lock_holders);
+  record_saving_outcome(file);
 }
 
 // A store waits for the write-back of its page (fuse_page_mkwrite). So a WRITE that arrives later
 // never has older content than a snapshot, and one that arrives during this call has every store
 // that preceded the call.
 Result<void> FileCache::flush_dirty_pages(FileNode& file, const PrepareWait& prepare_wait) {
+  TRY(save_retained_stores(file.inode, prepare_wait));
   if (!file.has_mapping) return {};
   const Caller caller{.stop_token = prepare_wait()};
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
@@ -44,11 +42,16 @@ Result<void> FileCache::flush_dirty_pages(FileNode& file, const PrepareWait& pre
     // A notification works even if no path leads to the mount.
     if (!snapshot) start_invalidation(file, kWholeFile);
     if (!snapshot || !file.mapping) break;
-    TRY(file.mapping->write_snapshot(caller, range->offset, *snapshot, update_count));
+    TRY(write_retained_pages(file, caller));
+    const Result<void> result = file.mapping->write_snapshot(
+        caller, range->offset, *snapshot, update_count, file.copy_lock_holders());
+    record_saving_outcome(file);
+    TRY(result);
     offset = range->offset + std::max<uint64_t>(snapshot->size(), 1);
   }
   lock.unlock();
-  return wait_for_invalidations(file, prepare_wait);
+  TRY(wait_for_invalidations(file, prepare_wait));
+  return save_retained_stores(file.inode, prepare_wait);
 }
 
 // Once every page has been absent since the latest READ, the next store needs another READ.
@@ -64,7 +67,9 @@ Result<void> FileCache::end_unused_mapping(FileNode& file, const PrepareWait& pr
     lock = TRY(lock_unless_aborted(file.mapping_mutex));
     if (file.fault_index != fault_index) return {};
   }
-  if (file.mapping && file.mapping->has_mapping_lock()) end_mapping(file);
+  if (file.mapping && file.mapping->has_mapping_lock() && !file.mapping->has_retained_pages()) {
+    end_mapping(file);
+  }
   return {};
 }
 
@@ -86,7 +91,7 @@ Result<size_t> FileCache::refuse_own_read(FileNode& file, ByteRange range,
                                           const PrepareWait& prepare_wait) {
   prepare_wait();
   const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-  if (file.mapping) file.mapping->forget_pages(range);
+  if (file.mapping && !file.mapping->has_retained_pages()) file.mapping->forget_pages(range);
   return make_error(ENODATA);
 }
 
@@ -112,14 +117,10 @@ Result<void> FileCache::flush_all_dirty_pages(const PrepareWait& prepare_wait) {
   for (const auto& file : files) close_if_unmapped(*file);
   std::vector<std::pair<uint64_t, FileNode*>> latest_faults;
   for (const auto& file : files) {
-    // After a failed write-back the page is clean, but still has the stores.
-    if (const uint32_t error_count = file->write_back_error_count;
-        !is_written || error_count != file->retried_error_count) {
-      TRY(flush_dirty_pages(*file, prepare_wait));
-      file->retried_error_count = error_count;
-    }
+    if (!is_written) TRY(flush_dirty_pages(*file, prepare_wait));
     latest_faults.emplace_back(file->fault_index, file);
   }
+  TRY(save_retained_stores(std::nullopt, prepare_wait));
   // The lock's next holder may map these files.
   std::vector<std::pair<uint64_t, FileNode*>> selected(
       std::min(files.size(), kMaxEvictedFileCount));

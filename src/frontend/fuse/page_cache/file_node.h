@@ -81,6 +81,22 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     return local_changes_;
   }
 
+  // For an O_RDWR handle that has set a lock. Any store may have been made through it.
+  void add_lock_holder(const std::shared_ptr<File>& holder) {
+    const std::scoped_lock lock(cache_mutex_);
+    std::erase_if(lock_holders_, [](const auto& element) { return element.expired(); });
+    lock_holders_.push_back(holder);
+  }
+
+  std::vector<std::shared_ptr<File>> copy_lock_holders() {
+    std::vector<std::shared_ptr<File>> holders;
+    const std::scoped_lock lock(cache_mutex_);
+    for (const std::weak_ptr<File>& element : lock_holders_) {
+      if (auto holder = element.lock()) holders.push_back(std::move(holder));
+    }
+    return holders;
+  }
+
   const uint64_t node_id;
   const InodeNumber inode;
   std::atomic<uint32_t> handle_count = 0;
@@ -128,10 +144,10 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // process. So its WRITE succeeds, and each handle reports the error.
   std::atomic<int> write_back_errno = 0;
   std::atomic<uint32_t> write_back_error_count = 0;
-  // The values of that count at the latest report, and at the latest flush_dirty_pages() for an
-  // unlock.
+  // The value of that count at the latest report.
   std::atomic<uint32_t> reported_error_count = 0;
-  std::atomic<uint32_t> retried_error_count = 0;
+  // Counts those errors after which pages were discarded.
+  std::atomic<uint32_t> discard_count = 0;
 
   std::mutex execution_mutex;  // Never held during a pool operation.
   std::weak_ptr<File> execution_mark;
@@ -149,6 +165,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   Attributes attributes_;
   ContentState content_state_{inode};
   std::vector<ByteRange> local_changes_;
+  std::vector<std::weak_ptr<File>> lock_holders_;
 };
 
 // The scope of a call of this host that changes `range`, and then drops its pages. A store into one

@@ -38,6 +38,8 @@ auto select_pages(auto& pages, ByteRange range) {
                                pages.lower_bound(range.get_end()));
 }
 
+bool is_retriable(const Error& error) { return error.code == EINTR || error.is_outage; }
+
 bool is_set(const std::vector<bool>& flags, size_t index) { return !flags.empty() && flags[index]; }
 
 }  // namespace
@@ -58,7 +60,8 @@ const WritableMapping::Copy* WritableMapping::Page::find_copy() const {
 bool WritableMapping::Page::has_content(std::span<const std::byte> data) const {
   const Copy* copy = find_copy();
   if (copy == nullptr) return std::get<PageHash>(content) == hash_page(data);
-  return copy->is_unknown.empty() && std::memcmp(data.data(), copy->bytes.data(), data.size()) == 0;
+  return copy->attempted_bytes.empty() &&
+         std::memcmp(data.data(), copy->bytes.data(), data.size()) == 0;
 }
 
 WritableMapping::Copy& WritableMapping::get_or_add_copy(uint64_t offset, Page& page) {
@@ -73,14 +76,14 @@ void WritableMapping::store_copy(uint64_t offset, Page& page, std::span<const st
   if (page.find_copy() != nullptr && page.has_content(data)) return;
   Copy& copy = get_or_add_copy(offset, page);
   copy_bytes(data, copy.bytes);
-  copy.is_unknown.clear();
+  copy.attempted_bytes.clear();
 }
 
 // find_original() restores a copy from the pool if that has the same hash.
 void WritableMapping::limit_copies() {
   for (size_t count = copies_.size(); count > kMinCopiesPerMapping && copy_count_ > max_copy_count_;
        --count) {
-    if (!copies_.front().is_unknown.empty()) {
+    if (!copies_.front().attempted_bytes.empty()) {
       copies_.splice(copies_.end(), copies_, copies_.begin());
       continue;
     }
@@ -93,6 +96,7 @@ void WritableMapping::limit_copies() {
 WritableMapping::~WritableMapping() {
   const bool is_large = copies_.size() > max_copy_count_ / 16;
   forget_pages(kWholeFile);
+  erase_retained_pages(kWholeFile);
   // glibc keeps freed small blocks otherwise.
   if (is_large) malloc_trim(0);
 }
@@ -111,10 +115,12 @@ Result<void> WritableMapping::acquire_mapping_lock(const Caller& caller) {
 }
 
 Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset,
-                                           std::span<std::byte> buffer, uint64_t visible_size) {
+                                           std::span<std::byte> buffer, uint64_t visible_size,
+                                           const File* lock_holder) {
   TRY(acquire_mapping_lock(caller));
   file_.set_no_access_time(false);
-  const auto content = buffer.first(TRY(file_.read_mapped_range(caller, offset, buffer)));
+  const auto content =
+      buffer.first(TRY(file_.read_mapped_range(caller, offset, buffer, lock_holder)));
   zero_bytes(
       content.subspan(std::min(content.size(), visible_size - std::min(visible_size, offset))));
   forget_pages({offset, buffer.size()});
@@ -145,6 +151,13 @@ Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offse
     const auto page = pages_.find(offset + start);
     if (page == pages_.end()) return make_error(EIO, "the kernel wrote back an unread page");
     const auto current = select_page(std::span(content), start);
+    if (page->second.is_discarded) {
+      is_complete = false;
+      continue;
+    }
+    if (const auto* copy = std::get_if<CopyIterator>(&page->second.content)) {
+      resolve_attempt(**copy, current);
+    }
     if (page->second.has_content(current)) {
       store_copy(page->first, page->second, current);
       copy_bytes(current.first(select_page(data, start).size()), original.subspan(start));
@@ -154,7 +167,7 @@ Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offse
     is_complete = is_complete && copy != nullptr;
     for (size_t index = 0; copy != nullptr && index < std::min(kBlockSize, end - start); ++index) {
       const std::byte cached = data[start + index];
-      original[start + index] = is_set(copy->is_unknown, index) ? ~cached : copy->bytes[index];
+      original[start + index] = copy->bytes[index];
       if (cached == original[start + index] && cached != current[index] &&
           !is_set(copy->is_overwritten, index)) {
         is_complete = false;
@@ -164,13 +177,15 @@ Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offse
   return is_complete;
 }
 
-Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
-                                          std::span<const std::byte> data) {
+Result<bool> WritableMapping::save_pages(const Caller& caller, uint64_t offset,
+                                         std::span<const std::byte> data,
+                                         LockHolders lock_holders) {
   std::vector<std::byte> original(data.size());
   const bool is_complete = TRY(find_original(caller, offset, data, original));
   const MappedStores stores{offset, original, data};
-  const Result<void> result = file_.save_mapped_stores(caller, stores);
-  if (!result && result.error().is_outage) mark_unknown_bytes(stores);
+  const Result<void> result = file_.save_mapped_stores(caller, stores, lock_holders);
+  // On a full pool, EINTR can follow the commit of a part.
+  if (!result && is_retriable(result.error())) record_attempt(stores);
   TRY(result);
   const uint64_t update_index = ++update_count_;
   for (auto& [page_offset, page] : select_pages(pages_, {offset, data.size()})) {
@@ -179,36 +194,123 @@ Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
     page.update_index = update_index;
   }
   limit_copies();
-  if (is_complete) return {};
-  return make_error(EIO, "another host has changed a dirty page between the offsets {} and {}",
-                    offset, offset + data.size());
+  return is_complete;
+}
+
+Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
+                                          std::span<const std::byte> data,
+                                          LockHolders lock_holders) {
+  const ByteRange range{offset, round_up(data.size(), kBlockSize)};
+  erase_retained_pages(range);
+  const Result<bool> is_complete = save_pages(caller, offset, data, lock_holders);
+  if (is_complete.value_or(false)) return {};
+  if (is_complete) {
+    const auto conflict = make_error(
+        EIO, "a dirty page between the offsets {} and {} was outdated by another host or discarded",
+        offset, offset + data.size());
+    if (!loss_) loss_ = {conflict.value()};
+    return conflict;
+  }
+  Error error = is_complete.error();
+  if (is_retriable(error)) {
+    if (retain_pages(offset, data)) return tl::make_unexpected(error);
+    error = make_error(EIO, "{} dirty pages already wait for the server", max_copy_count_).value();
+  }
+  discard_pages(range, error);
+  return tl::make_unexpected(error);
 }
 
 // Otherwise a later store that restores a byte's original value would count as no change.
-void WritableMapping::mark_unknown_bytes(const MappedStores& stores) {
-  for (size_t index = 0; index < stores.modified.size(); ++index) {
-    if (stores.modified[index] == stores.original[index]) continue;
-    const uint64_t offset = stores.offset + index - index % kBlockSize;
-    std::vector<bool>& is_unknown = get_or_add_copy(offset, pages_.at(offset)).is_unknown;
-    is_unknown.resize(kBlockSize);
-    is_unknown[index % kBlockSize] = true;
+void WritableMapping::record_attempt(const MappedStores& stores) {
+  for (auto& [offset, page] : select_pages(pages_, {stores.offset, stores.modified.size()})) {
+    const auto modified = select_page(stores.modified, offset - stores.offset);
+    if (std::ranges::equal(modified, select_page(stores.original, offset - stores.offset)))
+      continue;
+    Copy& copy = get_or_add_copy(offset, page);
+    copy.attempted_bytes.assign(copy.bytes.begin(), copy.bytes.end());
+    copy_bytes(modified, copy.attempted_bytes);
   }
 }
 
+// The attempt has taken effect before `current` was read, or never will. A byte with a third value
+// was written after the store, which must not be repeated over it.
+void WritableMapping::resolve_attempt(Copy& copy, std::span<const std::byte> current) {
+  for (size_t index = 0; index < copy.attempted_bytes.size(); ++index) {
+    if (current[index] != copy.bytes[index]) copy.bytes[index] = copy.attempted_bytes[index];
+  }
+  copy.attempted_bytes.clear();
+}
+
+bool WritableMapping::retain_pages(uint64_t offset, std::span<const std::byte> data) {
+  if (retained_count_ + divide_up(data.size(), kBlockSize) > max_copy_count_) return false;
+  for (size_t start = 0; start < data.size(); start += kBlockSize, ++retained_count_) {
+    const auto page = select_page(data, start);
+    retained_pages_[offset + start].assign(page.begin(), page.end());
+  }
+  return true;
+}
+
+void WritableMapping::erase_retained_pages(ByteRange range) {
+  const auto pages = select_pages(retained_pages_, range);
+  retained_count_ -= std::ranges::distance(pages);
+  retained_pages_.erase(pages.begin(), pages.end());
+}
+
+Result<void> WritableMapping::write_retained_pages(const Caller& caller, LockHolders lock_holders) {
+  while (!retained_pages_.empty()) {
+    const uint64_t offset = retained_pages_.begin()->first;
+    std::vector<std::byte> data;
+    for (const auto& [page_offset, bytes] :
+         select_pages(retained_pages_, {offset, kMaxAtomicWriteSize})) {
+      if (page_offset != offset + data.size()) break;
+      data.insert(data.end(), bytes.begin(), bytes.end());
+    }
+    Result<void> result = write_pages(caller, offset, data, lock_holders);
+    if (!result && is_retriable(result.error())) return result;
+  }
+  return {};
+}
+
+void WritableMapping::discard_pages(ByteRange range, const Error& error) {
+  for (auto& [offset, page] : select_pages(pages_, range)) page.is_discarded = true;
+  if (!loss_) loss_ = {error};
+  loss_->discarded_ranges.push_back(range);
+}
+
+void WritableMapping::discard_retained_pages(const Error& error) {
+  std::vector<ByteRange> ranges;
+  for (const auto& [offset, bytes] : retained_pages_) append_page(ranges, offset);
+  for (const ByteRange range : ranges) discard_pages(range, error);
+  erase_retained_pages(kWholeFile);
+}
+
+Result<bool> WritableMapping::has_lost_mapping_lock(const Caller& caller) {
+  return !TRY(file_.has_intact_locks(caller));
+}
+
+void WritableMapping::replace_file(File file) {
+  file_ = std::move(file);
+  has_mapping_lock_ = false;
+  for (auto& [offset, page] : pages_) page.is_discarded = true;
+}
+
 Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offset,
-                                             std::span<const std::byte> data,
-                                             uint64_t update_count) {
+                                             std::span<const std::byte> data, uint64_t update_count,
+                                             LockHolders lock_holders) {
   std::vector<ByteRange> changed_ranges;
   for (const auto& [page_offset, page] : select_pages(pages_, {offset, data.size()})) {
-    if (page.update_index <= update_count &&
+    if (page.update_index <= update_count && !page.is_discarded &&
         !page.has_content(select_page(data, page_offset - offset))) {
       append_page(changed_ranges, page_offset);
     }
   }
   for (const ByteRange range : changed_ranges) {
-    TRY(write_pages(caller, range.offset,
+    Result<void> result =
+        write_pages(caller, range.offset,
                     data.subspan(range.offset - offset)
-                        .first(std::min(range.size, offset + data.size() - range.offset))));
+                        .first(std::min(range.size, offset + data.size() - range.offset)),
+                    lock_holders);
+    if (!result && is_retriable(result.error())) return result;
   }
   return {};
 }
@@ -231,7 +333,7 @@ Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Calle
   for (const ByteRange range : cached_ranges) {
     std::vector<std::byte> content(range.size);
     const Result<size_t> size = file_.read_mapped_range(caller, range.offset, content);
-    if (!size && (size.error().code == EINTR || size.error().is_outage)) {
+    if (!size && is_retriable(size.error())) {
       return tl::make_unexpected(size.error());
     }
     // A repeated attempt of the read may have left bytes there.

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -35,13 +36,24 @@ inline constexpr ByteRange kWholeFile{0, INT64_MAX};
 //
 // A store of a byte's cached value leaves no trace. So if another host has changed a byte of a
 // dirty page, the correct value is unknown: the write-back keeps that change, and fails with EIO.
+//
+// The kernel takes a page for clean after any WRITE. So a page whose saving fails is either
+// *retained* here until the server is back, or *discarded*: its stores are lost, the kernel must
+// drop it, and no later WRITE of it is saved before the next READ.
 class WritableMapping {
  public:
+  // The handles through which the stores may have been made, if they have set a lock.
+  using LockHolders = std::span<const std::shared_ptr<File>>;
+  struct Loss {
+    Error error;
+    std::vector<ByteRange> discarded_ranges{};
+  };
   // Returns the ranges that calls of this host are changing.
   using ListLocalChanges = std::function<std::vector<ByteRange>()>;
 
   // While all mappings together have more than `max_copy_count` copies, this one replaces its
   // oldest by hashes. The stores into such a page are not saved if another host changes it.
+  // All mappings together also retain at most that many pages.
   WritableMapping(File file, ListLocalChanges list_local_changes,
                   size_t max_copy_count = (size_t{256} << 20) / kBlockSize)
       : file_(std::move(file)),
@@ -52,17 +64,30 @@ class WritableMapping {
   ~WritableMapping();
 
   // Bytes from `visible_size` on are served as zeros, as the kernel may zero them itself, which
-  // must not look like a store.
+  // must not look like a store. No page may be retained.
   Result<size_t> read_pages(const Caller& caller, uint64_t offset, std::span<std::byte> buffer,
-                            uint64_t visible_size);
-  Result<void> write_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data);
+                            uint64_t visible_size, const File* lock_holder = nullptr);
+  // Retains the pages after EINTR or an outage. Any other error is also a Loss.
+  Result<void> write_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data,
+                           LockHolders lock_holders = {});
+  // Like write_snapshot(), this fails only if pages stay retained.
+  Result<void> write_retained_pages(const Caller& caller, LockHolders lock_holders);
+  bool has_retained_pages() const { return !retained_pages_.empty(); }
+  void discard_retained_pages(const Error& error);
+  // Returns what has been lost since the previous call.
+  std::optional<Loss> take_loss() { return std::exchange(loss_, std::nullopt); }
+  // True if another host has broken the mapping lock, or this host has been fenced.
+  Result<bool> has_lost_mapping_lock(const Caller& caller);
+  // Discards every page, so that the next READ takes the mapping lock through `file`.
+  void replace_file(File file);
   void forget_claim_error() { mapping_lock_error_.reset(); }
   // Counts the calls of read_pages() and write_pages() on all mappings.
   static uint64_t get_update_count() { return update_count_; }
   // Like write_pages(), for `data` that was read from the page cache after `update_count`. A page
   // that has been updated since is skipped, because its copy may be newer than `data`.
   Result<void> write_snapshot(const Caller& caller, uint64_t offset,
-                              std::span<const std::byte> data, uint64_t update_count);
+                              std::span<const std::byte> data, uint64_t update_count,
+                              LockHolders lock_holders = {});
 
   // These return ranges of whole pages, each of at most kMaxAtomicWriteSize bytes.
   // The first pages from `offset` on.
@@ -90,7 +115,7 @@ class WritableMapping {
   struct Copy {
     uint64_t offset = 0;
     PageBytes bytes{};
-    std::vector<bool> is_unknown{};  // A WRITE with an unknown outcome may have changed the byte.
+    std::vector<std::byte> attempted_bytes{};  // Those of a saving with an unknown outcome.
     std::vector<bool> is_overwritten{};
   };
   using CopyIterator = std::list<Copy>::iterator;
@@ -103,6 +128,7 @@ class WritableMapping {
     uint64_t update_index = 0;  // The `update_count` after the page's latest READ or WRITE.
     std::variant<std::monostate, CopyIterator, PageHash> content{};  // The first means zeros.
     bool is_invalidated = false;
+    bool is_discarded = false;
   };
 
   // Pads `data` with zeros.
@@ -113,11 +139,20 @@ class WritableMapping {
   void limit_copies();
   Result<bool> find_original(const Caller& caller, uint64_t offset, std::span<const std::byte> data,
                              std::span<std::byte> original);
-  void mark_unknown_bytes(const MappedStores& stores);
+  // Returns false if a store may have been omitted.
+  Result<bool> save_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data,
+                          LockHolders lock_holders);
+  void record_attempt(const MappedStores& stores);
+  static void resolve_attempt(Copy& copy, std::span<const std::byte> current);
+  // Returns false if that would exceed the limit.
+  bool retain_pages(uint64_t offset, std::span<const std::byte> data);
+  void erase_retained_pages(ByteRange range);
+  void discard_pages(ByteRange range, const Error& error);
   Result<void> acquire_mapping_lock(const Caller& caller);
 
   static inline std::atomic<uint64_t> update_count_ = 0;
   static inline std::atomic<size_t> copy_count_ = 0;
+  static inline std::atomic<size_t> retained_count_ = 0;
 
   File file_;
   const ListLocalChanges list_local_changes_;
@@ -125,8 +160,10 @@ class WritableMapping {
   bool has_mapping_lock_ = false;
   std::optional<Error> mapping_lock_error_;
   Clock::time_point mapping_lock_time_{};
-  std::map<uint64_t, Page> pages_;  // By offset.
-  std::list<Copy> copies_;          // The oldest is the first.
+  std::map<uint64_t, Page> pages_;                             // By offset.
+  std::list<Copy> copies_;                                     // The oldest is the first.
+  std::map<uint64_t, std::vector<std::byte>> retained_pages_;  // By offset.
+  std::optional<Loss> loss_;
 };
 
 }  // namespace poolfs::fuse

@@ -88,6 +88,13 @@ struct Request {
   }
 };
 
+inline PrepareWait make_uninterruptible_wait(const Request& request) {
+  return [&request] {
+    request.prepare_wait();
+    return request.session_stop_source->get_token();
+  };
+}
+
 inline fuse_out_header make_reply_header(uint64_t unique, const Reply& reply) {
   return {.len = static_cast<uint32_t>(sizeof(fuse_out_header) + reply.value_or(0)),
           .error = reply ? 0 : -reply.error().code,

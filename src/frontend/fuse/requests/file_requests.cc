@@ -106,6 +106,7 @@ Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<Fi
     handle->synced_error_count = node->reported_error_count.load();
     handle->file.track_content_version(node->content_version);
     if ((flags & O_TRUNC) != 0) {
+      std::ignore = file_cache_.take_lost_store_error(node->inode);
       node->update_size([](CachedSize& size) { size.truncate_to(0, true); });
     }
   }
@@ -165,6 +166,10 @@ Reply PoolHandler::release_handle(const RequestContext& context) {
   const uint64_t handle_id = context.request.take_arguments<fuse_release_in>().fh;
   lock_owners_.remove_handle(context.node.inode, handle_id);
   const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
+  handle->is_released = true;
+  if (handle->has_set_lock) {
+    file_cache_.save_or_discard_retained_stores(context.request.prepare_wait);
+  }
   if (handle->node) file_cache_.release_handle(*handle, context.request.prepare_wait);
   handle->file.defer_release(handle->node ? handle->node->copy_size().get_upper_bound() : 0);
   if (handle->has_directory_lock) {

@@ -24,11 +24,12 @@ FileLock decode_lock(const fuse_lk_in& arguments) {
           .last_byte = arguments.lk.end};
 }
 
-PrepareWait make_uninterruptible_wait(const Request& request) {
-  return [&request] {
-    request.prepare_wait();
-    return request.session_stop_source->get_token();
-  };
+// Fails if the stores of the handle's own file have been discarded since the previous call.
+Result<void> check_discarded_stores(Handle& handle) {
+  if (!handle.node || !handle.is_read_write) return {};
+  const uint32_t discard_count = handle.node->discard_count;
+  if (handle.locked_discard_count.exchange(discard_count) == discard_count) return {};
+  return make_error(handle.node->write_back_errno, "stores through a mapping have been lost");
 }
 
 // For another thread than that of `request`, which it may outlast.
@@ -76,7 +77,9 @@ Reply PoolHandler::set_lock(const RequestContext& context, bool should_wait) {
     defer_lock_request(context.request, arguments.fh, lock);
     return 0;
   }
-  if (lock.type == LockType::kUnlock) return 0;
+  if (lock.type == LockType::kUnlock) {
+    return handle.has_set_lock ? make_empty_reply(check_discarded_stores(handle)) : 0;
+  }
   return finish_locking(arguments.fh, lock, make_uninterruptible_wait(context.request));
 }
 
@@ -98,7 +101,10 @@ Reply PoolHandler::finish_locking(uint64_t handle_id, const FileLock& lock,
                                   const PrepareWait& prepare_wait) {
   Handle& handle = HandleTable::get_handle(handle_id);
   const InodeNumber inode = handle.file.get_initial_attributes().inode;
-  handle.has_set_lock = true;
+  if (!handle.has_set_lock.exchange(true) && handle.node && handle.is_read_write) {
+    handle.locked_discard_count = handle.node->discard_count.load();
+    handle.node->add_lock_holder({handle.shared_from_this(), &handle.file});
+  }
   if (!lock.is_flock) lock_owners_.add_owner(inode, lock.owner, handle_id);
   if (handle.node) {
     const Attributes attributes = TRY(file_system_.get_attributes({}, inode));
@@ -125,11 +131,19 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
   // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
   const Caller caller{.uid = context.caller.uid, .gid = context.caller.gid};
   const bool has_record_locks = lock_owners_.remove_owner(context.node.inode, arguments.lock_owner);
-  const Result<void> write_back = handle.is_read_write ? handle.check_write_back() : Result<void>();
+  Result<void> write_back;
+  if (handle.is_read_write) {
+    write_back = file_cache_.save_retained_stores(context.node.inode, context.request.prepare_wait)
+                     .and_then([&] { return handle.check_write_back(); });
+  }
   if (!has_record_locks && !handle.has_set_lock) return make_empty_reply(write_back);
   const auto release_locks = [=, this, owner = handle.shared_from_this()](
                                  const PrepareWait& prepare_wait) -> Result<void> {
     Result<void> saving = file_cache_.flush_all_dirty_pages(prepare_wait);
+    // After the RELEASE, the end of this task closes the handle.
+    if (has_record_locks || owner->is_released) {
+      file_cache_.save_or_discard_retained_stores(prepare_wait);
+    }
     if (has_record_locks) {
       TRY(owner->file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
                                false));

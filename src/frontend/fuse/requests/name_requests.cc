@@ -60,10 +60,8 @@ Reply PoolHandler::make_symlink(const RequestContext& context) {
 Reply PoolHandler::link_inode(const RequestContext& context) {
   const uint64_t source_id = context.request.take_arguments<fuse_link_in>().oldnodeid;
   const BindingKey key = context.take_name();
-  // A link must not publish a file without its stores.
-  if (const auto file = nodes_.find_file(source_id)) {
-    TRY(file_cache_.flush_dirty_pages(*file, context.request.prepare_wait));
-  }
+  TRY(save_published_file(context, nodes_.get_info(source_id).inode,
+                          nodes_.find_file(source_id).get()));
   const Attributes attributes = TRY(file_system_.link(
       context.caller, nodes_.get_info(source_id).inode, context.node.inode, key.name));
   return reply_with_entry(context, key, attributes);
@@ -80,14 +78,23 @@ Reply PoolHandler::remove_entry(const RequestContext& context) {
   return 0;
 }
 
-// A rename must not publish a file without its stores.
+// A rename or link must not publish a file without its stores. `file` may be null.
+Result<void> PoolHandler::save_published_file(const RequestContext& context, InodeNumber inode,
+                                              FileNode* file) {
+  TRY(file != nullptr ? file_cache_.flush_dirty_pages(*file, context.request.prepare_wait)
+                      : file_cache_.save_retained_stores(inode, context.request.prepare_wait));
+  return file_cache_.take_lost_store_error(inode);
+}
+
 Result<void> PoolHandler::save_named_file(const RequestContext& context, const BindingKey& key) {
-  if (!file_cache_.has_mappings()) return {};
+  if (!has_mappings()) return {};
   const Result<Attributes> attributes = file_system_.lookup(
       {.stop_token = context.caller.stop_token}, nodes_.get_info(key.parent_id).inode, key.name);
-  // The rename reports an error of the lookup.
-  const auto file = attributes ? nodes_.find_file(nodes_.choose_file_id(*attributes)) : nullptr;
-  return file ? file_cache_.flush_dirty_pages(*file, context.request.prepare_wait) : Result<void>();
+  if (!attributes && attributes.error().is_outage) return tl::make_unexpected(attributes.error());
+  // The rename reports any other error of the lookup.
+  if (!attributes) return {};
+  return save_published_file(context, attributes->inode,
+                             nodes_.find_file(nodes_.choose_file_id(*attributes)).get());
 }
 
 Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_parent_id,

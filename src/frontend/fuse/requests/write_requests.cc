@@ -73,12 +73,13 @@ Reply PoolHandler::write_file(const RequestContext& context) {
   const auto arguments = context.request.take_arguments<fuse_write_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
   if ((arguments.write_flags & FUSE_WRITE_CACHE) != 0) {
-    FileCache::write_pages(*handle.node, arguments.offset,
-                           context.request.payload.first(arguments.size),
-                           context.request.prepare_wait);
+    file_cache_.write_pages(*handle.node, arguments.offset,
+                            context.request.payload.first(arguments.size),
+                            make_uninterruptible_wait(context.request));
     return reply_with_size(context.request, arguments.size);
   }
   FileNode& file = *handle.node;
+  TRY(file_cache_.save_retained_stores(file.inode, context.request.prepare_wait));
   const LocalChange change(file, {arguments.offset, arguments.size});
   const Result<size_t> size = handle.file_position_check.run_transfer(
       {context.request.header.pid, arguments.flags, arguments.offset, handle.file,
@@ -199,10 +200,14 @@ Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handl
 // close(), whose result is often ignored for a duplicate, this reports an error only once.
 Reply PoolHandler::sync_file(const RequestContext& context) {
   Handle& handle = HandleTable::get_handle(context.request.take_arguments<fuse_fsync_in>().fh);
-  const uint32_t error_count = handle.node ? handle.node->write_back_error_count.load() : 0;
+  if (!handle.node) return 0;
+  // A mapping must not go on showing discarded stores.
+  TRY(file_cache_.wait_for_invalidations(*handle.node, context.request.prepare_wait));
+  const uint32_t error_count = handle.node->write_back_error_count;
+  const Result<void> inode_result = file_cache_.take_lost_store_error(handle.node->inode);
   const Result<void> result = handle.check_write_back();
   handle.synced_error_count = error_count;
-  return make_empty_reply(result);
+  return make_empty_reply(result ? inode_result : result);
 }
 
 Reply PoolHandler::allocate_range(const RequestContext& context) {
@@ -225,6 +230,7 @@ Reply PoolHandler::allocate_range(const RequestContext& context) {
 Reply PoolHandler::copy_range(const RequestContext& context) {
   const auto arguments = context.request.take_arguments<fuse_copy_file_range_in>();
   Handle& target = HandleTable::get_handle(arguments.fh_out);
+  TRY(file_cache_.save_retained_stores(target.node->inode, context.request.prepare_wait));
   const uint64_t total_size = std::min(arguments.len, kMaxCopySize);
   const LocalChange change(*target.node, {arguments.off_out, total_size});
   const auto copy_part = [&](uint64_t offset) -> Result<size_t> {

@@ -35,6 +35,9 @@ struct Handle : std::enable_shared_from_this<Handle> {
   uint64_t age_in_ticks = 0;  // Only the update thread uses it.
 
   std::atomic<bool> has_set_lock = false;
+  std::atomic<bool> is_released = false;
+  std::atomic<uint32_t> locked_discard_count =
+      0;  // That of `node` at the first lock or latest unlock.
   std::timed_mutex closing_mutex{};
   // Counts down from a FLUSH. If no RELEASE has come at 0, that was not the last close().
   std::atomic<int> closing_tick_count = 0;
