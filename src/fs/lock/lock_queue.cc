@@ -12,6 +12,8 @@ namespace {
 // stays unused for at most a quarter of the time for which it was held.
 constexpr int kPollsPerHoldTime = 4;
 constexpr int kAdvancesPerHandoffTimeout = 5;
+// A longer step is a pause or an outage, which is no evidence against another waiter.
+constexpr auto kMaxStepTime = kHandoffTimeout / kAdvancesPerHandoffTimeout;
 
 bool is_delayed(const WaiterState& waiter) {
   return waiter.status == WaiterStatus::kBehindBlockedWaiter ||
@@ -81,7 +83,8 @@ void LockQueue::leave_queue(const std::stop_token& stop_token) {
 }
 
 LockQueue::FinishedWaiters LockQueue::advance_waiters(const std::stop_token& stop_token) {
-  const std::chrono::nanoseconds elapsed = std::exchange(time_since_advance_, {});
+  const std::chrono::nanoseconds elapsed =
+      std::exchange(time_since_advance_, {}) + take_elapsed_time();
   for (WaiterState& waiter : waiters_) {
     if (is_delayed(waiter)) waiter.delay += elapsed;
     if (waiter.status == WaiterStatus::kBehindReadyWaiter) waiter.ready_delay += elapsed;
@@ -140,6 +143,12 @@ void LockQueue::fail_waiters(std::span<const WaiterState> attempted_waiters, con
   }
 }
 
+std::chrono::nanoseconds LockQueue::take_elapsed_time() {
+  const std::chrono::nanoseconds now = volume_.get_environment().get_monotonic_time();
+  return std::min<std::chrono::nanoseconds>(now - std::exchange(accounted_time_, now),
+                                            kMaxStepTime);
+}
+
 std::chrono::nanoseconds LockQueue::get_poll_interval() const {
   // Each waiter ahead in the queue needs at least one poll interval to take the lock, so poll less
   // often behind many.
@@ -163,11 +172,10 @@ void LockQueue::poll_queues(std::span<LockQueue* const> queues, const std::stop_
     const auto comparisons = remainder.first(queue->outcome_.comparisons.size());
     remainder = remainder.subspan(comparisons.size());
     const std::chrono::nanoseconds interval = queue->get_poll_interval();
-    queue->time_since_advance_ += interval;
+    queue->time_since_advance_ += std::max(interval, queue->take_elapsed_time());
     queue->time_since_change_ += interval;
     const bool may_time_out =
-        queue->has_delayed_waiter_ &&
-        queue->time_since_advance_ >= kHandoffTimeout / kAdvancesPerHandoffTimeout;
+        queue->has_delayed_waiter_ && queue->time_since_advance_ >= kMaxStepTime;
     if (!result || may_time_out || std::ranges::any_of(comparisons, [](const PoolOperation& word) {
           return word.observed != word.expected;
         })) {

@@ -53,6 +53,8 @@ class LockQueue {
  private:
   void fail_waiters(std::span<const WaiterState> attempted_waiters, const Error& error,
                     const std::stop_token& stop_token);
+  // Returns the time since the previous call.
+  std::chrono::nanoseconds take_elapsed_time();
 
   Volume& volume_;
   GrantOptions options_;
@@ -60,6 +62,7 @@ class LockQueue {
   GrantOutcome outcome_;
   bool needs_advance_ = false;
   bool has_delayed_waiter_ = false;
+  std::chrono::nanoseconds accounted_time_{};
   std::chrono::nanoseconds time_since_advance_{};
   std::chrono::nanoseconds time_since_change_{};
 };

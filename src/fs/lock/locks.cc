@@ -159,7 +159,6 @@ Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber
 }
 
 Result<void> check_not_running(Context& context, const Inode& inode) {
-  if ((inode.record.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) return {};
   const LockSet set = TRY(load_locks(context, inode.record.number));
   for (const LockEntry& lock : set.locks) {
     if (lock.kind != LockKind::kExecution || lock.incarnation == get_incarnation(context)) continue;

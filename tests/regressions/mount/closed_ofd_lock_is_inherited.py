@@ -22,8 +22,9 @@ def map_files_and_exit(directory):
     libc = ctypes.CDLL(None)
     for index in range(MAPPED_FILE_COUNT):
         descriptor = os.open(f"{directory}/{index}", os.O_RDONLY)
-        libc.mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor,
-                  ctypes.c_long(0))
+        libc.mmap(
+            None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, ctypes.c_long(0)
+        )
         os.close(descriptor)
 
 
