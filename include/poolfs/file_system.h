@@ -294,6 +294,12 @@ class FileSystem {
   // Fails with ECANCELED unless `name` refers to `inode`, which may be in use.
   Result<void> unlink_inode(const Caller& caller, InodeNumber parent, std::string_view name,
                             InodeNumber inode);
+  // Like unlink() with `condition`, or if `ignores_use`, like unlink_inode(). Also fails with
+  // ECANCELED unless the file is a cache entry below `scope.root`.
+  Result<void> unlink_cache_entry(const Caller& caller, InodeNumber parent, std::string_view name,
+                                  const UnlinkCondition& condition, const EntryScope& scope,
+                                  bool ignores_use);
+  Result<DirectoryPosition> get_directory_position(const Caller& caller, InodeNumber directory);
   Result<void> remove_directory(const Caller& caller, InodeNumber parent, std::string_view name);
   // With a `condition`, fails with ESTALE unless that holds.
   Result<void> rename(const Caller& caller, InodeNumber source_parent, std::string_view source_name,

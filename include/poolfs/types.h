@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -181,8 +182,27 @@ struct UnlinkCondition {
   Timestamp access_time = 0;
   Timestamp modify_time = 0;
   Timestamp change_time = 0;
-  uint32_t serial_number = 0;  // Identifies the file if `inode` is 0.
+  uint32_t reserved = 0;
   Timestamp max_last_use_time = std::numeric_limits<Timestamp>::max();
+};
+
+// As much of a directory's name as decides what a cache entry is. It is padded with NUL. A
+// longer name is replaced by a code that starts with "/".
+using ShortName = std::array<char, 7>;
+
+// Where a scan has found a cache entry.
+struct EntryScope {
+  InodeNumber root{};       // The scanned directory.
+  uint64_t move_count = 0;  // Of all directories of the pool, before the scan.
+  // Of the entry's directory and of its parent. Each counts only if the pool has not stored one.
+  ShortName directory_name{};
+  ShortName parent_name{};
+  uint16_t reserved = 0;
+};
+
+struct DirectoryPosition {
+  EntryScope scope;         // For a scan of the directory, and the entries directly in it.
+  uint64_t tree_depth = 0;  // Below the root of its cache tree, as far as that matters.
 };
 
 enum class LockType : uint8_t { kUnlock, kShared, kExclusive };

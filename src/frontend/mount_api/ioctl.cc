@@ -28,6 +28,12 @@ Result<EntryState> get_entry_state(int directory_fd, std::string_view name) {
   return arguments.reply;
 }
 
+Result<DirectoryPosition> get_directory_position(int directory_fd) {
+  DirectoryPosition position;
+  if (::ioctl(directory_fd, kDirectoryPositionIoctl, &position) != 0) return make_error(errno);
+  return position;
+}
+
 Result<std::string> find_host_name(int directory_fd, uint32_t host_id) {
   HostNameArguments arguments{host_id};
   if (::ioctl(directory_fd, kHostNameIoctl, &arguments) != 0) return make_error(errno);
@@ -61,10 +67,12 @@ Result<void> DirectoryControl::unlink_if_unchanged(std::string_view name,
   return send_request(kConditionalUnlinkIoctl, arguments);
 }
 
-Result<void> DirectoryControl::unlink_inode(std::string_view name, InodeNumber inode) {
-  ControlArguments arguments = TRY(make_arguments(name));
-  arguments.condition.inode = inode;
-  return send_request(kUnlinkInodeIoctl, arguments);
+Result<void> DirectoryControl::unlink_cache_entry(std::string_view name,
+                                                  const UnlinkCondition& condition,
+                                                  const EntryScope& scope, bool ignores_use) {
+  UnlinkEntryArguments arguments{TRY(make_arguments(name)), scope, ignores_use ? 1U : 0U};
+  arguments.control.condition = condition;
+  return send_request(kUnlinkEntryIoctl, &arguments, arguments.control.write_token);
 }
 
 Result<void> DirectoryControl::reclaim_space(ReclaimScope scope) {

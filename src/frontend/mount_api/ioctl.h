@@ -29,6 +29,12 @@ struct BudgetArguments {
   uint64_t is_independent = 0;
 };
 
+struct UnlinkEntryArguments {
+  ControlArguments control{};
+  EntryScope scope{};
+  uint64_t ignores_use = 0;
+};
+
 // Fields of Attributes, and the pool time after they were loaded.
 struct EntryState {
   InodeNumber inode{};
@@ -44,11 +50,12 @@ struct EntryState {
   uint16_t cache_tree = 0;
   bool is_independent = false;
   bool is_published = false;  // Its `publish_directory` is the directory of the request.
-  uint32_t reserved = 0;
+  uint32_t gid = 0;
   Origin origin{};
 };
 // Padding would show the daemon's memory to the caller.
-static_assert(std::has_unique_object_representations_v<EntryState>);
+static_assert(std::has_unique_object_representations_v<EntryState> &&
+              std::has_unique_object_representations_v<DirectoryPosition>);
 
 union EntryStateArguments {
   ControlArguments request{};
@@ -72,17 +79,18 @@ union HostNameArguments {
 // The kernel leaves the permission checks of the `system.` namespace to the file system.
 inline constexpr const char* kWriteTokenAttribute = "system.poolfs.write_token";
 
-// Numbers 1, 2 and 4 to 6 had other arguments, and are not reused.
+// Numbers 1, 2, 4 to 6 and 41 had other arguments, and are not reused.
 inline constexpr unsigned kIoctlType = 0xB9;
 inline constexpr unsigned kSpaceUsageIoctl = _IOR(kIoctlType, 3, SpaceUsage);
 inline constexpr unsigned kEntryStateIoctl = _IOWR(kIoctlType, 16, EntryStateArguments);
 inline constexpr unsigned kHostNameIoctl = _IOWR(kIoctlType, 40, HostNameArguments);
+inline constexpr unsigned kDirectoryPositionIoctl = _IOR(kIoctlType, 42, DirectoryPosition);
 // Only for root. Fails with EALREADY while the process of an earlier call exists.
 inline constexpr unsigned kClaimMountIoctl = _IOR(kIoctlType, 64, DaemonInfo);
 // These fail with ENOKEY unless their write token is registered.
 inline constexpr unsigned kPinIoctl = _IOW(kIoctlType, 7, ControlArguments);
 inline constexpr unsigned kConditionalUnlinkIoctl = _IOW(kIoctlType, 8, ControlArguments);
-inline constexpr unsigned kUnlinkInodeIoctl = _IOW(kIoctlType, 41, ControlArguments);
+inline constexpr unsigned kUnlinkEntryIoctl = _IOW(kIoctlType, 43, UnlinkEntryArguments);
 inline constexpr unsigned kReclaimIoctl = _IOW(kIoctlType, 9, ControlArguments);
 inline constexpr unsigned kReclaimOrphansIoctl = _IOW(kIoctlType, 10, ControlArguments);
 inline constexpr unsigned kCreateCacheTreeIoctl = _IOW(kIoctlType, 11, ControlArguments);
@@ -94,6 +102,7 @@ inline constexpr unsigned kUnpinIoctl = _IOW(kIoctlType, 12, ControlArguments);
 Result<SpaceUsage> get_space_usage(int directory_fd);
 // FileSystem::get_attributes() for `name`, which may be ".". It ignores anything mounted there.
 Result<EntryState> get_entry_state(int directory_fd, std::string_view name);
+Result<DirectoryPosition> get_directory_position(int directory_fd);
 // FileSystem::find_host_name().
 Result<std::string> find_host_name(int directory_fd, uint32_t host_id);
 
@@ -110,7 +119,8 @@ class DirectoryControl {
   Result<void> create_cache_tree(const CacheTreeOptions& options);
   // FileSystem::unlink() with a condition.
   Result<void> unlink_if_unchanged(std::string_view name, const UnlinkCondition& condition);
-  Result<void> unlink_inode(std::string_view name, InodeNumber inode);
+  Result<void> unlink_cache_entry(std::string_view name, const UnlinkCondition& condition,
+                                  const EntryScope& scope, bool ignores_use);
   // FileSystem::reclaim_space() on the host that serves the directory. Needs permission to create
   // files in it, with which a user can cause the same work anyway.
   Result<void> reclaim_space(ReclaimScope scope = ReclaimScope::kEverything);

@@ -12,6 +12,9 @@ namespace {
 
 constexpr size_t kSha256Length = 64;
 constexpr size_t kBenchStemLength = 32;
+// The short name of `DIGEST-d` is this, followed by the first two digits.
+constexpr std::string_view kGoDirectoryCode = "/go";
+constexpr std::string_view kLongNameCode = "//";
 
 // `max_letter` is 'f' for hexadecimal, and 'v' for base32hex.
 bool is_number(std::string_view text, size_t min_length, size_t max_length, char max_letter = 'f') {
@@ -38,17 +41,33 @@ bool is_uuid(std::string_view text) {
   return is_hex(text, 12);
 }
 
+// True if a layout with `level_count` levels of directories starts within kMaxLayoutDepth.
+bool is_near_root(const FileLocation& location, size_t level_count) {
+  return location.directory_depth <= kMaxLayoutDepth + level_count;
+}
+
 // True for `xx/xx...`, unless the parent also has two hexadecimal digits: that is the layout of Git
 // LFS, whose objects are not cache entries.
 bool is_sharded_by_prefix(const FileLocation& location) {
   return is_hex(location.directory_name, 2) && !is_hex(location.parent_name, 2) &&
-         location.file_name.starts_with(location.directory_name);
+         location.file_name.starts_with(location.directory_name) && is_near_root(location, 1);
 }
 
+// "ac" is also two hexadecimal digits, so Git LFS has `xx/ac/xxac...` and `ac/xx/acxx...`.
 bool is_bazel_entry(const FileLocation& location) {
-  return is_hex(location.file_name, kSha256Length) &&
-         (is_sharded_by_prefix(location) || location.directory_name == "ac" ||
-          location.directory_name == "cas");
+  const std::string_view name = location.file_name;
+  const std::string_view directory = location.directory_name;
+  const std::string_view parent = location.parent_name;
+  if (!is_hex(name, kSha256Length) ||
+      (parent == name.substr(0, 2) && directory == name.substr(2, 2))) {
+    return false;
+  }
+  if ((parent == "ac" || parent == "cas") && directory == name.substr(0, 2)) {
+    return is_near_root(location, 2);
+  }
+  return is_sharded_by_prefix(location) ||
+         (((directory == "ac" && !is_hex(parent, 2)) || directory == "cas") &&
+          is_near_root(location, 1));
 }
 
 bool is_go_entry(const FileLocation& location) {
@@ -57,10 +76,17 @@ bool is_go_entry(const FileLocation& location) {
          is_sharded_by_prefix(location);
 }
 
+// Go keeps an executable as `xx/DIGEST-d/NAME`, and takes an empty directory for a miss.
+bool is_go_executable(const FileLocation& location) {
+  return location.directory_name.starts_with(kGoDirectoryCode) &&
+         location.directory_name.substr(kGoDirectoryCode.size()) == location.parent_name &&
+         is_near_root(location, 2);
+}
+
 bool is_sccache_entry(const FileLocation& location) {
   const std::string_view name = location.file_name;
   return is_hex(name, kSha256Length) && location.parent_name == name.substr(1, 1) &&
-         location.directory_name == name.substr(2, 1);
+         location.directory_name == name.substr(2, 1) && is_near_root(location, 3);
 }
 
 // A key has 33 base32hex digits, or in newer versions 40 hexadecimal ones. The directories of
@@ -72,15 +98,19 @@ bool is_ccache_entry(const FileLocation& location) {
     // them outside `objects`.
     const bool may_be_git_object =
         location.parent_name == "objects" || (location.file_mode & S_IWUSR) == 0;
-    return is_number(name, 31, 31, 'v') || (is_hex(name, 38) && !may_be_git_object);
+    return (is_number(name, 31, 31, 'v') || (is_hex(name, 38) && !may_be_git_object)) &&
+           is_near_root(location, 1);
   }
   if (!is_hex(location.directory_name, 1) || !is_hex(location.parent_name, 1)) return false;
   if (name.ends_with('R') || name.ends_with('M')) name.remove_suffix(1);
-  return is_number(name, 29, 31, 'v') || is_number(name, 36, 38);
+  return (is_number(name, 29, 31, 'v') && is_near_root(location, 33 - name.size())) ||
+         (is_number(name, 36, 38) && is_near_root(location, 40 - name.size()));
 }
 
-bool is_bench_directory(std::string_view name) {
-  return is_number(name, 2, 4) || (name.starts_with('d') && is_number(name.substr(1), 1, 5, '9'));
+bool is_in_bench_directory(const FileLocation& location) {
+  const std::string_view name = location.directory_name;
+  return is_near_root(location, 3) &&
+         (is_number(name, 2, 4) || (name.starts_with('d') && is_number(name.substr(1), 1, 5, '9')));
 }
 
 bool consume_bench_stem(std::string_view& text) {
@@ -95,7 +125,7 @@ bool consume_bench_stem(std::string_view& text) {
 // The ccache and Bazel patterns pad the stem with underscores, and append a capital letter.
 bool is_bench_entry(const FileLocation& location) {
   std::string_view suffix = location.file_name;
-  if (!is_bench_directory(location.directory_name) || !consume_bench_stem(suffix)) {
+  if (!is_in_bench_directory(location) || !consume_bench_stem(suffix)) {
     return false;
   }
   return suffix == ".o" ||
@@ -113,14 +143,15 @@ bool is_temporary_file(const FileLocation& location) {
   std::string_view suffix = location.file_name;
   const bool has_bench_stem = consume_bench_stem(suffix);
   if (location.directory_name == "tmp") {
-    return is_uuid(location.file_name) ||
-           (has_bench_stem && suffix.starts_with('-') && is_hex(suffix.substr(1), 3));
+    return (is_uuid(location.file_name) && is_near_root(location, 1)) ||
+           (has_bench_stem && suffix.starts_with('-') && is_hex(suffix.substr(1), 3) &&
+            is_near_root(location, 2));
   }
   if (!suffix.ends_with(".tmp")) return false;
   FileLocation target = location;
   target.file_name = location.file_name.substr(0, location.file_name.find('.'));
   return is_write_once_entry(target) ||
-         (has_bench_stem && suffix == ".tmp" && is_bench_directory(location.directory_name));
+         (has_bench_stem && suffix == ".tmp" && is_in_bench_directory(location));
 }
 
 }  // namespace
@@ -131,10 +162,31 @@ CacheEntryKind classify_cache_entry(const FileLocation& location) {
   if (!S_ISREG(location.file_mode)) return kNone;
   // Test for kRewritable first. Go rewrites its entries in place, so they must not become
   // kWriteOnce, and thus immutable, even if `is_directory_independent`.
-  if (is_go_entry(location) || is_temporary_file(location)) return kRewritable;
-  return location.is_directory_independent || location.is_published || is_write_once_entry(location)
-             ? kWriteOnce
-             : kNone;
+  const bool is_declared = location.is_directory_independent || location.is_published;
+  FileLocation layout = location;
+  if (is_declared) layout.directory_depth = 0;
+  if (is_go_entry(layout) || is_go_executable(layout) || is_temporary_file(layout))
+    return kRewritable;
+  return is_declared || is_write_once_entry(layout) ? kWriteOnce : kNone;
+}
+
+ShortName make_short_name(std::string_view name) {
+  ShortName short_name{};
+  if (name.ends_with("-d") && is_hex(name.substr(0, name.size() - 2), kSha256Length)) {
+    std::ranges::copy(name.substr(0, 2),
+                      std::ranges::copy(kGoDirectoryCode, short_name.begin()).out);
+  } else {
+    std::ranges::copy(name.size() <= short_name.size() ? name : kLongNameCode, short_name.begin());
+  }
+  return short_name;
+}
+
+bool is_short_name_known(const ShortName& name) {
+  return !view_short_name(name).empty() && view_short_name(name) != "/";
+}
+
+std::string_view view_short_name(const ShortName& name) {
+  return {name.begin(), std::ranges::find(name, '\0')};
 }
 
 Timestamp discard_future_time(Timestamp time, Timestamp now) {

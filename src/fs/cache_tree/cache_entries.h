@@ -10,16 +10,24 @@
 
 namespace poolfs {
 
-// Each field follows from a name record and three inode records: those of the file, of its
-// directory and of that directory's parent.
+// A layout is recognized only if its top directory is at most this far below the root of its tree,
+// as in ROOT/team/bazel. Package caches extract their archives further down.
+inline constexpr uint32_t kMaxLayoutDepth = 2;
+// No layout has a file in a directory of this depth, or of a greater one.
+inline constexpr uint32_t kUnrecognizedDepth = kMaxLayoutDepth + 5;
+
+// Each field but `directory_depth` follows from a name record and three inode records: those of the
+// file, of its directory and of that directory's parent.
 struct FileLocation {
-  // The result is the same for all directory names of more than kMaxShortNameLength bytes.
+  // The first two are from make_short_name().
   std::string_view parent_name{};
   std::string_view directory_name{};
   std::string_view file_name{};
   uint32_t file_mode = 0;
   bool is_directory_independent = false;  // Attributes::is_independent.
   bool is_published = false;              // Attributes::publish_directory is this directory.
+  // Below the root of its cache tree, or outside a tree, below the directory that is pruned.
+  uint32_t directory_depth = 0;
 };
 
 enum class CacheEntryKind : uint8_t {
@@ -29,6 +37,11 @@ enum class CacheEntryKind : uint8_t {
 };
 
 CacheEntryKind classify_cache_entry(const FileLocation& location);
+
+ShortName make_short_name(std::string_view name);
+// False if none was stored, or "/", which earlier versions stored for every long name.
+bool is_short_name_known(const ShortName& name);
+std::string_view view_short_name(const ShortName& name);
 
 struct UseTimes {
   Timestamp access_time = 0;

@@ -1,7 +1,6 @@
 #include "fs/cache_tree/cache_trees.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "fs/eviction/budget.h"
 #include "fs/eviction/tree_records.h"
@@ -16,7 +15,58 @@ bool is_tree_root(const Inode& inode, const Inode& parent) {
 }
 
 std::string_view get_short_name(const DirectoryLabel& label) {
-  return {label.short_name.data(), strnlen(label.short_name.data(), label.short_name.size())};
+  return view_short_name(label.short_name);
+}
+
+void add_path_directory(PathDirectories* path, InodeNumber directory) {
+  if (path != nullptr && std::ranges::count(*path, directory, &PathDirectory::number) == 0) {
+    path->push_back({directory});
+  }
+}
+
+// Returns the depth of `directory` below the root of its tree, up to kUnrecognizedDepth.
+Result<uint32_t> load_tree_depth(Context& context, InodeRecord directory, PathDirectories* path) {
+  uint32_t depth = 0;
+  for (; depth < kUnrecognizedDepth && directory.number != kRootInode; ++depth) {
+    const InodeRecord parent = TRY(load_unrecovered_inode(context, directory.parent)).record;
+    if (parent.cache_tree != directory.cache_tree) break;
+    add_path_directory(path, directory.number);
+    directory = parent;
+  }
+  return depth;
+}
+
+// Returns the depth of `directory` below `scope.root`, or nothing if it may be elsewhere. A depth
+// from kUnrecognizedDepth on is not exact.
+Result<std::optional<uint32_t>> load_scope_depth(Context& context, InodeRecord directory,
+                                                 const EntryScope& scope, PathDirectories& path) {
+  // The directory move word guards all further ancestors, so the write set stays bounded.
+  constexpr uint32_t kMaxGuardedDepth = 32;
+  const PoolOffset move_word = context.layout.get_directory_move_word();
+  uint32_t depth = 0;
+  for (; directory.number != scope.root; ++depth) {
+    if (directory.number == kRootInode || depth == kMaxAncestorCount) return std::nullopt;
+    if (depth < kMaxGuardedDepth) add_path_directory(&path, directory.number);
+    if (depth == kMaxGuardedDepth) {
+      TRY(context.txn.add_to_write_set(move_word));
+      if (TRY(context.txn.load(move_word)) == scope.move_count) break;
+    }
+    directory = TRY(load_unrecovered_inode(context, directory.parent)).record;
+  }
+  return depth;
+}
+
+// A directory of the base image, or of an earlier version, has its name only in its parent.
+Result<ShortName> find_short_name(FileSystem& file_system, const Caller& caller,
+                                  const InodeRecord& directory) {
+  const ShortName stored_name = directory.get_label().short_name;
+  if (is_short_name_known(stored_name) || directory.number == kRootInode) return stored_name;
+  const Listing listing =
+      TRY(file_system.list_directory({.stop_token = caller.stop_token}, directory.parent));
+  for (const DirectoryEntry& entry : listing.entries) {
+    if (entry.inode == directory.number) return make_short_name(entry.name);
+  }
+  return make_error(ENOENT);
 }
 
 bool needs_change(const Attributes& directory, const CacheTreeOptions& options) {
@@ -94,7 +144,7 @@ Result<void> inherit_tree(Context& context, InodeNumber number, std::string_view
   Inode directory = TRY(load_directory(context, number));
   if (directory.is_sealed || directory.record.is_orphan()) return {};
   const bool lacks_short_name =
-      !name.empty() && get_short_name(directory.record.get_label()).empty();
+      !name.empty() && !is_short_name_known(directory.record.get_label().short_name);
   if (lacks_short_name) set_short_name(directory, name);
   if (!needs_change(get_partial_attributes(directory), options)) {
     return lacks_short_name ? store_inode(context, directory) : Result<void>();
@@ -135,20 +185,53 @@ Result<void> walk_directories(FileSystem& file_system, const Caller& caller, Ino
 }  // namespace
 
 CacheEntryKind get_cache_entry_kind(const InodeRecord& file, const InodeRecord& directory,
-                                    const DirectoryLabel& parent_label, std::string_view name) {
+                                    const DirectoryLabel& parent_label, std::string_view name,
+                                    uint32_t directory_depth) {
   const DirectoryLabel label = directory.get_label();
   return classify_cache_entry({.parent_name = get_short_name(parent_label),
                                .directory_name = get_short_name(label),
                                .file_name = name,
                                .file_mode = file.mode,
                                .is_directory_independent = directory.is_independent(),
-                               .is_published = file.parent == directory.number});
+                               .is_published = file.parent == directory.number,
+                               .directory_depth = directory_depth});
 }
 
 Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
-                                             const Inode& directory, std::string_view name) {
+                                             const Inode& directory, std::string_view name,
+                                             PathDirectories* path) {
   const Inode parent = TRY(load_unrecovered_inode(context, directory.record.parent));
-  return get_cache_entry_kind(file.record, directory.record, parent.record.get_label(), name);
+  const auto get_kind = [&](uint32_t depth) {
+    return get_cache_entry_kind(file.record, directory.record, parent.record.get_label(), name,
+                                depth);
+  };
+  const CacheEntryKind kind = get_kind(0);
+  if (kind == get_kind(kUnrecognizedDepth)) return kind;
+  add_path_directory(path, directory.record.number);
+  add_path_directory(path, parent.record.number);
+  return get_kind(TRY(load_tree_depth(context, directory.record, path)));
+}
+
+Result<bool> is_entry_in_scope(Context& context, const Inode& file, const Inode& directory,
+                               std::string_view name, const EntryScope& scope,
+                               PathDirectories& path) {
+  InodeRecord record = directory.record;
+  const std::optional<uint32_t> scope_depth = TRY(load_scope_depth(context, record, scope, path));
+  if (!scope_depth) return false;
+  add_path_directory(&path, record.number);
+  add_path_directory(&path, record.parent);
+  const auto get_label = [](const InodeRecord& inode, const ShortName& scanned_name) {
+    DirectoryLabel label = inode.get_label();
+    if (!is_short_name_known(label.short_name)) label.short_name = scanned_name;
+    return label;
+  };
+  record.set_label(get_label(record, scope.directory_name));
+  const DirectoryLabel parent_label =
+      get_label(TRY(load_unrecovered_inode(context, record.parent)).record, scope.parent_name);
+  const uint32_t depth =
+      record.cache_tree == 0 ? *scope_depth : TRY(load_tree_depth(context, record, &path));
+  return get_cache_entry_kind(file.record, record, parent_label, name, depth) !=
+         CacheEntryKind::kNone;
 }
 
 Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_parent,
@@ -162,9 +245,7 @@ Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_
 }
 
 void set_short_name(Inode& directory, std::string_view name) {
-  DirectoryLabel label{.is_independent = directory.record.get_label().is_independent};
-  std::ranges::copy(name.size() <= kMaxShortNameLength ? name : "/", label.short_name.begin());
-  directory.record.set_label(label);
+  directory.record.set_label({make_short_name(name), directory.record.get_label().is_independent});
 }
 
 // Only the owner or root freezes a file, and only one with a single link. Otherwise a user could
@@ -195,6 +276,25 @@ void mark_published_file(Inode& file, const Inode& directory) {
 Result<void> release_cache_tree(Context& context, const Inode& inode, const Inode& parent) {
   if (!is_tree_root(inode, parent)) return {};
   return remove_tree_records(context, inode.record.cache_tree);
+}
+
+Result<DirectoryPosition> FileSystem::get_directory_position(const Caller& caller,
+                                                             InodeNumber directory) {
+  DirectoryPosition position{.scope = {directory}};
+  InodeRecord record;
+  InodeRecord parent;
+  TRY(volume_->run(caller, Access::kRead, [&](Context& context) -> Result<void> {
+    record = TRY(load_directory(context, directory)).record;
+    parent = TRY(load_unrecovered_inode(context, record.parent)).record;
+    position.tree_depth =
+        record.cache_tree == 0 ? 0 : TRY(load_tree_depth(context, record, nullptr));
+    position.scope.move_count =
+        TRY(context.txn.load_unvalidated(context.layout.get_directory_move_word()));
+    return {};
+  }));
+  position.scope.directory_name = TRY(find_short_name(*this, caller, record));
+  position.scope.parent_name = TRY(find_short_name(*this, caller, parent));
+  return position;
 }
 
 Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber directory,

@@ -15,15 +15,25 @@
 #pragma once
 
 #include "fs/cache_tree/cache_entries.h"
-#include "fs/inode/inode.h"
+#include "fs/directory/path_guards.h"
 
 namespace poolfs {
 
+// `directory_depth` is that of FileLocation.
 CacheEntryKind get_cache_entry_kind(const InodeRecord& file, const InodeRecord& directory,
-                                    const DirectoryLabel& parent_label, std::string_view name);
-// Classifies `file` under `name` in `directory`. Loads one record, that of the directory's parent.
+                                    const DirectoryLabel& parent_label, std::string_view name,
+                                    uint32_t directory_depth);
+// Classifies `file` under `name` in `directory`, which is in a tree. Loads the record of the
+// directory's parent, and if the name fits a layout, those of up to kUnrecognizedDepth ancestors.
+// Appends those on whose names the result depends to `path`, for require_unchanged_path().
 Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
-                                             const Inode& directory, std::string_view name);
+                                             const Inode& directory, std::string_view name,
+                                             PathDirectories* path = nullptr);
+// True if `file` under `name` in `directory` is a cache entry below `scope.root`. That holds at the
+// commit only with require_unchanged_path() for `path`.
+Result<bool> is_entry_in_scope(Context& context, const Inode& file, const Inode& directory,
+                               std::string_view name, const EntryScope& scope,
+                               PathDirectories& path);
 // True if a rename of `inode` to `name` in `directory` makes it immutable.
 Result<bool> should_freeze_file(Context& context, const Inode& inode, const Inode& directory,
                                 std::string_view name);

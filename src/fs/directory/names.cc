@@ -198,6 +198,7 @@ void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) 
 
 Result<void> drop_link(Context& context, Inode& inode) {
   --inode.record.link_count;
+  inode.record.set_eviction_mark(0);
   TRY(store_inode(context, inode));
   // An orphan's change time is not updated. Each touch writes that word, so replacing a popular
   // file would conflict with its readers.

@@ -1,6 +1,7 @@
 #include "fs/eviction/budget.h"
 
 #include "common/units.h"
+#include "fs/directory/path_guards.h"
 #include "fs/eviction/evictor.h"
 #include "fs/eviction/pressure.h"
 #include "fs/inode/permissions.h"
@@ -106,7 +107,9 @@ Result<void> update_tree_records(Volume& volume, const Caller& caller, InodeNumb
     if (const uint64_t value = TRY(context.txn.load(cursor)); value < tree) {
       TRY(context.txn.store(cursor, value + kMaxCacheTreeCount));
     }
-    return store_tree_record(context, *record);
+    TRY(store_tree_record(context, *record));
+    // R2: each eviction writes a path guard of the root.
+    return invalidate_path_guards(context, directory);
   }));
   volume.get_tree_counters().mark_changed();
   return {};

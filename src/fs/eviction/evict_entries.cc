@@ -4,6 +4,7 @@
 
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/directory/names.h"
+#include "fs/eviction/eviction_mark.h"
 #include "fs/eviction/tree_records.h"
 #include "fs/reclaim/reclaim.h"
 #include "host/worker/removal_log.h"
@@ -19,9 +20,9 @@ constexpr size_t kGroupSize = 32;
 constexpr uint32_t kMaxFullGroupConflicts = 2;
 
 using Group = std::span<const EvictionCandidate* const>;
+using EvictionMarks = std::map<InodeNumber, uint32_t>;
 
 struct GroupResult {
-  size_t visited_count = 0;
   TreeUsage usage;
   uint64_t age_milliseconds = 0;
   std::vector<SlotIndex> orphans;
@@ -60,6 +61,12 @@ std::set<uint32_t> find_parent_pages(const ReconnectingConnection& connection,
     }
   }
   return parents;
+}
+
+Result<void> fetch_mark_hints(Transaction& txn, Group group) {
+  std::vector<EntryKey> keys;
+  for (const auto* candidate : group) keys.push_back({RecordKind::kInode, candidate->inode});
+  return fetch_hints(txn, keys, [] {});
 }
 
 // Lets a remote host build the transaction of `group` from cached words, after about three batches.
@@ -109,17 +116,69 @@ Result<std::optional<Inode>> load_tree_directory(Context& context, InodeNumber n
   return is_usable ? std::optional(inode) : std::nullopt;
 }
 
+Result<bool> has_same_budget(Context& context, const CacheTreeRecord& tree) {
+  const auto record = TRY(load_tree_record(context.txn, static_cast<uint16_t>(tree.index)));
+  return record && record->max_block_count == tree.max_block_count;
+}
+
+// Marks the files of `group` that still have a name, and have not been used since the sample.
+Result<EvictionMarks> mark_group(Context& context, Group group) {
+  EvictionMarks marks;
+  for (const EvictionCandidate* candidate : group) {
+    auto result = load_unrecovered_inode(context, candidate->inode);
+    if (!result && result.error().code == ESTALE) continue;
+    Inode inode = TRY(std::move(result));
+    if (inode.record.can_be_evicted() && inode.record.link_count > 0 && inode.is_in_overlay() &&
+        TRY(context.txn.load(get_inode_word(context.layout, inode, kLastUseWord))) ==
+            candidate->last_use_value) {
+      marks[candidate->inode] = TRY(mark_for_eviction(context, inode));
+    }
+  }
+  return marks;
+}
+
+// Runs `body` for each group of `candidates`, as one transaction, and passes its result to
+// `use_result`.
+Result<void> run_groups(Volume& volume, const std::stop_token& stop_token,
+                        const WorkerLease& writer, Group candidates, const auto& fetch_body_hints,
+                        const auto& body, const auto& use_result) {
+  const Caller superuser{.stop_token = stop_token};
+  for (size_t group_size = kGroupSize; !candidates.empty();) {
+    Group group = candidates.first(std::min(candidates.size(), group_size));
+    if (volume.is_remote()) TRY(fetch_body_hints(writer.worker.txn, group));
+    const auto result = volume.run_reclamation(writer, superuser, [&](Context& context) {
+      if (context.txn.get_conflict_count() > kMaxFullGroupConflicts) {
+        group = group.first(divide_up(group.size(), 2));
+      }
+      return body(context, group);
+    });
+    if (!result) {
+      // After ENOSPC or EIO, continue with one file at a time, and skip one that still fails. A
+      // group needs a free record for each file, and one damaged file must not block the others.
+      const Error& error = result.error();
+      if (error.is_outage || (error.code != ENOSPC && error.code != EIO)) {
+        return tl::make_unexpected(error);
+      }
+      if (std::exchange(group_size, 1) == 1) candidates = candidates.subspan(1);
+      continue;
+    }
+    candidates = candidates.subspan(group.size());
+    use_result(*result);
+  }
+  return {};
+}
+
 class GroupRemoval {
  public:
-  GroupRemoval(Context& context, uint16_t tree) : context_(context), tree_(tree) {}
+  GroupRemoval(Context& context, const CacheTreeRecord& tree, const EvictionMarks& marks)
+      : context_(context), tree_(tree), marks_(marks) {}
 
   Result<GroupResult> remove_group(Group group) {
-    result_.visited_count = group.size();
-    const auto record = TRY(load_tree_record(context_.txn, tree_));
-    if (!record || record->max_block_count == 0) return result_;
+    if (!TRY(has_same_budget(context_, tree_))) return result_;
     for (const EvictionCandidate* candidate : group) {
       if (directories_.contains(candidate->directory)) continue;
-      if (const auto inode = TRY(load_tree_directory(context_, candidate->directory, tree_))) {
+      if (const auto inode =
+              TRY(load_tree_directory(context_, candidate->directory, tree_.index))) {
         directories_[candidate->directory].inode = *inode;
       }
     }
@@ -128,6 +187,7 @@ class GroupRemoval {
       const auto directory = directories_.find(candidate->directory);
       if (directory != directories_.end()) TRY(remove_candidate(*candidate, directory->second));
     }
+    if (result_.usage.file_count > 0) TRY(require_unchanged_path(context_, path_));
     // The caller frees the orphans itself.
     context_.slot_to_reclaim.reset();
     return result_;
@@ -164,10 +224,11 @@ class GroupRemoval {
     if (!name && name.error().code == EINVAL) return {};
     if (TRY(Result<Name>(name)).inode != candidate.inode) return {};
     Inode inode = TRY(load_named_inode(context_, *name));
+    if (inode.record.get_eviction_mark() != marks_.at(candidate.inode)) return {};
     const auto get_word = [&](InodeWord word) {
       return get_inode_word(context_.layout, inode, word);
     };
-    if (TRY(load_cache_entry_kind(context_, inode, directory.inode, candidate.name)) ==
+    if (TRY(load_cache_entry_kind(context_, inode, directory.inode, candidate.name, &path_)) ==
             CacheEntryKind::kNone ||
         TRY(context_.txn.load(get_word(kLastUseWord))) != candidate.last_use_value) {
       return {};
@@ -189,26 +250,24 @@ class GroupRemoval {
   }
 
   Context& context_;
-  const uint16_t tree_;
+  const CacheTreeRecord& tree_;
+  const EvictionMarks& marks_;
   std::map<InodeNumber, Directory> directories_;
   std::set<InodeNumber> visited_inodes_;
+  PathDirectories path_{{tree_.root}};  // A change of the budget writes the guards of the root.
   GroupResult result_;
 };
 
 // Drops the candidates that are open on any host, whose last-use time may still be pending there. A
-// host stores that time before it clears the hazard slot.
-Result<std::vector<const EvictionCandidate*>> select_closed_files(
-    Volume& volume, ReconnectingConnection& connection,
-    std::span<const EvictionCandidate> candidates) {
+// host stores that time before it clears the hazard slot. Returns their number.
+Result<size_t> drop_open_files(Volume& volume, ReconnectingConnection& connection,
+                               std::vector<const EvictionCandidate*>& candidates) {
+  if (candidates.empty()) return 0;
   const auto open_inodes = TRY(load_protected_inodes(connection, volume.get_hazards()));
-  std::vector<const EvictionCandidate*> closed_files;
-  for (const EvictionCandidate& candidate : candidates) {
-    if (!std::ranges::binary_search(open_inodes, candidate.inode) &&
-        !volume.get_pending_accesses().find_entry(candidate.inode)) {
-      closed_files.push_back(&candidate);
-    }
-  }
-  return closed_files;
+  return std::erase_if(candidates, [&](const EvictionCandidate* candidate) {
+    return std::ranges::binary_search(open_inodes, candidate->inode) ||
+           volume.get_pending_accesses().find_entry(candidate->inode);
+  });
 }
 
 // Frees the evicted files at once. During the reclaimer's grace period they would still count as
@@ -232,44 +291,34 @@ void sort_by_location(std::span<EvictionCandidate> candidates) {
 }
 
 Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop_token,
-                                     const WorkerLease& writer, uint16_t tree,
+                                     const WorkerLease& writer, const CacheTreeRecord& tree,
                                      std::span<const EvictionCandidate> candidates) {
-  TreeUsage usage;
-  if (candidates.empty()) return EvictionResult{};
-  const auto closed_files = TRY(select_closed_files(volume, writer.worker.connection, candidates));
-  const Caller superuser{.stop_token = stop_token};
-  auto& counts = volume.get_tree_counters().get_entry(tree).counts;
+  std::vector<const EvictionCandidate*> files;
+  for (const EvictionCandidate& candidate : candidates) files.push_back(&candidate);
+  // Only the second scan decides. The first spares open files a mark, which changes their content
+  // version.
+  EvictionResult total{{}, TRY(drop_open_files(volume, writer.worker.connection, files))};
+  EvictionMarks marks;
+  TRY(run_groups(volume, stop_token, writer, files, fetch_mark_hints, mark_group,
+                 [&](const EvictionMarks& part) { marks.insert(part.begin(), part.end()); }));
+  std::erase_if(files, [&](const auto* candidate) { return !marks.contains(candidate->inode); });
+  total.open_count += TRY(drop_open_files(volume, writer.worker.connection, files));
+
+  auto& counts = volume.get_tree_counters().get_entry(tree.index).counts;
   std::vector<SlotIndex> orphans;
-  size_t group_size = kGroupSize;
-  for (Group remainder = closed_files; !remainder.empty();) {
-    const Group group = remainder.first(std::min(remainder.size(), group_size));
-    if (volume.is_remote()) TRY(fetch_group_hints(writer.worker.txn, group));
-    const auto result = volume.run_reclamation(writer, superuser, [&](Context& context) {
-      const uint32_t shift = std::clamp(context.txn.get_conflict_count(), kMaxFullGroupConflicts,
-                                        kMaxFullGroupConflicts + 8) -
-                             kMaxFullGroupConflicts;
-      return GroupRemoval(context, tree)
-          .remove_group(group.first(std::max<size_t>(group.size() >> shift, 1)));
-    });
-    if (!result) {
-      // After ENOSPC or EIO, continue with one file at a time, and skip one that still fails. A
-      // group needs a free record for each file, and one damaged file must not block the others.
-      const Error& error = result.error();
-      if (error.is_outage || (error.code != ENOSPC && error.code != EIO)) {
-        return tl::make_unexpected(error);
-      }
-      if (std::exchange(group_size, 1) == 1) remainder = remainder.subspan(1);
-      continue;
-    }
-    remainder = remainder.subspan(result->visited_count);
-    usage = usage + result->usage;
-    std::ranges::copy(result->orphans, std::back_inserter(orphans));
-    counts[kCacheEvictions] += result->usage.file_count;
-    counts[kCacheEvictedBytes] += result->usage.block_count * kBlockSize;
-    counts[kCacheEvictionAge] += result->age_milliseconds;
-  }
+  const auto remove_group = [&](Context& context, Group group) {
+    return GroupRemoval(context, tree, marks).remove_group(group);
+  };
+  TRY(run_groups(volume, stop_token, writer, files, fetch_group_hints, remove_group,
+                 [&](const GroupResult& result) {
+                   total.usage = total.usage + result.usage;
+                   std::ranges::copy(result.orphans, std::back_inserter(orphans));
+                   counts[kCacheEvictions] += result.usage.file_count;
+                   counts[kCacheEvictedBytes] += result.usage.block_count * kBlockSize;
+                   counts[kCacheEvictionAge] += result.age_milliseconds;
+                 }));
   TRY(free_orphans(volume, stop_token, writer, std::move(orphans)));
-  return EvictionResult{usage, candidates.size() - closed_files.size()};
+  return total;
 }
 
 }  // namespace poolfs

@@ -14,11 +14,11 @@ struct EvictionResult {
   }
 };
 
-// Removes each of `candidates` that no host had open during the call, and that at the commit is
-// still a cache entry of `tree` with the same last use. Frees the files into the reservation of
-// `writer`.
+// Removes each of `candidates` that at the commit is open on no host, and is still a cache entry of
+// `tree` with the same last use. Removes none once the budget differs from that in `tree`. Frees
+// the files into the reservation of `writer`.
 Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop_token,
-                                     const WorkerLease& writer, uint16_t tree,
+                                     const WorkerLease& writer, const CacheTreeRecord& tree,
                                      std::span<const EvictionCandidate> candidates);
 
 // Puts the candidates of one listing page together, so that they share a transaction.

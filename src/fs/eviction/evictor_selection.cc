@@ -52,7 +52,7 @@ Result<TreeUsage> evict_oldest_candidates(
 }
 
 Result<EvictionResult> evict_in_parallel(Volume& volume, const std::stop_token& stop_token,
-                                         uint16_t tree,
+                                         const CacheTreeRecord& tree,
                                          std::span<const EvictionCandidate> candidates,
                                          size_t thread_count) {
   std::vector<EvictionResult> results(divide_up(candidates.size(), kEvictionsPerHazardScan));
@@ -112,7 +112,7 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
       }
     }
     const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, [&](const auto& part) {
-      return evict_in_parallel(volume_, stop_token, tree.get_index(), part, thread_count);
+      return evict_in_parallel(volume_, stop_token, tree.record, part, thread_count);
     }));
     if (evicted.file_count == 0) break;
     has_evicted = true;
@@ -164,8 +164,7 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
           divide_up(file_count * std::min(entry_count, kFullStepEntryCount), kFullStepEntryCount);
       const TreeUsage debt{.file_count = static_cast<int64_t>(step_size)};
       const auto evict_part = [&](const auto& part) -> Result<EvictionResult> {
-        EvictionResult result =
-            TRY(evict_entries(volume_, stop_token, writer, tree->get_index(), part));
+        EvictionResult result = TRY(evict_entries(volume_, stop_token, writer, tree->record, part));
         // Concurrent operations choose the same few candidates, and one could lose them in every
         // sample. So a reduced step goes on to the next ones, as it does after open files.
         if (step_size < file_count && result.usage.file_count == 0) result.open_count = part.size();

@@ -144,10 +144,11 @@ void TreeWalker::add_page(ReconnectingConnection& connection, PageQueue& queue, 
 
 // Ignores a directory with another tree index: the root of another tree may have been moved into
 // this one.
-void TreeWalker::add_directory(const InodeRecord& record, const InodeRecord& parent) {
+void TreeWalker::add_directory(const InodeRecord& record, const InodeRecord& parent,
+                               uint32_t depth) {
   if (S_ISDIR(record.mode) && record.cache_tree == tree_.index &&
       visited_inodes_.insert(record.number).second) {
-    directories_.push_back(std::make_shared<Directory>(record, parent.get_label()));
+    directories_.push_back(std::make_shared<Directory>(record, parent.get_label(), depth));
   }
 }
 
@@ -155,14 +156,14 @@ Result<void> TreeWalker::restart_walk(Worker& worker) {
   *this = TreeWalker(*volume_, tree_);
   start_time_ = volume_->get_environment().get_monotonic_time();
   const InodeRecord root = TRY(find_inodes(worker.txn, {&tree_.root, 1})).front().record;
-  add_directory(root, TRY(find_inodes(worker.txn, {&root.parent, 1})).front().record);
+  add_directory(root, TRY(find_inodes(worker.txn, {&root.parent, 1})).front().record, 0);
   return {};
 }
 
 // Adds the subdirectories that `directory` has in the base image, whose names are in no listing
 // page.
-Result<void> TreeWalker::add_base_subdirectories(Worker& worker, const InodeRecord& directory) {
-  const ImageInode base = TRY(volume_->read_base_inode(worker.connection, directory.number));
+Result<void> TreeWalker::add_base_subdirectories(Worker& worker, const Directory& directory) {
+  const ImageInode base = TRY(volume_->read_base_inode(worker.connection, directory.record.number));
   if (base.attributes.link_count <= 2) return {};
   std::vector<InodeNumber> numbers;
   const auto entries = TRY(volume_->get_image().list_entries(worker.connection, base));
@@ -171,7 +172,9 @@ Result<void> TreeWalker::add_base_subdirectories(Worker& worker, const InodeReco
   }
   const auto inodes = TRY(find_inodes(worker.txn, numbers));
   for (const LocatedInode& inode : inodes) {
-    if (inode.record.parent == directory.number) add_directory(inode.record, directory);
+    if (inode.record.parent == directory.record.number) {
+      add_directory(inode.record, directory.record, directory.depth + 1);
+    }
   }
   return {};
 }
@@ -182,7 +185,7 @@ Result<void> TreeWalker::expand_directories(Worker& worker, size_t count) {
   std::vector<std::pair<DirectoryPointer, const Word*>> words;
   for (const auto& directory : take_random_nodes(worker.connection, directories_, count)) {
     const InodeRecord& record = directory->record;
-    if (is_base_inode(record.number)) TRY(add_base_subdirectories(worker, record));
+    if (is_base_inode(record.number)) TRY(add_base_subdirectories(worker, *directory));
     const PoolOffset line = layout.get_unit(Heap::kLine, record.line);
     words.emplace_back(directory, batch.add_words(get_word_address(line, kShardTableWord)).data());
   }
@@ -329,14 +332,14 @@ Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> childre
   for (const Child& child : children) {
     const InodeRecord& record = child.inode.record;
     const Directory& directory = *child.directory;
-    add_directory(record, directory.record);
+    add_directory(record, directory.record, directory.depth + 1);
     const TreeUsage usage = StoredUsage::make(record).get_tree_usage();
     if (usage.file_count == 0) continue;
     if (record.link_count == 1 || visited_inodes_.insert(record.number).second) {
       sample.usage = sample.usage + usage;
     }
-    if (get_cache_entry_kind(record, directory.record, directory.parent_label, child.name.name) !=
-        CacheEntryKind::kNone) {
+    if (get_cache_entry_kind(record, directory.record, directory.parent_label, child.name.name,
+                             directory.depth) != CacheEntryKind::kNone) {
       const PoolOffset line = volume_->get_layout().get_unit(Heap::kLine, record.line);
       lines.emplace_back(&child, batch.add_words(line, kWordsPerLine));
     }

@@ -51,6 +51,7 @@ class TreeWalker {
   struct Directory {
     InodeRecord record;
     DirectoryLabel parent_label;
+    uint32_t depth = 0;
   };
   using DirectoryPointer = std::shared_ptr<const Directory>;
   struct Page {
@@ -76,8 +77,8 @@ class TreeWalker {
   // where n is the maximum number of leaves below the page.
   void add_page(ReconnectingConnection& connection, PageQueue& queue, Page page,
                 bool keeps_key) const;
-  void add_directory(const InodeRecord& record, const InodeRecord& parent);
-  Result<void> add_base_subdirectories(Worker& worker, const InodeRecord& directory);
+  void add_directory(const InodeRecord& record, const InodeRecord& parent, uint32_t depth);
+  Result<void> add_base_subdirectories(Worker& worker, const Directory& directory);
   Result<void> expand_directories(Worker& worker, size_t count);
   Result<std::vector<Page>> take_leaves(ReconnectingConnection& connection, PageQueue& queue,
                                         size_t count);

@@ -240,7 +240,7 @@ Attributes get_partial_attributes(const Inode& inode) {
               record.has_flag(kHasExcessBlocks)
                   ? std::min<uint64_t>(record.block_count, divide_up(record.size, kBlockSize))
                   : record.block_count,
-          .device = inode.is_directory() || S_ISREG(record.mode) ? 0 : record.device,
+          .device = inode.is_directory() || record.can_be_evicted() ? 0 : record.device,
           .content_version = inode.content_version,
           .is_sealed = inode.is_sealed,
           .is_pinned = record.has_flag(kPinned),

@@ -61,6 +61,9 @@ bool OpenFile::is_writable() const {
 
 Result<void> OpenFile::protect_inode(Context& context, const Inode& inode) {
   if (inode.is_sealed) return {};
+  if (inode.record.get_eviction_mark() != 0) {
+    return context.request_retry_action(RetryAction::kClearEvictionMark, inode.record.number);
+  }
   TRY(invalidate_orphan(context, inode));
   // With cached words, an open can get here without having sent a batch. Wait for the server before
   // taking a hazard slot: none can be cleared during an outage, so failed opens would use them all

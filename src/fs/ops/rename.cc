@@ -59,8 +59,9 @@ Result<void> move_inode(Context& context, Inode& inode, const Side& destination)
   if (inode.is_directory()) {
     // R2: every move of a directory writes this word. Otherwise "a into b" and "b into a" could
     // both pass is_ancestor() and commit, which would form a cycle. The word's new transaction ID
-    // also tells the mounts that a directory has a new path.
-    TRY(context.txn.add_to_write_set(context.layout.get_directory_move_word()));
+    // also tells the mounts that a directory has a new path. Its value counts the moves.
+    const PoolOffset move_word = context.layout.get_directory_move_word();
+    TRY(context.txn.store(move_word, TRY(context.txn.load(move_word)) + 1));
     // The record is stored even if it is unchanged. A concurrent pin writes the same table slot, so
     // a pinned directory is never renamed.
     inode.record.parent = parent.record.number;

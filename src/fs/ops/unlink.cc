@@ -1,17 +1,20 @@
 // unlink and rmdir.
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/directory/names.h"
+#include "fs/eviction/eviction_mark.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 
 namespace poolfs {
 namespace {
 
-// `check_inode` decides whether this kind of removal applies.
+// `check_inode` decides whether this kind of removal applies. If it returns false, the attempt
+// commits without the removal, and another follows. With a `scope`, only a cache entry is removed.
 template <typename Check>
 Result<void> remove_child(Volume& volume, const Caller& caller, InodeNumber parent,
-                          std::string_view entry_name, const Check& check_inode) {
-  return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+                          std::string_view entry_name, const EntryScope* scope,
+                          const Check& check_inode) {
+  const auto try_remove = [&](Context& context) -> Result<bool> {
     context.priority = Priority::kEmergency;
     prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
     Inode directory = TRY(load_directory(context, parent));
@@ -20,12 +23,23 @@ Result<void> remove_child(Volume& volume, const Caller& caller, InodeNumber pare
     Inode inode = TRY(load_named_inode(context, name));
     TRY(check_may_remove(caller, directory, inode));
     prefetch_link_drop(context, name, inode);
-    TRY(check_inode(context, inode));
+    PathDirectories path;
+    if (scope != nullptr &&
+        !TRY(is_entry_in_scope(context, inode, directory, entry_name, *scope, path))) {
+      return make_error(ECANCELED);
+    }
+    refresh_path_guards(context, path);
+    if (!TRY(check_inode(context, inode))) return false;
     const DirectoryShard shard = TRY(enter_shard(context, directory));
     TRY(release_cache_tree(context, inode, directory));
     TRY(drop_link(context, inode));
-    return remove_name(context, shard, name);
-  });
+    TRY(remove_name(context, shard, name));
+    TRY(require_unchanged_path(context, path));
+    return true;
+  };
+  while (!TRY(volume.run(caller, Access::kWrite, try_remove))) {
+  }
+  return {};
 }
 
 Result<void> require_condition(Context& context, const Inode& inode,
@@ -33,12 +47,9 @@ Result<void> require_condition(Context& context, const Inode& inode,
   refresh_times(context, inode);
   const InodeTimes expected_times = {condition.access_time, condition.modify_time,
                                      condition.change_time};
-  const bool is_same_file = condition.inode != kNoInode
-                                ? inode.record.number == condition.inode
-                                : inode.record.get_serial_number() == condition.serial_number;
   Attributes attributes;
   TRY(load_use_attributes(context, inode, attributes));
-  if (!is_same_file || TRY(load_times(context, inode)) != expected_times ||
+  if (inode.record.number != condition.inode || TRY(load_times(context, inode)) != expected_times ||
       attributes.last_use_time > condition.max_last_use_time) {
     return make_error(ECANCELED);
   }
@@ -56,34 +67,61 @@ Result<void> require_condition(Context& context, const Inode& inode,
   return context.txn.add_to_write_set(get_inode_word(context.layout, inode, kChangeTimeWord));
 }
 
+// Returns false if it has only marked `inode`. A mark that the attempt has loaded precedes its scan
+// of the hazard slots.
+Result<bool> prepare_conditional_unlink(Context& context, Inode& inode,
+                                        const UnlinkCondition& condition) {
+  if (inode.is_directory()) return make_error(EISDIR);
+  TRY(require_condition(context, inode, condition));
+  if (!inode.record.can_be_evicted() || inode.record.get_eviction_mark() != 0) return true;
+  TRY(mark_for_eviction(context, inode));
+  return false;
+}
+
+Result<bool> check_same_inode(const Inode& inode, InodeNumber expected_number) {
+  if (inode.is_directory()) return make_error(EISDIR);
+  if (inode.record.number != expected_number) return make_error(ECANCELED);
+  return true;
+}
+
 }  // namespace
 
 Result<void> FileSystem::unlink(const Caller& caller, InodeNumber parent, std::string_view name,
                                 const std::optional<UnlinkCondition>& condition) {
   if (is_dot_or_dot_dot(name)) return make_error(EISDIR);
-  return remove_child(
-      *volume_, caller, parent, name, [&](Context& context, const Inode& inode) -> Result<void> {
-        if (inode.is_directory()) return make_error(EISDIR);
-        return condition ? require_condition(context, inode, *condition) : Result<void>();
-      });
+  return remove_child(*volume_, caller, parent, name, /*scope=*/nullptr,
+                      [&](Context& context, Inode& inode) -> Result<bool> {
+                        if (condition)
+                          return prepare_conditional_unlink(context, inode, *condition);
+                        if (inode.is_directory()) return make_error(EISDIR);
+                        return true;
+                      });
 }
 
 Result<void> FileSystem::unlink_inode(const Caller& caller, InodeNumber parent,
                                       std::string_view name, InodeNumber inode) {
   return remove_child(
-      *volume_, caller, parent, name, [inode](Context&, const Inode& found) -> Result<void> {
-        if (found.is_directory()) return make_error(EISDIR);
-        return found.record.number == inode ? Result<void>() : make_error(ECANCELED);
-      });
+      *volume_, caller, parent, name, /*scope=*/nullptr,
+      [inode](Context&, const Inode& found) { return check_same_inode(found, inode); });
+}
+
+Result<void> FileSystem::unlink_cache_entry(const Caller& caller, InodeNumber parent,
+                                            std::string_view name, const UnlinkCondition& condition,
+                                            const EntryScope& scope, bool ignores_use) {
+  return remove_child(*volume_, caller, parent, name, &scope, [&](Context& context, Inode& inode) {
+    return ignores_use ? check_same_inode(inode, condition.inode)
+                       : prepare_conditional_unlink(context, inode, condition);
+  });
 }
 
 Result<void> FileSystem::remove_directory(const Caller& caller, InodeNumber parent,
                                           std::string_view name) {
   if (name == "..") return make_error(ENOTEMPTY);
-  return remove_child(*volume_, caller, parent, name,
-                      [](Context& context, const Inode& inode) -> Result<void> {
+  return remove_child(*volume_, caller, parent, name, /*scope=*/nullptr,
+                      [](Context& context, const Inode& inode) -> Result<bool> {
                         if (!inode.is_directory()) return make_error(ENOTDIR);
-                        return require_removable_directory(context, inode);
+                        TRY(require_removable_directory(context, inode));
+                        return true;
                       });
 }
 

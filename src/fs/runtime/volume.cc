@@ -38,6 +38,11 @@ Result<void> Volume::prepare(const Caller& caller, const RetryAction& retry_acti
     context.priority = Priority::kEmergency;
     Inode inode = TRY(load_unrecovered_inode(context, retry_action.inode));
     if (inode.record.has_flag(kInvalidating)) return finish_invalidating(context, inode);
+    if (retry_action.kind == RetryAction::kClearEvictionMark) {
+      if (inode.record.get_eviction_mark() == 0) return {};
+      inode.record.set_eviction_mark(0);
+      return store_inode(context, inode);
+    }
     if (!inode.record.has_flag(kHasExcessBlocks)) return {};
     TRY(trim_excess_blocks(context, inode));
     return store_inode(context, inode);

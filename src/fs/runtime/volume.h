@@ -30,7 +30,7 @@ enum class Access {
 
 // What must happen before an operation can run again.
 struct RetryAction {
-  enum Kind { kBorrowWriter, kFinishInvalidating, kTrimExcessBlocks };
+  enum Kind { kBorrowWriter, kFinishInvalidating, kTrimExcessBlocks, kClearEvictionMark };
 
   Kind kind{};
   InodeNumber inode{};

@@ -7,7 +7,6 @@
 #include <sys/syscall.h>
 
 #include <cstring>
-#include <filesystem>
 #include <memory>
 #include <set>
 #include <span>
@@ -102,11 +101,12 @@ class TreeScanner {
       : root_fd_(root_fd), thread_count_(thread_count), observer_(observer), filter_(filter) {}
 
   Result<CacheTree> scan_tree() {
-    const std::filesystem::path root_path = TRY(get_absolute_path(root_fd_));
-    root_name_ = root_path.filename();
-    root_parent_name_ = root_path.parent_path().filename();
+    const DirectoryPosition position = TRY(fuse::get_directory_position(root_fd_));
     mount_points_ = TRY(find_mount_points(root_fd_));
-    TraversalQueue queue(tree_.directories.emplace_back());
+    CacheDirectory& root = tree_.directories.emplace_back();
+    root.layout_depth = position.tree_depth;
+    root.scope = position.scope;
+    TraversalQueue queue(root);
     TRY(run_tasks_with_cursors(root_fd_, thread_count_, thread_count_, [&](size_t, auto& cursor) {
       return queue.visit_directories([&](CacheDirectory& directory, TraversalQueue::Stack& stack) {
         return skip_local_error(directory, scan_directory(cursor, directory, stack));
@@ -141,7 +141,15 @@ class TreeScanner {
     directory.change_time = get_directory_time(state);
     directory.mode = state.mode;
     directory.uid = state.uid;
+    directory.gid = state.gid;
     directory.cache_tree = state.cache_tree;
+    if (const CacheDirectory* parent = directory.parent) {
+      directory.layout_depth =
+          parent->cache_tree == state.cache_tree ? parent->layout_depth + 1 : 0;
+      directory.scope = parent->scope;
+      directory.scope.parent_name =
+          std::exchange(directory.scope.directory_name, make_short_name(directory.name));
+    }
     directory.is_independent = state.is_independent;
     size_t file_count = 0;
     TRY(read_entries(descriptor, [&](const dirent& entry) {
@@ -175,18 +183,16 @@ class TreeScanner {
     return tree_.directories.back();
   }
 
-  std::string_view get_name(const CacheDirectory* directory) const {
-    if (directory == nullptr) return root_parent_name_;
-    return directory->parent == nullptr ? root_name_ : directory->name;
-  }
-
-  bool is_cache_entry(const CacheFile& file, const fuse::EntryState& state) const {
-    return classify_cache_entry({.parent_name = get_name(file.directory->parent),
-                                 .directory_name = get_name(file.directory),
+  static bool is_cache_entry(const CacheFile& file, const fuse::EntryState& state) {
+    const CacheDirectory& directory = *file.directory;
+    return classify_cache_entry({.parent_name = view_short_name(directory.scope.parent_name),
+                                 .directory_name = view_short_name(directory.scope.directory_name),
                                  .file_name = file.name,
                                  .file_mode = state.mode,
-                                 .is_directory_independent = file.directory->is_independent,
-                                 .is_published = file.is_published}) != CacheEntryKind::kNone;
+                                 .is_directory_independent = directory.is_independent,
+                                 .is_published = file.is_published,
+                                 .directory_depth = directory.layout_depth}) !=
+           CacheEntryKind::kNone;
   }
 
   // `files` are in one directory. One that is gone, special or filtered out keeps a link count of
@@ -230,8 +236,6 @@ class TreeScanner {
   size_t thread_count_;
   const ScanObserver& observer_;
   const OriginFilter& filter_;
-  std::string root_name_;
-  std::string root_parent_name_;
   std::set<std::string> mount_points_;
   std::mutex mutex_;  // Guards the next three members during the traversal.
   CacheTree tree_;

@@ -27,6 +27,9 @@ struct CacheDirectory {
   Timestamp change_time = 0;               // From get_directory_time().
   uint32_t mode = 0;
   uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t layout_depth = 0;  // FileLocation::directory_depth.
+  EntryScope scope{};         // Of its files.
   uint16_t cache_tree = 0;
   bool is_independent = false;
   bool is_removable = false;  // Once it is empty.

@@ -23,14 +23,14 @@ class NameRemover {
     const int descriptor = TRY(cursor_.open_directory(*file.directory));
     directory_ = file.directory;
     if (directory_ != previous_directory) control_ = fuse::DirectoryControl(descriptor);
-    if (file.ignores_use) return control_.unlink_inode(file.name, file.state.inode);
     UnlinkCondition condition = file.state;
     // Removing one hard link sets the change time of the others. A use still shows in the other
     // times.
-    if (file.link_count > 1) {
+    if (file.link_count > 1 && !file.ignores_use) {
       condition.change_time = TRY(read_entry_state(descriptor, file.name)).change_time;
     }
-    return control_.unlink_if_unchanged(file.name, condition);
+    return control_.unlink_cache_entry(file.name, condition, file.directory->scope,
+                                       file.ignores_use);
   }
 
  private:

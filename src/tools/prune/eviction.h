@@ -10,7 +10,7 @@ namespace poolfs::prune {
 enum class EvictionOutcome : uint8_t {
   kRemoved,
   kAlreadyGone,
-  kChanged,  // Used or replaced since the scan.
+  kChanged,  // Used, replaced or moved since the scan.
   kOpen,
   kFailed,
 };

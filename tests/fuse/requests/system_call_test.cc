@@ -160,13 +160,8 @@ TEST_P(SystemCallTest, DirectoryStreamIsASnapshotUntilItIsRewound) {
 
 TEST_P(SystemCallTest, ConditionalUnlinkSparesATouchedFile) {
   const auto read_condition = [&] {
-    const struct stat status = get_status(first_ / "file");
-    const auto convert = [](timespec time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; };
-    return UnlinkCondition{{},
-                           convert(status.st_atim),
-                           convert(status.st_mtim),
-                           convert(status.st_ctim),
-                           static_cast<uint32_t>(status.st_ino)};
+    const auto file = REQUIRE(fuse::get_entry_state(open_file(first_, O_RDONLY).get(), "file"));
+    return UnlinkCondition{file.inode, file.access_time, file.modify_time, file.change_time};
   };
   // A file that was opened counts as open until its RELEASE arrives.
   ASSERT_EQ(mknod((first_ / "file").c_str(), 0644, 0), 0);
@@ -174,6 +169,11 @@ TEST_P(SystemCallTest, ConditionalUnlinkSparesATouchedFile) {
   const UnlinkCondition before_touch = read_condition();
   last_write_time(second_ / "file", std::filesystem::file_time_type());
   EXPECT_ERRNO(fuse::unlink_if_unchanged(root.get(), "file", before_touch), ECANCELED);
+  // Another file can get the same st_ino, so that identifies none.
+  UnlinkCondition without_inode = read_condition();
+  without_inode.inode = kNoInode;
+  without_inode.reserved = get_status(first_ / "file").st_ino;
+  EXPECT_ERRNO(fuse::unlink_if_unchanged(root.get(), "file", without_inode), ECANCELED);
   EXPECT_OK(fuse::unlink_if_unchanged(root.get(), "file", read_condition()));
   EXPECT_EQ(try_stat(first_ / "file"), ENOENT);
 }

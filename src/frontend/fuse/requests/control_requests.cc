@@ -29,22 +29,28 @@ Result<EntryState> load_entry_state(FileSystem& file_system, const Caller& calle
                     .cache_tree = attributes.cache_tree,
                     .is_independent = attributes.is_independent,
                     .is_published = attributes.publish_directory == directory,
+                    .gid = attributes.gid,
                     .origin = attributes.origin};
 }
 
+// Takes the fields that follow `arguments` from `fuse_request`.
 Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNumber directory,
-                         unsigned request, const BudgetArguments& all_arguments) {
-  const auto& [arguments, max_size, is_independent] = all_arguments;
+                         unsigned request, const ControlArguments& arguments,
+                         Request& fuse_request) {
   if (request == kCreateBudgetTreeIoctl) {
+    const auto max_size = fuse_request.take_value<uint64_t>();
+    const auto is_independent = fuse_request.take_value<uint64_t>();
     return file_system.create_cache_tree(
         caller, directory, {is_independent != 0, max_size, std::string(get_name(arguments))});
   }
   if (request == kConditionalUnlinkIoctl) {
     return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
   }
-  if (request == kUnlinkInodeIoctl) {
-    return file_system.unlink_inode(caller, directory, get_name(arguments),
-                                    arguments.condition.inode);
+  if (request == kUnlinkEntryIoctl) {
+    const auto scope = fuse_request.take_value<EntryScope>();
+    const bool ignores_use = fuse_request.take_value<uint64_t>() != 0;
+    return file_system.unlink_cache_entry(caller, directory, get_name(arguments),
+                                          arguments.condition, scope, ignores_use);
   }
   if (request == kCreateCacheTreeIoctl || request == kCreateIndependentCacheTreeIoctl) {
     return file_system.create_cache_tree(
@@ -71,8 +77,7 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
     return context.request.write_reply(fuse_ioctl_out{}, reply);
   }
   const InodeNumber directory = context.node.inode;
-  const auto all_arguments = context.request.take_value<BudgetArguments>();
-  const ControlArguments& arguments = all_arguments.control;
+  const auto arguments = context.request.take_value<ControlArguments>();
   // The parent may be outside the caller's bind mount or root directory.
   if (get_name(arguments) == "..") return make_error(EINVAL);
   switch (header.cmd) {
@@ -83,6 +88,9 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
       return context.request.write_reply(
           fuse_ioctl_out{},
           TRY(load_entry_state(file_system_, context.caller, directory, get_name(arguments))));
+    case kDirectoryPositionIoctl:
+      return context.request.write_reply(
+          fuse_ioctl_out{}, TRY(file_system_.get_directory_position(context.caller, directory)));
     case kClaimMountIoctl:
       if (!is_superuser(context.caller)) return make_error(EPERM);
       return context.request.write_reply(
@@ -95,7 +103,7 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
     case kCreateCacheTreeIoctl:
     case kCreateIndependentCacheTreeIoctl:
     case kConditionalUnlinkIoctl:
-    case kUnlinkInodeIoctl:
+    case kUnlinkEntryIoctl:
     case kReclaimIoctl:
     case kReclaimOrphansIoctl:
       if (!write_tokens_.has_grant({arguments.write_token, directory, context.caller.uid})) {
@@ -106,9 +114,9 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
           (context.caller.is_id_mapped || context.caller.uid != geteuid())) {
         return make_error(EPERM);
       }
-      TRY(header.cmd == kUnpinIoctl
-              ? unpin_directory(context, get_name(arguments))
-              : change_pool(file_system_, context.caller, directory, header.cmd, all_arguments));
+      TRY(header.cmd == kUnpinIoctl ? unpin_directory(context, get_name(arguments))
+                                    : change_pool(file_system_, context.caller, directory,
+                                                  header.cmd, arguments, context.request));
       return context.request.write_reply(fuse_ioctl_out{});
     default:
       return make_error(ENOTTY);
