@@ -117,6 +117,8 @@ class File {
   // Until the handle closes, and while the file has an execute bit, other hosts get ETXTBSY from
   // opening it for writing and from truncating it without a handle.
   Result<void> mark_running(const Caller& caller);
+  // Until the handle closes, mark_running() of other hosts fails with ETXTBSY, and vice versa.
+  Result<void> mark_writing(const Caller& caller);
 
   // The next three serve a writable memory mapping.
   // Takes the file's mapping lock for this host until the handle closes, or fails with EBUSY after
@@ -257,6 +259,8 @@ class FileSystem {
   // to keep it allocated. A directory can be opened with O_RDONLY. With O_NOATIME, neither the
   // open nor the reads count as an access or a use.
   static constexpr int kOpenForExecution = 0x20;
+  // For a file that the caller has open for writing already: never gives ETXTBSY.
+  static constexpr int kOpenForMapping = 0x10;
   Result<File> open(const Caller& caller, InodeNumber inode, int flags);
   // Looks up `name` and opens it in one atomic step. Also accepts O_CREAT and O_EXCL. A symbolic
   // link gives ELOOP without O_PATH.

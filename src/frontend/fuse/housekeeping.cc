@@ -53,6 +53,7 @@ void PoolHandler::run_mapping_updates(const std::stop_token& stop_token) {
   const PrepareWait prepare_wait = [&] { return stop_token; };
   while (sleep_unless_stopped(kTickInterval, stop_token)) {
     std::ignore = file_cache_.save_retained_stores(std::nullopt, prepare_wait);
+    std::ignore = file_cache_.yield_mapping_locks(prepare_wait);
   }
   // This logs what the unmount loses.
   file_cache_.save_or_discard_retained_stores(prepare_wait);
@@ -94,12 +95,9 @@ Result<void> PoolHandler::update_open_file(FileNode& file, const std::stop_token
                               attributes.size < file.copy_size().get_latest();
   // This host's own write may be what changed the size.
   if (may_grow_again || file.copy_size().get_change_count() != change_count) {
-    TRY(file_cache_.synchronize_pages(file, attributes, prepare_wait));
-  } else {
-    TRY(file_cache_.synchronize_file(file, attributes, prepare_wait));
+    return file_cache_.synchronize_pages(file, attributes, prepare_wait);
   }
-  if (!file.has_foreign_change.exchange(false)) return {};
-  return file_cache_.end_unused_mapping(file, prepare_wait);
+  return file_cache_.synchronize_file(file, attributes, prepare_wait);
 }
 
 }  // namespace poolfs::fuse

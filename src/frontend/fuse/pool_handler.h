@@ -4,6 +4,7 @@
 
 #include "frontend/fuse/dentry_cache/lookup_shortcuts.h"
 #include "frontend/fuse/lock/closing_tasks.h"
+#include "frontend/fuse/lock/confirmed_locks.h"
 #include "frontend/fuse/lock/directory_locks.h"
 #include "frontend/fuse/lock/lock_owners.h"
 #include "frontend/fuse/lock/lock_waiters.h"
@@ -169,6 +170,11 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   void defer_lock_request(Request& request, uint64_t handle_id, const FileLock& lock);
   Reply finish_locking(uint64_t handle_id, const FileLock& lock, const PrepareWait& prepare_wait);
   Reply flush_file(const RequestContext& context);
+  Result<void> release_closed_locks(const std::shared_ptr<Handle>& handle, const Caller& caller,
+                                    std::optional<uint64_t> record_lock_owner,
+                                    const PrepareWait& prepare_wait);
+  // Keeps `handle` open, with its locks, until the stores of all mappings are saved.
+  void defer_lock_release(const Request& request, const std::shared_ptr<Handle>& handle);
   Result<void> mark_locks_closing(Handle& handle, const Caller& caller);
 
   FileSystem& file_system_;
@@ -184,9 +190,10 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   FileCache file_cache_;
   MappedReads mapped_reads_;
   DentryRevalidator paths_{file_system_, nodes_, directories_, client_};
-  DirectoryLocks directory_locks_{file_system_, client_, paths_};
+  DirectoryLocks directory_locks_{file_system_, client_, paths_, file_cache_};
   HandleTable handles_;
   LockOwners lock_owners_;
+  ConfirmedLocks confirmed_locks_;
   LockWaiters lock_waiters_;
   ClosingTasks closing_tasks_{file_system_};
   WriteTokens write_tokens_;

@@ -13,11 +13,26 @@ namespace {
 // Bounds the wait for the host of a closed handle to release its locks.
 constexpr std::chrono::seconds kReleaseTimeout{2};
 
+Result<void> check_no_foreign_mark(Context& context, const LockSet& set, LockKind kind) {
+  for (const LockEntry& lock : set.locks) {
+    if (lock.kind != kind || lock.incarnation == get_incarnation(context)) continue;
+    if (TRY(load_owner_state(context, lock)) == HostState::kLive) {
+      return make_error(ETXTBSY, "host {} is {} the file", static_cast<uint32_t>(lock.host),
+                        kind == LockKind::kExecution ? "running" : "writing");
+    }
+  }
+  return {};
+}
+
 // Returns the conflict that kept the lock from being set, if there is one.
 Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
                                               const FileLock& lock, LockKind kind) {
   LockSet set = TRY(load_locks(context, file.get_inode_number()));
   if (lock.type != LockType::kUnlock) TRY(check_not_broken(context, file, set));
+  if (kind == LockKind::kWriter) TRY(check_no_foreign_mark(context, set, LockKind::kExecution));
+  if (kind == LockKind::kExecution && !file.attributes.is_immutable) {
+    TRY(check_no_foreign_mark(context, set, LockKind::kWriter));
+  }
   const LockEntry request = make_lock_entry(context, file, lock, kind);
   if (const auto conflict = TRY(find_live_conflict(context, set.locks, request))) return conflict;
   LockVector locks = TRY(select_unabandoned_locks(context, set));
@@ -75,6 +90,12 @@ Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& 
     defer_unlock(file, lock, kind);
   }
   return !conflict && conflict.error().code == ENOSPC ? make_error(ENOLCK) : conflict;
+}
+
+Result<void> set_mark(OpenFile& file, const Caller& caller, LockKind kind) {
+  const FileLock mark{.type = LockType::kShared, .owner = reinterpret_cast<uintptr_t>(&file)};
+  TRY(run_lock_request(file, caller, mark, kind));
+  return {};
 }
 
 // Repeats `find_conflict` while `should_retry` accepts the conflict and the time that has passed.
@@ -159,14 +180,8 @@ Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber
 }
 
 Result<void> check_not_running(Context& context, const Inode& inode) {
-  const LockSet set = TRY(load_locks(context, inode.record.number));
-  for (const LockEntry& lock : set.locks) {
-    if (lock.kind != LockKind::kExecution || lock.incarnation == get_incarnation(context)) continue;
-    if (TRY(load_owner_state(context, lock)) == HostState::kLive) {
-      return make_error(ETXTBSY, "host {} is running the file", static_cast<uint32_t>(lock.host));
-    }
-  }
-  return {};
+  return check_no_foreign_mark(context, TRY(load_locks(context, inode.record.number)),
+                               LockKind::kExecution);
 }
 
 Result<void> File::set_lock(const Caller& caller, const FileLock& lock, bool should_wait) {
@@ -222,10 +237,11 @@ Result<void> File::set_closing(const Caller& caller, bool is_closing) {
 }
 
 Result<void> File::mark_running(const Caller& caller) {
-  const FileLock mark{.type = LockType::kShared,
-                      .owner = reinterpret_cast<uintptr_t>(state_.get())};
-  TRY(run_lock_request(*state_, caller, mark, LockKind::kExecution));
-  return {};
+  return set_mark(*state_, caller, LockKind::kExecution);
+}
+
+Result<void> File::mark_writing(const Caller& caller) {
+  return set_mark(*state_, caller, LockKind::kWriter);
 }
 
 // The holder may have called munmap(), which the kernel does not report, so every conflict waits up

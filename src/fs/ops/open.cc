@@ -34,6 +34,7 @@ Result<void> check_open(Context& context, const OpenFile& file, const Inode& ino
                        (file.is_readable() ? read_mask : 0) | (modifies ? W_OK : 0)));
   if (!modifies) return {};
   TRY(check_mutable(inode));
+  if ((file.flags & FileSystem::kOpenForMapping) != 0) return {};
   return check_not_running(context, inode);
 }
 

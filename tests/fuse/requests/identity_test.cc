@@ -193,6 +193,17 @@ TEST_P(IdentityTest, RunningProgramIsWritableFromNoOtherHostUntilItsLastExit) {
   EXPECT_EQ(try_open(path, O_WRONLY | O_TRUNC), 0);
 }
 
+TEST_P(IdentityTest, EarlierWriterCanMapAProgramThatAnotherHostRuns) {
+  write_file(first_ / "program", read_file("/bin/sleep"));
+  const FileDescriptor file = open_file(first_ / "program", O_RDWR);
+  check_call(chmod((second_ / "program").c_str(), 0755), "chmod");
+  const RunningProgram program(second_ / "program");
+  const auto load_first_byte = [&]() -> int {
+    return Mapping(file, 1, PROT_READ, MAP_PRIVATE).get_content() == "\x7f" ? 0 : 1;
+  };
+  EXPECT_EQ(run_in_process(load_first_byte), 0);
+}
+
 TEST_P(IdentityTest, RunningProgramIsWritableThroughNoName) {
   std::filesystem::copy_file("/bin/sleep", first_ / "original");
   const RunningProgram program(first_ / "original");

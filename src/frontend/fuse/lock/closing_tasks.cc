@@ -16,13 +16,27 @@ bool wait_for_result(const std::shared_future<Result<void>>& result,
 
 }  // namespace
 
-Result<void> ClosingTasks::run_task(const std::function<Result<void>()>& task) {
-  if (!tasks_.reserve_threads(1)) return task();
+ClosingTasks::TaskResult ClosingTasks::start_task(const std::function<Result<void>()>& task) {
   const auto packaged_task = std::make_shared<std::packaged_task<Result<void>()>>(
       // The result must not keep the task's handle open.
       [function = task]() mutable { return std::exchange(function, {})(); });
-  const TaskResult result = packaged_task->get_future();
+  TaskResult result = packaged_task->get_future();
   tasks_.post_task([packaged_task] { (*packaged_task)(); });
+  return result;
+}
+
+void ClosingTasks::defer_task(const std::function<Result<void>()>& task) {
+  if (!tasks_.reserve_threads(1)) {
+    std::ignore = task();
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  deferred_results_.push_back(start_task(task));
+}
+
+Result<void> ClosingTasks::run_task(const std::function<Result<void>()>& task) {
+  if (!tasks_.reserve_threads(1)) return task();
+  const TaskResult result = start_task(task);
   while (!wait_for_result(result, kPollInterval)) {
     if (!is_stopped_or_aborted({}) &&
         std::ranges::all_of(file_system_.get_server_statuses(), &ServerStatus::is_connected)) {

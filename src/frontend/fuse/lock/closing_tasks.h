@@ -18,13 +18,17 @@ class ClosingTasks {
 
   // Returns the result of `task`, or success as soon as a server is unreachable.
   Result<void> run_task(const std::function<Result<void>()>& task);
-  // Waits for the tasks whose FLUSH has returned, so that this host's lock requests follow them.
+  // Waits for `task` only if no thread can be created.
+  void defer_task(const std::function<Result<void>()>& task);
+  // Waits for the tasks whose request has returned, so that this host's lock requests follow them.
   Result<void> wait_for_deferred_tasks(const std::stop_token& stop_token);
 
  private:
   using TaskResult = std::shared_future<Result<void>>;
 
   static constexpr size_t kMaxThreadCount = 64;
+
+  TaskResult start_task(const std::function<Result<void>()>& task);
 
   const FileSystem& file_system_;
   std::mutex mutex_;

@@ -10,14 +10,20 @@ namespace {
 constexpr std::chrono::milliseconds kWaitingPollInterval{10};
 // A host keeps a lock that it has taken, and stays away from one that it has yielded, this long.
 constexpr std::chrono::milliseconds kHoldTime{100};
+constexpr int kMaxOpenAttemptCount = 64;
+
+bool is_transient(const Error& error) {
+  return error.is_outage || error.code == EINTR || error.code == ETIMEDOUT || error.code == ESTALE;
+}
 
 }  // namespace
 
 DirectoryLocks::DirectoryLocks(FileSystem& file_system, LoopbackClient& client,
-                               DentryRevalidator& paths)
+                               DentryRevalidator& paths, FileCache& file_cache)
     : file_system_(file_system),
       client_(client),
       paths_(paths),
+      file_cache_(file_cache),
       polling_thread_([this](const std::stop_token& token) { run_polling(token); }) {}
 
 Result<void> DirectoryLocks::add_handle(uint64_t node_id, InodeNumber inode, const Caller& caller,
@@ -30,36 +36,44 @@ Result<void> DirectoryLocks::add_handle(uint64_t node_id, InodeNumber inode, con
   table_lock.unlock();
 
   Result<void> result = lock_mutex(directory->mutex, prepare_wait).and_then([&](auto) {
-    if (directory->file) return Result<void>();
-    return start_locking(*directory, inode, {.stop_token = caller.stop_token}, prepare_wait);
+    return prepare_for_open(*directory, inode, {.stop_token = caller.stop_token}, prepare_wait);
   });
   if (!result) remove_handle(node_id, prepare_wait);
   return result;
 }
 
-Result<void> DirectoryLocks::start_locking(Directory& directory, InodeNumber inode,
-                                           const Caller& caller, const PrepareWait& prepare_wait) {
-  directory.file = TRY(file_system_.open(caller, inode, O_PATH));
-  const FileLock pool_lock = directory.make_lock(LockType::kExclusive);
-  const auto is_held = LockQueue::try_lock_in_order(*directory.file, pool_lock, caller.stop_token);
-  if (!is_held && is_held.error().is_outage) {
-    directory.file.reset();
-    return tl::make_unexpected(is_held.error());
+Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber inode,
+                                              const Caller& caller,
+                                              const PrepareWait& prepare_wait) {
+  if (!directory.has_proxy_lock) directory.is_releasing = false;
+  if (!directory.file) directory.file = TRY(file_system_.open(caller, inode, O_PATH));
+  if (directory.has_proxy_lock) return {};
+  TRY(reopen_if_broken(directory, caller));
+  if (!directory.has_pool_lock && !directory.has_descriptor && !directory.queue) {
+    const auto is_held = LockQueue::try_lock_in_order(
+        *directory.file, directory.make_lock(LockType::kExclusive), caller.stop_token);
+    if (!is_held && is_held.error().is_outage) return tl::make_unexpected(is_held.error());
+    if (is_held.value_or(false)) {
+      directory.record_pool_lock(true);
+      directory.is_lockable = file_cache_.synchronize_all_pages(prepare_wait).has_value();
+    }
   }
-  if (is_held.value_or(false)) {
-    directory.record_pool_lock(true);
-    return {};
-  }
+  if (directory.is_lockable) return {};
+  Result<void> result = take_proxy_lock(directory, {.stop_token = prepare_wait()});
+  wake_polling_thread();
+  if (result || is_transient(result.error())) return result;
   // Listing a directory must not depend on a lock that few programs use.
-  if (const auto result = take_proxy_lock(directory, {.stop_token = prepare_wait()});
-      !result && result.error().code != ENOENT && result.error().code != ESTALE) {
+  if (result.error().code != ENOENT) {
     spdlog::warn("flock() on a directory does not exclude other hosts: {}",
                  describe_error(result.error()));
   }
-  const std::scoped_lock lock(mutex_);
-  has_new_proxy_lock_ = true;
-  proxy_lock_added_.notify_one();
   return {};
+}
+
+void DirectoryLocks::wake_polling_thread() {
+  const std::scoped_lock lock(mutex_);
+  is_poll_requested_ = true;
+  poll_requested_.notify_one();
 }
 
 void DirectoryLocks::remove_handle(uint64_t node_id, const PrepareWait& prepare_wait) {
@@ -70,25 +84,27 @@ void DirectoryLocks::remove_handle(uint64_t node_id, const PrepareWait& prepare_
   table_lock.unlock();
 
   // After an abort, the polling thread releases the directory.
-  if (const auto lock = lock_mutex(directory->mutex, prepare_wait)) {
-    release_if_unused(*directory, prepare_wait);
-  }
+  const auto lock = lock_mutex(directory->mutex, prepare_wait);
+  // A RELEASEDIR must not wait for a write-back, since it occupies one of the slots that WRITEs
+  // need.
+  if (!lock || (directory->has_pool_lock && file_cache_.has_mappings()))
+    return wake_polling_thread();
+  release_if_unused(*directory, prepare_wait);
 }
 
+bool DirectoryLocks::is_unused(const Directory& directory) {
+  const std::scoped_lock lock(mutex_);
+  return directory.handle_count == 0;
+}
+
+// The entry stays until its locks are gone, so that a new handle does not conflict with them.
 void DirectoryLocks::release_if_unused(Directory& directory, const PrepareWait& prepare_wait) {
-  // The entry stays until its locks are gone, so that a new handle does not conflict with them.
-  const auto is_unused = [&] {
-    const std::scoped_lock count_lock(mutex_);
-    return directory.handle_count == 0;
-  };
-  if (!is_unused()) return;
+  if (!is_unused(directory)) return;
   if (std::exchange(directory.has_descriptor, false)) {
     std::ignore = client_.close_directory(directory.get_key(), prepare_wait());
   }
-  if (directory.queue) directory.queue->leave_queue({});
-  directory.queue.reset();
-  directory.file.reset();
-  directory.has_pool_lock = false;
+  directory.has_proxy_lock = false;
+  directory.close_file();
   const std::scoped_lock table_lock(mutex_);
   if (const auto current = directories_.find(directory.node_id);
       directory.handle_count == 0 && current != directories_.end() &&
@@ -97,13 +113,11 @@ void DirectoryLocks::release_if_unused(Directory& directory, const PrepareWait& 
   }
 }
 
-Result<void> DirectoryLocks::take_proxy_lock(Directory& directory, const Caller& caller) {
-  Result<void> result = client_.lock_directory(directory.get_key(), LOCK_EX, caller.stop_token);
-  if (result || result.error().code != EBADF) return result;
-  const DirectoryPath path = TRY(paths_.find_path(caller, directory.node_id));
-  directory.has_descriptor = true;
-  TRY(client_.open_directory(directory.get_key(), path, caller.stop_token));
-  return client_.lock_directory(directory.get_key(), LOCK_EX, caller.stop_token);
+void DirectoryLocks::Directory::close_file() {
+  if (queue) queue->leave_queue({});
+  queue.reset();
+  file.reset();
+  has_pool_lock = is_lockable = is_releasing = false;
 }
 
 void DirectoryLocks::Directory::record_pool_lock(bool is_held) {
@@ -111,15 +125,53 @@ void DirectoryLocks::Directory::record_pool_lock(bool is_held) {
   next_change_time = Clock::now() + kHoldTime;
 }
 
-Result<void> DirectoryLocks::yield_lock(Directory& directory, const Caller& caller) {
-  if (!TRY(LockQueue::has_queued_waiter(*directory.file, caller.stop_token))) return {};
-  TRY(take_proxy_lock(directory, caller));
-  // After an outage the release takes effect later, and the proxy lock makes either outcome safe.
-  directory.record_pool_lock(false);
-  return directory.file->set_lock(caller, directory.make_lock(LockType::kUnlock), false);
+// A handle can set no lock once one was broken, or its host was fenced.
+Result<void> DirectoryLocks::reopen_if_broken(Directory& directory, const Caller& caller) {
+  if (TRY(directory.file->has_intact_locks(caller))) return {};
+  File file =
+      TRY(file_system_.open(caller, directory.file->get_initial_attributes().inode, O_PATH));
+  directory.close_file();
+  directory.file = std::move(file);
+  return {};
 }
 
-Result<void> DirectoryLocks::take_lock(Directory& directory, const Caller& caller) {
+// Fails with ENOENT only if no path leads to the directory.
+Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const Caller& caller) {
+  const auto open_path = [&](const DirectoryPath& path) {
+    directory.has_descriptor = true;
+    return client_.open_directory(directory.get_key(), path,
+                                  directory.file->get_initial_attributes().serial_number,
+                                  caller.stop_token);
+  };
+  for (int attempt_count = 0; attempt_count < kMaxOpenAttemptCount; ++attempt_count) {
+    const uint64_t version = TRY(file_system_.get_directory_rename_version(caller));
+    Result<void> result = paths_.find_path(caller, directory.node_id).and_then(open_path);
+    if (result || result.error().is_outage || result.error().code == ETIMEDOUT) return result;
+    if (result.error().code != ESTALE &&
+        TRY(file_system_.get_directory_rename_version(caller)) == version) {
+      return result;
+    }
+  }
+  return make_error(ESTALE, "a directory was moved during {} attempts to open it",
+                    kMaxOpenAttemptCount);
+}
+
+Result<void> DirectoryLocks::take_proxy_lock(Directory& directory, const Caller& caller) {
+  if (directory.has_proxy_lock) return {};
+  const auto lock_descriptor = [&] {
+    return client_.lock_directory(directory.get_key(), LOCK_EX, caller.stop_token);
+  };
+  Result<void> result = lock_descriptor();
+  if (!result && result.error().code == EBADF) {
+    result = open_proxy_descriptor(directory, caller).and_then(lock_descriptor);
+  }
+  directory.has_proxy_lock = result.has_value();
+  // A call whose wait has ended still takes effect.
+  if (result || is_transient(result.error())) directory.is_lockable = false;
+  return result;
+}
+
+Result<void> DirectoryLocks::poll_pool_lock(Directory& directory, const Caller& caller) {
   if (directory.queue) {
     LockQueue::poll_queues(std::array{&*directory.queue}, caller.stop_token);
   } else {
@@ -131,8 +183,52 @@ Result<void> DirectoryLocks::take_lock(Directory& directory, const Caller& calle
   if (finished.empty()) return {};
   directory.queue.reset();
   TRY(std::move(finished.front().second));
+  directory.has_pool_lock = true;
+  return {};
+}
+
+Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& caller) {
+  const PrepareWait prepare_wait = [&] { return caller.stop_token; };
+  directory.is_releasing = directory.has_pool_lock && is_unused(directory);
+  if (!directory.has_pool_lock) release_if_unused(directory, prepare_wait);
+  if (directory.is_releasing || !directory.file || Clock::now() < directory.next_change_time)
+    return {};
+  const auto release_proxy_lock = [&] {
+    directory.has_proxy_lock = false;
+    // This fails only without a descriptor, or after a wait that the call outlasts.
+    std::ignore = client_.lock_directory(directory.get_key(), LOCK_UN, caller.stop_token);
+  };
+  if (!directory.queue) {
+    const Result<void> result = reopen_if_broken(directory, caller);
+    // The directory was freed while this host was fenced, so no other host has it open.
+    if (!result && result.error().code == ESTALE) release_proxy_lock();
+    TRY(result);
+  }
+  if (!directory.has_pool_lock) {
+    // Without it, the lock in the pool is needed all the more.
+    std::ignore = take_proxy_lock(directory, caller);
+    TRY(poll_pool_lock(directory, caller));
+    if (!directory.has_pool_lock) return {};
+  } else if (TRY(LockQueue::has_queued_waiter(*directory.file, caller.stop_token)) &&
+             take_proxy_lock(directory, caller)) {
+    directory.is_releasing = true;
+    return {};
+  }
+  if (directory.is_lockable) return {};
+  TRY(file_cache_.synchronize_all_pages(prepare_wait));
+  release_proxy_lock();
+  directory.is_lockable = true;
   directory.record_pool_lock(true);
-  return client_.lock_directory(directory.get_key(), LOCK_UN, caller.stop_token);
+  return {};
+}
+
+void DirectoryLocks::finish_release(Directory& directory, const Caller& caller) {
+  if (!directory.is_releasing) return;
+  release_if_unused(directory, [&] { return caller.stop_token; });
+  if (!directory.has_proxy_lock) return;
+  // After an outage the release takes effect later, and the proxy lock makes either outcome safe.
+  directory.record_pool_lock(false);
+  std::ignore = directory.file->set_lock(caller, directory.make_lock(LockType::kUnlock), false);
 }
 
 void DirectoryLocks::run_polling(const std::stop_token& stop_token) {
@@ -140,21 +236,26 @@ void DirectoryLocks::run_polling(const std::stop_token& stop_token) {
   const Caller caller{.stop_token = stop_token};
   for (bool is_waiting = false; !stop_token.stop_requested();) {
     std::unique_lock table_lock(mutex_);
-    proxy_lock_added_.wait_for(table_lock, stop_token,
-                               is_waiting ? kWaitingPollInterval : kHoldTime,
-                               [this] { return std::exchange(has_new_proxy_lock_, false); });
+    poll_requested_.wait_for(table_lock, stop_token, is_waiting ? kWaitingPollInterval : kHoldTime,
+                             [this] { return std::exchange(is_poll_requested_, false); });
     const std::vector<std::pair<uint64_t, std::shared_ptr<Directory>>> directories(
         directories_.begin(), directories_.end());
     table_lock.unlock();
     is_waiting = false;
+    std::vector<Directory*> releasing_directories;
     for (const auto& [node_id, directory] : directories) {
       const std::scoped_lock lock(directory->mutex);
-      release_if_unused(*directory, [&] { return stop_token; });
-      if (!directory->file || Clock::now() < directory->next_change_time) continue;
-      // A failure changes nothing, and the next poll tries again.
-      std::ignore =
-          directory->has_pool_lock ? yield_lock(*directory, caller) : take_lock(*directory, caller);
-      is_waiting = is_waiting || !directory->has_pool_lock;
+      // After a failure, the next poll tries again.
+      std::ignore = poll_directory(*directory, caller);
+      if (directory->is_releasing) releasing_directories.push_back(directory.get());
+      is_waiting = is_waiting || !directory->is_lockable;
+    }
+    if (releasing_directories.empty() || !file_cache_.save_all_stores([&] { return stop_token; })) {
+      continue;
+    }
+    for (Directory* directory : releasing_directories) {
+      const std::scoped_lock lock(directory->mutex);
+      finish_release(*directory, caller);
     }
   }
 }

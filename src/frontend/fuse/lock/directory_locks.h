@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "frontend/fuse/dentry_cache/dentry_revalidator.h"
+#include "frontend/fuse/page_cache/file_cache.h"
 #include "fs/lock/lock_queue.h"
 
 namespace poolfs::fuse {
@@ -19,9 +20,13 @@ namespace poolfs::fuse {
 //    yield.
 // 3. The owner yields if it can take its proxy lock, which shows that none of its programs has a
 //    lock.
+// 4. A host saves the stores of its mappings before it releases the lock in the pool, and refreshes
+//    its pages before it lets its programs lock.
+// 5. A host whose lock in the pool was broken takes its proxy lock at the next open or poll.
 class DirectoryLocks {
  public:
-  DirectoryLocks(FileSystem& file_system, LoopbackClient& client, DentryRevalidator& paths);
+  DirectoryLocks(FileSystem& file_system, LoopbackClient& client, DentryRevalidator& paths,
+                 FileCache& file_cache);
 
   // Never waits for another host.
   Result<void> add_handle(uint64_t node_id, InodeNumber inode, const Caller& caller,
@@ -38,6 +43,11 @@ class DirectoryLocks {
     std::optional<File> file{};
     std::optional<LockQueue> queue{};  // While this host waits for the lock in the pool.
     bool has_pool_lock = false;
+    bool has_proxy_lock = false;
+    // It has the lock in the pool and current pages, and no proxy lock is held or in progress.
+    bool is_lockable = false;
+    // No program can have had a lock since the polling thread set this.
+    bool is_releasing = false;
     bool has_descriptor = false;  // In the LoopbackClient, under the address of this object.
     Clock::time_point next_change_time{};
 
@@ -46,23 +56,31 @@ class DirectoryLocks {
       return {.type = type, .is_flock = true, .owner = get_key()};
     }
     void record_pool_lock(bool is_held);
+    void close_file();
   };
 
-  Result<void> start_locking(Directory& directory, InodeNumber inode, const Caller& caller,
-                             const PrepareWait& prepare_wait);
-  // Requires `directory.mutex`.
+  // These require `directory.mutex`.
+  Result<void> prepare_for_open(Directory& directory, InodeNumber inode, const Caller& caller,
+                                const PrepareWait& prepare_wait);
+  bool is_unused(const Directory& directory);
   void release_if_unused(Directory& directory, const PrepareWait& prepare_wait);
+  Result<void> reopen_if_broken(Directory& directory, const Caller& caller);
+  Result<void> open_proxy_descriptor(Directory& directory, const Caller& caller);
   Result<void> take_proxy_lock(Directory& directory, const Caller& caller);
-  Result<void> yield_lock(Directory& directory, const Caller& caller);
-  Result<void> take_lock(Directory& directory, const Caller& caller);
+  static Result<void> poll_pool_lock(Directory& directory, const Caller& caller);
+  Result<void> poll_directory(Directory& directory, const Caller& caller);
+  void finish_release(Directory& directory, const Caller& caller);
+
+  void wake_polling_thread();
   void run_polling(const std::stop_token& stop_token);
 
   FileSystem& file_system_;
   LoopbackClient& client_;
   DentryRevalidator& paths_;
+  FileCache& file_cache_;
   std::mutex mutex_;
-  std::condition_variable_any proxy_lock_added_;
-  bool has_new_proxy_lock_ = false;
+  std::condition_variable_any poll_requested_;
+  bool is_poll_requested_ = false;
   std::unordered_map<uint64_t, std::shared_ptr<Directory>> directories_;
   std::jthread polling_thread_;
 };

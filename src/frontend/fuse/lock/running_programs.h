@@ -1,5 +1,5 @@
-// The kernel refuses to write a program that runs on its own host. A mark in the pool extends that
-// ETXTBSY to the other hosts.
+// The kernel refuses to write a program that runs on its own host, and to run one that is open
+// for writing. Marks in the pool extend that ETXTBSY to the other hosts.
 #pragma once
 
 #include "common/thread/interruptible_sleep.h"
@@ -9,9 +9,13 @@ namespace poolfs::fuse {
 
 // Returns the mark that all of this host's executions of `file` share. It is null if the pool has
 // no space for it, which must not keep the program from running.
-std::shared_ptr<File> mark_running(FileSystem& file_system, FileNode& file, const Caller& caller);
+Result<std::shared_ptr<File>> mark_running(FileSystem& file_system, FileNode& file,
+                                           const Caller& caller);
+// The same for one open with `flags`. Null unless that can write, and `file` has an execute bit.
+Result<std::shared_ptr<File>> mark_writing(FileSystem& file_system, const File& file,
+                                           uint32_t flags, const Caller& caller);
 
-// Another host removes its mark only just after the program's exit, so this repeats `operation`
+// Another host removes its mark only just after an exit or close(), so this repeats `operation`
 // for about 2 s while it fails with ETXTBSY.
 template <typename Operation>
 auto retry_while_running(const PrepareWait& prepare_wait, const Operation& operation) {

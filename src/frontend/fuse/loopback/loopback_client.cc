@@ -134,11 +134,15 @@ Result<void> LoopbackClient::resolve_path(const DirectoryPath& path,
 }
 
 Result<void> LoopbackClient::open_directory(uint64_t key, const DirectoryPath& path,
+                                            uint32_t serial_number,
                                             const std::stop_token& stop_token) {
-  return run_task(stop_token, [key, path](State& state) -> Result<void> {
+  return run_task(stop_token, [=](State& state) -> Result<void> {
     if (state.descriptors.contains(key)) return {};
     state.clone_mount();
-    const int directory = openat(TRY(state.open_path(path)).get(), ".", O_RDONLY);
+    const FileDescriptor target = TRY(state.open_path(path));
+    if (TRY(get_cached_status(target.get(), "")).stx_ino != serial_number)
+      return make_error(ESTALE);
+    const int directory = openat(target.get(), ".", O_RDONLY);
     if (directory < 0) return make_error(errno);
     state.descriptors[key] = directory;
     return {};

@@ -46,7 +46,8 @@ class LoopbackClient {
   Result<void> resolve_path(const DirectoryPath& path, const std::stop_token& stop_token);
 
   // These keep one descriptor for each `key`. `operation` is that of flock(2), and never waits.
-  Result<void> open_directory(uint64_t key, const DirectoryPath& path,
+  // open_directory() fails with ESTALE if `path` leads to another st_ino than `serial_number`.
+  Result<void> open_directory(uint64_t key, const DirectoryPath& path, uint32_t serial_number,
                               const std::stop_token& stop_token);
   Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
   Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);

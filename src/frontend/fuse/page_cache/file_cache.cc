@@ -69,11 +69,13 @@ void FileCache::end_mapping(FileNode& file) {
 // change of the file could not be compared with them.
 bool FileCache::prepare_pages_for_open(const Handle& handle, const PrepareWait& prepare_wait) {
   FileNode& file = *handle.node;
-  if (handle.is_read_write && file.has_uncopied_pages) {
+  const bool may_have_refused_stores = handle.file.get_initial_attributes().is_immutable &&
+                                       file.read_write_handle_count > 0 && file.was_paged;
+  if (may_have_refused_stores || (handle.is_read_write && file.has_uncopied_pages)) {
     prepare_wait();
     const auto lock = lock_unless_aborted(file.mapping_mutex);
     if (!lock) return false;
-    if (file.has_uncopied_pages) start_invalidation(file, kWholeFile);
+    if (may_have_refused_stores || file.has_uncopied_pages) start_invalidation(file, kWholeFile);
   }
   return synchronize_pages(file, handle.file.get_initial_attributes(), prepare_wait).has_value();
 }
@@ -121,7 +123,7 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
 }
 
 Result<File> FileCache::open_for_mapping(FileNode& file, const Caller& caller) {
-  Result<File> writer = file_system_.open(caller, file.inode, O_RDWR);
+  Result<File> writer = file_system_.open(caller, file.inode, O_RDWR | FileSystem::kOpenForMapping);
   if (writer) writer->track_content_version(file.content_version);
   return writer;
 }

@@ -64,11 +64,15 @@ class FileCache {
   // These return once the stores through this host's mappings are in the pool, or recorded as lost.
   // Compares every cached page with its copy, which works while the request holds the inode's lock.
   Result<void> flush_dirty_pages(FileNode& file, const PrepareWait& prepare_wait);
-  // Has the kernel write the dirty pages.
-  void write_back_dirty_pages(FileNode& file, const PrepareWait& prepare_wait,
-                              std::chrono::milliseconds timeout);
+  // Has the kernel write the dirty pages, and calls flush_dirty_pages() after `timeout`.
+  Result<void> write_back_dirty_pages(FileNode& file, const PrepareWait& prepare_wait,
+                                      std::chrono::milliseconds timeout);
   // For an unlock. The request must hold no kernel lock.
+  Result<void> save_all_stores(const PrepareWait& prepare_wait);
+  // The same, and then end_unused_mapping() for a few files.
   Result<void> flush_all_dirty_pages(const PrepareWait& prepare_wait);
+  // Calls end_unused_mapping() for the files that another host may be waiting to map.
+  Result<void> yield_mapping_locks(const PrepareWait& prepare_wait);
   // Ends the mapping and its mapping lock if no page is mapped, pinned or dirty. Drops no such
   // page.
   Result<void> end_unused_mapping(FileNode& file, const PrepareWait& prepare_wait);
@@ -102,6 +106,7 @@ class FileCache {
   // Needs `mutex_`.
   void add_paged_file(FileNode& file);
   std::shared_ptr<const FileList> list_paged_files();
+  FileList list_mapped_files();
   // Needs the file's `mapping_mutex`.
   void end_mapping(FileNode& file);
   // So do these. The first has an effect if the file has no O_RDWR handle and no retained page.

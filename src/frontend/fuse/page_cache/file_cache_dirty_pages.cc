@@ -19,7 +19,8 @@ void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std
   const auto lock_holders = file.copy_lock_holders();
   const std::scoped_lock lock(file.mapping_mutex);
   if (!file.mapping) {
-    return record_loss(file, {EIO, "the kernel wrote back a page that it never read"});
+    start_invalidation(file, {offset, data.size()});
+    return record_loss(file, {EPERM, "the file was immutable at the fault of a dirty page"});
   }
   std::ignore = file.mapping->write_pages(caller, offset, data, lock_holders);
   record_saving_outcome(file);
@@ -95,32 +96,62 @@ Result<size_t> FileCache::refuse_own_read(FileNode& file, ByteRange range,
   return make_error(ENODATA);
 }
 
-void FileCache::write_back_dirty_pages(FileNode& file, const PrepareWait& prepare_wait,
-                                       std::chrono::milliseconds timeout) {
-  if (!file.has_mapping) return;
-  std::ignore = client_.write_back_files({file.node_id}, prepare_wait(), timeout);
+Result<void> FileCache::write_back_dirty_pages(FileNode& file, const PrepareWait& prepare_wait,
+                                               std::chrono::milliseconds timeout) {
+  if (!file.has_mapping) return {};
+  const Result<void> result = client_.write_back_files({file.node_id}, prepare_wait(), timeout);
   close_if_unmapped(file);
+  return result ? save_retained_stores(file.inode, prepare_wait)
+                : flush_dirty_pages(file, prepare_wait);
 }
 
-Result<void> FileCache::flush_all_dirty_pages(const PrepareWait& prepare_wait) {
+FileCache::FileList FileCache::list_mapped_files() {
+  FileList files;
+  if (!has_mappings()) return files;
+  std::ranges::copy_if(*list_paged_files(), std::back_inserter(files),
+                       [](const auto& file) { return file->has_mapping.load(); });
+  return files;
+}
+
+Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
   if (!has_mappings()) return {};
-  const auto paged_files = list_paged_files();
-  std::vector<FileNode*> files;
-  std::vector<uint64_t> node_ids;
-  for (const auto& file : *paged_files) {
-    if (!file->has_mapping) continue;
-    files.push_back(file.get());
-    node_ids.push_back(file->node_id);
-  }
+  const FileList files = list_mapped_files();
+  std::vector<uint64_t> node_ids(files.size());
+  std::ranges::transform(files, node_ids.begin(), &FileNode::node_id);
   const bool is_written =
       client_.write_back_files(std::move(node_ids), prepare_wait(), {}).has_value();
   for (const auto& file : files) close_if_unmapped(*file);
-  std::vector<std::pair<uint64_t, FileNode*>> latest_faults;
   for (const auto& file : files) {
     if (!is_written) TRY(flush_dirty_pages(*file, prepare_wait));
-    latest_faults.emplace_back(file->fault_index, file);
   }
-  TRY(save_retained_stores(std::nullopt, prepare_wait));
+  return save_retained_stores(std::nullopt, prepare_wait);
+}
+
+// A host that waits for a mapping lock keeps changing the file's content version.
+Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
+  const FileList files = list_mapped_files();
+  if (files.empty()) return {};
+  std::vector<ContentState> states(files.size());
+  std::ranges::transform(files, states.begin(), &FileNode::copy_content_state);
+  TRY(file_system_.update_content_states({.stop_token = prepare_wait()}, states));
+  for (size_t index = 0; index < files.size(); ++index) {
+    FileNode& file = *files[index];
+    const std::optional<uint64_t> version = states[index].content_version;
+    // A request that depends on the same state reports an error.
+    if (!file.record_content_state(states[index]) && version) {
+      std::ignore = synchronize_pages(file, {.content_version = *version}, prepare_wait);
+    }
+    if (file.has_foreign_change.exchange(false))
+      std::ignore = end_unused_mapping(file, prepare_wait);
+  }
+  return {};
+}
+
+Result<void> FileCache::flush_all_dirty_pages(const PrepareWait& prepare_wait) {
+  TRY(save_all_stores(prepare_wait));
+  const FileList files = list_mapped_files();
+  std::vector<std::pair<uint64_t, FileNode*>> latest_faults;
+  for (const auto& file : files) latest_faults.emplace_back(file->fault_index, file.get());
   // The lock's next holder may map these files.
   std::vector<std::pair<uint64_t, FileNode*>> selected(
       std::min(files.size(), kMaxEvictedFileCount));

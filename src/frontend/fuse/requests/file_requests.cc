@@ -29,8 +29,15 @@ Reply PoolHandler::open_file(const RequestContext& context) {
   const std::shared_ptr<FileNode> node = nodes_.find_file(context.request.header.nodeid);
   const TruncatingOpen truncating_open((flags & O_TRUNC) != 0 ? node.get() : nullptr);
   const auto open_flags = static_cast<int>(flags & kOpenFlagMask);
+  // The mark precedes the open, whose attributes are then those after the last write.
+  const bool needs_execution_mark =
+      node && (flags & FileSystem::kOpenForExecution) != 0 && !node->copy_attributes().is_immutable;
+  std::shared_ptr<File> mark;
   File file = TRY(retry_while_running(context.request.prepare_wait, [&]() -> Result<File> {
-    return file_system_.open(context.caller, context.node.inode, open_flags);
+    if (needs_execution_mark) mark = TRY(mark_running(file_system_, *node, context.caller));
+    File opened = TRY(file_system_.open(context.caller, context.node.inode, open_flags));
+    if (!mark) mark = TRY(mark_writing(file_system_, opened, flags, context.caller));
+    return opened;
   }));
   if (is_own_request(context)) {
     fuse_open_out reply = TRY(add_file_handle(std::move(file), nullptr, flags));
@@ -54,10 +61,7 @@ Reply PoolHandler::open_file(const RequestContext& context) {
                                                  context.request.prepare_wait)) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   }
-  if (node && (flags & FileSystem::kOpenForExecution) != 0) {
-    HandleTable::get_handle(reply.fh).execution_mark =
-        mark_running(file_system_, *node, context.caller);
-  }
+  HandleTable::get_handle(reply.fh).program_mark = std::move(mark);
   return context.request.write_reply(reply);
 }
 
@@ -80,10 +84,12 @@ Reply PoolHandler::create_file(const RequestContext& context) {
   }
   const Attributes attributes = file->get_initial_attributes();
   if (!S_ISREG(attributes.mode)) return make_error(ESTALE);
+  auto mark = TRY(mark_writing(file_system_, *file, arguments.flags, context.caller));
   const uint64_t node_id = nodes_.choose_file_id(attributes);
   const Result<fuse_open_out> handle =
       add_file_handle(std::move(*file), add_lookup(context, node_id, attributes), arguments.flags);
   if (!handle) nodes_.forget_node(node_id, 1);
+  if (handle) HandleTable::get_handle(handle->fh).program_mark = std::move(mark);
   if (handle && !is_unnamed) shortcuts_.record_creation(key, node_id);
   fuse_entry_out entry = encode_entry(node_id, attributes);
   // With this count, the kernel refuses to link a file of O_TMPFILE | O_EXCL.
@@ -125,22 +131,26 @@ Reply PoolHandler::read_file(const RequestContext& context) {
                                       context.request.prepare_wait);
   }
   handle.file.set_no_access_time((arguments.flags & O_NOATIME) != 0);
-  if (!handle.node) return handle.file.read(context.caller, arguments.offset, buffer);
   // Only a read into the page cache lacks a lock owner.
   if ((arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
     const auto read_range = [&](uint64_t offset, std::span<std::byte> output) {
       return handle.file.read(context.caller, offset, output);
     };
-    Reply size = handle.file_position_check.run_transfer(
-        {context.request.header.pid, arguments.flags, arguments.offset, handle.file,
-         context.request.prepare_wait},
-        [&] { return read_range(arguments.offset, buffer); });
+    const auto fill_buffer = [&] { return read_range(arguments.offset, buffer); };
+    Reply size = handle.node ? handle.file_position_check.run_transfer(
+                                   {context.request.header.pid, arguments.flags, arguments.offset,
+                                    handle.file, context.request.prepare_wait},
+                                   fill_buffer)
+                             : fill_buffer();
     if (!file_cache_.has_mappings()) return size;
+    // The reply locks the buffer's pages, and the holder of such a lock may wait for a WRITE.
+    context.request.prepare_wait();
     return mapped_reads_.complete_read(
         {context.request.header.pid, handle.file.get_initial_attributes().serial_number,
          arguments.offset, arguments.size},
         std::move(size), read_range, file_cache_.get_fault_count(), context.request);
   }
+  if (!handle.node) return handle.file.read(context.caller, arguments.offset, buffer);
   Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,
                                       context.request.prepare_wait);
   // The kernel takes a short read for the end of the file.
@@ -168,6 +178,7 @@ Reply PoolHandler::release_handle(const RequestContext& context) {
   const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
   handle->is_released = true;
   if (handle->has_set_lock) {
+    confirmed_locks_.remove_handle(context.node.inode, handle_id);
     file_cache_.save_or_discard_retained_stores(context.request.prepare_wait);
   }
   if (handle->node) file_cache_.release_handle(*handle, context.request.prepare_wait);
@@ -175,6 +186,9 @@ Reply PoolHandler::release_handle(const RequestContext& context) {
   if (handle->has_directory_lock) {
     directory_locks_.remove_handle(context.request.header.nodeid, context.request.prepare_wait);
   }
+  // No FLUSH precedes this request if a mapping had the last reference.
+  if (handle->has_set_lock && file_cache_.has_mappings())
+    defer_lock_release(context.request, handle);
   return 0;
 }
 

@@ -24,7 +24,7 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
   }
   // Saving a store sets the mtime, which stat() of a path should show.
   if (file && context.follows_lookup && !is_own_request(context)) {
-    file_cache_.write_back_dirty_pages(*file, context.request.prepare_wait, kStatTimeout);
+    TRY(file_cache_.write_back_dirty_pages(*file, context.request.prepare_wait, kStatTimeout));
   }
   // A permission check uses only the mode and the owner, which a pin has fixed.
   const bool should_reuse_pins = is_remote_ && has_kernel_permissions_ && !file;

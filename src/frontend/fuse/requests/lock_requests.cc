@@ -69,6 +69,9 @@ Reply PoolHandler::set_lock(const RequestContext& context, bool should_wait) {
   if (is_remote_ && !lock.is_flock && lock.type != LockType::kUnlock) {
     lock_owners_.add_owner(context.node.inode, lock.owner, arguments.fh);
   }
+  if (lock.type == LockType::kUnlock) {
+    confirmed_locks_.record_request(context.node.inode, arguments.fh, lock);
+  }
   if (!should_wait || lock.type == LockType::kUnlock) {
     TRY(handle.file.set_lock(context.caller, lock, false));
     lock_waiters_.wake_waiters(context.node.inode);
@@ -106,11 +109,24 @@ Reply PoolHandler::finish_locking(uint64_t handle_id, const FileLock& lock,
     handle.node->add_lock_holder({handle.shared_from_this(), &handle.file});
   }
   if (!lock.is_flock) lock_owners_.add_owner(inode, lock.owner, handle_id);
-  if (handle.node) {
-    const Attributes attributes = TRY(file_system_.get_attributes({}, inode));
-    TRY(file_cache_.synchronize_file(*handle.node, attributes, prepare_wait));
+  const auto synchronize_files = [&]() -> Result<void> {
+    if (handle.node) {
+      const Attributes attributes = TRY(file_system_.get_attributes({}, inode));
+      TRY(file_cache_.synchronize_file(*handle.node, attributes, prepare_wait));
+    }
+    return file_cache_.synchronize_all_pages(prepare_wait);
+  };
+  const Result<void> result = synchronize_files();
+  if (result) {
+    confirmed_locks_.record_request(inode, handle_id, lock);
+    return 0;
   }
-  return make_empty_reply(file_cache_.synchronize_all_pages(prepare_wait));
+  // After an outage, an unlock takes effect when the server is back.
+  for (const FileLock& unlock : confirmed_locks_.make_rollback(inode, lock)) {
+    std::ignore = handle.file.set_lock({}, unlock, false);
+  }
+  lock_waiters_.wake_waiters(inode);
+  return make_empty_reply(result);
 }
 
 Result<void> PoolHandler::mark_locks_closing(Handle& handle, const Caller& caller) {
@@ -131,30 +147,55 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
   // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
   const Caller caller{.uid = context.caller.uid, .gid = context.caller.gid};
   const bool has_record_locks = lock_owners_.remove_owner(context.node.inode, arguments.lock_owner);
+  if (has_record_locks) {
+    confirmed_locks_.record_request(context.node.inode, arguments.fh,
+                                    {.type = LockType::kUnlock, .owner = arguments.lock_owner});
+  }
   Result<void> write_back;
   if (handle.is_read_write) {
     write_back = file_cache_.save_retained_stores(context.node.inode, context.request.prepare_wait)
                      .and_then([&] { return handle.check_write_back(); });
   }
   if (!has_record_locks && !handle.has_set_lock) return make_empty_reply(write_back);
-  const auto release_locks = [=, this, owner = handle.shared_from_this()](
-                                 const PrepareWait& prepare_wait) -> Result<void> {
-    Result<void> saving = file_cache_.flush_all_dirty_pages(prepare_wait);
-    // After the RELEASE, the end of this task closes the handle.
-    if (has_record_locks || owner->is_released) {
-      file_cache_.save_or_discard_retained_stores(prepare_wait);
-    }
-    if (has_record_locks) {
-      TRY(owner->file.set_lock(caller, {.type = LockType::kUnlock, .owner = arguments.lock_owner},
-                               false));
-    }
-    TRY(mark_locks_closing(*owner, caller));
+  const auto release =
+      std::bind_front(&PoolHandler::release_closed_locks, this, handle.shared_from_this(), caller,
+                      has_record_locks ? std::optional(arguments.lock_owner) : std::nullopt);
+  const auto deferred_release = std::bind_front(release, make_deferred_wait(context.request));
+  const Result<void> result = has_record_locks || !is_remote_
+                                  ? release(make_uninterruptible_wait(context.request))
+                                  : closing_tasks_.run_task(deferred_release);
+  // An exiting process does not wait, but its locks must last until the stores are saved.
+  if (!result && is_stopped_or_aborted({})) closing_tasks_.defer_task(deferred_release);
+  return make_empty_reply(result ? write_back : result);
+}
+
+Result<void> PoolHandler::release_closed_locks(const std::shared_ptr<Handle>& handle,
+                                               const Caller& caller,
+                                               std::optional<uint64_t> record_lock_owner,
+                                               const PrepareWait& prepare_wait) {
+  Result<void> saving = file_cache_.flush_all_dirty_pages(prepare_wait);
+  if (!saving && is_stopped_or_aborted({})) return saving;
+  // After the RELEASE, the end of this task closes the handle.
+  if (record_lock_owner || handle->is_released) {
+    file_cache_.save_or_discard_retained_stores(prepare_wait);
+  }
+  if (record_lock_owner) {
+    TRY(handle->file.set_lock(caller, {.type = LockType::kUnlock, .owner = *record_lock_owner},
+                              false));
+  }
+  TRY(mark_locks_closing(*handle, caller));
+  return saving;
+}
+
+// A RELEASE must not wait for a write-back, since it occupies one of the slots that WRITEs need.
+void PoolHandler::defer_lock_release(const Request& request,
+                                     const std::shared_ptr<Handle>& handle) {
+  request.prepare_wait();
+  closing_tasks_.defer_task([this, handle, prepare_wait = make_deferred_wait(request)] {
+    Result<void> saving = file_cache_.save_all_stores(prepare_wait);
+    file_cache_.save_or_discard_retained_stores(prepare_wait);
     return saving;
-  };
-  TRY(has_record_locks || !is_remote_ ? release_locks(make_uninterruptible_wait(context.request))
-                                      : closing_tasks_.run_task(std::bind_front(
-                                            release_locks, make_deferred_wait(context.request))));
-  return make_empty_reply(write_back);
+  });
 }
 
 }  // namespace poolfs::fuse

@@ -105,8 +105,7 @@ AttributeUpdate decode_attribute_update(const fuse_setattr_in& arguments) {
 }
 
 uint32_t choose_open_flags(bool is_sealed) {
-  // A sealed file has only shared fcntl locks, so it does not matter which close() releases them.
-  if (is_sealed) return FOPEN_KEEP_CACHE | FOPEN_NOFLUSH;
+  if (is_sealed) return FOPEN_KEEP_CACHE;
   return FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES;
 }
 

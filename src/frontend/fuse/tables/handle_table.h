@@ -27,7 +27,7 @@ struct Handle : std::enable_shared_from_this<Handle> {
   std::shared_ptr<FileNode> node{};  // For a regular file whose content may change.
   bool is_read_write = false;
   std::atomic<uint32_t> synced_error_count = 0;
-  std::shared_ptr<File> execution_mark{};
+  std::shared_ptr<File> program_mark{};  // From mark_running() or mark_writing().
   FilePositionCheck file_position_check{};
   bool has_directory_lock = false;
   // For a directory: the snapshot that READDIR serves. The kernel serializes those requests.

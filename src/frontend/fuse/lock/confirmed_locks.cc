@@ -1,0 +1,53 @@
+#include "frontend/fuse/lock/confirmed_locks.h"
+
+namespace poolfs::fuse {
+namespace {
+
+// Removes the range of `removed` from the elements of `locks` that have its owner and kind.
+void subtract_range(std::vector<FileLock>& locks, const FileLock& removed) {
+  std::vector<FileLock> result;
+  for (const FileLock& lock : locks) {
+    if (lock.owner != removed.owner || lock.is_flock != removed.is_flock ||
+        lock.last_byte < removed.first_byte || removed.last_byte < lock.first_byte) {
+      result.push_back(lock);
+      continue;
+    }
+    if (lock.first_byte < removed.first_byte) {
+      result.emplace_back(lock).last_byte = removed.first_byte - 1;
+    }
+    if (lock.last_byte > removed.last_byte) {
+      result.emplace_back(lock).first_byte = removed.last_byte + 1;
+    }
+  }
+  locks = std::move(result);
+}
+
+}  // namespace
+
+void ConfirmedLocks::record_request(InodeNumber inode, uint64_t handle_id,
+                                    const FileLock& request) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto position = locks_.find(inode); position != locks_.end()) {
+    for (auto& [id, locks] : position->second) subtract_range(locks, request);
+  }
+  if (request.type != LockType::kUnlock) locks_[inode][handle_id].push_back(request);
+}
+
+void ConfirmedLocks::remove_handle(InodeNumber inode, uint64_t handle_id) {
+  const std::scoped_lock lock(mutex_);
+  auto& handles = locks_[inode];
+  handles.erase(handle_id);
+  if (handles.empty()) locks_.erase(inode);
+}
+
+std::vector<FileLock> ConfirmedLocks::make_rollback(InodeNumber inode, FileLock request) {
+  request.type = LockType::kUnlock;
+  std::vector<FileLock> unlocks{request};
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [handle_id, locks] : locks_[inode]) {
+    for (const FileLock& confirmed : locks) subtract_range(unlocks, confirmed);
+  }
+  return unlocks;
+}
+
+}  // namespace poolfs::fuse

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "poolfs/file_system.h"
+
+namespace poolfs::fuse {
+
+// The ranges that this host's programs know to be locked, so that a request which fails after it
+// has set its lock can release exactly the rest. Thread-safe.
+class ConfirmedLocks {
+ public:
+  // For an unlock, or a lock whose request succeeds.
+  void record_request(InodeNumber inode, uint64_t handle_id, const FileLock& request);
+  void remove_handle(InodeNumber inode, uint64_t handle_id);
+  // Returns an unlock for each part of `request` on which its owner has no confirmed lock.
+  std::vector<FileLock> make_rollback(InodeNumber inode, FileLock request);
+
+ private:
+  std::mutex mutex_;
+  std::map<InodeNumber, std::map<uint64_t, std::vector<FileLock>>> locks_;  // Then by handle ID.
+};
+
+}  // namespace poolfs::fuse
