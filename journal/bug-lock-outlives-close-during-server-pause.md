@@ -1,0 +1,11 @@
+# A lock outlives its `close` while the server is paused (open)
+
+**Who found it.** A review of the documented limits.
+
+**How it showed.** `close` returns during the pause. If another host reaches the resumed server first, its `LOCK_NB` fails.
+
+**Cause.** The FLUSH returns once the server counts as disconnected, and the release follows the reconnection.
+
+**Rejected.** Waiting in the FLUSH: it does not say whether it is the last close, and every `execve` sends one, so a holder of a lock file could start no program in an outage. That also helps only until `--reconnect-timeout`. Nothing was built.
+
+**Test.** `tests/regressions/mount/lock_outlives_close_during_server_pause.py`, which is expected to fail.
