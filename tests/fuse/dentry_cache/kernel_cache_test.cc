@@ -72,7 +72,7 @@ class KernelCacheTest : public ObservedMountTest {
   TemporaryDirectory base_;
 };
 
-TEST_P(KernelCacheTest, SealedSubtreeNeedsOnlyOpenRequests) {
+TEST_P(KernelCacheTest, SealedSubtreeNeedsOnlyOpenAndCloseRequests) {
   const Path sealed = local_ / "usr/include";
   EXPECT_EQ(count_repeated_requests([&] {
               get_status(sealed / "header");
@@ -80,7 +80,7 @@ TEST_P(KernelCacheTest, SealedSubtreeNeedsOnlyOpenRequests) {
               if (read_file(sealed / read_symlink(sealed / "link")) != "declarations") abort();
               if (std::distance(std::filesystem::directory_iterator(sealed), {}) != 3) abort();
             }),
-            (RequestCounts{{"open", 1}, {"opendir", 1}}));
+            (RequestCounts{{"open", 1}, {"flush", 1}, {"opendir", 1}}));
   EXPECT_EQ(try_open(remote_ / "usr/include/header", O_WRONLY), EROFS);
   EXPECT_EQ(try_open(remote_ / "usr/include/new", O_WRONLY | O_CREAT), EROFS);
 }

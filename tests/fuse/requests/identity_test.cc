@@ -199,7 +199,8 @@ TEST_P(IdentityTest, EarlierWriterCanMapAProgramThatAnotherHostRuns) {
   check_call(chmod((second_ / "program").c_str(), 0755), "chmod");
   const RunningProgram program(second_ / "program");
   const auto load_first_byte = [&]() -> int {
-    return Mapping(file, 1, PROT_READ, MAP_PRIVATE).get_content() == "\x7f" ? 0 : 1;
+    const FileDescriptor reader = open_file(first_ / "program", O_RDONLY);
+    return Mapping(reader, 1, PROT_READ, MAP_PRIVATE).get_content() == "\x7f" ? 0 : 1;
   };
   EXPECT_EQ(run_in_process(load_first_byte), 0);
 }
