@@ -1,5 +1,7 @@
 # Go's build cache
 
+This entry describes b65b642. [Pins](bug-go-command-fails-at-descriptor-limit.md) and [local hits](bug-go-cache-restores-poisoned-entry.md) have changed since.
+
 ## Problem
 
 With `GOCACHE` in the pool, a warm build sent 14,000 requests. It took 2.0 times tmpfs's time on a mapped pool, and 7.3 times at a

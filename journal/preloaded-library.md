@@ -1,6 +1,6 @@
 # Intercepting a program's calls
 
-Changes and threads are [no longer served](read-only-channel.md). This entry describes 72d6f97.
+Changes and threads are [no longer served](read-only-channel.md), and neither are [descriptors](kernel-descriptors.md). This entry describes 72d6f97.
 
 ## Problem
 

@@ -31,26 +31,23 @@ const Path& get_mount() {
   return mount;
 }
 
-void fetch_random_object(TestClient& client, int64_t size) {
+void look_up_random_object(TestClient& client, int64_t size) {
   static std::minstd_rand random(std::random_device{}());
-  static std::vector<std::byte> buffer(kObjectSizes.back());
-  Handle handle = client.open_handle(get_object_path(size, random()));
-  if (client.read_file(handle, 0, buffer) != size) {
-    throw std::runtime_error("a fetch has failed");
+  if (client.get_size(get_object_path(size, random())) != size) {
+    throw std::runtime_error("a lookup has failed");
   }
-  client.close_file(handle);
 }
 
 void measure_miss(benchmark::State& state) {
   TestClient client(get_mount());
   for (uint64_t number = 0; state.KeepRunning(); ++number) {
-    client.fetch_object(fmt::format("cache/4096/missing{}", number));
+    client.get_size(fmt::format("cache/4096/missing{}", number));
   }
 }
 
 void measure_hit(benchmark::State& state) {
   TestClient client(get_mount());
-  while (state.KeepRunning()) fetch_random_object(client, state.range(0));
+  while (state.KeepRunning()) look_up_random_object(client, state.range(0));
 }
 
 // From connect() to disconnect().
@@ -59,7 +56,7 @@ void measure_session(benchmark::State& state) {
   while (state.KeepRunning()) {
     TestClient client(mount);
     for (int64_t count = 0; count < state.range(1); ++count)
-      fetch_random_object(client, state.range(0));
+      look_up_random_object(client, state.range(0));
   }
 }
 

@@ -123,8 +123,7 @@ Result<void> MountDaemon::start_fuse_session(const Attributes& root) {
       run::MountProperties{mount_->get_device_number(), mount_options.should_allow_other,
                            mount_options.has_kernel_permissions()});
   count_export_.emplace(*monitor_, [this] { return run_service_->get_call_counts(); });
-  fuse::RequestHandler* handler =
-      &bypass_handler_.emplace(*file_system_, *pool_handler_, *run_service_);
+  fuse::RequestHandler* handler = &bypass_handler_.emplace(*pool_handler_, *run_service_);
   if (mount_options.should_allow_idmap) {
     handler = &identity_handler_.emplace(*handler, mount_->get_device_number());
   }

@@ -12,9 +12,8 @@ class KernelFiles {
 
   // A writable mapping may have stores that are not in the pool yet.
   virtual bool has_mappings() { return false; }
-  virtual bool has_mapping(InodeNumber /*inode*/) { return false; }
-  virtual bool has_record_lock(InodeNumber /*inode*/) { return false; }
-  virtual bool reports_birth_times() { return false; }
+  // Whether the file is mutable, and has a descriptor or a mapping.
+  virtual bool is_file_open(InodeNumber /*inode*/) { return false; }
 };
 
 }  // namespace poolfs

@@ -5,7 +5,10 @@
 #include <sys/mount.h>
 #include <sys/prctl.h>
 
+#include <list>
+
 #include "channel_fixture.h"
+#include "common/os/descriptor_limit.h"
 #include "frontend/run/authorization/quota.h"
 
 namespace poolfs::test {
@@ -51,12 +54,12 @@ TEST_P(ChannelAccessTest, CallsHaveTheUserAndGroupsOfTheProcess) {
   check_in_process([&] {
     switch_user({kGroup});
     TestClient client(mount_);
-    EXPECT_EQ(client.try_open(from_root("group")), 0);
+    EXPECT_EQ(client.check_access(from_root("group"), R_OK), 0);
     EXPECT_EQ(client.check_access(from_root("group"), W_OK), kFallback);
   });
   check_in_process([&] {
     switch_user();
-    EXPECT_EQ(TestClient(mount_).try_open(from_root("group")), kFallback);
+    EXPECT_EQ(TestClient(mount_).check_access(from_root("group"), R_OK), kFallback);
   });
 }
 
@@ -67,7 +70,8 @@ TEST_P(ChannelAccessTest, NodeIdDoesNotBypassSearchPermission) {
     const FileDescriptor inner_directory = open_file(mount_ / "private/inner", O_PATH);
     switch_user();
     TestClient client(mount_);
-    EXPECT_EQ(client.try_stat({shared_id, "file"}), 0);
+    EXPECT_EQ(client.check_access({shared_id, "file"}, F_OK), 0);
+    EXPECT_EQ(client.check_access({inner_id, "file"}, F_OK), kFallback);
     EXPECT_EQ(client.try_stat({inner_id, "file"}), kFallback);
     EXPECT_FALSE(client.request_grant(inner_directory.get()));
   });
@@ -112,26 +116,6 @@ TEST_P(ChannelAccessTest, RootWithoutCapabilitiesGetsNoSession) {
   });
 }
 
-TEST_P(ChannelAccessTest, DescriptorGetsExactlyTheAccessOfItsHandle) {
-  check_in_process([&] {
-    switch_user();
-    TestClient client(mount_);
-    write_file(mount_ / "shared/object", "text");
-    Handle handle = client.open_handle("shared/object");
-    check_call(chmod((mount_ / "shared/object").c_str(), 0), "chmod");
-    std::filesystem::create_directory(mount_ / "shared/unrelated");
-    EXPECT_FALSE(client.request_reopen(handle, mount_ / "shared/unrelated"));
-    ASSERT_TRUE(client.request_reopen(handle, mount_ / "shared"));
-    const Path path = mount_ / "shared/object (deleted)";
-    EXPECT_EQ(run_in_process([&] { return try_open(path, O_RDONLY); }), ENOENT);
-    EXPECT_EQ(try_open(path, O_RDWR), EACCES);
-    const FileDescriptor file = open_file(path, O_RDONLY);
-    EXPECT_EQ(read_range(file, 0, 100), "text");
-    EXPECT_EQ(get_status(file).st_mode, S_IFREG);
-    EXPECT_EQ(try_open(mount_ / "shared/object", O_RDONLY), EACCES);
-  });
-}
-
 // Root enters a domain without no_new_privs.
 TEST_P(ChannelAccessTest, LandlockDomainThatRestrictsReadsGetsNoSession) {
   check_in_process([&] {
@@ -148,15 +132,16 @@ TEST_P(ChannelAccessTest, LandlockDomainThatRestrictsReadsGetsNoSession) {
   });
 }
 
-TEST_P(ChannelAccessTest, UserAtTheHandleLimitDoesNotAffectAnother) {
-  TestClient client(mount_);
-  for (size_t count = run::UserQuotas().handles.limit; count > 0; --count) {
-    client.open_handle("shared/file");
+TEST_P(ChannelAccessTest, UserAtTheSessionLimitDoesNotAffectAnother) {
+  REQUIRE(raise_descriptor_limit());
+  std::list<TestClient> clients;
+  while (clients.size() < run::UserQuotas().sessions.limit) {
+    ASSERT_TRUE(clients.emplace_back(mount_).is_connected());
   }
-  EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file")), kFallback);
+  EXPECT_FALSE(TestClient(mount_).is_connected());
   check_in_process([&] {
     switch_user();
-    EXPECT_EQ(TestClient(mount_).try_open(from_root("shared/file")), 0);
+    EXPECT_EQ(TestClient(mount_).check_access(from_root("shared/file"), R_OK), 0);
   });
 }
 

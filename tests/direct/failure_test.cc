@@ -13,17 +13,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Replaces and fetches a few objects, whose content follows from their size.
+// Replaces and looks up an object that no other seed uses.
 void run_cache_load(TestClient& client, uint64_t seed, uint64_t round_count) {
   std::mt19937_64 random(seed);
+  const std::string name = fmt::format("object{}", seed);
   for (; round_count > 0; --round_count) {
-    const size_t size = 1 + random() % 20'000;
-    client.publish_object(fmt::format("object{}", random() % 3), generate_content(size, size));
-    const auto content = client.fetch_object(fmt::format("object{}", random() % 3));
-    if (content &&
-        (content->empty() || content != generate_content(content->size(), content->size()))) {
-      throw std::runtime_error("a fetch returned wrong content");
-    }
+    const auto size = static_cast<off_t>(1 + random() % 20'000);
+    client.publish_object(name, generate_content(size, size));
+    struct stat status {};
+    // The file counts as open until its RELEASE. The call on the mount throws if the daemon is
+    // gone.
+    while (client.get_status(from_root(name), true, status) == kFallback)
+      get_status(client.get_directory() / name);
+    if (status.st_size != size) throw std::runtime_error("a lookup returned a wrong size");
   }
 }
 
@@ -40,9 +42,7 @@ class ChannelFailureTest : public ChannelTest {
     const std::string marker = fmt::format("started{}", seed);
     processes.emplace_back([&] {
       TestClient client(mount_);
-      write_file(mount_ / (marker + ".tmp"), "");
-      client.open_handle(marker + ".tmp");
-      std::filesystem::rename(mount_ / (marker + ".tmp"), mount_ / marker);
+      write_file(mount_ / marker, "");
       run_cache_load(client, seed, UINT64_MAX);
       return 0;
     });
@@ -58,11 +58,8 @@ TEST_P(ChannelFailureTest, PausedAndKilledProcessesBlockNobodyAndLeakNothing) {
     for (const ForkedProcess& process : processes) process.send_signal(SIGSTOP);
     for (const Path& mount : {mount_, other_mount_}) {
       TestClient client(mount);
-      run_cache_load(client, round, 20);
+      run_cache_load(client, 100 + round, 20);
     }
-    reclaim_orphans(other_mount_);
-    // Each process has its removed marker open.
-    EXPECT_GE(read_status().orphan_count, processes.size());
     for (const ForkedProcess& process : processes) process.send_signal(SIGCONT);
     std::this_thread::sleep_for(10ms);
     for (ForkedProcess& process : processes) {
@@ -72,7 +69,7 @@ TEST_P(ChannelFailureTest, PausedAndKilledProcessesBlockNobodyAndLeakNothing) {
   }
   EXPECT_TRUE(wait_until([&] {
     const run::CallCounts counts = get_call_counts(mount_);
-    return counts.session_count + counts.handle_count + counts.buffer_size == 0;
+    return counts.session_count == 0;
   }));
   EXPECT_TRUE(wait_until([&] {
     reclaim_orphans(other_mount_);
@@ -91,6 +88,20 @@ TEST_P(ChannelFailureTest, CallsEndWhenTheDaemonIsKilled) {
   EXPECT_TRUE(wait_until([&] { return client.try_stat(from_root(".")) == kFallback; }));
 }
 
+TEST_P(ChannelFailureTest, CallAfterATimeoutDoesNotGetTheEarlierResult) {
+  run::Client client;
+  ASSERT_EQ(client.connect(open_file(mount_, O_PATH).get(), 0, 100), 0);
+  cluster_->pause_host(0);
+  EXPECT_EQ(client.check_access(from_root("missing"), F_OK), kFallback);
+  EXPECT_EQ(client.check_access(from_root("."), F_OK), kFallback);
+  cluster_->resume_host(0);
+  int result = kFallback;
+  EXPECT_TRUE(wait_until(
+      [&] { return (result = client.check_access(from_root("."), F_OK)) != kFallback; }));
+  EXPECT_EQ(result, 0);
+  client.disconnect();
+}
+
 TEST_P(ChannelFailureTest, ChildDoesNotEndTheSessionOfItsParent) {
   TestClient client(mount_);
   client.publish_object("file", "text");
@@ -99,7 +110,7 @@ TEST_P(ChannelFailureTest, ChildDoesNotEndTheSessionOfItsParent) {
               return 0;
             }),
             0);
-  EXPECT_EQ(client.fetch_object("file"), "text");
+  EXPECT_EQ(client.get_size("file"), 4);
 }
 
 TEST_P(ChannelFailureTest, IdleSlotGivesUpItsThreadAndGetsAnother) {

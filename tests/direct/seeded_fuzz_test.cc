@@ -21,16 +21,12 @@ std::string generate_path(std::mt19937_64& random) {
 void append_request(std::mt19937_64& random, std::vector<uint8_t>& input) {
   const auto generate_id = [&] { return random() % 2 * (random() % kFuzzedInodeCount); };
   const std::string path = generate_path(random);
-  const RpcRequest request{
-      .operation = random() % 4 == 0 ? Operation::kOpen
-                                     : static_cast<Operation>(random() % (kOperationCount + 1)),
-      .size = static_cast<uint32_t>(random() % 300),
-      .handle_id = random() % 3,
-      .offset = random() >> random() % 64,
-      .directory_id = generate_id(),
-      .path_size = static_cast<uint16_t>(path.size()),
-      .access_mask = static_cast<uint8_t>(random() % 8),
-      .follows_last_link = static_cast<uint8_t>(random() % 2)};
+  const RpcRequest request{.operation = static_cast<Operation>(random() % (kOperationCount + 1)),
+                           .size = static_cast<uint32_t>(random() % 300),
+                           .directory_id = generate_id(),
+                           .path_size = static_cast<uint16_t>(path.size()),
+                           .access_mask = static_cast<uint8_t>(random() % 8),
+                           .follows_last_link = static_cast<uint8_t>(random() % 2)};
   input.resize(input.size() + sizeof(request) + kFuzzedDataSize);
   const auto bytes = std::span(input).last(sizeof(request) + kFuzzedDataSize);
   std::memcpy(bytes.data(), &request, sizeof(request));

@@ -11,7 +11,6 @@
 namespace poolfs::test {
 
 using run::CallRoute;
-using run::Handle;
 using run::kFallback;
 using run::Operation;
 
@@ -29,19 +28,13 @@ class TestClient : public run::Client {
   ~TestClient() { disconnect(); }
 
   bool is_connected() const { return get_descriptor() >= 0; }
+  const Path& get_directory() const { return directory_; }
   int try_stat(run::Path path);
-  // Opens and closes `path`.
-  int try_open(run::Path path);
-  // Looks up the reopen name of `handle` in `directory`. Returns whether the daemon accepts it.
-  bool request_reopen(Handle& handle, const Path& directory);
 
-  // These throw if a call fails or falls back.
-  Handle open_handle(std::string_view path);
-  std::string read_text(Handle& handle, size_t max_size = 1 << 16);
   // Uses the mount.
   void publish_object(const std::string& path, std::string_view content) const;
-  // Opens, reads and closes `path`. Returns nothing for ENOENT.
-  std::optional<std::string> fetch_object(std::string_view path);
+  // Returns nothing for ENOENT. Throws if the call keeps falling back.
+  std::optional<off_t> get_size(std::string_view path);
 
  private:
   const Path directory_;

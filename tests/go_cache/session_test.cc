@@ -16,6 +16,7 @@ using nlohmann::json;
 using testing::HasSubstr;
 
 constexpr const char* kOutputId = "LPJNul+wow4m6DsqxbninhsWHlwfp0JecwQzYpOLmCQ=";
+constexpr const char* kEmptyOutputId = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
 constexpr const char* kEncodedHello = "\"aGVsbG8=\"\n";
 
 // All requests are for the action whose ID is zero.
@@ -25,7 +26,9 @@ std::string format_request(const char* command, json fields = json::object()) {
 }
 
 std::string format_put(size_t size = 5, const char* encoded_body = kEncodedHello) {
-  return format_request("put", {{"OutputID", kOutputId}, {"BodySize", size}}) + encoded_body;
+  return format_request(
+             "put", {{"OutputID", size == 0 ? kEmptyOutputId : kOutputId}, {"BodySize", size}}) +
+         encoded_body;
 }
 
 class GoCacheTest : public HttpTest {
@@ -71,12 +74,39 @@ TEST_F(GoCacheTest, EmptyOutputIsAHitAndCloseIsAnsweredLast) {
   EXPECT_EQ(get_output("reader"), "");
 }
 
-TEST_F(GoCacheTest, LocalHitRestoresAnEvictedObject) {
+TEST_F(GoCacheTest, RemovedObjectIsAMissDespiteALocalCopy) {
   run_session("writer", format_put());
+  EXPECT_EQ(get_output("reader"), "hello");
   ASSERT_EQ(send_request("DELETE " + object_path_).status, 204);
   EXPECT_EQ(get_output("reader"), "(miss)");
-  EXPECT_EQ(get_output("writer"), "hello");
+  EXPECT_EQ(get_output("writer"), "(miss)");
+  EXPECT_EQ(send_request("GET " + object_path_).status, 404);
+}
+
+TEST_F(GoCacheTest, CommandKeepsItsOwnEntry) {
+  const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path()));
+  go_cache::RemoteStore remote_store(get_cache_url(), options_, *local_store);
+  go_cache::Downloader downloader(remote_store, [](const auto& task) { task(); });
+  EXPECT_FALSE(downloader.download_entry({1}));
+  const go_cache::Entry entry{.output_size = 5};
+  downloader.record_put({1}, entry);
+  EXPECT_EQ(downloader.download_entry({1}), entry);
+}
+
+TEST_F(GoCacheTest, BodyWithAnotherDigestIsNotStored) {
+  EXPECT_THAT(run_session("writer", format_put(5, "\"SEVMTE8=\"\n")).at("Err"),
+              HasSubstr("SHA-256"));
+  EXPECT_EQ(get_output("writer"), "(miss)");
+}
+
+TEST_F(GoCacheTest, OutputThatIsDamagedAfterItsPutIsNotUploaded) {
+  run_session("writer", format_put());
+  const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path() / "writer"));
+  const go_cache::Entry entry = local_store->find_entry({0}).value();
+  write_file(local_store->get_output_path(entry), "HELLO");
+  go_cache::RemoteStore(get_cache_url(), options_, *local_store).upload_entry({0}, entry);
   EXPECT_EQ(get_output("reader"), "hello");
+  EXPECT_EQ(get_output("writer"), "hello");
 }
 
 TEST_F(GoCacheTest, PrefetchesTheActionsThatTheWriterUsedNext) {
@@ -86,7 +116,7 @@ TEST_F(GoCacheTest, PrefetchesTheActionsThatTheWriterUsedNext) {
 
   const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path() / "reader"));
   go_cache::RemoteStore remote_store(get_cache_url(), options_, *local_store);
-  go_cache::Downloader downloader(*local_store, remote_store, [](const auto& task) { task(); });
+  go_cache::Downloader downloader(remote_store, [](const auto& task) { task(); });
   downloader.prefetch_successors({0});
   EXPECT_TRUE(local_store->find_entry({1}));
 }
@@ -94,8 +124,9 @@ TEST_F(GoCacheTest, PrefetchesTheActionsThatTheWriterUsedNext) {
 TEST_F(GoCacheTest, MalformedObjectIsAMiss) {
   run_session("writer", format_put());
   const std::string object = send_request("GET " + object_path_).body;
-  for (const std::string& content : {object.substr(0, 9), object.substr(0, object.size() - 1),
-                                     object + "x", "x" + object.substr(1)}) {
+  for (const std::string& content :
+       {object.substr(0, 9), object.substr(0, object.size() - 1), object + "x",
+        "x" + object.substr(1), object.substr(0, object.size() - 1) + "x"}) {
     ASSERT_EQ(send_request("PUT " + object_path_, content).status, 201);
     EXPECT_EQ(get_output("reader"), "(miss)");
   }

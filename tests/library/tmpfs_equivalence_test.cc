@@ -194,7 +194,7 @@ class MountEquivalenceTest : public MountTest {
 POOLFS_INSTANTIATE_MOUNT_TEST(MountEquivalenceTest);
 
 TEST_P(MountEquivalenceTest, MatchesTmpfs) {
-  // Few of these calls are the lookups and reads that `poolfs run` serves.
+  // Few of these calls are the lookups that `poolfs run` serves.
   check_equivalence(Workload::kSystemCalls, set_explicit_times, is_preloaded() ? 24 : 12);
 }
 
@@ -209,9 +209,9 @@ TEST_P(MountEquivalenceTest, MatchesTmpfsOnSharedFiles) {
 // `poolfs run` serves no sanitized program.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 TEST(PreloadedEquivalenceTest, MatchesTmpfs) {
-  const ProcessResult result =
-      run_poolfs({"run", "env", "POOLFS_RUN_THRESHOLD=0", fs::read_symlink("/proc/self/exe"),
-                  "--gtest_filter=MountEquivalenceTest.*/mmap_dev"});
+  const ProcessResult result = run_poolfs(
+      {"run", "env", "POOLFS_RUN_THRESHOLD=0", "POOLFS_RUN_TIMEOUT_MS=3600000",
+       fs::read_symlink("/proc/self/exe"), "--gtest_filter=MountEquivalenceTest.*/mmap_dev"});
   EXPECT_NE(result.standard_output.find("[  PASSED  ] 3 tests"), std::string::npos)
       << result.standard_output;
 }

@@ -15,8 +15,12 @@ run::CallCounts get_call_counts(const Path& mount) {
   return run::get_call_counts(open_file(mount, O_RDONLY).get()).value();
 }
 
+// The open of an existing file counts too, although the daemon leaves it to the mount.
 uint64_t count_served_calls(const Path& mount, Operation operation) {
-  return get_call_counts(mount).get_count(CallRoute::kChannel, operation);
+  run::CallCounts counts = get_call_counts(mount);
+  return counts.get_count(CallRoute::kChannel, operation) +
+         (operation == Operation::kCheckAbsence ? counts.get_count(CallRoute::kFallback, operation)
+                                                : 0);
 }
 
 class RunTest : public MountTest {
@@ -26,6 +30,7 @@ class RunTest : public MountTest {
   void SetUp() override {
     MountTest::SetUp();
     setenv("POOLFS_RUN_THRESHOLD", "0", 1);
+    setenv("POOLFS_RUN_TIMEOUT_MS", "3600000", 1);
     if (geteuid() != 0)
       GTEST_SKIP() << "the scenarios change users and mounts, which requires root";
     cluster_ =
@@ -52,9 +57,10 @@ class RunTest : public MountTest {
     }
   }
 
-  // Each sample file gets one served open, which shows that its descriptor was emulated.
+  // The daemon gets a call for the open of each sample file, which shows that the process is
+  // attached.
   void check_samples(const std::string& name, uint64_t sample_count) {
-    check_scenario(name, {{Operation::kOpen, sample_count}});
+    check_scenario(name, {{Operation::kCheckAbsence, sample_count}});
   }
 
   TestCluster* cluster_ = nullptr;
@@ -67,14 +73,14 @@ TEST_P(RunTest, ServesPaths) {
       "paths",
       {{Operation::kGetStatus, 15}, {Operation::kCheckAccess, 12}, {Operation::kReadLink, 4}});
   check_scenario("times", {{Operation::kGetStatus, 6}});
-  check_scenario("relative_paths", {{Operation::kOpen, 3}, {Operation::kCheckAccess, 2}});
+  check_scenario("relative_paths", {{Operation::kCheckAbsence, 3}, {Operation::kCheckAccess, 2}});
   check_samples("invalid_buffers", 2);
   check_scenario("invalid_paths", {{Operation::kCheckAccess, 1}});
 }
 
 TEST_P(RunTest, ServesDescriptorsAndStreams) {
-  check_scenario("transfers", {{Operation::kRead, 5}});
-  check_scenario("streams", {{Operation::kRead, 5}});
+  check_samples("transfers", 6);
+  check_samples("streams", 5);
 }
 
 TEST_P(RunTest, DescriptorsReachTheKernel) {
@@ -103,7 +109,7 @@ TEST_P(RunTest, ProcShowsNoInternalNames) {
   check_samples("descriptor_listing", 1);
 }
 
-TEST_P(RunTest, SignalHandlersShareDescriptors) { check_samples("signal_handlers", 32); }
+TEST_P(RunTest, SignalHandlersShareDescriptors) { check_samples("signal_handlers", 800); }
 
 TEST_P(RunTest, ForkHandlerMayWaitForAnotherThread) { check_samples("fork_handlers", 1); }
 
@@ -125,7 +131,7 @@ TEST_P(DeviceRunTest, KilledProgramChangesNothingAfterItsExit) {
   write_file(mount_ / "daemon_pid", std::to_string(cluster_->get_host_pid(0)));
   run_poolfs_checked({"run", SCENARIO_PROGRAM, "killed_rename", mount_});
   ASSERT_TRUE(wait_until([&] { return get_call_counts(mount_).session_count == 0; }));
-  EXPECT_GE(count_served_calls(mount_, Operation::kOpen), 1);
+  EXPECT_GE(count_served_calls(mount_, Operation::kCheckAbsence), 1);
   EXPECT_EQ(try_stat(mount_ / "renamed"), ENOENT);
 }
 

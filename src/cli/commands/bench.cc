@@ -37,7 +37,8 @@ Result<bench::Report> measure_workload(BenchArguments& arguments) {
   if (workload.machine_count > 1 && workload.start_unix_time == 0 && !workload.is_setup_only) {
     return make_error(EINVAL, "--machine needs --start-at or --setup-only");
   }
-  if (!arguments.token_file.empty()) workload.http_token = TRY(read_token(arguments.token_file));
+  if (!arguments.token_file.empty())
+    workload.http_token = TRY(read_http_token(arguments.token_file));
   std::ofstream output;
   if (!arguments.output_path.empty()) {
     output.open(arguments.output_path);

@@ -4,7 +4,6 @@
 #include <iostream>
 
 #include "cli/command.h"
-#include "common/os/descriptor_limit.h"
 #include "pool/protocol/handshake.h"
 #include "tools/go_cache/session.h"
 
@@ -30,26 +29,29 @@ Result<std::filesystem::path> get_local_directory(const GoCacheArguments& argume
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
-// Each pinned output takes a descriptor. Once there are threads, each doubling of the descriptor
-// table waits for an RCU grace period.
-Result<void> reserve_descriptors() {
-  constexpr int kReservedCount = 16000;
-  TRY(raise_descriptor_limit());
+// Once there are threads, each doubling of the descriptor table waits for an RCU grace period.
+void reserve_descriptors() {
+  constexpr int kReservedCount = 255;
   const FileDescriptor highest_descriptor(fcntl(STDIN_FILENO, F_DUPFD, kReservedCount));
-  return {};
 }
 
 Result<int> run_go_cache(const GoCacheArguments& arguments) {
   http::Url url = TRY(http::Url::parse(arguments.url));
   if (arguments.timeout.count() == 0) return make_error(EINVAL, "--timeout must be positive");
   http::ClientOptions options{.timeout = arguments.timeout};
-  if (!arguments.token_file.empty()) options.token = TRY(read_token(arguments.token_file));
-  TRY(reserve_descriptors());
-  std::signal(SIGPIPE, SIG_IGN);
+  if (!arguments.token_file.empty()) options.token = TRY(read_http_token(arguments.token_file));
+  reserve_descriptors();
+  // A terminal signals the whole process group, and Go fails if this process exits first.
+  for (const int signal_number : {SIGPIPE, SIGINT, SIGQUIT}) std::signal(signal_number, SIG_IGN);
   std::ios::sync_with_stdio(false);
   std::cin.tie(nullptr);
 
   const auto local_store = TRY(go_cache::LocalStore::open(TRY(get_local_directory(arguments))));
+  // Go always sets this variable for its children.
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  if (const char* path = getenv("GOCACHE"); path != nullptr && *path == '/') {
+    TRY(local_store->link_into_go_cache(path));
+  }
   go_cache::RemoteStore remote_store(std::move(url), std::move(options), *local_store);
   TRY(go_cache::serve_session(std::cin, std::cout, *local_store, remote_store));
   TRY(local_store->trim_files(arguments.max_local_size));

@@ -80,7 +80,7 @@ Result<int> execute_command() {
 void define_run(CLI::App& program) {
   CLI::App& run = add_command(program, "run",
                               "Run a program and its children with a library that serves their "
-                              "lookups and reads on poolfs mounts without FUSE",
+                              "lookups on poolfs mounts without FUSE",
                               "poolfs run -- make -j32");
   run.add_option("COMMAND", "The program and its arguments")
       ->required()

@@ -1,7 +1,5 @@
 #include "frontend/fuse/bypass_handler.h"
 
-#include <fcntl.h>
-
 #include "frontend/caller/mount_id_maps.h"
 #include "frontend/fuse/requests/reply_encoding.h"
 
@@ -41,15 +39,8 @@ std::optional<Reply> BypassHandler::intercept_request(Request& request) {
 
 std::optional<Reply> BypassHandler::intercept_lookup(Request& request) {
   const std::string_view name = request.take_name();
-  const bool is_control_name = name.size() > kMaxNameLength;
-  if (!is_control_name && !service_.has_pending_reopens()) return std::nullopt;
+  if (name.size() <= kMaxNameLength) return std::nullopt;
   const InodeNumber directory = handler_.get_inode(request.header.nodeid);
-  // Another inode under an existing name would make the kernel detach the mounts on that name.
-  if (const auto inode = service_.find_reopened_inode(get_requester(request), directory, name);
-      inode && !file_system_.lookup({.stop_token = request.stop_token}, directory, name)) {
-    return request.write_reply(TRY(handler_.add_node_for_handle(request, *inode)));
-  }
-  if (!is_control_name) return std::nullopt;
   const auto node = service_.look_up_control_name(get_requester(request), directory, name);
   if (!node && node.error().code == ENAMETOOLONG) return std::nullopt;
   if (!node) return tl::make_unexpected(node.error());
@@ -60,18 +51,10 @@ std::optional<Reply> BypassHandler::intercept_lookup(Request& request) {
 
 std::optional<Reply> BypassHandler::intercept_open(Request& request) {
   const uint64_t node_id = request.header.nodeid;
+  if (node_id < kFirstControlNodeId) return std::nullopt;
   const uint32_t flags = request.take_arguments<fuse_open_in>().flags;
-  if (node_id >= kFirstControlNodeId) {
-    return make_error(
-        service_.open_control_node(get_requester(request), node_id - kFirstControlNodeId, flags));
-  }
-  if (!service_.has_pending_reopens() ||
-      (flags & (O_ACCMODE | O_TRUNC | FileSystem::kOpenForExecution)) != O_RDONLY) {
-    return std::nullopt;
-  }
-  auto file = service_.take_reopened_file(get_requester(request), handler_.get_inode(node_id));
-  if (!file) return std::nullopt;
-  return request.write_reply(TRY(handler_.adopt_file(request, std::move(*file), flags)));
+  return make_error(
+      service_.open_control_node(get_requester(request), node_id - kFirstControlNodeId, flags));
 }
 
 }  // namespace poolfs::fuse

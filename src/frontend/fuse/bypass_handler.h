@@ -8,8 +8,8 @@ namespace poolfs::fuse {
 // Answers the requests that belong to `service`, and passes all others to `handler`.
 class BypassHandler final : public RequestHandler {
  public:
-  BypassHandler(FileSystem& file_system, PoolHandler& handler, BypassService& service)
-      : file_system_(file_system), handler_(handler), service_(service) {}
+  BypassHandler(PoolHandler& handler, BypassService& service)
+      : handler_(handler), service_(service) {}
 
   Reply handle_request(Request& request) override;
   bool can_block(uint32_t opcode) const override { return handler_.can_block(opcode); }
@@ -20,7 +20,6 @@ class BypassHandler final : public RequestHandler {
   std::optional<Reply> intercept_lookup(Request& request);
   std::optional<Reply> intercept_open(Request& request);
 
-  FileSystem& file_system_;
   PoolHandler& handler_;
   BypassService& service_;
 };

@@ -37,16 +37,13 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   size_t count_nodes() { return nodes_.count_nodes(); }
   InodeNumber get_inode(uint64_t node_id) { return nodes_.get_info(node_id).inode; }
 
-  // bypassing_calls.cc
   bool has_mappings() override {
     return file_cache_.has_mappings() || file_cache_.has_failed_stores();
   }
-  bool has_mapping(InodeNumber inode) override;
-  bool has_record_lock(InodeNumber inode) override { return lock_owners_.has_owner(inode); }
-  bool reports_birth_times() override { return mount_.get_minor_version() >= kStatxMinorVersion; }
-  // These answer the LOOKUP and the OPEN that give the kernel a file that is open already.
-  Result<fuse_entry_out> add_node_for_handle(const Request& request, InodeNumber inode);
-  Result<fuse_open_out> adopt_file(const Request& request, File file, uint32_t flags);
+  bool is_file_open(InodeNumber inode) override {
+    const auto file = nodes_.find_file(static_cast<uint64_t>(inode));
+    return file && (file->handle_count > 0 || file->has_mapping);
+  }
 
  private:
   // A request, with its caller and the inode of its node.

@@ -33,7 +33,7 @@ Result<AccessControl> AccessControl::create(const Options& options, const Socket
   control.options_ = options;
   control.remote_caller_ = TRY(find_remote_caller(options));
   if (!options.token_file.empty()) {
-    control.token_key_ = TRY(load_token_key(options.token_file));
+    control.token_key_ = derive_token_key(TRY(read_http_token(options.token_file)));
   } else if (!address.is_loopback()) {
     return make_error(EACCES, "{} is not a loopback address; set {}", options.listen_address,
                       options.token_option);

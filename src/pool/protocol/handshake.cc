@@ -97,6 +97,15 @@ Result<std::string> read_token(const std::filesystem::path& token_file) {
   return std::string(token);
 }
 
+Result<std::string> read_http_token(const std::filesystem::path& token_file) {
+  std::string token = TRY(read_token(token_file));
+  if (token.find_first_of(std::string_view("\r\n\0", 3)) == std::string::npos) return token;
+  return make_error(
+      EINVAL,
+      "token file {}: an HTTP token cannot contain a line break or a NUL; write it on one line",
+      token_file.string());
+}
+
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
   if (sodium_init() < 0) return make_error(EIO, "cannot initialize libsodium");
   if (token_file.empty()) return derive_token_key("");

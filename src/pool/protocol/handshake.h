@@ -65,6 +65,8 @@ static_assert(sizeof(Challenge) == 48 && sizeof(ClientHello) == 120 && sizeof(Se
 TokenKey derive_token_key(std::string_view token);
 // Returns the content of a token file, without surrounding white space.
 Result<std::string> read_token(const std::filesystem::path& token_file);
+// Also refuses a token that an HTTP header cannot hold.
+Result<std::string> read_http_token(const std::filesystem::path& token_file);
 // Hashes the token. An empty path gives the well-known key.
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file);
 

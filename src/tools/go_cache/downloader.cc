@@ -14,13 +14,17 @@ Downloader::Action& Downloader::get_action(const Digest& action_id) {
 
 std::optional<Entry> Downloader::download_entry(const Digest& action_id) {
   Action& action = get_action(action_id);
+  if (const std::scoped_lock lock(mutex_); action.stored_entry) return action.stored_entry;
   std::call_once(action.download_flag, [&] {
-    action.entry = local_store_.find_entry(action_id);
-    if (action.entry) return;
     action.is_requested = true;
     action.entry = remote_store_.download_entry(action_id);
   });
   return action.entry;
+}
+
+void Downloader::record_put(const Digest& action_id, const Entry& entry) {
+  const std::scoped_lock lock(mutex_);
+  actions_[action_id].stored_entry = entry;
 }
 
 bool Downloader::has_requested(const Digest& action_id) {
@@ -42,10 +46,9 @@ void Downloader::prefetch_successors(const Digest& action_id) {
   });
 }
 
-void Downloader::record_use(const Digest& action_id, bool is_put) {
+void Downloader::record_use(const Digest& action_id) {
   const std::scoped_lock lock(mutex_);
   Action& action = actions_[action_id];
-  action.is_stored |= is_put;
   if (!std::exchange(action.is_used, true)) used_actions_.push_back(action_id);
 }
 
@@ -54,7 +57,7 @@ void Downloader::upload_successor_lists() {
   for (auto next = used_actions_.begin(); next != used_actions_.end();) {
     const Digest action_id = *next++;
     const auto count = std::min<ptrdiff_t>(used_actions_.end() - next, kMaxSuccessorCount);
-    if (count == 0 || !has_successor_list(action_id) || !actions_[action_id].is_stored) continue;
+    if (count == 0 || !has_successor_list(action_id) || !actions_[action_id].stored_entry) continue;
     post_task_([this, action_id, successors = std::vector(next, next + count)] {
       remote_store_.upload_successors(action_id, successors);
     });

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "tools/go_cache/remote_store.h"
 
@@ -15,17 +16,18 @@ class Downloader {
   using TaskPoster = std::function<void(std::function<void()>)>;
 
   // `post_task` runs a task in the background.
-  Downloader(LocalStore& local_store, RemoteStore& remote_store, TaskPoster post_task)
-      : local_store_(local_store), remote_store_(remote_store), post_task_(std::move(post_task)) {}
+  Downloader(RemoteStore& remote_store, TaskPoster post_task)
+      : remote_store_(remote_store), post_task_(std::move(post_task)) {}
 
   // Sends at most one request for each action.
   std::optional<Entry> download_entry(const Digest& action_id);
-  bool has_requested(const Digest& action_id);
   void prefetch_successors(const Digest& action_id);
   void cancel_prefetches() { is_cancelled_ = true; }
 
   // Is called for each get and put, in their order.
-  void record_use(const Digest& action_id, bool is_put);
+  void record_use(const Digest& action_id);
+  // download_entry() then returns `entry`, whatever other commands do.
+  void record_put(const Digest& action_id, const Entry& entry);
   void upload_successor_lists();
 
  private:
@@ -35,12 +37,12 @@ class Downloader {
     std::atomic<bool> is_requested = false;
     std::atomic<bool> are_successors_requested = false;
     bool is_used = false;  // These two require `mutex_`.
-    bool is_stored = false;
+    std::optional<Entry> stored_entry;
   };
 
   Action& get_action(const Digest& action_id);
+  bool has_requested(const Digest& action_id);
 
-  LocalStore& local_store_;
   RemoteStore& remote_store_;
   const TaskPoster post_task_;
   std::atomic<bool> is_cancelled_ = false;

@@ -22,6 +22,8 @@ struct Entry {
   Digest output_id{};
   uint64_t output_size = 0;
   Timestamp store_time = 0;
+
+  bool operator==(const Entry&) const = default;
 };
 static_assert(sizeof(Entry) == 56);
 

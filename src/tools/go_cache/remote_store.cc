@@ -1,12 +1,14 @@
 #include "tools/go_cache/remote_store.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-
 #include <cstring>
 
 namespace poolfs::go_cache {
 namespace {
+
+// A new connection is cheaper than receiving more bytes than this of an output that is pinned.
+constexpr uint64_t kMaxDiscardedSize = uint64_t{1} << 20;
+
+bool is_outage(const Error& error) { return error.code == ENOTCONN || error.code == EIO; }
 
 // Few directories, because a host's first request in each takes further round trips.
 std::string get_object_path(const Digest& action_id) {
@@ -32,25 +34,21 @@ std::optional<Entry> RemoteStore::download_entry(const Digest& action_id) {
   const Result<Entry> entry = try_download_entry(action_id);
   if (entry) return *entry;
   report_failure(entry.error());
-  return std::nullopt;
+  const int code = entry.error().code;
+  if (code != ENOENT && code != EBADMSG) return local_store_.find_entry(action_id);
+  std::optional<Entry> refused_entry = local_store_.find_entry(action_id, EntryKind::kRefused);
+  if (!refused_entry) local_store_.remove_entry(action_id);
+  return refused_entry;
 }
 
 void RemoteStore::upload_entry(const Digest& action_id, const Entry& entry) {
-  const std::string path = local_store_.get_output_path(entry);
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_valid()) return report_failure(make_system_error(path).value());
-  const size_t mapping_size = std::max<size_t>(entry.output_size, 1);
-  const auto content = MappedMemory::create(mapping_size, PROT_READ, MAP_SHARED, file.get(), path);
+  const auto content = read_verified_output(local_store_.get_output_path(entry), entry);
   if (!content) return report_failure(content.error());
-  upload_object(get_object_path(action_id), {std::as_bytes(std::span(&entry, 1)),
-                                             content->get_bytes().first(entry.output_size)});
-}
-
-void RemoteStore::refresh_entry(const Digest& action_id, const Entry& entry) {
-  const Result<void> result = send_request("HEAD", get_object_path(action_id));
-  if (result) return;
-  if (result.error().code == ENOENT) return upload_entry(action_id, entry);
-  report_failure(result.error());
+  if (upload_object(get_object_path(action_id), {std::as_bytes(std::span(&entry, 1)), *content})) {
+    return;
+  }
+  const Result<void> result = local_store_.add_entry(action_id, entry, EntryKind::kRefused);
+  if (!result) report_failure(result.error());
 }
 
 std::vector<Digest> RemoteStore::download_successors(const Digest& action_id) {
@@ -74,31 +72,42 @@ Result<Entry> RemoteStore::try_download_entry(const Digest& action_id) {
   Entry entry;
   std::span<std::byte> missing_header = std::as_writable_bytes(std::span(&entry, 1));
   std::unique_ptr<LocalStore::PartialOutput> output;
-  TRY(send_request("GET", get_object_path(action_id), {},
-                   [&](Connection::Bytes part) -> Result<void> {
-                     transfer_bytes(part, missing_header);
-                     if (!missing_header.empty()) return {};
-                     if (!output) output = TRY(local_store_.create_output());
-                     return output->append_bytes(part);
-                   }));
-  if (!output || entry.magic != Entry::kMagic || entry.output_size != output->size) {
-    return make_error(EBADMSG, "{}/{} is not an entry of Go's cache", url_.path,
-                      get_object_path(action_id));
+  bool is_pinned = false;
+  uint64_t output_size = 0;
+  const auto is_cancelled = [&] { return is_pinned && entry.output_size > kMaxDiscardedSize; };
+  const auto receive_part = [&](Connection::Bytes part) -> Result<void> {
+    transfer_bytes(part, missing_header);
+    if (!missing_header.empty() || entry.magic != Entry::kMagic) return {};
+    output_size += part.size();
+    is_pinned = is_pinned || (!output && local_store_.pin_output(entry));
+    if (is_cancelled()) return make_error(ECANCELED);
+    if (is_pinned) return {};
+    if (!output) output = TRY(local_store_.create_output());
+    return output->append_bytes(part);
+  };
+  const Result<void> result = send_request("GET", get_object_path(action_id), {}, receive_part);
+  if (!is_cancelled()) {
+    TRY(result);
+    if ((!output && !is_pinned) || entry.output_size != output_size) {
+      return make_error(EBADMSG, "{}/{} is not an entry of Go's cache", url_.path,
+                        get_object_path(action_id));
+    }
   }
-  TRY(local_store_.add_entry(action_id, entry, *output));
+  if (output) TRY(local_store_.add_output(entry, *output));
+  TRY(local_store_.add_entry(action_id, entry));
   return entry;
 }
 
-void RemoteStore::upload_object(const std::string& path,
+bool RemoteStore::upload_object(const std::string& path,
                                 std::initializer_list<Connection::Bytes> body_parts) {
-  if (!is_writable_) return;
-  const Result<void> result = send_request("PUT", path, body_parts);
-  if (result) return;
-  if (result.error().code == ENOENT) {
-    return report_failure({EINVAL, fmt::format("PUT {}/{}: status 404", url_.path, path)});
-  }
+  if (!is_writable_) return false;
+  Result<void> result = send_request("PUT", path, body_parts);
+  if (result) return true;
+  if (result.error().code == ENOENT)
+    result = make_error(EINVAL, "PUT {}/{}: status 404", url_.path, path);
   if (result.error().code == EACCES) is_writable_ = false;
   report_failure(result.error());
+  return is_outage(result.error());
 }
 
 Result<void> RemoteStore::send_request(std::string_view method, const std::string& path,
@@ -112,6 +121,8 @@ Result<void> RemoteStore::send_request(std::string_view method, const std::strin
   }
   if (!connection) connection = std::make_unique<Connection>(url_, options_);
   Result<void> result = connection->send_request(method, path, body_parts, on_body);
+  // A damaged object gives 503 too, and a PUT must still replace it.
+  if (!result && result.error().code == EIO && method == "GET") result.error().code = EREMOTEIO;
   const std::scoped_lock lock(mutex_);
   idle_connections_.push_back(std::move(connection));
   return result;
@@ -119,12 +130,11 @@ Result<void> RemoteStore::send_request(std::string_view method, const std::strin
 
 void RemoteStore::report_failure(const Error& error) {
   if (error.code == ENOENT) return;
-  const bool is_outage = error.code == ENOTCONN || error.code == EIO;
-  if (is_outage && !is_available_.exchange(false)) return;
+  if (is_outage(error) && !is_available_.exchange(false)) return;
   const std::scoped_lock lock(mutex_);
   if (!reported_error_codes_.insert(error.code).second) return;
   std::fprintf(stderr, "poolfs go-cache: warning: %s%s\n", describe_error(error).c_str(),
-               is_outage ? "; continuing without the shared cache" : "");
+               is_outage(error) ? "; continuing without the shared cache" : "");
 }
 
 }  // namespace poolfs::go_cache

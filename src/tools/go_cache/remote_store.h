@@ -19,13 +19,12 @@ class RemoteStore {
   RemoteStore(http::Url url, http::ClientOptions options, LocalStore& local_store)
       : url_(std::move(url)), options_(std::move(options)), local_store_(local_store) {}
 
-  // Adds the entry to the local store.
+  // Adds the entry to the local store. An absent object may have been pruned as poisoned, so a
+  // local entry stands in only if the listener gives no answer, or has refused its upload.
   std::optional<Entry> download_entry(const Digest& action_id);
 
-  // These two require that the local store has pinned the entry's output.
+  // The local store must have pinned the entry's output.
   void upload_entry(const Digest& action_id, const Entry& entry);
-  // Records a use of the object for eviction, or uploads it if it is absent.
-  void refresh_entry(const Digest& action_id, const Entry& entry);
 
   // See downloader.h. An absent list is empty.
   std::vector<Digest> download_successors(const Digest& action_id);
@@ -35,7 +34,8 @@ class RemoteStore {
   using Connection = http::ClientConnection;
 
   Result<Entry> try_download_entry(const Digest& action_id);
-  void upload_object(const std::string& path, std::initializer_list<Connection::Bytes> body_parts);
+  // Returns false if the listener refuses the object.
+  bool upload_object(const std::string& path, std::initializer_list<Connection::Bytes> body_parts);
   Result<void> send_request(std::string_view method, const std::string& path,
                             std::initializer_list<Connection::Bytes> body_parts = {},
                             const Connection::BodyHandler& on_body = {});

@@ -32,7 +32,7 @@ class CacheSession {
 
  private:
   void dispatch_request(Request request) {
-    downloader_.record_use(request.action_id, request.command == "put");
+    downloader_.record_use(request.action_id);
     if (request.command == "get") return serve_get(request.id, request.action_id);
     post(request_threads_, [this, request = std::move(request)] {
       const Result<void> result =
@@ -44,13 +44,6 @@ class CacheSession {
   }
 
   void serve_get(int64_t id, const Digest& action_id) {
-    if (const std::optional<Entry> entry = local_store_.find_entry(action_id)) {
-      send_entry(id, *entry);
-      if (downloader_.has_requested(action_id)) return downloader_.prefetch_successors(action_id);
-      post(background_threads_,
-           [this, action_id, entry = *entry] { remote_store_.refresh_entry(action_id, entry); });
-      return;
-    }
     post(request_threads_, [this, id, action_id] {
       const std::optional<Entry> entry = downloader_.download_entry(action_id);
       entry ? send_entry(id, *entry) : send_response(format_miss_response(id));
@@ -65,7 +58,9 @@ class CacheSession {
         .output_id = request.output_id, .output_size = body.size(), .store_time = time.count()};
     const auto output = TRY(local_store_.create_output());
     TRY(output->append_bytes(std::as_bytes(std::span(body))));
-    TRY(local_store_.add_entry(request.action_id, entry, *output));
+    TRY(local_store_.add_output(entry, *output));
+    TRY(local_store_.add_entry(request.action_id, entry));
+    downloader_.record_put(request.action_id, entry);
     send_entry(request.id, entry);
     post(background_threads_, [this, action_id = request.action_id, entry] {
       remote_store_.upload_entry(action_id, entry);
@@ -74,7 +69,7 @@ class CacheSession {
   }
 
   void send_entry(int64_t id, const Entry& entry) {
-    send_response(format_entry_response(id, entry, local_store_.get_output_path(entry)));
+    send_response(format_entry_response(id, entry, local_store_.get_path_for_go(entry)));
   }
 
   void send_response(std::string_view response) {
@@ -86,7 +81,7 @@ class CacheSession {
   std::ostream& output_;
   LocalStore& local_store_;
   RemoteStore& remote_store_;
-  Downloader downloader_{local_store_, remote_store_, [this](std::function<void()> task) {
+  Downloader downloader_{remote_store_, [this](std::function<void()> task) {
                            post(background_threads_, std::move(task));
                          }};
   // For uploads and prefetches. The request threads post to these, so they are destroyed first.

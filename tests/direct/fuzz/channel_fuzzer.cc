@@ -48,17 +48,13 @@ class FuzzedMount {
   }
 
   void run_session(std::span<const uint8_t> input) {
-    UserQuotas quotas;
-    {
-      ProcessSession session(*file_system_, kernel_, make_caller(kUser, kUser, {}), quotas);
-      session.grant_access();
-      constexpr size_t kRequestSize = sizeof(RpcRequest) + kFuzzedDataSize;
-      for (; input.size() >= kRequestSize; input = input.subspan(kRequestSize)) {
-        run_request(session, input.data());
-      }
-      session.add_call_counts(counts);
+    ProcessSession session(*file_system_, kernel_, make_caller(kUser, kUser, {}));
+    session.grant_access();
+    constexpr size_t kRequestSize = sizeof(RpcRequest) + kFuzzedDataSize;
+    for (; input.size() >= kRequestSize; input = input.subspan(kRequestSize)) {
+      run_request(session, input.data());
     }
-    require_that(quotas.handles.used + quotas.buffer_bytes.used == 0, "a quota has leaked");
+    session.add_call_counts(counts);
     require_that(load_change_times() == initial_change_times_, "a protected inode has changed");
   }
 
@@ -92,11 +88,12 @@ class FuzzedMount {
       id = static_cast<uint64_t>(id == 0 ? start_directory_ : protected_inodes_.at(id - 1));
     }
     session.serve_request(slot);
-    require_that(slot.result != -EIO, "a request has failed with EIO");
+    if (slot.request.operation != Operation::kGetStatus || slot.result <= 0) return;
+    struct stat status {};
+    std::memcpy(&status, slot.data.data(), slot.result);
     for (const InodeNumber inode : secret_inodes_) {
-      require_that(file_system_->get_attributes({}, inode).value().serial_number !=
-                       slot.reply.stat_inode_number,
-                   "a secret file was opened");
+      require_that(file_system_->get_attributes({}, inode).value().serial_number != status.st_ino,
+                   "the status of a secret file was returned");
     }
   }
 

@@ -1,4 +1,4 @@
-// Each way in which an emulated descriptor can reach the kernel.
+// The uses of a descriptor that an attached process has opened.
 #include <dlfcn.h>
 #include <poll.h>
 #include <sys/file.h>
@@ -54,7 +54,6 @@ SCENARIO(changed_names) {
   }
 }
 
-// Another process changes the names, so the library learns of it only when it reopens the files.
 SCENARIO(names_changed_by_child) {
   int pipe_fds[2];
   PRINT(pipe(pipe_fds));
@@ -98,9 +97,9 @@ SCENARIO(removed_directory) {
 }
 
 SCENARIO(descriptor_listing) {
-  create_sample();
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    puts(entry.path().c_str());
+  for (const char* path : {"/proc/self/fd", "/proc/self/fd/."}) {
+    create_sample();
+    for (const auto& entry : std::filesystem::directory_iterator(path)) puts(entry.path().c_str());
   }
 }
 
@@ -250,7 +249,7 @@ SCENARIO(descriptor_limit) {
   print_descriptor(fd);
 }
 
-// Signals interrupt served calls, and the reopening and inheritance of descriptors.
+// Signals interrupt served calls, and the inheritance of descriptors.
 SCENARIO(signal_handlers) {
   static const int kSharedFd = create_sample();
   static std::atomic<int> error_count = 0;
@@ -261,8 +260,8 @@ SCENARIO(signal_handlers) {
     if (read(fd, &byte, 1) != 1 || byte != '0' || close(fd) != 0) ++error_count;
     if (pread(kSharedFd, &byte, 1, 5) != 1 || byte != '5') ++error_count;
   });
-  for (int round = 0; round < 32; ++round) {
-    const itimerval timer{{}, {0, 1 + round}};
+  for (int round = 0; round < 800; ++round) {
+    const itimerval timer{{}, {0, 1 + round % 50}};
     setitimer(ITIMER_REAL, &timer, nullptr);
     const int fd = open(kPath, O_RDONLY);
     if (round % 16 == 15 && fchown(fd, -1, -1) != 0) ++error_count;
@@ -271,7 +270,7 @@ SCENARIO(signal_handlers) {
       if (pread(source_fd, &byte, 1, round % 10) != 1 || byte != '0' + round % 10) ++error_count;
     }
     if (close(fd) != 0) ++error_count;
-    if (round == 24) run_in_child([] { PRINT(access(kPath, R_OK)); });
+    if (round % 200 == 199) run_in_child([] { PRINT(access(kPath, R_OK)); });
   }
   signal(SIGALRM, SIG_IGN);
   PRINT(error_count.load());

@@ -31,7 +31,7 @@ SCENARIO(paths) {
   for (const std::string& name : std::initializer_list<std::string>{
            "sample", "sample/", "sample/x", "missing", "missing/x", "directory", "directory/",
            "/sample", "directory/../sample", "sample/../missing", "link", "link/", "absolute",
-           "loop", std::string(256, 'x')}) {
+           "loop", "directory/.", "directory/missing", std::string(256, 'x')}) {
     puts(name.c_str());
     const char* path = get_path(name);
     struct stat status {};
@@ -41,6 +41,7 @@ SCENARIO(paths) {
         PRINT(statx(AT_FDCWD, path, 0, STATX_BASIC_STATS | STATX_BTIME, &extended)) == 0) {
       PRINT(extended.stx_ino == status.st_ino && extended.stx_mode == status.st_mode);
       PRINT(extended.stx_mnt_id);
+      PRINT(extended.stx_attributes_mask);
       PRINT((extended.stx_mask & STATX_BTIME) != 0 && extended.stx_btime.tv_sec > 0);
     }
     PRINT(access(path, X_OK));
@@ -63,9 +64,7 @@ SCENARIO(paths) {
   PRINT(remove(get_path("renamed")));
 }
 
-SCENARIO(times) {
-  const int fd = create_sample();
-  const char* path = get_path("sample");
+void change_times(int fd, const char* path) {
   for (const long nanoseconds : {5L, UTIME_OMIT, -1L, 1'000'000'000L}) {
     const timespec times[] = {{100, 0}, {200, nanoseconds}};
     PRINT(utimensat(AT_FDCWD, path, times, 0));
@@ -78,6 +77,12 @@ SCENARIO(times) {
   const utimbuf second_times{7, 8};
   PRINT(utime(path, &second_times));
   print_times(path);
+}
+
+SCENARIO(times) {
+  change_times(create_sample(), get_path("sample"));
+  PRINT(mkdir(get_path("directory"), 0777));
+  change_times(open(get_path("directory"), O_RDONLY), get_path("directory"));
 }
 
 SCENARIO(relative_paths) {

@@ -24,12 +24,6 @@ class LockOwners {
     return remove_holders(inode, [&](const Holder& holder) { return holder.first == owner; });
   }
 
-  bool has_owner(InodeNumber inode) {
-    if (inode_count_ == 0) return false;
-    const std::scoped_lock lock(mutex_);
-    return holders_.contains(inode);
-  }
-
   void remove_handle(InodeNumber inode, uint64_t handle_id) {
     remove_holders(inode, [&](const Holder& holder) { return holder.second == handle_id; });
   }

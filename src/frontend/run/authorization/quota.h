@@ -14,8 +14,6 @@ struct Quota {
 // What all sessions of one user may hold in the daemon. Calls beyond that use the mount.
 struct UserQuotas {
   Quota sessions{1024};
-  Quota handles{2048};  // Half of the open files that a host of the smallest pool can have.
-  Quota buffer_bytes{size_t{512} << 20};
 };
 
 // A part of a Quota, which is returned on destruction.

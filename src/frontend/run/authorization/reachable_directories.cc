@@ -13,7 +13,6 @@ Result<void> ReachableDirectories::check_directory(const Caller& caller, InodeNu
   InodeNumber ancestor = directory;
   for (size_t depth = 0; depth <= kMaxAncestorCount; ++depth) {
     const Result<Attributes> parent = file_system_.lookup(caller, ancestor, "..");
-    if (!parent && parent.error().is_outage) return tl::make_unexpected(parent.error());
     if (!parent) break;
     if (ancestor == kRootInode || checked_directories_.contains(ancestor)) {
       if (checked_directories_.size() == kMaxCachedDirectoryCount) checked_directories_.clear();

@@ -14,14 +14,15 @@ constexpr uint64_t kSpinCycleCount = 600'000;
 // Between the checks for the daemon's exit.
 constexpr long kLivenessIntervalMs = 100;
 
-}  // namespace
-
+// False if the kernel would fail a store to `buffer` with EFAULT.
 bool is_buffer_writable(std::span<std::byte> buffer) {
   constexpr uintptr_t kPageSize = 4096;
   const auto address = reinterpret_cast<uintptr_t>(buffer.data());
   return buffer.empty() || syscall(SYS_madvise, address - address % kPageSize,
                                    address % kPageSize + buffer.size(), MADV_POPULATE_WRITE) == 0;
 }
+
+}  // namespace
 
 // In another network namespace anyone can bind the address, so its owner is checked.
 bool DaemonConnection::open_socket(int root_fd, int min_fd) {
@@ -48,7 +49,8 @@ bool DaemonConnection::open_socket(int root_fd, int min_fd) {
 }
 
 // The grant proves that the token, and so the memory, is from the daemon of this mount.
-int DaemonConnection::connect(int root_fd, int min_fd) {
+int DaemonConnection::connect(int root_fd, int min_fd, long timeout_ms) {
+  timeout_ms_ = timeout_ms;
   const int memory_fd =
       open_socket(root_fd, min_fd) ? DescriptorMessage::receive(socket_, token_) : -1;
   if (memory_fd >= 0 && request_grant(root_fd)) {
@@ -61,8 +63,6 @@ int DaemonConnection::connect(int root_fd, int min_fd) {
     disconnect();
     return kFallback;
   }
-  // A core dump would allocate every page.
-  syscall(SYS_madvise, slot_, sizeof(Slot), MADV_DONTDUMP);
   return 0;
 }
 
@@ -81,7 +81,7 @@ void DaemonConnection::disconnect() {
 }
 
 int64_t DaemonConnection::run_call(RpcCall& call) {
-  if (slot_ == nullptr || is_daemon_gone_ || !wait_until_idle()) return kFallback;
+  if (slot_ == nullptr || is_daemon_gone_ || slot_->state != SlotState::kIdle) return kFallback;
   Slot& slot = *slot_;
   call.request.size = call.output.size();
   call.request.path_size = call.path.size();
@@ -89,11 +89,8 @@ int64_t DaemonConnection::run_call(RpcCall& call) {
   slot.request = call.request;
   slot.client_cpu_id.store(get_cpu_id(), std::memory_order_relaxed);
   slot.state = SlotState::kSubmitted;
-  if (!wake_daemon()) return kFallback;
-  if (!call.should_wait) return 0;
-  if (!wait_until_idle()) return kFallback;
+  if (!wake_daemon() || !wait_until_idle()) return kFallback;
   const int64_t result = slot.result;
-  call.reply = slot.reply;
   const auto output = call.output.first(std::clamp<int64_t>(result, 0, std::ssize(call.output)));
   if (!is_buffer_writable(output)) return kFallback;
   std::copy_n(slot.data.data(), output.size(), output.data());
@@ -120,8 +117,12 @@ bool DaemonConnection::wait_until_idle() {
   const auto is_idle = [&slot] { return slot.state == SlotState::kIdle; };
   if (spinner_.spin_until(is_idle, slot.daemon_cpu_id, kSpinCycleCount)) return true;
   slot.is_client_sleeping = 1;
-  for (SlotState state{}; (state = slot.state) != SlotState::kIdle && !is_daemon_gone_;) {
-    if (wait_on_futex(slot.state, state, kLivenessIntervalMs) && is_idle()) break;
+  for (long remaining_ms = timeout_ms_; remaining_ms > 0 && !is_daemon_gone_;) {
+    const SlotState state = slot.state;
+    if (state == SlotState::kIdle) break;
+    const long interval_ms = std::min(remaining_ms, kLivenessIntervalMs);
+    if (!wait_on_futex(slot.state, state, interval_ms)) remaining_ms -= interval_ms;
+    if (is_idle()) break;
     pollfd event{socket_, POLLRDHUP, 0};
     if (syscall(SYS_poll, &event, 1, 0) > 0) is_daemon_gone_ = true;
   }

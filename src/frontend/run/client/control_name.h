@@ -14,7 +14,7 @@
 namespace poolfs::run {
 
 // Ends with the version of every definition in this directory.
-inline constexpr std::string_view kControlPrefix = ".poolfs-direct-2";
+inline constexpr std::string_view kControlPrefix = ".poolfs-direct-3";
 inline constexpr size_t kControlNameSize = 256;
 inline constexpr size_t kHexDigitCount = 16;
 
@@ -23,13 +23,8 @@ enum class ControlKind : char {
   kAddress = 'a',
   // open() with O_RDONLY in the root lets a session make calls, and fails with kAcceptedErrno.
   kGrant = 'g',
-  // Any lookup fails with kAcceptedErrno. The thread can then open the file of a handle once, under
-  // any unused name in that directory that ends with kDeletedSuffix.
-  kReopen = 'r',
 };
 inline constexpr int kAcceptedErrno = EISCONN;
-// /proc/PID/fd appends this to the path of a removed file.
-inline constexpr std::string_view kDeletedSuffix = " (deleted)";
 
 struct Token {
   uint64_t session_id = 0;

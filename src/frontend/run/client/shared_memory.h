@@ -34,9 +34,7 @@ struct alignas(64) Slot {
   // Results of get_cpu_id(), or 0.
   std::atomic<uint32_t> client_cpu_id;
   std::atomic<uint32_t> daemon_cpu_id;
-  uint32_t is_pool_remote;
   int64_t result;
-  Reply reply;
   RpcRequest request;
   alignas(64) std::array<std::byte, kMaxDataSize> data;
 };

@@ -5,9 +5,8 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "frontend/run/preload/calls/handlers.h"
 #include "frontend/run/preload/confinement.h"
-#include "frontend/run/preload/descriptors.h"
+#include "frontend/run/preload/interpose/intercepted_call.h"
 #include "frontend/run/preload/interpose/system_call_trap.h"
 #include "frontend/run/preload/mounts/mount_table.h"
 #include "frontend/run/preload/text.h"
@@ -28,10 +27,16 @@ constinit std::atomic<bool> is_process_attached = false;
 // Attaching costs about as much as this many calls through FUSE: see journal/preloaded-library.md.
 constinit long attach_threshold = 12;
 constinit std::atomic<long> deferred_call_count = 0;
+constinit long call_timeout_ms = 100;
 
-[[gnu::constructor]] void load_attach_threshold() {
-  const char* value = getenv("POOLFS_RUN_THRESHOLD");
-  if (value != nullptr && parse_integer(value) >= 0) attach_threshold = parse_integer(value);
+void load_setting(const char* name, long& setting) {
+  const char* value = getenv(name);
+  if (value != nullptr && parse_integer(value) >= 0) setting = parse_integer(value);
+}
+
+[[gnu::constructor]] void load_settings() {
+  load_setting("POOLFS_RUN_THRESHOLD", attach_threshold);
+  load_setting("POOLFS_RUN_TIMEOUT_MS", call_timeout_ms);
 }
 
 // A detached process can have created threads and changed its signals without libc.
@@ -45,8 +50,7 @@ bool can_attach_process() {
 
 }  // namespace
 
-void release_resources(const Scope& scope) {
-  reopen_range_through_mount(scope);
+void release_resources(const Scope& /*scope*/) {
   close_mount_table();
   stop_trapping();
   is_process_attached = false;
@@ -78,6 +82,8 @@ bool is_serving_allowed() {
   return __libc_single_threaded != 0 && !is_disabled && !is_refused && suspension_count == 0;
 }
 
+long get_call_timeout_ms() { return call_timeout_ms; }
+
 bool is_serving_disabled() { return is_disabled; }
 
 bool is_attached() { return is_process_attached; }
@@ -89,8 +95,7 @@ bool should_defer_attaching() {
 bool attach_process(const Scope& scope) {
   if (!is_serving_allowed()) return false;
   if (is_process_attached && (is_mount_table_current() || load_mount_table(scope))) return true;
-  if (!can_attach_process() || !intercept_stdio() || !load_mount_table(scope) ||
-      !start_trapping()) {
+  if (!can_attach_process() || !load_mount_table(scope) || !start_trapping()) {
     release_resources(scope);
     is_refused = true;
     return false;
@@ -101,10 +106,9 @@ bool attach_process(const Scope& scope) {
 
 void suspend_serving(bool should_detach) {
   ++suspension_count;
-  if (should_detach) is_refused = false;
-  if (!is_process_attached) return;
-  const Scope scope;
-  should_detach ? release_resources(scope) : reopen_range_through_mount(scope);
+  if (!should_detach) return;
+  is_refused = false;
+  if (is_process_attached) release_resources(Scope());
 }
 
 void resume_serving() { --suspension_count; }

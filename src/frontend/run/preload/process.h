@@ -1,13 +1,13 @@
 // Decides when calls may be served.
 //
 // A process *attaches* after a few calls on poolfs mounts: it checks its credentials and sandbox,
-// loads the mount table and starts to trap system calls. *Detaching* reopens all emulated
-// descriptors and closes the library's own. The next call attaches again.
+// loads the mount table and starts to trap system calls. *Detaching* closes the library's
+// private descriptors. The next call attaches again.
 //
 // 1. Only a process with one thread is served. So the library has no lock, and no other thread
 //    changes a descriptor, a signal mask or the credentials while it runs.
 // 2. No signal handler of the program runs inside a scope, so scopes never nest and always end.
-// 3. No emulated descriptor exists while serving is suspended or disabled.
+// 3. The kernel opens every descriptor of the program (journal/kernel-descriptors.md).
 #pragma once
 
 #include <sys/types.h>
@@ -20,7 +20,7 @@ namespace poolfs::preload {
 // While set, the thread's calls go to libc unchanged.
 inline thread_local constinit bool is_inside_library = false;
 
-// Emulated descriptors are below this number, and the library's own are not.
+// The lowest number of the library's own descriptors.
 inline constexpr int kFirstPrivateFd = 896;
 
 // The kernel's form of sigset_t.
@@ -45,6 +45,9 @@ class Scope {
 // Call this before the program installs a handler.
 void add_handled_signal(int signal_number);
 
+// See run::DaemonConnection::connect().
+long get_call_timeout_ms();
+
 bool is_serving_allowed();
 bool is_serving_disabled();
 bool is_attached();
@@ -65,9 +68,5 @@ void disable_serving();
 void prepare_fork();
 void finish_fork_in_parent();
 void finish_fork_in_child();
-
-// Closing any descriptor of a file releases the process's fcntl locks, which only the kernel can
-// do.
-inline constinit std::atomic<bool> has_used_record_locks = false;
 
 }  // namespace poolfs::preload

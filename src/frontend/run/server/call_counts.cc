@@ -3,8 +3,7 @@
 namespace poolfs::run {
 namespace {
 
-constexpr std::array kOperationNames = {"stat", "access", "readlink", "open",
-                                        "read", "fstat",  "close",    "reopen"};
+constexpr std::array kOperationNames = {"stat", "access", "readlink", "open"};
 static_assert(kOperationNames.size() == kOperationCount);
 constexpr std::array<const char*, kCallRouteCount> kRouteNames = {"channel", "declined"};
 
@@ -12,9 +11,7 @@ constexpr std::array<const char*, kCallRouteCount> kRouteNames = {"channel", "de
 
 std::vector<MetricSample> CallCounts::make_samples() const {
   std::vector<MetricSample> samples = {
-      {"sessions", "Processes that have a channel to the daemon", session_count},
-      {"open_files", "Files that the daemon holds open for those processes", handle_count},
-      {"buffer_bytes", "Shared memory that their calls have used", buffer_size}};
+      {"sessions", "Processes that have a channel to the daemon", session_count}};
   for (size_t route = 0; route < kCallRouteCount; ++route) {
     for (size_t operation = 0; operation < kOperationCount; ++operation) {
       if (counts[route][operation] == 0) continue;

@@ -23,10 +23,7 @@ struct CallCounts {
   std::vector<MetricSample> make_samples() const;
 
   std::array<std::array<uint64_t, kOperationCount>, kCallRouteCount> counts{};
-  // These are current values.
-  uint64_t session_count = 0;
-  uint64_t handle_count = 0;
-  uint64_t buffer_size = 0;
+  uint64_t session_count = 0;  // The current value.
 };
 
 // Adds the counts to the metrics of `monitor`, which may outlive this object.

@@ -43,10 +43,6 @@ Result<BypassService::ControlNode> ControlService::look_up_control_name(const Re
   const Token token = parse_token(name.substr(kControlPrefix.size() + 1));
   const std::shared_ptr<Endpoint> endpoint = find_endpoint(requester, token.session_id);
   if (!endpoint) return make_error(ENOKEY);
-  if (kind == ControlKind::kReopen) {
-    TRY(begin_reopen(requester, directory, *endpoint, token.secret));
-    return make_error(kAcceptedErrno);
-  }
   if (token.secret != endpoint->get_token().secret || directory != kRootInode) {
     return make_error(ENOKEY);
   }
@@ -67,50 +63,6 @@ int ControlService::open_control_node(const Requester& requester, uint64_t index
   }
   endpoint->get_session().grant_access();
   return kAcceptedErrno;
-}
-
-// The descriptor belongs to the mount of `directory`. A writable bind mount of another subtree must
-// not give access to a file that the process reaches only through a read-only mount.
-Result<void> ControlService::begin_reopen(const Requester& requester, InodeNumber directory,
-                                          Endpoint& endpoint, uint64_t secret) {
-  const std::shared_ptr<SessionFile> file = endpoint.get_session().find_reopened_file(secret);
-  if (!file || std::ranges::count(file->ancestors, directory) == 0) return make_error(ENOKEY);
-  const std::scoped_lock lock(mutex_);
-  pending_reopens_[endpoint.get_token().session_id] = {requester, directory, file->inode, file};
-  has_pending_reopens_ = true;
-  return {};
-}
-
-std::optional<ControlService::PendingReopen> ControlService::find_pending_reopen(
-    const Requester& requester) {
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(pending_reopens_, [](const auto& entry) { return entry.second.file.expired(); });
-  has_pending_reopens_ = !pending_reopens_.empty();
-  for (const auto& [session_id, reopen] : pending_reopens_) {
-    if (reopen.requester == requester) return reopen;
-  }
-  return std::nullopt;
-}
-
-std::optional<InodeNumber> ControlService::find_reopened_inode(const Requester& requester,
-                                                               InodeNumber directory,
-                                                               std::string_view name) {
-  const std::optional<PendingReopen> reopen = find_pending_reopen(requester);
-  if (!reopen || reopen->directory != directory || !name.ends_with(kDeletedSuffix)) {
-    return std::nullopt;
-  }
-  return reopen->inode;
-}
-
-std::optional<File> ControlService::take_reopened_file(const Requester& requester,
-                                                       InodeNumber inode) {
-  const std::optional<PendingReopen> reopen = find_pending_reopen(requester);
-  const auto file = reopen && reopen->inode == inode ? reopen->file.lock() : nullptr;
-  if (!file || file->is_busy.exchange(true)) return std::nullopt;
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(pending_reopens_,
-                [&](const auto& entry) { return entry.second.requester == requester; });
-  return std::move(file->file);
 }
 
 std::optional<std::string> ControlService::answer_ioctl(uint32_t command) {

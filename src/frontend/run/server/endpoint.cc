@@ -25,10 +25,10 @@ Endpoint::Endpoint(FileSystem& file_system, KernelFiles& kernel, Caller caller, 
       session_charge_(user.quotas.sessions),
       socket_(std::move(socket)),
       token_{session_id, generate_secret()},
-      session_(file_system, kernel, add_stop_token(std::move(caller), stop_source_), user.quotas) {}
+      session_(file_system, kernel, add_stop_token(std::move(caller), stop_source_)) {}
 
 // Without the seals, the process could truncate the file and so raise SIGBUS in the daemon.
-Result<FileDescriptor> Endpoint::create_memory(bool is_pool_remote) {
+Result<FileDescriptor> Endpoint::create_memory() {
   if (!session_charge_.raise_to(1)) return make_error(EUSERS);
   FileDescriptor file(memfd_create("poolfs-direct", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file.is_valid() || ftruncate(file.get(), sizeof(Slot)) != 0 ||
@@ -37,9 +37,7 @@ Result<FileDescriptor> Endpoint::create_memory(bool is_pool_remote) {
   }
   memory_ = TRY(MappedMemory::create(sizeof(Slot), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(),
                                      "cannot map the memory of a session"));
-  Slot& slot = *memory_.get_address<Slot>();
-  slot.is_pool_remote = is_pool_remote;
-  slot.thread_state = ThreadState::kAwake;
+  memory_.get_address<Slot>()->thread_state = ThreadState::kAwake;
   return file;
 }
 

@@ -3,6 +3,7 @@
 #include "common/os/file_descriptor.h"
 #include "common/os/mapped_memory.h"
 #include "common/thread/task_runner.h"
+#include "frontend/run/authorization/quota.h"
 #include "frontend/run/client/control_name.h"
 #include "frontend/run/server/process_session.h"
 
@@ -26,7 +27,7 @@ class Endpoint {
            FileDescriptor socket, uint64_t session_id);
 
   // Returns the file that the process must map. Fails with EUSERS beyond the user's quota.
-  Result<FileDescriptor> create_memory(bool is_pool_remote);
+  Result<FileDescriptor> create_memory();
 
   int get_socket() const { return socket_.get(); }
   const Token& get_token() const { return token_; }

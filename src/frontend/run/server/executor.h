@@ -15,15 +15,10 @@ class Executor {
 
   const Caller& get_caller() const { return caller_; }
 
-  // For every operation with a path but kOpen.
   Result<int64_t> run_path_call(RpcCall& call, InodeNumber directory) const;
-  Result<File> open_file(const RpcCall& call, InodeNumber directory, InodeNumber& parent) const;
-  // For kRead and kGetFileStatus.
-  Result<int64_t> run_file_call(RpcCall& call, File& file) const;
 
  private:
-  int64_t write_status(RpcCall& call, const Attributes& attributes) const;
-  // Falls back for a file that has a writable mapping.
+  Result<Attributes> load_status(const RpcCall& call, InodeNumber directory) const;
   Result<PathTarget> find_target(const RpcCall& call, InodeNumber directory,
                                  PathPurpose purpose) const;
 

@@ -29,7 +29,7 @@ Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, Inod
   for (int link_count = 0; link_count <= kMaxFollowedLinkCount; ++link_count) {
     if (!is_beneath_start(path)) break;
     const bool needs_directory = path.ends_with('/');
-    ResolvedPaths resolved = TRY(
+    const ResolvedPaths resolved = TRY(
         file_system.resolve_paths(caller, {directory, {&path, 1}, purpose, request.access_mask}));
     const PathStep& step = resolved.steps.back();
     const size_t name_offset = step.name.data() - path.data();
@@ -39,7 +39,7 @@ Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, Inod
     if (!S_ISLNK(attributes.mode) ||
         (is_last && request.follows_last_link == 0 && !needs_directory)) {
       if (!is_last || (needs_directory && !S_ISDIR(attributes.mode))) break;
-      return PathTarget{step.parent, attributes, resolved.has_access, std::move(resolved.file)};
+      return PathTarget{step.parent, attributes, resolved.has_access};
     }
     const Attributes& parent =
         resolved.steps.size() == 1 ? resolved.directory : *resolved.steps.end()[-2].attributes;
@@ -48,7 +48,9 @@ Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, Inod
       break;
     const std::string link_target = TRY(file_system.read_symlink(caller, attributes.inode));
     if (link_target.empty() || link_target.front() == '/') break;
-    path.replace(name_offset, step.name.size(), link_target);
+    // The names before the link may lead to another directory by now.
+    directory = step.parent;
+    path.replace(0, name_offset + step.name.size(), link_target);
   }
   return request_fallback();
 }

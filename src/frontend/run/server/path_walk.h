@@ -13,11 +13,10 @@ struct PathTarget {
   InodeNumber parent{};
   Attributes attributes;
   bool has_access = false;
-  std::optional<File> file;
 };
 
 // Adds relative symbolic links to FileSystem::resolve_paths(). Falls back if `call.path` leaves
-// `directory`, where the caller's mount or root may end.
+// `directory`, where the caller's mount or root may end, or if it leaves the directory of a link.
 Result<PathTarget> walk_path(FileSystem& file_system, const Caller& caller, InodeNumber directory,
                              const RpcCall& call, PathPurpose purpose);
 

@@ -26,7 +26,7 @@ Result<Caller> read_peer_identity(int socket) {
   return make_caller(peer.uid, peer.gid, std::move(groups));
 }
 
-// The task holds the last reference to an ended session, so its files are closed on the user's
+// The task holds the last reference to an ended session, so its socket is closed on the user's
 // threads.
 void post_task(std::shared_ptr<Endpoint> endpoint, std::function<void(Endpoint&)> task) {
   UserResources& user = endpoint->get_user();
@@ -104,7 +104,7 @@ Result<void> Server::add_session(FileDescriptor socket) {
   lock.unlock();
   auto endpoint = std::make_shared<Endpoint>(file_system_, kernel_, std::move(caller), user,
                                              std::move(socket), session_id);
-  const FileDescriptor memory = TRY(endpoint->create_memory(file_system_.is_remote()));
+  const FileDescriptor memory = TRY(endpoint->create_memory());
   lock.lock();
   TRY(arm_socket(*endpoint, EPOLL_CTL_ADD));
   endpoints_.emplace(session_id, endpoint);
@@ -173,8 +173,6 @@ CallCounts Server::get_call_counts() {
   }
   for (const auto& [uid, user] : users_) {
     counts.session_count += user.quotas.sessions.used;
-    counts.handle_count += user.quotas.handles.used;
-    counts.buffer_size += user.quotas.buffer_bytes.used;
   }
   return counts;
 }

@@ -3,55 +3,55 @@
 
 #include <climits>
 
-#include "common/os/extended_status.h"
 #include "frontend/run/preload/calls/handlers.h"
-#include "frontend/run/preload/descriptors.h"
 #include "frontend/run/preload/mounts/location.h"
 
 namespace poolfs::preload {
 namespace {
 
-Outcome get_status(int directory_fd, const char* path, struct stat& status, int flags,
-                   int& mount_id, timespec* birth_time = nullptr) {
-  if ((flags & ~(AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_EMPTY_PATH)) != 0) return std::nullopt;
-  if ((flags & AT_EMPTY_PATH) != 0 && is_emulated_descriptor(directory_fd) &&
-      read_path(path) == "") {
-    return emulate_fstat(directory_fd, &status, birth_time);
-  }
+constexpr int kStatFlags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_EMPTY_PATH;
+constexpr int kKernelLargeFile = 0100000;  // glibc defines O_LARGEFILE as 0.
+constexpr int kOpenFlags = O_NOFOLLOW | O_NONBLOCK | kKernelLargeFile | O_CLOEXEC | O_NOCTTY;
+
+// For a call whose success only the kernel can provide.
+Outcome emulate_miss(int directory_fd, const char* path, bool follows_link) {
   PathLocation location(directory_fd, path);
   return location.emulate_call([&](const Scope&) {
-    const bool follows_link = (flags & AT_SYMLINK_NOFOLLOW) == 0;
-    const int result =
-        location.get_client().get_status(location.get_path(), follows_link, status, birth_time);
-    if (result == 0) status.st_dev = location.get_mount().device;
-    mount_id = location.get_mount().id;
-    return result;
+    return location.get_client().check_absence(location.get_path(), follows_link);
   });
 }
 
 }  // namespace
 
-Outcome emulate_stat(int directory_fd, const char* path, struct stat* status, int flags) {
-  if (status == nullptr) return std::nullopt;
-  int mount_id = 0;
-  return get_status(directory_fd, path, *status, flags, mount_id);
+Outcome emulate_open(int directory_fd, const char* path, int flags) {
+  if ((flags & ~kOpenFlags) != O_RDONLY) return std::nullopt;
+  return emulate_miss(directory_fd, path, (flags & O_NOFOLLOW) == 0);
 }
 
-Outcome emulate_statx(int directory_fd, const char* path, int flags, unsigned mask,
-                      struct statx* status) {
-  if ((mask & ~(STATX_BASIC_STATS | STATX_BTIME)) != 0) return std::nullopt;
-  struct stat basic {};
-  int mount_id = -1;
-  timespec birth_time{};
-  const Outcome outcome = get_status(directory_fd, path, basic, flags, mount_id, &birth_time);
-  if (outcome != 0) return outcome;
-  if (const Scope scope; !run::is_buffer_writable(std::as_writable_bytes(std::span(status, 1)))) {
+Outcome emulate_fopen(const char* path, const char* mode) {
+  const std::string_view text = mode;
+  const bool is_read_mode =
+      text.starts_with('r') && text.find_first_not_of("ebt", 1) == std::string_view::npos;
+  return is_read_mode && emulate_miss(AT_FDCWD, path, true) ? Outcome(0) : std::nullopt;
+}
+
+Outcome emulate_stat(int directory_fd, const char* path, struct stat* status, int flags) {
+  if (status == nullptr || (flags & ~kStatFlags) != 0) return std::nullopt;
+  PathLocation location(directory_fd, path);
+  return location.emulate_call([&](const Scope&) {
+    const bool follows_link = (flags & AT_SYMLINK_NOFOLLOW) == 0;
+    const int result = location.get_client().get_status(location.get_path(), follows_link, *status);
+    if (result == 0) status->st_dev = location.get_mount().device;
+    return result;
+  });
+}
+
+// The fields and attributes of a result depend on the kernel's version.
+Outcome emulate_statx(int directory_fd, const char* path, int flags, unsigned mask) {
+  if ((mask & ~(STATX_BASIC_STATS | STATX_BTIME)) != 0 || (flags & ~kStatFlags) != 0) {
     return std::nullopt;
   }
-  *status = make_extended_status(basic, (mask & STATX_BTIME) != 0 ? birth_time : timespec{});
-  status->stx_mask |= mount_id >= 0 ? STATX_MNT_ID : 0;
-  status->stx_mnt_id = std::max(mount_id, 0);
-  return 0;
+  return emulate_miss(directory_fd, path, (flags & AT_SYMLINK_NOFOLLOW) == 0);
 }
 
 // AT_EACCESS makes no difference, since the real and effective IDs of a served process are equal.
@@ -72,14 +72,6 @@ Outcome emulate_readlink(int directory_fd, const char* path, char* buffer, size_
   return location.emulate_call([&](const Scope&) {
     return location.get_client().read_link(location.get_path(), {buffer, size});
   });
-}
-
-// /proc shows the new name only for a descriptor that the kernel had before the rename.
-Outcome inspect_rename(int source_fd, const char* source) {
-  if (has_emulated_descriptors() && PathLocation(source_fd, source).is_candidate()) {
-    prepare_pass_through("*", {});
-  }
-  return std::nullopt;
 }
 
 }  // namespace poolfs::preload

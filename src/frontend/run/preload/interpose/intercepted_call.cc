@@ -81,9 +81,11 @@ extern "C" [[gnu::used]] uintptr_t dispatch_call(Frame& frame, size_t index) {
     return 0;
   }
   if (is_inside_library) return call.next_function;
-  Outcome outcome = emulate_call(index, call);
-  if (!outcome) outcome = prepare_pass_through(kFunctions[index].argument_kinds, frame.arguments);
-  if (!outcome) return call.next_function;
+  const Outcome outcome = emulate_call(index, call);
+  if (!outcome) {
+    prepare_pass_through(kFunctions[index].argument_kinds, frame.arguments);
+    return call.next_function;
+  }
   frame.rax = *outcome;
   return 0;
 }

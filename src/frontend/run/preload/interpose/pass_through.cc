@@ -6,16 +6,11 @@
 #include <csignal>
 
 #include "frontend/run/preload/calls/handlers.h"
-#include "frontend/run/preload/descriptors.h"
 #include "frontend/run/preload/mounts/location.h"
 #include "frontend/run/preload/text.h"
 
 namespace poolfs::preload {
 namespace {
-
-void reopen_all_through_mount() {
-  if (has_emulated_descriptors()) reopen_range_through_mount(Scope());
-}
 
 // For the program, a private descriptor is not open.
 void hide_private_descriptor(int fd) {
@@ -24,26 +19,15 @@ void hide_private_descriptor(int fd) {
   detach_process();
 }
 
-void prepare_descriptor_argument(int fd) {
-  if (is_emulated_descriptor(fd)) reopen_through_mount(Scope(), fd);
-  hide_private_descriptor(fd);
-}
-
-int get_reopen_error(int fd) {
-  if (!is_emulated_descriptor(fd)) return 0;
-  const Scope scope;
-  const EmulatedFile* file = find_emulated_file(scope, fd);
-  return file == nullptr ? 0 : file->error;
-}
-
-// Covers /proc/self/fd, /dev/fd, and a path that is relative to either. Detaching also removes the
+// Covers /proc/self/fd, /dev/fd, and a path that is relative to either. Detaching removes the
 // private descriptors from their listings.
 void prepare_path_argument(const char* path) {
   if (!is_attached()) return;
   for (std::string_view text = read_path(path).value_or(""); !text.empty();) {
     const std::string_view name = take_name(text);
-    if (text.empty() && (name == "fd" || name == "fdinfo")) return detach_process();
-    prepare_descriptor_argument(parse_integer<int>(name));
+    const bool is_last = text.find_first_not_of("./") == std::string_view::npos;
+    if (is_last && (name == "fd" || name == "fdinfo")) return detach_process();
+    hide_private_descriptor(parse_integer<int>(name));
   }
 }
 
@@ -62,16 +46,12 @@ bool changes_process_state(long number) {
 
 }  // namespace
 
-Outcome prepare_pass_through(const char* kinds, const Arguments& arguments) {
+void prepare_pass_through(const char* kinds, const Arguments& arguments) {
   for (size_t index = 0; kinds[index] != '\0'; ++index) {
     const Argument argument = arguments[index];
     switch (kinds[index]) {
       case 'd':  // A descriptor.
-        prepare_descriptor_argument(argument);
-        break;
-      case 'f':  // A descriptor whose file the call uses. The call returns -1 on failure.
-        prepare_descriptor_argument(argument);
-        if (const int error = get_reopen_error(argument); error != 0) return make_outcome(-error);
+        hide_private_descriptor(argument);
         break;
       case 'p':  // A path.
         prepare_path_argument(argument);
@@ -84,13 +64,6 @@ Outcome prepare_pass_through(const char* kinds, const Arguments& arguments) {
           prepare_pass_through("m", {&buffer->__saved_mask});
         }
         break;
-      case '*':  // The call can use any descriptor.
-        reopen_all_through_mount();
-        break;
-      case 'L':  // The call sets an fcntl lock.
-        has_used_record_locks = true;
-        reopen_all_through_mount();
-        break;
       case '!':  // The library cannot follow the effect of the call.
         disable_serving();
         break;
@@ -98,7 +71,6 @@ Outcome prepare_pass_through(const char* kinds, const Arguments& arguments) {
         break;
     }
   }
-  return std::nullopt;
 }
 
 Outcome inspect_system_call(const Arguments& arguments) {
@@ -106,7 +78,6 @@ Outcome inspect_system_call(const Arguments& arguments) {
   if (number == SYS_futex || number == SYS_gettid || number == SYS_getrandom) return std::nullopt;
   if (number == SYS_prctl) return inspect_prctl(arguments[1]);
   if (changes_process_state(number)) disable_serving();
-  reopen_all_through_mount();
   hide_private_descriptor(arguments[1]);
   if (number == SYS_dup2 || number == SYS_dup3) hide_private_descriptor(arguments[2]);
   return std::nullopt;

@@ -5,8 +5,8 @@
 
 #include <cstring>
 
+#include "frontend/mount_api/node_id.h"
 #include "frontend/run/preload/confinement.h"
-#include "frontend/run/preload/descriptors.h"
 #include "frontend/run/preload/mounts/mount_filter.h"
 
 namespace poolfs::preload {
@@ -71,8 +71,10 @@ PathLocation::PathLocation(int directory_fd, const char* path) : directory_fd_(d
   if (text.empty()) return;
   if (text[0] == '/') {
     if (may_be_below_mount(text) && may_identify_nodes()) text_ = text;
-  } else if (!is_emulated_descriptor(directory_fd) && may_identify_nodes()) {
-    if (const std::optional<NodeIdentity> start = identify_node(directory_fd)) {
+  } else if (may_identify_nodes()) {
+    // The kernel caches a sealed directory, whereas connecting can need the pool.
+    if (const std::optional<NodeIdentity> start = identify_node(directory_fd);
+        start && !fuse::is_sealed_id(start->node_id)) {
       start_ = *start;
       text_ = text;
     }
@@ -93,19 +95,6 @@ bool PathLocation::find_start(const Scope& /*scope*/) {
   }
   mount_ = find_mount(start_.mount_id);
   return mount_ != nullptr;
-}
-
-// Unlike open(), open_tree() needs no lookup of "." and so no request. A dup() is faster still.
-int PathLocation::open_start(int flags) const {
-  if (*start_path_ == '\0' && directory_fd_ >= 0) {
-    const long status_flags = call_kernel(SYS_fcntl, directory_fd_, F_GETFL);
-    if (status_flags >= 0 && (status_flags & O_PATH) != 0) {
-      return call_kernel(SYS_fcntl, directory_fd_,
-                         (flags & O_CLOEXEC) != 0 ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
-    }
-  }
-  return call_kernel(SYS_open_tree, directory_fd_, start_path_,
-                     AT_EMPTY_PATH | (flags & O_CLOEXEC));
 }
 
 bool PathLocation::is_table_usable() {

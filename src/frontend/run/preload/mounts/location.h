@@ -33,8 +33,6 @@ class PathLocation {
   const Mount& get_mount() const { return *mount_; }
   run::Client& get_client() const { return *mount_->client; }
   run::Path get_path() const { return {start_.node_id, relative_text_}; }
-  // Returns the lowest free descriptor, open with O_PATH and O_CLOEXEC as in `flags`, or -errno.
-  int open_start(int flags) const;
 
   // Calls `operation(scope)` in a Scope, if the path is served. It returns as run::Client.
   template <typename Operation>

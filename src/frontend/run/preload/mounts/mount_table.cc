@@ -38,8 +38,7 @@ class FixedVector {
   alignas(Element) char bytes_[sizeof(Element) * kCapacity]{};
 };
 
-// Descriptors of kMountInfoPath. The second only reserves a number for close_mount_watches().
-constinit std::array<int, 2> watch_fds = {-1, -1};
+constinit int watch_fd = -1;  // Of kMountInfoPath.
 constinit FixedVector<Mount, kMaxMountCount> mounts;
 constinit FixedVector<MountConnection, kMaxConnectionCount> connections;
 constinit bool is_outdated = false;
@@ -83,26 +82,29 @@ void update_mount(MountInfo information) {
   mount.mount_point[mount.mount_point_length] = '\0';
 }
 
-bool open_mount_watches() {
+bool open_mount_watch() {
   const int fd = call_kernel(SYS_open, kMountInfoPath, O_RDONLY | O_CLOEXEC);
-  for (int& watch_fd : watch_fds) {
-    watch_fd = call_kernel(SYS_fcntl, fd, F_DUPFD_CLOEXEC, kFirstPrivateFd);
-  }
+  watch_fd = call_kernel(SYS_fcntl, fd, F_DUPFD_CLOEXEC, kFirstPrivateFd);
   call_kernel(SYS_close, fd);
-  return watch_fds.back() >= 0;
+  return watch_fd >= 0;
+}
+
+void close_mount_watch() {
+  is_outdated = true;
+  call_kernel(SYS_close, std::exchange(watch_fd, -1));
 }
 
 }  // namespace
 
 bool load_mount_table(const Scope& /*scope*/) {
-  close_mount_watches();
+  close_mount_watch();
   is_outdated = false;
   for (Mount& mount : mounts.get_elements()) mount.is_servable = mount.is_connected = false;
-  if (!open_mount_watches()) return false;
+  if (!open_mount_watch()) return false;
   // A collision only leaves a mount to the kernel.
   static constinit std::bitset<16384> parent_ids;
   parent_ids.reset();
-  const bool is_complete = visit_lines(watch_fds[0], [](std::string_view line) {
+  const bool is_complete = visit_lines(watch_fd, [](std::string_view line) {
     const MountInfo information(line);
     parent_ids[information.parent_id % parent_ids.size()] = true;
     if (information.is_poolfs) update_mount(information);
@@ -114,20 +116,15 @@ bool load_mount_table(const Scope& /*scope*/) {
 }
 
 void close_mount_table() {
-  close_mount_watches();
+  close_mount_watch();
   for (MountConnection& connection : connections.get_elements()) connection.client.disconnect();
   connections.clear_elements();
   mounts.clear_elements();
 }
 
-void close_mount_watches() {
-  is_outdated = true;
-  for (int& watch_fd : watch_fds) call_kernel(SYS_close, std::exchange(watch_fd, -1));
-}
-
 bool is_mount_table_current() {
   // poll() reports a change only once.
-  pollfd request{.fd = watch_fds[0], .events = POLLPRI, .revents = 0};
+  pollfd request{.fd = watch_fd, .events = POLLPRI, .revents = 0};
   if (call_kernel(SYS_poll, &request, 1, 0) != 0) is_outdated = true;
   return !is_outdated;
 }
@@ -161,7 +158,7 @@ bool connect_mount(const Scope& /*scope*/, Mount& mount, int root_fd) {
   if (connections.get_free_count() == 0) return true;
   MountConnection& connection = connections.add_element();
   connection.device = mount.device;
-  if (connection.client.connect(root_fd, kFirstPrivateFd) >= 0) {
+  if (connection.client.connect(root_fd, kFirstPrivateFd, get_call_timeout_ms()) >= 0) {
     mount.client = &connection.client;
     mount.is_servable = mount.is_connected = true;
   } else {
@@ -172,7 +169,7 @@ bool connect_mount(const Scope& /*scope*/, Mount& mount, int root_fd) {
 }
 
 bool is_private_descriptor(int fd) {
-  return std::ranges::count(watch_fds, fd) > 0 ||
+  return fd == watch_fd ||
          std::ranges::any_of(connections.get_elements(), [&](const MountConnection& connection) {
            return connection.client.get_descriptor() == fd;
          });

@@ -31,8 +31,6 @@ struct Mount {
 bool load_mount_table(const Scope& scope);
 // Also disconnects.
 void close_mount_table();
-// Frees two descriptors, and outdates the table.
-void close_mount_watches();
 // False once anything in the mount namespace has changed. Takes one system call.
 bool is_mount_table_current();
 
