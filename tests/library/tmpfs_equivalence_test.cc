@@ -195,7 +195,7 @@ POOLFS_INSTANTIATE_MOUNT_TEST(MountEquivalenceTest);
 
 TEST_P(MountEquivalenceTest, MatchesTmpfs) {
   // Few of these calls are the lookups that `poolfs run` serves.
-  check_equivalence(Workload::kSystemCalls, set_explicit_times, is_preloaded() ? 24 : 12);
+  check_equivalence(Workload::kSystemCalls, set_explicit_times, is_preloaded() ? 48 : 12);
 }
 
 TEST_P(MountEquivalenceTest, MatchesTmpfsWithBaseImage) {
@@ -203,7 +203,7 @@ TEST_P(MountEquivalenceTest, MatchesTmpfsWithBaseImage) {
 }
 
 TEST_P(MountEquivalenceTest, MatchesTmpfsOnSharedFiles) {
-  check_equivalence(Workload::kSharedFiles, populate_base, 30);
+  check_equivalence(Workload::kSharedFiles, populate_base, is_preloaded() ? 56 : 30);
 }
 
 // `poolfs run` serves no sanitized program.

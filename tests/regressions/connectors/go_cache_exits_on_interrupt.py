@@ -15,12 +15,12 @@ SOURCE = """package main
 import ("os"; "os/signal"; "time")
 
 func main() {
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, os.Interrupt)
-	os.WriteFile(os.Args[1]+".started", nil, 0o644)
-	<-signals
-	time.Sleep(time.Second)
-	os.WriteFile(os.Args[1]+".finished", nil, 0o644)
+    signals := make(chan os.Signal, 1)
+    signal.Notify(signals, os.Interrupt)
+    os.WriteFile(os.Args[1]+".started", nil, 0o644)
+    <-signals
+    time.Sleep(time.Second)
+    os.WriteFile(os.Args[1]+".finished", nil, 0o644)
 }
 """
 
