@@ -94,14 +94,14 @@ struct DirectoryLabel {
 static_assert(sizeof(DirectoryLabel) == 8 && offsetof(DirectoryLabel, is_independent) == 7);
 
 // The InodeRecord::device of a regular file or a symbolic link.
-struct FileState {
+struct InodeFileState {
   uint8_t has_reserved_overwrites = 0;
   // See fs/eviction/tree_usage.h for the next two.
   uint8_t is_shared_by_trees = 0;
   uint16_t extra_tree_link_count = 0;
   uint32_t eviction_mark = 0;  // See fs/eviction/eviction_mark.h. 0 is none.
 };
-static_assert(sizeof(FileState) == 8 && offsetof(FileState, eviction_mark) == 4);
+static_assert(sizeof(InodeFileState) == 8 && offsetof(InodeFileState, eviction_mark) == 4);
 
 // Followed by the root of the extent tree. Bytes of a block that lie beyond `size` are undefined.
 struct InodeRecord {
@@ -120,7 +120,7 @@ struct InodeRecord {
   uint32_t block_count = 0;
   uint32_t checksum = 0;
   InodeNumber parent{};  // Of a directory. Of a regular file, Attributes::publish_directory.
-  // Of a device. Of a directory, its DirectoryLabel. If can_be_evicted(), its FileState.
+  // Of a device. Of a directory, its DirectoryLabel. If can_be_evicted(), its InodeFileState.
   uint64_t device = 0;
   Origin origin{};  // Stored only if it is known, so that an older record never grows (R8).
 
@@ -138,22 +138,22 @@ struct InodeRecord {
   }
   void set_label(const DirectoryLabel& label) { device = std::bit_cast<uint64_t>(label); }
   bool can_be_evicted() const { return S_ISREG(mode) || S_ISLNK(mode); }
-  FileState get_file_state() const {
-    return can_be_evicted() ? std::bit_cast<FileState>(device) : FileState{};
+  InodeFileState get_file_state() const {
+    return can_be_evicted() ? std::bit_cast<InodeFileState>(device) : InodeFileState{};
   }
   template <typename Value>
-  void set_file_state(Value FileState::*field, std::type_identity_t<Value> value) {
-    FileState state = get_file_state();
+  void set_file_state(Value InodeFileState::*field, std::type_identity_t<Value> value) {
+    InodeFileState state = get_file_state();
     state.*field = value;
     if (can_be_evicted()) device = std::bit_cast<uint64_t>(state);
   }
   uint32_t get_eviction_mark() const { return get_file_state().eviction_mark; }
-  void set_eviction_mark(uint32_t mark) { set_file_state(&FileState::eviction_mark, mark); }
+  void set_eviction_mark(uint32_t mark) { set_file_state(&InodeFileState::eviction_mark, mark); }
   bool is_independent() const { return get_label().is_independent != 0; }
   // True once fallocate has covered a written block, whose overwrite then needs the spare blocks.
   bool has_reserved_overwrites() const { return get_file_state().has_reserved_overwrites != 0; }
   void set_reserved_overwrites(bool is_set) {
-    set_file_state(&FileState::has_reserved_overwrites, is_set ? 1 : 0);
+    set_file_state(&InodeFileState::has_reserved_overwrites, is_set ? 1 : 0);
   }
   bool has_flag(InodeFlag flag) const { return (flags & flag) != 0; }
   void set_flag(InodeFlag flag, bool is_set = true) {
