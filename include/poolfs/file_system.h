@@ -148,6 +148,11 @@ struct Listing {
   uint32_t parent_serial_number = 0;  // `serial_number` if the parent has been freed.
 };
 
+struct LinkedInode {
+  InodeNumber inode{};
+  uint32_t name_count = 0;  // The link count, or 1 for a directory.
+};
+
 // What the caller of FileSystem::resolve_paths() will do with the last name of each path.
 enum class PathPurpose : uint8_t {
   kLookUp,
@@ -317,6 +322,13 @@ class FileSystem {
   Result<DirectorySnapshot> take_directory_snapshot(const Caller& caller, InodeNumber directory);
   // Copies all entries of a snapshot.
   Result<Listing> list_directory(const Caller& caller, InodeNumber directory);
+  // Returns every unsealed inode that has a name throughout the call, wherever it moves, and some
+  // that have one only for a part of it. Reads the whole table. Only for the superuser.
+  Result<std::vector<LinkedInode>> list_inodes(const Caller& caller);
+  // Returns the inode that `name` in `directory` had when mkfs wrote the base image, or 0. Only for
+  // the superuser.
+  Result<InodeNumber> find_base_entry(const Caller& caller, InodeNumber directory,
+                                      std::string_view name);
   // Returns a value that changes whenever any directory is renamed.
   Result<uint64_t> get_directory_rename_version(const Caller& caller);
   // That and get_attributes(), in the round trips of the latter.

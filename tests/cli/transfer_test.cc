@@ -1,77 +1,19 @@
 #include <gmock/gmock.h>
 #include <sys/sysmacros.h>
 
+#include <fstream>
+#include <future>
 #include <thread>
 
-#include "pool/pool.h"
+#include "cli/transfer_fixture.h"
 #include "poolfs/restorer.h"
-#include "support/result_assertions.h"
-#include "support/test_cluster.h"
-#include "support/test_pool.h"
+#include "support/paths.h"
 
 namespace poolfs::test {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-
-constexpr size_t kMebibyte = size_t{1} << 20;
-
-// Returns everything that an import restores, for `path` and each name below it.
-std::string describe_tree(const TestHost& host, const std::string& path = ".") {
-  Attributes file = REQUIRE(host.get_attributes(path));
-  // Reading a symbolic link is an access and a use.
-  if (S_ISLNK(file.mode)) file.access_time = file.last_use_time = 0;
-  std::string text = fmt::format(
-      "{} {:o} {}:{} links={} device={} times={},{},{} flags={},{},{},{},{}\n", path, file.mode,
-      file.uid, file.gid, file.link_count, file.device, file.access_time, file.modify_time,
-      file.last_use_time, file.is_pinned, file.is_immutable, file.is_independent,
-      file.cache_tree != 0, file.publish_directory != InodeNumber{});
-  for (const std::string& name : REQUIRE(host->list_extended_attributes({}, file.inode))) {
-    text +=
-        fmt::format("{}={}\n", name, REQUIRE(host->get_extended_attribute({}, file.inode, name)));
-  }
-  if (!S_ISDIR(file.mode))
-    text += fmt::format("{} {} {}\n", file.origin.birth_time, file.origin.uid, file.origin.host_id);
-  if (S_ISLNK(file.mode)) text += REQUIRE(host.read_symlink(path)) + '\n';
-  if (S_ISREG(file.mode)) {
-    File handle = REQUIRE(host.open(path, O_RDONLY | O_NOATIME));
-    text += fmt::format("{}\n", std::hash<std::string>()(REQUIRE(read_to_end(handle))));
-  }
-  if (!S_ISDIR(file.mode)) return text;
-  for (const CacheTreeStatus& tree : REQUIRE(host->get_cache_trees({}))) {
-    if (tree.root == file.inode) text += fmt::format("tree {} {}\n", tree.label, tree.max_size);
-  }
-  for (const std::string& name : REQUIRE(host.list_names(path))) {
-    text += describe_tree(host, fmt::format("{}/{}", path, name));
-  }
-  return text;
-}
-
-class TransferTest : public testing::TestWithParam<Backend> {
- protected:
-  // In `script`, $1 is poolfs, $2 the pool and $3 the stream's file.
-  ProcessResult run_script(const std::string& script, const TestPool& pool) const {
-    return run_shell(script, {get_poolfs_binary(), pool.open()->get_location(), stream_path_});
-  }
-
-  void export_stream(const TestPool& pool, const std::string& options = "") const {
-    const ProcessResult result = run_script(R"("$1" export "$2" > "$3" )" + options, pool);
-    ASSERT_EQ(result.exit_status, 0) << result.standard_error;
-  }
-
-  // Returns the error output of a failure, or "success".
-  std::string import_stream(const TestPool& pool) const {
-    const ProcessResult result = run_script(R"("$1" import "$2" < "$3")", pool);
-    return result.exit_status == 0 ? "success" : result.standard_error;
-  }
-
-  TemporaryDirectory directory_;
-  std::filesystem::path stream_path_ = directory_.get_path() / "pool.tar";
-  TestPool source_{GetParam(), {}};
-  TestPool target_{GetParam(), {.size = 64 * kMebibyte}};
-  TestHost host_ = source_.join_mapped_host();
-};
 
 TEST_P(TransferTest, RestoresFilesAndCacheTreesAndCanBeRepeated) {
   const std::string binary_name = "e\xcc\x81\xff\n" + std::string(200, 'x');
@@ -237,6 +179,119 @@ TEST_P(TransferTest, ExportsSealedFilesOnlyOnRequest) {
   export_stream(source, "--include-sealed");
   ASSERT_EQ(import_stream(target_), "success");
   EXPECT_EQ(REQUIRE(target.read_file("sealed/file")), "sealed");
+}
+
+TEST_P(TransferTest, ReplacedLinksAndNodesAreNeverMissing) {
+  constexpr size_t kGroupCount = 200;
+  const TestHost target = target_.join_mapped_host();
+  for (size_t index = 0; index < kGroupCount; ++index) {
+    const std::string name = std::to_string(index);
+    REQUIRE(host_.write_file(name + "a", "new"));
+    REQUIRE(host_.link(name + "a", name + "b"));
+    REQUIRE(host_.make_symlink(name + "c", "new"));
+    REQUIRE(host_.make_node(name + "d", S_IFBLK | 0600, makedev(7, index)));
+    REQUIRE(host_.link(name + "d", name + "e"));
+    for (const char suffix : std::string("abcde")) REQUIRE(target.write_file(name + suffix, "old"));
+  }
+  export_stream(source_);
+  auto import = std::async(std::launch::async, [&] { return import_stream(target_); });
+  while (import.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    ASSERT_EQ(REQUIRE(target.list_names(".")).size(), 5 * kGroupCount);
+  }
+  ASSERT_EQ(import.get(), "success");
+  EXPECT_EQ(describe_tree(target), describe_tree(host_));
+  target_.check_exactly();
+}
+
+TEST_P(TransferTest, KeepsADirectoryWithOtherFilesAndImportsTheRest) {
+  const TestHost target = target_.join_mapped_host();
+  REQUIRE(target.make_directory("name"));
+  REQUIRE(target.write_file("name/saved", "saved"));
+  REQUIRE(host_.write_file("name", "file"));
+  REQUIRE(host_.write_file("other", "other"));
+  export_stream(source_);
+  EXPECT_THAT(import_stream(target_), HasSubstr("omitted ./name: this pool has a directory"));
+  EXPECT_EQ(REQUIRE(target.read_file("name/saved")), "saved");
+  EXPECT_EQ(REQUIRE(target.read_file("other")), "other");
+}
+
+TEST_P(TransferTest, RefusesToMergeATreeIntoAnEnclosingOne) {
+  const TestHost target = target_.join_mapped_host();
+  REQUIRE(target.create_cache_tree("outer"));
+  REQUIRE(target.make_directory("outer/inner"));
+  REQUIRE(host_.make_directory("outer"));
+  REQUIRE(host_.create_cache_tree("outer/inner"));
+  export_stream(source_);
+  EXPECT_THAT(import_stream(target_), HasSubstr("part of an enclosing tree"));
+}
+
+TEST_P(TransferTest, DropsAnOversizedEntryOnlyIfThePoolIsTooSmall) {
+  REQUIRE(host_.create_cache_tree("cache"));
+  REQUIRE(host_.write_file("cache/entry", generate_content(1, 70 * kMebibyte)));
+  REQUIRE(host_.create_cache_tree("cache", {.max_size = 100 * kMebibyte}));
+  export_stream(source_);
+  const ProcessResult result = run_script(R"("$1" import "$2" < "$3")", target_);
+  EXPECT_EQ(result.exit_status, 0) << result.standard_error;
+  EXPECT_THAT(result.standard_output, HasSubstr("dropped 1 of them"));
+  const TestPool equal_pool(GetParam(), {});
+  ASSERT_EQ(import_stream(equal_pool), "success");
+  EXPECT_EQ(describe_tree(equal_pool.join_mapped_host()), describe_tree(host_));
+}
+
+TEST_P(TransferTest, DamagedBlockOmitsOnlyItsFile) {
+  const std::string content = generate_content(1, 2 * kBlockSize);
+  REQUIRE(host_.write_file("damaged", content));
+  for (int index = 0; index < 200; ++index) REQUIRE(host_.write_file(std::to_string(index), "x"));
+  const std::string pool_path = source_.open_mapped()->get_location();
+  const size_t offset = read_file(pool_path).find(content.substr(0, kBlockSize));
+  ASSERT_NE(offset, std::string::npos);
+  std::fstream(pool_path, std::ios::in | std::ios::out | std::ios::binary)
+      .seekp(static_cast<std::streamoff>(offset))
+      .put(static_cast<char>(content[0] ^ 1));
+  const ProcessResult result = run_script(R"("$1" export "$2" > "$3")", source_);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("omitted ./damaged"));
+  ASSERT_EQ(import_stream(target_), "success");
+  EXPECT_EQ(REQUIRE(target_.join_mapped_host().list_names(".")).size(), 200);
+}
+
+TEST_P(TransferTest, FileThatDoesNotFitIntoTmpdirOmitsOnlyItself) {
+  REQUIRE(host_.write_file("small", "content"));
+  REQUIRE(host_.write_file("sparse", ""));
+  REQUIRE(host_.set_attributes("sparse", {.size = 17 * kMebibyte}));
+  const ProcessResult result = run_script(R"(TMPDIR=$3.missing "$1" export "$2" > "$3")", source_);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("omitted ./sparse: cannot buffer"));
+  ASSERT_EQ(import_stream(target_), "success");
+  EXPECT_THAT(REQUIRE(target_.join_mapped_host().list_names(".")), ElementsAre("small"));
+}
+
+// tests/format/make-export has the commands that made the files.
+TEST_P(TransferTest, ImportsTheExportOfAnEarlierRelease) {
+  run_shell_checked(R"(gunzip < "$1" > "$2")",
+                    {get_source_directory() / "tests/format/export-1.1.0.tar.gz", stream_path_});
+  ASSERT_EQ(import_stream(target_), "success");
+  const TestHost copy = target_.join_mapped_host();
+  EXPECT_EQ(list_paths(copy).size(), 12);
+  const Attributes file = REQUIRE(copy.get_attributes("directory/file"));
+  EXPECT_THAT(std::tie(file.mode, file.uid, file.gid, file.modify_time),
+              testing::FieldsAre(S_IFREG | 04750, 12, 34, 1'000'000'000'500'000'000));
+  EXPECT_EQ(REQUIRE(copy->get_extended_attribute({}, file.inode, "user.key")), "value");
+  EXPECT_EQ(REQUIRE(copy.find_inode("link")), file.inode);
+  EXPECT_EQ(REQUIRE(copy.read_file("link")), "content\n");
+  EXPECT_EQ(REQUIRE(copy.read_symlink("symlink")), "directory/file");
+  EXPECT_TRUE(S_ISFIFO(REQUIRE(copy.get_attributes("fifo")).mode));
+  EXPECT_EQ(REQUIRE(copy.get_attributes("device")).device, makedev(1, 3));
+  EXPECT_EQ(REQUIRE(copy.find_inode("device-link")), REQUIRE(copy.find_inode("device")));
+  EXPECT_TRUE(REQUIRE(copy.read_file("sparse")) == std::string(17 * kMebibyte, '\0') + "end\n");
+  EXPECT_EQ(REQUIRE(copy.read_file("outer/inner/entry")), "entry\n");
+  EXPECT_TRUE(REQUIRE(copy.get_attributes("outer/inner")).is_independent);
+  EXPECT_TRUE(REQUIRE(copy.get_attributes("directory")).is_pinned);
+  EXPECT_THAT(
+      REQUIRE(copy->get_cache_trees({})),
+      testing::UnorderedElementsAre(testing::Field(&CacheTreeStatus::max_size, 0),
+                                    testing::Field(&CacheTreeStatus::max_size, 8 * kMebibyte)));
+  target_.check_exactly();
 }
 
 INSTANTIATE_TEST_SUITE_P(, TransferTest, testing::Values(Backend::kMapped, Backend::kTcp),

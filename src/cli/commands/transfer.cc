@@ -16,6 +16,11 @@ struct ExportArguments {
   bool includes_sealed = false;
 };
 
+int report_omissions(const std::vector<std::string>& omissions) {
+  for (const std::string& text : omissions) fmt::print(stderr, "poolfs: omitted {}\n", text);
+  return omissions.empty() ? kExitSuccess : kExitFailure;
+}
+
 Result<int> run_export(const ExportArguments& arguments) {
   if (isatty(STDOUT_FILENO) != 0 || errno == EBADF) {
     return make_error(EINVAL, "standard output must be a file or a pipe, such as `> pool.tar`");
@@ -36,10 +41,7 @@ Result<int> run_export(const ExportArguments& arguments) {
     fmt::print(stderr, "omitted {} sealed subtrees or files; --include-sealed exports them\n",
                report.sealed_count);
   }
-  for (const std::string& path : report.unstable_paths) {
-    fmt::print(stderr, "poolfs: omitted {}, which changed during every attempt to read it\n", path);
-  }
-  return report.unstable_paths.empty() ? kExitSuccess : kExitFailure;
+  return report_omissions(report.omissions);
 }
 
 Result<int> run_import(const PoolArguments& arguments) {
@@ -52,10 +54,13 @@ Result<int> run_import(const PoolArguments& arguments) {
   const ImportReport report = TRY(import_pool(*file_system, *restorer, STDIN_FILENO));
   fmt::print("imported {} entries with {}\n", report.entry_count, format_size(report.byte_count));
   if (report.oversized_count != 0) {
-    fmt::print("dropped {} of them: cache entries that are too large for their tree\n",
+    fmt::print("dropped {} of them: cache entries for which the pool has no room\n",
                report.oversized_count);
   }
-  return kExitSuccess;
+  for (const std::string& path : report.displaced_paths) {
+    fmt::print("moved a base directory to {}, since it holds a link to a sealed file\n", path);
+  }
+  return report_omissions(report.omissions);
 }
 
 void define_export(CLI::App& program) {

@@ -36,7 +36,8 @@ struct ArchiveEntry {
   Attributes attributes{};
   bool is_published = false;  // Attributes::publish_directory is the parent of `path`.
   bool is_tree_root = false;
-  uint64_t max_size = 0;  // This and `label` are those of the cache tree, for its root.
+  bool replaces_base_entry = false;  // A directory whose path has another inode in the base image.
+  uint64_t max_size = 0;             // This and `label` are those of the cache tree, for its root.
   std::string label{};
   std::string symlink_target{};
   std::string extended_attributes{};  // From encode_extended_attributes().

@@ -16,6 +16,8 @@ namespace {
 constexpr int kStreamBlockSize = 64 << 10;
 constexpr const char* kChecksumKey = "poolfs.checksum";
 constexpr const char* kLabelKey = "poolfs.label";
+// A hint outside the checksum, which a reader may ignore.
+constexpr const char* kReplacesBaseKey = "poolfs.replaces_base";
 // One record holds them all, since the key of a pax record cannot hold every name.
 constexpr const char* kExtendedAttributesKey = "poolfs.xattrs";
 
@@ -65,6 +67,16 @@ tl::unexpected<Error> make_read_error(archive* handle) {
                     cause != nullptr ? cause : "it ends before its trailer");
 }
 
+// One call of archive_write_data() writes at most INT_MAX bytes.
+bool write_content(archive* handle, std::span<const std::byte> content) {
+  while (!content.empty()) {
+    const ssize_t size = archive_write_data(handle, content.data(), content.size());
+    if (size <= 0) return false;
+    content = content.subspan(static_cast<size_t>(size));
+  }
+  return true;
+}
+
 void set_header_time(archive_entry* header, Timestamp time, const auto& set_time) {
   const int64_t remainder = time % kNanosecondsPerSecond;
   const int64_t borrow = remainder < 0 ? 1 : 0;
@@ -96,6 +108,7 @@ Header encode_header(const ArchiveEntry& entry, uint64_t checksum) {
   };
   add_attribute(kChecksumKey, std::to_string(checksum));
   if (!entry.label.empty()) add_attribute(kLabelKey, entry.label);
+  if (entry.replaces_base_entry) add_attribute(kReplacesBaseKey, "1");
   if (!entry.extended_attributes.empty())
     add_attribute(kExtendedAttributesKey, entry.extended_attributes);
   visit_extra_fields(entry, [&](const char* key, auto value) {
@@ -119,6 +132,7 @@ ExtendedAttributes get_extended_attributes(archive_entry* header) {
 ArchiveEntry decode_header(archive_entry* header, ExtendedAttributes& values) {
   const auto copy_text = [](const char* text) { return std::string(text != nullptr ? text : ""); };
   ArchiveEntry entry{.path = copy_text(archive_entry_pathname(header)),
+                     .replaces_base_entry = values.contains(kReplacesBaseKey),
                      .label = values[kLabelKey],
                      .symlink_target = copy_text(archive_entry_symlink(header)),
                      .extended_attributes = values[kExtendedAttributesKey],
@@ -168,10 +182,8 @@ Result<void> ArchiveWriter::write_entry(const ArchiveEntry& entry) {
   } else {
     link_target_ = entry.path;
   }
-  const std::span content = entry.content.get_bytes();
   if (!is_success(archive_write_header(handle, header.get())) ||
-      (!content.empty() &&
-       archive_write_data(handle, content.data(), content.size()) != std::ssize(content)) ||
+      !write_content(handle, entry.content.get_bytes()) ||
       (entry.is_trailer && archive_write_close(handle) != ARCHIVE_OK)) {
     status_ = make_write_error(handle);
   }
@@ -193,6 +205,9 @@ Result<ArchiveEntry> ArchiveReader::read_entry() {
   if (!is_success(archive_read_next_header(handle, &header))) return make_read_error(handle);
   ExtendedAttributes values = get_extended_attributes(header);
   ArchiveEntry entry = decode_header(header, values);
+  // The checksum of a hard link covers the device number, which tar stores only for the first name.
+  if (entry.is_hard_link) entry.attributes.device = device_;
+  device_ = entry.attributes.device;
   if (!is_entry_path_valid(entry.path)) {
     return make_error(EBADMSG, R"({}: a path must start with "./" and contain no "..")",
                       entry.path);

@@ -14,6 +14,7 @@ class ArchiveWriter {
   static Result<ArchiveWriter> open(int descriptor);
   // The trailer also flushes and ends the stream.
   Result<void> write_entry(const ArchiveEntry& entry);
+  bool has_failed() const { return !status_; }
 
  private:
   explicit ArchiveWriter(ArchiveHandle handle) : handle_(std::move(handle)) {}
@@ -36,6 +37,7 @@ class ArchiveReader {
 
   ArchiveHandle handle_;
   uint64_t checksum_ = 0;  // Of the previous entry.
+  uint64_t device_ = 0;    // Of the previous entry.
 };
 
 }  // namespace poolfs

@@ -8,51 +8,60 @@
 
 #include "common/thread/parallel_tasks.h"
 #include "tools/transfer/archive_stream.h"
+#include "tools/transfer/export_names.h"
 
 namespace poolfs {
 namespace {
 
-constexpr size_t kDirectoriesPerBatch = 256;
 constexpr size_t kMaxReadAttemptCount = 20;
 constexpr size_t kThreadsPerLargeFile = 8;
 
 struct SourceName {
-  std::string path;
-  InodeNumber parent{};
-  uint16_t parent_tree = 0;
-};
+  const SourceDirectory* directory = nullptr;
+  const DirectoryEntry* child = nullptr;
 
-struct SourceDirectory {
-  std::string path;
-  InodeNumber inode{};
-  uint16_t cache_tree = 0;
+  InodeNumber get_parent() const { return directory->entry.attributes.inode; }
+  std::string get_path() const { return directory->entry.path + '/' + child->name; }
 };
-
-bool has_vanished(const auto& result) {
-  return !result && (result.error().code == ENOENT || result.error().code == ESTALE);
-}
 
 class Exporter {
  public:
-  Exporter(FileSystem& file_system, ArchiveWriter writer, bool includes_sealed)
-      : file_system_(file_system), includes_sealed_(includes_sealed), writer_(std::move(writer)) {}
+  Exporter(FileSystem& file_system, const SourceNames& source, ArchiveWriter writer,
+           bool includes_sealed)
+      : file_system_(file_system),
+        source_(source),
+        includes_sealed_(includes_sealed),
+        writer_(std::move(writer)) {}
 
   Result<ExportReport> export_all() {
-    const std::string path(kRootEntryPath);
-    TRY(export_directory({path}, TRY(file_system_.get_attributes({}, kRootInode))));
-    while (!directories_.empty()) {
-      TRY(visit_in_parallel(TRY(list_next_directories()), [&](const SourceName& name) {
-        return add_entry_path(name.path, export_name(name, /*defers_links=*/true));
-      }));
+    report_.omissions = source_.omissions;
+    std::vector<SourceName> single_names;
+    std::map<InodeNumber, std::vector<SourceName>> linked_names;
+    for (const InodeNumber inode : source_.directory_order) {
+      const SourceDirectory& directory = source_.directories.at(inode);
+      if (directory.entry.attributes.is_sealed && !includes_sealed_ && inode != kRootInode) {
+        ++report_.sealed_count;
+        continue;
+      }
+      ++report_.entry_count;
+      TRY(writer_.write_entry(directory.entry));
+      for (const DirectoryEntry& child : directory.children) {
+        if (S_ISDIR(child.type) || S_ISSOCK(child.type)) continue;
+        const bool is_linked = source_.name_counts.at(child.inode) > 1;
+        (is_linked ? linked_names[child.inode] : single_names).push_back({&directory, &child});
+      }
     }
-    std::vector<std::pair<InodeNumber, std::vector<SourceName>>> groups;
-    for (auto& [inode, names] : linked_names_) groups.emplace_back(inode, std::move(names));
-    TRY(visit_in_parallel(groups, [&](const auto& group) {
-      return add_entry_path(group.second.front().path, export_links(group.first, group.second));
-    }));
+    // Interleaves the directories, since concurrent imports into one directory conflict.
+    std::ranges::shuffle(single_names, std::minstd_rand(single_names.size()));
+    TRY(visit_in_parallel(single_names, [&](SourceName name) { return export_names({name}); }));
+    std::vector<std::vector<SourceName>> groups;
+    groups.reserve(linked_names.size());
+    for (auto& [inode, names] : linked_names) groups.push_back(std::move(names));
+    TRY(visit_in_parallel(groups, [&](const auto& names) { return export_names(names); }));
     // The root never vanishes, so the loss of the pool is an error here at the latest.
     const Attributes root = TRY(file_system_.get_attributes({}, kRootInode));
-    TRY(writer_.write_entry({.path = path, .attributes = root, .is_trailer = true}));
+    TRY(writer_.write_entry(
+        {.path = std::string(kRootEntryPath), .attributes = root, .is_trailer = true}));
     return report_;
   }
 
@@ -62,93 +71,120 @@ class Exporter {
                               [&](size_t index) { return visit(items[index]); });
   }
 
-  Result<std::vector<SourceName>> list_next_directories() {
-    std::vector<SourceDirectory> batch;
-    for (; !directories_.empty() && batch.size() < kDirectoriesPerBatch; directories_.pop_back()) {
-      batch.push_back(std::move(directories_.back()));
-    }
-    std::vector<SourceName> names;
-    TRY(visit_in_parallel(batch, [&](const SourceDirectory& directory) -> Result<void> {
-      Result<Listing> result = file_system_.list_directory({}, directory.inode);
-      if (has_vanished(result)) return {};
-      const Listing listing = TRY(std::move(result));
-      const std::lock_guard lock(mutex_);
-      for (const DirectoryEntry& entry : listing.entries) {
-        names.push_back({directory.path + '/' + entry.name, directory.inode, directory.cache_tree});
-      }
-      return {};
-    }));
-    // Interleaves the directories, since concurrent imports into one directory conflict.
-    std::ranges::shuffle(names, std::minstd_rand(names.size()));
-    return names;
+  // All `names` referred to one inode when they were listed.
+  Result<void> export_names(const std::vector<SourceName>& names) {
+    const Result<void> result = export_listed_inode(names);
+    const std::lock_guard lock(mutex_);
+    if (!is_damaged(result) || writer_.has_failed())
+      return add_entry_path(names.front().get_path(), result);
+    add_omissions(names, describe_error(result.error()));
+    return {};
   }
 
-  // Repeats the lookup if the name is replaced meanwhile.
-  Result<void> export_name(const SourceName& name, bool defers_links) {
+  void add_omissions(std::span<const SourceName> names, std::string_view cause) {
+    for (const SourceName& name : names)
+      report_.omissions.push_back(fmt::format("{}: {}", name.get_path(), cause));
+  }
+
+  // The inode is exported under its listed names even if it has been moved since.
+  Result<void> export_listed_inode(std::vector<SourceName> names) {
+    const InodeNumber inode = names.front().child->inode;
+    const Result<Attributes> attributes = load_linked_attributes(inode);
+    size_t exported_count = 0;
+    if (!has_vanished(attributes)) {
+      if (TRY(attributes).is_sealed && !includes_sealed_) TRY(omit_base_paths(names));
+      exported_count = TRY(select_names(names, *attributes));
+      const Result<void> result = export_file(std::span(names).first(exported_count), *attributes);
+      if (has_vanished(result)) {
+        exported_count = 0;
+      } else {
+        TRY(result);
+      }
+    }
+    for (const SourceName& name : std::span(names).subspan(exported_count))
+      TRY(export_current_file(name));
+    return {};
+  }
+
+  Result<Attributes> load_linked_attributes(InodeNumber inode) {
+    Result<Attributes> attributes = file_system_.get_attributes({}, inode);
+    if (attributes && attributes->link_count == 0) return make_error(ENOENT);
+    return attributes;
+  }
+
+  // A pool with the same base image has a sealed file at its original paths, but not in a directory
+  // that has been renamed.
+  Result<void> omit_base_paths(std::vector<SourceName>& names) {
+    std::vector<SourceName> other_names;
+    for (const SourceName& name : names) {
+      const bool is_base_path = name.directory->has_base_path &&
+                                TRY(file_system_.find_base_entry(
+                                    {}, name.get_parent(), name.child->name)) == name.child->inode;
+      if (!is_base_path) other_names.push_back(name);
+    }
+    const std::lock_guard lock(mutex_);
+    report_.sealed_count += names.size() - other_names.size();
+    names = std::move(other_names);
+    return {};
+  }
+
+  // Moves the names under which the inode is exported to the front, and returns their count. It has
+  // a surplus if a name was moved or removed after its listing. Of that, the names that refer to
+  // another inode follow, and the others are dropped.
+  Result<size_t> select_names(std::vector<SourceName>& names, const Attributes& attributes) {
+    std::vector<SourceName> removed_names;
+    std::vector<SourceName> replaced_names;
+    // A move between two lookups lets both find the inode.
+    for (size_t attempt = 0; names.size() > attributes.link_count && attempt < kMaxReadAttemptCount;
+         ++attempt) {
+      for (const SourceName& name : std::exchange(names, {})) {
+        const auto found = file_system_.lookup({}, name.get_parent(), name.child->name);
+        if (has_vanished(found)) {
+          removed_names.push_back(name);
+        } else {
+          (TRY(found).inode == attributes.inode ? names : replaced_names).push_back(name);
+        }
+      }
+    }
+    for (auto* old_names : {&removed_names, &replaced_names}) {
+      for (; names.size() < attributes.link_count && !old_names->empty(); old_names->pop_back())
+        names.push_back(old_names->back());
+    }
+    const size_t count = names.size();
+    names.insert(names.end(), replaced_names.begin(), replaced_names.end());
+    // The first name decides whether the copy is published, and which tree's budget counts it.
+    std::ranges::stable_sort(std::span(names).first(count), {}, [&](const SourceName& name) {
+      return std::pair(name.get_parent() != attributes.publish_directory,
+                       name.directory->entry.attributes.cache_tree != attributes.cache_tree);
+    });
+    return count;
+  }
+
+  // Exports the file that has replaced the listed one, if any.
+  Result<void> export_current_file(const SourceName& name) {
     for (InodeNumber previous_inode{};;) {
-      const auto found = file_system_.lookup({}, name.parent, get_entry_name(name.path));
+      const auto found = file_system_.lookup({}, name.get_parent(), name.child->name);
       if (has_vanished(found)) return {};
       const InodeNumber inode = TRY(found).inode;
+      if (S_ISDIR(found->mode) || S_ISSOCK(found->mode)) return {};
       if (std::exchange(previous_inode, inode) == inode) return make_error(ESTALE);
-      // A lookup omits the last use, and the times that a directory has from its entries.
-      const auto current = file_system_.get_attributes({}, inode);
-      if (has_vanished(current)) continue;
-      const Attributes attributes = TRY(current);
-      if (S_ISSOCK(attributes.mode)) return {};
-      if (attributes.is_sealed && !includes_sealed_) {
-        const std::lock_guard lock(mutex_);
-        ++report_.sealed_count;
-        return {};
-      }
-      if (S_ISDIR(attributes.mode)) return export_directory(name, attributes);
-      if (defers_links && attributes.link_count > 1) {
-        const std::lock_guard lock(mutex_);
-        linked_names_[attributes.inode].push_back(name);
-        return {};
-      }
-      Result<void> result = export_file({&name, 1}, attributes);
+      // A lookup omits the last use.
+      Result<void> result =
+          file_system_.get_attributes({}, inode).and_then([&](const Attributes& attributes) {
+            return export_file({&name, 1}, attributes);
+          });
       if (!has_vanished(result)) return result;
     }
   }
 
-  Result<void> export_directory(const SourceName& name, const Attributes& attributes) {
-    ArchiveEntry entry{.path = name.path, .attributes = attributes};
-    if (const auto result = export_extended_attributes(file_system_, entry); !has_vanished(result))
-      TRY(result);
-    entry.is_tree_root = attributes.cache_tree != 0 && attributes.cache_tree != name.parent_tree;
-    if (entry.is_tree_root) {
-      for (const CacheTreeStatus& tree : TRY(file_system_.get_cache_trees({}))) {
-        if (tree.root != attributes.inode) continue;
-        entry.max_size = tree.max_size;
-        entry.label = tree.label;
-      }
-    }
-    const std::lock_guard lock(mutex_);
-    directories_.push_back({name.path, attributes.inode, attributes.cache_tree});
-    ++report_.entry_count;
-    return writer_.write_entry(entry);
-  }
-
-  Result<void> export_links(InodeNumber inode, std::vector<SourceName> names) {
-    Result<void> result =
-        file_system_.get_attributes({}, inode).and_then([&](const Attributes& attributes) {
-          std::ranges::partition(names, [&](const SourceName& name) {
-            return name.parent == attributes.publish_directory;
-          });
-          return export_file(names, attributes);
-        });
-    if (!has_vanished(result)) return result;
-    for (const SourceName& name : names) TRY(export_name(name, /*defers_links=*/false));
-    return {};
-  }
-
-  // For any type but a directory. All `names` refer to the inode of `attributes`.
+  // For any type but a directory.
   Result<void> export_file(std::span<const SourceName> names, const Attributes& attributes) {
+    if (names.empty()) return {};
     std::unique_lock temporary_file_lock(temporary_file_mutex_, std::defer_lock);
     if (attributes.size > ContentBuffer::kMaxMemorySize) temporary_file_lock.lock();
-    ArchiveEntry entry{.path = names.front().path,
+    ArchiveEntry entry{.path = names.front().get_path(),
                        .attributes = attributes,
-                       .is_published = attributes.publish_directory == names.front().parent};
+                       .is_published = attributes.publish_directory == names.front().get_parent()};
     TRY(export_extended_attributes(file_system_, entry));
     if (S_ISLNK(attributes.mode)) {
       entry.symlink_target = TRY(file_system_.read_symlink({}, attributes.inode));
@@ -157,7 +193,7 @@ class Exporter {
     if (!S_ISCHR(attributes.mode) && !S_ISBLK(attributes.mode)) entry.attributes.device = 0;
     const std::lock_guard lock(mutex_);
     if (!is_consistent) {
-      for (const SourceName& name : names) report_.unstable_paths.push_back(name.path);
+      add_omissions(names, "it changed during every attempt to read it");
       return {};
     }
     report_.entry_count += names.size();
@@ -166,7 +202,7 @@ class Exporter {
     entry.attributes.mode &= ALLPERMS;  // tar stores no file type for a hard link.
     for (const SourceName& name : names.subspan(1)) {
       TRY(writer_.write_entry(
-          {.path = name.path, .attributes = entry.attributes, .is_hard_link = true}));
+          {.path = name.get_path(), .attributes = entry.attributes, .is_hard_link = true}));
     }
     return {};
   }
@@ -196,7 +232,9 @@ class Exporter {
 
   // A read is short only if the content version has changed.
   static Result<ContentBuffer> read_content(File& file, uint64_t size) {
-    ContentBuffer content = TRY(ContentBuffer::create(size));
+    // EIO omits only this file, which may be a sparse one of any size.
+    ContentBuffer content = TRY(ContentBuffer::create(size).map_error(
+        [](const Error& error) { return make_error(EIO, "{}", describe_error(error)).value(); }));
     const size_t thread_count = size > ContentBuffer::kMaxMemorySize ? kThreadsPerLargeFile : 1;
     TRY(content.visit_chunks(thread_count, [&](uint64_t offset, std::span<std::byte> chunk) {
       return file.read({}, offset, chunk);
@@ -205,21 +243,20 @@ class Exporter {
   }
 
   FileSystem& file_system_;
+  const SourceNames& source_;
   const bool includes_sealed_;
   std::mutex temporary_file_mutex_;  // Limits the use of $TMPDIR to one file.
   std::mutex mutex_;                 // Guards the members below.
   ArchiveWriter writer_;
   ExportReport report_;
-  std::vector<SourceDirectory> directories_;  // Written, and not listed yet.
-  // These are written last, so that the names of one inode are adjacent.
-  std::map<InodeNumber, std::vector<SourceName>> linked_names_;
 };
 
 }  // namespace
 
 Result<ExportReport> export_pool(FileSystem& file_system, int descriptor, bool includes_sealed) {
   ArchiveWriter writer = TRY(ArchiveWriter::open(descriptor));
-  return Exporter(file_system, std::move(writer), includes_sealed).export_all();
+  const SourceNames source = TRY(collect_names(file_system, includes_sealed));
+  return Exporter(file_system, source, std::move(writer), includes_sealed).export_all();
 }
 
 }  // namespace poolfs

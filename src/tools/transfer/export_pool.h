@@ -8,8 +8,8 @@ struct ExportReport {
   uint64_t entry_count = 0;
   uint64_t byte_count = 0;
   uint64_t sealed_count = 0;  // Omitted subtrees and files.
-  // Files that were omitted because they changed during every attempt to read them.
-  std::vector<std::string> unstable_paths;
+  // For each object that the stream lacks although it should have it: its name and the cause.
+  std::vector<std::string> omissions;
 };
 
 // Writes the files of a pool to `descriptor`, while other hosts may change them.

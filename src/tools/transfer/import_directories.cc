@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "common/os/environment.h"
 #include "common/thread/parallel_tasks.h"
 
 namespace poolfs {
@@ -9,10 +10,24 @@ namespace poolfs {
 Result<void> ImportDirectories::add_directory(const ArchiveEntry& entry) {
   const Directory parent =
       entry.path == kRootEntryPath ? Directory{} : TRY(find_parent(entry.path));
-  const InodeNumber inode = TRY(create_directory(parent, entry));
+  const std::string_view name = get_entry_name(entry.path);
+  const auto restore_directory = [&] {
+    return restorer_.restore_directory(parent.inode, name, entry.is_tree_root,
+                                       entry.attributes.is_independent);
+  };
+  if (entry.replaces_base_entry) TRY(displace_sealed_links(entry.path));
+  Result<InodeNumber> result = restore_directory();
+  if (!result && result.error().code == ENOTDIR) {
+    TRY(file_system_.unlink({}, parent.inode, name));
+    result = restore_directory();
+  }
+  const InodeNumber inode = TRY(std::move(result));
+  const bool is_sealed = TRY(file_system_.get_attributes({}, inode)).is_sealed;
+  if (!is_sealed) TRY(restore_attributes(inode, entry));
   const std::lock_guard lock(mutex_);
-  directories_[entry.path] = {inode, entry.is_tree_root ? inode : parent.tree_root,
-                              entry.attributes};
+  const bool has_budget = entry.is_tree_root ? entry.max_size != 0 : parent.has_budget;
+  directories_[entry.path] = {inode, entry.is_tree_root, has_budget, entry.attributes};
+  if (entry.is_tree_root && has_budget) roots_with_budget_.push_back(inode);
   return {};
 }
 
@@ -29,74 +44,93 @@ Result<InodeNumber> ImportDirectories::find_parent_inode(std::string_view path) 
   return TRY(find_parent(path)).inode;
 }
 
-Result<InodeNumber> ImportDirectories::create_directory(const Directory& parent,
-                                                        const ArchiveEntry& entry) {
-  const std::string_view name = get_entry_name(entry.path);
-  if (const auto found = file_system_.lookup({}, parent.inode, name);
-      found || found.error().code != ENOENT) {
-    const Attributes existing = TRY(found);
-    if (!S_ISDIR(existing.mode)) return make_error(ENOTDIR);
-    TRY(restore_attributes(existing, entry));
-    return existing.inode;
-  }
-  // A new directory inherits its parent's tree and independence. One that must not is created in
-  // an ancestor without them, and is then moved.
-  InodeNumber first_parent = parent.inode;
-  if (parent.tree_root != InodeNumber{}) {
-    if (entry.is_tree_root) {
-      first_parent = kRootInode;
-    } else if (parent.source.is_independent && !entry.attributes.is_independent) {
-      first_parent = parent.tree_root;
-    }
-  }
-  const bool needs_move = first_parent != parent.inode;
-  const std::string first_name = needs_move
-                                     ? fmt::format(".import-{:x}-{:x}", file_system_.get_time(),
-                                                   std::hash<std::string>()(entry.path))
-                                     : std::string(name);
-  const Attributes created =
-      TRY(file_system_.make_directory({}, first_parent, first_name, S_IRWXU));
-  Result<void> result;
-  if ((entry.is_tree_root && created.cache_tree != 0) ||
-      (created.is_independent && !entry.attributes.is_independent)) {
-    result = make_error(ENOTSUP, "it would inherit the eviction rules of an enclosing cache tree");
-  } else {
-    result = restore_attributes(created, entry);
-  }
-  if (result && needs_move) {
-    result = file_system_.rename({}, first_parent, first_name, parent.inode, name,
-                                 RenameMode::kNoReplace);
-  }
-  if (!result) std::ignore = file_system_.remove_directory({}, first_parent, first_name);
-  TRY(result);
-  return created.inode;
+Result<bool> ImportDirectories::has_budget(std::string_view path) {
+  return TRY(find_parent(path)).has_budget;
 }
 
-Result<void> ImportDirectories::restore_attributes(const Attributes& directory,
+Result<bool> ImportDirectories::evict_entries() {
+  bool has_evicted = false;
+  for (const InodeNumber root : roots_with_budget_)
+    has_evicted |= TRY(restorer_.evict_entries(root));
+  return has_evicted;
+}
+
+Result<ImportDirectories::BaseTree> ImportDirectories::list_base_tree(std::string_view path) {
+  const InodeNumber parent = TRY(find_parent_inode(path));
+  const std::string name(get_entry_name(path));
+  const InodeNumber top = TRY(file_system_.lookup({}, parent, name)).inode;
+  BaseTree tree{.names = {{parent, {name, top, S_IFDIR}}}};
+  for (size_t index = 0; index < tree.names.size(); ++index) {
+    const InodeNumber inode = tree.names[index].second.inode;
+    if (index > 0 && !is_base_inode(inode)) {
+      return make_error(EISDIR, "this pool has a directory of that name, which is not empty");
+    }
+    const Attributes attributes = TRY(file_system_.get_attributes({}, inode));
+    if (attributes.is_pinned) {
+      return make_error(EISDIR, "this pool has a pinned directory of that name");
+    }
+    tree.has_sealed_file |= attributes.is_sealed;
+    if (!S_ISDIR(attributes.mode)) continue;
+    Listing listing = TRY(file_system_.list_directory({}, inode));
+    for (DirectoryEntry& entry : listing.entries) tree.names.emplace_back(inode, std::move(entry));
+  }
+  return tree;
+}
+
+Result<void> ImportDirectories::displace_directory(std::string_view path, const BaseTree& tree) {
+  const auto& [parent, top] = tree.names.front();
+  // Random, since the export of a restored pool has such names too.
+  const std::string new_name =
+      fmt::format(".base-{:x}", get_system_environment().generate_random());
+  TRY(file_system_.rename({}, parent, top.name, parent, new_name, RenameMode::kNoReplace));
+  const std::lock_guard lock(mutex_);
+  displaced_paths_.push_back(fmt::format("{}/{}", get_entry_parent(path), new_name));
+  return {};
+}
+
+Result<void> ImportDirectories::displace_sealed_links(std::string_view path) {
+  const Result<BaseTree> tree = list_base_tree(path);
+  if (!tree && (tree.error().code == ENOENT || tree.error().code == EISDIR)) return {};
+  return TRY(tree).has_sealed_file ? displace_directory(path, *tree) : Result<void>();
+}
+
+Result<void> ImportDirectories::remove_base_directory(std::string_view path) {
+  BaseTree tree = TRY(list_base_tree(path));
+  if (tree.has_sealed_file) return displace_directory(path, tree);
+  for (; !tree.names.empty(); tree.names.pop_back()) {
+    const auto& [directory, entry] = tree.names.back();
+    TRY(S_ISDIR(entry.type) ? file_system_.remove_directory({}, directory, entry.name)
+                            : file_system_.unlink_inode({}, directory, entry.name, entry.inode));
+  }
+  return {};
+}
+
+Result<void> ImportDirectories::restore_attributes(InodeNumber directory,
                                                    const ArchiveEntry& entry) {
   const Attributes& source = entry.attributes;
   const auto result = file_system_.set_attributes(
-      {}, directory.inode, {.mode = source.mode, .uid = source.uid, .gid = source.gid});
+      {}, directory, {.mode = source.mode, .uid = source.uid, .gid = source.gid});
   if (!result && result.error().code == EBUSY) {
     return make_error(EBUSY, "it is pinned in this pool, with another owner or mode");
   }
   TRY(result);
-  TRY(import_extended_attributes(file_system_, entry, directory.inode));
-  if (!entry.is_tree_root && (directory.is_independent || !source.is_independent)) return {};
-  CacheTreeOptions options{.is_independent = source.is_independent, .label = entry.label};
+  TRY(import_extended_attributes(file_system_, entry, directory));
+  if (!entry.is_tree_root) return {};
+  CacheTreeOptions options{.label = entry.label};
   if (entry.max_size != 0) options.max_size = entry.max_size;
-  // The declaration is recursive, so repeating it would extend it to directories that were moved
-  // in.
-  if (directory.is_independent) options.is_independent = false;
-  return file_system_.create_cache_tree({}, directory.inode, options);
+  return restorer_.set_tree_options(directory, options);
 }
 
-Result<void> ImportDirectories::restore_times_and_pins() {
+Result<void> ImportDirectories::complete_directories() {
   std::vector<const decltype(directories_)::value_type*> items;
   items.reserve(directories_.size());
   for (const auto& item : directories_) items.push_back(&item);
   const auto restore_directory = [&](const Directory& directory) -> Result<void> {
     const Attributes& source = directory.source;
+    if (TRY(file_system_.get_attributes({}, directory.inode)).is_sealed) return {};
+    // Every nested tree exists by now. This adds the directories that only this pool has, and
+    // counts the files that were here before.
+    if (directory.is_tree_root) TRY(file_system_.create_cache_tree({}, directory.inode));
     if (source.is_pinned) {
       // Concurrent pins would conflict.
       const std::lock_guard lock(mutex_);

@@ -3,7 +3,7 @@
 #include <map>
 #include <mutex>
 
-#include "poolfs/file_system.h"
+#include "poolfs/restorer.h"
 #include "tools/transfer/archive_entry.h"
 
 namespace poolfs {
@@ -12,28 +12,52 @@ namespace poolfs {
 // symbolic link.
 class ImportDirectories {
  public:
-  explicit ImportDirectories(FileSystem& file_system) : file_system_(file_system) {}
+  ImportDirectories(FileSystem& file_system, Restorer& restorer)
+      : file_system_(file_system), restorer_(restorer) {}
 
-  // Creates the directory unless it exists, and sets its owner, mode and cache tree. Thread-safe.
+  // Creates the directory unless it exists, and sets its owner, mode and cache tree. It replaces a
+  // file of another type. Thread-safe.
   Result<void> add_directory(const ArchiveEntry& entry);
   // Thread-safe.
   Result<InodeNumber> find_parent_inode(std::string_view path);
+  // Frees the name of the directory at `path` for a file. Fails with EISDIR if anything below it is
+  // not from the base image. Thread-safe.
+  Result<void> remove_base_directory(std::string_view path);
+  // True if the stream gives the cache tree of the file at `path` a budget. Thread-safe.
+  Result<bool> has_budget(std::string_view path);
+  // Evicts a few entries of each such tree. Returns false if none has any.
+  Result<bool> evict_entries();
+  const std::vector<std::string>& get_displaced_paths() const { return displaced_paths_; }
   // Call it last, since each new name changes the times of its directory.
-  Result<void> restore_times_and_pins();
+  Result<void> complete_directories();
 
  private:
   struct Directory {
     InodeNumber inode = kRootInode;
-    InodeNumber tree_root{};  // 0 outside the cache trees of the stream.
+    bool is_tree_root = false;
+    bool has_budget = false;  // Its tree has.
     Attributes source{};      // From the stream.
   };
 
+  struct BaseTree {
+    std::vector<std::pair<InodeNumber, DirectoryEntry>> names;  // With their parents, top first.
+    bool has_sealed_file = false;
+  };
+
+  // Fails with EISDIR if anything below `path` is pinned, or is not from the base image.
+  Result<BaseTree> list_base_tree(std::string_view path);
+  // No name of a sealed file can be removed, so the source pool has renamed this directory too.
+  Result<void> displace_directory(std::string_view path, const BaseTree& tree);
+  // A merged directory could not give the name of a sealed file to another file.
+  Result<void> displace_sealed_links(std::string_view path);
   Result<Directory> find_parent(std::string_view path);
-  Result<InodeNumber> create_directory(const Directory& parent, const ArchiveEntry& entry);
-  Result<void> restore_attributes(const Attributes& directory, const ArchiveEntry& entry);
+  Result<void> restore_attributes(InodeNumber directory, const ArchiveEntry& entry);
 
   FileSystem& file_system_;
+  Restorer& restorer_;
   std::mutex mutex_;
+  std::vector<std::string> displaced_paths_;
+  std::vector<InodeNumber> roots_with_budget_;
   std::map<std::string, Directory, std::less<>> directories_;
 };
 

@@ -5,21 +5,15 @@
 #include <future>
 
 #include "common/thread/parallel_tasks.h"
-#include "fs/cache_tree/cache_entries.h"
 #include "tools/transfer/archive_stream.h"
 #include "tools/transfer/import_directories.h"
+#include "tools/transfer/import_file.h"
 
 namespace poolfs {
 namespace {
 
 constexpr uint64_t kEntriesPerBatch = 8192;
 constexpr uint64_t kBytesPerBatch = uint64_t{128} << 20;
-
-// An inode of any type but a directory.
-struct LinkedFile {
-  ArchiveEntry entry;
-  std::vector<std::string> link_paths{};
-};
 
 struct EntryBatch {
   std::map<ptrdiff_t, std::vector<ArchiveEntry>> directories_by_depth;
@@ -49,7 +43,7 @@ struct EntryBatch {
 class Importer {
  public:
   Importer(FileSystem& file_system, Restorer& restorer)
-      : file_system_(file_system), restorer_(restorer), directories_(file_system) {}
+      : file_system_(file_system), restorer_(restorer), directories_(file_system, restorer) {}
 
   // Reads one batch while the previous one is written.
   Result<ImportReport> import_all(ArchiveReader& reader) {
@@ -70,8 +64,10 @@ class Importer {
     if (previous_batch.valid()) TRY(previous_batch.get());
     TRY(import_batch(batch));
     if (!entry) return tl::make_unexpected(entry.error());
-    TRY(directories_.restore_times_and_pins());
+    TRY(directories_.complete_directories());
     report.oversized_count = oversized_count_;
+    report.omissions = std::move(omissions_);
+    report.displaced_paths = directories_.get_displaced_paths();
     return report;
   }
 
@@ -84,93 +80,56 @@ class Importer {
         return add_entry_path(entries[index].path, directories_.add_directory(entries[index]));
       }));
     }
-    return run_parallel_tasks(batch.files.size(), thread_count, [&](size_t index) {
-      return add_entry_path(batch.files[index].entry.path, import_file(batch.files[index]));
-    });
+    // A replacement needs room for both versions, which one file at a time may still find.
+    std::vector<const LinkedFile*> postponed_files;
+    TRY(run_parallel_tasks(batch.files.size(), thread_count, [&](size_t index) -> Result<void> {
+      Result<void> result = import_or_omit_file(batch.files[index]);
+      if (result || result.error().code != ENOSPC) return result;
+      const std::lock_guard lock(mutex_);
+      postponed_files.push_back(&batch.files[index]);
+      return {};
+    }));
+    for (const LinkedFile* file : postponed_files) TRY(import_with_eviction(*file));
+    return {};
   }
 
-  Result<void> import_file(const LinkedFile& file) {
-    const InodeNumber parent = TRY(directories_.find_parent_inode(file.entry.path));
-    Result<void> result = S_ISREG(file.entry.attributes.mode) ? create_regular_file(parent, file)
-                                                              : create_node(parent, file);
-    // ESTALE: a symbolic link was evicted before it had its attributes.
-    if (result || (result.error().code != EFBIG && result.error().code != ESTALE) ||
-        !file.link_paths.empty() || !TRY(is_cache_entry(parent, file.entry))) {
+  // The entries that came earlier in the stream may have taken the room of any other file.
+  Result<void> import_with_eviction(const LinkedFile& file) {
+    for (size_t step_count = 1;; step_count *= 2) {
+      Result<void> result = import_or_omit_file(file);
+      if (result || result.error().code != ENOSPC) return result;
+      if (TRY(directories_.has_budget(file.entry.path)) &&
+          TRY(is_droppable(restorer_, directories_, file))) {
+        ++oversized_count_;
+        return {};
+      }
+      size_t step = 0;
+      while (step < step_count && TRY(directories_.evict_entries())) ++step;
+      if (step == 0) return result;
+    }
+  }
+
+  Result<void> import_or_omit_file(const LinkedFile& file) {
+    Result<void> result =
+        add_entry_path(file.entry.path, import_file(file_system_, restorer_, directories_, file));
+    if (result) return {};
+    const std::lock_guard lock(mutex_);
+    if (result.error().code == EFBIG && TRY(is_droppable(restorer_, directories_, file))) {
+      ++oversized_count_;
+    } else if (result.error().code == EISDIR || result.error().code == EROFS) {
+      omissions_.push_back(describe_error(result.error()));
+    } else {
       return result;
     }
-    if (result.error().code == EFBIG) ++oversized_count_;
     return {};
-  }
-
-  Result<bool> is_cache_entry(InodeNumber parent, const ArchiveEntry& entry) {
-    const std::string_view directory_path = get_entry_parent(entry.path);
-    const Attributes directory = TRY(file_system_.get_attributes({}, parent));
-    return directory.cache_tree != 0 &&
-           classify_cache_entry({.parent_name = get_entry_name(get_entry_parent(directory_path)),
-                                 .directory_name = get_entry_name(directory_path),
-                                 .file_name = get_entry_name(entry.path),
-                                 .file_mode = entry.attributes.mode,
-                                 .is_directory_independent = directory.is_independent,
-                                 .is_published = entry.is_published}) != CacheEntryKind::kNone;
-  }
-
-  Result<void> create_regular_file(InodeNumber parent, const LinkedFile& file) {
-    const ArchiveEntry& entry = file.entry;
-    const std::string_view name = get_entry_name(entry.path);
-    const std::span content = entry.content.get_bytes();
-    Attributes attributes = entry.attributes;
-    if (entry.is_published) attributes.publish_directory = parent;
-    if (content.size() <= kMaxWholeFileSize && file.link_paths.empty() &&
-        entry.extended_attributes.empty()) {
-      TRY(restorer_.create_file(parent, name, attributes, content));
-      return {};
-    }
-    // The handle also prevents eviction until all links exist.
-    File handle = TRY(file_system_.create_unnamed_file({}, parent, 0));
-    TRY(entry.content.visit_chunks(1, [&](uint64_t offset, std::span<std::byte> chunk) {
-      const bool is_hole =
-          std::ranges::all_of(chunk, [](std::byte byte) { return byte == std::byte{}; });
-      return is_hole ? Result<size_t>(0) : handle.write({}, offset, chunk);
-    }));
-    const InodeNumber inode = TRY(handle.set_attributes({}, {.size = content.size()})).inode;
-    TRY(import_extended_attributes(file_system_, entry, inode));
-    TRY(restorer_.publish_file(inode, parent, name, attributes));
-    return create_links(inode, file.link_paths);
-  }
-
-  Result<void> create_node(InodeNumber parent, const LinkedFile& file) {
-    const Attributes& attributes = file.entry.attributes;
-    const std::string_view name = get_entry_name(file.entry.path);
-    TRY(remove_existing_name(parent, name));
-    const Attributes node =
-        TRY(S_ISLNK(attributes.mode)
-                ? file_system_.make_symlink({}, parent, name, file.entry.symlink_target)
-                : file_system_.make_node({}, parent, name, attributes.mode & S_IFMT,
-                                         attributes.device));
-    TRY(import_extended_attributes(file_system_, file.entry, node.inode));
-    TRY(create_links(node.inode, file.link_paths));
-    return restorer_.set_node_attributes(node.inode, attributes);
-  }
-
-  Result<void> create_links(InodeNumber inode, const std::vector<std::string>& paths) {
-    for (const std::string& path : paths) {
-      const InodeNumber parent = TRY(directories_.find_parent_inode(path));
-      TRY(remove_existing_name(parent, get_entry_name(path)));
-      TRY(file_system_.link({}, inode, parent, get_entry_name(path)));
-    }
-    return {};
-  }
-
-  Result<void> remove_existing_name(InodeNumber parent, std::string_view name) {
-    Result<void> result = file_system_.unlink({}, parent, name);
-    if (!result && result.error().code == ENOENT) return {};
-    return result;
   }
 
   FileSystem& file_system_;
   Restorer& restorer_;
   ImportDirectories directories_;
-  std::atomic<uint64_t> oversized_count_ = 0;
+  std::mutex mutex_;  // Guards the members below.
+  uint64_t oversized_count_ = 0;
+  std::vector<std::string> omissions_;
 };
 
 }  // namespace

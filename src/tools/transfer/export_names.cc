@@ -1,0 +1,206 @@
+// A walk misses what moves from a directory that it has not listed into one that it has. So the
+// inodes are listed first, and the walk is repeated until each of them has been seen or removed.
+#include "tools/transfer/export_names.h"
+
+#include <sys/stat.h>
+
+#include <unordered_set>
+
+#include "common/thread/parallel_tasks.h"
+
+namespace poolfs {
+namespace {
+
+constexpr int kMaxWalkCount = 50;
+// No walk finds the content of a damaged directory.
+constexpr int kMaxWalkCountAfterDamage = 3;
+
+class NameCollector {
+ public:
+  NameCollector(FileSystem& file_system, bool includes_sealed)
+      : file_system_(file_system), includes_sealed_(includes_sealed) {}
+
+  Result<SourceNames> collect_all() {
+    required_inodes_ = TRY(file_system_.list_inodes({}));
+    int walk_count = 0;
+    do {
+      TRY(walk_directories());
+      if (!names_.directories.contains(kRootInode)) {
+        return make_error(EIO, "cannot read the root directory: {}", errors_[kRootInode]);
+      }
+      assign_paths();
+      TRY(find_missing_inodes());
+    } while (!missing_inodes_.empty() &&
+             ++walk_count < (errors_.empty() ? kMaxWalkCount : kMaxWalkCountAfterDamage));
+    TRY(assign_cache_trees());
+    TRY(compare_with_base());
+    add_omissions();
+    return std::move(names_);
+  }
+
+ private:
+  Result<void> visit_in_parallel(auto& items, const auto& visit) {
+    return run_parallel_tasks(items.size(), get_transfer_thread_count(file_system_.is_remote()),
+                              [&](size_t index) { return visit(items[index]); });
+  }
+
+  Result<void> walk_directories() {
+    visited_directories_ = {kRootInode};
+    for (next_level_ = {kRootInode}; !next_level_.empty();) {
+      const std::vector<InodeNumber> level = std::exchange(next_level_, {});
+      TRY(visit_in_parallel(level, [&](InodeNumber inode) -> Result<void> {
+        Result<void> result = visit_directory(inode);
+        if (!is_damaged(result)) return has_vanished(result) ? Result<void>() : result;
+        const std::lock_guard lock(mutex_);
+        errors_[inode] = describe_error(result.error());
+        return {};
+      }));
+    }
+    return {};
+  }
+
+  Result<void> visit_directory(InodeNumber inode) {
+    ArchiveEntry entry{.attributes = TRY(file_system_.get_attributes({}, inode))};
+    if (entry.attributes.link_count == 0) return {};
+    TRY(export_extended_attributes(file_system_, entry));
+    std::vector<DirectoryEntry> children;
+    if (includes_sealed_ || !entry.attributes.is_sealed || inode == kRootInode)
+      children = TRY(file_system_.list_directory({}, inode)).entries;
+    std::ranges::sort(children, {}, &DirectoryEntry::name);
+
+    const std::lock_guard lock(mutex_);
+    for (const DirectoryEntry& child : children) {
+      if (S_ISDIR(child.type) && visited_directories_.insert(child.inode).second)
+        next_level_.push_back(child.inode);
+    }
+    const auto [directory, is_new] = names_.directories.try_emplace(inode);
+    if (is_new) {
+      directory->second = {.entry = std::move(entry), .children = std::move(children)};
+    } else {
+      add_missing_children(directory->second.children, children);
+    }
+    return {};
+  }
+
+  // An inode keeps the name under which it was seen first, so that each walk makes progress. One
+  // that loses its name here is missing in the next walk, which finds its current name.
+  void add_missing_children(std::vector<DirectoryEntry>& children,
+                            const std::vector<DirectoryEntry>& current_children) const {
+    std::vector<DirectoryEntry> additions;
+    std::ranges::copy_if(current_children, std::back_inserter(additions), [&](const auto& child) {
+      // A new directory may hold a missing inode.
+      return missing_inodes_.contains(child.inode) ||
+             (S_ISDIR(child.type) && !names_.name_counts.contains(child.inode));
+    });
+    if (additions.empty()) return;
+    std::vector<DirectoryEntry> merged;
+    std::ranges::set_union(additions, children, std::back_inserter(merged), {},
+                           &DirectoryEntry::name, &DirectoryEntry::name);
+    children = std::move(merged);
+  }
+
+  // Finds what is reachable from the root, and drops all names but one of a moved directory.
+  void assign_paths() {
+    names_.name_counts = {{kRootInode, 1}};
+    names_.directory_order = {kRootInode};
+    names_.directories.at(kRootInode).entry.path = kRootEntryPath;
+    for (size_t index = 0; index < names_.directory_order.size(); ++index) {
+      const InodeNumber inode = names_.directory_order[index];
+      SourceDirectory& directory = names_.directories.at(inode);
+      std::erase_if(directory.children, [&](const DirectoryEntry& child) {
+        if (!S_ISDIR(child.type)) {
+          ++names_.name_counts[child.inode];
+          return false;
+        }
+        const auto subdirectory = names_.directories.find(child.inode);
+        const std::string path = directory.entry.path + '/' + child.name;
+        if (subdirectory == names_.directories.end()) {
+          if (errors_.contains(child.inode)) damaged_paths_[child.inode] = path;
+          return true;
+        }
+        if (!names_.name_counts.emplace(child.inode, 1).second) return true;
+        subdirectory->second.entry.path = path;
+        subdirectory->second.parent = inode;
+        names_.directory_order.push_back(child.inode);
+        return false;
+      });
+    }
+  }
+
+  uint32_t get_name_count(InodeNumber inode) const {
+    const auto count = names_.name_counts.find(inode);
+    return count == names_.name_counts.end() ? 0 : count->second;
+  }
+
+  Result<void> find_missing_inodes() {
+    missing_inodes_.clear();
+    return visit_in_parallel(required_inodes_, [&](LinkedInode& required) -> Result<void> {
+      const uint32_t name_count = get_name_count(required.inode);
+      if (name_count >= required.name_count) return {};
+      const Result<Attributes> current = file_system_.get_attributes({}, required.inode);
+      if (!is_damaged(current)) {
+        required.name_count =
+            has_vanished(current) ? 0 : std::min(required.name_count, TRY(current).link_count);
+      }
+      const std::lock_guard lock(mutex_);
+      if (name_count < required.name_count) missing_inodes_.insert(required.inode);
+      return {};
+    });
+  }
+
+  // The records decide, since directories that were read during `cache create` disagree.
+  Result<void> assign_cache_trees() {
+    for (const CacheTreeStatus& tree : TRY(file_system_.get_cache_trees({}))) {
+      const auto root = names_.directories.find(tree.root);
+      if (root == names_.directories.end()) continue;
+      root->second.entry.is_tree_root = true;
+      root->second.entry.max_size = tree.max_size;
+      root->second.entry.label = tree.label;
+    }
+    return {};
+  }
+
+  Result<void> compare_with_base() {
+    names_.directories.at(kRootInode).has_base_path = true;
+    for (const InodeNumber inode : std::span(names_.directory_order).subspan(1)) {
+      SourceDirectory& directory = names_.directories.at(inode);
+      if (!names_.directories.at(directory.parent).has_base_path) continue;
+      const InodeNumber base_inode = TRY(
+          file_system_.find_base_entry({}, directory.parent, get_entry_name(directory.entry.path)));
+      directory.has_base_path = base_inode == inode;
+      directory.entry.replaces_base_entry = base_inode != inode && base_inode != InodeNumber{};
+    }
+    return {};
+  }
+
+  void add_omissions() {
+    for (const auto& [inode, path] : damaged_paths_) {
+      if (get_name_count(inode) == 0)
+        names_.omissions.push_back(fmt::format("{}: {}", path, errors_.at(inode)));
+    }
+    if (missing_inodes_.empty()) return;
+    names_.omissions.push_back(fmt::format(
+        "names of {} inodes, such as inode {}, which no listing showed: they were moved during "
+        "every walk, or the pool is damaged",
+        missing_inodes_.size(), static_cast<uint64_t>(*missing_inodes_.begin())));
+  }
+
+  FileSystem& file_system_;
+  const bool includes_sealed_;
+  std::vector<LinkedInode> required_inodes_;
+  std::unordered_map<InodeNumber, std::string> damaged_paths_;
+  std::mutex mutex_;  // Guards the members below during a parallel step.
+  SourceNames names_;
+  std::unordered_set<InodeNumber> missing_inodes_;
+  std::unordered_set<InodeNumber> visited_directories_;
+  std::vector<InodeNumber> next_level_;
+  std::unordered_map<InodeNumber, std::string> errors_;  // Of damaged directories.
+};
+
+}  // namespace
+
+Result<SourceNames> collect_names(FileSystem& file_system, bool includes_sealed) {
+  return NameCollector(file_system, includes_sealed).collect_all();
+}
+
+}  // namespace poolfs

@@ -1,0 +1,39 @@
+// Decides the path of each file of an export, while other hosts move files and directories.
+#pragma once
+
+#include <unordered_map>
+
+#include "tools/transfer/archive_entry.h"
+
+namespace poolfs {
+
+struct SourceDirectory {
+  ArchiveEntry entry;
+  InodeNumber parent{};
+  bool has_base_path = false;            // The base image has this directory at the same path.
+  std::vector<DirectoryEntry> children;  // Sorted by name.
+};
+
+// A tree of directories. Each inode that exists throughout collect_names() is in it, under a name
+// that it had in a directory during the call, unless `omissions` says otherwise. A file that was
+// moved can have more names than links.
+struct SourceNames {
+  std::unordered_map<InodeNumber, SourceDirectory> directories;
+  std::vector<InodeNumber> directory_order;  // Each follows its parent.
+  std::unordered_map<InodeNumber, uint32_t> name_counts;
+  std::vector<std::string> omissions;
+};
+
+// Without `includes_sealed`, the sealed directories other than the root have no children.
+Result<SourceNames> collect_names(FileSystem& file_system, bool includes_sealed);
+
+inline bool has_vanished(const auto& result) {
+  return !result && (result.error().code == ENOENT || result.error().code == ESTALE);
+}
+
+// The loss of the whole pool gives the same error. The trailer of the stream detects that.
+inline bool is_damaged(const auto& result) {
+  return !result && result.error().code == EIO && !result.error().is_outage;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,210 @@
+#include "tools/transfer/import_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "common/extended_attributes.h"
+
+namespace poolfs {
+namespace {
+
+constexpr int kMaxAttemptCount = 20;
+
+// True if `content` has a whole block of zeros at `offset`.
+bool is_hole(std::span<const std::byte> content, size_t offset) {
+  static constexpr std::array<std::byte, kBlockSize> kZeros{};
+  return content.size() - offset >= kBlockSize &&
+         std::memcmp(&content[offset], kZeros.data(), kBlockSize) == 0;
+}
+
+uint64_t count_data_blocks(std::span<const std::byte> content) {
+  uint64_t count = 0;
+  for (size_t offset = 0; offset < content.size(); offset += kBlockSize)
+    count += is_hole(content, offset) ? 0 : 1;
+  return count;
+}
+
+auto get_compared_fields(const Attributes& file) {
+  return std::tie(file.mode, file.uid, file.gid, file.modify_time, file.origin, file.is_immutable,
+                  file.publish_directory, file.device);
+}
+
+Attributes make_attributes(const ArchiveEntry& entry, InodeNumber parent) {
+  Attributes attributes = entry.attributes;
+  if (entry.is_published) attributes.publish_directory = parent;
+  return attributes;
+}
+
+class FileImporter {
+ public:
+  FileImporter(FileSystem& file_system, Restorer& restorer, ImportDirectories& directories,
+               const LinkedFile& file, InodeNumber parent)
+      : file_system_(file_system),
+        restorer_(restorer),
+        directories_(directories),
+        file_(file),
+        parent_(parent),
+        name_(get_entry_name(file.entry.path)),
+        content_(file.entry.content.get_bytes()),
+        attributes_(make_attributes(file.entry, parent)) {}
+
+  Result<void> import_once() {
+    const Result<Attributes> existing = file_system_.lookup({}, parent_, name_);
+    if (existing && S_ISDIR(existing->mode)) {
+      TRY(directories_.remove_base_directory(file_.entry.path));
+    } else if (existing) {
+      // A damaged file is replaced.
+      const Result<bool> is_equal = is_equal_to(existing->inode);
+      if (is_equal.value_or(false)) return keep_existing_file(existing->inode);
+    }
+    if (S_ISREG(attributes_.mode)) return create_regular_file();
+    return create_links(TRY(
+        restorer_.create_node(parent_, name_, attributes_, file_.entry.symlink_target,
+                              TRY(decode_extended_attributes(file_.entry.extended_attributes)))));
+  }
+
+ private:
+  // An equal file of the base image, or of an interrupted import, needs no second copy.
+  Result<bool> is_equal_to(InodeNumber inode) {
+    ArchiveEntry existing{.attributes = TRY(file_system_.get_attributes({}, inode))};
+    const Attributes& attributes = existing.attributes;
+    if (get_compared_fields(attributes) != get_compared_fields(attributes_)) return false;
+    TRY(export_extended_attributes(file_system_, existing));
+    if (existing.extended_attributes != file_.entry.extended_attributes) return false;
+    if (!S_ISREG(attributes.mode)) {
+      // Reading a symbolic link is a use, and replacing a node costs no more than comparing it.
+      return attributes.is_sealed &&
+             (!S_ISLNK(attributes.mode) ||
+              TRY(file_system_.read_symlink({}, inode)) == file_.entry.symlink_target);
+    }
+    if (attributes.size != content_.size() ||
+        (!attributes.is_sealed && attributes.link_count != TRY(count_own_names(inode)))) {
+      return false;
+    }
+    File handle = TRY(file_system_.open({}, inode, O_RDONLY | O_NOATIME));
+    std::vector<std::byte> buffer(std::min(content_.size(), kMaxAtomicWriteSize));
+    for (size_t offset = 0; offset < content_.size(); offset += buffer.size()) {
+      buffer.resize(std::min(buffer.size(), content_.size() - offset));
+      if (TRY(handle.read({}, offset, buffer)) != buffer.size() ||
+          std::memcmp(buffer.data(), &content_[offset], buffer.size()) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  // Returns how many of the stream's names for this file refer to `inode`.
+  Result<uint32_t> count_own_names(InodeNumber inode) {
+    uint32_t count = 1;
+    for (const std::string& path : file_.link_paths) {
+      const auto found =
+          file_system_.lookup({}, TRY(directories_.find_parent_inode(path)), get_entry_name(path));
+      if (found && found->inode == inode) ++count;
+    }
+    return count;
+  }
+
+  Result<void> keep_existing_file(InodeNumber inode) {
+    const Attributes existing = TRY(file_system_.get_attributes({}, inode));
+    if (!existing.is_sealed && (existing.access_time != attributes_.access_time ||
+                                existing.last_use_time != attributes_.last_use_time)) {
+      TRY(restorer_.set_node_attributes(inode, attributes_));
+    }
+    return create_links(inode);
+  }
+
+  Result<void> create_regular_file() {
+    if (content_.size() <= kMaxWholeFileSize && file_.link_paths.empty() &&
+        file_.entry.extended_attributes.empty() &&
+        count_data_blocks(content_) * kBlockSize >= content_.size()) {
+      TRY(restorer_.create_file(parent_, name_, attributes_, content_));
+      return {};
+    }
+    // The handle also prevents eviction until all links exist.
+    File handle = TRY(file_system_.create_unnamed_file({}, parent_, 0));
+    const InodeNumber inode = handle.get_initial_attributes().inode;
+    Result<void> result = write_content(handle);
+    if (!result && result.error().code == EFBIG && !TRY(should_drop_oversized_file())) {
+      TRY(restorer_.remove_size_limit(inode));
+      result = write_content(handle);
+    }
+    TRY(std::move(result));
+    TRY(import_extended_attributes(file_system_, file_.entry, inode));
+    TRY(restorer_.publish_file(inode, parent_, name_, attributes_));
+    return create_links(inode);
+  }
+
+  // Continues after the bytes that an earlier call has written.
+  Result<void> write_content(File& handle) {
+    while (written_size_ < content_.size()) {
+      size_t end = written_size_;
+      const size_t max_end = std::min(content_.size(), end + kMaxAtomicWriteSize);
+      while (end < max_end && !is_hole(content_, end)) end = std::min(max_end, end + kBlockSize);
+      if (end == written_size_) {
+        written_size_ += kBlockSize;
+      } else {
+        written_size_ +=
+            TRY(handle.write({}, written_size_, content_.first(end).subspan(written_size_)));
+      }
+    }
+    TRY(handle.set_attributes({}, {.size = content_.size()}));
+    return {};
+  }
+
+  // A cache entry must not evict a smaller pool's other entries, only to fail with ENOSPC.
+  Result<bool> should_drop_oversized_file() {
+    if (!TRY(is_droppable(restorer_, directories_, file_))) return false;
+    const Usage blocks = TRY(file_system_.get_space_usage({})).data_blocks;
+    return blocks.used + count_data_blocks(content_.subspan(written_size_)) > blocks.capacity;
+  }
+
+  Result<void> create_links(InodeNumber inode) {
+    for (const std::string& path : file_.link_paths) {
+      const InodeNumber parent = TRY(directories_.find_parent_inode(path));
+      const auto link_file = [&] {
+        return restorer_.link_file(inode, parent, get_entry_name(path));
+      };
+      Result<void> result = link_file();
+      if (!result && result.error().code == EISDIR)
+        result = directories_.remove_base_directory(path).and_then(link_file);
+      TRY(add_entry_path(path, result));
+    }
+    return {};
+  }
+
+  FileSystem& file_system_;
+  Restorer& restorer_;
+  ImportDirectories& directories_;
+  const LinkedFile& file_;
+  const InodeNumber parent_;
+  const std::string_view name_;
+  const std::span<const std::byte> content_;
+  Attributes attributes_;
+  size_t written_size_ = 0;
+};
+
+}  // namespace
+
+Result<bool> is_droppable(Restorer& restorer, ImportDirectories& directories,
+                          const LinkedFile& file) {
+  if (!file.link_paths.empty()) return false;
+  const InodeNumber parent = TRY(directories.find_parent_inode(file.entry.path));
+  return restorer.is_cache_entry(parent, get_entry_name(file.entry.path),
+                                 make_attributes(file.entry, parent));
+}
+
+Result<void> import_file(FileSystem& file_system, Restorer& restorer,
+                         ImportDirectories& directories, const LinkedFile& file) {
+  const InodeNumber parent = TRY(directories.find_parent_inode(file.entry.path));
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<void> result =
+        FileImporter(file_system, restorer, directories, file, parent).import_once();
+    // ESTALE: this host has expired and lost its unnamed file, or the file was evicted before it
+    // had all its links.
+    if (result || result.error().code != ESTALE || attempt_count == kMaxAttemptCount) return result;
+  }
+}
+
+}  // namespace poolfs
