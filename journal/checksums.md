@@ -46,7 +46,7 @@ Trying each bit of the record until the checksum matches loses nothing, and is t
 The corrected record is a new copy, committed like any change, so remote hosts drop their cached one.
 
 The 23 bits of an extent node are weaker: for arbitrary damage of a 1 KiB node, one of its 8,192 bits seems to explain the mismatch in one case of 1,000.
-The corrected node must still decode, and the check after the repair finds any block that has two owners.
+So [other structures must confirm the correction](bug-repair-miscorrects-extent-node.md).
 
 A record with more damage is dropped only if other structures prove that it belongs to an ordinary file: for an inode, a name whose inode number hashes to its slot, and for a name,
 its listing slot and the directory's counts. Its extents cannot be trusted, so its blocks leak at first, and a later exact pass frees what has no owner.

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include "common/bits.h"
+
 namespace poolfs {
 
 uint64_t get_image_bucket_index(std::string_view name, uint64_t entry_count) {
@@ -12,6 +14,17 @@ uint64_t get_image_bucket_index(std::string_view name, uint64_t entry_count) {
 
 uint32_t compute_image_checksum(std::span<const std::byte> bytes, uint64_t seed) {
   return static_cast<uint32_t>(XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed));
+}
+
+std::vector<uint32_t> compute_image_data_checksums(std::span<const std::byte> data,
+                                                   uint64_t first_block) {
+  std::vector<uint32_t> checksums(divide_up(data.size(), kBlockSize));
+  for (size_t index = 0; index < checksums.size(); ++index) {
+    const auto rest = data.subspan(index * kBlockSize);
+    checksums[index] =
+        compute_image_checksum(rest.first(std::min(rest.size(), kBlockSize)), first_block + index);
+  }
+  return checksums;
 }
 
 bool is_valid_image_name(std::string_view name) {

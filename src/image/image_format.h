@@ -1,9 +1,9 @@
-// The encoding of the base image: header | inode table | directories | data.
+// The encoding of the base image: header | inode table | directories | data | checksums.
 //
 // Invariants:
 // 1. Offsets are relative to the start of the image, so the image is position-independent.
 // 2. The header, each inode and each directory bucket has a checksum, which is verified at each
-//    use.
+//    use. So has each block of the data, unless `data_checksum_offset` is 0.
 // 3. A directory has a greater inode number than its parent, so directories form no cycle.
 #pragma once
 
@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "format/records.h"
 #include "poolfs/types.h"
@@ -28,8 +29,12 @@ struct ImageHeader {
   uint32_t inode_count = 0;
   uint64_t data_offset = 0;  // Also the end of the directories.
   uint64_t size = 0;
-  std::array<uint32_t, 7> reserved{};
+  // Of one uint32_t for each kBlockSize bytes of the data, which end here. 0 if there are none.
+  uint64_t data_checksum_offset = 0;
+  std::array<uint32_t, 5> reserved{};
   uint32_t checksum = 0;
+
+  uint64_t get_data_end() const { return data_checksum_offset != 0 ? data_checksum_offset : size; }
 };
 static_assert(sizeof(ImageHeader) == 64 && offsetof(ImageHeader, version) == 8 &&
               offsetof(ImageHeader, data_offset) == 16 && offsetof(ImageHeader, checksum) == 60);
@@ -88,6 +93,10 @@ uint64_t get_image_bucket_index(std::string_view name, uint64_t entry_count);
 
 // The seed identifies the position of the bytes, so a misplaced copy fails the comparison.
 uint32_t compute_image_checksum(std::span<const std::byte> bytes, uint64_t seed);
+
+// Returns the checksum of each block of `data`, which starts at block `first_block` of the data.
+std::vector<uint32_t> compute_image_data_checksums(std::span<const std::byte> data,
+                                                   uint64_t first_block);
 
 // For a struct whose last field is its checksum.
 template <typename Record>

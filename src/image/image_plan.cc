@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/bits.h"
+
 namespace poolfs {
 namespace {
 
@@ -152,6 +154,14 @@ Result<void> ImagePlan::assign_offsets() {
   header_.size = offset;
   header_.checksum = compute_image_record_checksum(header_, 0);
   return {};
+}
+
+void ImagePlan::add_data_checksums() {
+  const uint64_t block_count = divide_up(header_.size - header_.data_offset, kBlockSize);
+  if (block_count == 0) return;
+  header_.data_checksum_offset = header_.size;
+  header_.size += block_count * sizeof(uint32_t);
+  header_.checksum = compute_image_record_checksum(header_, 0);
 }
 
 Result<ImagePlan> plan_image(std::span<const ImageItem> items,

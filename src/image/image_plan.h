@@ -49,6 +49,8 @@ class ImagePlan {
   // `path` is relative to the root of the image, with or without a leading slash.
   Result<void> seal_subtree(const std::filesystem::path& path);
   Result<void> assign_offsets();
+  // Extends the image by the checksums of its data. Call it once, after assign_offsets().
+  void add_data_checksums();
 
   // Returns the inode numbers from the root to `path`. Does not follow symbolic links.
   Result<std::vector<uint32_t>> resolve_path(const std::filesystem::path& path) const;

@@ -46,6 +46,14 @@ Result<void> validate_header(const ImageHeader& header, uint64_t region_size) {
                       "fit into a region of {} bytes",
                       header.inode_count, header.data_offset, header.size, region_size);
   }
+  const uint64_t data_end = header.data_checksum_offset;
+  if (data_end != 0 &&
+      !is_range_inside(data_end,
+                       divide_up(data_end - header.data_offset, kBlockSize) * sizeof(uint32_t),
+                       header.data_offset, header.size)) {
+    return make_error(EIO, "base image header is damaged: the checksums at offset {} do not fit",
+                      data_end);
+  }
   return {};
 }
 
@@ -66,7 +74,7 @@ const char* find_inode_defect(const ImageHeader& header, uint64_t number,
     return has_valid_parent ? nullptr : "invalid parent";
   }
   if (number == 1) return "the root is not a directory";
-  if (!is_range_inside(record.offset, record.size, header.data_offset, header.size)) {
+  if (!is_range_inside(record.offset, record.size, header.data_offset, header.get_data_end())) {
     return "content is out of range";
   }
   const uint64_t max_size = S_ISREG(record.mode)   ? kMaxFileSize
@@ -134,6 +142,30 @@ struct ImageReader::State {
     const uint64_t begin = first_index * sizeof(ImageBucket);
     const uint64_t offset = TRY(locate_entries(directory, begin, begin + buckets.size_bytes()));
     return metadata_cache.read_bytes(reader, offset, std::as_writable_bytes(buckets));
+  }
+
+  // `offset` is relative to the image.
+  Result<void> read_verified_data(PoolReader& reader, uint64_t offset,
+                                  std::span<std::byte> output) {
+    if (output.empty()) return {};
+    if (!is_range_inside(offset, output.size(), header.data_offset, header.get_data_end())) {
+      return make_error(EIO, "{} bytes at offset {} are outside the data of the base image",
+                        output.size(), offset);
+    }
+    const uint64_t first_block = (offset - header.data_offset) / kBlockSize;
+    const uint64_t begin = header.data_offset + first_block * kBlockSize;
+    std::vector<uint32_t> checksums(divide_up(offset + output.size() - begin, kBlockSize));
+    const size_t size = std::min(checksums.size() * kBlockSize, header.get_data_end() - begin);
+    const auto storage = std::make_unique_for_overwrite<std::byte[]>(size);
+    const std::span blocks(storage.get(), size);
+    TRY(data_cache.read_bytes(reader, begin, blocks));
+    TRY(data_cache.read_bytes(reader, header.data_checksum_offset + first_block * sizeof(uint32_t),
+                              std::as_writable_bytes(std::span(checksums))));
+    if (compute_image_data_checksums(blocks, first_block) != checksums) {
+      return make_error(EIO, "a data block of the base image has a wrong checksum");
+    }
+    std::memcpy(output.data(), &blocks[offset - begin], output.size());
+    return {};
   }
 
   const Region region;
@@ -248,6 +280,8 @@ Result<std::vector<DirectoryEntry>> ImageReader::list_entries(PoolReader& reader
   return entries;
 }
 
+bool ImageReader::has_data_checksums() const { return state_->header.data_checksum_offset != 0; }
+
 Result<void> ImageReader::read_data(PoolReader& reader, PoolOffset offset,
                                     std::span<std::byte> output) const {
   const uint64_t begin = to_integer(state_->region.offset);
@@ -255,6 +289,8 @@ Result<void> ImageReader::read_data(PoolReader& reader, PoolOffset offset,
     return make_error(EIO, "{} bytes at pool offset {} are outside the base image", output.size(),
                       to_integer(offset));
   }
+  if (has_data_checksums())
+    return state_->read_verified_data(reader, to_integer(offset) - begin, output);
   return state_->data_cache.read_bytes(reader, to_integer(offset) - begin, output);
 }
 

@@ -44,7 +44,8 @@ class ImageReader {
                                                std::string_view name) const;
   Result<std::vector<DirectoryEntry>> list_entries(PoolReader& reader,
                                                    const ImageInode& directory) const;
-  // Copies a range that lies inside the image.
+  bool has_data_checksums() const;
+  // Copies a range that lies inside the image, and verifies its checksums, if any.
   Result<void> read_data(PoolReader& reader, PoolOffset offset, std::span<std::byte> output) const;
 
   // Checks all metadata in one bounded pass. The error names the damaged object.

@@ -23,7 +23,7 @@ struct WriteTask {
   uint64_t end;
 };
 
-// Divides one area into tasks. A large file is split between tasks, and a directory is not.
+// Divides one area into tasks. The data are split only between blocks, and a directory never is.
 void add_tasks(const ImagePlan& plan, WriteTask::Area area, std::vector<WriteTask>& tasks) {
   using enum WriteTask::Area;
   for (uint32_t inode = 1; inode <= plan.get_inode_count(); ++inode) {
@@ -32,10 +32,13 @@ void add_tasks(const ImagePlan& plan, WriteTask::Area area, std::vector<WriteTas
     uint64_t begin = area == kInodeTable ? get_image_inode_offset(inode) : record.offset;
     const uint64_t end = begin + (area == kInodeTable ? sizeof(record) : record.size);
     do {
-      const uint64_t piece_end = area == kData ? std::min(end, begin + kMaxTaskSize) : end;
+      const uint64_t block_offset =
+          area == kData ? (begin - plan.get_header().data_offset) % kBlockSize : 0;
+      const uint64_t piece_end =
+          area == kData ? std::min(end, begin - block_offset + kBlockSize) : end;
       if (tasks.empty() || tasks.back().area != area ||
-          piece_end - tasks.back().begin > kMaxTaskSize ||
-          inode - tasks.back().first_inode >= kMaxTaskInodeCount) {
+          (block_offset == 0 && (piece_end - tasks.back().begin > kMaxTaskSize ||
+                                 inode - tasks.back().first_inode >= kMaxTaskInodeCount))) {
         tasks.push_back({area, inode, inode, begin, begin});
       }
       tasks.back().last_inode = inode;
@@ -130,7 +133,13 @@ Result<void> write_image(const ImagePlan& plan, Pool& pool, Region region,
     const auto storage = std::make_unique_for_overwrite<std::byte[]>(task.end - task.begin);
     const std::span buffer(storage.get(), task.end - task.begin);
     TRY(encode_task(plan, task, buffer));
-    return write_range(task.begin, buffer);
+    TRY(write_range(task.begin, buffer));
+    const ImageHeader& header = plan.get_header();
+    if (task.area != WriteTask::Area::kData || header.data_checksum_offset == 0) return {};
+    const uint64_t first_block = (task.begin - header.data_offset) / kBlockSize;
+    const std::vector<uint32_t> checksums = compute_image_data_checksums(buffer, first_block);
+    return write_range(header.data_checksum_offset + first_block * sizeof(uint32_t),
+                       std::as_bytes(std::span(checksums)));
   }));
   return write_range(0, std::as_bytes(std::span(&plan.get_header(), 1)));
 }

@@ -7,6 +7,7 @@
 #include <climits>
 #include <map>
 
+#include "common/os/access_acl.h"
 #include "common/os/file_descriptor.h"
 #include "common/thread/parallel_tasks.h"
 #include "common/timestamp.h"
@@ -25,13 +26,15 @@ SourceVersion get_source_version(const struct stat& status) {
           make_timestamp(status.st_ctim.tv_sec, status.st_ctim.tv_nsec)};
 }
 
-ImageInodeRecord make_record(const struct stat& status) {
-  return {.mode = status.st_mode,
-          .uid = status.st_uid,
-          .gid = status.st_gid,
-          .size = S_ISREG(status.st_mode) ? static_cast<uint64_t>(status.st_size) : 0,
-          .device = S_ISCHR(status.st_mode) || S_ISBLK(status.st_mode) ? status.st_rdev : 0,
-          .modify_time = make_timestamp(status.st_mtim.tv_sec, status.st_mtim.tv_nsec)};
+Result<ImageInodeRecord> make_record(const std::filesystem::path& path, const struct stat& status) {
+  const std::string acl = S_ISLNK(status.st_mode) ? "" : TRY(read_access_acl(path));
+  return ImageInodeRecord{
+      .mode = apply_group_entry(status.st_mode, acl),
+      .uid = status.st_uid,
+      .gid = status.st_gid,
+      .size = S_ISREG(status.st_mode) ? static_cast<uint64_t>(status.st_size) : 0,
+      .device = S_ISCHR(status.st_mode) || S_ISBLK(status.st_mode) ? status.st_rdev : 0,
+      .modify_time = make_timestamp(status.st_mtim.tv_sec, status.st_mtim.tv_nsec)};
 }
 
 Result<ScannedEntry> scan_entry(int directory_fd, const std::filesystem::path& directory_path,
@@ -41,7 +44,7 @@ Result<ScannedEntry> scan_entry(int directory_fd, const std::filesystem::path& d
   if (fstatat(directory_fd, name, &status, AT_SYMLINK_NOFOLLOW) != 0) return make_entry_error();
   ScannedEntry entry;
   entry.name = name;
-  entry.inode.record = make_record(status);
+  entry.inode.record = TRY(make_record(directory_path / name, status));
   entry.inode.source_version = get_source_version(status);
   entry.has_other_links = !S_ISDIR(status.st_mode) && status.st_nlink > 1;
   if (S_ISLNK(status.st_mode)) {
@@ -132,7 +135,7 @@ Result<ImagePlan> scan_source_directory(const std::filesystem::path& source_dire
   struct stat status {};
   if (stat(source_directory.c_str(), &status) != 0) return make_system_error(context);
   if (!S_ISDIR(status.st_mode)) return make_error(ENOTDIR, "{}: not a directory", context);
-  ImagePlan plan(make_record(status), source_directory);
+  ImagePlan plan(TRY(make_record(source_directory, status)), source_directory);
   TRY(scan_tree(plan, options));
   for (const std::string& path : options.sealed_paths) TRY(seal_path(plan, path));
   TRY(plan.assign_offsets());

@@ -28,6 +28,7 @@ std::unique_ptr<PoolConnection> BufferPool::create_connection(uint64_t /*incarna
 }
 
 Result<size_t> BufferPool::execute(std::span<PoolOperation> batch) {
+  if (batch_observer_) batch_observer_(batch);
   const PoolMemory memory(get_bytes(), false);
   if (!observer_) return memory.execute(batch);
   // The commit CAS is the last one that is required.

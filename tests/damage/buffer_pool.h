@@ -31,6 +31,10 @@ class BufferPool final : public Pool {
   void set_remote(bool is_remote) { is_remote_ = is_remote; }
   // `observer` runs once, right after the next commit CAS and before its cleanup.
   void observe_next_commit(std::function<void()> observer) { observer_ = std::move(observer); }
+  // `observer` runs before each batch, and may use the pool itself.
+  void observe_batches(std::function<void(std::span<const PoolOperation>)> observer) {
+    batch_observer_ = std::move(observer);
+  }
 
   Result<size_t> execute(std::span<PoolOperation> batch);
 
@@ -39,6 +43,7 @@ class BufferPool final : public Pool {
   PoolContent content_;
   bool is_remote_ = false;
   std::function<void()> observer_;
+  std::function<void(std::span<const PoolOperation>)> batch_observer_;
 };
 
 // Never sleeps. Both clocks advance by a millisecond at each reading.

@@ -124,6 +124,44 @@ TEST_P(ChecksumTest, FlippedRecordBitGivesEioUntilItIsCorrected) {
   }
 }
 
+TEST_P(ChecksumTest, WideDamageOfAnExtentNodeIsNotTakenForOneFlippedBit) {
+  Extent entry = editor_.get_root_extent("files/sparse", 0);
+  const auto locate_child = [&] { return REQUIRE(RecordReference(entry.target).locate(layout_)); };
+  while (editor_.get_object<Extent>(locate_child()).block_count == 0)
+    entry = editor_.get_object<Extent>(locate_child());
+  const RecordReference reference(entry.target);
+  const std::span leaves(&editor_.get_object<Extent>(locate_child()),
+                         reference.get_size() / sizeof(Extent));
+  // Searches for other blocks with the same checksum. The file has room to move the second extent.
+  std::minstd_rand random(1);
+  do {
+    leaves[0].target =
+        to_integer(layout_.get_unit(Heap::kData, random() % layout_.get_unit_count(Heap::kData)));
+    leaves[1].target =
+        to_integer(layout_.get_unit(Heap::kData, random() % layout_.get_unit_count(Heap::kData)));
+    leaves[1].first_block = static_cast<uint32_t>(1 + random() % 30'000);
+  } while (make_checked_reference(layout_, reference, std::as_bytes(leaves)) != entry.target);
+  flip_bit(locate_child());
+  EXPECT_THAT(run_repair(), testing::Not(Contains(HasSubstr("corrected"))));
+  EXPECT_THAT(list_errors(), IsEmpty());
+  EXPECT_ERRNO(join_host().find_inode("files/sparse"), ENOENT);
+}
+
+TEST_P(ChecksumTest, FileThatChangesDuringTheFirstPassIsVerifiedLater) {
+  const PoolOffset damaged_offset = locate_content(0);
+  flip_bit(damaged_offset);
+  const TestHost host = join_host();
+  bool has_changed = false;
+  pool_->observe_batches([&](std::span<const PoolOperation> batch) {
+    if (!batch.empty() && batch.front().offset == damaged_offset &&
+        !std::exchange(has_changed, true))
+      REQUIRE(host.set_attributes("files/large", {.mode = 0600}));
+  });
+  EXPECT_THAT(list_errors(), Contains(HasSubstr("a data block has a wrong checksum")));
+  EXPECT_TRUE(has_changed);
+  pool_->observe_batches(nullptr);
+}
+
 TEST_P(ChecksumTest, FlippedDataBitFailsEveryAccessToItsBlock) {
   constexpr size_t kStart = 3 * kBlockSize;
   flip_bit(locate_content(kStart + 100));

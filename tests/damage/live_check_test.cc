@@ -4,6 +4,8 @@
 
 #include "admin/admin.h"
 #include "damage/buffer_pool.h"
+#include "damage/pool_editor.h"
+#include "damage/sample_pool.h"
 #include "support/commands.h"
 #include "support/library_fixture.h"
 #include "support/test_cluster.h"
@@ -79,13 +81,35 @@ TEST_P(LiveCheckTest, ReportsNoErrorWhileHostsWriteJoinAndLeave) {
 
 INSTANTIATE_FOR_BACKENDS(LiveCheckTest);
 
+TEST(DisturbedCheckTest, IsInexactIfAHostWritesDuringEachPass) {
+  for (const bool is_remote : {false, true}) {
+    const auto pool = std::make_shared<BufferPool>(make_sample_pool(true));
+    pool->set_remote(is_remote);
+    SeededEnvironment environment(2, Liveness::kUnknown);
+    const TestHost host(REQUIRE(FileSystem::join(pool, environment.make_host_options())));
+    const PoolOffset table_offset = PoolEditor(*pool).get_layout().get_bucket(0);
+    bool should_write = true;
+    environment.observe_sleeps([&] { should_write = true; });
+    pool->observe_batches([&](std::span<const PoolOperation> batch) {
+      if (!batch.empty() && batch.front().offset == table_offset &&
+          std::exchange(should_write, false))
+        REQUIRE(host.write_file("file", "content"));
+    });
+    const CheckReport report = REQUIRE(check_pool(pool, environment));
+    pool->observe_batches(nullptr);
+    environment.observe_sleeps(nullptr);
+    EXPECT_FALSE(report.is_exact);
+    EXPECT_THAT(report.errors, testing::IsEmpty());
+    EXPECT_TRUE(REQUIRE(check_pool(pool, environment)).is_exact);
+  }
+}
+
 using LiveFsckTest = MountTest;
 
-TEST_P(LiveFsckTest, ExitsWith3WhileAMountWritesAnd0WhenItIsIdle) {
-  // Status 3 needs a write during each of fsck's passes. The large table makes a pass outlast a
-  // preemption of the writer.
-  const TestCluster& cluster =
-      start_cluster({.host_count = 1, .size = "2G", .extra_arguments = {"--max-entries=2M"}});
+// Status 3 needs a write during each pass, which regressions/operations/
+// fsck_exits_with_3_beside_writer enforces.
+TEST_P(LiveFsckTest, FindsNoErrorWhileAMountWritesAndExitsWith0WhenItIsIdle) {
+  const TestCluster& cluster = start_cluster({.host_count = 1});
   const auto run_fsck = [&] {
     const ProcessResult result = run_poolfs({"fsck", cluster.get_pool_location()});
     EXPECT_THAT(result.exit_status, testing::AnyOf(0, 3)) << result.standard_output;
@@ -94,7 +118,7 @@ TEST_P(LiveFsckTest, ExitsWith3WhileAMountWritesAnd0WhenItIsIdle) {
   std::jthread writer([&](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) write_file(cluster.get_mount(0) / "file", "content");
   });
-  EXPECT_TRUE(wait_until([&] { return run_fsck() == 3; }));
+  for (int count = 0; count < 3; ++count) run_fsck();
   writer = {};
   EXPECT_TRUE(wait_until([&] { return run_fsck() == 0; }));
 }

@@ -11,6 +11,31 @@ namespace {
 
 constexpr size_t kMebibyte = size_t{1} << 20;
 
+TEST(ImageReaderTest, DataChecksumsCoverEveryBlock) {
+  // The tasks of the writer end within files, after 1 MiB and after 1,024 files.
+  std::vector<ImageItem> items;
+  for (size_t index = 0; index < 1500; ++index) {
+    items.push_back({.path = std::to_string(index),
+                     .content = generate_content(index, index == 7 ? kMebibyte + 5 : index % 100)});
+  }
+  ImagePlan plan = REQUIRE(plan_image(items));
+  plan.add_data_checksums();
+  TestImage image(plan, 4);
+  for (const size_t cache_size : {size_t{0}, kMebibyte}) {
+    const auto reader = REQUIRE(image.open_reader(cache_size));
+    for (const ImageItem& item : items)
+      ASSERT_EQ(image.read_content(*reader, item.path), item.content);
+  }
+  const auto reader = REQUIRE(image.open_reader());
+  const ImageHeader& header = plan.get_header();
+  for (uint64_t end = header.get_data_end(); end > header.data_offset; end -= 1001) {
+    std::byte output{};
+    image.get_bytes()[end - 1] ^= std::byte{1};
+    EXPECT_ERRNO(reader->read_data(image, TestImage::kOffset + (end - 1), {&output, 1}), EIO);
+    image.get_bytes()[end - 1] ^= std::byte{1};
+  }
+}
+
 TEST(ImageReaderTest, FindsAndListsEveryName) {
   for (const size_t name_count : {0, 1, 2, 3, 100, 3000}) {
     std::vector<ImageItem> items;

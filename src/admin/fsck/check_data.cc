@@ -3,6 +3,29 @@
 
 namespace poolfs {
 
+Result<std::vector<std::string>> check_image_data(ReconnectingConnection& connection,
+                                                  const ImageReader& image,
+                                                  size_t max_error_count) {
+  std::vector<std::string> errors;
+  if (!image.has_data_checksums()) return errors;
+  std::vector<std::byte> buffer(kMaxAtomicWriteSize);
+  for (uint64_t number = 1; number <= image.get_inode_count() && errors.size() < max_error_count;
+       ++number) {
+    const ImageInode inode = TRY(image.read_inode(connection, InodeNumber{number}));
+    const uint64_t size = S_ISDIR(inode.attributes.mode) ? 0 : inode.attributes.size;
+    Result<void> result;
+    for (uint64_t offset = 0; result && offset < size; offset += buffer.size()) {
+      result = image.read_data(connection, inode.data_offset + offset,
+                               std::span(buffer).first(std::min(buffer.size(), size - offset)));
+    }
+    if (result) continue;
+    if (result.error().code != EIO || result.error().is_outage)
+      return tl::make_unexpected(result.error());
+    errors.push_back(fmt::format("inode {}: {}", number, describe_error(result.error())));
+  }
+  return errors;
+}
+
 Result<bool> CheckPass::is_data_intact(const Extent& extent, uint64_t end_block) {
   constexpr uint64_t kBlocksPerBatch = 256;
   const std::optional<uint64_t> first_unit = find_data_unit(layout_, extent);

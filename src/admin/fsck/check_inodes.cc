@@ -14,8 +14,36 @@ Result<std::vector<Word>> CheckPass::copy_record(uint64_t checked_reference,
   const Result<void> result =
       verify_referenced_record(layout_, checked_reference, std::as_bytes(std::span(storage)));
   has_damaged_node_ = !result;
+  if (has_damaged_node_ && pool_counts_ != nullptr &&
+      correct_referenced_record(checked_reference, std::as_writable_bytes(std::span(storage)))) {
+    return storage;
+  }
   TRY(result);
   return storage;
+}
+
+Result<bool> CheckPass::confirm_node_corrections(SlotIndex slot) {
+  const auto tree = damaged_trees_.find(slot);
+  if (tree == damaged_trees_.end()) return false;
+  CheckPass trial(connection_, image_, convert_record_, false);
+  trial.pool_counts_ = &owner_counts_;
+  const Result<void> result =
+      trial.account_inode({tree->second.record, tree->second.root}, slot, {});
+  if (!result && result.error().code == EIO && !result.error().is_outage) return false;
+  TRY(result);
+  return true;
+}
+
+// No host can free the blocks below a damaged node, so this holds in an inexact pass too.
+Result<void> CheckPass::check_blocks_leaked(std::span<const Extent> leaves) const {
+  for (const Extent& extent : leaves) {
+    const std::optional<uint64_t> unit = find_data_unit(layout_, extent);
+    for (uint64_t index = 0; unit && index < extent.block_count; ++index) {
+      if (!pool_counts_->is_leaked(Heap::kData, *unit + index))
+        return make_error(EIO, "data block {} is free or has another owner", *unit + index);
+    }
+  }
+  return {};
 }
 
 Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot, const Word& word) {
@@ -37,15 +65,23 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot,
   if (S_ISDIR(record.mode)) TRY(account_shards(record, category));
 
   BlockTotals totals;
-  if (checks_data_ && !record.is_orphan())
+  if (should_check_data(slot) && !record.is_orphan())
     totals.verified_end_block = divide_up(record.size, kBlockSize);
   has_damaged_node_ = false;
   const Result<void> extent_result =
       account_extents(inode.root, record.tree_height, category, totals);
-  if (has_damaged_node_) slots_with_damaged_extents_[record.number] = {slot, word};
+  if (has_damaged_node_) {
+    slots_with_damaged_extents_[record.number] = {slot, word};
+    damaged_trees_[slot] = {record, {inode.root.begin(), inode.root.end()}};
+  }
+  if (should_check_data(slot) && (totals.has_damaged_data || !extent_result)) {
+    if (!extent_result || TRY(load_word(connection_, layout_.get_slot(slot))) != word) {
+      unverified_slots_.insert(slot);
+    } else {
+      damaged_files_[record.number] = static_cast<uint64_t>(get_transaction_id(word));
+    }
+  }
   TRY(extent_result);
-  if (totals.has_damaged_data && TRY(load_word(connection_, layout_.get_slot(slot))) == word)
-    damaged_files_[record.number] = static_cast<uint64_t>(get_transaction_id(word));
   if (totals.block_count != record.block_count) {
     return make_error(EIO, "it records {} blocks, but maps {}", record.block_count,
                       totals.block_count);
@@ -70,6 +106,8 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
         return make_error(EIO, "the extent node at block {} does not match its parent",
                           extent.first_block);
       }
+      if (pool_counts_ != nullptr && has_damaged_node_ && height == 1)
+        TRY(check_blocks_leaked(child));
       TRY(account_extents(child, height - 1, category, totals));
       continue;
     }

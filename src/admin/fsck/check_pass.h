@@ -11,6 +11,7 @@
 #include <sys/stat.h>
 
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "admin/fsck/drop_records.h"
@@ -38,6 +39,10 @@ Result<std::unique_ptr<PoolContext>> attach_checksummed_pool(const std::shared_p
 // Returns the base image for a CheckPass.
 Result<std::unique_ptr<ImageReader>> open_checked_image(ReconnectingConnection& connection);
 
+// Returns an error for each of up to `max_error_count` base files whose content is damaged.
+Result<std::vector<std::string>> check_image_data(ReconnectingConnection& connection,
+                                                  const ImageReader& image, size_t max_error_count);
+
 class CheckPass {
  public:
   CheckPass(ReconnectingConnection& connection, const ImageReader& image,
@@ -50,6 +55,8 @@ class CheckPass {
         owner_counts_(layout_),
         loader_(connection) {}
 
+  // Before run(): limits `checks_data` to the files in `slots`.
+  void select_data_slots(std::set<SlotIndex> slots) { data_slots_ = std::move(slots); }
   // Fails only if the pool cannot be read.
   Result<void> run();
   // True if no transaction has run during the pass.
@@ -60,6 +67,11 @@ class CheckPass {
   // The files with a data block whose validated copy has a wrong checksum, and their content
   // versions.
   const std::map<InodeNumber, uint64_t>& get_damaged_files() const { return damaged_files_; }
+  // The slots whose data could not be verified, since they changed during the pass.
+  const std::set<SlotIndex>& get_unverified_slots() const { return unverified_slots_; }
+  // True if the file in `slot` has damaged extent nodes, and is consistent once one bit of each is
+  // corrected. The short checksum alone takes some wider damage for one flipped bit.
+  Result<bool> confirm_node_corrections(SlotIndex slot);
   struct FileName {
     InodeNumber parent{};
     std::string name;
@@ -107,6 +119,10 @@ class CheckPass {
     uint64_t verified_end_block = 0;  // The content of the blocks before it is verified.
     bool has_damaged_data = false;
   };
+  struct DamagedTree {
+    InodeRecord record;
+    std::vector<Extent> root;
+  };
   struct ListingSlot {
     uint64_t position = 0;  // page * kWordsPerPage + slot
     uint64_t value = 0;
@@ -143,6 +159,7 @@ class CheckPass {
   Result<std::vector<Word>> copy_record(uint64_t checked_reference, OwnerCounts::Category category);
   Result<void> account_extents(std::span<const Extent> node, uint32_t height,
                                OwnerCounts::Category category, BlockTotals& totals);
+  Result<void> check_blocks_leaked(std::span<const Extent> leaves) const;
   Result<void> account_shards(const InodeRecord& directory, OwnerCounts::Category category);
   Result<void> account_overflow_trees();
   // `directory` is kNoInode for a page of an overflow tree.
@@ -154,6 +171,9 @@ class CheckPass {
   Result<void> check_attribute_records() const;
 
   // check_data.cc
+  bool should_check_data(SlotIndex slot) const {
+    return checks_data_ && (!data_slots_ || data_slots_->contains(slot));
+  }
   // `extent` is a leaf. The caller validates a result of false.
   Result<bool> is_data_intact(const Extent& extent, uint64_t end_block);
   // Returns "" if the record has been reused since the pass.
@@ -207,7 +227,12 @@ class CheckPass {
   std::vector<ExcessLinks> excess_links_;
   int64_t unexplained_error_count_ = 0;  // All but excess links and leaks.
   std::map<InodeNumber, uint64_t> damaged_files_;
+  std::optional<std::set<SlotIndex>> data_slots_;
+  std::set<SlotIndex> unverified_slots_;
   std::vector<std::byte> data_buffer_;
+  std::map<SlotIndex, DamagedTree> damaged_trees_;
+  // Only in the trial of confirm_node_corrections(): the counts of the whole pool.
+  const OwnerCounts* pool_counts_ = nullptr;
 };
 
 }  // namespace poolfs

@@ -129,19 +129,28 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
   ReconnectingConnection connection(pool_context);
   const auto image = TRY(open_checked_image(connection));
   const Result<void> image_result = image->validate(connection);
+  std::vector<std::string> image_errors;
+  if (!image_result) {
+    image_errors.push_back(describe_error(image_result.error()));
+  } else if (checks_data) {
+    image_errors = TRY(check_image_data(connection, *image, kMaxErrorCount));
+  }
 
   const auto deadline = environment.get_monotonic_time() + kIdleTimeout;
   std::map<InodeNumber, uint64_t> damaged_files;
+  std::set<SlotIndex> unverified_slots;
   for (int pass_count = 1;; ++pass_count) {
-    CheckPass pass(connection, *image, convert_record, checks_data && pass_count == 1);
+    CheckPass pass(connection, *image, convert_record, checks_data);
+    if (pass_count > 1) pass.select_data_slots(unverified_slots);
     TRY(pass.run());
-    if (pass_count == 1) damaged_files = pass.get_damaged_files();
+    unverified_slots = pass.get_unverified_slots();
+    damaged_files.insert(pass.get_damaged_files().begin(), pass.get_damaged_files().end());
     CheckReport report = pass.make_report();
     for (const auto& [inode, version] : damaged_files) {
       report.errors.push_back(
           fmt::format("inode {}: a data block has a wrong checksum", to_integer(inode)));
     }
-    if (!image_result) report.errors.push_back(describe_error(image_result.error()));
+    report.errors.insert(report.errors.end(), image_errors.begin(), image_errors.end());
     // Always allow a second pass: the first is inexact if it has itself completed a dead host's
     // transaction.
     if (report.is_exact || pass_count == kMaxPassCount ||

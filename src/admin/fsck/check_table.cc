@@ -57,6 +57,7 @@ Result<void> CheckPass::scan_buckets(uint64_t first_bucket, uint64_t bucket_coun
     const PoolOperation& comparison = batch[slots.size() + index];
     if (comparison.observed != comparison.expected) {
       is_disturbed_ = true;
+      if (should_check_data(slots[index])) unverified_slots_.insert(slots[index]);
       continue;
     }
     auto record = RecordBatch::get_record(batch[index]);

@@ -14,7 +14,7 @@ class RecordCorrector {
         layout_(txn_.get_layout()),
         slot_(layout_.get_slot(slot)) {}
 
-  Result<bool> correct_entry() {
+  Result<bool> correct_entry(bool corrects_nodes) {
     const uint64_t value = TRY(txn_.load(slot_));
     if (value == 0) return false;
     const std::span<std::byte> record = TRY(copy_record(slot_, value));
@@ -23,7 +23,8 @@ class RecordCorrector {
       if (key.kind != RecordKind::kInode) return false;
       const InodeRecord inode = TRY(decode_inode(layout_, record)).record;
       if (S_ISDIR(inode.mode) && !inode.has_flag(kDeleted)) return correct_shard_table(inode);
-      if (!TRY(correct_children(record.subspan(inode.get_stored_size()), inode.tree_height)))
+      if (!corrects_nodes ||
+          !TRY(correct_children(record.subspan(inode.get_stored_size()), inode.tree_height)))
         return false;
       set_record_checksum(layout_, record);
       // The overwrite guard, since extent nodes are freed.
@@ -96,8 +97,8 @@ class RecordCorrector {
 
 }  // namespace
 
-Result<bool> correct_one_record(Worker& worker, SlotIndex slot) {
-  return RecordCorrector(worker, slot).correct_entry();
+Result<bool> correct_one_record(Worker& worker, SlotIndex slot, bool corrects_nodes) {
+  return RecordCorrector(worker, slot).correct_entry(corrects_nodes);
 }
 
 }  // namespace poolfs

@@ -78,6 +78,13 @@ void OwnerCounts::add_leaked_unit(Heap heap, uint64_t unit) {
   ++ranges.back().count;
 }
 
+bool OwnerCounts::is_leaked(Heap heap, uint64_t unit) const {
+  const auto range = std::ranges::partition_point(leaked_units_[heap], [&](const UnitRange& units) {
+    return units.first_unit + units.count <= unit;
+  });
+  return range != leaked_units_[heap].end() && range->first_unit <= unit;
+}
+
 Result<void> OwnerCounts::compare_with_bitmap(ReconnectingConnection& connection, Heap heap) {
   HeapAccount& account = accounts_[heap];
   Result<void> first_mismatch;

@@ -24,6 +24,7 @@ class OwnerCounts {
   Result<void> compare_with_bitmap(ReconnectingConnection& connection, Heap heap);
   // Each range lies in one bitmap word.
   std::span<const UnitRange> get_leaked_units(Heap heap) const { return leaked_units_[heap]; }
+  bool is_leaked(Heap heap, uint64_t unit) const;
   const HeapAccount& get_account(Heap heap) const { return accounts_[heap]; }
 
  private:

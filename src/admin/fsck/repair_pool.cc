@@ -44,7 +44,7 @@ class PoolRepair {
           TRY(load_word(connection_, get_repair_word(pool_context_.layout))).value;
       CheckPass pass(connection_, *image_, no_converter_, false);
       TRY(pass.run());
-      if (TRY(correct_records(pass.get_suspect_slots()))) continue;
+      if (TRY(correct_records(pass))) continue;
       if (!pass.is_exact()) {
         ++inexact_count;
       } else if (!TRY(apply_steps(TRY(pass.plan_repair()), repair_count))) {
@@ -66,11 +66,13 @@ class PoolRepair {
 
   // These two return true if they have changed anything. They skip what fails with EIO, which is
   // other damage that the next check reports.
-  Result<bool> correct_records(std::span<const SlotIndex> slots) {
+  Result<bool> correct_records(CheckPass& pass) {
     const size_t old_count = changes_.size();
-    for (const SlotIndex slot : slots) {
-      const Result<bool> is_corrected =
-          run_change([slot](Context& context) { return correct_one_record(context.worker, slot); });
+    for (const SlotIndex slot : pass.get_suspect_slots()) {
+      const bool corrects_nodes = TRY(pass.confirm_node_corrections(slot));
+      const Result<bool> is_corrected = run_change([&](Context& context) {
+        return correct_one_record(context.worker, slot, corrects_nodes);
+      });
       if ((!is_corrected && is_corrected.error().code == EIO) || !TRY(is_corrected)) continue;
       changes_.push_back(fmt::format("corrected a flipped bit in a record of table slot {}",
                                      static_cast<uint64_t>(slot)));

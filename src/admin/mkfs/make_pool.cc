@@ -57,11 +57,13 @@ Result<ImagePlan> plan_base_image(const MakePoolOptions& options) {
     return plan_image({&root, 1});
   }
   PhaseProgress progress(options, Phase::kScanning, 0);
-  return scan_source_directory(
+  ImagePlan plan = TRY(scan_source_directory(
       options.base_directory,
       {.sealed_paths = options.sealed_paths,
        .thread_count = get_thread_count(),
-       .report_progress = [&](uint64_t name_count) { progress.add_completed(name_count); }});
+       .report_progress = [&](uint64_t name_count) { progress.add_completed(name_count); }}));
+  if (options.has_checksums) plan.add_data_checksums();
+  return plan;
 }
 
 Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, const ImagePlan& plan) {

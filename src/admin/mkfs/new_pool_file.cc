@@ -2,39 +2,70 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "common/net/socket_address.h"
+#include "common/os/access_acl.h"
 #include "common/os/environment.h"
 #include "common/os/standard_streams.h"
 #include "pool/mapped/backing_store.h"
+#include "pool/mapped/file_lock.h"
 
 namespace poolfs {
 namespace {
 
-// Returns the status of the file that a new pool at `path` may replace, if there is one.
-Result<std::optional<struct stat>> check_replaceable(const std::filesystem::path& path,
-                                                     bool should_overwrite) {
+tl::unexpected<Error> make_busy_error(const std::string& location) {
+  return make_error(EBUSY, "{}: in use by a mount or a server on this machine; stop it first",
+                    location);
+}
+
+// Returns the file that a new pool at `path` may replace, if there is one. Its lock keeps mounts
+// and other calls of mkfs out.
+Result<FileDescriptor> lock_replaceable_file(const std::filesystem::path& path,
+                                             bool should_overwrite) {
   struct stat status {};
   if (lstat(path.c_str(), &status) != 0) {
-    if (errno == ENOENT) return std::nullopt;
+    if (errno == ENOENT) return FileDescriptor();
     return make_system_error(path.native());
   }
   if (!S_ISREG(status.st_mode)) {
     return make_error(EINVAL, "{}: a pool must be a regular file or a DAX device", path.native());
   }
-  if (status.st_size == 0) return status;
-  TRY(check_unused(*TRY(MappedPool::open_path(path))));
-  if (!should_overwrite) return make_overwrite_error(path);
-  return status;
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  if (!file.is_valid() || fstat(file.get(), &status) != 0) return make_system_error(path.native());
+  // A refusal takes no lock, which could fail a mount that starts now.
+  if (status.st_size != 0 && !should_overwrite) {
+    return TRY(is_locked_elsewhere(file, LockByte::kMapping)) ? make_busy_error(path)
+                                                              : make_overwrite_error(path);
+  }
+  if (!TRY(try_set_file_lock(file, F_WRLCK, LockByte::kMapping))) return make_busy_error(path);
+  struct stat current {};
+  if (lstat(path.c_str(), &current) != 0 || current.st_ino != status.st_ino)
+    return lock_replaceable_file(path, should_overwrite);
+  return file;
+}
+
+// The group bits of a file with an ACL are its mask, so the mode alone would grant other access.
+Result<void> copy_permissions(const FileDescriptor& source, const FileDescriptor& target) {
+  const std::string acl = TRY(read_access_acl(fmt::format("/proc/self/fd/{}", source.get())));
+  struct stat status {};
+  // `target` may have inherited the default ACL of its directory.
+  if (fstat(source.get(), &status) != 0 ||
+      (fremovexattr(target.get(), kAccessAclName) != 0 && errno != ENODATA && errno != ENOTSUP) ||
+      fchown(target.get(), status.st_uid, status.st_gid) != 0 ||
+      (acl.empty() ? fchmod(target.get(), status.st_mode & ACCESSPERMS)
+                   : fsetxattr(target.get(), kAccessAclName, acl.data(), acl.size(), 0)) != 0) {
+    return make_error(errno);
+  }
+  return {};
 }
 
 }  // namespace
 
 Result<void> check_unused(const MappedPool& pool) {
   if (!TRY(pool.is_open_elsewhere())) return {};
-  return make_error(EBUSY, "{}: in use by a mount or a server on this machine; stop it first",
-                    pool.get_location());
+  return make_busy_error(pool.get_location());
 }
 
 tl::unexpected<Error> make_overwrite_error(const std::string& location) {
@@ -72,8 +103,8 @@ NewPoolFile::NewPoolFile(std::filesystem::path path, FileDescriptor file, bool s
       should_overwrite_(should_overwrite) {}
 
 Result<NewPoolFile> NewPoolFile::create(const std::filesystem::path& path, bool should_overwrite) {
-  TRY(check_replaceable(path, should_overwrite));
   TRY(reserve_standard_streams());
+  TRY(lock_replaceable_file(path, should_overwrite));
   FileDescriptor file(open(path.parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_system_error(fmt::format("cannot create {}", path.native()));
   return NewPoolFile(path, std::move(file), should_overwrite);
@@ -97,11 +128,11 @@ Result<void> NewPoolFile::publish_file() const {
     }
     return {};
   };
-  const std::optional<struct stat> replaced = TRY(check_replaceable(path_, should_overwrite_));
-  if (!replaced) return link_file(path_);
-  if (chown(descriptor_path_.c_str(), replaced->st_uid, replaced->st_gid) != 0 ||
-      chmod(descriptor_path_.c_str(), replaced->st_mode & ACCESSPERMS) != 0) {
-    return make_system_error(fmt::format("{}: cannot keep its owner and mode", path_.native()));
+  const FileDescriptor replaced = TRY(lock_replaceable_file(path_, should_overwrite_));
+  if (!replaced.is_valid()) return link_file(path_);
+  if (const Result<void> result = copy_permissions(replaced, file_); !result) {
+    return make_error(result.error().code, "{}: cannot keep its owner and mode: {}", path_.native(),
+                      describe_error(result.error()));
   }
   const auto temporary_path =
       path_.parent_path() / fmt::format(".poolfs-{:x}", get_system_environment().generate_random());

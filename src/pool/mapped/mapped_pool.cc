@@ -55,7 +55,12 @@ Result<std::shared_ptr<MappedPool>> map_pool(const std::string& location, FileDe
   TRY(check_cpu_features(has_write_back));
 
   if (!TRY(try_set_file_lock(file, F_RDLCK, LockByte::kMapping))) {
-    return make_error(EBUSY, "`poolfs upgrade` is running; wait until it ends");
+    return make_error(EBUSY, "`poolfs mkfs` or `poolfs upgrade` is running; wait until it ends");
+  }
+  // mkfs replaces a file only while it holds that lock.
+  if (struct stat current{};
+      stat(location.c_str(), &current) != 0 || current.st_ino != status.st_ino) {
+    return make_error(EBUSY, "the file has just been replaced; repeat the command");
   }
   MemoryMapping mapping = TRY(MemoryMapping::map_file(file.get(), geometry.size,
                                                       std::max(geometry.alignment, kHugePageSize)));
