@@ -55,13 +55,15 @@ Result<void> MountDaemon::wait_for_end() {
   const FileDescriptor termination_event = TRY(open_termination_event());
   session_->wait_for_end(TRY(open_termination_event(true)).get());
   if (take_retirement_signal()) {
-    monitor_->stop_endpoint();
+    MetricsEndpoint* metrics = monitor_->get_endpoint();
+    if (metrics != nullptr) metrics->stop_accepting();
     for (const auto& server : http_servers_) server->stop_accepting();
     spdlog::info("replaced on {:?}; serving the remaining bind mounts and HTTP connections",
                  mount_point_.native());
     session_->wait_for_end(termination_event.get());
     while (!wait_for_event(termination_event, std::chrono::seconds(1)) &&
-           http_statistics_.connection_count > 0) {
+           (http_statistics_.connection_count > 0 ||
+            (metrics != nullptr && metrics->has_connections()))) {
     }
   }
   spdlog::info("unmounting {:?}", mount_point_.native());
@@ -73,7 +75,8 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
                                            const PoolOptions& pool_options) {
   if (options_.mount_options.should_allow_idmap) TRY(check_mount_id_map_support());
   std::optional<Predecessor> predecessor;
-  if (options_.should_replace) predecessor = TRY(Predecessor::claim_mount(options_.mount_point));
+  if (options_.should_replace)
+    predecessor = TRY(Predecessor::claim_mount(options_.mount_point, options_.replace_timeout));
   mount_point_ = predecessor
                      ? predecessor->get_mount_point()
                      : TRY(fuse::prepare_mount_point(options_.mount_point, options_.mount_options));
@@ -85,13 +88,14 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
     spdlog::error("a signal ended the wait to join {:?}", pool_location);
     _exit(EXIT_FAILURE);
   });
-  file_system_ = TRY(FileSystem::join(TRY(open_pool(pool_location, pool_options)),
-                                      {.is_read_only = options_.mount_options.is_read_only,
-                                       .caches_pinned_names = true,
-                                       .content_cache_size = options_.content_cache_size}));
+  const std::shared_ptr<Pool> pool = TRY(open_pool(pool_location, pool_options));
+  file_system_ = TRY(FileSystem::join(pool, {.is_read_only = options_.mount_options.is_read_only,
+                                             .caches_pinned_names = true,
+                                             .content_cache_size = options_.content_cache_size}));
   join_watcher = {};
   const auto startup_watcher = watch_termination_signals([this] { file_system_->begin_leave(); });
-  if (predecessor) TRY(predecessor->check_pool_id(file_system_->get_pool_id(), pool_location));
+  if (predecessor)
+    TRY(predecessor->check_same_pool(*file_system_, TRY(read_pool_status(pool)), pool_location));
   const Attributes root = TRY(file_system_->get_attributes({}, kRootInode));
   monitor_ = TRY(MountMonitor::start(*file_system_, latencies_, options_.metrics_address));
   TRY(start_fuse_session(root));
@@ -105,7 +109,7 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
     TRY(mount_->attach_beneath());
   }
   TRY(start_http_servers(std::move(http_listeners)));
-  if (predecessor) TRY(predecessor->retire_daemon());
+  if (predecessor) TRY(predecessor->retire_daemon(options_.replace_timeout));
   spdlog::info("mounted {:?} on {:?} as host {}, over {}", pool_location, mount_point_.native(),
                file_system_->get_host_index(), transport);
   return {};

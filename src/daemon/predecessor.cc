@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
+#include <sys/signalfd.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -10,12 +11,31 @@
 #include "common/net/socket_address.h"
 #include "common/os/mount_info.h"
 #include "daemon/daemon_process.h"
+#include "daemon/propagated_mounts.h"
 #include "frontend/mount_api/ioctl.h"
 
 namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{10};
+// A running daemon must get the time to answer also with `--replace-timeout 0s`.
+constexpr std::chrono::milliseconds kMinAnswerTimeout{10'000};
+
+// A child sends the request, since not even SIGKILL ends one that a paused daemon has received.
+Result<void> wait_for_answer(const std::filesystem::path& mount_point,
+                             std::chrono::milliseconds timeout,
+                             const FileDescriptor& termination_event) {
+  const auto probe = TRY(ChildProcess::spawn({"stat", "--cached=never", "--", mount_point / "."}));
+  const auto deadline = std::chrono::steady_clock::now() + std::max(timeout, kMinAnswerTimeout);
+  while (!probe->wait_for_exit(kPollInterval)) {
+    if (std::chrono::steady_clock::now() >= deadline || wait_for_event(termination_event, {})) {
+      return make_error(
+          ETIMEDOUT, "the daemon of {} does not answer; resume it, or kill it and omit --replace",
+          mount_point.native());
+    }
+  }
+  return {};
+}
 
 Result<fuse::DaemonInfo> send_claim(const std::filesystem::path& mount_point) {
   const FileDescriptor root(open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -40,11 +60,14 @@ void become_main_process() {
 
 }  // namespace
 
-Result<Predecessor> Predecessor::claim_mount(const std::filesystem::path& mount_point) {
+Result<Predecessor> Predecessor::claim_mount(const std::filesystem::path& mount_point,
+                                             std::chrono::milliseconds timeout) {
   if (!fuse::KernelMount::can_attach_beneath()) {
     return make_error(EOPNOTSUPP, "--replace needs root and Linux 6.5");
   }
   Predecessor predecessor;
+  predecessor.termination_event_ = TRY(open_termination_event());
+  TRY(wait_for_answer(mount_point, timeout, predecessor.termination_event_));
   std::error_code error;
   predecessor.mount_point_ = canonical(mount_point, error);
   if (error) return make_error(error.value(), "{}: {}", mount_point.native(), error.message());
@@ -57,23 +80,20 @@ Result<Predecessor> Predecessor::claim_mount(const std::filesystem::path& mount_
   }
   const fuse::DaemonInfo info = TRY(send_claim(predecessor.mount_point_));
   predecessor.pool_id_ = info.pool_id;
+  predecessor.pid_ = info.pid;
   predecessor.restrictions_ = TRY(predecessor.read_restrictions());
   predecessor.process_ = TRY(ProcessHandle::open(info.pid));
   for (const int listener : std::span(info.listeners).first(info.listener_count)) {
     add_inherited_listener(TRY(predecessor.process_.copy_descriptor(listener)));
   }
-  predecessor.termination_event_ = TRY(open_termination_event());
   return predecessor;
 }
 
 Result<Predecessor::Restrictions> Predecessor::read_restrictions() const {
-  struct statx status {};
-  if (statx(AT_FDCWD, mount_point_.c_str(), AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) != 0) {
-    return make_system_error("cannot replace " + mount_point_.native());
-  }
+  const long mount_id = TRY(read_mount_id(mount_point_));
   std::ifstream lines(kMountInfoPath);
   for (std::string line; std::getline(lines, line);) {
-    if (const MountInfo mount(line); std::cmp_equal(mount.id, status.stx_mnt_id)) {
+    if (const MountInfo mount(line); mount.id == mount_id) {
       return Restrictions{
           .is_superblock_read_only = mount.is_superblock_read_only,
           .is_read_only = mount.is_read_only,
@@ -84,8 +104,15 @@ Result<Predecessor::Restrictions> Predecessor::read_restrictions() const {
   return make_error(ENOENT, "{} does not list {}", kMountInfoPath, mount_point_.native());
 }
 
-Result<void> Predecessor::check_pool_id(uint64_t pool_id, const std::string& pool_location) const {
-  if (pool_id == pool_id_) return {};
+// A copy of the pool has the same ID, but the predecessor is not among its hosts.
+Result<void> Predecessor::check_same_pool(const FileSystem& file_system, const PoolStatus& status,
+                                          const std::string& pool_location) const {
+  const auto is_predecessor = [&](const HostStatus& host) {
+    return std::cmp_equal(host.pid, pid_) &&
+           (host.state == HostState::kLive || host.state == HostState::kExpired);
+  };
+  if (file_system.get_pool_id() == pool_id_ && std::ranges::any_of(status.hosts, is_predecessor))
+    return {};
   return make_error(EINVAL, "{} is a mount of another pool than {}; unmount it, and omit --replace",
                     mount_point_.native(), pool_location);
 }
@@ -108,7 +135,10 @@ Result<void> Predecessor::wait_until_unused(std::chrono::milliseconds timeout) c
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (bool is_first_attempt = true; is_mounted();) {
     // This only marks an unused mount, with EAGAIN. The claim has cleared any earlier mark.
-    if (umount2(mount_point_.c_str(), MNT_EXPIRE) == 0 || errno != EBUSY) return {};
+    if (!is_propagated_mount_in_use(TRY(read_mount_id(mount_point_))) &&
+        (umount2(mount_point_.c_str(), MNT_EXPIRE) == 0 || errno != EBUSY)) {
+      return {};
+    }
     if (std::exchange(is_first_attempt, false)) {
       spdlog::info("waiting until no program uses {:?}", mount_point_.native());
     }
@@ -123,14 +153,24 @@ Result<void> Predecessor::wait_until_unused(std::chrono::milliseconds timeout) c
   return make_error(ENOENT, "{} has been unmounted meanwhile", mount_point_.native());
 }
 
-Result<void> Predecessor::retire_daemon() const {
+Result<void> Predecessor::retire_daemon(std::chrono::milliseconds timeout) const {
   become_main_process();
   process_.send_signal(kRetirementSignal);
   shut_down_inherited_listeners();
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (int flags = 0; is_mounted();) {
     if (umount2(mount_point_.c_str(), flags) == 0) break;
     if (errno != EBUSY) return make_system_error("cannot unmount " + mount_point_.native());
-    if (wait_for_event(termination_event_, kPollInterval)) flags = MNT_DETACH;
+    if (wait_for_event(termination_event_, kPollInterval)) {
+      // Consume the signal, which would otherwise end the only mount that remains.
+      signalfd_siginfo signal_info{};
+      std::ignore = read(termination_event_.get(), &signal_info, sizeof(signal_info));
+    } else if (std::chrono::steady_clock::now() < deadline) {
+      continue;
+    }
+    spdlog::warn("detaching the old mount of {:?}, which a program has begun to use",
+                 mount_point_.native());
+    flags = MNT_DETACH;
   }
   return {};
 }

@@ -10,16 +10,22 @@
 
 #include "common/os/child_process.h"
 #include "frontend/fuse/session/kernel_mount.h"
+#include "poolfs/admin.h"
+#include "poolfs/file_system.h"
 
 namespace poolfs {
 
 class Predecessor {
  public:
-  // Changes nothing for any program. open_listener() then returns that daemon's sockets.
-  static Result<Predecessor> claim_mount(const std::filesystem::path& mount_point);
+  // Changes nothing for any program. open_listener() then returns that daemon's sockets. Fails if
+  // it does not answer within `timeout`.
+  static Result<Predecessor> claim_mount(const std::filesystem::path& mount_point,
+                                         std::chrono::milliseconds timeout);
 
   const std::filesystem::path& get_mount_point() const { return mount_point_; }
-  Result<void> check_pool_id(uint64_t pool_id, const std::string& pool_location) const;
+  // `status` is that of the pool which `file_system` has joined.
+  Result<void> check_same_pool(const FileSystem& file_system, const PoolStatus& status,
+                               const std::string& pool_location) const;
   // Adds the old mount's ro, noexec and nosymfollow to `options`.
   void add_restrictions(fuse::KernelMountOptions& options) const;
   // Fails if a remount has changed them since claim_mount().
@@ -27,8 +33,9 @@ class Predecessor {
   // Fails after `timeout` or a termination signal.
   Result<void> wait_until_unused(std::chrono::milliseconds timeout) const;
   // The new mount is beneath the old one, which cannot be undone. So if a program has begun to use
-  // the old one since wait_until_unused(), only a termination signal ends the wait for it.
-  Result<void> retire_daemon() const;
+  // the old one since wait_until_unused(), that is detached after `timeout` or a termination
+  // signal, and its daemon goes on serving the program.
+  Result<void> retire_daemon(std::chrono::milliseconds timeout) const;
 
  private:
   struct Restrictions {
@@ -46,6 +53,7 @@ class Predecessor {
   std::filesystem::path mount_point_;
   dev_t device_number_ = 0;
   uint64_t pool_id_ = 0;
+  pid_t pid_ = 0;
   Restrictions restrictions_;
   ProcessHandle process_;
   FileDescriptor termination_event_;

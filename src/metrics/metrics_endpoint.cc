@@ -43,20 +43,35 @@ void add_sample(std::vector<prometheus::MetricFamily>& families, const std::stri
   metric.counter.value = metric.gauge.value = static_cast<double>(sample.value) * sample.scale;
 }
 
-MHD_Result handle_request(void* endpoint, MHD_Connection* connection, const char* path, const char*,
-                          const char*, const char*, size_t*, void**) {
-  const bool is_found =
-      std::string_view(path) == "/metrics" || std::string_view(path) == "/metrics/";
-  std::string text = is_found ? static_cast<MetricsEndpoint*>(endpoint)->format_metrics()
-                              : "the only path is /metrics\n";
+MHD_Result queue_response(MetricsEndpoint& endpoint, MHD_Connection* connection,
+                          std::string_view path) {
+  const bool is_found = path == "/metrics" || path == "/metrics/";
+  std::string text = is_found ? endpoint.format_metrics() : "the only path is /metrics\n";
   const std::unique_ptr<MHD_Response, decltype(&MHD_destroy_response)> response(
       MHD_create_response_from_buffer(text.size(), text.data(), MHD_RESPMEM_MUST_COPY),
       MHD_destroy_response);
   if (!response) return MHD_NO;
   MHD_add_response_header(response.get(), MHD_HTTP_HEADER_CONTENT_TYPE,
                           "text/plain; version=0.0.4; charset=utf-8");
+  if (!endpoint.is_accepting())
+    MHD_add_response_header(response.get(), MHD_HTTP_HEADER_CONNECTION, "close");
   return MHD_queue_response(connection, is_found ? MHD_HTTP_OK : MHD_HTTP_NOT_FOUND,
                             response.get());
+}
+
+// An exception that reached libmicrohttpd would end the process. MHD_NO closes the connection.
+MHD_Result handle_request(void* endpoint, MHD_Connection* connection, const char* path, const char*,
+                          const char*, const char*, size_t*, void**) {
+  try {
+    return queue_response(*static_cast<MetricsEndpoint*>(endpoint), connection, path);
+  } catch (const std::exception& error) {
+    spdlog::error("cannot answer a request for metrics: {}", error.what());
+    return MHD_NO;
+  }
+}
+
+void count_connection(void* count, MHD_Connection*, void**, MHD_ConnectionNotificationCode event) {
+  *static_cast<std::atomic<int>*>(count) += event == MHD_CONNECTION_NOTIFY_STARTED ? 1 : -1;
 }
 
 }  // namespace
@@ -81,6 +96,7 @@ Result<std::unique_ptr<MetricsEndpoint>> MetricsEndpoint::start(const std::strin
       MHD_OPTION_LISTEN_SOCKET, socket->release(),
       MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,
       MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,
+      MHD_OPTION_NOTIFY_CONNECTION, &count_connection, &endpoint->connection_count_,
       MHD_OPTION_END);
   // clang-format on
   if (endpoint->daemon_ == nullptr) return make_system_error("cannot serve " + endpoint->url_);
@@ -90,6 +106,10 @@ Result<std::unique_ptr<MetricsEndpoint>> MetricsEndpoint::start(const std::strin
 
 MetricsEndpoint::~MetricsEndpoint() {
   if (daemon_ != nullptr) MHD_stop_daemon(daemon_);
+}
+
+void MetricsEndpoint::stop_accepting() {
+  if (is_accepting_.exchange(false)) unused_listener_.reset(MHD_quiesce_daemon(daemon_));
 }
 
 void MetricsEndpoint::add_sources(MetricSources sources) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "common/latency_histograms.h"
+#include "common/os/file_descriptor.h"
 #include "common/result.h"
 
 struct MHD_Daemon;
@@ -44,6 +46,10 @@ class MetricsEndpoint {
   void add_sources(MetricSources sources);
   std::string format_metrics();
   const std::string& get_url() const { return url_; }
+  // Leaves the socket to another process. Each open connection ends after its next response.
+  void stop_accepting();
+  bool is_accepting() const { return is_accepting_; }
+  bool has_connections() const { return connection_count_ > 0; }
 
  private:
   MetricsEndpoint() = default;
@@ -52,6 +58,9 @@ class MetricsEndpoint {
   std::vector<MetricSources> sources_;
   MHD_Daemon* daemon_ = nullptr;
   std::string url_;
+  std::atomic<bool> is_accepting_ = true;
+  std::atomic<int> connection_count_ = 0;
+  FileDescriptor unused_listener_;  // Must stay open until `daemon_` has stopped.
 };
 
 }  // namespace poolfs

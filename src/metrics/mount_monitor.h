@@ -23,7 +23,8 @@ class MountMonitor {
   void add_metric_sources(MetricSources sources) {
     if (endpoint_) endpoint_->add_sources(std::move(sources));
   }
-  void stop_endpoint() { endpoint_.reset(); }
+  // Null without a metrics address.
+  MetricsEndpoint* get_endpoint() const { return endpoint_.get(); }
   ErrorCounts& get_error_counts() { return errors_; }
   // Like FileSystem::set_description(). Each later sample appends the counts of serious errors.
   Result<void> set_description(const std::string& description);

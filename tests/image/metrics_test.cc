@@ -84,6 +84,19 @@ TEST(MetricsEndpointTest, ServesTheTextFormat) {
   }
 }
 
+TEST(MetricsEndpointTest, ExceptionFailsOnlyItsRequest) {
+  std::atomic<bool> should_throw = true;
+  const auto collect_samples = [&] {
+    if (should_throw) throw std::bad_alloc();
+    return std::vector<MetricSample>{{"used", "Help", 1}};
+  };
+  const auto endpoint =
+      REQUIRE(MetricsEndpoint::start("127.0.0.1:0", {"test_", nullptr, collect_samples}));
+  EXPECT_EQ(scrape_metrics(endpoint->get_url()), "");
+  should_throw = false;
+  EXPECT_THAT(scrape_metrics(endpoint->get_url()), HasSubstr("test_used 1\n"));
+}
+
 TEST(SpaceWarningsTest, WarnsOncePerThresholdUntilUsageFalls) {
   SpaceWarnings warnings;
   std::vector<uint64_t> warned_at;

@@ -18,7 +18,12 @@ struct MountInfo {
         escaped_root(take_field(line, ' ')),
         escaped_mount_point(take_field(line, ' ')),
         options(take_field(line, ' ')) {
-    while (!line.empty() && take_field(line, ' ') != "-") continue;
+    for (std::string_view tag; !line.empty() && tag != "-";) {
+      std::string_view field = take_field(line, ' ');
+      tag = take_field(field, ':');
+      if (tag == "shared") peer_group = parse_integer(field);
+      if (tag == "master") master_group = parse_integer(field);
+    }
     is_poolfs = take_field(line, ' ') == "fuse.poolfs";
     take_field(line, ' ');
     is_superblock_read_only = !line.starts_with("rw");
@@ -37,6 +42,8 @@ struct MountInfo {
   std::string_view escaped_root;
   std::string_view escaped_mount_point;
   std::string_view options;
+  long peer_group = 0;    // 0 unless the mount is shared.
+  long master_group = 0;  // 0 unless it is a slave.
   bool is_poolfs;
   bool is_superblock_read_only;
   bool is_read_only;  // The mount or its superblock.

@@ -1,8 +1,11 @@
 #include "pool/protocol/handshake.h"
 
 #include <sodium.h>
+#include <sys/stat.h>
 
 #include <fstream>
+#include <map>
+#include <mutex>
 #include <string>
 #include <string_view>
 
@@ -69,9 +72,18 @@ tl::unexpected<Error> make_refusal_error(RefusalCause cause) {
                     "or omit it if the server has none");
 }
 
-}  // namespace
-
-Result<std::string> read_token(const std::filesystem::path& token_file) {
+// A pipe can be read only once, but a command may open several pools or listeners with its token.
+Result<std::string> read_token_file(const std::filesystem::path& token_file) {
+  static std::mutex mutex;
+  static std::map<std::pair<dev_t, ino_t>, std::string> pipe_contents;
+  struct stat status {};
+  const bool is_pipe = stat(token_file.c_str(), &status) == 0 && S_ISFIFO(status.st_mode);
+  const std::pair pipe_id(status.st_dev, status.st_ino);
+  std::unique_lock lock(mutex, std::defer_lock);
+  if (is_pipe) {
+    lock.lock();
+    if (pipe_contents.contains(pipe_id)) return pipe_contents[pipe_id];
+  }
   std::string content(kMaxTokenFileSize + 1, '\0');
   std::ifstream stream(token_file, std::ios::binary);
   stream.read(content.data(), std::ssize(content));
@@ -79,6 +91,14 @@ Result<std::string> read_token(const std::filesystem::path& token_file) {
     return make_system_error(fmt::format("token file {}", token_file.string()));
   }
   content.resize(static_cast<size_t>(stream.gcount()));
+  if (is_pipe) pipe_contents[pipe_id] = content;
+  return content;
+}
+
+}  // namespace
+
+Result<std::string> read_token(const std::filesystem::path& token_file) {
+  const std::string content = TRY(read_token_file(token_file));
   const bool is_too_long = content.size() > kMaxTokenFileSize;
 
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";

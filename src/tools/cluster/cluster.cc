@@ -129,7 +129,9 @@ Result<void> Cluster::restart_host(uint32_t host_index) {
                       host_index, options_.host_count - 1);
   }
   TRY(stop_hosts(host_index, 1));
-  return start_hosts(host_index, 1);
+  Result<void> result = start_hosts(host_index, 1);
+  if (!result) TRY(stop_hosts(host_index, 1));
+  return result;
 }
 
 Result<void> Cluster::restart_servers(std::optional<uint32_t> member_index,

@@ -1,5 +1,7 @@
 #include "tools/cluster/server_set.h"
 
+#include <numeric>
+
 #include "pool/protocol/handshake.h"
 #include "tools/replicas/machine_ring.h"
 #include "tools/replicas/replication_report.h"
@@ -87,7 +89,7 @@ Result<void> ServerSet::restart_servers(std::optional<uint32_t> member_index,
   }
   std::vector<Daemon> daemons = get_daemons();
   std::vector<const Daemon*> started_daemons;
-  for (uint32_t index = 0; index < daemons.size(); ++index) {
+  for (const uint32_t index : compute_restart_order()) {
     const bool is_selected =
         (!member_index || member_index == index / replica_count_) &&
         (!replica_index || (replica_index == index % replica_count_ && !is_arbiter(index)));
@@ -101,6 +103,23 @@ Result<void> ServerSet::restart_servers(std::optional<uint32_t> member_index,
     TRY(daemon->wait_until_ready([daemon] { return daemon->is_running(); }));
   }
   return {};
+}
+
+// A server that is dead, paused or behind comes first, since its peer has the only current copy.
+std::vector<uint32_t> ServerSet::compute_restart_order() const {
+  const std::vector<Daemon> daemons = get_daemons();
+  std::vector<uint32_t> order(daemons.size());
+  std::iota(order.begin(), order.end(), 0);
+  const auto first_active = std::stable_partition(
+      order.begin(), order.end(), [&](uint32_t index) { return !daemons[index].is_active(); });
+  std::stable_partition(first_active, order.end(), [&](uint32_t index) {
+    if (replica_count_ == 1 || is_arbiter(index)) return false;
+    const MemberReport member =
+        fetch_member_report({get_address(index ^ 1), get_address(index)}, derive_token_key(""));
+    const Result<ReplicaStatus>& peer = member.replicas.front().status;
+    return peer && member.find_primary() == &*peer && member.find_backup() == nullptr;
+  });
+  return order;
 }
 
 Result<void> ServerSet::start_server(Daemon& daemon, uint32_t index,

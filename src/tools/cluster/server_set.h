@@ -36,7 +36,7 @@ class ServerSet {
   // In the order of the ports.
   std::vector<Daemon> get_daemons() const;
 
-  // Replicas that are running restart one at a time, each after the previous one has caught up.
+  // Replicas that are running restart last and one at a time, each after all others have caught up.
   Result<void> restart_servers(std::optional<uint32_t> member_index,
                                std::optional<uint32_t> replica_index,
                                std::span<const std::string> server_options) const;
@@ -49,6 +49,7 @@ class ServerSet {
   std::string get_address(uint32_t index) const;
   Result<void> start_server(Daemon& daemon, uint32_t index,
                             std::span<const std::string> server_options) const;
+  std::vector<uint32_t> compute_restart_order() const;
   bool is_catching_up() const;
 
   std::filesystem::path directory_;

@@ -212,7 +212,12 @@ Result<std::unique_ptr<KernelMount>> KernelMount::create_detached(
     const std::filesystem::path& mount_point, const KernelMountOptions& options) {
   TRY(prepare_caller_inspection());
   FileDescriptor device = TRY(open_device());
-  std::vector<std::string> parameters = {"source=" + options.source, "subtype=poolfs",
+  // Unlike mount(), fsconfig() refuses a longer string. Only the mount table shows the source.
+  constexpr size_t kMaxSourceLength = 255;
+  const std::string source = options.source.size() <= kMaxSourceLength
+                                 ? options.source
+                                 : options.source.substr(0, kMaxSourceLength - 3) + "...";
+  std::vector<std::string> parameters = {"source=" + source, "subtype=poolfs",
                                          options.is_read_only ? "ro" : "rw"};
   const std::string option_list = format_kernel_options(device, options);
   for (std::string_view rest = option_list; !rest.empty();)
