@@ -55,7 +55,7 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       shortcuts_(nodes_, directories_, threads_, mount),
       client_(mount),
       file_cache_(file_system, mount, client_),
-      mapped_reads_(mount.get_device_number()),
+      mapped_reads_(mount.get_device_number(), [this] { file_cache_.forget_dropped_pages(); }),
       remount_monitor_(file_system, mount.get_device_number()),
       max_idle_node_count_(mount.get_options().max_idle_node_count),
       housekeeping_thread_([this](const std::stop_token& token) { run_housekeeping(token); }),

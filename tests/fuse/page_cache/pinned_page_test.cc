@@ -99,6 +99,23 @@ TEST_P(PinnedPageTest, ReadSurvivesAnAttributeChangeAfterAnotherHostsAppend) {
                          }}});
 }
 
+TEST_P(PinnedPageTest, StoreIntoAPageThatWasSavedUnchangedIsNotReportedAsLost) {
+  if (!check_shared_mapping_support(first_)) return;
+  write_file(first_ / "file", "a");
+  const FileDescriptor file = open_file(first_ / "file", O_RDWR);
+  const SharedMapping mapping(file, 1);
+  const auto store_before_drop = [&](char old_value, const std::function<void()>& drop_page) {
+    mapping.store_byte(0, old_value);
+    EXPECT_EQ(mapping.try_sync(), 0);
+    mapping.store_byte(0, static_cast<char>(old_value + 1));
+    drop_page();
+    EXPECT_EQ(get_call_errno(fsync(file.get())), 0);
+  };
+  store_before_drop('a', [&] { const SharedMapping other_mapping(file, 1); });
+  EXPECT_EQ(read_file(second_ / "file"), "b");
+  store_before_drop('b', [&] { check_call(ftruncate(file.get(), 0), "ftruncate"); });
+}
+
 POOLFS_INSTANTIATE_MOUNT_TEST(PinnedPageTest);
 
 }  // namespace

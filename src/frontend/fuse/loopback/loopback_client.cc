@@ -17,6 +17,8 @@ namespace {
 constexpr std::chrono::seconds kTimeout{2};
 // A page fault waits for this, and the holder of the root directory's lock may wait for its page.
 constexpr std::chrono::milliseconds kNodeNameTimeout{100};
+// Before Linux 6.16, a page can be dropped during its WRITE, and its READ then waits for that.
+constexpr std::chrono::milliseconds kPageReferenceTimeout{100};
 // Longer than any name in a pool, so that it hides none.
 const std::string kNodeNamePrefix(NAME_MAX, '.');
 
@@ -29,6 +31,12 @@ bool may_copy_written_pages() {
   std::string statistics;
   std::getline(std::ifstream("/proc/vmstat"), statistics, '\0');
   return statistics.empty() || statistics.find("nr_writeback_temp") != std::string::npos;
+}
+
+Result<std::array<FileDescriptor, 2>> create_page_pipe() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_NONBLOCK) != 0) return make_error(errno);
+  return std::array{FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
 // Sends no GETATTR, and so shows what the kernel caches.
@@ -235,6 +243,44 @@ void LoopbackClient::close_file(uint64_t node_id) {
   };
   write_back_thread_.start_task(std::bind_front(close_descriptor, write_back_state_));
   page_thread_.start_task(std::bind_front(close_descriptor, page_state_));
+}
+
+Result<void> LoopbackClient::reference_page(uint64_t key, uint64_t node_id, uint64_t offset,
+                                            size_t size, const std::stop_token& stop_token) {
+  const auto task = [=, state = page_state_] {
+    return state->use_file(node_id, [&](int file) -> Result<void> {
+      auto pipe_ends = TRY(create_page_pipe());
+      auto position = static_cast<off64_t>(offset);
+      if (splice(file, &position, pipe_ends[1].get(), nullptr, size, 0) < 0)
+        return make_error(errno);
+      state->page_pipes[key] = pipe_ends[0].release();
+      return {};
+    });
+  };
+  return page_thread_.run_task(task, stop_token, kPageReferenceTimeout);
+}
+
+Result<std::vector<std::byte>> LoopbackClient::read_referenced_page(
+    uint64_t key, const std::stop_token& stop_token) {
+  const auto content = std::make_shared<std::vector<std::byte>>(kBlockSize);
+  const auto task = [=, state = page_state_]() -> Result<void> {
+    const auto source = state->page_pipes.find(key);
+    if (source == state->page_pipes.end()) return make_error(EBADF);
+    const auto pipe_ends = TRY(create_page_pipe());
+    if (tee(source->second, pipe_ends[1].get(), kBlockSize, 0) < 0) return make_error(errno);
+    content->resize(std::max<ssize_t>(read(pipe_ends[0].get(), content->data(), kBlockSize), 0));
+    return {};
+  };
+  TRY(page_thread_.run_task(task, stop_token, kTimeout));
+  return std::move(*content);
+}
+
+void LoopbackClient::release_page(uint64_t key) {
+  page_thread_.start_task([key, state = page_state_]() -> Result<void> {
+    if (state->page_pipes.contains(key)) close(state->page_pipes[key]);
+    state->page_pipes.erase(key);
+    return {};
+  });
 }
 
 // Each reconfiguration shrinks the superblock's entry cache. This one changes no option.

@@ -67,6 +67,15 @@ class LoopbackClient {
   // Does not wait.
   void close_file(uint64_t node_id);
 
+  // Keeps a cached page readable under `key`, even after the kernel has dropped it. Like
+  // read_cached_pages(), it may keep a descriptor. release_page() must follow a failure too.
+  Result<void> reference_page(uint64_t key, uint64_t node_id, uint64_t offset, size_t size,
+                              const std::stop_token& stop_token);
+  Result<std::vector<std::byte>> read_referenced_page(uint64_t key,
+                                                      const std::stop_token& stop_token);
+  // Does not wait.
+  void release_page(uint64_t key);
+
   // Has the kernel drop every unused directory entry of the mount, as it would if memory were
   // short. Does not wait, and has no effect unless the daemon runs as root. One thread calls this.
   void drop_unused_entries();
@@ -88,6 +97,7 @@ class LoopbackClient {
     const dev_t device_number;
     const int device;  // In the descriptor table of the main thread.
     boost::container::flat_map<uint64_t, int> descriptors{};
+    boost::container::flat_map<uint64_t, int> page_pipes{};  // The read ends.
     // The root of a detached copy of the mount, or -1. A descriptor in it does not make `umount`
     // fail, but delays the daemon's end, so the copy ends with the last of `descriptors`.
     int private_root = -1;

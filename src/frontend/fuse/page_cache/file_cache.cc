@@ -49,6 +49,7 @@ void FileCache::end_closed_mapping(FileNode& file) {
 void FileCache::release_handle(const Handle& handle, const PrepareWait& prepare_wait) {
   FileNode& file = *handle.node;
   if (file.has_mapping) prepare_wait();
+  if (handle.is_read_write) check_dropped_pages(file, prepare_wait);
   remove_handle(file, handle.is_read_write);
   if (!handle.is_read_write || !file.has_mapping) return;
   // Otherwise the update thread does this.
@@ -60,6 +61,7 @@ void FileCache::release_handle(const Handle& handle, const PrepareWait& prepare_
 
 void FileCache::end_mapping(FileNode& file) {
   file.has_mapping = false;
+  dropped_pages_.remove_samples(&file);
   client_.close_file(file.node_id);
   file.mapping.reset();
 }
@@ -91,6 +93,7 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
   }
   const Caller caller{.stop_token = prepare_wait()};
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  dropped_pages_.record_read(file, {offset, buffer.size()});
   if (!file.mapping && !file.has_uncopied_pages) {
     file.content_version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
   }

@@ -5,6 +5,7 @@
 
 #include "frontend/fuse/loopback/loopback_client.h"
 #include "frontend/fuse/loopback/page_invalidator.h"
+#include "frontend/fuse/page_cache/dropped_page_detector.h"
 #include "frontend/fuse/protocol/request.h"
 #include "frontend/fuse/tables/handle_table.h"
 
@@ -77,8 +78,7 @@ class FileCache {
   // page.
   Result<void> end_unused_mapping(FileNode& file, const PrepareWait& prepare_wait);
   // Answers a READ of the LoopbackClient, which shows that `range` is not cached.
-  static Result<size_t> refuse_own_read(FileNode& file, ByteRange range,
-                                        const PrepareWait& prepare_wait);
+  Result<size_t> refuse_own_read(FileNode& file, ByteRange range, const PrepareWait& prepare_wait);
 
   // file_cache_failed_stores.cc. The kernel can forget a node meanwhile, so these take an inode.
   bool has_retained_stores() const { return retaining_file_count_ > 0; }
@@ -90,6 +90,10 @@ class FileCache {
                                     const PrepareWait& prepare_wait);
   // For a lock that is released whatever the result. No store may be saved after that.
   void save_or_discard_retained_stores(const PrepareWait& prepare_wait);
+  // Records a loss if a direct read is found to have filled a page that the kernel has dropped.
+  void check_dropped_pages(FileNode& file, const PrepareWait& prepare_wait);
+  // For a direct read whose data is also in the current pages, of whichever file.
+  void forget_dropped_pages() { dropped_pages_.remove_samples(nullptr); }
   // Fails if stores have been lost since the previous call for `inode`.
   Result<void> take_lost_store_error(InodeNumber inode);
 
@@ -135,6 +139,7 @@ class FileCache {
   const int device_;
   LoopbackClient& client_;
   PageInvalidator invalidator_;
+  DroppedPageDetector dropped_pages_{client_};
   std::atomic<uint32_t> mapped_file_count_ = 0;
   std::atomic<uint64_t> fault_count_ = 0;
   std::atomic<uint32_t> evicting_release_count_ = 0;

@@ -17,13 +17,21 @@ void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std
   const Caller caller{.stop_token = prepare_wait()};
   // A RELEASE can arrive during the wait for the mutex.
   const auto lock_holders = file.copy_lock_holders();
-  const std::scoped_lock lock(file.mapping_mutex);
+  dropped_pages_.record_write(file, {offset, data.size()});
+  std::unique_lock lock(file.mapping_mutex);
   if (!file.mapping) {
     start_invalidation(file, {offset, data.size()});
     return record_loss(file, {EPERM, "the file was immutable at the fault of a dirty page"});
   }
+  const std::optional<size_t> index = file.mapping->find_unchanged_page(offset, data);
   std::ignore = file.mapping->write_pages(caller, offset, data, lock_holders);
   record_saving_outcome(file);
+  lock.unlock();
+  if (!index) return;
+  dropped_pages_.add_sample(
+      file, offset + *index,
+      data.subspan(*index, std::min<size_t>(data.size() - *index, kBlockSize)), caller.stop_token);
+  close_if_unmapped(file);
 }
 
 // A store waits for the write-back of its page (fuse_page_mkwrite). So a WRITE that arrives later
@@ -59,6 +67,8 @@ Result<void> FileCache::flush_dirty_pages(FileNode& file, const PrepareWait& pre
 Result<void> FileCache::end_unused_mapping(FileNode& file, const PrepareWait& prepare_wait) {
   if (!file.has_mapping) return {};
   const std::stop_token stop_token = prepare_wait();
+  check_dropped_pages(file, prepare_wait);
+  dropped_pages_.remove_samples(&file);
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   const uint64_t fault_index = file.fault_index;
   for (uint64_t offset = 0; const auto range = file.find_mapped_range(offset);) {
@@ -91,6 +101,7 @@ void FileCache::close_if_unmapped(FileNode& file) {
 Result<size_t> FileCache::refuse_own_read(FileNode& file, ByteRange range,
                                           const PrepareWait& prepare_wait) {
   prepare_wait();
+  dropped_pages_.record_read(file, range);
   const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   if (file.mapping && !file.mapping->has_retained_pages()) file.mapping->forget_pages(range);
   return make_error(ENODATA);

@@ -33,6 +33,14 @@ void FileCache::record_saving_outcome(FileNode& file) {
   retaining_file_count_ = retaining_files_.size();
 }
 
+void FileCache::check_dropped_pages(FileNode& file, const PrepareWait& prepare_wait) {
+  if (!file.has_mapping) return;
+  if (dropped_pages_.detect_loss(file, prepare_wait)) {
+    record_loss(file, {EIO, "the kernel dropped a page while a direct read was filling it"});
+  }
+  close_if_unmapped(file);
+}
+
 Result<void> FileCache::write_retained_pages(FileNode& file, const Caller& caller) {
   if (!file.mapping || !file.mapping->has_retained_pages()) return {};
   Result<void> result = file.mapping->write_retained_pages(caller, file.copy_lock_holders());

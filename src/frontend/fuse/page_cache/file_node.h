@@ -59,7 +59,9 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   template <typename Update>
   void update_size(const Update& update) {
     const std::scoped_lock lock(cache_mutex_);
+    const uint64_t old_size = size_.get_latest();
     update(size_);
+    if (size_.get_latest() < old_size) ++shrink_count;
   }
 
   // False if the kernel has processed the reply to every OPEN with O_TRUNC. If it is true although
@@ -114,6 +116,9 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<bool> has_uncopied_pages = false;
   // Every cached page has the content of this version or a later one, or is being invalidated.
   std::atomic<uint64_t> content_version;
+
+  // Counts the decreases of the size, at which the kernel drops dirty pages without a WRITE.
+  std::atomic<uint64_t> shrink_count = 0;
 
   // Only the update thread uses these: the version that it saw last, and how often in a row.
   uint64_t polled_version = 0;

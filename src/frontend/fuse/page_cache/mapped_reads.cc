@@ -276,7 +276,9 @@ Reply MappedReads::complete_read(const Read& read, Reply size, const FileReader&
           .and_then([](Result<MappedCall> call) { return call; });
   if (!mapped) thread->end_latest_call();
   if (TRY(mapped).parts.empty()) return size;
-  return thread->complete_read(origin, read, std::move(size), *mapped, read_file, request);
+  size = thread->complete_read(origin, read, std::move(size), *mapped, read_file, request);
+  on_store_();
+  return size;
 }
 
 void MappedReads::advance_tick() {

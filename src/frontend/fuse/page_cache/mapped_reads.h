@@ -33,7 +33,9 @@ class MappedReads {
   };
   using FileReader = std::function<Result<size_t>(uint64_t offset, std::span<std::byte> buffer)>;
 
-  explicit MappedReads(dev_t device_number) : device_number_(device_number) {}
+  // `on_store` runs after each store into a buffer, before the reply.
+  MappedReads(dev_t device_number, std::function<void()> on_store)
+      : device_number_(device_number), on_store_(std::move(on_store)) {}
 
   // Must precede the reply to every direct READ. `size` is its result, with the data in the reply
   // buffer of `request`. May replace both by those of the snapshot, which `read_file` reads.
@@ -47,6 +49,7 @@ class MappedReads {
   class ThreadState;
 
   const dev_t device_number_;
+  const std::function<void()> on_store_;
   std::mutex mutex_;
   std::unordered_map<uint32_t, std::shared_ptr<ThreadState>> threads_;
 };

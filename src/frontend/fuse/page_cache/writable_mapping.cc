@@ -315,6 +315,14 @@ Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offs
   return {};
 }
 
+std::optional<size_t> WritableMapping::find_unchanged_page(uint64_t offset,
+                                                           std::span<const std::byte> data) const {
+  for (const auto& [page_offset, page] : select_pages(pages_, {offset, data.size()})) {
+    if (page.has_content(select_page(data, page_offset - offset))) return page_offset - offset;
+  }
+  return std::nullopt;
+}
+
 std::optional<ByteRange> WritableMapping::find_next_range(uint64_t offset) const {
   std::vector<ByteRange> ranges;
   for (auto page = pages_.lower_bound(offset); page != pages_.end() && ranges.size() < 2; ++page) {

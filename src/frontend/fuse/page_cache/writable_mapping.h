@@ -89,6 +89,9 @@ class WritableMapping {
                               std::span<const std::byte> data, uint64_t update_count,
                               LockHolders lock_holders = {});
 
+  // Returns the index in `data` of the first page that has no change.
+  std::optional<size_t> find_unchanged_page(uint64_t offset, std::span<const std::byte> data) const;
+
   // These return ranges of whole pages, each of at most kMaxAtomicWriteSize bytes.
   // The first pages from `offset` on.
   std::optional<ByteRange> find_next_range(uint64_t offset) const;

@@ -126,9 +126,9 @@ Reply PoolHandler::read_file(const RequestContext& context) {
   Handle& handle = HandleTable::get_handle(arguments.fh);
   const std::span<std::byte> buffer = context.request.reply_buffer.first(arguments.size);
   if (is_own_request(context)) {
-    return FileCache::refuse_own_read(*nodes_.find_file(context.request.header.nodeid),
-                                      {arguments.offset, arguments.size},
-                                      context.request.prepare_wait);
+    return file_cache_.refuse_own_read(*nodes_.find_file(context.request.header.nodeid),
+                                       {arguments.offset, arguments.size},
+                                       context.request.prepare_wait);
   }
   handle.file.set_no_access_time((arguments.flags & O_NOATIME) != 0);
   // Only a read into the page cache lacks a lock owner.

@@ -153,6 +153,7 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
   }
   Result<void> write_back;
   if (handle.is_read_write) {
+    if (handle.node) file_cache_.check_dropped_pages(*handle.node, context.request.prepare_wait);
     write_back = file_cache_.save_retained_stores(context.node.inode, context.request.prepare_wait)
                      .and_then([&] { return handle.check_write_back(); });
   }

@@ -83,6 +83,7 @@ Result<void> PoolHandler::save_published_file(const RequestContext& context, Ino
                                               FileNode* file) {
   TRY(file != nullptr ? file_cache_.flush_dirty_pages(*file, context.request.prepare_wait)
                       : file_cache_.save_retained_stores(inode, context.request.prepare_wait));
+  if (file != nullptr) file_cache_.check_dropped_pages(*file, context.request.prepare_wait);
   return file_cache_.take_lost_store_error(inode);
 }
 

@@ -201,6 +201,7 @@ Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handl
 Reply PoolHandler::sync_file(const RequestContext& context) {
   Handle& handle = HandleTable::get_handle(context.request.take_arguments<fuse_fsync_in>().fh);
   if (!handle.node) return 0;
+  file_cache_.check_dropped_pages(*handle.node, context.request.prepare_wait);
   // A mapping must not go on showing discarded stores.
   TRY(file_cache_.wait_for_invalidations(*handle.node, context.request.prepare_wait));
   const uint32_t error_count = handle.node->write_back_error_count;
