@@ -325,6 +325,10 @@ class FileSystem {
   // Returns every unsealed inode that has a name throughout the call, wherever it moves, and some
   // that have one only for a part of it. Reads the whole table. Only for the superuser.
   Result<std::vector<LinkedInode>> list_inodes(const Caller& caller);
+  // Reads the start of a regular file and all its attributes at one instant. It is no use of the
+  // file. `buffer` has at most kMaxAtomicWriteSize bytes. Only for the superuser.
+  Result<FileContent> read_file_version(const Caller& caller, InodeNumber file,
+                                        std::span<std::byte> buffer);
   // Returns the inode that `name` in `directory` had when mkfs wrote the base image, or 0. Only for
   // the superuser.
   Result<InodeNumber> find_base_entry(const Caller& caller, InodeNumber directory,

@@ -5,6 +5,7 @@
 #include "common/net/socket_address.h"
 #include "daemon/daemon_process.h"
 #include "daemon/predecessor.h"
+#include "daemon/propagated_mounts.h"
 
 namespace poolfs {
 namespace {
@@ -61,6 +62,7 @@ Result<void> MountDaemon::wait_for_end() {
     spdlog::info("replaced on {:?}; serving the remaining bind mounts and HTTP connections",
                  mount_point_.native());
     session_->wait_for_end(termination_event.get());
+    if (!wait_for_event(termination_event, {})) end_fuse_session();
     while (!wait_for_event(termination_event, std::chrono::seconds(1)) &&
            (http_statistics_.connection_count > 0 ||
             (metrics != nullptr && metrics->has_connections()))) {
@@ -106,6 +108,7 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   if (predecessor) {
     TRY(predecessor->wait_until_unused(options_.replace_timeout));
     TRY(predecessor->check_restrictions_unchanged());
+    TRY(preserve_restricted_copies(TRY(read_mount_id(mount_point_))));
     TRY(mount_->attach_beneath());
   }
   TRY(start_http_servers(std::move(http_listeners)));
@@ -135,6 +138,18 @@ Result<void> MountDaemon::start_fuse_session(const Attributes& root) {
                          monitor_->get_error_counts());
   session_ = TRY(fuse::KernelSession::start(*mount_, *timed_handler_, options_.transport));
   return {};
+}
+
+// The last unmount drops the RELEASE requests that are queued, so only this closes their files.
+void MountDaemon::end_fuse_session() {
+  const auto watcher = watch_termination_signals([this] { file_system_->begin_leave(); });
+  session_.reset();
+  timed_handler_.reset();
+  identity_handler_.reset();
+  bypass_handler_.reset();
+  count_export_.reset();
+  run_service_.reset();
+  pool_handler_.reset();
 }
 
 Result<void> MountDaemon::start_http_servers(std::vector<http::Listener> listeners) {

@@ -42,6 +42,7 @@ class MountDaemon {
 
   Result<void> start_components(const std::string& pool_location, const PoolOptions& pool_options);
   Result<void> start_fuse_session(const Attributes& root);
+  void end_fuse_session();
   Result<void> start_http_servers(std::vector<http::Listener> listeners);
 
   MountDaemonOptions options_;

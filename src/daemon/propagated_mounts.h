@@ -15,4 +15,9 @@ Result<long> read_mount_id(const std::filesystem::path& path);
 // the mount `mount_id`. It sees only the processes in /proc, and not all at one instant.
 bool is_propagated_mount_in_use(long mount_id);
 
+// Binds each copy over itself that has more of ro, noexec and nosymfollow than the mount
+// `mount_id`. That bind mount outlasts the unmount, and covers the unrestricted copy of a
+// successor.
+Result<void> preserve_restricted_copies(long mount_id);
+
 }  // namespace poolfs

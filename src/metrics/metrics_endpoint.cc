@@ -7,6 +7,7 @@
 
 #include <cmath>
 
+#include "common/net/release_listener.h"
 #include "common/net/socket_address.h"
 
 namespace poolfs {
@@ -109,7 +110,8 @@ MetricsEndpoint::~MetricsEndpoint() {
 }
 
 void MetricsEndpoint::stop_accepting() {
-  if (is_accepting_.exchange(false)) unused_listener_.reset(MHD_quiesce_daemon(daemon_));
+  if (is_accepting_.exchange(false))
+    unused_listener_ = release_listener(MHD_quiesce_daemon(daemon_));
 }
 
 void MetricsEndpoint::add_sources(MetricSources sources) {

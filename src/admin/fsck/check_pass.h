@@ -182,6 +182,7 @@ class CheckPass {
   // plan_repair.cc
   void plan_name_drops(std::vector<RepairStep>& steps);
   Result<void> plan_file_drops(std::vector<RepairStep>& steps);
+  Result<void> plan_orphan_drops(std::vector<RepairStep>& steps);
 
   // check_names.cc
   Result<void> check_names();

@@ -22,19 +22,17 @@ Result<TableEntry> load_damaged_entry(Context& context, SlotIndex slot) {
   return entry;
 }
 
-// Stores an orphan without extents for the inode of `name`, so that reclamation frees its line and
+// Stores an orphan without extents for `file`, so that reclamation frees its line and
 // its extended attributes. The old record leaks for now: if the damage is in the word of `slot`,
 // that refers to a unit which the inode does not own.
-Result<void> replace_by_orphan(Context& context, const NameRecord& name, SlotIndex slot) {
+Result<void> replace_by_orphan(Context& context, const DamagedOrphan& file) {
+  const auto& [inode, line, slot] = file;
   Transaction& txn = context.txn;
-  InodeRecord orphan{.number = name.inode,
-                     .flags = kDeleting,
-                     .mode = S_IFREG,
-                     .line = name.serial_number - kFirstOverlaySerialNumber};
-  const TableEntry attributes = TRY(find_entry(txn, {RecordKind::kExtendedAttributes, name.inode}));
+  InodeRecord orphan{.number = inode, .flags = kDeleting, .mode = S_IFREG, .line = line};
+  const TableEntry attributes = TRY(find_entry(txn, {RecordKind::kExtendedAttributes, inode}));
   orphan.set_flag(kHasExtendedAttributes, attributes.is_present);
   TableEntry entry = TRY(load_damaged_entry(context, slot));
-  entry.hash = KeyHash::compute(context.layout.get_geometry(), {RecordKind::kInode, name.inode});
+  entry.hash = KeyHash::compute(context.layout.get_geometry(), {RecordKind::kInode, inode});
   const auto bytes = txn.build_table_record({get_bytes(orphan).first(orphan.get_stored_size())});
   TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, Priority::kNormal)),
                   bytes));
@@ -66,9 +64,16 @@ Result<std::string> apply_step(Context& context, const NameOfDamagedFile& file) 
   }
   TRY(remove_name(context, TRY(enter_shard(context, directory)), name));
   TRY(context.txn.add_to_write_set(context.layout.get_slot(file.inode_slot.slot)));
-  if (file.is_last_name) TRY(replace_by_orphan(context, record, file.inode_slot.slot));
+  if (file.is_last_name)
+    TRY(replace_by_orphan(context, {record.inode, record.serial_number - kFirstOverlaySerialNumber,
+                                    file.inode_slot.slot}));
   return fmt::format("removed entry {:?} of directory {}, whose inode is damaged", file.name,
                      to_integer(record.parent));
+}
+
+Result<std::string> apply_step(Context& context, const DamagedOrphan& file) {
+  TRY(replace_by_orphan(context, file));
+  return fmt::format("removed inode {}, which is damaged and has no name", to_integer(file.inode));
 }
 
 Result<std::string> apply_step(Context& context, const ExcessLinks& links) {

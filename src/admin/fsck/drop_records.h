@@ -27,6 +27,13 @@ struct NameOfDamagedFile {
   bool is_last_name = false;
 };
 
+// The damaged record in `slot` is the inode of a non-directory that has no name.
+struct DamagedOrphan {
+  InodeNumber inode{};
+  uint32_t line = 0;
+  SlotIndex slot{};
+};
+
 struct ExcessLinks {
   InodeNumber inode{};
   uint32_t count = 0;
@@ -37,7 +44,8 @@ struct LeakedUnits {
   UnitRange units;
 };
 
-using RepairStep = std::variant<DamagedName, NameOfDamagedFile, ExcessLinks, LeakedUnits>;
+using RepairStep =
+    std::variant<DamagedName, NameOfDamagedFile, DamagedOrphan, ExcessLinks, LeakedUnits>;
 
 inline PoolOffset get_repair_word(const Layout& layout) { return layout.get_global_word(11); }
 

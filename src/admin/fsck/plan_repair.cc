@@ -59,11 +59,38 @@ Result<void> CheckPass::plan_file_drops(std::vector<RepairStep>& steps) {
   return {};
 }
 
+// Uses only fields of the damaged record that another structure confirms: its key must hash to its
+// slot, and its line must have no owner.
+Result<void> CheckPass::plan_orphan_drops(std::vector<RepairStep>& steps) {
+  for (const auto& [slot, word] : damaged_slots_) {
+    const RecordReference reference(word.value);
+    std::vector<Word> storage(reference.get_size() / kWordSize);
+    const auto bytes = std::as_writable_bytes(std::span(storage));
+    TRY(connection_.read_bytes(TRY(reference.locate(layout_)), bytes));
+    const Result<EntryKey> key = decode_key(bytes);
+    if (!key || key->kind != RecordKind::kInode) continue;
+    const InodeRecord& record = view_as_array<InodeRecord>(std::as_bytes(bytes)).front();
+    const auto hash = KeyHash::compute(layout_.get_geometry(), *key);
+    const uint32_t position = get_slot_position(word.value);
+    if (get_slot_tag(word.value) == make_slot_tag(hash.fingerprint, position) &&
+        hash.get_bucket(layout_.get_geometry(), position) ==
+            static_cast<uint64_t>(slot) / kWordsPerBucket &&
+        !has_inode_summary(record.number, record.mode) && !inodes_.contains(record.number) &&
+        !std::ranges::binary_search(file_names_, record.number, {}, &FileSummary::number) &&
+        owner_counts_.is_leaked(Heap::kLine, record.line)) {
+      steps.emplace_back(DamagedOrphan{record.number, record.line, slot});
+      return {};  // Another damaged record could name the same line.
+    }
+  }
+  return {};
+}
+
 Result<std::vector<RepairStep>> CheckPass::plan_repair() {
   std::vector<RepairStep> steps;
   if (!suspect_slots_.empty()) {
     plan_name_drops(steps);
     if (steps.empty()) TRY(plan_file_drops(steps));
+    if (steps.empty()) TRY(plan_orphan_drops(steps));
   } else if (local_errors_.empty() && unexplained_error_count_ == 0) {
     // With any other error, the pass may have missed a name or the owner of a unit.
     steps.assign(excess_links_.begin(), excess_links_.end());

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "common/net/release_listener.h"
 #include "frontend/http/methods/exchange.h"
 
 namespace poolfs::http {
@@ -76,7 +77,8 @@ Server::~Server() {
 }
 
 void Server::stop_accepting() {
-  if (is_accepting_.exchange(false)) unused_listener_.reset(MHD_quiesce_daemon(daemon_));
+  if (is_accepting_.exchange(false))
+    unused_listener_ = release_listener(MHD_quiesce_daemon(daemon_));
 }
 
 void Server::track_connection(void* server, MHD_Connection* connection, void** state,

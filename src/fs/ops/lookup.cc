@@ -64,6 +64,18 @@ Result<Attributes> FileSystem::get_attributes(const Caller& caller, InodeNumber 
   });
 }
 
+Result<FileContent> FileSystem::read_file_version(const Caller& caller, InodeNumber file,
+                                                  std::span<std::byte> buffer) {
+  if (!is_superuser(caller)) return make_error(EPERM);
+  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<FileContent> {
+    const Inode inode = TRY(load_inode(context, file));
+    if (!S_ISREG(inode.record.mode) || buffer.size() > kMaxAtomicWriteSize)
+      return make_error(EINVAL);
+    const Attributes attributes = TRY(load_attributes(context, inode));
+    return FileContent{attributes, TRY(read_data(context, inode, 0, buffer))};
+  });
+}
+
 Result<DirectoryState> FileSystem::get_directory_state(const Caller& caller,
                                                        InodeNumber directory) {
   return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<DirectoryState> {

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "pool/protocol/handshake.h"
+#include "common/text.h"
 #include "tools/replicas/machine_ring.h"
 #include "tools/replicas/replication_report.h"
 
@@ -14,6 +14,17 @@ constexpr std::chrono::milliseconds kStatusPollPeriod{20};
 std::string add_suffixes(const std::string& name, uint32_t member_index, uint32_t replica_index) {
   return get_replica_path(member_index == 0 ? name : name + std::to_string(member_index),
                           replica_index);
+}
+
+// Returns the value of --token-file in `server_options`, or "".
+std::string find_token_file(std::span<const std::string> server_options) {
+  for (size_t index = 0; index < server_options.size(); ++index) {
+    std::string_view value = server_options[index];
+    if (take_field(value, '=') != "--token-file") continue;
+    return std::string(
+        value.empty() && index + 1 < server_options.size() ? server_options[index + 1] : value);
+  }
+  return "";
 }
 
 }  // namespace
@@ -89,13 +100,14 @@ Result<void> ServerSet::restart_servers(std::optional<uint32_t> member_index,
   }
   std::vector<Daemon> daemons = get_daemons();
   std::vector<const Daemon*> started_daemons;
-  for (const uint32_t index : compute_restart_order()) {
+  const TokenKey key = TRY(load_token_key(find_token_file(server_options)));
+  for (const uint32_t index : compute_restart_order(key)) {
     const bool is_selected =
         (!member_index || member_index == index / replica_count_) &&
         (!replica_index || (replica_index == index % replica_count_ && !is_arbiter(index)));
     if (!is_selected) continue;
     TRY(stop_daemons({&daemons[index], 1}, kStopGracePeriod));
-    TRY(start_server(daemons[index], index, server_options));
+    TRY(start_server(daemons[index], index, server_options, key));
     started_daemons.push_back(&daemons[index]);
   }
   // A replica can fail after it has begun to listen, which also ends the wait for the catch-up.
@@ -106,7 +118,7 @@ Result<void> ServerSet::restart_servers(std::optional<uint32_t> member_index,
 }
 
 // A server that is dead, paused or behind comes first, since its peer has the only current copy.
-std::vector<uint32_t> ServerSet::compute_restart_order() const {
+std::vector<uint32_t> ServerSet::compute_restart_order(const TokenKey& key) const {
   const std::vector<Daemon> daemons = get_daemons();
   std::vector<uint32_t> order(daemons.size());
   std::iota(order.begin(), order.end(), 0);
@@ -115,7 +127,7 @@ std::vector<uint32_t> ServerSet::compute_restart_order() const {
   std::stable_partition(first_active, order.end(), [&](uint32_t index) {
     if (replica_count_ == 1 || is_arbiter(index)) return false;
     const MemberReport member =
-        fetch_member_report({get_address(index ^ 1), get_address(index)}, derive_token_key(""));
+        fetch_member_report({get_address(index ^ 1), get_address(index)}, key);
     const Result<ReplicaStatus>& peer = member.replicas.front().status;
     return peer && member.find_primary() == &*peer && member.find_backup() == nullptr;
   });
@@ -123,13 +135,16 @@ std::vector<uint32_t> ServerSet::compute_restart_order() const {
 }
 
 Result<void> ServerSet::start_server(Daemon& daemon, uint32_t index,
-                                     std::span<const std::string> server_options) const {
+                                     std::span<const std::string> server_options,
+                                     const TokenKey& key) const {
   const uint32_t member_index = index / replica_count_;
   std::vector<std::string> arguments = {"serve",
                                         get_pool_path(member_index, index % replica_count_)};
   std::ranges::copy(server_options, std::back_inserter(arguments));
   if (is_arbiter(index)) {
     arguments = {"arbiter"};
+    const std::string token_file = find_token_file(server_options);
+    if (!token_file.empty()) arguments.push_back("--token-file=" + token_file);
   } else if (replica_count_ > 1) {
     arguments.push_back("--peer=" + get_address(index ^ 1));
     for (uint32_t distance = 2; distance < ports_.size(); ++distance) {
@@ -140,15 +155,15 @@ Result<void> ServerSet::start_server(Daemon& daemon, uint32_t index,
   arguments.push_back("--listen=" + get_address(index));
   TRY(daemon.start(arguments));
   return daemon.wait_until_ready([&] {
-    return daemon.read_output().find("listening on") != std::string::npos && !is_catching_up();
+    return daemon.read_output().find("listening on") != std::string::npos && !is_catching_up(key);
   });
 }
 
 // False also if a server is dead or paused, since redundancy may then never return.
-bool ServerSet::is_catching_up() const {
+bool ServerSet::is_catching_up(const TokenKey& key) const {
   if (replica_count_ == 1 || !std::ranges::all_of(get_daemons(), &Daemon::is_active)) return false;
   std::this_thread::sleep_for(kStatusPollPeriod);
-  const auto members = fetch_member_reports(*parse_pool_url(get_url()), derive_token_key(""));
+  const auto members = fetch_member_reports(*parse_pool_url(get_url()), key);
   return !std::ranges::all_of(members, &MemberReport::is_redundant);
 }
 

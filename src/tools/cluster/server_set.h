@@ -3,6 +3,7 @@
 #pragma once
 
 #include "pool/pool_url.h"
+#include "pool/protocol/handshake.h"
 #include "tools/cluster/daemon.h"
 
 namespace poolfs {
@@ -48,9 +49,9 @@ class ServerSet {
   bool is_arbiter(uint32_t index) const { return index / replica_count_ == get_member_count(); }
   std::string get_address(uint32_t index) const;
   Result<void> start_server(Daemon& daemon, uint32_t index,
-                            std::span<const std::string> server_options) const;
-  std::vector<uint32_t> compute_restart_order() const;
-  bool is_catching_up() const;
+                            std::span<const std::string> server_options, const TokenKey& key) const;
+  std::vector<uint32_t> compute_restart_order(const TokenKey& key) const;
+  bool is_catching_up(const TokenKey& key) const;
 
   std::filesystem::path directory_;
   std::string ip_address_;

@@ -90,19 +90,12 @@ class Exporter {
   Result<void> export_listed_inode(std::vector<SourceName> names) {
     const InodeNumber inode = names.front().child->inode;
     const Result<Attributes> attributes = load_linked_attributes(inode);
-    size_t exported_count = 0;
     if (!has_vanished(attributes)) {
       if (TRY(attributes).is_sealed && !includes_sealed_) TRY(omit_base_paths(names));
-      exported_count = TRY(select_names(names, *attributes));
-      const Result<void> result = export_file(std::span(names).first(exported_count), *attributes);
-      if (has_vanished(result)) {
-        exported_count = 0;
-      } else {
-        TRY(result);
-      }
+      const auto replaced_names = export_file(names, *attributes);
+      if (!has_vanished(replaced_names)) names = TRY(replaced_names);
     }
-    for (const SourceName& name : std::span(names).subspan(exported_count))
-      TRY(export_current_file(name));
+    for (const SourceName& name : names) TRY(export_current_file(name));
     return {};
   }
 
@@ -128,14 +121,15 @@ class Exporter {
     return {};
   }
 
-  // Moves the names under which the inode is exported to the front, and returns their count. It has
-  // a surplus if a name was moved or removed after its listing. Of that, the names that refer to
-  // another inode follow, and the others are dropped.
-  Result<size_t> select_names(std::vector<SourceName>& names, const Attributes& attributes) {
+  // Leaves in `names` those under which the inode is exported: no more than it has links. Of the
+  // others, it returns those that refer to another inode by now.
+  Result<std::vector<SourceName>> select_names(std::vector<SourceName>& names,
+                                               const Attributes& attributes) {
     std::vector<SourceName> removed_names;
     std::vector<SourceName> replaced_names;
     // A move between two lookups lets both find the inode.
-    for (size_t attempt = 0; names.size() > attributes.link_count && attempt < kMaxReadAttemptCount;
+    for (size_t attempt = 0; names.size() > (attempt == 0 ? 1 : attributes.link_count) &&
+                             attempt < kMaxReadAttemptCount;
          ++attempt) {
       for (const SourceName& name : std::exchange(names, {})) {
         const auto found = file_system_.lookup({}, name.get_parent(), name.child->name);
@@ -146,18 +140,20 @@ class Exporter {
         }
       }
     }
-    for (auto* old_names : {&removed_names, &replaced_names}) {
-      for (; names.size() < attributes.link_count && !old_names->empty(); old_names->pop_back())
-        names.push_back(old_names->back());
+    for (; names.size() < attributes.link_count && !removed_names.empty(); removed_names.pop_back())
+      names.push_back(removed_names.back());
+    if (names.empty() && attributes.link_count > 0) {
+      names.push_back(replaced_names.back());
+      replaced_names.pop_back();
     }
-    const size_t count = names.size();
-    names.insert(names.end(), replaced_names.begin(), replaced_names.end());
-    // The first name decides whether the copy is published, and which tree's budget counts it.
-    std::ranges::stable_sort(std::span(names).first(count), {}, [&](const SourceName& name) {
-      return std::pair(name.get_parent() != attributes.publish_directory,
-                       name.directory->entry.attributes.cache_tree != attributes.cache_tree);
+    // The first name decides whether the copy is published, which tree's budget counts it, and
+    // whether tar can extract a sealed subtree alone.
+    std::ranges::stable_sort(names, {}, [&](const SourceName& name) {
+      const Attributes& directory = name.directory->entry.attributes;
+      return std::tuple(directory.inode != attributes.publish_directory,
+                        directory.cache_tree != attributes.cache_tree, !directory.is_sealed);
     });
-    return count;
+    return replaced_names;
   }
 
   // Exports the file that has replaced the listed one, if any.
@@ -169,42 +165,44 @@ class Exporter {
       if (S_ISDIR(found->mode) || S_ISSOCK(found->mode)) return {};
       if (std::exchange(previous_inode, inode) == inode) return make_error(ESTALE);
       // A lookup omits the last use.
-      Result<void> result =
-          file_system_.get_attributes({}, inode).and_then([&](const Attributes& attributes) {
-            return export_file({&name, 1}, attributes);
-          });
-      if (!has_vanished(result)) return result;
+      const auto result = file_system_.get_attributes({}, inode).and_then(
+          [&](const Attributes& attributes) { return export_file({name}, attributes); });
+      if (!has_vanished(result)) return result.map([](const auto&) {});
     }
   }
 
-  // For any type but a directory.
-  Result<void> export_file(std::span<const SourceName> names, const Attributes& attributes) {
-    if (names.empty()) return {};
+  // For any type but a directory. Returns the result of select_names().
+  Result<std::vector<SourceName>> export_file(std::vector<SourceName> names,
+                                              const Attributes& attributes) {
+    if (names.empty()) return names;
     std::unique_lock temporary_file_lock(temporary_file_mutex_, std::defer_lock);
     if (attributes.size > ContentBuffer::kMaxMemorySize) temporary_file_lock.lock();
-    ArchiveEntry entry{.path = names.front().get_path(),
-                       .attributes = attributes,
-                       .is_published = attributes.publish_directory == names.front().get_parent()};
+    ArchiveEntry entry{.attributes = attributes};
     TRY(export_extended_attributes(file_system_, entry));
     if (S_ISLNK(attributes.mode)) {
       entry.symlink_target = TRY(file_system_.read_symlink({}, attributes.inode));
     }
     const bool is_consistent = !S_ISREG(attributes.mode) || TRY(read_one_version(entry));
     if (!S_ISCHR(attributes.mode) && !S_ISBLK(attributes.mode)) entry.attributes.device = 0;
+    // After the read, so that a name does not get content from after its replacement.
+    std::vector<SourceName> replaced_names = TRY(select_names(names, entry.attributes));
+    if (names.empty()) return replaced_names;
+    entry.path = names.front().get_path();
+    entry.is_published = entry.attributes.publish_directory == names.front().get_parent();
     const std::lock_guard lock(mutex_);
     if (!is_consistent) {
       add_omissions(names, "it changed during every attempt to read it");
-      return {};
+      return replaced_names;
     }
     report_.entry_count += names.size();
     report_.byte_count += entry.content.get_bytes().size();
     TRY(writer_.write_entry(entry));
     entry.attributes.mode &= ALLPERMS;  // tar stores no file type for a hard link.
-    for (const SourceName& name : names.subspan(1)) {
+    for (const SourceName& name : std::span(names).subspan(1)) {
       TRY(writer_.write_entry(
           {.path = name.get_path(), .attributes = entry.attributes, .is_hard_link = true}));
     }
-    return {};
+    return replaced_names;
   }
 
   // Sets the content of `entry`. Returns false if the file changed during every attempt.
@@ -217,7 +215,10 @@ class Exporter {
       if (attempt > 0 && attributes.size < kMaxAtomicWriteSize) {
         // One read is atomic, and a short one has reached the end of the file.
         entry.content = TRY(ContentBuffer::create(kMaxAtomicWriteSize));
-        entry.content.shrink_to(TRY(file.read({}, 0, entry.content.get_bytes())));
+        const FileContent version =
+            TRY(file_system_.read_file_version({}, attributes.inode, entry.content.get_bytes()));
+        attributes = version.attributes;
+        entry.content.shrink_to(version.read_size);
         if (entry.content.get_bytes().size() < kMaxAtomicWriteSize) return true;
       } else {
         entry.content = TRY(read_content(file, attributes.size));
