@@ -6,6 +6,6 @@
 
 **Cause.** Such a name becomes a whiteout, whose record was allocated with normal priority, although it replaces a record.
 
-**Fix.** It has the removal's emergency priority. The replaced record stays in the removal log, so the emergency reserve shrinks until the search for space frees the logs. That search now also does so if long names have used up the emergency blocks.
+**Fix.** It has the removal's emergency priority. The first version left the replaced record in the removal log, which [used up the reserve](bug-whiteouts-exhaust-emergency-reserve.md).
 
 **Test.** `tests/regressions/core/unlink_over_base_name_fails_on_full_pool.py`.

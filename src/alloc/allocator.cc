@@ -112,6 +112,10 @@ Result<void> Allocator::stage_reservation() {
     txn_.store_private(layout_.get_reservation_word(worker_, slot), words_[slot],
                        add_check_code(values_[slot]));
   }
+  if (changed_slots_.size() > kMaxTransactionWords / 2 &&
+      txn_.get_write_set_size() > kMaxTransactionWords) {
+    return make_error(ENOSPC, "the free blocks are too scattered for one transaction");
+  }
   return {};
 }
 

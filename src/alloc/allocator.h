@@ -65,9 +65,6 @@ class Allocator {
   uint32_t count_available_units(Heap heap) const {
     return held_counts_[heap] - std::min(held_counts_[heap], kEmergencyUnitCounts[heap]);
   }
-  bool has_emergency_reserve(Heap heap) const {
-    return held_counts_[heap] >= kEmergencyUnitCounts[heap];
-  }
 
   // Makes sure that take_range() can supply `count` units. If the reservation is too small, fails
   // with kReservationEmpty, so that run() refills it and repeats the body. Fails with ENOSPC if

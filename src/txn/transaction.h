@@ -85,6 +85,9 @@ class Transaction {
   // instant of the scan (R4), so this word alone makes no further validation necessary.
   Result<void> add_bucket_version_to_read_set(PoolOffset address, const Word& word);
   size_t get_read_set_size() const { return accesses_.size(); }
+  size_t get_write_set_size() const {
+    return std::ranges::count_if(accesses_, &Access::is_in_write_set);
+  }
   bool is_in_read_set(PoolOffset address) { return find_access(address) != nullptr; }
   bool is_in_write_set(PoolOffset address) {
     const Access* access = find_access(address);

@@ -22,11 +22,12 @@ constexpr BlockRange kSpareBlocks{kMaxFileBlocks, kMaxExtentBlocks};
 
 // Returns the spare blocks that a file with `block_count` reserved blocks needs. In the worst case
 // each block becomes an extent of its own, and each leaf is half full. Counting two entries less
-// per leaf covers the index nodes.
-BlockRange get_spare_range(const Layout& layout, uint64_t block_count) {
+// per leaf covers the index nodes. Reserved overwrites also need the copy of one atomic write.
+BlockRange get_spare_range(const Layout& layout, uint64_t block_count, bool covers_overwrites) {
   const uint64_t blocks_per_node = std::max(layout.get_geometry().extent_fanout / 2, 3U) - 2;
   const uint64_t node_count = round_up(block_count / blocks_per_node, kNodeBlockCount);
-  return {kSpareBlocks.first, kSpareBlocks.first + kMinSpareBlockCount + node_count};
+  const uint64_t copy_count = covers_overwrites ? std::min(block_count, kBlocksPerTransaction) : 0;
+  return {kSpareBlocks.first, kSpareBlocks.first + kMinSpareBlockCount + node_count + copy_count};
 }
 
 Result<void> copy_base_blocks(Context& context, Inode& inode, BlockRange range) {
@@ -208,14 +209,15 @@ Result<BlockCoverage> get_coverage(Context& context, const Inode& inode, BlockRa
 Result<BlockRange> find_surplus_blocks(Context& context, const Inode& inode) {
   if (TRY(find_mapping_host(context, inode.record.number))) return BlockRange{};
   const BlockCoverage coverage = TRY(get_coverage(context, inode, {0, kSpareBlocks.first}));
+  const bool covers_overwrites =
+      inode.record.has_reserved_overwrites() && !inode.record.is_immutable();
   const uint64_t reserved_count =
-      inode.record.has_reserved_overwrites() && !inode.record.is_immutable()
-          ? coverage.data_count
-          : coverage.unwritten_count;
+      covers_overwrites ? coverage.data_count : coverage.unwritten_count;
   const auto leaf = TRY(load_last_leaf(context, inode));
   const uint64_t end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
   if (reserved_count == 0) return BlockRange{kSpareBlocks.first, end_block};
-  return BlockRange{get_spare_range(context.layout, reserved_count).end, end_block};
+  return BlockRange{get_spare_range(context.layout, reserved_count, covers_overwrites).end,
+                    end_block};
 }
 
 }  // namespace
@@ -231,9 +233,12 @@ Result<void> BlockReserver::restore_extents() {
     const auto restore_extent = [&](Context& context) -> Result<uint64_t> {
       context.priority = Priority::kEmergency;
       Inode inode = TRY(load_unrecovered_inode(context, file_.get_inode_number()));
-      if (inode.content_version != content_version_ ||
-          TRY(is_mapped_by_other_handle(context, file_))) {
-        return make_error(EBUSY);
+      // No mapping has a page beyond the size.
+      const bool may_be_mapped = extent.first_block * kBlockSize < inode.record.size ||
+                                 extent.first_block >= kSpareBlocks.first;
+      if (inode.content_version != content_version_) return make_error(EBUSY);
+      if (may_be_mapped && TRY(is_mapped_by_other_handle(context, file_))) {
+        return inode.content_version;
       }
       TRY(replace_extents(context, inode, {extent.first_block, extent.get_end_block()},
                           std::span(&extent, extent.target != 0 ? 1 : 0)));
@@ -247,8 +252,9 @@ Result<void> BlockReserver::restore_extents() {
 
 Result<void> BlockReserver::reserve_range(BlockRange range) {
   if (range.end - range.first > kBlocksPerTransaction) TRY(check_free_space(range));
-  const auto [total_count, spare_count] = TRY(fill_holes(range));
-  const BlockRange spare = get_spare_range(file_.volume.get_layout(), total_count - spare_count);
+  const auto [total_count, spare_count, covers_overwrites] = TRY(fill_holes(range));
+  const BlockRange spare =
+      get_spare_range(file_.volume.get_layout(), total_count - spare_count, covers_overwrites);
   // If this call has reserved no block, any remaining spare block suffices: the missing ones have
   // become the extent nodes that they were reserved for.
   const uint64_t required_count = has_added_blocks_ ? spare.end - spare.first : 1;
@@ -264,7 +270,10 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
   const uint64_t missing_count =
       TRY(volume.run(caller_, Access::kRead, [&](Context& context) -> Result<uint64_t> {
         const Inode inode = TRY(load_mutable_file(context, file_));
-        return range.end - range.first - TRY(get_coverage(context, inode, range)).data_count;
+        const uint64_t hole_count =
+            range.end - range.first - TRY(get_coverage(context, inode, range)).data_count;
+        const BlockRange spare = get_spare_range(context.layout, hole_count, false);
+        return hole_count == 0 ? 0 : hole_count + spare.end - spare.first;
       }));
   const auto has_free_space = [&]() -> Result<bool> {
     const Usage usage =
@@ -289,10 +298,12 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
     old_version = inode.content_version;
     const ReservationStep step =
         TRY(reserve_first_hole(context, inode, range, kBlocksPerTransaction));
-    const bool reserves_overwrites = lifetime_ == ReservationLifetime::kFile &&
-                                     step.has_written_blocks &&
-                                     !inode.record.has_reserved_overwrites();
-    if (reserves_overwrites) inode.record.set_reserved_overwrites(true);
+    const bool reserves_overwrites =
+        lifetime_ == ReservationLifetime::kFile && step.has_written_blocks;
+    if (reserves_overwrites) {
+      inode.record.set_reserved_overwrites(true);
+      has_added_blocks_ = true;
+    }
     // Skipped blocks may be those of a call that has yet to fail. The new content version keeps it
     // from freeing them.
     if (step.replaced.block_count > 0 || step.has_skipped_unwritten_blocks || reserves_overwrites) {
@@ -312,7 +323,8 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
   }
   const uint64_t total_count = inode.record.block_count;
   return BlockCounts{total_count,
-                     std::min(total_count, end_block - std::min(end_block, kSpareBlocks.first))};
+                     std::min(total_count, end_block - std::min(end_block, kSpareBlocks.first)),
+                     inode.record.has_reserved_overwrites()};
 }
 
 Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Inode& inode,
@@ -349,6 +361,11 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
   // file if it grows.
   const uint64_t required_count = kNodeBlockCount + blocks.end - blocks.first + 1;
   const uint64_t min_spare_count = required_count - (inner_blocks.end - inner_blocks.first);
+  const uint64_t expected_spare_count =
+      TRY(file.volume.run(caller, Access::kRead, [&](Context& context) -> Result<uint64_t> {
+        const Inode inode = TRY(load_inode(context, file.get_inode_number()));
+        return inode.record.has_reserved_overwrites() ? required_count : kMinSpareBlockCount;
+      }));
   bool lacks_spare_blocks = false;
   const auto write = [&](const WorkerLease& writer) -> Result<size_t> {
     BlockLoan loan(file, writer);
@@ -359,7 +376,7 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
                         : 0;
     spare_count +=
         TRY(loan.borrow_blocks(kSpareBlocks, required_count - inner_count - spare_count));
-    lacks_spare_blocks = spare_count < std::min(required_count - inner_count, kMinSpareBlockCount);
+    lacks_spare_blocks = spare_count < std::min(required_count - inner_count, expected_spare_count);
     if (spare_count == 0) return make_error(ENOSPC, "the pool has no space for the write");
     return file.volume.run_reclamation(writer, caller, [&](Context& context) {
       context.priority = Priority::kNormal;

@@ -39,6 +39,7 @@ class BlockReserver {
   struct BlockCounts {
     uint64_t total_count = 0;
     uint64_t spare_count = 0;
+    bool has_reserved_overwrites = false;
   };
 
   Result<void> check_free_space(BlockRange range);

@@ -31,7 +31,8 @@ SlotIndex get_slot_hint(const Inode& inode) {
 }
 
 // Writes the record for name.inode, at name.listing_position.
-Result<void> write_name_record(Context& context, const DirectoryShard& shard, Name& name) {
+Result<void> write_name_record(Context& context, const DirectoryShard& shard, Name& name,
+                               Priority priority = Priority::kNormal) {
   const NameRecord record{.parent = name.directory,
                           .name_length = static_cast<uint8_t>(name.entry_name.size()),
                           .type = static_cast<uint8_t>(name.type >> kTypeShift),
@@ -42,9 +43,6 @@ Result<void> write_name_record(Context& context, const DirectoryShard& shard, Na
                           .serial_number = name.serial_number};
   const auto bytes = context.txn.build_table_record(
       {get_bytes(record), std::as_bytes(std::span(name.entry_name))});
-  // R8: a whiteout that replaces a record takes no more space, once the removal log has freed that.
-  const Priority priority =
-      !name.exists() && name.entry.is_present ? context.priority : Priority::kNormal;
   const RecordReference reference = TRY(context.get_allocator().write_record(bytes, priority));
   if (bytes.size() <= kInodeSlotHintOffset) {
     const auto hint = context.txn.allocate_bytes(sizeof(uint32_t));
@@ -66,6 +64,14 @@ Result<void> log_name_removal(Context& context, const DirectoryShard& shard, con
 Result<void> store_name(Context& context, const DirectoryShard& shard, Name& name) {
   TRY(count_record_changes(context, shard, 1, name.entry.is_present ? 1 : 0));
   if (name.entry.is_present) {
+    // R8: without space, a whiteout frees the record that it replaces at once, as if the removal
+    // log had been released. A listing that needs that record restarts.
+    Allocator& allocator = context.get_allocator();
+    if (!name.exists() && context.priority == Priority::kEmergency &&
+        !TRY(allocator.try_require(name.entry.reference.get_heap(), 1))) {
+      TRY(allocator.free_record(name.entry.reference));
+      return write_name_record(context, shard, name, Priority::kEmergency);
+    }
     TRY(log_name_removal(context, shard, name));
   } else {
     name.listing_position = TRY(allocate_listing_slot(context, shard));

@@ -208,6 +208,16 @@ Result<void> finish_invalidating(Context& context, Inode& directory) {
   return store_inode(context, directory);
 }
 
+// Loading the inode runs finish_invalidating().
+Result<void> complete_invalidation(Volume& volume, InodeNumber directory) {
+  Result<void> result = volume.run({}, Access::kRead, [&](Context& context) -> Result<void> {
+    TRY(load_inode(context, directory));
+    return {};
+  });
+  if (!result && result.error().code != EIO) return {};
+  return result;
+}
+
 Result<void> refresh_attributes(Context& context, const Inode& inode) {
   if (inode.is_directory()) TRY(refresh_shards(context, inode));
   refresh_times(context, inode);

@@ -53,6 +53,8 @@ Result<void> require_removable_directory(Context& context, const Inode& director
 // operation passes that flag, so only the finitely many in flight can conflict, and this cannot
 // starve.
 Result<void> finish_invalidating(Context& context, Inode& directory);
+// A call that has set kInvalidating must run this before it returns, so no stop token applies.
+Result<void> complete_invalidation(Volume& volume, InodeNumber directory);
 
 // Combines the record, the times and the shards of any inode.
 Result<Attributes> load_attributes(Context& context, const Inode& inode);

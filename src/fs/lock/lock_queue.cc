@@ -115,9 +115,9 @@ LockQueue::FinishedWaiters LockQueue::advance_waiters(const std::stop_token& sto
   has_delayed_waiter_ = std::ranges::any_of(waiters_, is_delayed);
   if (!outcome && waiters_.empty() && std::exchange(outcome_.has_queue_entries, false)) {
     volume_.defer_transaction(fmt::format("remove the entries of lock queue {}", options_.queue_id),
-                              [options = options_](Context& context) -> Result<void> {
+                              [options = options_](Context& context) -> Result<bool> {
                                 TRY(grant_waiters(context, options, {}));
-                                return {};
+                                return false;
                               });
   }
   return finished;

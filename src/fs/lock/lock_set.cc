@@ -139,7 +139,10 @@ Result<void> store_locks(Context& context, LockSet& set, LockVector& locks) {
     TRY(keep_entry_indices(context, set, locks));
   }
   const size_t record_count = divide_up(locks.size(), kLocksPerRecord);
-  if (record_count > std::min(kMaxLockRecords, set.entries.size())) return make_error(ENOLCK);
+  if (record_count > kMaxLockRecords) return make_error(ENOLCK);
+  while (set.entries.size() < record_count) {
+    set.entries.push_back(TRY(find_lock_record(context, set.inode, set.entries.size())));
+  }
   Transaction& txn = context.txn;
   // R2: every change of the locks writes the slot of the first record.
   TRY(add_entry_to_write_set(txn, set.entries.front()));

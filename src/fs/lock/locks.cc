@@ -41,53 +41,54 @@ Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
   return std::nullopt;
 }
 
-// Repeats an unlock that an outage has failed, once the server is back. Programs do not retry an
-// unlock or a close(), so the lock would otherwise stay held.
-void defer_unlock(const OpenFile& file, const FileLock& lock, LockKind kind) {
-  file.volume.defer_transaction(
-      fmt::format("release the lock of kind {} and owner {:x} on bytes {} to {} of inode {}",
-                  static_cast<int>(kind), lock.owner, lock.first_byte, lock.last_byte,
-                  to_integer(file.get_inode_number())),
-      [attributes = file.attributes, lock, kind](Context& context) -> Result<void> {
-        // `file` may be closed by now, and any handle can release an owner's locks.
-        OpenFile handle(context.volume, O_PATH);
-        handle.attributes = attributes;
-        TRY(try_set_lock(context, handle, lock, kind));
-        return {};
-      });
+// One transaction of a release that may rewrite more lock records than a full pool allows in one.
+// Returns true if another must follow.
+using ReleaseStep = std::function<Result<bool>(Context&)>;
+
+ReleaseStep make_unlock_step(const OpenFile& file, const FileLock& lock, LockKind kind) {
+  return [attributes = file.attributes, lock, kind](Context& context) -> Result<bool> {
+    // `file` may be closed by now, and any handle can release an owner's locks.
+    OpenFile handle(context.volume, O_PATH);
+    handle.attributes = attributes;
+    const LockEntry request = make_lock_entry(context, handle, lock, kind);
+    const auto is_in_range = [&](const LockEntry& entry) {
+      return is_held_by_requester(entry, request) && entry.first_byte >= request.first_byte &&
+             entry.last_byte <= request.last_byte;
+    };
+    if (TRY(remove_first_locks(context, attributes.inode, is_in_range))) return true;
+    TRY(try_set_lock(context, handle, lock, kind));
+    return false;
+  };
 }
 
-// For a release that would rewrite more lock records than a full pool allows in one transaction.
-Result<void> remove_locks_in_steps(
-    const OpenFile& file, const Caller& caller,
-    const std::function<bool(const Context&, const LockEntry&)>& is_selected) {
-  const auto remove_locks = [&](Context& context) {
-    return remove_first_locks(context, file.get_inode_number(),
-                              [&](const LockEntry& lock) { return is_selected(context, lock); });
-  };
-  while (TRY(file.volume.run(caller, Access::kCoordinate, remove_locks))) {
+// Completes a release that has failed with `error`: in steps on a full pool, and after an outage
+// once the server is back. Programs retry no unlock or close(), so the lock would stay held.
+Result<void> complete_release(Volume& volume, const Caller& caller, Error error,
+                              const std::string& description, const ReleaseStep& step) {
+  if (error.code == ENOSPC) {
+    Result<bool> is_incomplete = true;
+    while (is_incomplete.value_or(false))
+      is_incomplete = volume.run(caller, Access::kCoordinate, step);
+    if (is_incomplete) return {};
+    error = is_incomplete.error();
   }
-  return {};
+  if (error.is_outage) volume.defer_transaction(description, step);
+  return tl::make_unexpected(std::move(error));
 }
 
 Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& caller,
                                                   const FileLock& lock, LockKind kind) {
-  const auto run_request = [&] {
-    return file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
-      return try_set_lock(context, file, lock, kind);
-    });
-  };
-  const auto is_in_range = [&](const Context& context, const LockEntry& entry) {
-    const LockEntry request = make_lock_entry(context, file, lock, kind);
-    return is_held_by_requester(entry, request) && entry.first_byte >= request.first_byte &&
-           entry.last_byte <= request.last_byte;
-  };
-  auto conflict = run_request();
-  if (!conflict && conflict.error().code == ENOSPC && lock.type == LockType::kUnlock) {
-    conflict = remove_locks_in_steps(file, caller, is_in_range).and_then(run_request);
-  }
-  if (!conflict && conflict.error().is_outage && lock.type == LockType::kUnlock) {
-    defer_unlock(file, lock, kind);
+  auto conflict = file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
+    return try_set_lock(context, file, lock, kind);
+  });
+  if (!conflict && lock.type == LockType::kUnlock) {
+    const std::string description =
+        fmt::format("release the lock of kind {} and owner {:x} on bytes {} to {} of inode {}",
+                    static_cast<int>(kind), lock.owner, lock.first_byte, lock.last_byte,
+                    to_integer(file.get_inode_number()));
+    conflict = complete_release(file.volume, caller, conflict.error(), description,
+                                make_unlock_step(file, lock, kind))
+                   .map([] { return std::optional<LockEntry>(); });
   }
   return !conflict && conflict.error().code == ENOSPC ? make_error(ENOLCK) : conflict;
 }
@@ -144,25 +145,25 @@ Result<void> check_handle_locks(Context& context, OpenFile& file) {
 }
 
 Result<void> release_handle_locks(OpenFile& file) {
-  const auto release = [inode = file.get_inode_number(), incarnation = file.lock_incarnation.load(),
-                        handle = file.handle_number.load()](Context& context) -> Result<void> {
-    LockSet set = TRY(load_locks(context, inode));
-    LockVector locks(set.locks, context.txn.get_arena());
-    std::erase_if(locks, [&](const LockEntry& lock) {
-      return lock.incarnation == incarnation && lock.handle == handle;
-    });
-    return store_locks(context, set, locks);
+  const InodeNumber inode = file.get_inode_number();
+  const auto is_of_handle = [incarnation = file.lock_incarnation.load(),
+                             handle = file.handle_number.load()](const LockEntry& lock) {
+    return lock.incarnation == incarnation && lock.handle == handle;
   };
-  Result<void> result = file.volume.run({}, Access::kCoordinate, release);
-  if (!result && result.error().code == ENOSPC) {
-    result = remove_locks_in_steps(file, {}, [&](const Context&, const LockEntry& lock) {
-      return is_set_through(lock, file);
-    });
-  }
-  if (result || !result.error().is_outage) return result;
-  file.volume.defer_transaction(
-      fmt::format("release the locks of handle {}", file.handle_number.load()), release);
-  return {};
+  Result<void> result =
+      file.volume.run({}, Access::kCoordinate, [&](Context& context) -> Result<void> {
+        LockSet set = TRY(load_locks(context, inode));
+        LockVector locks(set.locks, context.txn.get_arena());
+        std::erase_if(locks, is_of_handle);
+        return store_locks(context, set, locks);
+      });
+  if (result) return {};
+  result = complete_release(
+      file.volume, {}, result.error(),
+      fmt::format("release the locks of handle {}", file.handle_number.load()),
+      [=](Context& context) { return remove_first_locks(context, inode, is_of_handle); });
+  if (!result && result.error().is_outage) return {};
+  return result;
 }
 
 Result<void> remove_abandoned_locks(Context& context, InodeNumber inode) {

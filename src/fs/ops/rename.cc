@@ -122,6 +122,23 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
   return move_name(context, source_shard, source.name, target_shard, target.name, source_inode);
 }
 
+// Fails the commits that depend on the old path of the directory `side.inode`. A slow host keeps
+// losing the path guards to them. It then sets kInvalidating (R6), so that whoever next uses the
+// directory or its old parent writes the guards, and adds both to `marked_inodes`.
+Result<void> invalidate_old_path(Context& context, Side& side,
+                                 std::vector<InodeNumber>& marked_inodes) {
+  constexpr uint32_t kMaxConflictCount = 2;
+  if (context.txn.get_conflict_count() <= kMaxConflictCount) {
+    return invalidate_path_guards(context, side.inode->record.number);
+  }
+  for (Inode* directory : {&*side.inode, &side.directory}) {
+    directory->record.set_flag(kInvalidating);
+    TRY(store_inode(context, *directory));
+    marked_inodes.push_back(directory->record.number);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<uint64_t> FileSystem::get_directory_rename_version(const Caller& caller) {
@@ -136,7 +153,9 @@ Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
                                 std::string_view target_name, RenameMode mode,
                                 const RenameCondition& condition) {
   if (is_dot_or_dot_dot(source_name) || is_dot_or_dot_dot(target_name)) return make_error(EBUSY);
-  return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+  std::vector<InodeNumber> marked_inodes;
+  TRY(volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+    marked_inodes.clear();
     prefetch_entry(context.txn, {RecordKind::kName, target_parent, target_name});
     Inode source_directory = TRY(load_directory(context, source_parent));
     std::optional<Inode> other_directory;
@@ -150,12 +169,16 @@ Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
     // The outcome depends on the replaced file, so OverwriteDetector must order no publication
     // before it.
     if (condition && target.name.exists()) TRY(invalidate_guard(context.txn, target.name.entry));
+    const bool is_same_inode = source.name.inode == target.name.inode;
     TRY(rename_entry(context, source, target, mode));
-    for (const Side* side : {&source, &target}) {
-      if (side->is_directory()) TRY(invalidate_path_guards(context, side->inode->record.number));
-    }
+    if (is_same_inode) return {};
+    if (source.is_directory()) TRY(invalidate_old_path(context, source, marked_inodes));
+    if (mode != RenameMode::kExchange || !target.is_directory()) return {};
+    TRY(invalidate_old_path(context, target, marked_inodes));
     return {};
-  });
+  }));
+  for (const InodeNumber number : marked_inodes) TRY(complete_invalidation(*volume_, number));
+  return {};
 }
 
 }  // namespace poolfs

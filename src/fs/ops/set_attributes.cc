@@ -158,16 +158,8 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
   // An error is ignored: the file then keeps its spare blocks until it is freed.
   if (should_trim_spare_blocks) std::ignore = trim_spare_blocks(volume, number);
   if (slot_after != slot_before && TRY(is_removed(volume, number))) attributes.link_count = 0;
-  if (!is_invalidating) return attributes;
-  // The change has committed, but operations that have read the old attributes can still commit.
-  // Loading the inode completes the invalidation, which fails them. That must precede the return,
-  // so no stop token applies.
-  auto final_attributes =
-      volume.run({}, Access::kRead, [&](Context& context) -> Result<Attributes> {
-        TRY(load_inode(context, number));
-        return attributes;
-      });
-  return final_attributes || final_attributes.error().code == EIO ? final_attributes : attributes;
+  if (is_invalidating) TRY(complete_invalidation(volume, number));
+  return attributes;
 }
 
 }  // namespace

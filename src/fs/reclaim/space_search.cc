@@ -48,15 +48,8 @@ class SpaceSearch {
     allocator_.set_skips_full_scan(skips_full_scan_);
     if (retry_operation_()) return true;
     for (const Heap heap : kHeaps) exhausted_heaps_[heap] |= allocator_.get_exhausted_heaps()[heap];
-    lacks_records_ = needs_removed_records();
+    lacks_records_ = allocator_.get_exhausted_heaps()[Heap::kRecord];
     return false;
-  }
-
-  // The record of a long name is a block, so whiteouts can also use up the emergency blocks.
-  bool needs_removed_records() const {
-    const HeapSet& is_exhausted = allocator_.get_exhausted_heaps();
-    return is_exhausted[Heap::kRecord] ||
-           (is_exhausted[Heap::kData] && !allocator_.has_emergency_reserve(Heap::kData));
   }
 
   // The sources are in the order of their cost to other hosts.
@@ -138,7 +131,7 @@ class SpaceSearch {
   Allocator& allocator_ = *writer_.worker.allocator;
   bool skips_full_scan_ = allocator_.skips_full_scan();
   HeapSet exhausted_heaps_ = allocator_.get_exhausted_heaps();  // In any attempt of the operation.
-  bool lacks_records_ = needs_removed_records();                // In its latest attempt.
+  bool lacks_records_ = exhausted_heaps_[Heap::kRecord];        // In its latest attempt.
   std::optional<Error> first_error_;  // Of a damaged orphan. It replaces ENOSPC.
 };
 

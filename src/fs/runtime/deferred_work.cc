@@ -8,22 +8,25 @@
 namespace poolfs {
 
 void Volume::defer_transaction(const std::string& description,
-                               std::function<Result<void>(Context&)> body) {
+                               std::function<Result<bool>(Context&)> body) {
   const std::scoped_lock lock(mutex_);
   if (!deferred_descriptions_.insert(description).second) return;
-  deferred_transactions_.add_task([this, description,
-                                   body = std::move(body)](const std::stop_token& stop_token) {
-    auto result = run_with_worker(WorkerKind::kWriter, stop_token, [&](const WorkerLease& lease) {
-      RetryAction retry_action;
-      return run_on_worker(lease, {.stop_token = stop_token}, Access::kCoordinate, retry_action,
-                           body);
-    });
-    if (!result && is_temporary(result.error())) return result;
-    if (!result) spdlog::warn("cannot {}: {}", description, describe_error(result.error()));
-    const std::scoped_lock task_lock(mutex_);
-    deferred_descriptions_.erase(description);
-    return Result<void>();
-  });
+  deferred_transactions_.add_task(
+      [this, description, body = std::move(body)](const std::stop_token& stop_token) {
+        auto result = run_with_worker(
+            WorkerKind::kWriter, stop_token, [&](const WorkerLease& lease) -> Result<void> {
+              RetryAction retry_action;
+              while (TRY(run_on_worker(lease, {.stop_token = stop_token}, Access::kCoordinate,
+                                       retry_action, body))) {
+              }
+              return {};
+            });
+        if (!result && is_temporary(result.error())) return result;
+        if (!result) spdlog::warn("cannot {}: {}", description, describe_error(result.error()));
+        const std::scoped_lock task_lock(mutex_);
+        deferred_descriptions_.erase(description);
+        return Result<void>();
+      });
 }
 
 Result<void> Volume::run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token) {

@@ -149,8 +149,9 @@ class Volume {
   // For an idempotent `body` that must take effect although is_temporary() has ended its run(),
   // such as an unlock. It runs with Access::kCoordinate before any later run(), and may request no
   // retry action. It is dropped if one with the same `description` is pending.
+  // If `body` returns true, it runs again in a further transaction.
   void defer_transaction(const std::string& description,
-                         std::function<Result<void>(Context&)> body);
+                         std::function<Result<bool>(Context&)> body);
   // Has the maintenance repeat `task` until it succeeds. It may fail only with a temporary error.
   void defer_cleanup(std::function<Result<void>(const std::stop_token&)> task) {
     deferred_cleanups_.add_task(std::move(task));

@@ -32,29 +32,53 @@ auto retry_directory_races(const Step& step) {
   }
 }
 
-Result<Attributes> make_directory(const Request& request, const Attributes& parent,
-                                  std::string_view name) {
-  auto child = request.file_system.make_directory(request.caller, parent.inode, name, parent.mode);
-  if (child || child.error().code != EEXIST) return child;
-  child = request.file_system.lookup(request.caller, parent.inode, name);
-  if (child && (!S_ISDIR(child->mode) || child->cache_tree == 0)) return make_error(EEXIST);
-  return child;
-}
-
-Result<Attributes> try_make_directories(const Request& request, size_t max_depth) {
-  auto [directory, depth, child] = TRY(request.find_location(max_depth));
-  if (child && depth < max_depth) return make_error(ENOTDIR);
-  if (depth < max_depth && !request.condition.allows_missing) return make_error(ECANCELED);
-  for (; depth < max_depth; ++depth) {
-    directory = TRY(make_directory(request, directory, request.path.get_components()[depth]));
+// Creates the directories of a request's path. Destruction removes those that are still empty,
+// unless keep_directories() was called.
+class DirectoryCreator {
+ public:
+  explicit DirectoryCreator(const Request& request) : request_(request) {}
+  DirectoryCreator(const DirectoryCreator&) = delete;
+  DirectoryCreator& operator=(const DirectoryCreator&) = delete;
+  ~DirectoryCreator() {
+    for (; !created_names_.empty(); created_names_.pop_back()) {
+      const auto& [parent, name] = created_names_.back();
+      if (!request_.file_system.remove_directory(request_.caller, parent, name)) break;
+    }
   }
-  return directory;
-}
+
+  Result<Attributes> create_path(size_t max_depth) {
+    auto [directory, depth, child] = TRY(request_.find_location(max_depth));
+    if (child && depth < max_depth) return make_error(ENOTDIR);
+    if (depth < max_depth && !request_.condition.allows_missing) return make_error(ECANCELED);
+    for (; depth < max_depth; ++depth) {
+      directory = TRY(make_directory(directory, request_.path.get_components()[depth]));
+    }
+    return directory;
+  }
+  void keep_directories() { created_names_.clear(); }
+
+ private:
+  Result<Attributes> make_directory(const Attributes& parent, std::string_view name) {
+    FileSystem& file_system = request_.file_system;
+    auto child = file_system.make_directory(request_.caller, parent.inode, name, parent.mode);
+    if (child) created_names_.emplace_back(parent.inode, name);
+    if (child || child.error().code != EEXIST) return child;
+    child = file_system.lookup(request_.caller, parent.inode, name);
+    if (child && (!S_ISDIR(child->mode) || child->cache_tree == 0)) return make_error(EEXIST);
+    return child;
+  }
+
+  const Request& request_;
+  std::vector<std::pair<InodeNumber, std::string_view>> created_names_;
+};
 
 }  // namespace
 
 Result<Attributes> make_directories(const Request& request, size_t depth) {
-  return retry_directory_races([&] { return try_make_directories(request, depth); });
+  DirectoryCreator creator(request);
+  Attributes directory = TRY(retry_directory_races([&] { return creator.create_path(depth); }));
+  creator.keep_directories();
+  return directory;
 }
 
 Upload::Upload(Request request) : request_(std::move(request)) {
@@ -147,10 +171,12 @@ Result<void> Upload::publish_object() {
     return result.map([](InodeNumber) {});
   }
   // This creates the missing directories, or finds out why the path is invalid.
+  DirectoryCreator creator(request_);
   TRY(retry_directory_races([&]() -> Result<InodeNumber> {
-    TRY(try_make_directories(request_, request_.path.get_parent_depth()));
+    TRY(creator.create_path(request_.path.get_parent_depth()));
     return publish();
   }));
+  creator.keep_directories();
   return {};
 }
 
