@@ -309,6 +309,9 @@ class FileSystem {
                                   const UnlinkCondition& condition, const EntryScope& scope,
                                   bool ignores_use);
   Result<DirectoryPosition> get_directory_position(const Caller& caller, InodeNumber directory);
+  // The inverse of publish_entry(). Fails with EXDEV outside a cache tree, and with ENXIO for a
+  // symbolic link or a special file.
+  Result<void> unlink_entry(const Caller& caller, InodeNumber start, std::string_view path);
   Result<void> remove_directory(const Caller& caller, InodeNumber parent, std::string_view name);
   // With a `condition`, fails with ESTALE unless that holds.
   Result<void> rename(const Caller& caller, InodeNumber source_parent, std::string_view source_name,

@@ -27,8 +27,10 @@ uint64_t compute_superblock_checksum(Superblock superblock) {
 }
 
 bool has_valid_checksum(Superblock superblock) {
-  if (superblock.checksum == compute_superblock_checksum(superblock)) return true;
-  superblock.features &= ~kExtendedRecordsFeature;
+  for (const uint64_t feature : {kPathGuardFeature, kExtendedRecordsFeature}) {
+    if (superblock.checksum == compute_superblock_checksum(superblock)) return true;
+    superblock.features &= ~feature;
+  }
   return superblock.checksum == compute_superblock_checksum(superblock);
 }
 
@@ -36,7 +38,7 @@ Superblock encode_superblock(const Geometry& geometry) {
   Superblock superblock{.magic = kMagic,
                         .format_version = kFormatVersion,
                         .geometry = geometry,
-                        .features = kExtendedRecordsFeature};
+                        .features = kHostFeatures};
   superblock.checksum = compute_superblock_checksum(superblock);
   return superblock;
 }

@@ -18,15 +18,18 @@ inline constexpr uint64_t kMetadataMemberFeature = 4;  // Member 0 holds no stri
 // version sets it in an older pool.
 inline constexpr uint64_t kExtendedRecordsFeature = 8;
 inline constexpr uint64_t kChecksumFeature = 16;  // See format/checksums.h.
+// Hosts rely on path guards and on FileState, which version 1.1 ignores.
+inline constexpr uint64_t kPathGuardFeature = 32;
+inline constexpr uint64_t kHostFeatures = kExtendedRecordsFeature | kPathGuardFeature;
 // The bits of Superblock::features that this program implements.
 inline constexpr uint64_t kSupportedFeatures = kStripingFeature | kReplicationFeature |
-                                               kMetadataMemberFeature | kExtendedRecordsFeature |
+                                               kMetadataMemberFeature | kHostFeatures |
                                                kChecksumFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
 
-// At offset 0. Only an upgrade and two feature bits change it. Every format version keeps
+// At offset 0. Only an upgrade and three feature bits change it. Every format version keeps
 // `magic` and `format_version` where they are.
 struct Superblock {
   std::array<char, 8> magic{};
@@ -61,7 +64,7 @@ static_assert(sizeof(Superblock) == 512 && offsetof(Superblock, format_version) 
               kSuperblockSize == kMemberHeaderSize);
 
 uint64_t compute_superblock_checksum(Superblock superblock);
-// Also accepts the checksum from before kExtendedRecordsFeature, which a host sets first.
+// Also accepts the checksum from before kHostFeatures, which a host sets first.
 bool has_valid_checksum(Superblock superblock);
 Superblock encode_superblock(const Geometry& geometry);
 // Returns the superblock of a new pool, or of its member 0.

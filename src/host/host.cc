@@ -17,8 +17,8 @@ constexpr uint32_t kMinHazardCount = 16;
 // host is recovering looks live, and is free soon afterwards.
 constexpr std::chrono::milliseconds kRecordWait{100};
 constexpr int kMaxRecordWaitCount = 50;
-// Set in each incarnation of a version with name leases, and in no other.
-constexpr uint64_t kNameLeaseVersionBit = 1;
+// One of them is set in each incarnation of the versions up to 1.1, and in no other.
+constexpr uint64_t kOlderVersionBits = 3;
 
 // Declares dead every host whose process on this machine is gone.
 Result<void> declare_gone_hosts(ReconnectingConnection& connection) {
@@ -34,15 +34,16 @@ Result<void> declare_gone_hosts(ReconnectingConnection& connection) {
   return {};
 }
 
-// Refuses to join beside a host of a version with name leases. It caches names that this host
-// renames without waiting, and removes pins that this host's kernel relies on.
-Result<void> check_host_versions(const ReconnectingConnection& connection,
+// Refuses to join beside an older host. Version 1.0 caches names that this host renames without
+// waiting, and version 1.1 commits without path guards.
+Result<void> check_host_versions(ReconnectingConnection& connection,
                                  std::span<const HostWords> hosts) {
   const auto older_host = std::ranges::find_if(hosts, [](const HostWords& words) {
     const HostRecord record = words.get_record();
-    return record.is_joined() && (record.incarnation & kNameLeaseVersionBit) != 0;
+    return record.is_joined() && (record.incarnation & kOlderVersionBits) != 0;
   });
-  if (older_host == hosts.end()) return {};
+  // No older host joins once the feature bits are set, so its record is then a damaged one.
+  if (older_host == hosts.end() || TRY(has_host_features(connection))) return {};
   return make_error(EBUSY,
                     "{}: host {} runs an older version of poolfs, which cannot share a pool with "
                     "this one; unmount it, or fence it if it is gone",
@@ -81,8 +82,8 @@ Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, Ho
                                           const Word& word, std::string_view description) {
   Environment& environment = connection.get_pool_context().environment;
   const uint64_t incarnation =
-      (extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 2) &
-      ~kNameLeaseVersionBit;
+      (extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 4) &
+      ~kOlderVersionBits;
   // Lock the state file before claiming the record. After a crash at any later point, other
   // processes find the file unlocked, which proves that the record's owner is gone.
   auto liveness_lock = TRY(environment.acquire_liveness_lock(incarnation));

@@ -2,6 +2,12 @@
 
 namespace poolfs {
 
+Result<bool> has_host_features(ReconnectingConnection& connection) {
+  Superblock superblock;
+  TRY(connection.read_bytes(PoolOffset{0}, get_writable_bytes(superblock)));
+  return (superblock.features & kHostFeatures) == kHostFeatures;
+}
+
 // The feature bits and the checksum are in different words, and take one CAS each, in that order.
 // If this host dies in between, the next one executes the second.
 Result<bool> enable_extended_records(ReconnectingConnection& connection) {
@@ -12,7 +18,7 @@ Result<bool> enable_extended_records(ReconnectingConnection& connection) {
   if (superblock.geometry.hash_seed != *hash_seed || !has_valid_checksum(superblock)) return false;
   using Words = std::array<Word, sizeof(Superblock) / kWordSize>;
   const auto old_words = std::bit_cast<Words>(superblock);
-  superblock.features |= kExtendedRecordsFeature;
+  superblock.features |= kHostFeatures;
   superblock.checksum = compute_superblock_checksum(superblock);
   const auto new_words = std::bit_cast<Words>(superblock);
   for (size_t index = 0; index < old_words.size(); ++index) {

@@ -4,7 +4,8 @@
 
 namespace poolfs {
 
-// Sets kExtendedRecordsFeature, so that version 1.0 refuses the pool. Returns false if the
+Result<bool> has_host_features(ReconnectingConnection& connection);
+// Sets kHostFeatures, so that older versions refuse the pool. Returns false if the
 // superblock needed no change.
 Result<bool> enable_extended_records(ReconnectingConnection& connection);
 

@@ -3,6 +3,7 @@
 
 #include "admin/admin.h"
 #include "damage/sample_pool.h"
+#include "format/superblock.h"
 #include "pool_editor.h"
 #include "support/manual_environment.h"
 #include "support/result_assertions.h"
@@ -31,7 +32,7 @@ TEST(ObsoleteStateTest, NameLeaseFlagAndWordAreIgnored) {
   EXPECT_THAT(REQUIRE(check_pool(pool)).errors, testing::IsEmpty());
 }
 
-TEST(ObsoleteStateTest, JoinIsRefusedUntilAHostWithNameLeasesIsFenced) {
+void expect_refusal_until_fence(uint64_t incarnation) {
   for (const HostState state : {HostState::kLive, HostState::kExpired}) {
     const auto pool = std::make_shared<BufferPool>(make_sample_pool());
     ManualEnvironment environment;
@@ -40,7 +41,10 @@ TEST(ObsoleteStateTest, JoinIsRefusedUntilAHostWithNameLeasesIsFenced) {
     const uint32_t index = REQUIRE(join_pool())->get_host_index();
     const PoolEditor editor(*pool);
     editor.get_value(editor.get_layout().get_host_word(HostIndex{index})) =
-        HostRecord{.state = state, .incarnation = 7}.encode();
+        HostRecord{.state = state, .incarnation = incarnation}.encode();
+    auto& superblock = editor.get_object<Superblock>(PoolOffset{0});
+    superblock.features &= ~kPathGuardFeature;
+    superblock.checksum = compute_superblock_checksum(superblock);
     const auto refusal = join_pool();
     ASSERT_ERRNO(refusal, EBUSY);
     EXPECT_THAT(refusal.error().message,
@@ -48,6 +52,14 @@ TEST(ObsoleteStateTest, JoinIsRefusedUntilAHostWithNameLeasesIsFenced) {
     ASSERT_OK(fence_host(pool, index, environment));
     EXPECT_OK(join_pool());
   }
+}
+
+TEST(ObsoleteStateTest, JoinIsRefusedUntilAHostWithNameLeasesIsFenced) {
+  expect_refusal_until_fence(7);
+}
+
+TEST(ObsoleteStateTest, JoinIsRefusedUntilAHostWithoutPathGuardsIsFenced) {
+  expect_refusal_until_fence(6);
 }
 
 }  // namespace

@@ -60,18 +60,18 @@ TEST_F(FormatVersion2Test, MappedPoolOpensUnchanged) {
 }
 
 // Version 1.0 refuses a pool with an unknown feature bit, and names that bit only if the checksum
-// is right. In the second round, a host has died between its two changes of the superblock.
+// is right. In the later rounds, a host has died between its two changes of the superblock.
 TEST_F(FormatVersion2Test, FirstHostSetsTheFeatureBit) {
-  for (const bool is_interrupted : {false, true}) {
+  for (const uint64_t features : {uint64_t{0}, kExtendedRecordsFeature, kHostFeatures}) {
     extract_fixture("version2.mapped");
     std::string bytes = read_file(pool_path_);
     ASSERT_EQ(bytes[offsetof(Superblock, features)], 0);
-    if (is_interrupted) bytes[offsetof(Superblock, features)] = kExtendedRecordsFeature;
+    bytes[offsetof(Superblock, features)] = static_cast<char>(features);
     write_file(pool_path_, bytes);
     run_shell_checked(R"("$1" export "$2" >/dev/null)", {get_poolfs_binary(), pool_path_});
     Superblock superblock;
     read_file(pool_path_).copy(reinterpret_cast<char*>(&superblock), sizeof(superblock));
-    EXPECT_EQ(superblock.features, kExtendedRecordsFeature);
+    EXPECT_EQ(superblock.features, kHostFeatures);
     EXPECT_EQ(superblock.checksum, compute_superblock_checksum(superblock));
   }
 }

@@ -37,6 +37,7 @@ Result<void> check_hosts(ReconnectingConnection& connection) {
     }
   }
   TRY(load_word(connection, connection.get_layout().get_directory_move_word()));
+  TRY(load_word(connection, connection.get_layout().get_cache_tree_word()));
   return {};
 }
 

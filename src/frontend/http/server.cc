@@ -108,7 +108,7 @@ MHD_Result Server::handle_request(void* server, MHD_Connection* connection, cons
   if (should_miss_on_outage) target += kMissOnOutagePrefix.size() - 1;
   if (exchange == nullptr) {
     *state = exchange = new Exchange(connection, parse_method(method_name),
-                                     self.admit_request(connection, line, target));
+                                     self.admit_request(connection, line, target), self.changes_);
     if (!exchange->should_refuse_body()) return MHD_YES;
   } else if (*data_size > 0) {
     self.statistics_.received_bytes += *data_size;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "frontend/http/access_control.h"
+#include "frontend/http/change_table.h"
 #include "frontend/http/connection_table.h"
 #include "frontend/http/statistics.h"
 
@@ -53,6 +54,7 @@ class Server {
   Statistics& statistics_;
   const AccessControl access_control_;
   ConnectionTable connections_;
+  ChangeTable changes_;
   AdmissionQueue read_queue_{kReadSlotCount, statistics_.queued_count};
   AdmissionQueue change_queue_{kChangeSlotCount, statistics_.queued_count};
   std::stop_source stop_source_;

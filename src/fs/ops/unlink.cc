@@ -4,9 +4,35 @@
 #include "fs/eviction/eviction_mark.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
+#include "fs/ops/lookup.h"
 
 namespace poolfs {
 namespace {
+
+struct Child {
+  Name name;
+  Inode inode;
+};
+
+Result<Child> find_removable_child(Context& context, const Inode& directory,
+                                   std::string_view entry_name) {
+  context.priority = Priority::kEmergency;
+  const Name name = TRY(find_name(context, directory, entry_name));
+  TRY(prefetch_name_change(context, name));
+  const Inode inode = TRY(load_named_inode(context, name));
+  TRY(check_may_remove(context.caller, directory, inode));
+  prefetch_link_drop(context, name, inode);
+  return Child{name, inode};
+}
+
+Result<void> unbind_child(Context& context, Inode& directory, Child& child,
+                          const PathDirectories& path) {
+  const DirectoryShard shard = TRY(enter_shard(context, directory));
+  TRY(release_cache_tree(context, child.inode, directory));
+  TRY(drop_link(context, child.inode));
+  TRY(remove_name(context, shard, child.name));
+  return require_unchanged_path(context, path);
+}
 
 // `check_inode` decides whether this kind of removal applies. If it returns false, the attempt
 // commits without the removal, and another follows. With a `scope`, only a cache entry is removed.
@@ -15,26 +41,17 @@ Result<void> remove_child(Volume& volume, const Caller& caller, InodeNumber pare
                           std::string_view entry_name, const EntryScope* scope,
                           const Check& check_inode) {
   const auto try_remove = [&](Context& context) -> Result<bool> {
-    context.priority = Priority::kEmergency;
     prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
     Inode directory = TRY(load_directory(context, parent));
-    Name name = TRY(find_name(context, directory, entry_name));
-    TRY(prefetch_name_change(context, name));
-    Inode inode = TRY(load_named_inode(context, name));
-    TRY(check_may_remove(caller, directory, inode));
-    prefetch_link_drop(context, name, inode);
+    Child child = TRY(find_removable_child(context, directory, entry_name));
     PathDirectories path;
     if (scope != nullptr &&
-        !TRY(is_entry_in_scope(context, inode, directory, entry_name, *scope, path))) {
+        !TRY(is_entry_in_scope(context, child.inode, directory, entry_name, *scope, path))) {
       return make_error(ECANCELED);
     }
     refresh_path_guards(context, path);
-    if (!TRY(check_inode(context, inode))) return false;
-    const DirectoryShard shard = TRY(enter_shard(context, directory));
-    TRY(release_cache_tree(context, inode, directory));
-    TRY(drop_link(context, inode));
-    TRY(remove_name(context, shard, name));
-    TRY(require_unchanged_path(context, path));
+    if (!TRY(check_inode(context, child.inode))) return false;
+    TRY(unbind_child(context, directory, child, path));
     return true;
   };
   while (!TRY(volume.run(caller, Access::kWrite, try_remove))) {
@@ -103,6 +120,21 @@ Result<void> FileSystem::unlink_inode(const Caller& caller, InodeNumber parent,
   return remove_child(
       *volume_, caller, parent, name, /*scope=*/nullptr,
       [inode](Context&, const Inode& found) { return check_same_inode(found, inode); });
+}
+
+Result<void> FileSystem::unlink_entry(const Caller& caller, InodeNumber start,
+                                      std::string_view path) {
+  return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+    PathDirectories directories;
+    auto [directory, name] = TRY(find_parent(context, path, start, &directories));
+    if (directory.record.cache_tree == 0) return make_error(EXDEV);
+    if (name.empty() || is_dot_or_dot_dot(name)) return make_error(EISDIR);
+    refresh_path_guards(context, directories);
+    Child child = TRY(find_removable_child(context, directory, name));
+    if (!S_ISREG(child.inode.record.mode))
+      return make_error(child.inode.is_directory() ? EISDIR : ENXIO);
+    return unbind_child(context, directory, child, directories);
+  });
 }
 
 Result<void> FileSystem::unlink_cache_entry(const Caller& caller, InodeNumber parent,

@@ -43,7 +43,7 @@ def serve_refusals(port, cause):
                     connection.settimeout(1)
                     connection.sendall(
                         make_frame(
-                            CHALLENGE_TYPE, b"poolfsms" + struct.pack("<Q", 3) + os.urandom(32)
+                            CHALLENGE_TYPE, b"poolfsms" + struct.pack("<Q", 4) + os.urandom(32)
                         )
                     )
                     if connection.recv(4096):

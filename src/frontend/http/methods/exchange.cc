@@ -5,6 +5,7 @@
 
 #include "common/timestamp.h"
 #include "frontend/http/methods/download.h"
+#include "frontend/http/methods/object_reader.h"
 
 namespace poolfs::http {
 namespace {
@@ -36,18 +37,32 @@ Result<Response> find_properties(const Request& request) {
 }
 
 Result<void> delete_object(const Request& request) {
+  const bool is_allowed = request.condition.allows_existing;
+  Result<void> result = make_error(ENOENT);
+  if (is_allowed) {
+    result =
+        request.file_system.unlink_entry(request.caller, kRootInode, request.path.format_text());
+    if (result || !is_missing_object(result.error())) return result;
+  }
+  // This refuses a path outside the cache trees.
   const auto [directory, depth, child] =
       TRY(request.find_location(request.path.get_parent_depth()));
-  if (depth < request.path.get_parent_depth()) return make_error(ENOENT);
-  if (!request.condition.allows_existing) return make_error(child ? ECANCELED : ENOENT);
-  return request.file_system.unlink(request.caller, directory.inode, request.path.get_name());
+  if (result.error().code == EISDIR) return result;
+  const bool exists = depth == request.path.get_parent_depth() && child;
+  return make_error(!is_allowed && exists ? ECANCELED : ENOENT);
 }
 
 }  // namespace
 
-Exchange::Exchange(MHD_Connection* connection, Method method, Result<Request> request)
+Exchange::Exchange(MHD_Connection* connection, Method method, Result<Request> request,
+                   ChangeTable& changes)
     : connection_(connection), method_(method), request_(std::move(request)) {
-  if (request_ && method_ == Method::kPut) record_upload_result(start_upload());
+  if (!request_) return;
+  change_entry_.emplace(
+      changes, request_->path.format_text(),
+      MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd,
+      is_change(method));
+  if (method_ == Method::kPut) record_upload_result(start_upload());
 }
 
 Result<void> Exchange::start_upload() {
@@ -71,7 +86,9 @@ void Exchange::receive_data(std::span<const std::byte> data) {
 }
 
 Response Exchange::make_response() {
+  if (request_ && change_entry_) change_entry_->wait_for_abandoned_changes();
   Result<Response> response = execute_request();
+  change_entry_.reset();
   return response ? std::move(*response) : make_error_response(method_, response.error());
 }
 

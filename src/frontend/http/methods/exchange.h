@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "frontend/http/change_table.h"
 #include "frontend/http/methods/upload.h"
 
 namespace poolfs::http {
@@ -10,7 +11,8 @@ namespace poolfs::http {
 // discarded: closing a socket that has unread input would reset it, and lose the response.
 class Exchange {
  public:
-  Exchange(MHD_Connection* connection, Method method, Result<Request> request);
+  Exchange(MHD_Connection* connection, Method method, Result<Request> request,
+           ChangeTable& changes);
 
   Method get_method() const { return method_; }
   std::chrono::steady_clock::time_point get_start_time() const { return start_time_; }
@@ -29,6 +31,7 @@ class Exchange {
   const Method method_;
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   Result<Request> request_;
+  std::optional<ChangeTable::Entry> change_entry_;
   std::optional<Upload> upload_;  // Of a PUT that has not failed.
 };
 
