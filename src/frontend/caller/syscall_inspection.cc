@@ -225,6 +225,20 @@ bool is_thread_checking_permission(uint32_t thread_id) {
   return can_read_kernel_stacks() && classify_system_call(thread_id, is_in_check).value_or(false);
 }
 
+HeldLock find_lock_of_permission_check(uint32_t thread_id) {
+  const auto find_lock = [](const SystemCall& call) {
+    // The last two are setxattrat() and removexattrat().
+    constexpr std::array kFileCalls = {
+        SYS_utime,        SYS_utimes,       SYS_futimesat, SYS_utimensat,
+        SYS_setxattr,     SYS_lsetxattr,    SYS_fsetxattr, SYS_removexattr,
+        SYS_lremovexattr, SYS_fremovexattr, 463,           466};
+    if (call.may_be_32_bit) return HeldLock::kNone;
+    if (call.number == SYS_link || call.number == SYS_linkat) return HeldLock::kDirectory;
+    return std::ranges::count(kFileCalls, call.number) != 0 ? HeldLock::kFile : HeldLock::kNone;
+  };
+  return classify_system_call<HeldLock>(thread_id, find_lock).value_or(HeldLock::kNone);
+}
+
 bool is_thread_creating_exclusively(uint32_t thread_id) {
   const auto is_in_create = [=](const SystemCall& call) {
     if (call.may_be_32_bit || (call.number != SYS_open && call.number != SYS_openat)) return false;

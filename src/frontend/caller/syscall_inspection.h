@@ -42,6 +42,10 @@ std::optional<bool> is_thread_renaming(uint32_t thread_id);
 std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_view name);
 // A permission check sends the same GETATTR as stat(). False if the daemon cannot tell.
 bool is_thread_checking_permission(uint32_t thread_id);
+enum class HeldLock { kNone, kFile, kDirectory };
+// The kernel lock under which the thread's call checks a permission on a regular file. kNone if the
+// daemon cannot tell.
+HeldLock find_lock_of_permission_check(uint32_t thread_id);
 // True for the LOOKUP of the last name of an open() for writing with O_CREAT and O_EXCL, if the
 // kernel has no entry for it. False if the daemon cannot tell.
 bool is_thread_creating_exclusively(uint32_t thread_id);

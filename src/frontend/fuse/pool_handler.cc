@@ -53,7 +53,11 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       is_remote_(file_system.is_remote()),
       nodes_(root),
       shortcuts_(nodes_, directories_, threads_, mount),
-      client_(mount),
+      client_(mount,
+              [&file_system](const std::stop_token& stop_token) {
+                return file_system.get_directory_rename_version({.stop_token = stop_token})
+                    .map([](uint64_t) {});
+              }),
       file_cache_(file_system, mount, client_),
       mapped_reads_(mount.get_device_number(), [this] { file_cache_.forget_dropped_pages(); }),
       remount_monitor_(file_system, mount.get_device_number()),
@@ -123,6 +127,7 @@ Reply PoolHandler::handle_request(Request& request) {
     };
   }
   continue_system_call(context);
+  track_applied_replies(request);
   Reply reply = context.deferred_error && header.opcode != FUSE_LOOKUP
                     ? Reply(tl::make_unexpected(*context.deferred_error))
                     : route_call(context);
@@ -147,6 +152,32 @@ void PoolHandler::continue_system_call(RequestContext& context) {
     context.deferred_error = std::exchange(record.deferred_error, std::nullopt);
   });
   if (is_move_confirmed) directories_.confirm_move(header.nodeid);
+}
+
+// Saves a refresh in the calls that follow their own thread's change of a file.
+void PoolHandler::track_applied_replies(const Request& request) {
+  const fuse_in_header& header = request.header;
+  switch (header.opcode) {
+    case FUSE_WRITE:
+    case FUSE_FALLOCATE:
+      if (const auto file = nodes_.find_file(header.nodeid)) file->writer_id = header.pid;
+      break;
+    case FUSE_COPY_FILE_RANGE: {
+      const auto arguments = Request(request).take_arguments<fuse_copy_file_range_in>();
+      if (const auto file = nodes_.find_file(arguments.nodeid_out)) file->writer_id = header.pid;
+      break;
+    }
+    case FUSE_GETATTR:
+    case kStatxOpcode:
+    case FUSE_OPEN:
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+    case FUSE_FLUSH:
+      if (const auto file = nodes_.find_file(header.nodeid)) file->confirm_replies(header.pid);
+      break;
+    default:
+      break;
+  }
 }
 
 Reply PoolHandler::route_call(const RequestContext& context) {
@@ -197,6 +228,10 @@ Reply PoolHandler::route_call(const RequestContext& context) {
     case FUSE_LISTXATTR:
       return list_extended_attributes(context);
     case FUSE_REMOVEXATTR:
+      if (is_own_request(context)) {
+        return FileCache::hold_inode_lock(*nodes_.find_file(request.header.nodeid),
+                                          request.prepare_wait);
+      }
       return make_empty_reply(file_system_.remove_extended_attribute(
           context.caller, context.node.inode, request.take_name()));
     case FUSE_OPEN:

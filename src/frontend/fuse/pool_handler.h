@@ -69,6 +69,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply route_call(const RequestContext& context);
   void forget_nodes(Request& request);
   void continue_system_call(RequestContext& context);
+  void track_applied_replies(const Request& request);
   bool is_own_request(const RequestContext& context) const {
     return client_.is_own_thread(context.request.header.pid);
   }
@@ -113,6 +114,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // inode_requests.cc
   Reply get_attributes(const RequestContext& context);
+  Result<void> prepare_status_reply(const RequestContext& context, FileNode& file,
+                                    const Attributes& attributes, bool has_handle);
   Result<void> repair_path(const RequestContext& context, DentryMirror::Version version = {});
   Reply set_attributes(const RequestContext& context);
   Result<Attributes> truncate_handle(const RequestContext& context, Handle& handle,

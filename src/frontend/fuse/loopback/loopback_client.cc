@@ -1,20 +1,23 @@
 #include "frontend/fuse/loopback/loopback_client.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/xattr.h>
 
+#include <algorithm>
 #include <charconv>
 #include <fstream>
+#include <thread>
 
 #include "common/os/child_process.h"
 
 namespace poolfs::fuse {
 namespace {
 
-constexpr std::chrono::seconds kTimeout{2};
 // A page fault waits for this, and the holder of the root directory's lock may wait for its page.
 constexpr std::chrono::milliseconds kNodeNameTimeout{100};
 // Before Linux 6.16, a page can be dropped during its WRITE, and its READ then waits for that.
@@ -22,8 +25,10 @@ constexpr std::chrono::milliseconds kPageReferenceTimeout{100};
 // Longer than any name in a pool, so that it hides none.
 const std::string kNodeNamePrefix(NAME_MAX, '.');
 
+std::string make_node_name(uint64_t node_id) { return kNodeNamePrefix + std::to_string(node_id); }
+
 std::string make_node_path(uint64_t node_id) {
-  return fmt::format("{0}{1}/{0}{2}", kNodeNamePrefix, LoopbackClient::kNodeDirectoryId, node_id);
+  return make_node_name(LoopbackClient::kNodeDirectoryId) + "/" + make_node_name(node_id);
 }
 
 // Before Linux 6.16, a write-back ends once the page has been copied, before its WRITE does.
@@ -49,11 +54,84 @@ Result<struct statx> get_cached_status(int directory, const std::string& name) {
   return status;
 }
 
+template <typename Task, typename T = std::invoke_result_t<Task>>
+std::future<T> start_task(UnsharedFilesThread& thread, Task task) {
+  const auto promise = std::make_shared<std::promise<T>>();
+  std::future<T> result = promise->get_future();
+  thread.start_task([promise, task = std::move(task)] {
+    promise->set_value(task());
+    return Result<void>();
+  });
+  return result;
+}
+
+// The task still runs after `timer` has ended the wait.
+template <typename T>
+Result<void> wait_for_task(const std::future<T>& result, DeadlockTimer& timer) {
+  while (result.wait_for(DeadlockTimer::kInterval) != std::future_status::ready) {
+    TRY(timer.check_expiry());
+  }
+  return {};
+}
+
+Result<void> run_timed_task(UnsharedFilesThread& thread, UnsharedFilesThread::Task task,
+                            DeadlockTimer timer) {
+  auto result = start_task(thread, std::move(task));
+  TRY(wait_for_task(result, timer));
+  return result.get();
+}
+
 }  // namespace
 
-LoopbackClient::LoopbackClient(const KernelMount& mount)
-    : state_(std::make_shared<State>(
-          State{mount.get_mount_point(), mount.get_device_number(), mount.get_device()})) {}
+struct LoopbackClient::NodeThread {
+  // The tasks share this, since they can outlive the client.
+  struct TaskState {
+    const State mount;
+    int directory = -1;
+    std::atomic<bool> is_busy = true;  // The last task of each use clears it.
+  };
+
+  const std::shared_ptr<TaskState> state;
+  UnsharedFilesThread thread{"fuse-node", -1};
+};
+
+LoopbackClient::LoopbackClient(const KernelMount& mount, ProbePool probe_pool)
+    : probe_pool_(std::move(probe_pool)),
+      state_(std::make_shared<State>(
+          State{mount.get_mount_point(), mount.get_device_number(), mount.get_device()})) {
+  // These stay, for the time when no other thread can be created.
+  for (NodeThread* thread : {take_node_thread(), take_node_thread()}) {
+    if (thread != nullptr) thread->state->is_busy = false;
+  }
+}
+
+LoopbackClient::~LoopbackClient() = default;
+
+bool LoopbackClient::is_own_thread(uint32_t thread_id) const {
+  const auto has_id = [=](const auto& entry) { return entry->thread.get_thread_id() == thread_id; };
+  return thread_id == thread_.get_thread_id() || thread_id == write_back_thread_.get_thread_id() ||
+         thread_id == page_thread_.get_thread_id() ||
+         std::ranges::any_of(std::span(node_threads_).first(node_thread_count_), has_id);
+}
+
+LoopbackClient::NodeThread* LoopbackClient::take_node_thread() try {
+  for (const auto& thread : std::span(node_threads_).first(node_thread_count_)) {
+    if (!thread->state->is_busy.exchange(true)) return thread.get();
+  }
+  const std::scoped_lock lock(node_thread_mutex_);
+  if (node_thread_count_ == node_threads_.size()) return nullptr;
+  auto& thread = node_threads_[node_thread_count_];
+  thread = std::make_unique<NodeThread>(std::make_shared<NodeThread::TaskState>(
+      State{state_->mount_point, state_->device_number, state_->device}));
+  // It has inherited the affinity of its creator, which may be bound to one CPU.
+  if (cpu_set_t cpus; sched_getaffinity(getpid(), sizeof(cpus), &cpus) == 0) {
+    sched_setaffinity(static_cast<pid_t>(thread->thread.get_thread_id()), sizeof(cpus), &cpus);
+  }
+  ++node_thread_count_;
+  return thread.get();
+} catch (const std::system_error&) {
+  return nullptr;
+}
 
 Result<FileDescriptor> LoopbackClient::State::open_child(int directory,
                                                          const std::string& name) const {
@@ -99,31 +177,85 @@ void LoopbackClient::State::close_descriptor(uint64_t key) {
 
 Result<void> LoopbackClient::run_task(const std::stop_token& stop_token,
                                       std::function<Result<void>(State&)> task) {
-  return thread_.run_task([state = state_, task = std::move(task)] { return task(*state); },
-                          stop_token, kTimeout);
+  return run_timed_task(
+      thread_, [state = state_, task = std::move(task)] { return task(*state); },
+      start_timer(stop_token));
 }
 
-Result<uint64_t> LoopbackClient::look_up_node(UnsharedFilesThread& thread,
-                                              const std::shared_ptr<State>& state, uint64_t node_id,
-                                              const std::stop_token& stop_token,
-                                              std::chrono::milliseconds timeout) {
-  const auto size = std::make_shared<uint64_t>();
-  const auto task = [state, node_id, size]() -> Result<void> {
-    const FileDescriptor root = TRY(state->open_path({}));
-    *size = TRY(get_cached_status(root.get(), make_node_path(node_id))).stx_size;
-    return {};
-  };
-  TRY(thread.run_task(task, stop_token, timeout));
-  return *size;
+Result<std::unique_ptr<LoopbackClient::NodeDirectory>> LoopbackClient::open_node_directory(
+    const std::stop_token& stop_token) {
+  DeadlockTimer timer = start_timer(stop_token);
+  NodeThread* thread = nullptr;
+  while ((thread = take_node_thread()) == nullptr) {
+    TRY(timer.check_expiry());
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  auto directory = std::make_unique<NodeDirectory>(*thread);
+  auto result = start_task(thread->thread, [state = thread->state]() -> Result<void> {
+    const FileDescriptor root = TRY(state->mount.open_root());
+    state->directory = openat(root.get(), make_node_name(kNodeDirectoryId).c_str(), O_PATH);
+    return state->directory >= 0 ? Result<void>() : make_error(errno);
+  });
+  TRY(directory->wait_for_result(result, timer));
+  return directory;
 }
 
-Result<uint64_t> LoopbackClient::refresh_size(uint64_t node_id, const std::stop_token& stop_token) {
-  return look_up_node(thread_, state_, node_id, stop_token, kTimeout);
+template <typename T>
+T LoopbackClient::NodeDirectory::wait_for_result(std::future<T>& result, DeadlockTimer& timer) {
+  is_task_running_ = true;
+  TRY(wait_for_task(result, timer));
+  is_task_running_ = false;
+  return result.get();
+}
+
+// The descriptor would make an `umount` fail that follows the reply.
+LoopbackClient::NodeDirectory::~NodeDirectory() {
+  const auto result = start_task(thread_.thread, [state = thread_.state] {
+    if (state->directory >= 0) close(std::exchange(state->directory, -1));
+    return state->is_busy.exchange(false);
+  });
+  if (!is_task_running_) result.wait();
+}
+
+uint32_t LoopbackClient::NodeDirectory::get_thread_id() const {
+  return thread_.thread.get_thread_id();
+}
+
+Result<CachedStatus> LoopbackClient::NodeDirectory::look_up_node(uint64_t node_id,
+                                                                 DeadlockTimer& timer) {
+  auto result = start_task(thread_.thread, [state = thread_.state, node_id] {
+    return get_cached_status(state->directory, make_node_name(node_id));
+  });
+  const struct statx status = TRY(wait_for_result(result, timer));
+  return CachedStatus{
+      status.stx_size, status.stx_mode, {status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec}};
+}
+
+// The kernel checks no permission for a name in the system namespace.
+std::future<Result<void>> LoopbackClient::start_locking_inode(uint64_t node_id) {
+  NodeThread* thread = take_node_thread();
+  if (thread == nullptr) return {};
+  return start_task(thread->thread, [state = thread->state, node_id] {
+    Result<void> result = state->mount.open_root().map([&](const FileDescriptor& root) {
+      const auto path =
+          fmt::format("/proc/thread-self/fd/{}/{}", root.get(), make_node_path(node_id));
+      removexattr(path.c_str(), "system.poolfs.lock");
+    });
+    state->is_busy = false;
+    return result;
+  });
 }
 
 Result<uint64_t> LoopbackClient::cache_node_name(uint64_t node_id,
                                                  const std::stop_token& stop_token) {
-  return look_up_node(page_thread_, page_state_, node_id, stop_token, kNodeNameTimeout);
+  const auto size = std::make_shared<uint64_t>();
+  const auto task = [state = page_state_, node_id, size]() -> Result<void> {
+    const FileDescriptor root = TRY(state->open_path({}));
+    *size = TRY(get_cached_status(root.get(), make_node_path(node_id))).stx_size;
+    return {};
+  };
+  TRY(page_thread_.run_task(task, stop_token, kNodeNameTimeout));
+  return *size;
 }
 
 uint64_t LoopbackClient::parse_node_name(std::string_view name) {
@@ -230,9 +362,9 @@ Result<std::vector<std::byte>> LoopbackClient::read_cached_pages(
     content->resize(std::max<ssize_t>(count, 0));
     return {};
   };
-  TRY(page_thread_.run_task(
-      [=, state = page_state_] { return state->use_file(node_id, read_file); }, stop_token,
-      kTimeout));
+  TRY(run_timed_task(
+      page_thread_, [=, state = page_state_] { return state->use_file(node_id, read_file); },
+      start_timer(stop_token)));
   return std::move(*content);
 }
 

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <boost/container/flat_map.hpp>
+#include <future>
+#include <mutex>
 #include <string>
 #include <vector>
 
 #include "common/thread/unshared_files_thread.h"
+#include "frontend/fuse/loopback/deadlock_timer.h"
 #include "frontend/fuse/session/kernel_mount.h"
 #include "frontend/mount_api/node_id.h"
 
@@ -14,32 +18,72 @@ namespace poolfs::fuse {
 // The names from the root of the mount to a directory.
 using DirectoryPath = std::vector<std::string>;
 
+// What the kernel caches of a node. Each change of the owner also changes `change_time`.
+struct CachedStatus {
+  uint64_t size = 0;
+  uint32_t mode = 0;
+  timespec change_time{};
+};
+
 // Makes system calls on the daemon's own mount, for the kernel state that no notification can
-// change. Except for root, a call fails if no path leads to the root of the mount. It also fails
-// after 2 s, since the request that waits for it may hold a kernel lock that it needs. Thread-safe.
+// change. Except for root, a call fails if no path leads to the root of the mount. A call that
+// needs a kernel lock, which the waiting request may hold, fails with ETIMEDOUT once a
+// DeadlockTimer has counted kTimeout. Thread-safe.
 class LoopbackClient {
+  struct NodeThread;
+
  public:
+  static constexpr std::chrono::seconds kTimeout{2};
   // The hidden directory in which the calls look up nodes. No program can hold its lock, which a
   // rename in the root directory does while it waits for a call.
   static constexpr uint64_t kNodeDirectoryId = kAliasBit;
 
-  explicit LoopbackClient(const KernelMount& mount);
+  // A thread that has the hidden directory open, so that its lookups need no lock of a directory.
+  class NodeDirectory {
+   public:
+    explicit NodeDirectory(NodeThread& thread) : thread_(thread) {}
+    NodeDirectory(const NodeDirectory&) = delete;
+    NodeDirectory& operator=(const NodeDirectory&) = delete;
+    ~NodeDirectory();
+
+    uint32_t get_thread_id() const;
+    // Has the kernel look up the node, and returns what the kernel then caches.
+    Result<CachedStatus> look_up_node(uint64_t node_id, DeadlockTimer& timer);
+
+   private:
+    friend class LoopbackClient;
+
+    template <typename T>
+    T wait_for_result(std::future<T>& result, DeadlockTimer& timer);
+
+    NodeThread& thread_;
+    bool is_task_running_ = false;
+  };
+
+  LoopbackClient(const KernelMount& mount, ProbePool probe_pool);
+  LoopbackClient(const LoopbackClient&) = delete;
+  LoopbackClient& operator=(const LoopbackClient&) = delete;
+  ~LoopbackClient();
+
+  DeadlockTimer start_timer(const std::stop_token& stop_token,
+                            std::chrono::milliseconds timeout = kTimeout) const {
+    return {probe_pool_, stop_token, timeout};
+  }
 
   // `thread_id` is from the header of a request.
-  bool is_own_thread(uint32_t thread_id) const {
-    return is_refresh_thread(thread_id) || thread_id == write_back_thread_.get_thread_id() ||
-           thread_id == page_thread_.get_thread_id();
-  }
-  bool is_refresh_thread(uint32_t thread_id) const { return thread_id == thread_.get_thread_id(); }
+  bool is_own_thread(uint32_t thread_id) const;
   // The reply to an OPEN of one of the threads. It must drop no page.
   uint32_t get_open_flags(uint32_t thread_id) const {
     return FOPEN_KEEP_CACHE | FOPEN_NOFLUSH |
            (thread_id == write_back_thread_.get_thread_id() ? FOPEN_DIRECT_IO : 0);
   }
 
-  // Has the kernel look up the node, and returns the size that the kernel then caches.
-  Result<uint64_t> refresh_size(uint64_t node_id, const std::stop_token& stop_token);
-  // Returns the node that a name from refresh_size() stands for, or 0.
+  // Needs the lock of the root directory, unless the kernel has an entry for the hidden directory.
+  Result<std::unique_ptr<NodeDirectory>> open_node_directory(const std::stop_token& stop_token);
+  // Starts a call that takes the kernel's lock of a regular file, and holds it during a REMOVEXATTR
+  // request. The result is ready once that call has ended, and invalid if no thread is available.
+  std::future<Result<void>> start_locking_inode(uint64_t node_id);
+  // Returns the node that a name in the hidden directory stands for, or 0.
   static uint64_t parse_node_name(std::string_view name);
 
   // Has the kernel look up each name, which moves its directory entries to where they are now.
@@ -105,11 +149,10 @@ class LoopbackClient {
 
   Result<void> run_task(const std::stop_token& stop_token,
                         std::function<Result<void>(State&)> task);
-  static Result<uint64_t> look_up_node(UnsharedFilesThread& thread,
-                                       const std::shared_ptr<State>& state, uint64_t node_id,
-                                       const std::stop_token& stop_token,
-                                       std::chrono::milliseconds timeout);
+  // Returns null if all threads are busy, and no other can be created.
+  NodeThread* take_node_thread();
 
+  const ProbePool probe_pool_;
   const std::shared_ptr<State> state_;
   const std::shared_ptr<State> write_back_state_ = std::make_shared<State>(*state_);
   const std::shared_ptr<State> page_state_ = std::make_shared<State>(*state_);
@@ -118,6 +161,10 @@ class LoopbackClient {
   // `write_back_thread_` may be waiting for the lock of the request that needs this one.
   UnsharedFilesThread page_thread_{"fuse-pages", -1};
   std::optional<UnsharedFilesThread> shrinking_thread_;
+  // Each runs the calls for one node at a time, so that a blocked call delays no other node.
+  std::array<std::unique_ptr<NodeThread>, 64> node_threads_;
+  std::atomic<size_t> node_thread_count_ = 0;
+  std::mutex node_thread_mutex_;  // For adding one.
 };
 
 }  // namespace poolfs::fuse

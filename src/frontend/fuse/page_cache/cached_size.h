@@ -11,7 +11,7 @@ namespace poolfs::fuse {
 // and the end of the file for asynchronous reads. The daemon cannot know it exactly: the kernel
 // silently drops the attributes in a reply that overlapped another request on that file.
 //
-// 1. The cached size is in `current_`.
+// 1. The cached size is in `current_`, once the kernel has processed the replies that were sent.
 // 2. A WRITE or SETATTR that has not been answered yet was computed from a size in `current_` or in
 //    `superseded_`. The kernel runs one append or truncation of a file at a time, so the end of
 //    one empties `superseded_`.
@@ -41,6 +41,9 @@ class CachedSize {
            (superseded_ && superseded_->has_bound(size));
   }
   uint64_t get_change_count() const { return change_count_; }
+  // True while the kernel may not have applied the latest extend_to().
+  bool has_pending_extension() const { return has_pending_extension_; }
+  void confirm_extension() { has_pending_extension_ = false; }
 
   // For the attributes in the reply to a request that began at `start_time`.
   void add_report(uint64_t size, Clock::time_point start_time) {
@@ -51,8 +54,14 @@ class CachedSize {
     ++change_count_;
   }
 
+  // The kernel drops the reply to each request that began before `time`.
+  void ignore_reports_before(Clock::time_point time) {
+    truncation_time_ = std::max(truncation_time_, time);
+  }
+
   // For a write or fallocate up to the offset `end`, which is 0 if it failed.
   void extend_to(uint64_t end) {
+    has_pending_extension_ |= end > current_.low;
     latest_ = std::max(latest_, end);
     current_ = {std::max(current_.low, end), std::max(current_.high, end)};
     superseded_.reset();
@@ -72,6 +81,7 @@ class CachedSize {
     if (!is_exactly(size)) superseded_ = superseded_.value_or(current_).merge(current_);
     latest_ = size;
     current_ = {size, size};
+    has_pending_extension_ = false;
     ++change_count_;
   }
 
@@ -100,6 +110,7 @@ class CachedSize {
   Clock::time_point extension_time_{};
   Clock::time_point truncation_time_{};
   uint64_t change_count_ = 0;
+  bool has_pending_extension_ = false;
 };
 
 }  // namespace poolfs::fuse

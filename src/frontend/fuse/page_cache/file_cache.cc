@@ -21,13 +21,15 @@ void FileCache::add_handle(FileNode& file, bool is_read_write) {
     ++file.read_write_handle_count;
     file.has_new_read_write_handle = true;
   }
-  if (!file.was_paged) return;
+  if (!file.was_paged && !file.was_opened_for_reading) return;
   const std::scoped_lock lock(mutex_);
   add_paged_file(file);
 }
 
 void FileCache::remove_handle(FileNode& file, bool is_read_write) {
-  if (--file.handle_count == 0 && file.was_paged) {
+  const bool was_last = --file.handle_count == 0;
+  if (was_last) file.update_size(std::mem_fn(&CachedSize::confirm_extension));
+  if (was_last && (file.was_paged || file.was_opened_for_reading)) {
     const std::scoped_lock lock(mutex_);
     if (file.handle_count == 0) paged_files_.erase(file.shared_from_this());
     paged_file_list_.reset();
@@ -100,7 +102,11 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
   const auto read_without_copy = [&] {
     file.has_uncopied_pages = true;
     lock.unlock();
-    return source.read(caller, offset, buffer);
+    const uint64_t visible_size = file.copy_size().get_current_lower_bound();
+    Result<size_t> size = source.read(caller, offset, buffer);
+    // The kernel zeroes the bytes beyond its size when a local call extends the file.
+    if (size && offset + *size > visible_size) file.content_version = kUnknownVersion;
+    return size;
   };
   if (file.read_write_handle_count == 0) return read_without_copy();
   const bool is_first_read = !file.mapping;
@@ -201,10 +207,9 @@ Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attr
 
 Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attributes,
                                          const PrepareWait& prepare_wait) {
-  const CachedSize size = file.copy_size();
-  if (!size.is_exactly(attributes.size) || !file.has_permissions_of(attributes)) {
-    Result<void> result = refresh_size(file, prepare_wait);
-    if (!result && size.get_latest() != attributes.size) return result;
+  const uint64_t old_size = file.copy_size().get_latest();
+  if (!TRY(refresh_attributes(file, attributes, prepare_wait)) && old_size != attributes.size) {
+    return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
   }
   return synchronize_pages(file, attributes, prepare_wait);
 }
@@ -228,10 +233,13 @@ Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
   TRY(file_system_.update_content_states({}, states));
   for (size_t index = 0; index < files->size(); ++index) {
     const auto& file = (*files)[index];
-    if (file->record_content_state(states[index]) || !file->has_pages()) continue;
+    if (file->record_content_state(states[index])) continue;
     // A file that has been freed or is damaged fails its own requests.
     const Result<Attributes> attributes = file_system_.get_attributes({}, file->inode);
-    if (attributes) TRY(synchronize_file(*file, *attributes, prepare_wait));
+    if (!attributes) continue;
+    // A mapping that has had no fault yet depends on the size too.
+    TRY(file->has_pages() ? synchronize_file(*file, *attributes, prepare_wait)
+                          : refresh_attributes(*file, *attributes, prepare_wait).map([](bool) {}));
   }
   return {};
 }

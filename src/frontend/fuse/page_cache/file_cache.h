@@ -98,11 +98,21 @@ class FileCache {
   Result<void> take_lost_store_error(InodeNumber inode);
 
   // file_cache_size.cc
-  // For the attributes in the reply to a request of `thread_id` that began at `start_time`.
+  // For the attributes in the reply to a request of `thread_id` that began at `start_time`, except
+  // a SETATTR or LINK. Waits for the lookup of a refresh.
   void report_attributes(FileNode& file, const Attributes& attributes, uint32_t thread_id,
-                         TimePoint start_time);
-  // Gives the kernel the current size and permissions.
+                         TimePoint start_time, const PrepareWait& prepare_wait);
+  // Runs the `change` of a SETATTR or LINK, and returns the attributes for its reply.
+  Result<Attributes> run_forced_change(FileNode& file, const Request& request, bool is_truncation,
+                                       const std::function<Result<Attributes>()>& change);
+  // Returns once the kernel has the size and permissions of `attributes`, which are current, or
+  // later ones. Returns false if the LoopbackClient cannot reach the file.
+  Result<bool> refresh_attributes(FileNode& file, const Attributes& attributes,
+                                  const PrepareWait& prepare_wait);
+  // Likewise, for a WRITE.
   Result<void> refresh_size(FileNode& file, const PrepareWait& prepare_wait);
+  // Answers the request of LoopbackClient::start_locking_inode(), once the refresh has ended.
+  static Reply hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait);
 
  private:
   using FileList = std::vector<std::shared_ptr<FileNode>>;
@@ -132,6 +142,14 @@ class FileCache {
   void close_if_unmapped(FileNode& file);
   // Needs the file's `mapping_mutex`, and does not wait.
   void start_invalidation(FileNode& file, ByteRange range);
+  // Does nothing if the kernel turns out to have `expected`.
+  Result<bool> run_refresh(FileNode& file, const std::optional<Attributes>& expected,
+                           const std::stop_token& stop_token, std::chrono::milliseconds timeout);
+  // These need the file's `refresh_mutex`. `old_sizes` spans the sizes that the kernel has had.
+  Result<void> repeat_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
+                             const std::stop_token& stop_token, DeadlockTimer& timer);
+  Result<bool> attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
+                              DeadlockTimer& timer, ByteRange& old_sizes);
   // For a new WritableMapping. After a failure, later calls may have to drop more pages.
   void prepare_client(FileNode& file, const std::stop_token& stop_token);
 
@@ -144,7 +162,7 @@ class FileCache {
   std::atomic<uint64_t> fault_count_ = 0;
   std::atomic<uint32_t> evicting_release_count_ = 0;
   std::mutex mutex_;
-  std::unordered_set<std::shared_ptr<FileNode>> paged_files_;  // Open, and read into pages.
+  std::unordered_set<std::shared_ptr<FileNode>> paged_files_;  // Open, and may have pages.
   std::shared_ptr<const FileList> paged_file_list_;            // A copy of it, or null.
   std::unordered_set<std::shared_ptr<FileNode>> retaining_files_;
   // The errno of each inode's lost stores, until an fsync(), rename() or link() has reported it.

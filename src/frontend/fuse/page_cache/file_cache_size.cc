@@ -1,59 +1,211 @@
-// The size that the kernel caches. With FUSE_EXPLICIT_INVAL_DATA, a new size drops only the pages
-// beyond it. The page at the old or new end of the file then has zeros in place of data, so while
-// an open file has pages, only refresh_size() changes its size.
+// The size and permissions that the kernel caches. journal/cached-size.md has its rules:
+// 1. It drops the attributes of a LOOKUP or GETATTR if anything else has updated the inode since
+//    the request began, and during a truncation, fallocate() or copy. So a refresh reads the result
+//    of its lookup back, and repeats it while the other replies and the inode's lock are held.
+// 2. It applies those of a SETATTR or LINK in any case. So a refresh first waits for that.
+// 3. With FUSE_EXPLICIT_INVAL_DATA, a new size drops only the pages beyond it. The page at the old
+//    or new end of the file then has zeros in place of data, so while an open file has pages, only
+//    a refresh or a truncation changes its size.
 #include "common/bits.h"
+#include "common/exponential_backoff.h"
+#include "common/thread/interruptible_sleep.h"
+#include "frontend/file_status.h"
 #include "frontend/fuse/page_cache/file_cache.h"
 #include "frontend/fuse/protocol/notification.h"
 
 namespace poolfs::fuse {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A refresh waits for the request that holds the inode's lock, which can be a long copy.
+constexpr std::chrono::seconds kRefreshTimeout{60};
+
+bool has_open_pages(const FileNode& file) { return file.handle_count > 0 && file.has_pages(); }
+
+// The other errors say that no path leads to the mount, or that the file has been freed.
+bool is_wait_error(const Error& error) {
+  return error.code == ETIMEDOUT || error.code == EINTR || error.code == EIO;
+}
+
+Result<std::unique_lock<std::timed_mutex>> lock_until_expiry(std::timed_mutex& mutex,
+                                                             DeadlockTimer& timer) {
+  std::unique_lock lock(mutex, std::try_to_lock);
+  // ThreadSanitizer does not intercept the function that waits on the steady clock.
+  while (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + DeadlockTimer::kInterval))
+    TRY(timer.check_expiry());
+  return lock;
+}
+
+}  // namespace
 
 void FileCache::report_attributes(FileNode& file, const Attributes& attributes, uint32_t thread_id,
-                                  TimePoint start_time) {
+                                  TimePoint start_time, const PrepareWait& prepare_wait) {
   // This makes the kernel pass the reply to the caller without caching it.
   const auto discard_reply = [&] {
     return invalidate_attributes(device_, file.node_id).has_value();
   };
-  if (file.handle_count > 0 && file.has_pages() && !client_.is_refresh_thread(thread_id) &&
-      !file.copy_size().is_exactly(attributes.size) && discard_reply()) {
+  // A refresh may depend on the daemon's other lookups. They, and a request whose wait has been
+  // aborted, can only make it repeat its own.
+  Result<std::unique_lock<std::timed_mutex>> lock;
+  if (!client_.is_own_thread(thread_id)) lock = lock_mutex(file.reply_mutex, prepare_wait);
+  if (const CachedSize size = file.copy_size();
+      has_open_pages(file) && file.refresh_thread_id.load() != thread_id &&
+      (!size.is_exactly(attributes.size) || size.has_pending_extension()) && discard_reply()) {
     return;
   }
   // A reply that shrinks the file makes its receiver drop pages, possibly after the program that
   // opened with O_TRUNC has stored into new ones. So the kernel must learn that size from the OPEN.
   if (attributes.size == 0 && file.may_have_truncating_open() &&
-      file.has_permissions_of(attributes)) {
+      file.has_current_permissions(attributes)) {
     discard_reply();
   }
   file.set_attributes(attributes);
   file.update_size([&](CachedSize& size) { size.add_report(attributes.size, start_time); });
 }
 
+Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& request,
+                                                bool is_truncation,
+                                                const std::function<Result<Attributes>()>& change) {
+  file.confirm_all_replies();
+  if (const CachedSize size = file.copy_size();
+      !is_truncation && has_open_pages(file) && !size.is_exactly(size.get_latest())) {
+    TRY(run_refresh(file, std::nullopt, request.prepare_wait(), kRefreshTimeout));
+  }
+  {
+    // The kernel applies no lookup during a truncation.
+    Result<std::unique_lock<std::timed_mutex>> lock;
+    if (!is_truncation) lock = TRY(lock_mutex(file.reply_mutex, request.prepare_wait));
+    file.set_forced_reply({request.header.pid});
+  }
+  Result<Attributes> attributes = change();
+  if (!attributes) {
+    file.set_forced_reply({.is_running = false});
+    file.confirm_all_replies();
+    return attributes;
+  }
+  // No caller sees the size of this reply.
+  if (const CachedSize size = file.copy_size(); !is_truncation && has_open_pages(file)) {
+    attributes->size = size.is_exactly(size.get_latest())
+                           ? size.get_latest()
+                           : std::min(attributes->size, size.get_upper_bound());
+  }
+  const bool is_change = !file.has_current_attributes(*attributes);
+  file.set_forced_reply({request.header.pid, true, is_change});
+  file.set_attributes(*attributes);
+  file.confirm_permissions(*attributes);
+  file.update_size([&](CachedSize& size) { size.truncate_to(attributes->size, false); });
+  file.set_forced_reply({request.header.pid, false, is_change});
+  return attributes;
+}
+
+Result<bool> FileCache::refresh_attributes(FileNode& file, const Attributes& attributes,
+                                           const PrepareWait& prepare_wait) {
+  if (file.has_current_attributes(attributes)) return true;
+  return run_refresh(file, attributes, prepare_wait(), kRefreshTimeout);
+}
+
+// The lookup can wait for a READ, and asynchronous WRITEs can occupy every slot that a READ needs.
 Result<void> FileCache::refresh_size(FileNode& file, const PrepareWait& prepare_wait) {
+  file.confirm_all_replies();
+  if (TRY(run_refresh(file, std::nullopt, prepare_wait(), LoopbackClient::kTimeout))) return {};
+  return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
+}
+
+Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait) {
+  file.confirm_all_replies();
+  TRY(lock_mutex(file.refresh_mutex, prepare_wait));
+  return make_error(ENODATA);
+}
+
+Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attributes>& expected,
+                                    const std::stop_token& stop_token,
+                                    std::chrono::milliseconds timeout) {
+  DeadlockTimer timer = client_.start_timer(stop_token, timeout);
+  const Result<void> result = [&]() -> Result<void> {
+    const auto lock = TRY(lock_until_expiry(file.refresh_mutex, timer));
+    if (expected && file.has_current_attributes(*expected)) return {};
+    const auto directory = TRY(client_.open_node_directory(stop_token));
+    return repeat_lookup(file, *directory, stop_token, timer);
+  }();
+  if (result || !is_wait_error(result.error())) return result.has_value();
+  if (result.error().code != ETIMEDOUT) return tl::make_unexpected(result.error());
+  return make_error(ESTALE, "cannot give the kernel a file's new size: {}",
+                    describe_error(result.error()));
+}
+
+// The inode's lock keeps out the writes, truncations and links that would overlap the next lookup.
+// The refresh does not wait for that lock, since a request that needs the refresh may hold it.
+Result<void> FileCache::repeat_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
+                                      const std::stop_token& stop_token, DeadlockTimer& timer) {
   const CachedSize old_size = file.copy_size();
-  // A store beyond the kernel's size has no effect, so another host's append conflicts with none.
   const uint64_t old_end = old_size.get_current_lower_bound();
+  ByteRange old_sizes{old_end, old_size.get_upper_bound() - old_end};
+  // A store beyond the kernel's size has no effect, so another host's append conflicts with none.
   const LocalChange change(file, {old_end, round_up(old_end, kBlockSize) - old_end});
+  std::future<Result<void>> inode_lock;
+  DeadlockTimer lock_timer = client_.start_timer(stop_token);
+  for (ExponentialBackoff<std::chrono::microseconds> backoff(50us, 10ms);
+       !TRY(attempt_lookup(file, directory, timer, old_sizes));) {
+    if (!inode_lock.valid()) inode_lock = client_.start_locking_inode(file.node_id);
+    sleep_unless_stopped(backoff.take_delay(), stop_token);
+    TRY(timer.check_expiry());
+    // If that call has ended or stays blocked, another than the forced reply's has had the lock.
+    if (const Result<void> wait = lock_timer.check_expiry();
+        (!wait && wait.error().code == ETIMEDOUT) ||
+        (inode_lock.valid() && inode_lock.wait_for(0s) == std::future_status::ready)) {
+      file.confirm_all_replies();
+    }
+  }
+  return {};
+}
+
+// Returns true if the kernel has the attributes of this lookup, or of a later reply.
+Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
+                                       DeadlockTimer& timer, ByteRange& old_sizes) {
+  const auto reply_lock = TRY(lock_until_expiry(file.reply_mutex, timer));
+  if (file.copy_forced_reply()) return false;
+  // The replies that are on their way must not follow that of the lookup. Without a handle, the
+  // kernel may evict the inode, and then takes any reply.
+  const TimePoint start_time = CachedSize::Clock::now();
+  if (invalidate_attributes(device_, file.node_id) && file.handle_count > 0) {
+    file.update_size([&](CachedSize& size) { size.ignore_reports_before(start_time); });
+  }
+  const uint64_t change_count = file.copy_size().get_change_count();
   const bool may_be_truncated = file.may_have_truncating_open();
-  const Result<uint64_t> kernel_size = client_.refresh_size(file.node_id, prepare_wait());
-  if (!kernel_size) {
-    return make_error(ESTALE, "cannot give the kernel a file's new size: {}",
-                      describe_error(kernel_size.error()));
+  file.refresh_thread_id = directory.get_thread_id();
+  const Result<CachedStatus> lookup = directory.look_up_node(file.node_id, timer);
+  file.refresh_thread_id = std::nullopt;
+  const CachedStatus cached = TRY(lookup);
+  const Attributes reported = file.copy_attributes();
+  const struct stat expected = make_file_status(reported);
+  // The kernel has discarded the size 0, and takes it from the reply to the OPEN.
+  if (may_be_truncated && reported.size == 0 && file.copy_size().is_exactly(0) &&
+      file.has_current_permissions(reported)) {
+    return true;
+  }
+  const bool was_resized = old_sizes != ByteRange{cached.size, 0};
+  const uint64_t start = std::min(old_sizes.offset, cached.size);
+  if (cached.size != reported.size || cached.mode != expected.st_mode ||
+      cached.change_time.tv_sec != expected.st_ctim.tv_sec ||
+      cached.change_time.tv_nsec != expected.st_ctim.tv_nsec || file.copy_forced_reply()) {
+    old_sizes = {start, std::max(old_sizes.get_end(), cached.size) - start};
+    return false;
   }
   // This precedes supersede(), after which other requests take the size for current.
-  if (file.has_pages() && !old_size.is_exactly(*kernel_size)) {
+  if (file.has_pages() && was_resized) {
     const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
     if (file.mapping) file.mapping->mark_local_changes();
-    const uint64_t start = std::min(old_end, *kernel_size);
     const uint64_t page_start = start - start % kBlockSize;
-    const uint64_t end = std::min(old_size.get_upper_bound(), *kernel_size);
+    const uint64_t end = std::min(old_sizes.get_end(), cached.size);
     if (page_start < end) start_invalidation(file, {page_start, end - page_start});
   }
+  file.confirm_permissions(reported);
   file.update_size([&](CachedSize& size) {
-    // The kernel has discarded the size 0, and takes it from the reply to the OPEN.
-    if (may_be_truncated && size.is_exactly(0)) return;
     // The lookup of the refresh is one change.
-    if (size.get_change_count() == old_size.get_change_count() + 1) size.supersede(*kernel_size);
+    if (size.get_change_count() == change_count + 1) size.supersede(cached.size);
   });
-  return {};
+  return true;
 }
 
 // An exact size lets refresh_size() invalidate a single page.

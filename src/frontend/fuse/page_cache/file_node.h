@@ -21,16 +21,68 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
         size_(attributes.size),
         attributes_(attributes) {}
 
-  // The kernel checks chmod, utimens and link against its cached owner, without a request.
-  bool has_permissions_of(const Attributes& attributes) {
-    const std::scoped_lock lock(cache_mutex_);
-    return get_permissions(attributes_) == get_permissions(attributes);
-  }
-
-  // Those of the latest reply.
+  // Those of the latest reply, which the kernel may drop.
   void set_attributes(const Attributes& attributes) {
     const std::scoped_lock lock(cache_mutex_);
+    if (get_permissions(attributes_) != get_permissions(attributes)) are_permissions_known_ = false;
     attributes_ = attributes;
+  }
+
+  // For attributes that the kernel is known to have, unless a later reply has had others.
+  void confirm_permissions(const Attributes& attributes) {
+    const std::scoped_lock lock(cache_mutex_);
+    are_permissions_known_ = get_permissions(attributes_) == get_permissions(attributes);
+  }
+
+  // True if the kernel is known to have the mode and the owner of `attributes`. It checks chmod,
+  // utimens and link against them, without a request.
+  bool has_current_permissions(const Attributes& attributes) {
+    const std::scoped_lock lock(cache_mutex_);
+    return are_permissions_known_ && !(forced_reply_ && forced_reply_->is_change) &&
+           get_permissions(attributes_) == get_permissions(attributes);
+  }
+
+  // Likewise, with the size.
+  bool has_current_attributes(const Attributes& attributes) {
+    const CachedSize size = copy_size();
+    return size.is_exactly(attributes.size) && !size.has_pending_extension() &&
+           has_current_permissions(attributes);
+  }
+
+  // The reply to a SETATTR or LINK, which the kernel applies however old it is by then. The request
+  // holds the inode's lock until that, so there is at most one.
+  struct ForcedReply {
+    uint32_t thread_id = 0;
+    bool is_running = true;  // The daemon has not produced the reply yet.
+    bool is_change = false;  // It may differ from what the kernel has.
+  };
+
+  std::optional<ForcedReply> copy_forced_reply() {
+    const std::scoped_lock lock(cache_mutex_);
+    return forced_reply_;
+  }
+
+  void set_forced_reply(const ForcedReply& reply) {
+    const std::scoped_lock lock(cache_mutex_);
+    forced_reply_ = reply;
+  }
+
+  // For a request that holds the inode's lock, and so proves that the kernel has applied the
+  // replies to the earlier holders.
+  void confirm_all_replies() {
+    const std::scoped_lock lock(cache_mutex_);
+    if (forced_reply_ && !forced_reply_->is_running) forced_reply_.reset();
+    size_.confirm_extension();
+  }
+
+  // Any request proves that for the earlier calls of its thread.
+  void confirm_replies(uint32_t thread_id) {
+    if (thread_id == 0) return;  // It stands for every thread of another PID namespace.
+    const std::scoped_lock lock(cache_mutex_);
+    if (forced_reply_ && !forced_reply_->is_running && forced_reply_->thread_id == thread_id) {
+      forced_reply_.reset();
+    }
+    if (writer_id == thread_id) size_.confirm_extension();
   }
 
   Attributes copy_attributes() {
@@ -47,7 +99,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   bool record_content_state(const ContentState& state) {
     const std::scoped_lock lock(cache_mutex_);
     content_state_ = state;
-    return state.content_version == content_version.load() && size_.is_exactly(state.size) &&
+    return (!has_pages() || state.content_version == content_version.load()) &&
+           size_.is_exactly(state.size) && !(forced_reply_ && forced_reply_->is_change) &&
            !has_invalidations();
   }
 
@@ -109,6 +162,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // The kernel may keep the pages for good: none is from before that, or can be stored into.
   std::atomic<bool> has_immutable_pages = false;
 
+  // A program may have mapped it. Set before the handle is added.
+  std::atomic<bool> was_opened_for_reading = false;
   // Set by the first READ into the page cache, after it has allocated `invalidation_count`.
   std::atomic<bool> was_paged = false;
   PageInvalidator::Counter invalidation_count;
@@ -128,8 +183,17 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<uint32_t> truncating_open_count = 0;
   std::atomic<bool> had_truncating_open = false;
 
+  // Held during a refresh of the kernel's attributes.
+  std::timed_mutex refresh_mutex;
+  // Held during each lookup of a refresh, which `refresh_thread_id` makes. The other replies with
+  // attributes wait for it.
+  std::timed_mutex reply_mutex;
+  std::atomic<std::optional<uint32_t>> refresh_thread_id{};
+
   // Held by a write that the kernel may have computed from its cached size.
   std::timed_mutex append_mutex;
+  // The thread of the latest request that may extend the file.
+  std::atomic<uint32_t> writer_id = 0;
   // The thread of the latest write that has failed since the previous truncation.
   std::atomic<std::optional<uint32_t>> failed_writer_id{};
 
@@ -168,6 +232,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::mutex cache_mutex_;
   CachedSize size_;
   Attributes attributes_;
+  bool are_permissions_known_ = true;
+  std::optional<ForcedReply> forced_reply_;
   ContentState content_state_{inode};
   std::vector<ByteRange> local_changes_;
   std::vector<std::weak_ptr<File>> lock_holders_;

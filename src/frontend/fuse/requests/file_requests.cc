@@ -46,10 +46,13 @@ Reply PoolHandler::open_file(const RequestContext& context) {
   }
   // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size,
   // and the kernel may have dropped that of a LOOKUP.
-  if (node && (flags & O_TRUNC) == 0 &&
-      !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
-    const Result<void> result = file_cache_.refresh_size(*node, context.request.prepare_wait);
-    if (!result && !context.follows_lookup) return tl::make_unexpected(result.error());
+  if (node && (flags & O_TRUNC) == 0) {
+    if (!TRY(file_cache_.refresh_attributes(*node, file.get_initial_attributes(),
+                                            context.request.prepare_wait)) &&
+        !context.follows_lookup &&
+        !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
+      return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
+    }
   }
   if (node && (flags & O_DIRECT) == 0 && enable_immutable_pages(*node, file)) {
     fuse_open_out reply = TRY(add_file_handle(std::move(file), nullptr, flags));
@@ -86,6 +89,13 @@ Reply PoolHandler::create_file(const RequestContext& context) {
   if (!S_ISREG(attributes.mode)) return make_error(ESTALE);
   auto mark = TRY(mark_writing(file_system_, *file, arguments.flags, context.caller));
   const uint64_t node_id = nodes_.choose_file_id(attributes);
+  // The kernel would apply this reply's size to a file that is open under another name, however old
+  // it is by then. After a lookup it sends an OPEN.
+  if (const auto node = (flags & O_EXCL) == 0 ? nodes_.find_file(node_id) : nullptr;
+      node && node->handle_count > 0 &&
+      !retry_inode_references_.is_retrying(context.request.header.pid)) {
+    return make_error(ESTALE);
+  }
   const Result<fuse_open_out> handle =
       add_file_handle(std::move(*file), add_lookup(context, node_id, attributes), arguments.flags);
   if (!handle) nodes_.forget_node(node_id, 1);
@@ -104,6 +114,7 @@ Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<Fi
   auto handle = std::make_shared<Handle>(std::move(file));
   handle->is_read_write = (flags & O_ACCMODE) == O_RDWR;
   if (node) {
+    if ((flags & O_ACCMODE) != O_WRONLY) node->was_opened_for_reading = true;
     file_cache_.add_handle(*node, handle->is_read_write);
     if (handle->is_read_write && node->is_immutable) {
       file_cache_.remove_handle(*node, true);

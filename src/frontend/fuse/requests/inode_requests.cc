@@ -16,8 +16,9 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
   const uint64_t node_id = context.request.header.nodeid;
   const auto file = nodes_.find_file(node_id);
   // With a handle, the kernel wants only the size: for a read that reaches the end, or for lseek().
-  if (file && file->has_immutable_pages &&
-      (context.request.take_arguments<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0) {
+  const bool has_handle =
+      (context.request.take_arguments<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0;
+  if (file && file->has_immutable_pages && has_handle) {
     if (const Attributes attributes = file->copy_attributes(); attributes.is_immutable) {
       return write_attributes(context.request, attributes);
     }
@@ -45,12 +46,31 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
   }
   const Attributes attributes =
       TRY(file_system_.get_attributes(context.caller, context.node.inode));
-  // The kernel does not take a new size from this reply then, so it gets that separately.
-  if (file->handle_count > 0 && file->has_pages() && !is_own_request(context)) {
-    TRY(file_cache_.synchronize_file(*file, attributes, context.request.prepare_wait));
-  }
-  file_cache_.report_attributes(*file, attributes, context.request.header.pid, context.start_time);
+  if (!is_own_request(context)) TRY(prepare_status_reply(context, *file, attributes, has_handle));
+  file_cache_.report_attributes(*file, attributes, context.request.header.pid, context.start_time,
+                                context.request.prepare_wait);
   return write_attributes(context.request, attributes);
+}
+
+// lseek() and a permission check use what the kernel caches, even if it drops the reply.
+Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, FileNode& file,
+                                               const Attributes& attributes, bool has_handle) {
+  const uint32_t thread_id = context.request.header.pid;
+  const PrepareWait& prepare_wait = context.request.prepare_wait;
+  if (!file.has_current_attributes(attributes)) {
+    prepare_wait();
+    // Only lseek() sends the handle of a file with direct I/O, and it holds the inode's lock.
+    HeldLock held_lock = has_handle ? HeldLock::kFile : HeldLock::kNone;
+    if (!has_handle && has_kernel_permissions_)
+      held_lock = find_lock_of_permission_check(thread_id);
+    if (held_lock == HeldLock::kFile) file.confirm_all_replies();
+    if (held_lock == HeldLock::kDirectory && file.has_current_permissions(attributes)) return {};
+  }
+  if (file.handle_count > 0 && file.has_pages()) {
+    return file_cache_.synchronize_file(file, attributes, prepare_wait);
+  }
+  // If no path leads to the mount, the reply itself has to do.
+  return file_cache_.refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
 }
 
 // The caller may go on to "..". Not even a LOOKUP as the thread's previous request proves that the
@@ -79,15 +99,10 @@ Reply PoolHandler::set_attributes(const RequestContext& context) {
   // The write-back of an earlier store would overwrite the time.
   if (file && update.modify_time)
     TRY(file_cache_.flush_dirty_pages(*file, context.request.prepare_wait));
-  Attributes attributes = TRY(apply_update());
-  if (file) {
-    // The kernel drops every page if this reply changes its size, which no caller sees.
-    if (file->has_mapping && !update.size) {
-      attributes.size = std::min(attributes.size, file->copy_size().get_upper_bound());
-    }
-    file->set_attributes(attributes);
-    file->update_size([&](CachedSize& size) { size.truncate_to(attributes.size, false); });
-  }
+  const Attributes attributes =
+      TRY(file ? file_cache_.run_forced_change(*file, context.request, update.size.has_value(),
+                                               apply_update)
+               : apply_update());
   return context.request.write_reply(encode_attributes(attributes));
 }
 

@@ -183,9 +183,12 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
 std::shared_ptr<FileNode> PoolHandler::add_lookup(const RequestContext& context, uint64_t node_id,
                                                   const Attributes& attributes) {
   std::shared_ptr<FileNode> file = nodes_.add_lookup(node_id, attributes);
-  if (file)
-    file_cache_.report_attributes(*file, attributes, context.request.header.pid,
-                                  context.start_time);
+  const fuse_in_header& header = context.request.header;
+  // link_inode() reports the attributes of a LINK.
+  if (file && header.opcode != FUSE_LINK) {
+    file_cache_.report_attributes(*file, attributes, header.pid, context.start_time,
+                                  context.request.prepare_wait);
+  }
   return file;
 }
 

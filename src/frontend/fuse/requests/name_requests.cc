@@ -60,10 +60,14 @@ Reply PoolHandler::make_symlink(const RequestContext& context) {
 Reply PoolHandler::link_inode(const RequestContext& context) {
   const uint64_t source_id = context.request.take_arguments<fuse_link_in>().oldnodeid;
   const BindingKey key = context.take_name();
-  TRY(save_published_file(context, nodes_.get_info(source_id).inode,
-                          nodes_.find_file(source_id).get()));
-  const Attributes attributes = TRY(file_system_.link(
-      context.caller, nodes_.get_info(source_id).inode, context.node.inode, key.name));
+  const auto file = nodes_.find_file(source_id);
+  TRY(save_published_file(context, nodes_.get_info(source_id).inode, file.get()));
+  const auto link = [&] {
+    return file_system_.link(context.caller, nodes_.get_info(source_id).inode, context.node.inode,
+                             key.name);
+  };
+  const Attributes attributes =
+      TRY(file ? file_cache_.run_forced_change(*file, context.request, false, link) : link());
   return reply_with_entry(context, key, attributes);
 }
 
