@@ -37,6 +37,28 @@ version tracked one size and was wrong after such a race; `CachedSize` tracks an
 The housekeeping first passed on every size. It once caught a file in the middle of another host's rewrite, and `copy_file_range`
 then stopped at that size. A smaller size now has to last for three rounds.
 
+## The kernel's rules
+
+From the source of 6.12; 6.1 has the same test in `fuse_change_attributes`. The source of 7.3 was not available, so its rows are observations.
+
+| Rule | Function |
+|---|---|
+| A LOOKUP or GETATTR reply is dropped if the inode's `attr_version` has risen since the request began, or while `FUSE_I_SIZE_UNSTABLE` is set | `fuse_change_attributes_i` |
+| Each applied reply, write, unlink and invalidation raises that version | `fuse_change_attributes_common`, `fuse_write_update_attr`, `fuse_aio_complete`, `fuse_entry_unlinked`, `fuse_reverse_inval_inode` |
+| LINK and CREATE replies have the version 0, and so are never too old. A SETATTR reply always sets the size | `create_new_entry`, `fuse_create_open`, `fuse_do_setattr` |
+| `lseek` and permission checks use the cached values, even after a dropped reply | `fuse_file_llseek`, `fuse_permission` |
+| Any new size truncates the pages at that size | `fuse_change_attributes_i` |
+| An append or an extending write holds the inode's lock until its last reply. An asynchronous write within the size holds none, and its thread goes on | `fuse_dio_wr_exclusive_lock`, `fuse_direct_IO` |
+| An unlink decrements the cached link count after its reply | `fuse_entry_unlinked` |
+| 7.3: `stat` returns the cached size during a local extension, and `fallocate` zeroes the page at the old end | |
+
+## The verified refresh
+
+The daemon first guessed which replies the kernel had applied, and nine bugs came from that. A refresh now looks the node up and
+reads the result back with `AT_STATX_DONT_SYNC`, while the node's other replies wait. If the kernel has other values, a second thread
+takes the inode's lock with a `removexattr` whose reply the daemon holds, which keeps writers out, and the lookup is repeated. The refresh
+never waits for that lock, since its own requester may hold it. Each refresh has its own thread, so a blocked one delays no other file.
+
 ## Requests that look alike
 
 A write at a possible cached size first runs as an append that requires that size. If the size is current, both meanings are the

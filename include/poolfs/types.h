@@ -84,6 +84,9 @@ struct Caller {
   std::function<bool(const CapabilityQuery& query)> has_capability{};
   // `uid` is the result of a mount's ID map, so that 0 bypasses no permission check.
   bool is_id_mapped = false;
+  // A write or truncation clears a file's set-ID bits even for user 0. So does an empty
+  // AttributeUpdate by a caller that may change the mode.
+  bool should_clear_set_id_bits = false;
 };
 
 // Who created an inode, and when. It never changes. All fields are 0 for an inode of the base image

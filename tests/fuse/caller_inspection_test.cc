@@ -94,7 +94,8 @@ TEST_P(CallerInspectionTest, AsynchronousReadDoesNotOverwriteAReturnedBuffer) {
     const FileDescriptor input = open_file(first_ / "input", O_RDONLY);
     constexpr size_t kOffset = kMebibyte - 2 * kPageSize;
     int overwritten_count = 0;
-    for (const auto end_time = Clock::now() + 1s; Clock::now() < end_time;) {
+    const auto end_time = Clock::now() + 1s;
+    for (int round = 0; round < 40 || Clock::now() < end_time; ++round) {
       reads.submit_reads();
       check_call(pread(input.get(), mapping.get_data(), kMebibyte, 0), "pread");
       mapping.store_byte(kOffset, 's');
@@ -152,11 +153,13 @@ TEST_P(CallerInspectionTest, AsynchronousReadsDoNotWaitForMunmap) {
   create_files(kPageCount * kPageSize);
   ForkedProcess process([&] {
     const FileDescriptor output = open_file(first_ / "output", O_RDWR);
+    std::atomic<int> batch_count = 0;
     const std::jthread reader([&](const std::stop_token& stop_token) {
       AsynchronousReads reads(first_ / "input", kPageCount, kPageSize);
       while (!stop_token.stop_requested()) {
         reads.submit_reads();
         reads.wait_for_reads();
+        ++batch_count;
       }
     });
     const std::jthread allocator([](const std::stop_token& stop_token) {
@@ -164,7 +167,8 @@ TEST_P(CallerInspectionTest, AsynchronousReadsDoNotWaitForMunmap) {
         const Mapping memory({}, kPageSize, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
       }
     });
-    for (const auto end_time = Clock::now() + 3s; Clock::now() < end_time;)
+    const auto end_time = Clock::now() + 3s;
+    for (int round = 0; round < 200 || batch_count < 50 || Clock::now() < end_time; ++round)
       ++*SharedMapping(output, kPageSize).get_data();
     return 0;
   });

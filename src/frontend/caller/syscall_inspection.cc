@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <bit>
 #include <set>
 #include <vector>
 
@@ -20,6 +21,9 @@ namespace {
 
 constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, Linux 6.9.
 constexpr uint64_t kMaxControlBlockCount = 1024;
+constexpr uint8_t kTruncationOpcode = 55;  // IORING_OP_FTRUNCATE, Linux 6.9.
+constexpr uint64_t kMemoryPageSize = 4096;
+constexpr uint64_t kMaxRequestPageCount = 256;
 
 bool is_append(uint64_t write_flags, bool has_append_flag) {
   return (write_flags & RWF_APPEND) != 0 || (has_append_flag && (write_flags & kNoAppendFlag) == 0);
@@ -32,9 +36,75 @@ std::optional<T> read_value(uint32_t thread_id, uint64_t address) {
   return value;
 }
 
-// Nothing says which of the submitted writes is in progress, so they must agree.
-std::optional<bool> is_submission_appending(uint32_t thread_id, const SystemCall& call,
-                                            bool has_append_flag) {
+// Returns the entries with one of `opcodes` in the submission arrays of the process.
+std::vector<io_uring_sqe> read_ring_submissions(uint32_t thread_id,
+                                                const std::set<uint8_t>& opcodes) {
+  std::vector<io_uring_sqe> submissions;
+  for (const ProcessMapping& mapping : find_memory_mappings(thread_id, "anon_inode:[io_uring]")) {
+    if (mapping.file_offset != IORING_OFF_SQES) continue;
+    std::vector<io_uring_sqe> array((mapping.end - mapping.start) / sizeof(io_uring_sqe));
+    if (!read_thread_memory(thread_id, mapping.start, std::as_writable_bytes(std::span(array))))
+      continue;
+    std::ranges::copy_if(array, std::back_inserter(submissions),
+                         [&](const io_uring_sqe& entry) { return opcodes.contains(entry.opcode); });
+  }
+  return submissions;
+}
+
+std::vector<io_uring_sqe> read_ring_transfers(uint32_t thread_id) {
+  return read_ring_submissions(
+      thread_id, {IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED, IORING_OP_WRITE,
+                  IORING_OP_WRITEV, IORING_OP_WRITE_FIXED});
+}
+
+std::vector<iovec> read_buffer_list(uint32_t thread_id, uint64_t address, uint64_t count,
+                                    bool is_vector) {
+  if (!is_vector) return {{std::bit_cast<void*>(address), count}};
+  std::vector<iovec> buffers(std::min<uint64_t>(count, UIO_MAXIOV));
+  if (!read_thread_memory(thread_id, address, std::as_writable_bytes(std::span(buffers))))
+    return {};
+  return buffers;
+}
+
+// True if the request with `data` cannot be from a call that writes `buffers` to `descriptor`.
+// `buffers` is empty if they are unknown.
+bool is_other_write(const InspectedWrite& write, std::span<const std::byte> data,
+                    uint64_t descriptor, const std::vector<iovec>& buffers = {}) {
+  if (!write.may_have_returned) return false;
+  const auto status = read_descriptor_status(write.thread_id, static_cast<int>(descriptor));
+  const bool is_other_file = status && status->stat_inode_number != 0 &&
+                             status->stat_inode_number != write.stat_inode_number;
+  std::vector<std::byte> content;
+  uint64_t page_count = 0;
+  for (const iovec& buffer : buffers) {
+    // The request may be any part of a call that the kernel splits.
+    page_count += buffer.iov_len / kMemoryPageSize + 2;
+    if (page_count > kMaxRequestPageCount) return is_other_file;
+    content.resize(content.size() + buffer.iov_len);
+    if (!read_thread_memory(write.thread_id, std::bit_cast<uint64_t>(buffer.iov_base),
+                            std::span(content).last(buffer.iov_len))) {
+      return is_other_file;
+    }
+  }
+  return is_other_file || (!buffers.empty() && !std::ranges::equal(content, data));
+}
+
+// The thread has gone on after submitting the write, whereas it would wait for an append. With
+// O_DIRECT, io_uring can issue a write during any system call.
+std::optional<bool> is_earlier_write_appending(const InspectedWrite& write,
+                                               const SystemCall& call) {
+  if (call.may_be_32_bit ||
+      ((write.open_flags & O_DIRECT) != 0 && !read_ring_transfers(write.thread_id).empty()))
+    return std::nullopt;
+  return false;
+}
+
+// The submitted writes that the request can be from must agree.
+std::optional<bool> is_submission_appending(const InspectedWrite& write,
+                                            std::span<const std::byte> data,
+                                            const SystemCall& call) {
+  const uint32_t thread_id = write.thread_id;
+  const bool has_append_flag = (write.open_flags & O_APPEND) != 0;
   if (call.arguments[1] > kMaxControlBlockCount) return std::nullopt;
   std::optional<bool> result;
   for (uint64_t index = 0; index < call.arguments[1]; ++index) {
@@ -45,27 +115,16 @@ std::optional<bool> is_submission_appending(uint32_t thread_id, const SystemCall
     if (block->aio_lio_opcode != IOCB_CMD_PWRITE && block->aio_lio_opcode != IOCB_CMD_PWRITEV) {
       continue;
     }
+    if (is_other_write(write, data, block->aio_fildes,
+                       read_buffer_list(thread_id, block->aio_buf, block->aio_nbytes,
+                                        block->aio_lio_opcode == IOCB_CMD_PWRITEV))) {
+      continue;
+    }
     const bool is_block_append = is_append(block->aio_rw_flags, has_append_flag);
     if (result.value_or(is_block_append) != is_block_append) return std::nullopt;
     result = is_block_append;
   }
-  return result;
-}
-
-// Returns the reads and writes in the submission arrays of the process.
-std::vector<io_uring_sqe> read_ring_transfers(uint32_t thread_id) {
-  const std::set<uint8_t> opcodes = {IORING_OP_READ,  IORING_OP_READV,  IORING_OP_READ_FIXED,
-                                     IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
-  std::vector<io_uring_sqe> transfers;
-  for (const ProcessMapping& mapping : find_memory_mappings(thread_id, "anon_inode:[io_uring]")) {
-    if (mapping.file_offset != IORING_OFF_SQES) continue;
-    std::vector<io_uring_sqe> array((mapping.end - mapping.start) / sizeof(io_uring_sqe));
-    if (!read_thread_memory(thread_id, mapping.start, std::as_writable_bytes(std::span(array))))
-      continue;
-    std::ranges::copy_if(array, std::back_inserter(transfers),
-                         [&](const io_uring_sqe& entry) { return opcodes.contains(entry.opcode); });
-  }
-  return transfers;
+  return result ? result : is_earlier_write_appending(write, call);
 }
 
 // Counts only the buffers whose descriptions are still readable.
@@ -79,33 +138,93 @@ uint64_t sum_buffer_sizes(uint32_t thread_id, const io_uring_sqe& entry) {
   return size;
 }
 
-std::optional<bool> is_thread_appending(uint32_t thread_id, uint32_t open_flags) {
-  const bool has_append_flag = (open_flags & O_APPEND) != 0;
-  const std::optional<SystemCall> call = read_system_call(thread_id);
+std::optional<bool> is_thread_appending(const InspectedWrite& write,
+                                        std::span<const std::byte> data) {
+  const bool has_append_flag = (write.open_flags & O_APPEND) != 0;
+  const std::optional<SystemCall> call = read_system_call(write.thread_id);
   if (!call) return std::nullopt;
+  const auto& arguments = call->arguments;
   switch (call->number) {
     case SYS_write:
-    case SYS_writev:
     case SYS_pwrite64:
+    case SYS_writev:
     case SYS_pwritev:
-    case SYS_splice:
+    case SYS_pwritev2: {
+      const bool is_vector = call->number != SYS_write && call->number != SYS_pwrite64;
+      if (is_other_write(
+              write, data, arguments[0],
+              read_buffer_list(write.thread_id, arguments[1], arguments[2], is_vector))) {
+        break;
+      }
+      return is_append(call->number == SYS_pwritev2 ? arguments[5] : 0, has_append_flag);
+    }
     case SYS_sendfile:
+    case SYS_splice:
     case SYS_copy_file_range:
+      if (is_other_write(write, data, arguments[call->number == SYS_sendfile ? 0 : 2])) break;
       return has_append_flag;
-    case SYS_pwritev2:
-      return is_append(call->arguments[5], has_append_flag);
     case SYS_io_submit:
-      return is_submission_appending(thread_id, *call, has_append_flag);
+      return is_submission_appending(write, data, *call);
     case SYS_io_uring_enter:
       return std::nullopt;
     default:
-      // The thread has gone on after submitting the write, whereas it would wait for an append.
-      // With O_DIRECT, io_uring can issue a write during any system call.
-      if (call->may_be_32_bit ||
-          ((open_flags & O_DIRECT) != 0 && !read_ring_transfers(thread_id).empty()))
-        return std::nullopt;
-      return false;
+      break;
   }
+  return is_earlier_write_appending(write, *call);
+}
+
+// Returns the index of the argument with the path that the call creates.
+std::optional<size_t> find_created_path(const SystemCall& call) {
+  switch (call.number) {
+    case SYS_mkdir:
+    case SYS_mknod:
+      return 0;
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_symlink:
+    case SYS_link:
+      return 1;
+    case SYS_symlinkat:
+      return 2;
+    case SYS_linkat:
+      return 3;
+    default:
+      return std::nullopt;
+  }
+}
+
+// Likewise for a path on which the call sends no request after its lookup, if it is a directory.
+std::optional<size_t> find_path_decided_by_lookup(const SystemCall& call) {
+  constexpr uint64_t kDecidingFlags = O_CREAT | O_PATH | O_TRUNC | O_ACCMODE;
+  switch (call.number) {
+    case SYS_creat:
+    case SYS_unlink:
+    case SYS_readlink:
+    case SYS_truncate:
+      return 0;
+    case SYS_readlinkat:
+      return 1;
+    case SYS_unlinkat:
+      return (call.arguments[2] & AT_REMOVEDIR) == 0 ? std::optional<size_t>(1) : std::nullopt;
+    case SYS_open:
+    case SYS_openat: {
+      const size_t index = call.number == SYS_open ? 0 : 1;
+      return (call.arguments[index + 1] & kDecidingFlags) != 0 ? std::optional(index)
+                                                               : std::nullopt;
+    }
+    default:
+      return find_created_path(call);
+  }
+}
+
+std::optional<bool> has_last_name(uint32_t thread_id, const SystemCall& call,
+                                  std::optional<size_t> argument_index, std::string_view name) {
+  if (call.may_be_32_bit) return std::nullopt;
+  if (!argument_index) return false;
+  auto path = read_thread_path(thread_id, call.arguments[*argument_index]);
+  if (!path) return std::nullopt;
+  path->resize(path->find_last_not_of('/') + 1);
+  return path->substr(path->rfind('/') + 1) == name;
 }
 
 // Returns what `classify` makes of the thread's system call.
@@ -171,18 +290,33 @@ std::optional<RenameLookup> inspect_rename(uint32_t thread_id, const SystemCall&
 
 }  // namespace
 
-Result<WriteCallFlags> read_write_call_flags(uint32_t thread_id, uint32_t open_flags,
-                                             uint64_t offset, std::chrono::milliseconds timeout) {
-  return run_inspection(timeout, [=] {
-    WriteCallFlags call_flags{is_thread_appending(thread_id, open_flags)};
+Result<WriteCallFlags> read_write_call_flags(const InspectedWrite& write,
+                                             std::span<const std::byte> data,
+                                             std::chrono::milliseconds timeout) {
+  // The inspection can outlast the request's buffer.
+  std::vector<std::byte> copy;
+  if (write.may_have_returned) copy.assign(data.begin(), data.end());
+  return run_inspection(timeout, [write, copy = std::move(copy)] {
+    WriteCallFlags call_flags{is_thread_appending(write, copy)};
     if (call_flags.is_append) return call_flags;
-    for (const io_uring_sqe& entry : read_ring_transfers(thread_id)) {
-      call_flags.has_append_submission |= (entry.rw_flags & RWF_APPEND) != 0;
-      call_flags.has_no_append_submission |=
-          (entry.rw_flags & kNoAppendFlag) != 0 && entry.off <= offset &&
-          (entry.off == offset || offset - entry.off < sum_buffer_sizes(thread_id, entry));
+    for (const io_uring_sqe& entry : read_ring_transfers(write.thread_id)) {
+      const bool has_append_flag = (entry.rw_flags & RWF_APPEND) != 0;
+      const bool covers_offset =
+          entry.off <= write.offset &&
+          (entry.off == write.offset ||
+           write.offset - entry.off < sum_buffer_sizes(write.thread_id, entry));
+      call_flags.has_append_submission |= has_append_flag;
+      call_flags.has_no_append_submission |= (entry.rw_flags & kNoAppendFlag) != 0 && covers_offset;
     }
     return call_flags;
+  });
+}
+
+Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size) {
+  if (!is_io_uring_worker(thread_id)) return false;
+  return run_inspection(kInspectionTimeout, [=] {
+    return std::ranges::any_of(read_ring_submissions(thread_id, {kTruncationOpcode}),
+                               [=](const io_uring_sqe& entry) { return entry.off == size; });
   });
 }
 
@@ -205,16 +339,26 @@ std::optional<bool> is_thread_renaming(uint32_t thread_id) {
   });
 }
 
-std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_view name) {
-  return classify_system_call(
-      thread_id, [=, name = std::string(name)](const SystemCall& call) -> std::optional<bool> {
-        if (call.may_be_32_bit) return std::nullopt;
-        if (call.number != SYS_mkdir && call.number != SYS_mkdirat) return false;
-        auto path = read_thread_path(thread_id, call.arguments[call.number == SYS_mkdir ? 0 : 1]);
-        if (!path) return std::nullopt;
-        path->resize(path->find_last_not_of('/') + 1);
-        return path->substr(path->rfind('/') + 1) == name;
-      });
+std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name) {
+  return classify_system_call(thread_id, [=, name = std::string(name)](const SystemCall& call) {
+    return has_last_name(thread_id, call, find_path_decided_by_lookup(call), name);
+  });
+}
+
+bool is_thread_creating_name(uint32_t thread_id, std::string_view name) {
+  const auto is_creating = [=, name = std::string(name)](const SystemCall& call) {
+    return has_last_name(thread_id, call, find_created_path(call), name).value_or(false) &&
+           read_kernel_stack(thread_id).find(" fuse_dentry_revalidate") == std::string::npos;
+  };
+  return classify_system_call(thread_id, is_creating).value_or(false);
+}
+
+bool may_hold_rename_locks(uint32_t thread_id) {
+  const auto is_resolving_path = [=](const SystemCall&) {
+    return read_kernel_stack(thread_id).find(" link_path_walk") != std::string::npos;
+  };
+  return is_thread_renaming(thread_id).value_or(false) &&
+         !classify_system_call(thread_id, is_resolving_path).value_or(false);
 }
 
 bool is_thread_checking_permission(uint32_t thread_id) {

@@ -13,6 +13,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -31,15 +32,33 @@ struct WriteCallFlags {
   bool has_no_append_submission = false;  // That covers the offset.
 };
 
+struct InspectedWrite {
+  uint32_t thread_id = 0;
+  uint32_t open_flags = 0;
+  uint64_t offset = 0;
+  uint32_t stat_inode_number = 0;
+  // The kernel does not wait for an asynchronous write within its size, so the thread may be in a
+  // later call.
+  bool may_have_returned = false;
+};
+
 Result<WriteCallFlags> read_write_call_flags(
-    uint32_t thread_id, uint32_t open_flags, uint64_t offset,
+    const InspectedWrite& write, std::span<const std::byte> data,
     std::chrono::milliseconds timeout = kInspectionTimeout);
+// True if a recent io_uring submission truncates a file to `size`.
+Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size);
 // After a failed asynchronous write, the kernel sends the SETATTR of ftruncate() to its cached
 // size. `has_write_failed` says that this thread has had such a write.
 std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_failed);
 // A LOOKUP does not say which call it serves.
 std::optional<bool> is_thread_renaming(uint32_t thread_id);
-std::optional<bool> is_thread_making_directory(uint32_t thread_id, std::string_view name);
+// True if `name` ends the path of a call that the kernel answers alone if that is a directory.
+std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name);
+// True if mkdir(), mknod(), symlink() or link() is to create `name`, and is not known to revalidate
+// an entry of the kernel. False if the daemon cannot tell.
+bool is_thread_creating_name(uint32_t thread_id, std::string_view name);
+// True if the thread is in a rename, and is not known to be still resolving its paths.
+bool may_hold_rename_locks(uint32_t thread_id);
 // A permission check sends the same GETATTR as stat(). False if the daemon cannot tell.
 bool is_thread_checking_permission(uint32_t thread_id);
 enum class HeldLock { kNone, kFile, kDirectory };

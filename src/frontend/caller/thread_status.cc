@@ -76,6 +76,12 @@ bool is_id_mapped(uint32_t thread_id, std::string_view map_name, uint32_t id) {
   return false;
 }
 
+std::optional<uint32_t> read_file_system_uid(const ThreadStatus& status) {
+  std::array<uint32_t, 4> uids{};  // Real, effective, saved and file system.
+  if (!(status.read_field("Uid") >> uids[0] >> uids[1] >> uids[2] >> uids[3])) return std::nullopt;
+  return uids[3];
+}
+
 }  // namespace
 
 // NSpid lists the process's ID in each namespace, from that of /proc inwards.
@@ -114,9 +120,12 @@ bool has_daemon_uid_map(uint32_t thread_id) {
 
 bool has_effective_capability(uint32_t thread_id, uint32_t request_uid, int capability) {
   const ThreadStatus status(thread_id);
-  std::array<uint32_t, 4> uids{};  // Real, effective, saved and file system.
-  return (status.read_field("Uid") >> uids[0] >> uids[1] >> uids[2] >> uids[3]) &&
-         uids[3] == request_uid && (status.read_number("CapEff", std::hex) >> capability & 1) != 0;
+  return read_file_system_uid(status) == request_uid &&
+         (status.read_number("CapEff", std::hex) >> capability & 1) != 0;
+}
+
+bool has_other_file_system_uid(uint32_t thread_id, uint32_t request_uid) {
+  return read_file_system_uid(ThreadStatus(thread_id)).value_or(request_uid) != request_uid;
 }
 
 bool has_id_mappings(uint32_t thread_id, uint32_t uid, std::optional<uint32_t> gid) {

@@ -32,6 +32,8 @@ bool has_daemon_uid_map(uint32_t thread_id);
 // True if `capability` is effective in the thread's user namespace. False if the thread's file
 // system user is not `request_uid`, as when overlayfs acts with the credentials of its mounter.
 bool has_effective_capability(uint32_t thread_id, uint32_t request_uid, int capability);
+// False if the thread cannot be read.
+bool has_other_file_system_uid(uint32_t thread_id, uint32_t request_uid);
 
 // True if the thread's user namespace maps `uid` and `gid`, which are IDs of the daemon's.
 bool has_id_mappings(uint32_t thread_id, uint32_t uid, std::optional<uint32_t> gid);

@@ -1,5 +1,6 @@
 #include "frontend/fuse/pool_handler.h"
 
+#include <linux/capability.h>
 #include <spdlog/spdlog.h>
 
 #include "common/thread/urgent_scope.h"
@@ -34,6 +35,38 @@ bool has_capability(uint32_t thread_id, uint32_t uid, const MountIdMap* id_map,
   }
   return has_effective_capability(thread_id, uid, query.capability) &&
          has_id_mappings(thread_id, query.uid, query.gid);
+}
+
+// Returns the capability that overrides the mode for a request that only reads its node, and for
+// which the kernel has just checked that mode.
+std::optional<int> find_checked_capability(Request request) {
+  const uint32_t opcode = request.header.opcode;
+  if ((request.header.nodeid & kAliasBit) != 0 || request.id_map != nullptr ||
+      (opcode != FUSE_OPEN && opcode != FUSE_OPENDIR && opcode != FUSE_GETXATTR)) {
+    return std::nullopt;
+  }
+  const bool is_execution = opcode == FUSE_OPEN && (request.take_arguments<fuse_open_in>().flags &
+                                                    FileSystem::kOpenForExecution) != 0;
+  return is_execution ? CAP_DAC_OVERRIDE : CAP_DAC_READ_SEARCH;
+}
+
+// The kernel marks the writes and truncations of a caller without CAP_FSETID.
+bool should_clear_set_id_bits(Request request) {
+  switch (request.header.opcode) {
+    case FUSE_WRITE:
+      return (request.take_arguments<fuse_write_in>().write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
+    case FUSE_OPEN:
+      return (request.take_arguments<fuse_open_in>().open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
+    case FUSE_CREATE:
+      return (request.take_arguments<fuse_create_in>().open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
+    case FUSE_SETATTR: {
+      // chown(-1, -1) sets nothing, and so does the removal that precedes a fallocate() or copy.
+      const uint32_t fields = request.take_arguments<fuse_setattr_in>().valid;
+      return fields == 0 || (fields & FATTR_KILL_SUIDGID) != 0;
+    }
+    default:
+      return false;
+  }
 }
 
 // During these, the kernel makes all other changes and uncached lookups in the directory wait.
@@ -114,6 +147,7 @@ Reply PoolHandler::handle_request(Request& request) {
   const UrgentScope urgent_scope(holds_directory_lock(header.opcode));
   RequestContext context{request, make_caller(request), nodes_.get_info(header.nodeid),
                          CachedSize::Clock::now(), paths_.get_known_version()};
+  context.caller.should_clear_set_id_bits = should_clear_set_id_bits(request);
   if (is_own_request(context)) {
     context.caller.uid = 0;
     context.caller.is_id_mapped = false;
@@ -122,8 +156,12 @@ Reply PoolHandler::handle_request(Request& request) {
   // the kernel checks permissions too. It checks none for an ioctl.
   if (has_kernel_permissions_ && header.opcode != FUSE_IOCTL) {
     context.caller.has_capability = [thread_id = header.pid, uid = header.uid,
-                                     id_map = request.id_map](const CapabilityQuery& query) {
-      return has_capability(thread_id, uid, id_map, query);
+                                     id_map = request.id_map,
+                                     checked_capability = find_checked_capability(request)](
+                                        const CapabilityQuery& query) {
+      // overlayfs uses the credentials of its mounter, whose capabilities /proc does not show.
+      return has_capability(thread_id, uid, id_map, query) ||
+             (query.capability == checked_capability && has_other_file_system_uid(thread_id, uid));
     };
   }
   continue_system_call(context);

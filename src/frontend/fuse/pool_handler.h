@@ -92,6 +92,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                  std::optional<Attributes> parent);
   bool is_rename_source_moved(const RequestContext& context, const BindingKey& key,
                               const Attributes& child);
+  Attributes add_pending_link(const RequestContext& context, uint64_t node_id,
+                              Attributes attributes);
   // These count one lookup.
   DentryMirror::Binding bind_node(const RequestContext& context, const BindingKey& key,
                                   const Attributes& attributes);
@@ -107,6 +109,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply make_symlink(const RequestContext& context);
   Reply link_inode(const RequestContext& context);
   Reply remove_entry(const RequestContext& context);
+  void record_link_removal(const RequestContext& context, const BindingKey& key);
   Result<void> save_published_file(const RequestContext& context, InodeNumber inode,
                                    FileNode* file);
   Result<void> save_named_file(const RequestContext& context, const BindingKey& key);

@@ -21,6 +21,10 @@ bool sets_times_to_now(const AttributeUpdate& update) {
   return update.access_time == kTimeNow && update.modify_time == kTimeNow;
 }
 
+bool keeps_set_id_bits(const Caller& caller) {
+  return is_superuser(caller) && !caller.should_clear_set_id_bits;
+}
+
 bool changes_record(const AttributeUpdate& update) {
   return update.mode || update.uid || update.gid || update.size;
 }
@@ -63,7 +67,7 @@ Result<void> change_size(Context& context, Inode& inode, uint64_t size, bool is_
   if (!is_open_for_writing) TRY(check_permission(context.caller, inode, W_OK));
   TRY(check_mutable(inode));
   if (!is_open_for_writing) TRY(check_not_running(context, inode));
-  if (!is_superuser(context.caller)) clear_privilege_bits(context.caller, inode);
+  if (!keeps_set_id_bits(context.caller)) clear_privilege_bits(context.caller, inode);
   return resize_data(context, inode, size);
 }
 
@@ -174,6 +178,10 @@ Result<void> apply_update(Context& context, Inode& inode, const AttributeUpdate&
   if (update.size) TRY(change_size(context, inode, *update.size, is_open_for_writing));
   if (update.uid || update.gid) TRY(change_owner(caller, inode, update));
   if (update.mode) change_mode(caller, inode, *update.mode);
+  if (caller.should_clear_set_id_bits && !changes_record(update) && !update.access_time &&
+      !update.modify_time && !inode.is_directory() && is_owner_or_capable(caller, inode)) {
+    clear_privilege_bits(caller, inode);
+  }
 
   const bool changes_permissions = inode.record.mode != old_record.mode ||
                                    inode.record.uid != old_record.uid ||
@@ -207,7 +215,7 @@ Result<void> apply_update(Context& context, Inode& inode, const AttributeUpdate&
 }
 
 Result<void> store_modified_inode(Context& context, Inode& inode) {
-  if (!is_superuser(context.caller)) clear_privilege_bits(context.caller, inode);
+  if (!keeps_set_id_bits(context.caller)) clear_privilege_bits(context.caller, inode);
   TRY(store_inode(context, inode));
   return update_modify_time(context, inode);
 }

@@ -10,9 +10,7 @@ DentryMirror::Binding DentryMirror::bind_directory(const BindingKey& key,
                                                    uint64_t refused_id) {
   const std::scoped_lock lock(mutex_);
   uint64_t node_id = get_preferred_id(directory.inode);
-  const auto is_move = [&](const Node* node) {
-    return node != nullptr && (node->link.parent_id != key.parent_id || !node->is_move_confirmed);
-  };
+  const bool was_refused = node_id == refused_id || refused_id == kAnyNodeId;
   const auto has_other_name = [&](const Node* node) {
     return node != nullptr && (node->link.name != key.name ||
                                (node->link.parent_id != key.parent_id &&
@@ -20,11 +18,12 @@ DentryMirror::Binding DentryMirror::bind_directory(const BindingKey& key,
   };
   if (const Node* known = find_node(node_id); has_other_name(known) && known->link.is_pinned) {
     node_id = nodes_.generate_alias_id();  // This lookup has preceded a rename and the pin.
-  } else if (node_id == refused_id || (known != nullptr && known->is_removed) ||
-             (is_move(known) && is_ancestor(node_id, key.parent_id))) {
+  } else if (was_refused || (known != nullptr && known->is_removed) ||
+             (is_move(known, key) && is_ancestor(node_id, key.parent_id))) {
     node_id = preferred_aliases_[directory.inode] = nodes_.generate_alias_id();
   }
-  Binding binding{node_id, is_move(find_node(node_id))};
+  Binding binding{
+      .node_id = node_id, .is_move = is_move(find_node(node_id), key), .was_refused = was_refused};
   const bool is_renamed = has_other_name(find_node(node_id));
   Node& node = directories_[node_id];
   node.has_several_names |= is_renamed;
@@ -66,6 +65,15 @@ bool DentryMirror::has_entry_named(std::string_view name) {
   const std::scoped_lock lock(mutex_);
   const auto position = attached_.lower_bound({0, name});
   return position != attached_.end() && position->first.name == name;
+}
+
+bool DentryMirror::is_move(const BindingKey& key, InodeNumber directory) {
+  const std::scoped_lock lock(mutex_);
+  return is_move(find_node(get_preferred_id(directory)), key);
+}
+
+bool DentryMirror::is_move(const Node* node, const BindingKey& key) {
+  return node != nullptr && (node->link.parent_id != key.parent_id || !node->is_move_confirmed);
 }
 
 void DentryMirror::confirm_move(uint64_t node_id) {

@@ -40,10 +40,13 @@ class DentryMirror {
     Version checked_version{};  // At which this link and those above it were current.
   };
 
+  static constexpr uint64_t kAnyNodeId = UINT64_MAX;  // As a `refused_id`.
+
   struct Binding {
     uint64_t node_id = 0;
-    bool is_move = false;    // The kernel has to move the node, which may fail.
-    bool is_pinned = false;  // The reply may let the kernel cache the name.
+    bool is_move = false;      // The kernel has to move the node, which may fail.
+    bool is_pinned = false;    // The reply may let the kernel cache the name.
+    bool was_refused = false;  // `node_id` is an alias for `refused_id`.
   };
 
   explicit DentryMirror(NodeTable& nodes) : nodes_(nodes) {}
@@ -57,6 +60,8 @@ class DentryMirror {
   // Whether the kernel has a directory under `key`, or under `name` in any parent.
   bool has_entry(const BindingKey& key);
   bool has_entry_named(std::string_view name);
+  // Whether the kernel may have to move its entry for `directory`, if a LOOKUP of `key` returns it.
+  bool is_move(const BindingKey& key, InodeNumber directory);
   void confirm_move(uint64_t node_id);
   // For a LOOKUP that found no directory.
   void unbind_name(const BindingKey& key);
@@ -104,6 +109,7 @@ class DentryMirror {
   void attach_node(Node& node, const BindingKey& key);
   void detach_node(Node* node);
   bool is_still_pinned(const Attributes& directory, Clock::time_point start_time) const;
+  static bool is_move(const Node* node, const BindingKey& key);
   static bool needs_check(const Node& node, Version version);
 
   NodeTable& nodes_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "frontend/caller/syscall_inspection.h"
+
 namespace poolfs::fuse {
 namespace {
 
@@ -26,13 +28,13 @@ Result<uint64_t> DentryRevalidator::load_version(const Caller& caller) {
   return version;
 }
 
-Result<void> DentryRevalidator::repair_node(const Caller& caller, uint64_t node_id,
-                                            const PrepareWait& prepare_wait,
+Result<void> DentryRevalidator::repair_node(const Caller& caller, uint32_t thread_id,
+                                            uint64_t node_id, const PrepareWait& prepare_wait,
                                             DentryMirror::Version version) {
   if (!tree_.needs_check(node_id, version)) return {};
   const Caller root{.stop_token = caller.stop_token};
   if (version) known_version_ = *version;
-  return repair_at_version(root, node_id, version ? *version : TRY(load_version(root)), true,
+  return repair_at_version(root, node_id, version ? *version : TRY(load_version(root)), thread_id,
                            prepare_wait);
 }
 
@@ -44,20 +46,22 @@ Result<void> DentryRevalidator::repair_some_nodes(const std::stop_token& stop_to
     // Repairing a node that has been replaced would detach its replacement.
     if (!tree_.is_preferred(node_id)) continue;
     Result<void> result =
-        repair_at_version(root, node_id, version, false, [&] { return stop_token; });
+        repair_at_version(root, node_id, version, std::nullopt, [&] { return stop_token; });
     if (!result && result.error().code != ESTALE) return result;
   }
   return {};
 }
 
 Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t node_id,
-                                                  uint64_t version, bool may_replace_alias,
+                                                  uint64_t version,
+                                                  std::optional<uint32_t> thread_id,
                                                   const PrepareWait& prepare_wait) {
   if (!tree_.needs_check(node_id, version)) return {};
   if (TRY(is_chain_current(caller, node_id, version))) {
     tree_.mark_checked(node_id, version);
     return {};
   }
+  if (thread_id && may_hold_rename_locks(*thread_id)) return {};
   ++running_repair_count_;
   const auto end_repair = [](std::atomic<int>* count) { --*count; };
   const std::unique_ptr<std::atomic<int>, decltype(end_repair)> scope(&running_repair_count_);
@@ -66,7 +70,7 @@ Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t
     // A removed directory has no path, and the kernel keeps its last parent, as a local one does.
     const auto parent = file_system_.lookup(caller, nodes_.get_info(node_id).inode, "..");
     if (!parent && is_missing(parent.error())) break;
-    if (!(may_replace_alias ? tree_.prefer_node(node_id) : tree_.is_preferred(node_id))) return {};
+    if (!(thread_id ? tree_.prefer_node(node_id) : tree_.is_preferred(node_id))) return {};
     const std::stop_token stop_token = prepare_wait();
     result = find_path(caller, node_id).and_then([&](const DirectoryPath& path) {
       return client_.resolve_path(path, stop_token);

@@ -17,9 +17,10 @@ class DentryRevalidator {
   // The version that was read last.
   DentryMirror::Version get_known_version() const;
   // Returns once the kernel has the node at its current path, or fails with ESTALE. `version` saves
-  // a round trip, and must have been loaded for the same request.
-  Result<void> repair_node(const Caller& caller, uint64_t node_id, const PrepareWait& prepare_wait,
-                           DentryMirror::Version version = {});
+  // a round trip, and must have been loaded for the same request. Does nothing if `thread_id` holds
+  // the locks of a rename, which the repair would need.
+  Result<void> repair_node(const Caller& caller, uint32_t thread_id, uint64_t node_id,
+                           const PrepareWait& prepare_wait, DentryMirror::Version version = {});
   // Repairs a bounded number of nodes, for the programs that send no request.
   Result<void> repair_some_nodes(const std::stop_token& stop_token);
   // Returns the path of a directory in the pool.
@@ -29,8 +30,10 @@ class DentryRevalidator {
   static constexpr uint64_t kUnknownVersion = UINT64_MAX;
 
   Result<uint64_t> load_version(const Caller& caller);
+  // `thread_id` is that of the request, if there is one. Only then may an alias be replaced.
   Result<void> repair_at_version(const Caller& caller, uint64_t node_id, uint64_t version,
-                                 bool may_replace_alias, const PrepareWait& prepare_wait);
+                                 std::optional<uint32_t> thread_id,
+                                 const PrepareWait& prepare_wait);
   Result<bool> has_name(const Caller& caller, InodeNumber parent, const std::string& name,
                         InodeNumber directory);
   Result<bool> is_chain_current(const Caller& caller, uint64_t node_id, uint64_t version);

@@ -68,6 +68,7 @@ Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& r
                                                 bool is_truncation,
                                                 const std::function<Result<Attributes>()>& change) {
   file.confirm_all_replies();
+  file.set_pending_unlink(std::nullopt);
   if (const CachedSize size = file.copy_size();
       !is_truncation && has_open_pages(file) && !size.is_exactly(size.get_latest())) {
     TRY(run_refresh(file, std::nullopt, request.prepare_wait(), kRefreshTimeout));

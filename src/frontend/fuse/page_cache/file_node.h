@@ -25,6 +25,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   void set_attributes(const Attributes& attributes) {
     const std::scoped_lock lock(cache_mutex_);
     if (get_permissions(attributes_) != get_permissions(attributes)) are_permissions_known_ = false;
+    if (std::max(attributes_.link_count, attributes.link_count) > 1) had_several_links_ = true;
     attributes_ = attributes;
   }
 
@@ -83,6 +84,19 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
       forced_reply_.reset();
     }
     if (writer_id == thread_id) size_.confirm_extension();
+  }
+
+  // For a request of `thread_id`, which proves that the earlier calls of that thread have ended.
+  bool has_pending_unlink(uint32_t thread_id) {
+    const std::scoped_lock lock(cache_mutex_);
+    if (thread_id != 0 && unlinking_thread_id_ == thread_id) unlinking_thread_id_.reset();
+    return unlinking_thread_id_.has_value();
+  }
+
+  // For a request that holds the inode's lock. `thread_id` is set if it removes a name.
+  void set_pending_unlink(std::optional<uint32_t> thread_id) {
+    const std::scoped_lock lock(cache_mutex_);
+    if (had_several_links_) unlinking_thread_id_ = thread_id;
   }
 
   Attributes copy_attributes() {
@@ -196,6 +210,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<uint32_t> writer_id = 0;
   // The thread of the latest write that has failed since the previous truncation.
   std::atomic<std::optional<uint32_t>> failed_writer_id{};
+  std::atomic<bool> may_failed_write_extend = false;  // Only then does the kernel truncate.
 
   // Guards `mapping` and the changes of `has_uncopied_pages`. It is held across pool accesses, but
   // never across a wait for the kernel. `has_mapping` is for the requests that must not wait.
@@ -233,6 +248,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   CachedSize size_;
   Attributes attributes_;
   bool are_permissions_known_ = true;
+  bool had_several_links_ = false;
+  std::optional<uint32_t> unlinking_thread_id_;
   std::optional<ForcedReply> forced_reply_;
   ContentState content_state_{inode};
   std::vector<ByteRange> local_changes_;

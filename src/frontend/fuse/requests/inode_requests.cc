@@ -2,6 +2,7 @@
 #include "frontend/caller/syscall_inspection.h"
 #include "frontend/fuse/lock/running_programs.h"
 #include "frontend/fuse/pool_handler.h"
+#include "frontend/fuse/protocol/notification.h"
 #include "frontend/fuse/requests/reply_encoding.h"
 
 namespace poolfs::fuse {
@@ -49,6 +50,11 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
   if (!is_own_request(context)) TRY(prepare_status_reply(context, *file, attributes, has_handle));
   file_cache_.report_attributes(*file, attributes, context.request.header.pid, context.start_time,
                                 context.request.prepare_wait);
+  // The caller gets the true link count, but the kernel must not cache it before its decrement.
+  if (attributes.link_count > 0 && file->has_pending_unlink(context.request.header.pid) &&
+      file->has_current_attributes(attributes)) {
+    std::ignore = invalidate_attributes(device_, node_id);
+  }
   return write_attributes(context.request, attributes);
 }
 
@@ -78,8 +84,8 @@ Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
 Result<void> PoolHandler::repair_path(const RequestContext& context,
                                       DentryMirror::Version version) {
   if (is_own_request(context)) return {};
-  return paths_.repair_node(context.caller, context.request.header.nodeid,
-                            context.request.prepare_wait, version);
+  return paths_.repair_node(context.caller, context.request.header.pid,
+                            context.request.header.nodeid, context.request.prepare_wait, version);
 }
 
 Reply PoolHandler::set_attributes(const RequestContext& context) {
@@ -113,13 +119,19 @@ Result<Attributes> PoolHandler::truncate_handle(const RequestContext& context, H
   const uint32_t thread_id = context.request.header.pid;
   const std::optional<uint32_t> failed_writer_id =
       handle.node->failed_writer_id.exchange(std::nullopt);
-  if (failed_writer_id || handle.node->copy_size().is_possible(update.size.value_or(0))) {
-    update.required_size = update.size;
-  }
+  const uint64_t new_size = update.size.value_or(0);
+  const bool is_cached_size = handle.node->copy_size().is_possible(new_size);
+  if (failed_writer_id || is_cached_size) update.required_size = update.size;
   Result<Attributes> attributes = handle.file.set_attributes(context.caller, update);
   if (attributes || attributes.error().code != ECANCELED) return attributes;
-  const std::optional<bool> is_truncating =
-      is_thread_truncating(thread_id, failed_writer_id == thread_id);
+  context.request.prepare_wait();
+  // A worker of io_uring runs both writes and truncations, and a submission can be an old one.
+  std::optional<bool> is_truncating;
+  if (!TRY(has_truncation_submission(thread_id, new_size))) {
+    is_truncating = is_thread_truncating(thread_id, failed_writer_id == thread_id);
+  } else if (!is_cached_size && !handle.node->may_failed_write_extend) {
+    is_truncating = true;
+  }
   if (!is_truncating) {
     // The housekeeping gives the kernel the current size, and then a repeated call succeeds.
     handle.node->update_size([](CachedSize& size) { size.extend_to(0); });

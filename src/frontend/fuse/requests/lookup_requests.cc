@@ -39,7 +39,10 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   if (!child) return reply_to_failed_lookup(context, key, child.error());
   TRY(shortcuts_.check_found_child(thread_id, key, *child));
   const bool is_cacheable = TRY(is_name_cacheable(context, *child, parent));
-  if (is_rename_source_moved(context, key, *child)) {
+  // The kernel can refuse to move a directory, and does not repeat a call that creates a name.
+  if (is_rename_source_moved(context, key, *child) ||
+      (S_ISDIR(child->mode) && directories_.is_move(key, child->inode) &&
+       is_thread_creating_name(thread_id, key.name))) {
     const uint64_t alias_id = nodes_.generate_alias_id();
     add_lookup(context, alias_id, *child);
     return context.request.write_reply(encode_entry(alias_id, *child));
@@ -49,7 +52,17 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
       is_cacheable && (binding.is_pinned || child->is_sealed || context.node.is_sealed)
           ? kUnlimitedNameTimeout
           : std::chrono::nanoseconds(0);
-  return context.request.write_reply(encode_entry(binding.node_id, *child, timeout));
+  return context.request.write_reply(
+      encode_entry(binding.node_id, add_pending_link(context, binding.node_id, *child), timeout));
+}
+
+// Keeps the kernel's link count above 0; see record_link_removal(). stat() does not use this reply.
+Attributes PoolHandler::add_pending_link(const RequestContext& context, uint64_t node_id,
+                                         Attributes attributes) {
+  if (!S_ISREG(attributes.mode) || attributes.is_sealed) return attributes;
+  const auto file = nodes_.find_file(node_id);
+  if (file && file->has_pending_unlink(context.request.header.pid)) ++attributes.link_count;
+  return attributes;
 }
 
 // Without the kernel's checks, a cached entry skips the parent's search permission, so everyone
@@ -108,7 +121,8 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
   const bool is_valid_id = (node_id & kAliasBit) != 0 || node_id == get_primary_id(attributes);
   if (is_handle && (attributes.link_count == 0 || !is_valid_id)) return make_error(ESTALE);
   add_lookup(context, node_id, attributes);
-  return context.request.write_reply(encode_entry(node_id, attributes));
+  return context.request.write_reply(
+      encode_entry(node_id, add_pending_link(context, node_id, attributes)));
 }
 
 // The kernel takes any error for the removal of the name: it ends getcwd() below it, and detaches
@@ -125,10 +139,10 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
   }
   const std::optional<DentryMirror::Link> link = directories_.rebind_name(key);
   if (!link) return tl::make_unexpected(error);
-  // mkdir() would send no next request, and return EEXIST, which programs take for success. ENOMEM
-  // is the one error that removes no name and that programs do not retry.
+  // Some calls send no next request. mkdir() would return EEXIST, which programs take for success.
+  // ENOMEM is the one error that removes no name and that programs do not retry.
   if (error.is_outage &&
-      is_thread_making_directory(context.request.header.pid, key.name).value_or(true)) {
+      is_call_decided_by_lookup(context.request.header.pid, key.name).value_or(true)) {
     directories_.forget_node(link->node_id, 1);
     return tl::make_unexpected(Error{ENOMEM, error.message, true});
   }
@@ -163,11 +177,17 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
   DentryMirror::Binding binding{nodes_.choose_file_id(attributes)};
   if (S_ISDIR(attributes.mode) && !attributes.is_sealed) {
     // The kernel repeats a system call whose lookup could not move the directory, but only once.
-    const uint64_t refused_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
-      return is_own_request(context) ? 0 : record.moved_node_id;
+    auto [refused_id,
+          had_refused_move] = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
+      return std::pair(is_own_request(context) ? 0 : record.moved_node_id, record.had_refused_move);
     });
-    binding = directories_.bind_directory(key, attributes, context.rename_version,
-                                          context.start_time, refused_id);
+    // A rename's own lock refuses each move, so its repetition must attempt none.
+    const bool is_any_move_refused = had_refused_move &&
+                                     directories_.is_move(key, attributes.inode) &&
+                                     is_thread_renaming(thread_id).value_or(true);
+    binding =
+        directories_.bind_directory(key, attributes, context.rename_version, context.start_time,
+                                    is_any_move_refused ? DentryMirror::kAnyNodeId : refused_id);
   } else {
     directories_.unbind_name(key);
     add_lookup(context, binding.node_id, attributes);
@@ -175,6 +195,7 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
   threads_.access_record(thread_id, [&](ThreadRecord& record) {
     record.record_lookup(key, attributes.inode, binding.node_id);
     record.owner = attributes.uid;
+    record.had_refused_move |= binding.was_refused;
     if (binding.is_move) record.moved_node_id = binding.node_id;
   });
   return binding;
@@ -188,6 +209,11 @@ std::shared_ptr<FileNode> PoolHandler::add_lookup(const RequestContext& context,
   if (file && header.opcode != FUSE_LINK) {
     file_cache_.report_attributes(*file, attributes, header.pid, context.start_time,
                                   context.request.prepare_wait);
+  }
+  // No invalidation makes the kernel drop this reply.
+  if (file && header.opcode == FUSE_CREATE && !file->copy_size().is_exactly(attributes.size)) {
+    file->update_size(
+        [&](CachedSize& size) { size.add_report(attributes.size, CachedSize::Clock::now()); });
   }
   return file;
 }

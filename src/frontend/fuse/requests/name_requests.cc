@@ -71,10 +71,23 @@ Reply PoolHandler::link_inode(const RequestContext& context) {
   return reply_with_entry(context, key, attributes);
 }
 
+// The kernel decrements its link count after the reply, even if another reply has given it the new
+// count meanwhile, and it refuses to link a file whose count is 0.
+void PoolHandler::record_link_removal(const RequestContext& context, const BindingKey& key) {
+  const uint32_t thread_id = context.request.header.pid;
+  const uint64_t node_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
+    return record.latest.get_key() == key ? record.node_id : 0;
+  });
+  if (const auto file = node_id != 0 ? nodes_.find_file(node_id) : nullptr) {
+    file->set_pending_unlink(thread_id);
+  }
+}
+
 // The kernel marks the directory that it looked up as removed, even if another host had moved that
 // one away.
 Reply PoolHandler::remove_entry(const RequestContext& context) {
   const BindingKey key = context.take_name();
+  record_link_removal(context, key);
   TRY(context.request.header.opcode == FUSE_RMDIR
           ? file_system_.remove_directory(context.caller, context.node.inode, key.name)
           : file_system_.unlink(context.caller, context.node.inode, key.name));
@@ -106,9 +119,10 @@ Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_p
                                 uint32_t flags) {
   const RenameMode mode = TRY(decode_rename_mode(flags));
   const RenameCondition condition = shortcuts_.make_rename_condition(context.request.header.pid);
-  threads_.access_record(context.request.header.pid, [](ThreadRecord& record) { record = {}; });
   const BindingKey source = context.take_name();
   const BindingKey target{target_parent_id, context.request.take_name()};
+  record_link_removal(context, target);
+  threads_.access_record(context.request.header.pid, [](ThreadRecord& record) { record = {}; });
   TRY(save_named_file(context, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(context, target));
   TRY(file_system_.rename(context.caller, context.node.inode, source.name,

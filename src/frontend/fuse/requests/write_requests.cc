@@ -16,8 +16,8 @@ constexpr uint64_t kMinPartSize = kMaxPayloadSize - kBlockSize;
 constexpr std::chrono::milliseconds kPartWait{1};
 // The parts can occupy every background request, and delay the WRITE that munmap() waits for.
 constexpr std::chrono::milliseconds kPartInspectionTimeout{50};
-constexpr int kMaxPartWaitCount = 5000;
-constexpr int kMaxUnknownPartWaitCount = 250;
+constexpr std::chrono::milliseconds kPartTimeout{5000};
+constexpr std::chrono::milliseconds kUnknownPartTimeout{200};
 
 void extend_cached_size(FileNode& file, uint64_t offset, uint64_t size) {
   file.update_size(
@@ -50,14 +50,25 @@ bool may_share_page_with_store(FileNode& file, ByteRange range) {
                                              range.get_end() < file.copy_size().get_upper_bound()));
 }
 
+Result<WriteCallFlags> read_call_flags(const Request& request, const fuse_write_in& write,
+                                       std::chrono::milliseconds timeout = kInspectionTimeout) {
+  const Handle& handle = HandleTable::get_handle(write.fh);
+  const bool may_have_returned =
+      has_asynchronous_requests(write.flags) &&
+      handle.node->copy_size().get_gap_before(write.offset + write.size) == 0;
+  return read_write_call_flags(
+      {request.header.pid, write.flags, write.offset,
+       handle.file.get_initial_attributes().serial_number, may_have_returned},
+      request.payload.first(write.size), timeout);
+}
+
 // Releases `append_lock` meanwhile, if it is held.
 Result<WriteCallFlags> read_call_flags_unlocked(const Request& request, const fuse_write_in& write,
                                                 std::unique_lock<std::timed_mutex>& append_lock) {
   request.prepare_wait();
   const bool was_locked = append_lock.owns_lock();
   if (was_locked) append_lock.unlock();
-  Result<WriteCallFlags> call_flags =
-      read_write_call_flags(request.header.pid, write.flags, write.offset);
+  Result<WriteCallFlags> call_flags = read_call_flags(request, write);
   if (was_locked) append_lock = TRY(lock_unless_aborted(*append_lock.mutex()));
   return call_flags;
 }
@@ -81,12 +92,16 @@ Reply PoolHandler::write_file(const RequestContext& context) {
   FileNode& file = *handle.node;
   TRY(file_cache_.save_retained_stores(file.inode, context.request.prepare_wait));
   const LocalChange change(file, {arguments.offset, arguments.size});
+  const bool may_extend = may_have_later_parts(arguments) ||
+                          arguments.offset + arguments.size > file.copy_size().get_lower_bound();
   const Result<size_t> size = handle.file_position_check.run_transfer(
       {context.request.header.pid, arguments.flags, arguments.offset, handle.file,
        context.request.prepare_wait},
       [&] { return write_in_order(context, handle, arguments); });
-  if (!size && has_asynchronous_requests(arguments.flags))
+  if (!size && has_asynchronous_requests(arguments.flags)) {
+    file.may_failed_write_extend = may_extend;
     file.failed_writer_id = context.request.header.pid;
+  }
   invalidate_changed_pages(context, file, arguments.offset, size.value_or(0));
   return size.map([&](size_t count) { return reply_with_size(context.request, count); });
 }
@@ -113,6 +128,11 @@ Result<size_t> PoolHandler::write_in_order(const RequestContext& context, Handle
   }
   bool is_moved = false;
   Result<size_t> size = write_or_append(context, handle, arguments, lock, is_moved);
+  // Such a write may hold no lock of the kernel, so an append can be in progress.
+  if (size && !is_moved && has_asynchronous_requests(arguments.flags) &&
+      offset + *size <= cached_size.get_lower_bound()) {
+    return size;
+  }
   if (size && is_moved) {
     file.update_size([&](CachedSize& cached) { cached.continue_append_at(offset + *size); });
   } else if (size || !may_have_later_parts(arguments) ||
@@ -135,9 +155,9 @@ Result<void> PoolHandler::wait_for_earlier_parts(const RequestContext& context, 
   const std::stop_token stop_token = context.request.prepare_wait();
   // Waiting like an append costs only time.
   const WriteCallFlags call_flags =
-      read_write_call_flags(thread_id, arguments.flags, arguments.offset, kPartInspectionTimeout)
+      read_call_flags(context.request, arguments, kPartInspectionTimeout)
           .value_or(WriteCallFlags{.is_append = true});
-  int max_wait_count = kMaxPartWaitCount;
+  std::chrono::milliseconds timeout = kPartTimeout;
   if (!call_flags.is_append.value_or(has_append_flag && !call_flags.has_no_append_submission)) {
     // It is probably no append. If it is one, its offset is right unless the size is out of date.
     if (call_flags.is_append) return {};
@@ -147,11 +167,13 @@ Result<void> PoolHandler::wait_for_earlier_parts(const RequestContext& context, 
     const CachedSize cached_size = file.copy_size();
     if (cached_size.is_exactly(size) && (!is_likely || cached_size.get_lower_bound() == size))
       return {};
-    if (!is_likely) max_wait_count = kMaxUnknownPartWaitCount;
+    if (!is_likely) timeout = kUnknownPartTimeout;
   }
-  for (int count = 0; count < max_wait_count && !is_next_part(file.copy_size(), arguments.offset);
-       ++count) {
+  for (DeadlockTimer timer = client_.start_timer(stop_token, timeout);
+       !is_next_part(file.copy_size(), arguments.offset);) {
     if (file.failed_writer_id.load() == thread_id) return make_error(EAGAIN);
+    if (Result<void> wait = timer.check_expiry(); !wait)
+      return wait.error().code == ETIMEDOUT ? Result<void>() : wait;
     sleep_unless_stopped(kPartWait, stop_token);
   }
   return {};
@@ -179,9 +201,10 @@ Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handl
   std::optional<bool> is_append = call_flags.is_append;
   if (!is_append && has_append_flag && !call_flags.has_no_append_submission) {
     is_append = cached_size.is_possible(offset);
-  } else if (!is_append && (!cached_size.is_probable(offset) ||
-                            (!has_append_flag && !call_flags.has_append_submission &&
-                             TRY(is_inner_hole(context.caller, handle.file, arguments))))) {
+  } else if (!is_append &&
+             ((!cached_size.is_probable(offset) && !call_flags.has_append_submission) ||
+              (!has_append_flag && !call_flags.has_append_submission &&
+               TRY(is_inner_hole(context.caller, handle.file, arguments))))) {
     is_append = false;
   }
   // Either guess could destroy data. With the current size, a repeated call is unambiguous, but so

@@ -1,6 +1,7 @@
 #include "frontend/fuse/session/kernel_mount.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <mntent.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -17,6 +18,7 @@
 #include "common/os/child_process.h"
 #include "common/text.h"
 #include "frontend/caller/caller_inspection.h"
+#include "frontend/caller/thread_status.h"
 #include "frontend/fuse/protocol/protocol.h"
 
 namespace poolfs::fuse {
@@ -202,6 +204,14 @@ Result<std::filesystem::path> find_mount_point(const std::filesystem::path& orig
 Result<std::unique_ptr<KernelMount>> KernelMount::create(const std::filesystem::path& mount_point,
                                                          const KernelMountOptions& options) {
   TRY(prepare_caller_inspection());
+  // The kernel checks the calls of the LoopbackClient against the modes of other users' files.
+  if (options.should_allow_other && geteuid() != 0 &&
+      !has_effective_capability(gettid(), geteuid(), CAP_DAC_READ_SEARCH)) {
+    return make_error(EPERM,
+                      "--allow-other needs root or CAP_DAC_READ_SEARCH, since the daemon opens "
+                      "other users' files on its own mount; user {} has neither",
+                      geteuid());
+  }
   FileDescriptor device =
       TRY(options.should_use_fusermount ? mount_with_fusermount(mount_point, options)
                                         : mount_directly(mount_point, options));

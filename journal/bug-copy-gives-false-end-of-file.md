@@ -1,0 +1,11 @@
+# copy_file_range gives a false end of the file (open)
+
+**Who found it.** Independent testing of the documented limits.
+
+**How it showed.** A descriptor that was opened earlier misses another host's append, for up to about a second.
+
+**Cause.** `generic_copy_file_checks` shortens the length to the cached size, and `vfs_copy_file_range` returns 0 before it calls the file system. `fuse_direct_IO` does the same for an asynchronous read.
+
+**Fix.** None exists in the daemon: no request precedes the answer. The writer would have to wait for every other host's kernel, so a paused host would block it. A size that is too large fails too, since `lseek(SEEK_END)` and mappings use the same field.
+
+**Test.** `tests/regressions/limits/copy_gives_false_end_of_file.py`.

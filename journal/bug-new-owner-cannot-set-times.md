@@ -1,0 +1,11 @@
+# A new owner cannot set the times at once (open)
+
+**Who found it.** Independent testing of the documented limits.
+
+**How it showed.** With `--allow-other`, `futimens` through an earlier descriptor gives EPERM after another host's `chown`.
+
+**Cause.** `fuse_do_setattr` calls `setattr_prepare` on the cached owner before any request.
+
+**Fix.** None. The kernel skips that check only without `default_permissions`, and then [any user can open any FIFO](fuse-permissions.md).
+
+**Test.** `tests/regressions/limits/new_owner_cannot_set_times.py`.

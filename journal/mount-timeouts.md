@@ -1,0 +1,22 @@
+# The timeouts of the mount
+
+No fixed wait should decide an answer. This lists each one in `src/frontend/fuse` and `src/frontend/caller` whose expiry a caller can notice.
+"Counted" time is that of `DeadlockTimer`, which leaves out waits for the metadata server and pauses of the daemon.
+
+| Wait | Limit | At its expiry |
+|---|---|---|
+| Refresh of the attributes (`kRefreshTimeout`) | 60 s counted; 2 s in a WRITE | ESTALE |
+| Other loopback calls (`LoopbackClient::kTimeout`) | 2 s counted | ESTALE for a path or the hidden directory; an error for a directory lock; an invalidation in place of a read of cached pages |
+| The inode's lock in a refresh | 2 s counted | **Assumes** that the kernel has applied an earlier SETATTR or LINK reply. Wrong only if its thread has not run for that long |
+| Earlier parts of an append (`kPartTimeout`, `kUnknownPartTimeout`) | 5 s or 0.2 s counted | **The write goes on**, since there may be no earlier part. These counted a server's pause before |
+| Their inspection (`kPartInspectionTimeout`) | 50 ms | Waits as an append does |
+| Write-back for `stat` (`kStatTimeout`) | 2 s | Saves the pages by comparison |
+| The hidden name at a first fault (`kNodeNameTimeout`) | 100 ms | Later calls drop more pages |
+| Invalidation after a write (`kRangeTimeout`) | 1 s | **The write returns**, and a mapping has the old bytes until the queued invalidation runs |
+| Inspection of a caller (`kInspectionTimeout`, `kAddressSpaceTimeout`) | 5 s, 30 s | EAGAIN for a transfer; otherwise the call counts as unknown, as does a thread that runs for 1 s without sleeping |
+| Repair of a path (`kMaxAttemptCount`) | 32 attempts | ESTALE |
+| A running program (`retry_while_running`) | 2 s | ETXTBSY |
+| `unpin` of a directory in use (`kUseTimeout`) | 2 s | An error |
+| A thread's records (`kLifetimeTickCount`) | 10 s; 2 s for a repeated call | The next request counts as a new call |
+
+The three rows in bold can still decide an answer. Each ends a wait that can otherwise be a deadlock.
