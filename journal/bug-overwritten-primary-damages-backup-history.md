@@ -7,7 +7,7 @@ The effects for the run's word and for each `kRaise` pointed into the file, and 
 overwritten word reached the backup.
 
 No effect refers to the file any more. The run's word comes from the process's own counters. A raised word is loaded before the history is checked, and gets the operation's
-tag and at least its value. A join does read chunks from the file, but the next step checks the dirty flag before the target can get a ticket.
+tag and at least its value. A join does read chunks from the file, but each later step checks the dirty flag before the target can get a ticket.
 
 The cost is one copied word for each such effect, and is unmeasured.
 

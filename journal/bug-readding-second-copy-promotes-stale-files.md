@@ -26,6 +26,11 @@ Acceptance keeps the term and both replica IDs. The first mount or single server
 Raising the term at the acceptance was the first idea, and was not built. A torn file would then overwrite an intact, later one, and a file that was accepted
 without need would never catch up with a running primary.
 
+The first version of this fix had a loss of its own. A copy of a running replica has the current term. Accepted, inspected through a mount and later restored, it superseded its intact
+partner without an operator. A file that is torn at its acceptance now forgets its partner (`TwoFailuresTest.AcceptedLiveCopyDoesNotSupersedeItsPartner`).
+
+Servers that are stopped one by one fail over meanwhile, so the second row is the usual one. `documented_procedures_keep_all_files.py` showed that.
+
 A file that version 1.1 accepted has term 0, like an old copy from before replication, and the two cannot be told apart. `promote` needs `--force` for it, and
 the changelog has the upgrade step.
 

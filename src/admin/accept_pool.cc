@@ -60,7 +60,7 @@ Result<void> accept_pool(const std::shared_ptr<Pool>& pool) {
   TRY(clear_batch_history(mapped_pool->get_memory()));
   if (label) TRY(clear_high_water_marks(mapped_pool->get_memory()));
   if (!label || label->member_index == 0) TRY(declare_all_hosts_dead(connection));
-  record_acceptance(mapped_pool->get_memory());
+  record_acceptance(mapped_pool->get_memory(), /*is_torn=*/!check_dirty_flag(*mapped_pool));
   TRY(set_replication_feature(*mapped_pool, false));
   return reset_dirty_flag(*mapped_pool,
                           label ? label->get_trailer() : pool_context->layout.get_end(),

@@ -1,25 +1,21 @@
 #include "admin/admin.h"
-#include "host/monitor.h"
+#include "host/host.h"
+#include "host/host_liveness.h"
 
 namespace poolfs {
 namespace {
-
-constexpr int kObservedPollCount = 4;
 
 // Nothing can stop a mapped host from storing, so fencing one that still runs would corrupt the
 // pool.
 Result<void> check_not_running(ReconnectingConnection& connection, uint32_t host_index,
                                const HostRecord& record) {
-  Environment& environment = connection.get_pool_context().environment;
-  const Liveness liveness = environment.probe_liveness(record.incarnation);
+  const Liveness liveness = TRY(verify_liveness(connection, HostIndex{host_index}, record));
   if (liveness == Liveness::kGone) return {};
   if (liveness == Liveness::kRunning) {
     return make_error(
         EBUSY, "host {} is a process on this machine that still exists; kill it first", host_index);
   }
-  const Word heartbeat = TRY(load_heartbeats(connection))[host_index];
-  environment.sleep_for(kObservedPollCount * Monitor::get_poll_interval(connection.get_layout()));
-  if (TRY(load_heartbeats(connection))[host_index] != heartbeat) {
+  if (TRY(is_sending_heartbeats(connection, HostIndex{host_index}))) {
     return make_error(EBUSY, "host {} still sends heartbeats; power it off first", host_index);
   }
   return {};
@@ -49,7 +45,7 @@ Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
   }
   if (is_invalid) {
     if (pool->is_remote() && record.incarnation != 0)
-      TRY(pool->revoke_incarnation(record.incarnation));
+      TRY(connection.revoke_with_retries(record.incarnation));
     if (!TRY(reset_host_record(connection, index, hosts[host_index].record_word))) {
       return make_error(EAGAIN, "host record {} has changed meanwhile; check `poolfs status`",
                         host_index);

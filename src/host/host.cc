@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "format/clock_words.h"
+#include "host/host_liveness.h"
 #include "host/pool_features.h"
 #include "txn/damaged_intents.h"
 
@@ -26,8 +27,8 @@ Result<void> declare_gone_hosts(ReconnectingConnection& connection) {
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
     if (record.state == HostState::kFenced ||
-        (record.is_joined() && connection.get_pool_context().environment.probe_liveness(
-                                   record.incarnation) == Liveness::kGone)) {
+        (record.is_joined() &&
+         TRY(verify_liveness(connection, HostIndex{index}, record)) == Liveness::kGone)) {
       TRY(declare_dead(connection, HostIndex{index}, record.incarnation));
     }
   }
@@ -75,7 +76,7 @@ Host::Host(const ReconnectingConnection& connection, HostIndex index, uint64_t i
     : index_(index),
       liveness_lock_(std::move(liveness_lock)),
       pool_context_(connection.get_pool_context(), index, incarnation),
-      monitor_connection_(pool_context_),
+      monitor_connection_(pool_context_, /*is_metadata_only=*/true),
       workers_(pool_context_, index) {}
 
 Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, HostIndex index,

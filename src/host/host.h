@@ -32,6 +32,7 @@ class Host {
 
   WorkerSet& get_workers() { return workers_; }
   // For the heartbeat, which must not wait for a worker.
+  // It must not access file data.
   ReconnectingConnection& get_monitor_connection() { return monitor_connection_; }
 
   Result<void> write_info(ReconnectingConnection& connection, std::string_view description);

@@ -51,8 +51,8 @@ Result<bool> reset_host_record(ReconnectingConnection& connection, HostIndex hos
                    HostRecord{.state = HostState::kDead}.encode());
 }
 
-Result<bool> declare_dead(ReconnectingConnection& connection, HostIndex host,
-                          uint64_t incarnation) {
+Result<bool> declare_dead(ReconnectingConnection& connection, HostIndex host, uint64_t incarnation,
+                          bool can_wait) {
   PoolContext& pool_context = connection.get_pool_context();
   while (true) {
     const Word word =
@@ -69,7 +69,8 @@ Result<bool> declare_dead(ReconnectingConnection& connection, HostIndex host,
     pool_context.environment.remove_liveness_evidence(incarnation);
     if (record.incarnation != incarnation || record.state != HostState::kFenced) return true;
     if (!connection.is_remote()) return false;
-    TRY(pool_context.pool->revoke_incarnation(incarnation));
+    TRY(can_wait ? connection.revoke_with_retries(incarnation)
+                 : pool_context.pool->revoke_incarnation(incarnation));
     TRY(change_host_state(connection, host, word, HostState::kDead));
   }
 }

@@ -42,6 +42,8 @@ Result<bool> reset_host_record(ReconnectingConnection& connection, HostIndex hos
 // Moves the record of `incarnation` to `dead`, given evidence that its process is gone. A remote
 // host's record stays `fenced` unless `connection` reaches the memory server. Returns true if the
 // incarnation is dead or has been recovered.
-Result<bool> declare_dead(ReconnectingConnection& connection, HostIndex host, uint64_t incarnation);
+// Without `can_wait`, a revocation fails at once if a member is unreachable.
+Result<bool> declare_dead(ReconnectingConnection& connection, HostIndex host, uint64_t incarnation,
+                          bool can_wait = true);
 
 }  // namespace poolfs

@@ -83,7 +83,7 @@ Result<void> Monitor::handle_missed_heartbeat(ReconnectingConnection& connection
                             heartbeat_age >= kLeasesBeforeRevocation * lease_;
   if (!record.is_joined() || is_revocable ||
       environment_.probe_liveness(record.incarnation) == Liveness::kGone) {
-    if (TRY(declare_dead(connection, index, record.incarnation)))
+    if (TRY(declare_dead(connection, index, record.incarnation, /*can_wait=*/false)))
       TRY(recover_host(connection, index));
   } else if (record.state == HostState::kLive && heartbeat_age >= lease_ &&
              TRY(change_host_state(connection, index, word, HostState::kExpired))) {

@@ -262,11 +262,23 @@ class Pool {
   // Never waits. A remote connection starts broken, so that its first use calls reconnect(), which
   // registers `incarnation` with the server. Incarnation 0 belongs to no host.
   virtual std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) = 0;
+  // The same for a user that accesses no file data. It needs only member 0 of a striped pool.
+  virtual std::unique_ptr<PoolConnection> create_metadata_connection(uint64_t incarnation) {
+    return create_connection(incarnation);
+  }
+  // Sends a batch to each member other than 0, so that an idle process learns of their new runs and
+  // replicas, and renews the high-water marks. Fails like reconnect(). Not for concurrent calls.
+  virtual Result<void> poll_data_members(const std::stop_token& /*stop_token*/) { return {}; }
 
   // Breaks every connection that `incarnation` has registered, and returns when none of their
   // operations can still run. Only for a remote pool. Fails instead of waiting for a server that is
   // unreachable.
   virtual Result<void> revoke_incarnation(uint64_t incarnation) = 0;
+  // The same, but waits for each server as reconnect() does.
+  virtual Result<void> revoke_with_retries(uint64_t incarnation,
+                                           const std::stop_token& /*stop_token*/) {
+    return revoke_incarnation(incarnation);
+  }
 
   // For a formatted pool, before the first store. Returns null unless the pool is mapped: a memory
   // server holds the flag for its clients.

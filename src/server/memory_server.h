@@ -8,6 +8,7 @@
 
 #include "pool/mapped/mapped_pool.h"
 #include "server/event_loop.h"
+#include "server/truncation_guard.h"
 
 namespace poolfs {
 
@@ -54,6 +55,7 @@ class MemoryServer {
 
   // Destruction runs from the bottom up, so the lock is released after the last batch.
   std::shared_ptr<MappedPool> pool_;
+  const std::unique_ptr<TruncationGuard> truncation_guard_;
   FileDescriptor pool_lock_;
   ServerContext context_;
   std::vector<std::unique_ptr<EventLoop>> event_loops_;

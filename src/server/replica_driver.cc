@@ -11,7 +11,7 @@ namespace poolfs {
 class ReplicaDriver::Lock {
  public:
   explicit Lock(ReplicaDriver& driver) : driver_(driver), lock_(driver.mutex_) {
-    if (driver.dirty_flag_ && !driver.dirty_flag_->is_intact()) driver.replica_.discard_file();
+    driver.discard_overwritten_file();
   }
   ~Lock() { driver_.wake_released_sessions(); }
 
@@ -43,6 +43,10 @@ ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const To
         "--force`",
         configuration.name);
   }
+}
+
+void ReplicaDriver::discard_overwritten_file() {
+  if (dirty_flag_ && !dirty_flag_->is_intact()) replica_.discard_file();
 }
 
 void ReplicaDriver::start_timer() {
@@ -204,6 +208,7 @@ void ReplicaDriver::send_request(const std::string& address, ByteBuffer request)
 }
 
 void ReplicaDriver::handle_reply(const std::string& address, const Result<Frame>& reply) {
+  discard_overwritten_file();
   const Result<void> result =
       reply.and_then([&](const Frame& frame) { return replica_.handle_reply(address, frame); });
   if (!result) replica_.handle_failed_request(address);
@@ -216,6 +221,8 @@ void ReplicaDriver::handle_reply(const std::string& address, const Result<Frame>
 
 std::unique_ptr<LogStream> ReplicaDriver::open_log(const std::string& address, uint64_t log_id) {
   const auto handle_frame = [this, log_id](const Frame& frame) {
+    // A target that has received overwritten chunks must not get a ticket.
+    discard_overwritten_file();
     Result<void> result = replica_.handle_acknowledgement(log_id, frame);
     wake_released_sessions();
     return result;

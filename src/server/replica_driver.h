@@ -82,6 +82,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   void prefault_join_region();
   // These require `mutex_`.
   Result<PrimaryRun*> find_run(uint64_t run_id);
+  void discard_overwritten_file();
   void wake_released_sessions();
   std::vector<std::shared_ptr<PeerLink>> take_finished_links();
   void handle_reply(const std::string& address, const Result<Frame>& reply);

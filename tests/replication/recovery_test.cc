@@ -194,5 +194,35 @@ TEST_F(TwoFailuresTest, InspectionNeverWritesToTheFileOfAReplica) {
   EXPECT_TRUE(read_file(first_.path) == content);
 }
 
+TEST_F(TwoFailuresTest, AcceptedLiveCopyDoesNotSupersedeItsPartner) {
+  const std::filesystem::path copy_path = directory_.get_path() / "copy";
+  std::filesystem::copy_file(first_.path, copy_path);
+  run_poolfs_checked({"fsck", "--accept", copy_path});
+  REQUIRE(join_pool(copy_path).write_file("inspected", "content"));
+  const uint64_t file_count = Workload(url_).finish_workload();
+  for (TestServer* server : {&arbiter_, &first_.server, &second_.server})
+    server->stop_process(SIGKILL);
+  std::filesystem::rename(copy_path, first_.path);
+  start_machine(second_);
+  start_machine(first_);
+  first_.server.wait_for_message("cannot prove that its file is the latest");
+  EXPECT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("may lack changes"));
+  second_.server.stop_process(SIGTERM);
+  run_poolfs_checked({"fsck", "--accept", second_.path});
+  expect_files(second_.path, file_count);
+}
+
+TEST_F(TwoFailuresTest, TruncatedFilesAreReplacedWhileTheirServersRun) {
+  Workload workload(url_);
+  for (Machine* machine : {&second_, &first_}) {
+    std::filesystem::resize_file(machine->path, 0);
+    machine->server.wait_for_message("was truncated while it was served");
+    machine->server.wait_for_message("its file was overwritten");
+    wait_for_redundancy(url_);
+    workload.wait_for_progress();
+  }
+  expect_files(url_, workload.finish_workload());
+}
+
 }  // namespace
 }  // namespace poolfs::test

@@ -168,5 +168,23 @@ TEST(ReplicaMoveTest, HostsThatReachOnlyTheReplacedMachineFindTheNewOne) {
   for (uint64_t seed = 0; seed < 50; ++seed) EXPECT_TRUE(run_move(seed)) << seed;
 }
 
+TEST_F(ReplicaRaceTest, ReplicaThatReachesOnlyTheArbiterLosesTheTicket) {
+  for (int index = 0; index < 20; ++index) {
+    const Result<RedundantPair> pair = check_recovery(cluster_);
+    ASSERT_TRUE(pair);
+    Node& isolated_node = (index % 2 == 0 ? pair->primary : pair->backup)->get_node();
+    std::vector<Node*> nodes{&(index % 2 == 0 ? pair->backup : pair->primary)->get_node()};
+    for (Host& host : cluster_.get_hosts()) nodes.push_back(&host.get_node());
+    const auto set_cut_counts = [&](int count) {
+      for (Node* node : nodes)
+        node->cut_counts[&isolated_node] = isolated_node.cut_counts[node] = count;
+      cluster_.get_network().retry_blocked_events();
+    };
+    set_cut_counts(1);
+    expect_success(cluster_.wait_for_service(kMaxFailoverTime));
+    set_cut_counts(0);
+  }
+}
+
 }  // namespace
 }  // namespace poolfs::replication_simulation

@@ -1,24 +1,25 @@
 #include "admin/mkfs/invalidate_pool.h"
 
 #include "admin/upgrade/upgrade_superblock.h"
-#include "host/host_table.h"
+#include "host/host_liveness.h"
 #include "poolfs/admin.h"
 
 namespace poolfs {
 namespace {
 
-bool may_still_store(const HostRecord& record, Environment& environment) {
+Result<bool> may_still_store(ReconnectingConnection& connection, HostIndex host,
+                             const HostRecord& record) {
   if (record.state == HostState::kFree || record.state == HostState::kDead) return false;
   // The server of a remote host may be on another machine, and paused within a batch.
-  return record.is_remote || environment.probe_liveness(record.incarnation) != Liveness::kGone;
+  return record.is_remote || TRY(verify_liveness(connection, host, record)) != Liveness::kGone;
 }
 
-Result<void> check_hosts_are_gone(const PoolContext& pool_context,
+Result<void> check_hosts_are_gone(ReconnectingConnection& connection,
                                   std::span<const HostWords> hosts) {
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
-    if (!may_still_store(record, pool_context.environment)) continue;
-    const std::string& location = pool_context.pool->get_location();
+    if (!TRY(may_still_store(connection, HostIndex{index}, record))) continue;
+    const std::string& location = connection.get_pool_context().pool->get_location();
     return make_error(EBUSY,
                       "{0}: in use by host {1}, which is {2} and may only be paused; unmount it, "
                       "or power it off and run `poolfs fence {3} {1}`; `poolfs status` lists all "
@@ -70,7 +71,7 @@ Result<void> invalidate_pool(const std::shared_ptr<MappedPool>& pool, Environmen
   PoolContext pool_context(pool, *layout, environment);
   ReconnectingConnection connection(pool_context);
   const auto hosts = TRY(load_host_table(connection));
-  if (auto result = check_hosts_are_gone(pool_context, hosts); !result) {
+  if (auto result = check_hosts_are_gone(connection, hosts); !result) {
     const auto readable_pool = attach_pool(pool, environment);
     if (readable_pool) return result;
     return make_error(EBUSY,

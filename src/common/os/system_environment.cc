@@ -98,6 +98,10 @@ class SystemEnvironment final : public Environment {
     return flock(descriptor, LOCK_SH | LOCK_NB) == 0 ? Liveness::kGone : Liveness::kRunning;
   }
 
+  bool has_reboot_evidence(uint64_t incarnation) override {
+    return has_rebooted_since(incarnation);
+  }
+
   void remove_liveness_evidence(uint64_t incarnation) override {
     unlink(get_state_file_path(incarnation).c_str());
     remove_boot_record(incarnation);

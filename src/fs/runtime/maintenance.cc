@@ -20,6 +20,7 @@ constexpr milliseconds kEvictionInterval{50};
 // removal, and its open or stat would get ESTALE.
 constexpr milliseconds kGracePeriod{400};
 constexpr milliseconds kSweepInterval{1000};
+constexpr milliseconds kMemberPollInterval{1000};
 
 // Holds `flag` unless another thread does.
 class ExclusiveSection {
@@ -96,6 +97,13 @@ void Maintenance::start_threads() {
     return std::exchange(is_first, false) ? Result<void>() : exchange_time(stop_token, true);
   };
   threads_.push_back(start_periodic_thread("clock", get_time_until_tick, run_tick));
+  const std::shared_ptr<Pool> pool = membership_.get_pool_context().pool;
+  if (pool->get_member_count() == 1) return;
+  const auto poll_members = [pool](const std::stop_token& stop_token) {
+    return translate_worker_result(pool->poll_data_members(stop_token), stop_token);
+  };
+  threads_.push_back(start_periodic_thread(
+      "member-poll", [] { return kMemberPollInterval; }, poll_members));
 }
 
 Result<void> Maintenance::start_tasks(bool has_threads) {

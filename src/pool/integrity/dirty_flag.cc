@@ -10,6 +10,7 @@
 
 #include "common/os/boot_id.h"
 #include "pool/integrity/replica_record.h"
+#include "pool/mapped/backing_store.h"
 #include "pool/mapped/file_lock.h"
 
 namespace poolfs {
@@ -115,6 +116,7 @@ Result<std::shared_ptr<DirtyFlag>> DirtyFlag::acquire(const MappedPool& pool, bo
                           : "`poolfs fsck --accept` holds the pool, or a replica's server does; "
                             "wait until it has ended");
   }
+  TRY(allocate_holes(file.get(), pool.get_location()));
   const uint64_t identity = TRY(compute_identity(file));
   const Word reference = TRY(pool.get_memory().load_word(kTrailerReferenceOffset));
   TRY(check_pool_origin(pool, identity, reference));

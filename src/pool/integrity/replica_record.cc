@@ -49,11 +49,11 @@ void store_replica_record(const PoolMemory& memory, const ReplicaRecord& record)
   executor.push_back(PoolOperation::make_store(kReplicaRecordOffset, words[0]));
 }
 
-void record_acceptance(const PoolMemory& memory) {
+void record_acceptance(const PoolMemory& memory, bool is_torn) {
   ReplicaRecord record = load_replica_record(memory);
-  if (record.state == FileState::kUnreplicated) return;
+  if (record.state != FileState::kUnreplicated) record.log_id = kUnusedAcceptedLogId;
   record.state = FileState::kUnreplicated;
-  record.log_id = kUnusedAcceptedLogId;
+  if (is_torn) record.partner_id = 0;
   store_replica_record(memory, record);
 }
 

@@ -50,8 +50,9 @@ ReplicaRecord load_replica_record(const PoolMemory& memory);
 void store_replica_record(const PoolMemory& memory, const ReplicaRecord& record);
 
 // Makes a replica's file a pool of its own. The term and the IDs stay, so that the file can still
-// be compared with its former partner.
-void record_acceptance(const PoolMemory& memory);
+// be compared with its former partner. A file that `is_torn` may lack changes of its own term,
+// and forgets its partner, so that it supersedes none.
+void record_acceptance(const PoolMemory& memory, bool is_torn);
 // Must precede the first store of a mount or of a server without a peer. It promotes an accepted
 // file, which may then have the only copy of a change.
 void record_unreplicated_use(const PoolMemory& memory);

@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <linux/mman.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
 
@@ -38,10 +39,7 @@ void allocate_huge_pages(int descriptor, std::span<std::byte> bytes) {
                                    collapse_page);
 }
 
-}  // namespace
-
-Result<void> allocate_backing_store(int descriptor, uint64_t size) {
-  const std::string context = fmt::format("cannot allocate {} bytes", size);
+Result<struct statfs> check_free_space(int descriptor, uint64_t size, const std::string& context) {
   struct statfs file_system {};
   if (fstatfs(descriptor, &file_system) != 0) return make_system_error(context);
   const uint64_t available_size = file_system.f_bavail * static_cast<uint64_t>(file_system.f_bsize);
@@ -50,6 +48,14 @@ Result<void> allocate_backing_store(int descriptor, uint64_t size) {
     return make_error(ENOSPC, "{}: the file system has only {} bytes free", context,
                       available_size);
   }
+  return file_system;
+}
+
+}  // namespace
+
+Result<void> allocate_backing_store(int descriptor, uint64_t size) {
+  const std::string context = fmt::format("cannot allocate {} bytes", size);
+  const auto file_system = TRY(check_free_space(descriptor, size, context));
   if (ftruncate(descriptor, static_cast<off_t>(size)) != 0) return make_system_error(context);
   if (file_system.f_type == TMPFS_MAGIC && size >= kHugePageSize) {
     const MemoryMapping mapping = TRY(MemoryMapping::map_file(descriptor, size, kHugePageSize));
@@ -57,6 +63,19 @@ Result<void> allocate_backing_store(int descriptor, uint64_t size) {
   }
   if (fallocate(descriptor, 0, 0, static_cast<off_t>(size)) != 0) return make_system_error(context);
   return {};
+}
+
+Result<void> allocate_holes(int descriptor, const std::string& location) {
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0) return make_system_error(location);
+  const off_t hole_size = status.st_size - status.st_blocks * S_BLKSIZE;
+  // A file without a name is a memfd, whose file system has no size limit.
+  if (hole_size <= 0 || status.st_nlink == 0) return {};
+  const std::string context = fmt::format(
+      "{}: cannot allocate the {} bytes that this sparse file lacks", location, hole_size);
+  TRY(check_free_space(descriptor, static_cast<uint64_t>(hole_size), context));
+  if (fallocate(descriptor, 0, 0, status.st_size) == 0 || errno == EOPNOTSUPP) return {};
+  return make_system_error(context);
 }
 
 }  // namespace poolfs

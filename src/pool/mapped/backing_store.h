@@ -9,5 +9,7 @@ namespace poolfs {
 // Extends the empty file `descriptor` to `size` zero bytes and allocates all of them, as huge pages
 // where tmpfs can provide them.
 Result<void> allocate_backing_store(int descriptor, uint64_t size);
+// Allocates the holes of a sparse copy, since a store into one raises SIGBUS on a full file system.
+Result<void> allocate_holes(int descriptor, const std::string& location);
 
 }  // namespace poolfs

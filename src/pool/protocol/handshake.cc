@@ -56,9 +56,9 @@ Result<void> check_version(FrameReader& reader) {
 
 tl::unexpected<Error> make_refusal_error(RefusalCause cause) {
   if (cause == RefusalCause::kPoolOverwritten) {
-    return make_error(ESTALE,
-                      "the server's pool was overwritten with an older copy or another pool while "
-                      "it was served, and the server must be restarted");
+    return make_error(
+        EACCES,
+        "the server reports an overwritten pool, but could not prove that it has the token");
   }
   if (cause == RefusalCause::kNotPrimary)
     return make_error(kNotPrimary, "the replica is not the primary");
@@ -176,6 +176,10 @@ Result<ClientHello> verify_client_hello(const TokenKey& key, const Challenge& ch
   return client_hello;
 }
 
+OverwriteRefusal sign_overwrite_refusal(const TokenKey& key, const ClientHello& client_hello) {
+  return {.proof = compute_proof(key, Role::kServer, client_hello, RefusalCause::kPoolOverwritten)};
+}
+
 ServerHello sign_server_hello(const TokenKey& key, const ClientHello& client_hello,
                               ServerHello server_hello) {
   server_hello.proof =
@@ -187,7 +191,15 @@ ServerHello sign_server_hello(const TokenKey& key, const ClientHello& client_hel
 Result<ServerHello> verify_server_hello(const TokenKey& key, const ClientHello& client_hello,
                                         const Frame& frame) {
   if (frame.type == FrameType::kRefusal) {
-    return make_refusal_error(TRY(decode_message<RefusalCause>(FrameType::kRefusal, frame)));
+    const auto refusal = decode_message<OverwriteRefusal>(FrameType::kRefusal, frame);
+    if (refusal &&
+        is_equal_proof(refusal->proof, sign_overwrite_refusal(key, client_hello).proof)) {
+      return make_error(
+          ESTALE,
+          "the server's pool was overwritten with an older copy or another pool while "
+          "it was served, and the server must be restarted");
+    }
+    return make_refusal_error(TRY(FrameReader(frame.body).read_value<RefusalCause>()));
   }
   const auto server_hello = TRY(decode_message<ServerHello>(FrameType::kServerHello, frame));
   if (!is_equal_proof(server_hello.proof,

@@ -58,6 +58,12 @@ struct ServerHello {
 // The body of a refusal.
 enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritten, kNotPrimary };
 
+// The body for kPoolOverwritten. That cause ends a mount for good, so it needs a proof.
+struct OverwriteRefusal {
+  RefusalCause cause = RefusalCause::kPoolOverwritten;
+  Proof proof{};
+};
+
 inline constexpr int kNotPrimary = EREMOTE;
 
 static_assert(sizeof(Challenge) == 48 && sizeof(ClientHello) == 120 && sizeof(ServerHello) == 64);
@@ -83,6 +89,7 @@ ClientHello make_client_hello(const TokenKey& key, const Challenge& challenge,
 Result<ClientHello> verify_client_hello(const TokenKey& key, const Challenge& challenge,
                                         const Frame& frame);
 
+OverwriteRefusal sign_overwrite_refusal(const TokenKey& key, const ClientHello& client_hello);
 // Returns `server_hello` with its proof.
 ServerHello sign_server_hello(const TokenKey& key, const ClientHello& client_hello,
                               ServerHello server_hello);

@@ -20,6 +20,8 @@ constexpr std::chrono::milliseconds kMaxStallTime{100};
 // Urgent batches may exceed the window by this many requests. See journal/urgent-batches.md.
 constexpr size_t kExtraUrgentRequestCount = 3;
 
+}  // namespace
+
 size_t estimate_transfer_size(std::span<const PoolOperation> batch) {
   // A dependent operation usually returns a small part of its `length`. With this divisor, the
   // lengths of a full group still fit into one batch.
@@ -31,8 +33,6 @@ size_t estimate_transfer_size(std::span<const PoolOperation> batch) {
   }
   return size;
 }
-
-}  // namespace
 
 // Batches that travel in one request. The thread of the first one, or of an urgent one, sends it.
 struct BatchCoalescer::Group {

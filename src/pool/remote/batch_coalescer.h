@@ -22,6 +22,9 @@
 
 namespace poolfs {
 
+// The bytes of the request and its reply. Never 0.
+size_t estimate_transfer_size(std::span<const PoolOperation> batch);
+
 // Thread-safe.
 class BatchCoalescer {
  public:

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "common/net/socket_address.h"
+#include "common/os/standard_streams.h"
 
 namespace poolfs {
 namespace {
@@ -140,6 +141,7 @@ Result<Frame> receive_bulk_and_frame(int socket, FrameAssembler& assembler, size
 
 Result<ClientSocket> ClientSocket::connect_to(std::string_view address, milliseconds timeout,
                                               const std::stop_token& stop_token) {
+  TRY(reserve_standard_streams());
   Error error;
   for (const SocketAddress& candidate : TRY(resolve_address(address))) {
     auto descriptor = connect_socket(candidate, timeout, stop_token);

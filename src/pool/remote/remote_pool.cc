@@ -1,12 +1,30 @@
 #include "pool/remote/remote_pool.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <optional>
 
+#include "common/thread/interruptible_sleep.h"
 #include "pool/protocol/batch_codec.h"
 #include "pool/remote/batch_coalescer.h"
 
 namespace poolfs {
+namespace {
+
+using Clock = RetryTimer::Clock;
+
+constexpr std::chrono::milliseconds kRevocationRetryDelay{20};
+
+Result<void> send_revocation(ClientSocket& socket, uint64_t incarnation,
+                             const std::stop_token& stop_token) {
+  ByteBuffer request;
+  encode_message(FrameType::kRevoke, incarnation, request);
+  return expect_frame_type(TRY(socket.exchange_frames(request, kMaxHandshakeBodySize, stop_token)),
+                           FrameType::kRevokeResult);
+}
+
+}  // namespace
 
 // What the connections of one incarnation share.
 struct RemotePool::Transport {
@@ -23,18 +41,20 @@ struct RemotePool::Transport {
 // R11: a batch is sent at most once. After any failure, nothing is sent before reconnect().
 class RemotePool::Connection final : public PoolConnection {
  public:
-  Connection(std::shared_ptr<Transport> transport, uint64_t pool_size)
-      : transport_(std::move(transport)), pool_size_(pool_size) {}
+  Connection(std::shared_ptr<Transport> transport, const ServerConnector& connector)
+      : transport_(std::move(transport)), connector_(connector) {}
 
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
     if (!TRY(needs_request(batch))) return batch.size();
-    return accept_outcome(transport_->coalescer.execute_batch(batch, epoch_, stop_token));
+    start_time_ = Clock::now();
+    return accept_outcome(batch, transport_->coalescer.execute_batch(batch, epoch_, stop_token));
   }
 
   // Bypasses the coalescer: a group could not be sent while its members wait for other servers.
   void start_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) override {
     if (!needs_request(batch).value_or(false)) return;
+    start_time_ = Clock::now();
     started_request_ = transport_->sockets.start_request(batch, epoch_, stop_token);
   }
 
@@ -43,13 +63,22 @@ class RemotePool::Connection final : public PoolConnection {
     auto request = std::exchange(started_request_, std::nullopt);
     if (!request) return execute(batch, stop_token);
     return accept_outcome(
-        transport_->sockets.finish_request(std::move(*request), batch, stop_token));
+        batch, transport_->sockets.finish_request(std::move(*request), batch, stop_token));
   }
 
   Result<void> reconnect(const std::stop_token& stop_token) override {
     is_broken_ = true;
     epoch_ = TRY(transport_->sockets.reconnect(epoch_, broken_socket_id_, stop_token));
     broken_socket_id_ = 0;
+    if (retry_timer_.take_timeout()) {
+      const auto error =
+          make_error(ETIMEDOUT,
+                     "{}: the server accepts connections, but a request has failed for the whole "
+                     "reconnect timeout; check its log, and the MTU of the network",
+                     connector_.get_url());
+      spdlog::error("{}", error.value().message);
+      return error;
+    }
     is_broken_ = false;
     return {};
   }
@@ -63,19 +92,26 @@ class RemotePool::Connection final : public PoolConnection {
   Result<bool> needs_request(std::span<const PoolOperation> batch) const {
     if (is_broken_) return make_error(ECONNRESET);
     if (std::ranges::all_of(batch, is_prefetch)) return false;
-    TRY(validate_batch(batch, pool_size_));
+    TRY(validate_batch(batch, connector_.get_pool_size()));
     TRY(check_batch_limits(batch));
     return true;
   }
 
-  Result<size_t> accept_outcome(RequestOutcome outcome) {
+  Result<size_t> accept_outcome(std::span<const PoolOperation> batch, RequestOutcome outcome) {
+    if (outcome.result) {
+      if (retry_timer_.has_failure()) retry_timer_.record_success(estimate_transfer_size(batch));
+    } else if (outcome.broken_socket_id != 0 && outcome.result.error().code != EINTR) {
+      retry_timer_.record_failure(estimate_transfer_size(batch), start_time_, Clock::now());
+    }
     is_broken_ = !outcome.result;
     broken_socket_id_ = outcome.broken_socket_id;
     return std::move(outcome.result);
   }
 
   const std::shared_ptr<Transport> transport_;
-  const uint64_t pool_size_;
+  const ServerConnector& connector_;
+  RetryTimer retry_timer_ = connector_.make_retry_timer();
+  Clock::time_point start_time_{};  // Of the latest request.
   bool is_broken_ = true;
   uint64_t epoch_ = 0;
   uint64_t broken_socket_id_ = 0;
@@ -103,18 +139,35 @@ std::unique_ptr<PoolConnection> RemotePool::create_connection(uint64_t incarnati
     transport = std::make_shared<Transport>(connector_, incarnation);
     transports_[incarnation] = transport;
   }
-  return std::make_unique<Connection>(std::move(transport), get_size());
+  return std::make_unique<Connection>(std::move(transport), connector_);
 }
 
 Result<void> RemotePool::revoke_incarnation(uint64_t incarnation) {
   if (incarnation == 0) return make_error(EINVAL, "incarnation 0 belongs to no host");
   const ReplicaLocator::WaitScope wait = connector_.begin_wait();
   RunSocket connection = TRY(connector_.open_socket({.connection_id = generate_random_id()}, {}));
-  ByteBuffer request;
-  encode_message(FrameType::kRevoke, incarnation, request);
-  return expect_frame_type(
-      TRY(connection.socket.exchange_frames(request, kMaxHandshakeBodySize, {})),
-      FrameType::kRevokeResult);
+  return send_revocation(connection.socket, incarnation, {});
+}
+
+// A repeated revocation does no harm, since a fenced incarnation never becomes live again.
+Result<void> RemotePool::revoke_with_retries(uint64_t incarnation,
+                                             const std::stop_token& stop_token) {
+  if (incarnation == 0) return revoke_incarnation(incarnation);
+  const ReplicaLocator::WaitScope wait = connector_.begin_wait();
+  RetryTimer retry_timer = connector_.make_retry_timer();
+  while (true) {
+    ConnectionIdentity identity;
+    RunSocket connection = TRY(connector_.wait_for_socket(identity, stop_token));
+    const Clock::time_point start_time = Clock::now();
+    const Result<void> result = send_revocation(connection.socket, incarnation, stop_token);
+    if (result) return {};
+    retry_timer.record_failure(sizeof(incarnation), start_time, Clock::now());
+    if (retry_timer.take_timeout()) {
+      return make_error(ETIMEDOUT, "{}: cannot revoke a host: {}", get_location(),
+                        describe_error(result.error()));
+    }
+    sleep_unless_stopped(kRevocationRetryDelay, stop_token);
+  }
 }
 
 }  // namespace poolfs

@@ -32,6 +32,8 @@ class RemotePool final : public Pool {
   std::vector<ServerStatus> get_server_statuses() override { return {connector_.get_status()}; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   Result<void> revoke_incarnation(uint64_t incarnation) override;
+  Result<void> revoke_with_retries(uint64_t incarnation,
+                                   const std::stop_token& stop_token) override;
 
  private:
   class Connection;

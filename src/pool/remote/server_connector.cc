@@ -36,6 +36,7 @@ ServerConnector::ServerConnector(std::string url, const TokenKey& key,
                                  const RemotePoolOptions& options)
     : url_(std::move(url)),
       key_(key),
+      reconnect_timeout_(options.reconnect_timeout),
       stall_timeout_(choose_stall_timeout(options)),
       outages_(url_, options.reconnect_timeout, stall_timeout_,
                std::bind_front(&ServerConnector::probe_server, this)) {}
@@ -69,7 +70,9 @@ Result<void> ServerConnector::open_first_socket() {
   } else if (Result<void> result = try_connection(); locator_ == nullptr) {
     return result;
   }
-  if (const auto result = get_locator()->wait_for_first_primary(stall_timeout_); !result) {
+  // A backup asks for the role of an unreachable primary only while a host waits (rule 17).
+  const ReplicaLocator::WaitScope wait = begin_wait();
+  if (const auto result = wait->wait_for_first_primary(stall_timeout_); !result) {
     return make_error(result.error().code, "{}: {}", url_, result.error().message);
   }
   return probe_server({});

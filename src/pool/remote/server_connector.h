@@ -7,6 +7,7 @@
 #include "pool/remote/client_socket.h"
 #include "pool/remote/outage_tracker.h"
 #include "pool/remote/replicas/replica_locator.h"
+#include "pool/remote/retry_timer.h"
 
 namespace poolfs {
 
@@ -49,6 +50,7 @@ class ServerConnector {
   // For a request on an open socket.
   void record_failed_request(const Error& error);
   ServerStatus get_status() { return outages_.get_status(); }
+  RetryTimer make_retry_timer() const { return {reconnect_timeout_, stall_timeout_}; }
   // Null until the member is known to be replicated.
   ReplicaLocator* get_locator() const { return locator_; }
   ReplicaLocator::WaitScope begin_wait() const;
@@ -75,6 +77,7 @@ class ServerConnector {
 
   const std::string url_;
   const TokenKey key_;
+  const std::optional<std::chrono::milliseconds> reconnect_timeout_;
   const std::chrono::milliseconds stall_timeout_;
   uint64_t pool_size_ = 0;  // Constant after the first open_socket().
   ObservedHistory history_;

@@ -38,6 +38,10 @@ class StripedPool final : public Pool {
   bool is_remote() const override { return true; }
   uint32_t get_member_count() const override { return geometry_.member_count; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
+  std::unique_ptr<PoolConnection> create_metadata_connection(uint64_t incarnation) override {
+    return members_[0]->create_connection(incarnation);
+  }
+  Result<void> poll_data_members(const std::stop_token& stop_token) override;
 
   std::vector<ServerStatus> get_server_statuses() override {
     std::vector<ServerStatus> statuses;
@@ -52,6 +56,12 @@ class StripedPool final : public Pool {
     return {};
   }
 
+  Result<void> revoke_with_retries(uint64_t incarnation,
+                                   const std::stop_token& stop_token) override {
+    for (const auto& member : members_) TRY(member->revoke_with_retries(incarnation, stop_token));
+    return {};
+  }
+
  private:
   class Connection;
 
@@ -62,6 +72,7 @@ class StripedPool final : public Pool {
   std::mutex mutex_;
   // The run of each member when a connection last verified the high-water marks.
   std::vector<uint64_t> verified_run_ids_;
+  std::shared_ptr<Connection> poll_connection_;
 };
 
 class StripedPool::Connection final : public PoolConnection {
@@ -102,6 +113,14 @@ class StripedPool::Connection final : public PoolConnection {
     } while (!result && result.error().code == ECONNRESET);
     is_connected_ = result.has_value();
     return result;
+  }
+
+  Result<void> poll_data_members(const std::stop_token& stop_token) {
+    auto fence = PoolOperation::make_fence();
+    for (MemberConnection& member : std::span(members_).subspan(1)) {
+      if (!member.execute_batch({&fence, 1}, stop_token)) is_connected_ = false;
+    }
+    return is_connected_ ? Result<void>() : reconnect(stop_token);
   }
 
  private:
@@ -222,6 +241,11 @@ class StripedPool::Connection final : public PoolConnection {
 
 std::unique_ptr<PoolConnection> StripedPool::create_connection(uint64_t incarnation) {
   return std::make_unique<Connection>(*this, incarnation);
+}
+
+Result<void> StripedPool::poll_data_members(const std::stop_token& stop_token) {
+  if (!poll_connection_) poll_connection_ = std::make_shared<Connection>(*this, 0);
+  return poll_connection_->poll_data_members(stop_token);
 }
 
 }  // namespace

@@ -45,10 +45,14 @@ void PeerTable::record_failure(const std::string& address) {
 }
 
 void PeerTable::handle_tick(uint64_t partner_id) {
-  for (Peer& peer : peers_) ++peer.silent_tick_count;
+  for (Peer& peer : peers_) {
+    ++peer.silent_tick_count;
+    if (peer.status && peer.status->record.replica_id == partner_id)
+      partner_address_ = peer.address;
+  }
   std::erase_if(peers_, [&](const Peer& peer) {
     return peer.silent_tick_count > options_.get_long_timeout() &&
-           peer.address != options_.peer_address &&
+           peer.address != options_.peer_address && peer.address != partner_address_ &&
            (!peer.status || peer.status->record.replica_id != partner_id);
   });
 }

@@ -23,7 +23,8 @@ class PeerTable {
   void record_request(const std::string& address, uint64_t process_id);
   void record_status(const std::string& address, const ReplicaStatusFields& status);
   void record_failure(const std::string& address);
-  // Forgets the silent peers, except the configured one and the replica `partner_id`.
+  // Forgets the silent peers, except the configured one and the address of the replica
+  // `partner_id`.
   void handle_tick(uint64_t partner_id);
 
  private:
@@ -31,6 +32,8 @@ class PeerTable {
 
   const ReplicaOptions& options_;
   std::vector<Peer> peers_;  // The configured one first.
+  // Stays known while its server returns with another file, and so with another replica ID.
+  std::string partner_address_;
 };
 
 }  // namespace poolfs

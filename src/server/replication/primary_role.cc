@@ -124,7 +124,7 @@ void Replica::adopt_join_target() {
   store_record({FileState::kPaired, record_.term, run_->backup_log_->get_log_id(),
                 record_.replica_id, run_->backup_log_->get_target_replica_id()});
   run_->release_replies();
-  record_host_contact();
+  state_.contact_tick = tick_count_;
   environment_.report_event("has a backup now");
 }
 
@@ -165,7 +165,7 @@ void Replica::close_sent_log(uint64_t log_id, std::string_view cause) {
 // Rule 17. Both replicas keep the ticket, and this one claims it if no log arrives in time.
 void Replica::consider_handover(const ReplicaStatusFields& backup) {
   const bool is_move = backup.handover_reason == HandoverReason::kMove;
-  if (backup.handover_reason == HandoverReason::kNone) record_host_contact();
+  if (backup.handover_reason == HandoverReason::kNone) state_.contact_tick = tick_count_;
   const bool is_due = is_move
                           ? !run_->join_log_
                           : tick_count_ - state_.contact_tick > options_.timeout_tick_count * 3 / 4;

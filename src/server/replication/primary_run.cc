@@ -66,7 +66,7 @@ Result<void> PrimaryRun::collect_effects(std::span<const PoolOperation> operatio
       effects_.back().unchanged_suffix_size = sizeof(Word::tag);
     }
   }
-  if (effects_.empty()) return {};
+  if (effects_.empty() && history_.is_intact()) return {};
   TRY(history_.advance_position());
   add_run_effect();
   return {};

@@ -109,7 +109,14 @@ bool Replica::begin_run() {
   return run_ != nullptr;
 }
 
+void Replica::record_host_contact() {
+  host_contact_tick_ = tick_count_;
+  if (run_) state_.contact_tick = tick_count_;
+  tickets_.resume_claims();
+}
+
 void Replica::handle_tick() {
+  const bool was_claiming = tickets_.is_claiming();
   const bool should_poll = tick_count_++ % options_.poll_tick_count == 0;
   peers_.handle_tick(record_.partner_id);
   if (run_) {
@@ -119,6 +126,11 @@ void Replica::handle_tick() {
   } else if (role_ == ReplicaRole::kSuspended && !tickets_.is_claiming() &&
              tick_count_ - state_.start_tick > options_.timeout_tick_count) {
     tickets_.begin_claims();  // Rule 17: the backup may have failed during the handover.
+  }
+  // Rule 4: a silent partner may be running, and be the only replica that the hosts reach.
+  if (!was_claiming && tickets_.is_claiming() &&
+      tick_count_ - host_contact_tick_ > options_.timeout_tick_count / 2) {
+    tickets_.defer_claims();
   }
   if (should_poll) poll_servers();
 }
@@ -154,11 +166,10 @@ Result<ByteBuffer> Replica::handle_status_request(const Frame& frame) {
   std::string address;
   const auto request =
       TRY(decode_message<StatusRequest>(FrameType::kStatusRequest, frame, address));
+  if (request.process_id == 0) record_host_contact();
   if (request.process_id == 0) is_cut_off_from_hosts_ = false;
   if (request.process_id != 0) {
     peers_.record_request(address, request.process_id);
-  } else if (run_) {
-    record_host_contact();
   } else if (role_ == ReplicaRole::kBackup && request.is_stalled != 0) {
     request_handover(HandoverReason::kHostsCutOff);
   }

@@ -32,8 +32,9 @@ class Replica {
   const PeerTable& get_peers() const { return peers_; }
   // Null unless the role is kPrimary. A host's connection belongs to the run that welcomed it.
   PrimaryRun* get_primary_run() { return run_.get(); }
-  // For a primary that has received a request of a host. It then does not hand over (rule 17).
-  void record_host_contact() { state_.contact_tick = tick_count_; }
+  // For each request of a host. A primary then does not hand over (rule 17), and no claim is
+  // deferred (rule 4).
+  void record_host_contact();
 
   // For a primary. The result must exist while `operations` are executed.
   ContentChecksum::Change begin_change(std::span<const PoolOperation> operations);
@@ -118,6 +119,7 @@ class Replica {
   ReplicaRole role_ = ReplicaRole::kUnassigned;
   uint64_t state_id_ = environment_.generate_id();
   uint64_t tick_count_ = 0;
+  uint64_t host_contact_tick_ = 0;
   uint16_t failover_count_ = 0;
   // It has handed over because no host reached it, and none has since. A move then waits (rule 17).
   bool is_cut_off_from_hosts_ = false;

@@ -37,7 +37,12 @@ void TicketHolder::clear_tickets() {
 
 void TicketHolder::begin_claims() {
   claimant_id_ = environment_.generate_id();
+  deferral_tick_count_ = 0;
   poll_arbiter();
+}
+
+void TicketHolder::resume_claims() {
+  if (std::exchange(deferral_tick_count_, 0) != 0 && is_claiming()) poll_arbiter();
 }
 
 void TicketHolder::select_arbiter(const std::string& address) {
@@ -53,6 +58,7 @@ void TicketHolder::send_request(const std::string& address, const TicketId& tick
 
 void TicketHolder::poll_arbiter() {
   if (is_claiming()) {
+    deferral_tick_count_ -= std::min(deferral_tick_count_, options_.poll_tick_count);
     for (const Ticket& ticket : tickets_) send_request(ticket.arbiter_address, {});
   } else if (!arbiter_address_.empty()) {
     silent_tick_count_ += options_.poll_tick_count;
@@ -84,7 +90,8 @@ Result<void> TicketHolder::handle_reply(const std::string& address, const Frame&
   if (reply.request.ticket.number == 0) {
     // A claim follows a fresh reply, so that a machine that cannot receive never wins (rule 4).
     for (const Ticket& ticket : tickets_) {
-      if (ticket.arbiter_address == address) send_request(address, ticket.id);
+      if (ticket.arbiter_address == address && deferral_tick_count_ == 0)
+        send_request(address, ticket.id);
     }
   } else if (reply.winner_id == claimant_id_) {
     std::erase_if(tickets_,

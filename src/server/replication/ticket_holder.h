@@ -28,6 +28,9 @@ class TicketHolder {
 
   // The log must be closed.
   void begin_claims();
+  // After begin_claims(). No claim is sent until resume_claims(), or for the long timeout.
+  void defer_claims() { deferral_tick_count_ = options_.get_long_timeout(); }
+  void resume_claims();
 
   // Call one of these in each poll period. The second also looks for another arbiter, if needed.
   void poll_arbiter();
@@ -45,6 +48,7 @@ class TicketHolder {
   std::vector<Ticket> tickets_;  // The oldest first.
   uint64_t claimant_id_ = 0;
   bool has_lost_ = false;
+  uint32_t deferral_tick_count_ = 0;
 
   std::string arbiter_address_;
   uint64_t arbiter_run_id_ = 0;  // 0 until it has answered.

@@ -117,7 +117,9 @@ Result<void> HostSession::handle_client_hello(const Frame& frame) {
 
 Result<ServerHello> HostSession::admit_host(const ClientHello& client_hello) {
   if (!context_.is_pool_intact()) {
-    return refuse_client_hello(RefusalCause::kPoolOverwritten, {ECANCELED, {}});
+    encode_message(FrameType::kRefusal, sign_overwrite_refusal(context_.key, client_hello),
+                   output_);
+    return make_error(ECANCELED);
   }
   context_.history.ensure_run_stored();
   ServerHello server_hello{

@@ -89,14 +89,21 @@ Result<std::unique_ptr<PoolContext>> attach_pool(std::shared_ptr<Pool> pool,
   return std::make_unique<PoolContext>(std::move(pool), layout, environment, true);
 }
 
-ReconnectingConnection::ReconnectingConnection(PoolContext& pool_context)
+ReconnectingConnection::ReconnectingConnection(PoolContext& pool_context, bool is_metadata_only)
     : pool_context_(pool_context),
       identity_(*pool_context.identity),
       abandoned_writes_(*pool_context.abandoned_writes),
-      pool_connection_(pool_context.pool->create_connection(pool_context.incarnation)),
+      is_metadata_only_(is_metadata_only),
+      pool_connection_(create_pool_connection()),
       memory_(pool_connection_->get_memory()),
       is_connected_(!pool_context.pool->is_remote()),
       abort_token_(pool_context.abort_source.get_token()) {}
+
+std::unique_ptr<PoolConnection> ReconnectingConnection::create_pool_connection() const {
+  Pool& pool = *pool_context_.pool;
+  return is_metadata_only_ ? pool.create_metadata_connection(pool_context_.incarnation)
+                           : pool.create_connection(pool_context_.incarnation);
+}
 
 uint64_t ReconnectingConnection::generate_random() {
   if (!random_engine_) random_engine_.emplace(pool_context_.environment.generate_random());
@@ -138,6 +145,12 @@ Result<size_t> ReconnectingConnection::send_batch(std::span<PoolOperation> batch
     }
   }
   return result;
+}
+
+Result<void> ReconnectingConnection::revoke_with_retries(uint64_t incarnation) {
+  return run_wait(stop_token_, [&](const std::stop_token& token) {
+    return pool_context_.pool->revoke_with_retries(incarnation, token);
+  });
 }
 
 Result<void> ReconnectingConnection::verify_pool_identity() {
@@ -190,8 +203,8 @@ Result<void> ReconnectingConnection::ensure_ready() {
 // The deferred task takes over the broken connection, and this object gets a new one. So any thread
 // can run the task, even while another uses this object.
 void ReconnectingConnection::abandon_connection() {
-  const std::shared_ptr<PoolConnection> pool_connection = std::exchange(
-      pool_connection_, pool_context_.pool->create_connection(pool_context_.incarnation));
+  const std::shared_ptr<PoolConnection> pool_connection =
+      std::exchange(pool_connection_, create_pool_connection());
   is_connected_ = false;
   abandoned_writes_.add_task([pool_connection](ReconnectingConnection& connection) {
     return connection.reconnect(*pool_connection, connection.stop_token_);
@@ -217,7 +230,8 @@ Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> b
     TRY(ensure_ready());
   }
   auto result = send_batch(batch, nullptr);
-  if (result) return result;
+  // A remote pool validates the ranges of a batch before it sends any part.
+  if (result || (is_remote() && result.error().code == EFAULT)) return result;
   const Result<void> reconnection =
       is_broken(result) ? ensure_connected(nullptr) : tl::make_unexpected(result.error());
   if (reconnection) return result;

@@ -66,7 +66,8 @@ Result<std::unique_ptr<PoolContext>> attach_pool(std::shared_ptr<Pool> pool,
 // Used by one thread at a time.
 class ReconnectingConnection final : public PoolReader {
  public:
-  explicit ReconnectingConnection(PoolContext& pool_context);
+  // With `is_metadata_only`, it uses Pool::create_metadata_connection().
+  explicit ReconnectingConnection(PoolContext& pool_context, bool is_metadata_only = false);
 
   PoolContext& get_pool_context() const { return pool_context_; }
   const Layout& get_layout() const { return pool_context_.layout; }
@@ -117,6 +118,8 @@ class ReconnectingConnection final : public PoolReader {
   // Defers the resolution of the latest transaction of `worker`, whose outcome is unknown
   // (invariant 4).
   void abandon_commit(WorkerIndex worker);
+  // Calls Pool::revoke_with_retries(), whose wait ends like that of a batch.
+  Result<void> revoke_with_retries(uint64_t incarnation);
 
   void add_count(Counter counter, uint64_t count = 1) {
     auto& total = counters_[static_cast<size_t>(counter)];
@@ -134,10 +137,12 @@ class ReconnectingConnection final : public PoolReader {
   Result<void> reconnect(PoolConnection& pool_connection, const std::stop_token* stop_token);
   Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token);
   void abandon_connection();
+  std::unique_ptr<PoolConnection> create_pool_connection() const;
 
   PoolContext& pool_context_;
   PoolIdentity& identity_;
   DeferredTasks<ReconnectingConnection&>& abandoned_writes_;
+  const bool is_metadata_only_;
   std::unique_ptr<PoolConnection> pool_connection_;
   const PoolMemory* memory_;
   bool is_connected_;

@@ -1,13 +1,17 @@
 // RemotePool through broken connections, revocation and server restarts.
+#include <sys/stat.h>
+
 #include <future>
 
 #include "pool/remote/single_flight.h"
 #include "remote/fault_proxy.h"
+#include "remote/file_system_fixture.h"
 #include "remote/raw_socket.h"
 #include "remote/server_fixture.h"
 #include "support/anonymous_pool.h"
 #include "support/commands.h"
 #include "support/paths.h"
+#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs::test {
 namespace {
@@ -203,6 +207,64 @@ TEST_F(ReconnectionTest, ReconnectionWaitsForTheServerAndIsInterruptible) {
   restart_server();
   EXPECT_OK(waiting.get());
   EXPECT_OK(store_value(*connection_, 1));
+}
+
+TEST_F(ReconnectionTest, RevocationWithRetriesWaitsForTheServerAndIsInterruptible) {
+  server_.reset();
+  const std::stop_source stop_source;
+  auto interrupted =
+      std::async([&] { return pool_->revoke_with_retries(1, stop_source.get_token()); });
+  auto waiting = std::async([&] { return pool_->revoke_with_retries(2, {}); });
+  EXPECT_TRUE(wait_until([&] { return !pool_->get_server_statuses()[0].is_connected; }));
+  stop_source.request_stop();
+  EXPECT_ERRNO(interrupted.get(), EINTR);
+  restart_server();
+  EXPECT_OK(waiting.get());
+  EXPECT_EQ(server_->get_statistics().revocation_count, 1);
+}
+
+TEST_F(ReconnectionTest, SocketDoesNotTakeTheNumberOfAClosedStandardStream) {
+  const FileDescriptor saved_input(dup(STDIN_FILENO));
+  close(STDIN_FILENO);
+  const int descriptor =
+      REQUIRE(ClientSocket::connect_to(server_->get_address(), std::chrono::hours(1), {}))
+          .get_descriptor();
+  dup2(saved_input.get(), STDIN_FILENO);
+  EXPECT_GT(descriptor, STDERR_FILENO);
+}
+
+using UnsentBatchTest = FileSystemFixture;
+
+TEST_F(UnsentBatchTest, InvalidRangeDoesNotFenceTheHost) {
+  create_pool({.size = 32 << 20});
+  const auto pool_context =
+      REQUIRE(attach_pool(REQUIRE(open_pool(server_->get_url())), get_system_environment()));
+  ReconnectingConnection connection(*pool_context);
+  auto store = PoolOperation::make_store(PoolOffset{memory_->get_size()}, {});
+  EXPECT_ERRNO(connection.execute_writes({&store, 1}), EFAULT);
+  EXPECT_FALSE(pool_context->is_fenced);
+  EXPECT_OK(connection.verify_pool_identity());
+}
+
+TEST(RetryTimerTest, CountsOnlyConsecutiveFailuresWithoutProgress) {
+  RetryTimer timer(milliseconds(15), milliseconds(5));
+  RetryTimer::Clock::time_point time{};
+  const auto fail_request = [&](int idle_time, int duration) {
+    const auto start_time = time + milliseconds(idle_time);
+    time = start_time + milliseconds(duration);
+    timer.record_failure(1000, start_time, time);
+    return timer.take_timeout();
+  };
+  EXPECT_FALSE(fail_request(0, 1000));  // A pause of the process.
+  EXPECT_FALSE(fail_request(0, 5));
+  timer.record_success(1000);
+  EXPECT_FALSE(fail_request(0, 5));
+  EXPECT_FALSE(fail_request(0, 5));
+  EXPECT_FALSE(fail_request(6, 5));
+  timer.record_success(100);
+  EXPECT_FALSE(fail_request(0, 5));
+  EXPECT_TRUE(fail_request(0, 5));
+  EXPECT_FALSE(timer.take_timeout());
 }
 
 TEST_F(ReconnectionTest, ReconnectionOutlastsAServerWithAWrongToken) {
