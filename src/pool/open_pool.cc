@@ -17,10 +17,12 @@ Result<std::shared_ptr<Pool>> open_pool(const std::string& location, const PoolO
 Result<std::shared_ptr<Pool>> open_remote_pool(const std::string& location, const TokenKey& key,
                                                const RemotePoolOptions& options) {
   const PoolUrl url = TRY(parse_pool_url(location));
+  RemotePoolOptions member_options = options;
+  if (url.is_ring) member_options.ring = std::make_shared<RingDirectory>(url.machine_count);
   std::vector<std::shared_ptr<Pool>> members;
   for (size_t count = url.members.size(); members.size() < count;) {
     const std::string member_url = format_member_url(url.members[members.size()]);
-    members.push_back(TRY(RemotePool::open_url(member_url, key, options)));
+    members.push_back(TRY(RemotePool::open_url(member_url, key, member_options)));
     if (url.is_ring && members.size() == 1) {
       count = std::min<size_t>(count, TRY(fetch_label(*members[0])).geometry.member_count);
     }

@@ -33,6 +33,7 @@ Result<PoolUrl> parse_members(const std::string& location) {
   }
   if (!url.is_ring) return url;
   if (url.members.size() > 1) return make_error(EINVAL, "a member has at most 2 replicas");
+  url.machine_count = url.members.front().size();
   url.members = TRY(expand_ring(url.members.front()));
   return url;
 }

@@ -20,7 +20,8 @@ using MemberAddresses = std::vector<std::string>;
 
 struct PoolUrl {
   std::vector<MemberAddresses> members;
-  bool is_ring = false;  // The pool may then have fewer members than the list.
+  bool is_ring = false;      // The pool may then have fewer members than the list.
+  size_t machine_count = 0;  // Of a ring.
 };
 
 // Each address may repeat the scheme, and may have spaces around it.

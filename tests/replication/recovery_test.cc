@@ -224,5 +224,17 @@ TEST_F(TwoFailuresTest, TruncatedFilesAreReplacedWhileTheirServersRun) {
   expect_files(url_, workload.finish_workload());
 }
 
+TEST_F(TwoFailuresTest, ForcedPromotionRefusesWhileALaterServerIsSilent) {
+  first_.server.stop_process(SIGTERM);
+  const uint64_t file_count = Workload(url_).finish_workload();
+  second_.server.send_signal(SIGSTOP);
+  start_machine(first_);
+  EXPECT_THAT(run_poolfs({"promote", url_, "--force"}).standard_error,
+              HasSubstr("is running but does not answer"));
+  second_.server.send_signal(SIGCONT);
+  wait_for_redundancy(url_);
+  expect_files(url_, file_count);
+}
+
 }  // namespace
 }  // namespace poolfs::test

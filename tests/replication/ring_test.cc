@@ -56,7 +56,7 @@ class RingTest : public testing::Test {
     wait_for_redundancy(get_url());
   }
 
-  // Until then, a host of the workload would lose the member with its last known replica.
+  // Until then, a host of the workload would lose the pool with the last machine that it knows.
   void wait_for_announcement(const Machine& machine, uint32_t file_index) const {
     const std::string address = REQUIRE(get_replica_address(machine.address, file_index));
     host_log_.wait_for_message(address + " is announced", Workload::kHostCount);
@@ -72,7 +72,6 @@ class RingTest : public testing::Test {
         ring_[index]->server.wait_for_message(
             get_replica_path("pool", file_index).string() +
             (file_index % 2 == 0 ? " has a backup now" : " is now backup"));
-        wait_for_announcement(*ring_[index], file_index);
       }
     }
     wait_for_redundancy(get_url());
@@ -126,6 +125,7 @@ TEST_F(RingTest, MetadataMachinesFindAnArbiterAfterAllOthersHaveNewAddresses) {
   for (size_t index = 1; index < ring_.size() - 1; ++index) {
     ring_[index]->destroy_machine();
     start_replacement(index);
+    wait_for_announcement(*ring_[1], 0);
     for (const Machine* machine : {ring_.front(), ring_.back()}) {
       machine->server.wait_for_message(ring_[1]->address + " is a possible arbiter");
     }

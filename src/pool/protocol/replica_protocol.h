@@ -12,6 +12,8 @@ namespace poolfs {
 // Set in the epoch of a replica's ServerHello.
 inline constexpr uint64_t kReplicaEpochFlag = uint64_t{1} << 63;
 inline constexpr size_t kMaxControlBodySize = 4096;
+// Of a server without --machines.
+inline constexpr uint8_t kNoFileIndex = UINT8_MAX;
 
 enum class ReplicaRole : uint8_t {
   kUnassigned,  // Has no ticket: it has just started, or has withdrawn.
@@ -56,7 +58,7 @@ struct ReplicaStatusFields {
   uint8_t has_valid_ticket = 0;  // Its log is open, and the ticket's arbiter answers.
   uint16_t failover_count = 0;   // How often this process became sole while it had a ticket.
   ChecksumState checksum_state = ChecksumState::kVerified;  // Differs only before the first role.
-  uint8_t reserved = 0;
+  uint8_t file_index = kNoFileIndex;                        // As in ReplicaLocation.
   // Of a primary: its open logs, or 0.
   uint64_t backup_log_id = 0;
   uint64_t join_log_id = 0;

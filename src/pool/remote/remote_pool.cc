@@ -68,7 +68,9 @@ class RemotePool::Connection final : public PoolConnection {
 
   Result<void> reconnect(const std::stop_token& stop_token) override {
     is_broken_ = true;
-    epoch_ = TRY(transport_->sockets.reconnect(epoch_, broken_socket_id_, stop_token));
+    const auto epoch = transport_->sockets.reconnect(epoch_, broken_socket_id_, stop_token);
+    if (!epoch) retry_timer_.clear_failures();  // The call ends, and the next has its own timeout.
+    epoch_ = TRY(epoch);
     broken_socket_id_ = 0;
     if (retry_timer_.take_timeout()) {
       const auto error =

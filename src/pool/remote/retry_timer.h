@@ -18,7 +18,8 @@ class RetryTimer {
 
   void record_failure(size_t request_size, Clock::time_point start_time,
                       Clock::time_point end_time) {
-    if (failed_size_ == 0 || start_time - failure_time_ > stall_timeout_) {
+    is_repeated_ = has_failure() && start_time - failure_time_ <= stall_timeout_;
+    if (!is_repeated_) {
       duration_ = {};
       failure_time_ = start_time;
     }
@@ -29,21 +30,22 @@ class RetryTimer {
   bool has_failure() const { return failed_size_ != 0; }
   // The small requests that precede each retry are no progress.
   void record_success(size_t request_size) {
-    if (2 * request_size >= failed_size_) failed_size_ = 0;
+    if (2 * request_size >= failed_size_) clear_failures();
   }
-  // Returns true once for each timeout.
+  void clear_failures() { failed_size_ = 0; }
+  // Returns true once for each timeout, and never for a single failure.
   bool take_timeout() {
-    if (!has_failure() || !timeout_ ||
-        duration_cast<std::chrono::milliseconds>(duration_) < *timeout_)
-      return false;
-    failed_size_ = 0;
-    return true;
+    const bool is_timed_out = has_failure() && is_repeated_ && timeout_ &&
+                              duration_cast<std::chrono::milliseconds>(duration_) >= *timeout_;
+    if (is_timed_out) clear_failures();
+    return is_timed_out;
   }
 
  private:
   const std::optional<std::chrono::milliseconds> timeout_;
   const Clock::duration stall_timeout_;
   size_t failed_size_ = 0;  // Of the latest failed request, or 0 after progress.
+  bool is_repeated_ = false;
   Clock::time_point failure_time_{};
   Clock::duration duration_{};
 };

@@ -36,6 +36,7 @@ ServerConnector::ServerConnector(std::string url, const TokenKey& key,
                                  const RemotePoolOptions& options)
     : url_(std::move(url)),
       key_(key),
+      ring_(options.ring),
       reconnect_timeout_(options.reconnect_timeout),
       stall_timeout_(choose_stall_timeout(options)),
       outages_(url_, options.reconnect_timeout, stall_timeout_,
@@ -56,7 +57,8 @@ ReplicaLocator::WaitScope ServerConnector::begin_wait() const {
 Result<void> ServerConnector::start_locator() {
   const std::scoped_lock lock(address_mutex_);
   if (owned_locator_) return {};
-  owned_locator_ = std::make_unique<ReplicaLocator>(TRY(parse_pool_url(url_)).members[0], key_);
+  owned_locator_ =
+      std::make_unique<ReplicaLocator>(TRY(parse_pool_url(url_)).members[0], key_, ring_);
   locator_ = owned_locator_.get();
   return {};
 }

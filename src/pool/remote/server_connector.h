@@ -17,6 +17,7 @@ struct RemotePoolOptions {
   // it. The default is 5 s, or half of `reconnect_timeout` if that is less.
   std::optional<std::chrono::milliseconds> stall_timeout{};
   std::optional<std::chrono::milliseconds> reconnect_timeout{};  // As in PoolOptions.
+  std::shared_ptr<RingDirectory> ring{};                         // Set by open_remote_pool().
 };
 
 struct RunSocket {
@@ -77,6 +78,7 @@ class ServerConnector {
 
   const std::string url_;
   const TokenKey key_;
+  const std::shared_ptr<RingDirectory> ring_;
   const std::optional<std::chrono::milliseconds> reconnect_timeout_;
   const std::chrono::milliseconds stall_timeout_;
   uint64_t pool_size_ = 0;  // Constant after the first open_socket().

@@ -40,7 +40,8 @@ ReplicaStatus Replica::get_status() const {
                         .is_claiming = tickets_.is_claiming(),
                         .has_valid_ticket = (run_ || receiver_) && tickets_.has_valid_ticket(),
                         .failover_count = failover_count_,
-                        .checksum_state = checksum_.get_state()}};
+                        .checksum_state = checksum_.get_state(),
+                        .file_index = options_.file_index}};
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();

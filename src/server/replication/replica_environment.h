@@ -14,6 +14,7 @@ struct ReplicaOptions {
   uint64_t process_id = 0;   // The run ID of this process's arbiter.
   // After a catch-up, this replica asks for a handover. That keeps one primary on each machine.
   bool prefers_primary_role = false;
+  uint8_t file_index = kNoFileIndex;
 
   // These only trigger steps. Any values are safe.
   uint32_t poll_tick_count = 2;

@@ -149,7 +149,8 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
     const size_t replica_index = placement[0].machine_index == own_index ? 0 : 1;
     if (placement[replica_index].machine_index != own_index) continue;
     ReplicaServiceOptions& options = replicas.emplace_back(common_options);
-    options.path = get_replica_path(common_options.path, placement[replica_index].file_index);
+    options.file_index = static_cast<uint8_t>(placement[replica_index].file_index);
+    options.path = get_replica_path(common_options.path, options.file_index);
     options.member_index = member_index;
     options.own_address = members[member_index][replica_index];
     options.peer_address = members[member_index][1 - replica_index];

@@ -77,6 +77,7 @@ Result<void> ReplicaService::restart_server() {
         return set_replication_feature(*pool, true);
       }};
   configuration.options.prefers_primary_role = options_.prefers_primary_role;
+  configuration.options.file_index = options_.file_index;
   configuration.options.timeout_tick_count =
       static_cast<uint32_t>(options_.failover_timeout / kTickPeriod);
   configuration.options.max_sent_chunk_count =

@@ -15,6 +15,7 @@ struct ReplicaServiceOptions {
   // The servers of this member are arbiters too, also after they were replaced under new names.
   MemberAddresses arbiter_member{};
   std::optional<uint32_t> member_index{};  // If set, the file must be this member.
+  uint8_t file_index = kNoFileIndex;
   bool prefers_primary_role = false;
   std::chrono::milliseconds failover_timeout{400};
   uint64_t copy_window_size = uint64_t{1} << 20;

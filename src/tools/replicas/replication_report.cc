@@ -60,6 +60,20 @@ Result<void> check_latest(const MemberReport& member, const ReplicaReport& lates
   return make_error(ENODATA, "the last partner of {} is not in the URL", latest.address);
 }
 
+// A server that is still reading its file, or is paused, may have the only current copy.
+Result<void> check_no_silent_server(const MemberReport& member) {
+  for (const auto& [address, status] : member.replicas) {
+    if (!status && status.error().code == ETIMEDOUT &&
+        ClientSocket::connect_to(address, kControlTimeout, {})) {
+      return make_error(EBUSY,
+                        "{} is running but does not answer, and its file may be later; wait until "
+                        "it has started, or stop it",
+                        address);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 const ReplicaStatus* MemberReport::find_primary() const {
@@ -149,6 +163,7 @@ Result<std::pair<std::string, Promotion>> plan_promotion(const MemberReport& mem
 Result<std::string> promote_replica(const MemberReport& member, const TokenKey& key,
                                     bool is_forced) {
   const auto [address, promotion] = TRY(plan_promotion(member, is_forced));
+  TRY(check_no_silent_server(member));
   ControlClient client(address, key);
   const Frame reply = TRY(client.exchange_frames(make_frame(FrameType::kPromotion, promotion)));
   if (TRY(decode_status(reply)).is_serving()) return address;

@@ -22,8 +22,9 @@ const ReplicaStatus* get_status(const auto& server) {
 
 }  // namespace
 
-ReplicaLocator::ReplicaLocator(const std::vector<std::string>& addresses, const TokenKey& key)
-    : key_(key) {
+ReplicaLocator::ReplicaLocator(const std::vector<std::string>& addresses, const TokenKey& key,
+                               std::shared_ptr<RingDirectory> ring)
+    : key_(key), ring_(std::move(ring)) {
   const std::scoped_lock lock(mutex_);
   for (const std::string& address : addresses) add_server(address, true);
 }
@@ -169,7 +170,19 @@ void ReplicaLocator::poll_server(Server& server, ControlClient& client,
   }
   server.status = std::move(status);
   select_roles(server);
+  if (ring_ && identity_.is_known()) exchange_ring_addresses(server);
   status_received_.notify_all();
+}
+
+void ReplicaLocator::exchange_ring_addresses(const Server& server) {
+  const ReplicaStatus* status = get_status(server);
+  // A machine that was replaced in a move is unassigned.
+  if (status != nullptr && status->role != ReplicaRole::kUnassigned) {
+    return ring_->record_replica(identity_.member_index, status->file_index, server.address);
+  }
+  for (const std::string& address : ring_->list_replicas(identity_.member_index)) {
+    add_server(address, false);
+  }
 }
 
 void ReplicaLocator::select_roles(const Server& server) {

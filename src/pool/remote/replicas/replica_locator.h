@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "pool/remote/replicas/backup_sockets.h"
+#include "pool/remote/replicas/ring_directory.h"
 
 namespace poolfs {
 
@@ -29,7 +30,9 @@ class ReplicaLocator {
   // Exists while a call waits for the primary.
   using WaitScope = std::unique_ptr<ReplicaLocator, WaitEnder>;
 
-  ReplicaLocator(const std::vector<std::string>& addresses, const TokenKey& key);
+  // `ring` may be null.
+  ReplicaLocator(const std::vector<std::string>& addresses, const TokenKey& key,
+                 std::shared_ptr<RingDirectory> ring);
   ~ReplicaLocator();
 
   // Waits up to `timeout` for a primary, unless no replica answers. Fails if the addresses belong
@@ -68,9 +71,11 @@ class ReplicaLocator {
   bool should_poll(const Server& server) const;
   std::chrono::milliseconds choose_poll_period();
   void select_roles(const Server& server);
+  void exchange_ring_addresses(const Server& server);
   tl::unexpected<Error> describe_servers() const;
 
   const TokenKey key_;
+  const std::shared_ptr<RingDirectory> ring_;
   std::atomic<uint32_t> wait_count_ = 0;
   std::atomic<Clock::time_point> progress_time_{};
   BackupSocketPool backup_sockets_;
