@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/admin.h"
+#include "admin/fsck/drop_records.h"
 #include "damage/sample_pool.h"
 #include "format/checksums.h"
 #include "pool_editor.h"
@@ -160,6 +161,15 @@ TEST_P(ChecksumTest, FileThatChangesDuringTheFirstPassIsVerifiedLater) {
   EXPECT_THAT(list_errors(), Contains(HasSubstr("a data block has a wrong checksum")));
   EXPECT_TRUE(has_changed);
   pool_->observe_batches(nullptr);
+}
+
+TEST_P(ChecksumTest, WriteIntentInAGlobalWordIsReported) {
+  for (const PoolOffset address :
+       {layout_.get_cache_tree_word(), layout_.get_pin_word(), get_repair_word(layout_)}) {
+    editor_.get_object<Word>(address).tag ^= 1;
+    EXPECT_THAT(list_errors(), Contains(HasSubstr("write intent"))) << to_integer(address);
+    editor_.get_object<Word>(address).tag ^= 1;
+  }
 }
 
 TEST_P(ChecksumTest, FlippedDataBitFailsEveryAccessToItsBlock) {

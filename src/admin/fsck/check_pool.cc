@@ -36,8 +36,11 @@ Result<void> check_hosts(ReconnectingConnection& connection) {
       return make_error(EIO, "host {} has an invalid state", index);
     }
   }
-  TRY(load_word(connection, connection.get_layout().get_directory_move_word()));
-  TRY(load_word(connection, connection.get_layout().get_cache_tree_word()));
+  const Layout& layout = connection.get_layout();
+  for (const PoolOffset address : {layout.get_directory_move_word(), layout.get_cache_tree_word(),
+                                   layout.get_pin_word(), get_repair_word(layout)}) {
+    TRY(load_word(connection, address));
+  }
   return {};
 }
 
