@@ -125,8 +125,8 @@ struct Attributes {
   bool is_pinned = false;       // A directory whose name, mode and owner cannot be changed.
   bool is_immutable = false;    // A regular file whose size and bytes never change.
   bool is_independent = false;  // A directory in which every file is a cache entry.
-  // The index of a directory's cache tree, or 0. Any other inode has the index that its directory
-  // had when it was created there or renamed there.
+  // The index of a directory's cache tree, or 0. A file has that of a tree in which it has a name.
+  // It can be 0 until the next recount if the file is older than that tree, or has left another.
   uint16_t cache_tree = 0;
   // The directory of a cache tree in which a regular file was published, and is a cache entry.
   InodeNumber publish_directory{};

@@ -60,6 +60,16 @@ TEST_P(PruneRaceTest, KeepsFilesUsedSinceScanAndEvictsNextOnes) {
   EXPECT_EQ(report.removed_count, 4);
 }
 
+TEST_P(PruneRaceTest, ChmodAfterScanDoesNotSaveAnExpiredEntry) {
+  start_cache();
+  create_file("file", 1, 2h);
+  const auto report = prune_with_interference({.directory = {}, .max_age = 1h}, 1, [&] {
+    fs::permissions(get_cache() / "file", fs::perms::owner_read);
+  });
+  EXPECT_EQ(list_files(), Names{});
+  EXPECT_EQ(report.unmet_target, "");
+}
+
 TEST_P(PruneRaceTest, DoesNotFollowDirectoryReplacedBySymlink) {
   start_cache();
   // Only the root of a tree can leave another tree.

@@ -60,6 +60,19 @@ class ControlTest : public PruneFixture {
 };
 POOLFS_INSTANTIATE_MOUNT_TEST(ControlTest);
 
+TEST_P(ControlTest, OnlyRootReleasesRemovedRecordsOfAnEmptyPool) {
+  start_cache({.extra_arguments = {"--mount-option=--allow-other"}});
+  fs::permissions(get_cache(), fs::perms::all);
+  const auto count_retired_records = [&] {
+    return REQUIRE(check_pool(pool_context_->pool)).records.retired;
+  };
+  fs::create_symlink("target", get_cache() / "file");
+  EXPECT_EQ(send_all_requests_as_user(open_directory(get_cache())), (Errors{0, EPERM, 0, 0}));
+  EXPECT_GT(count_retired_records(), 0);
+  EXPECT_OK(fuse::reclaim_space(open_directory(get_cache()).get()));
+  EXPECT_EQ(count_retired_records(), 0);
+}
+
 TEST_P(ControlTest, ReadOnlyBindMountRefusesEveryChange) {
   start_cache();
   fs::create_symlink("target", get_cache() / "file");

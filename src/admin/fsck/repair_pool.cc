@@ -24,7 +24,7 @@ Result<uint64_t> remove_unchanged_file(Context& context, const CheckPass::FileNa
   if (name.inode != file.inode || inode.content_version != content_version)
     return make_error(ECANCELED, "it has changed since the check");
   const DirectoryShard shard = TRY(enter_shard(context, directory));
-  TRY(drop_link(context, inode));
+  TRY(drop_link(context, name, inode));
   TRY(remove_name(context, shard, name));
   return inode.content_version;
 }

@@ -71,7 +71,12 @@ class PruneCommand {
     std::chrono::steady_clock::time_point next_warning_time;
     bool has_logged_other_files = false;
     for (;; std::this_thread::sleep_for(arguments_.interval)) {
-      const PruneReport report = TRY(run_pass());
+      Result<PruneReport> result = run_pass();
+      // A mount gives EIO while its memory server is unreachable, and recovers by itself.
+      if (!result && result.error().code == EIO) {
+        result = PruneReport{.unmet_target = "the mount gives I/O errors; retrying"};
+      }
+      const PruneReport report = TRY(std::move(result));
       total.removed_count += report.removed_count;
       total.removed_bytes += report.removed_bytes;
       total.removed_directory_count += report.removed_directory_count;

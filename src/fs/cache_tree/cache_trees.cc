@@ -259,12 +259,10 @@ Result<bool> should_freeze_file(Context& context, const Inode& inode, const Inod
          TRY(load_cache_entry_kind(context, inode, directory, name)) == CacheEntryKind::kWriteOnce;
 }
 
-bool assign_cache_tree(Inode& inode, const Inode& new_parent, bool should_freeze) {
+void assign_cache_tree(Inode& inode, const Inode& new_parent, bool should_freeze) {
   InodeRecord& record = inode.record;
-  const auto old_fields = std::pair(record.cache_tree, record.flags);
   record.cache_tree = new_parent.record.cache_tree;
   if (should_freeze) record.set_flag(kImmutable);
-  return std::pair(record.cache_tree, record.flags) != old_fields;
 }
 
 void mark_published_file(Inode& file, const Inode& directory) {

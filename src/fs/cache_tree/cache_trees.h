@@ -42,9 +42,9 @@ Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_
                                        const Inode& new_parent);
 // The next three functions update a record, which the caller stores.
 void set_short_name(Inode& directory, std::string_view name);
-// For a rename of `inode`, which is no directory: moves it into the tree of `new_parent`, and makes
-// it immutable if `should_freeze`. Returns true if the record has changed.
-bool assign_cache_tree(Inode& inode, const Inode& new_parent, bool should_freeze);
+// For the first name of `inode`, which is no directory: moves it into the tree of `new_parent`, and
+// makes it immutable if `should_freeze`.
+void assign_cache_tree(Inode& inode, const Inode& new_parent, bool should_freeze);
 void mark_published_file(Inode& file, const Inode& directory);
 // For an attempt that removes the name of `inode` in `parent`: frees the index of a tree's root.
 Result<void> release_cache_tree(Context& context, const Inode& inode, const Inode& parent);

@@ -1,5 +1,6 @@
 #include "fs/directory/names.h"
 
+#include "fs/eviction/tree_usage.h"
 #include "fs/inode/permissions.h"
 #include "fs/listing/retained_names.h"
 #include "host/worker/removal_log.h"
@@ -94,6 +95,7 @@ Result<Name> find_name(Context& context, const Inode& directory, std::string_vie
   name.directory = directory.record.number;
   name.entry_name = entry_name;
   name.cache_tree = directory.record.cache_tree;
+  context.space_consumer = {name.cache_tree};
   // A directory that is not in the overlay has no name records, so a reader skips the table. A
   // writer still scans, because inserting the name needs its bucket version (R5).
   if (directory.is_in_overlay() || (context.txn.get_worker() && !directory.is_sealed)) {
@@ -126,11 +128,6 @@ Result<Inode> load_named_inode(Context& context, const Name& name) {
             : inode.error().code == ESTALE) {
     return make_error(EIO, "an entry of directory {} refers to the invalid inode {}",
                       to_integer(name.directory), to_integer(name.inode));
-  }
-  // A file that is older than its tree has `cache_tree` 0, but a recount has added it to the tree's
-  // usage. So its removal must be subtracted from that tree.
-  if (inode && inode->record.cache_tree == 0 && inode->record.link_count == 1) {
-    inode->stored_usage.tree = name.cache_tree;
   }
   return inode;
 }
@@ -202,7 +199,8 @@ void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) 
   if (!has_hints) refresh_link_drop(context, name, inode);
 }
 
-Result<void> drop_link(Context& context, Inode& inode) {
+Result<void> drop_link(Context& context, const Name& name, Inode& inode) {
+  count_removed_name(context, inode, name.cache_tree, inode.record.link_count - 1);
   --inode.record.link_count;
   inode.record.set_eviction_mark(0);
   TRY(store_inode(context, inode));

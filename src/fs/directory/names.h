@@ -47,6 +47,6 @@ void prefetch_link_drop(Context& context, const Name& name, const Inode& inode);
 void refresh_link_drop(Context& context, const Name& name, const Inode& inode);
 // The inode becomes an orphan when it loses its last link. For a directory, the caller has called
 // require_removable_directory().
-Result<void> drop_link(Context& context, Inode& inode);
+Result<void> drop_link(Context& context, const Name& name, Inode& inode);
 
 }  // namespace poolfs

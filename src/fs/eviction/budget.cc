@@ -9,17 +9,23 @@
 namespace poolfs {
 namespace {
 
-// A file of one atomic write is within any limit, so a publish loads nothing for the check.
-constexpr uint64_t kUncheckedBlockCount = kMaxAtomicWriteSize / kBlockSize;
-
 // Returns the blocks that one file may have. It is exact only if it is below `block_count`.
 Result<uint64_t> load_max_file_blocks(Context& context, uint16_t tree, uint64_t block_count) {
   const auto record = TRY(load_tree_record(context.txn, tree));
   if (!record || record->max_block_count == 0) return UINT64_MAX;
   uint64_t limit = std::min(record->max_block_count, context.layout.get_unit_count(Heap::kData));
   if (std::cmp_greater(block_count, context.volume.get_evictor().get_max_block_count() / 2)) {
-    const PressureWords words = TRY(load_pressure_words(context.worker.connection));
-    limit = std::min<uint64_t>(limit, words.get_limit().block_count);
+    ReconnectingConnection& connection = context.worker.connection;
+    int64_t pressure_limit = TRY(load_pressure_words(connection)).get_limit().block_count;
+    // The stored limit can be of any age, so a refusal needs the current free space too.
+    if (std::cmp_greater(block_count, pressure_limit / 2)) {
+      const TreeUsage usage =
+          TRY(load_cache_tree(context.txn, tree)).value_or(CacheTree{}).state.usage;
+      pressure_limit = std::max(
+          pressure_limit,
+          compute_pressure_limit(TRY(load_heap_usage(connection)), {&usage, 1}).block_count);
+    }
+    limit = std::min<uint64_t>(limit, pressure_limit);
   }
   return limit / 2;
 }
@@ -60,11 +66,18 @@ Result<void> count_usage_change(Context& context, Inode& inode) {
   const bool has_grown =
       record.block_count > old_usage.block_count || record.cache_tree != old_usage.tree;
   // An upload counts for no tree yet, but takes space in the pool.
-  if (has_grown && record.is_unnamed()) context.volume.get_tree_counters().mark_changed();
-  if (record.block_count > kUncheckedBlockCount && record.cache_tree != 0 && has_grown &&
-      (usage.file_count > 0 || record.is_unnamed())) {
-    TRY(check_file_blocks(context, record.cache_tree, record.block_count));
+  if (has_grown && record.is_orphan()) context.volume.get_tree_counters().mark_changed();
+  if (record.block_count != old_usage.block_count && usage.file_count > 0 &&
+      record.get_file_state().is_shared_by_trees != 0) {
+    context.usage_changes.request_recount();
   }
+  if (!has_grown || is_base_inode(record.number)) return {};
+  return check_file_size(context, record.cache_tree, record.block_count);
+}
+
+Result<void> check_file_size(Context& context, uint16_t tree, uint64_t block_count) {
+  if (tree != 0 && block_count > kUncheckedBlockCount)
+    TRY(check_file_blocks(context, tree, block_count));
   return {};
 }
 

@@ -9,6 +9,9 @@ namespace poolfs {
 // attempt's changes. Fails with EFBIG if the file grows beyond half of its tree's limit.
 Result<void> count_usage_change(Context& context, Inode& inode);
 
+// Fails with EFBIG if `block_count` exceeds half of the limit of `tree`.
+Result<void> check_file_size(Context& context, uint16_t tree, uint64_t block_count);
+
 // Fails with EINVAL if `max_size` is too small for one write.
 Result<void> check_budget(uint64_t max_size);
 // Recounts the tree of `directory`, and then stores its label and its budget.

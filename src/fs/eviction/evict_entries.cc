@@ -24,6 +24,7 @@ using EvictionMarks = std::map<InodeNumber, uint32_t>;
 
 struct GroupResult {
   TreeUsage usage;
+  TreeUsage tree_change;  // Lacks the files that keep another name in the tree.
   uint64_t age_milliseconds = 0;
   std::vector<SlotIndex> orphans;
 };
@@ -32,10 +33,11 @@ struct GroupResult {
 // conflict.
 Result<void> fetch_hints(Transaction& txn, std::span<const EntryKey> keys,
                          const std::function<void()>& add_refreshes) {
-  return run_transaction(txn, [&] {
+  const auto result = run_transaction(txn, [&] {
     add_refreshes();
     return fetch_entries(txn, keys);
   });
+  return !result && is_damage(result.error()) ? Result<void>() : result;
 }
 
 void refresh_pages(Transaction& txn, const std::set<uint32_t>& pages) {
@@ -156,7 +158,7 @@ Result<void> run_groups(Volume& volume, const std::stop_token& stop_token,
       // After ENOSPC or EIO, continue with one file at a time, and skip one that still fails. A
       // group needs a free record for each file, and one damaged file must not block the others.
       const Error& error = result.error();
-      if (error.is_outage || (error.code != ENOSPC && error.code != EIO)) {
+      if (error.code != ENOSPC && !is_damage(error)) {
         return tl::make_unexpected(error);
       }
       if (std::exchange(group_size, 1) == 1) candidates = candidates.subspan(1);
@@ -188,6 +190,10 @@ class GroupRemoval {
       if (directory != directories_.end()) TRY(remove_candidate(*candidate, directory->second));
     }
     if (result_.usage.file_count > 0) TRY(require_unchanged_path(context_, path_));
+    for (const auto& [tree, change] : context_.usage_changes.get_changes()) {
+      if (tree == tree_.index) result_.tree_change = result_.tree_change + change;
+    }
+    context_.usage_changes.add_change(tree_.index, TreeUsage{} - result_.tree_change);
     // The caller frees the orphans itself.
     context_.slot_to_reclaim.reset();
     return result_;
@@ -238,7 +244,7 @@ class GroupRemoval {
     if (!directory.shard) directory.shard = TRY(enter_shard(context_, directory.inode));
     result_.usage = result_.usage + inode.stored_usage.get_tree_usage();
     result_.age_milliseconds += compute_age(candidate.last_use_time).count();
-    TRY(drop_link(context_, inode));
+    TRY(drop_link(context_, *name, inode));
     if (inode.record.is_orphan()) result_.orphans.push_back(inode.entry.slot);
     return remove_name(context_, *directory.shard, *name);
   }
@@ -292,7 +298,8 @@ void sort_by_location(std::span<EvictionCandidate> candidates) {
 
 Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop_token,
                                      const WorkerLease& writer, const CacheTreeRecord& tree,
-                                     std::span<const EvictionCandidate> candidates) {
+                                     std::span<const EvictionCandidate> candidates,
+                                     AtomicTreeUsage& claim) {
   std::vector<const EvictionCandidate*> files;
   for (const EvictionCandidate& candidate : candidates) files.push_back(&candidate);
   // Only the second scan decides. The first spares open files a mark, which changes their content
@@ -312,6 +319,7 @@ Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop
   TRY(run_groups(volume, stop_token, writer, files, fetch_group_hints, remove_group,
                  [&](const GroupResult& result) {
                    total.usage = total.usage + result.usage;
+                   claim.add_usage(result.tree_change);
                    std::ranges::copy(result.orphans, std::back_inserter(orphans));
                    counts[kCacheEvictions] += result.usage.file_count;
                    counts[kCacheEvictedBytes] += result.usage.block_count * kBlockSize;

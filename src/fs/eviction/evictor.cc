@@ -21,6 +21,9 @@ constexpr nanoseconds kHostCountInterval = 10s;
 constexpr nanoseconds kPollIntervalPerWorker = 250us;
 constexpr nanoseconds kMinPollInterval = 50ms;
 constexpr nanoseconds kRecountTimePerCall = 100ms;
+// A requested recount follows the previous one after this time, which is about 100 times its cost
+// on a mapped pool.
+constexpr nanoseconds kRecountIntervalPerFile = 100us;
 // All hosts together leave about this fraction of a limit unreported, at most.
 constexpr int64_t kUnreportedDivisor = 16;
 // Beyond their own writes, all hosts together can take at least this fraction of a tree as debt.
@@ -45,6 +48,11 @@ TreeUsage compute_debt(const TreeUsage& total, const TreeUsage& own_usage, const
       divide_usage(total.clamp_counts({}, kUnlimitedUsage), kDebtDivisor * host_count);
   return excess.clamp_counts({}, own_usage.clamp_counts({}, kUnlimitedUsage) + min_part +
                                      divide_usage(excess, host_count));
+}
+
+bool is_recount_due(const CacheUsageRecord& state, Timestamp now) {
+  return state.recount_time > now ||
+         state.recount_time <= now - state.usage.file_count * kRecountIntervalPerFile.count();
 }
 
 }  // namespace
@@ -79,19 +87,21 @@ TreeUsage Evictor::get_known_usage(const CacheTree& tree) {
 
 Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
                                               const CacheTree& tree, const TreeUsage& limit,
-                                              bool may_start_recount) {
+                                              RecountStart recount_start) {
   TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
   CacheCounts counts = entry.get_counts();
   CacheCounts& reported_counts = reported_counts_[tree.get_index()];
   // A reported miss may have been cancelled since, and the totals must not decrease.
   counts[kCacheMisses] = std::max(static_cast<int64_t>(counts[kCacheMisses]),
                                   static_cast<int64_t>(reported_counts[kCacheMisses]));
-  if (entry.get_usage() == TreeUsage{} && counts == reported_counts &&
-      !(tree.state.usage - limit).has_positive_count()) {
+  const bool needs_recount = entry.needs_recount.exchange(false);
+  if (entry.get_usage() == TreeUsage{} && counts == reported_counts && !needs_recount &&
+      tree.state.recount_threshold != 0 && !(tree.state.usage - limit).has_positive_count()) {
     return Report{};
   }
   const TreeUsage own_usage = entry.take_usage();
   const Timestamp change_time = entry.change_time;
+  Report latest_report;  // Of the latest attempt.
   const auto store_report = [&](Context& context) -> Result<Report> {
     if (context.txn.get_conflict_count() > kMaxReportConflicts) return make_error(EAGAIN);
     auto current = TRY(load_cache_tree(context.txn, tree.get_index()));
@@ -105,30 +115,55 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
     for (size_t index = 0; index < counts.size(); ++index) {
       state.counts[index] += counts[index] - reported_counts[index];
     }
+    report.recount_time = state.recount_time;
+    if (needs_recount) state.recount_threshold = 0;
+    report.awaits_recount = state.counts[kCacheEvictions] >= state.recount_threshold;
     report.starts_recount =
-        may_start_recount && state.counts[kCacheEvictions] >= state.recount_threshold;
+        report.awaits_recount && recount_start != RecountStart::kNever &&
+        (recount_start == RecountStart::kAtOnce || is_recount_due(state, context.get_time()));
     if (report.starts_recount) postpone_recount(state);
+    latest_report = report;
     TRY(store_tree_state(context, *current));
     return report;
   };
   auto report = volume_.run({.stop_token = stop_token}, Access::kReclaim, store_report);
-  if (!report) entry.add_usage(own_usage);
-  if (!report && (report.error().code == EAGAIN || report.error().code == ENOSPC)) {
+  if (!report) {
+    if (needs_recount) entry.needs_recount = true;
+    if (report.error().code != EAGAIN && report.error().code != ENOSPC) {
+      entry.add_usage(own_usage);
+      return report;
+    }
+    // Other hosts cannot see this debt, so it is limited to usage that they cannot see either.
+    const TreeUsage debt =
+        latest_report.debt.clamp_counts({}, own_usage.clamp_counts({}, kUnlimitedUsage));
+    entry.add_usage(own_usage - debt);
     volume_.get_tree_counters().mark_changed();
-    return Report{.debt = compute_debt(get_known_usage(tree), own_usage, limit, host_count_)};
+    return Report{.debt = debt, .recount_time = latest_report.recount_time};
   }
-  if (!report) return report;
-  if (report->debt.has_positive_count()) entry.change_time = volume_.get_clock().get_time();
-  entry.add_usage(report->debt);
   reported_counts = counts;
   return report;
 }
 
+void Evictor::release_claim(const CacheTree& tree, const TreeUsage& claim) {
+  if (claim == TreeUsage{}) return;
+  TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
+  entry.change_time = volume_.get_clock().get_time();
+  entry.add_usage(claim);
+}
+
+void Evictor::distribute_recount_request(std::span<const CacheTree> trees) {
+  TreeCounters& counters = volume_.get_tree_counters();
+  if (!counters.take_recount_request()) return;
+  for (const CacheTree& tree : trees) counters.get_entry(tree.get_index()).needs_recount = true;
+}
+
 Result<void> Evictor::report_final_usage() {
+  if (recount_) volume_.get_tree_counters().get_entry(recount_->index).needs_recount = true;
   if (!volume_.get_tree_counters().has_entries()) return {};
   const auto trees = TRY(load_trees({}));
+  distribute_recount_request(trees);
   for (const CacheTree& tree : trees) {
-    TRY(report_usage({}, tree, kUnlimitedUsage, /*may_start_recount=*/false));
+    TRY(report_usage({}, tree, kUnlimitedUsage, RecountStart::kNever));
   }
   return {};
 }
@@ -142,7 +177,8 @@ bool Evictor::is_round_due() {
   return now >= next_round_time_ ||
          std::ranges::any_of(max_unreported_usages_, [&](const auto& maximum) {
            const auto& [index, usage] = maximum;
-           return (counters.get_entry(index).get_usage() - usage).has_positive_count();
+           const TreeUsage change = counters.get_entry(index).get_usage();
+           return change != change.clamp_counts(TreeUsage{} - usage, usage);
          });
 }
 
@@ -186,6 +222,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   volume_.get_tree_counters().clear_changed();
   retry_time_ = now + kRetryInterval;
   const auto trees = TRY(load_trees(stop_token));
+  distribute_recount_request(trees);
   const bool can_evict =
       !volume_.is_read_only() && std::ranges::any_of(trees, &CacheTree::has_budget);
   volume_.set_has_budgets(can_evict);
@@ -212,7 +249,10 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
           tree.get_index(), divide_usage(limit.clamp_counts({}, half_pool + half_pool),
                                          kUnreportedDivisor * host_count_));
     }
-    const Report report = TRY(report_usage(stop_token, tree, limit, !recount_ && !recount_index));
+    RecountStart recount_start = is_scheduled ? RecountStart::kWhenDue : RecountStart::kAtOnce;
+    if (recount_ || recount_index) recount_start = RecountStart::kNever;
+    const Report report = TRY(report_usage(stop_token, tree, limit, recount_start));
+    if (report.awaits_recount && !retry_time) retry_time = later_time;
     if (report.starts_recount) recount_index = tree.get_index();
     if (!report.debt.has_positive_count()) continue;
     const size_t thread_count = is_scheduled && volume_.is_remote() ? kRemoteThreadCount : 1;
@@ -222,6 +262,8 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     const SlotLock throttle(&is_throttled_);
     const bool has_progress = TRY(evict_debt(stop_token, tree, limit, report, thread_count));
     has_evicted |= has_progress;
+    // An excess that stays belongs in the record, where `status` and the other hosts see it.
+    if (!has_progress) TRY(report_usage(stop_token, tree, kUnlimitedUsage, RecountStart::kNever));
     if (has_progress && report.has_more_excess) retry_time = now;
     if (!retry_time) retry_time = later_time;
   }
@@ -233,6 +275,12 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
 Result<void> Evictor::run_rounds(const std::stop_token& stop_token, bool is_scheduled) {
   if (is_running_.exchange(true)) return {};
   const SlotLock lock(&is_running_);
+  Membership& membership = volume_.get_membership();
+  const uint64_t failed_host_count = membership.get_counter(Counter::kExpiredHosts) +
+                                     membership.get_counter(Counter::kRecoveredHosts);
+  if (std::exchange(failed_host_count_, failed_host_count) != failed_host_count) {
+    volume_.get_tree_counters().request_recount();
+  }
   const auto needs_round = [&] {
     const TreeCounters& counters = volume_.get_tree_counters();
     return is_scheduled ? is_round_due()
@@ -253,11 +301,15 @@ Result<void> Evictor::continue_recount(const std::stop_token& stop_token) {
   // `recount_` stays empty if advance_recount() fails: the failed step has taken pages from the
   // walker without counting their files, so the recount cannot continue.
   Recount recount = *std::exchange(recount_, std::nullopt);
-  while (!TRY(advance_recount(stop_token, recount))) {
-    if (environment.get_monotonic_time() < deadline) continue;
-    recount_ = std::move(recount);
-    break;
+  Result<bool> is_finished = false;
+  do {
+    is_finished = advance_recount(stop_token, recount);
+  } while (is_finished && !*is_finished && environment.get_monotonic_time() < deadline);
+  if (!is_finished && is_temporary(is_finished.error())) {
+    volume_.get_tree_counters().get_entry(recount.index).needs_recount = true;
+    volume_.get_tree_counters().mark_changed();
   }
+  if (!TRY(std::move(is_finished))) recount_ = std::move(recount);
   return {};
 }
 

@@ -2,18 +2,24 @@
 // journal/automatic-eviction.md.
 //
 // Invariants:
-// 1. A tree's usage is that of its CacheUsageRecord plus the unreported usage of all hosts. A host
-//    that dies loses its part, until a *recount* replaces the record's usage by that of a walk.
+// 1. A tree's usage is that of its CacheUsageRecord, plus the unreported usage and the claims of
+// all
+//    hosts. A host that dies loses its part, so the host that expires or recovers it requests a
+//    *recount*, which replaces the record's usage by that of a walk.
 // 2. A host that has changed files runs a *round*: it reports its usage, but keeps what exceeds the
 //    limit as its *debt*, and evicts that much. So no two hosts evict for the same excess, the work
 //    is divided as the writes are, and an idle host sends nothing.
 // 3. The interval of the rounds grows with the number of hosts, so the pool sees a constant rate.
 // 4. A host holds nothing that another could wait for. A paused one only delays its own debt.
+// 5. A debt is one kind of *claim*: usage that a host takes out of the record before it evicts that
+//    much. An operation that evicts from another tree takes one too. So the record has the size
+//    that the evictions in progress will leave, and no claim starts from within a protected share.
 #pragma once
 
 #include <map>
 #include <mutex>
 
+#include "fs/eviction/evict_entries.h"
 #include "fs/eviction/tree_counters.h"
 #include "fs/eviction/tree_records.h"
 #include "fs/eviction/tree_walker.h"
@@ -42,10 +48,10 @@ class Evictor {
   Result<void> report_final_usage();
   // Walks the whole tree, and stores its usage.
   Result<void> recount_tree(const std::stop_token& stop_token, uint16_t index);
-  // For an operation in `own_tree` that has found `writer` out of space: evicts up to `file_count`
+  // For an operation that has found `writer` out of space: evicts up to `file_count`
   // entries into its reservation. Returns false if there are none.
   Result<bool> evict_for_operation(const std::stop_token& stop_token, const WorkerLease& writer,
-                                   uint16_t own_tree, EvictionScope scope, bool lacks_blocks,
+                                   SpaceConsumer consumer, EvictionScope scope, bool lacks_blocks,
                                    size_t file_count);
   Result<std::vector<CacheTree>> load_trees(const std::stop_token& stop_token);
   // The pressure limit of the latest round.
@@ -58,6 +64,7 @@ class Evictor {
     TreeUsage initial_usage;  // Of the record.
     CacheCounts initial_counts{};
     TreeUsage initial_own_evictions;
+    Timestamp start_time = 0;
     TreeUsage counted_usage{};
   };
   // The state before a complete sample, which may miss later changes.
@@ -68,9 +75,35 @@ class Evictor {
   struct Report {
     TreeUsage debt;
     std::optional<TreeUsage> stored_usage{};  // Empty if the report has failed.
+    Timestamp recount_time = 0;
     bool has_more_excess = false;
     bool starts_recount = false;
+    bool awaits_recount = false;
   };
+  enum class RecountStart { kNever, kWhenDue, kAtOnce };
+  // One call of evict_for_operation().
+  struct OperationStep {
+    const std::stop_token& stop_token;
+    const WorkerLease& writer;
+    int64_t TreeUsage::*scarce_count;
+    size_t file_count;
+  };
+
+  // Returns what is left of `claim` to the unreported usage.
+  void release_claim(const CacheTree& tree, const TreeUsage& claim);
+  // Evicts nothing from a tree that is within `protected_size`. Each returns true if it has
+  // evicted.
+  Result<bool> evict_from_tree(const OperationStep& step, const CacheTree& tree,
+                               std::optional<int64_t> protected_size);
+  Result<bool> evict_any_entry(const OperationStep& step, const CacheTree& tree);
+  // Claims and returns the prefix of `candidates` that covers the excess over `protected_size`.
+  Result<std::span<const EvictionCandidate>> claim_candidates(
+      const OperationStep& step, const CacheTree& tree,
+      std::span<const EvictionCandidate> candidates, int64_t protected_size);
+  Result<EvictionResult> evict_candidates(const OperationStep& step, const CacheTree& tree,
+                                          std::span<const EvictionCandidate> candidates,
+                                          const TreeUsage& claimed_usage);
+  void distribute_recount_request(std::span<const CacheTree> trees);
 
   bool is_round_due();
   Result<void> schedule_next_round(const std::stop_token& stop_token, bool has_budgets);
@@ -81,7 +114,7 @@ class Evictor {
                                           std::span<const CacheTree> trees,
                                           std::chrono::nanoseconds max_age);
   Result<Report> report_usage(const std::stop_token& stop_token, const CacheTree& tree,
-                              const TreeUsage& limit, bool may_start_recount);
+                              const TreeUsage& limit, RecountStart recount_start);
   Result<bool> evict_debt(const std::stop_token& stop_token, const CacheTree& tree,
                           const TreeUsage& limit, const Report& report, size_t thread_count);
   Result<TreeSample> take_sample(Worker& worker, const CacheTree& tree, size_t eviction_count);
@@ -107,6 +140,7 @@ class Evictor {
   std::optional<std::chrono::nanoseconds> retry_time_;  // Set while a tree may exceed its limit.
   std::chrono::nanoseconds next_host_count_time_{};
   int64_t host_count_ = 1;
+  uint64_t failed_host_count_ = 0;
   // For each tree with a budget, the unreported usage that starts a round before its time.
   std::vector<std::pair<uint16_t, TreeUsage>> max_unreported_usages_;
   std::map<uint16_t, CacheCounts> reported_counts_;

@@ -1,31 +1,38 @@
 // Corrects the usage in a tree's record by a walk of the whole tree.
 #include "fs/eviction/evictor.h"
+#include "fs/eviction/tree_usage.h"
 #include "fs/runtime/volume.h"
 
 namespace poolfs {
 
 Result<Evictor::Recount> Evictor::start_recount(const std::stop_token& stop_token, uint16_t index) {
   const TreeUsage own_evictions = volume_.get_tree_counters().get_entry(index).get_evicted_usage();
-  return volume_.run_with_worker(
-      WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) -> Result<Recount> {
-        Transaction& txn = lease.worker.txn;
-        const CacheTree tree = TRY(run_transaction(txn, [&] {
-                                 return load_cache_tree(txn, index);
-                               })).value_or(CacheTree{});
-        Recount recount{index, TreeWalker(volume_, tree.record), get_known_usage(tree),
-                        tree.state.counts, own_evictions};
-        TRY(recount.walker.restart_walk(lease.worker));
-        return recount;
-      });
+  return volume_.run_with_worker(WorkerKind::kReader, stop_token,
+                                 [&](const WorkerLease& lease) -> Result<Recount> {
+                                   Transaction& txn = lease.worker.txn;
+                                   const CacheTree tree = TRY(run_transaction(txn, [&] {
+                                                            return load_cache_tree(txn, index);
+                                                          })).value_or(CacheTree{});
+                                   Recount recount{index,
+                                                   TreeWalker(volume_, tree.record),
+                                                   get_known_usage(tree),
+                                                   tree.state.counts,
+                                                   own_evictions,
+                                                   volume_.get_clock().get_time()};
+                                   TRY(recount.walker.restart_walk(lease.worker));
+                                   return recount;
+                                 });
 }
 
 Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount& recount) {
   if (stop_token.stop_requested()) return make_error(EINTR);
-  const TreeUsage usage =
+  TreeSample sample =
       TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) {
         return recount.walker.count_next_files(lease.worker);
       }));
-  recount.counted_usage = recount.counted_usage + usage;
+  recount.counted_usage = recount.counted_usage + sample.usage;
+  TRY(repair_file_trees(volume_, stop_token, recount.index, recount.start_time,
+                        std::move(sample.counted_files)));
   if (!recount.walker.is_finished()) return false;
   TRY(store_counted_usage(stop_token, recount.index, recount.counted_usage, &recount, {}));
   return true;
@@ -61,7 +68,8 @@ Result<void> Evictor::store_counted_usage(const std::stop_token& stop_token, uin
           usage.clamp_counts(nearest, nearest + evicted.clamp_counts({}, kUnlimitedUsage));
     }
     tree->state.recount_time = context.get_time();
-    postpone_recount(tree->state);
+    // A request since the start of the walk may concern files that it had already passed.
+    if (tree->state.recount_threshold != 0) postpone_recount(tree->state);
     return store_tree_state(context, *tree);
   };
   TRY(volume_.run({.stop_token = stop_token}, Access::kCoordinate, store_usage));

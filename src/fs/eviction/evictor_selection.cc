@@ -5,6 +5,8 @@
 #include "fs/eviction/evict_entries.h"
 #include "fs/eviction/evictor.h"
 #include "fs/eviction/pressure.h"
+#include "fs/inode/inode.h"
+#include "fs/reclaim/orphan_slots.h"
 #include "fs/runtime/volume.h"
 #include "txn/read_cache/recent_word.h"
 
@@ -54,17 +56,44 @@ Result<TreeUsage> evict_oldest_candidates(
 Result<EvictionResult> evict_in_parallel(Volume& volume, const std::stop_token& stop_token,
                                          const CacheTreeRecord& tree,
                                          std::span<const EvictionCandidate> candidates,
-                                         size_t thread_count) {
+                                         size_t thread_count, AtomicTreeUsage& claim) {
   std::vector<EvictionResult> results(divide_up(candidates.size(), kEvictionsPerHazardScan));
   TRY(run_parallel_tasks(results.size(), thread_count, [&](size_t index) -> Result<void> {
     const auto remainder = candidates.subspan(index * kEvictionsPerHazardScan);
     const auto part = remainder.first(std::min(remainder.size(), kEvictionsPerHazardScan));
-    results[index] = TRY(volume.run_with_worker(
-        WorkerKind::kBackgroundWriter, stop_token,
-        [&](const auto& writer) { return evict_entries(volume, stop_token, writer, tree, part); }));
+    results[index] = TRY(
+        volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token, [&](const auto& writer) {
+          return evict_entries(volume, stop_token, writer, tree, part, claim);
+        }));
     return {};
   }));
   return std::reduce(results.begin(), results.end());
+}
+
+TreeUsage sum_usage(std::span<const EvictionCandidate> candidates) {
+  TreeUsage usage;
+  for (const auto& candidate : candidates) usage = usage + TreeUsage{candidate.block_count, 1};
+  return usage;
+}
+
+// Returns the usage of the files of `tree` that have no name, and can still be written.
+Result<TreeUsage> load_orphan_usage(Worker& worker, uint16_t tree) {
+  TreeUsage usage;
+  const auto slots = TRY(scan_reclaim_bitmap(worker.connection));
+  for (const SlotIndex slot : slots) {
+    const auto load_usage = [&]() -> Result<TreeUsage> {
+      const TableEntry entry = TRY(load_entry_at(worker.txn, slot));
+      if (!entry.is_present || TRY(decode_key(entry.record)).kind != RecordKind::kInode)
+        return TreeUsage{};
+      const InodeRecord record = TRY(decode_inode(worker.txn.get_layout(), entry.record)).record;
+      const bool is_counted =
+          record.cache_tree == tree && record.is_orphan() && !record.is_immutable();
+      return is_counted ? TreeUsage{record.block_count, 1} : TreeUsage{};
+    };
+    auto result = run_transaction(worker.txn, load_usage);
+    if (result || !is_damage(result.error())) usage = usage + TRY(std::move(result));
+  }
+  return usage;
 }
 
 }  // namespace
@@ -86,19 +115,23 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
                                  const TreeUsage& limit, const Report& report,
                                  size_t thread_count) {
   TreeUsage debt = report.debt;
-  const TreeUsage usage = get_known_usage(tree).clamp_counts({1, 1}, kUnlimitedUsage);
+  const TreeUsage usage = (report.stored_usage.value_or(get_known_usage(tree)) + debt)
+                              .clamp_counts({1, 1}, kUnlimitedUsage);
   const double files_per_block =
       static_cast<double>(usage.file_count) / static_cast<double>(usage.block_count);
   const TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
   bool has_evicted = false;
   // A sample takes many round trips, so a small remainder is left to the next round.
   const TreeUsage max_remainder{debt.block_count / 4, debt.file_count / 4};
-  while ((debt - max_remainder).has_positive_count() && !stop_token.stop_requested()) {
+  AtomicTreeUsage claim;
+  claim.add_usage(debt);
+  // Returns false if another sample would not help.
+  const auto evict_sample = [&]() -> Result<bool> {
     const auto eviction_count =
         std::max<size_t>(std::max<int64_t>(debt.file_count, 0),
                          static_cast<size_t>(std::max(
                              files_per_block * static_cast<double>(debt.block_count), 0.0)));
-    const TreeUsage written_usage = entry.get_usage() + entry.get_evicted_usage();
+    const TreeUsage written_usage = entry.get_usage();
     TreeSample sample =
         TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const auto& lease) {
           return take_sample(lease.worker, tree, eviction_count);
@@ -107,25 +140,138 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
       debt = (sample.usage - limit).clamp_counts({}, debt);
       if (!debt.has_positive_count()) {
         TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, /*recount=*/nullptr,
-                                {written_usage - entry.get_evicted_usage(),
-                                 report.stored_usage.value_or(tree.state.usage)}));
+                                {written_usage, report.stored_usage.value_or(tree.state.usage)}));
+        claim.take_usage();
+        return false;
       }
     }
     const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, [&](const auto& part) {
-      return evict_in_parallel(volume_, stop_token, tree.record, part, thread_count);
+      return evict_in_parallel(volume_, stop_token, tree.record, part, thread_count, claim);
     }));
-    if (evicted.file_count == 0) break;
-    has_evicted = true;
+    has_evicted |= evicted.file_count > 0;
     debt = debt - evicted;
+    if (claim.get_usage() == TreeUsage{}) return false;
+    const auto current =
+        TRY(volume_.run({.stop_token = stop_token}, Access::kRead, [&](Context& context) {
+          return load_cache_tree(context.txn, tree.get_index());
+        }));
+    if (current && current->state.recount_time == report.recount_time)
+      return evicted.file_count > 0;
+    // A recount has put the claimed files back into the record.
+    claim.take_usage();
+    return false;
+  };
+  Result<bool> should_continue = true;
+  while (should_continue.value_or(false) && (debt - max_remainder).has_positive_count() &&
+         !stop_token.stop_requested()) {
+    should_continue = evict_sample();
   }
+  release_claim(tree, claim.get_usage());
+  if (has_evicted) volume_.get_tree_counters().mark_changed();
+  TRY(std::move(should_continue));
   return has_evicted;
 }
 
+Result<EvictionResult> Evictor::evict_candidates(const OperationStep& step, const CacheTree& tree,
+                                                 std::span<const EvictionCandidate> candidates,
+                                                 const TreeUsage& claimed_usage) {
+  AtomicTreeUsage claim;
+  claim.add_usage(claimed_usage);
+  auto result =
+      evict_entries(volume_, step.stop_token, step.writer, tree.record, candidates, claim);
+  release_claim(tree, claim.get_usage());
+  volume_.get_tree_counters().mark_changed();
+  return result;
+}
+
+Result<std::span<const EvictionCandidate>> Evictor::claim_candidates(
+    const OperationStep& step, const CacheTree& tree, std::span<const EvictionCandidate> candidates,
+    int64_t protected_size) {
+  // The unreported usage is stored too. Otherwise the record could fall below `protected_size`, and
+  // another host would derive a pressure limit from that.
+  TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
+  const TreeUsage own_usage = entry.take_usage();
+  const Timestamp change_time = entry.change_time;
+  const auto store_claim = [&](Context& context) -> Result<size_t> {
+    auto current = TRY(load_cache_tree(context.txn, tree.get_index()));
+    if (!current) return 0;
+    const TreeUsage usage =
+        current->state.add_unreported_usage(own_usage, change_time, context.get_time());
+    TreeUsage excess;
+    excess.*step.scarce_count = usage.*step.scarce_count - protected_size;
+    const size_t count = count_needed_candidates(candidates, excess);
+    current->state.usage = usage - sum_usage(candidates.first(count));
+    if (count > 0) TRY(store_tree_state(context, *current));
+    return count;
+  };
+  auto count = volume_.run_reclamation(step.writer, {.stop_token = step.stop_token}, store_claim);
+  if (count.value_or(0) == 0) {
+    entry.add_usage(own_usage);
+    volume_.get_tree_counters().mark_changed();
+  }
+  return candidates.first(TRY(std::move(count)));
+}
+
+// A sample is bounded, and can miss the few entries among many other files.
+Result<bool> Evictor::evict_any_entry(const OperationStep& step, const CacheTree& tree) {
+  TreeWalker walker(volume_, tree.record);
+  TRY(walker.restart_walk(step.writer.worker));
+  std::vector<EvictionCandidate> candidates;
+  while (!walker.is_finished()) {
+    if (step.stop_token.stop_requested()) return make_error(EINTR);
+    TreeSample sample = TRY(walker.count_next_files(step.writer.worker));
+    std::ranges::move(sample.candidates, std::back_inserter(candidates));
+    if (candidates.size() < kMinEvictionsPerSample && !walker.is_finished()) continue;
+    std::ranges::sort(candidates, {}, &EvictionCandidate::last_use_time);
+    for (size_t start = 0; start < candidates.size(); start = 2 * start + 1) {
+      const auto part =
+          std::span(candidates).subspan(start, std::min(start + 1, candidates.size() - start));
+      if (TRY(evict_candidates(step, tree, part, {})).usage.file_count > 0) return true;
+    }
+    candidates.clear();
+  }
+  return false;
+}
+
+Result<bool> Evictor::evict_from_tree(const OperationStep& step, const CacheTree& tree,
+                                      std::optional<int64_t> protected_size) {
+  using Candidates = std::span<const EvictionCandidate>;
+  for (int failed_count = 0; failed_count < kMaxFailedSampleCount; ++failed_count) {
+    TreeSample sample = TRY(take_sample(step.writer.worker, tree, step.file_count));
+    // Treat the sample as partial, which limits this step to its oldest part. The operation's
+    // need is unknown, and `file_count` could empty a small tree.
+    const bool is_complete = std::exchange(sample.is_complete, false);
+    const size_t entry_count = std::max<int64_t>(
+        std::ssize(sample.candidates), is_complete ? 0 : get_known_usage(tree).file_count);
+    const size_t step_size = divide_up(step.file_count * std::min(entry_count, kFullStepEntryCount),
+                                       kFullStepEntryCount);
+    const TreeUsage debt{.file_count = static_cast<int64_t>(step_size)};
+    bool is_protected = false;
+    const auto evict_part = [&](Candidates part) -> Result<EvictionResult> {
+      if (protected_size) {
+        part = TRY(claim_candidates(step, tree, part, *protected_size));
+        is_protected = part.empty();
+      }
+      EvictionResult result =
+          TRY(evict_candidates(step, tree, part, protected_size ? sum_usage(part) : TreeUsage{}));
+      // Concurrent operations choose the same few candidates, and one could lose them in every
+      // sample. So a reduced step goes on to the next ones, as it does after open files.
+      if (step_size < step.file_count && result.usage.file_count == 0)
+        result.open_count = part.size();
+      return result;
+    };
+    if (TRY(evict_oldest_candidates(sample, debt, evict_part)).file_count > 0) return true;
+    if (is_protected || (is_complete && sample.candidates.empty())) return false;
+  }
+  return protected_size ? false : evict_any_entry(step, tree);
+}
+
 Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
-                                          const WorkerLease& writer, uint16_t own_tree,
+                                          const WorkerLease& writer, SpaceConsumer consumer,
                                           EvictionScope scope, bool lacks_blocks,
                                           size_t file_count) {
-  if (volume_.is_read_only() || (scope == EvictionScope::kOwnTree && own_tree == 0)) return false;
+  if (volume_.is_read_only() || (scope == EvictionScope::kOwnTree && consumer.tree == 0))
+    return false;
   const auto tree_word =
       find_recent_word(writer.worker.connection, volume_.get_layout().get_cache_tree_word());
   if (tree_word && tree_word->value == 0) return false;
@@ -133,47 +279,31 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
   std::erase_if(trees, [](const CacheTree& tree) { return !tree.has_budget(); });
   if (trees.empty()) return false;
   const auto count = lacks_blocks ? &TreeUsage::block_count : &TreeUsage::file_count;
+  const OperationStep step{stop_token, writer, count, file_count};
   std::multimap<int64_t, const CacheTree*, std::greater<>> trees_by_size;
   for (const CacheTree& tree : trees) trees_by_size.emplace(get_known_usage(tree).*count, &tree);
 
-  std::vector<const CacheTree*> sources;
   int64_t protected_size = compute_protected_usage(volume_.get_layout(), trees.size()).*count;
   if (scope == EvictionScope::kOwnTree) {
-    const auto tree = std::ranges::find(trees, own_tree, &CacheTree::get_index);
+    const auto tree = std::ranges::find(trees, consumer.tree, &CacheTree::get_index);
     if (tree == trees.end()) return false;
     // Compute a pressure limit first. It bounds the size of one file, which could otherwise
     // displace all entries.
     if (max_block_count_ == kUnlimitedUsage.block_count) {
       TRY(update_pressure_limit(stop_token, trees, /*max_age=*/{}));
     }
-    sources.push_back(&*tree);
-    protected_size = 2 * get_known_usage(*tree).*count;
+    const TreeUsage usage = get_known_usage(*tree).clamp_counts({}, kUnlimitedUsage);
+    if (consumer.is_large_orphan && lacks_blocks && usage.block_count > 0 &&
+        TRY(load_orphan_usage(writer.worker, consumer.tree)).block_count > usage.block_count) {
+      return make_error(EFBIG,
+                        "the pool is full, and files without a name, such as uploads, "
+                        "already take half of the space of their cache tree");
+    }
+    if (TRY(evict_from_tree(step, *tree, std::nullopt))) return true;
+    protected_size = 2 * (usage + TRY(load_orphan_usage(writer.worker, consumer.tree))).*count;
   }
   for (const auto& [size, tree] : trees_by_size) {
-    if (size > protected_size) sources.push_back(tree);
-  }
-  for (const CacheTree* tree : sources) {
-    for (int failed_count = 0; failed_count < kMaxFailedSampleCount; ++failed_count) {
-      TreeSample sample = TRY(take_sample(writer.worker, *tree, file_count));
-      // Treat the sample as partial, which limits this step to its oldest part. The operation's
-      // need is unknown, and `file_count` could empty a small tree.
-      const bool is_complete = std::exchange(sample.is_complete, false);
-      const size_t entry_count = std::max<int64_t>(
-          std::ssize(sample.candidates), is_complete ? 0 : get_known_usage(*tree).file_count);
-      const size_t step_size =
-          divide_up(file_count * std::min(entry_count, kFullStepEntryCount), kFullStepEntryCount);
-      const TreeUsage debt{.file_count = static_cast<int64_t>(step_size)};
-      const auto evict_part = [&](const auto& part) -> Result<EvictionResult> {
-        EvictionResult result = TRY(evict_entries(volume_, stop_token, writer, tree->record, part));
-        // Concurrent operations choose the same few candidates, and one could lose them in every
-        // sample. So a reduced step goes on to the next ones, as it does after open files.
-        if (step_size < file_count && result.usage.file_count == 0) result.open_count = part.size();
-        return result;
-      };
-      const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, evict_part));
-      if (evicted.file_count > 0) return true;
-      if (is_complete && sample.candidates.empty()) break;
-    }
+    if (size > protected_size && TRY(evict_from_tree(step, *tree, protected_size))) return true;
   }
   return false;
 }

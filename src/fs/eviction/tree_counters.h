@@ -23,8 +23,33 @@ struct CacheEvent {
   }
 };
 
-// The usage changes of one attempt, for at most two trees, as in a rename. add_change() drops a
-// change of a third tree, whose usage the next recount corrects.
+// A file of one atomic write is within any limit, so a publish loads nothing for the check.
+inline constexpr uint64_t kUncheckedBlockCount = kMaxAtomicWriteSize / kBlockSize;
+
+// What an operation needs space for.
+struct SpaceConsumer {
+  uint16_t tree = 0;
+  bool is_large_orphan = false;  // Such as an upload.
+
+  static SpaceConsumer make(const InodeRecord& file) {
+    return {file.cache_tree, file.is_orphan() && file.block_count > kUncheckedBlockCount};
+  }
+};
+
+struct AtomicTreeUsage {
+  void add_usage(const TreeUsage& usage) {
+    if (usage.block_count != 0) block_count += usage.block_count;
+    if (usage.file_count != 0) file_count += usage.file_count;
+  }
+  TreeUsage take_usage() { return {block_count.exchange(0), file_count.exchange(0)}; }
+  TreeUsage get_usage() const { return {block_count, file_count}; }
+
+  std::atomic<int64_t> block_count = 0;
+  std::atomic<int64_t> file_count = 0;
+};
+
+// The usage changes of one attempt. A rename has the most trees: those of two directories and of
+// two files.
 class UsageChanges {
  public:
   struct Change {
@@ -38,23 +63,22 @@ class UsageChanges {
       change = {tree, change.usage + usage};
       return;
     }
+    request_recount();
   }
+  void request_recount() { needs_recount_ = true; }
+  bool needs_recount() const { return needs_recount_; }
   std::span<const Change> get_changes() const { return changes_; }
 
  private:
-  std::array<Change, 2> changes_;
+  std::array<Change, 4> changes_;
+  bool needs_recount_ = false;
 };
 
 // Thread-safe.
 class TreeCounters {
  public:
-  struct alignas(kCacheLineSize) Entry {
-    void add_usage(const TreeUsage& usage) {
-      if (usage.block_count != 0) block_count += usage.block_count;
-      if (usage.file_count != 0) file_count += usage.file_count;
-    }
-    TreeUsage take_usage() { return {block_count.exchange(0), file_count.exchange(0)}; }
-    TreeUsage get_usage() const { return {block_count, file_count}; }
+  // Its usage is what the tree's CacheUsageRecord lacks.
+  struct alignas(kCacheLineSize) Entry : AtomicTreeUsage {
     // The usage that this host has evicted since it joined.
     TreeUsage get_evicted_usage() const {
       return {static_cast<int64_t>(counts[kCacheEvictedBytes] / kBlockSize),
@@ -66,10 +90,8 @@ class TreeCounters {
       return values;
     }
 
-    // The usage that the tree's CacheUsageRecord lacks.
-    std::atomic<int64_t> block_count = 0;
-    std::atomic<int64_t> file_count = 0;
     std::atomic<Timestamp> change_time = 0;
+    std::atomic<bool> needs_recount = false;
     std::array<std::atomic<uint64_t>, kCacheCounterCount> counts{};  // Since this host joined.
   };
 
@@ -93,6 +115,7 @@ class TreeCounters {
 
   // For an attempt that has committed.
   void apply_changes(const UsageChanges& changes, const auto& get_pool_time) {
+    if (changes.needs_recount()) request_recount();
     for (const auto& [tree, usage] : changes.get_changes()) {
       if (usage == TreeUsage{}) continue;
       mark_changed();
@@ -118,12 +141,20 @@ class TreeCounters {
   }
   bool has_events() const { return has_events_; }
 
+  // For all trees.
+  void request_recount() {
+    needs_recount_ = true;
+    mark_changed();
+  }
+  bool take_recount_request() { return needs_recount_.exchange(false); }
+
   void mark_changed() {
     if (!has_changes_) has_changes_ = true;
   }
   void clear_changed() { has_changes_ = has_events_ = false; }
   bool has_entries() const {
-    return std::ranges::any_of(chunks_, [](const auto& chunk) { return chunk != nullptr; });
+    return needs_recount_ ||
+           std::ranges::any_of(chunks_, [](const auto& chunk) { return chunk != nullptr; });
   }
   bool has_changes() const { return has_changes_; }
 
@@ -131,6 +162,7 @@ class TreeCounters {
   static constexpr size_t kChunkSize = 256;
   using Chunk = std::array<Entry, kChunkSize>;
 
+  std::atomic<bool> needs_recount_ = false;
   std::atomic<bool> has_changes_ = false;
   std::atomic<bool> has_events_ = false;
   std::array<std::atomic<Chunk*>, (kMaxCacheTreeCount + 1) / kChunkSize> chunks_{};

@@ -84,14 +84,14 @@ struct LocatedInode {
 Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
                                               std::span<const InodeNumber> numbers) {
   std::vector<LocatedInode> inodes;
-  while (inodes.size() < numbers.size()) {
+  for (size_t batch_size = kLookupsPerBatch; inodes.size() < numbers.size();) {
     std::vector<EntryKey> keys;
     for (const InodeNumber number : numbers.subspan(inodes.size())) {
       keys.push_back({RecordKind::kInode, number});
-      if (keys.size() == kLookupsPerBatch) break;
+      if (keys.size() == batch_size) break;
     }
     const size_t found_count = inodes.size();
-    TRY(run_transaction(txn, [&]() -> Result<void> {
+    const auto result = run_transaction(txn, [&]() -> Result<void> {
       if (txn.get_conflict_count() > 0) keys.resize(divide_up(keys.size(), 2));
       if (txn.get_connection().is_remote()) TRY(fetch_entries(txn, keys));
       inodes.resize(found_count);
@@ -104,7 +104,11 @@ Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
         }
       }
       return {};
-    }));
+    });
+    if (result) continue;
+    if (!is_damage(result.error())) return tl::make_unexpected(result.error());
+    inodes.resize(found_count);
+    if (std::exchange(batch_size, 1) == 1) inodes.emplace_back();
   }
   return inodes;
 }
@@ -338,6 +342,12 @@ Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> childre
     if (record.link_count == 1 || visited_inodes_.insert(record.number).second) {
       sample.usage = sample.usage + usage;
     }
+    if (is_depth_first_ && (record.link_count > 1 || record.cache_tree != tree_.index)) {
+      const CountedFile file{record, directory.record.number, std::string(child.name.name)};
+      ++(record.link_count > 1 ? linked_files_.try_emplace(record.number, file).first->second
+                               : sample.counted_files.emplace_back(file))
+            .name_count;
+    }
     if (get_cache_entry_kind(record, directory.record, directory.parent_label, child.name.name,
                              directory.depth) != CacheEntryKind::kNone) {
       const PoolOffset line = volume_->get_layout().get_unit(Heap::kLine, record.line);
@@ -365,12 +375,16 @@ Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> childre
   return {};
 }
 
-Result<TreeUsage> TreeWalker::count_next_files(Worker& worker) {
+Result<TreeSample> TreeWalker::count_next_files(Worker& worker) {
   is_depth_first_ = true;
   if (file_pages_.size() < kNodesPerCountStep) TRY(expand_directories(worker, kNodesPerCountStep));
   TreeSample sample;
   TRY(visit_leaves(worker, kNodesPerCountStep, kNodesPerCountStep, sample));
-  return sample.usage;
+  if (is_finished()) {
+    for (auto& [number, file] : std::exchange(linked_files_, {}))
+      sample.counted_files.push_back(std::move(file));
+  }
+  return sample;
 }
 
 Result<TreeSample> TreeWalker::take_sample(Worker& worker, size_t candidate_count) {

@@ -6,6 +6,7 @@
 // estimate sizes.
 #pragma once
 
+#include <map>
 #include <queue>
 #include <unordered_set>
 
@@ -15,6 +16,11 @@
 namespace poolfs {
 
 class Volume;
+
+// One damaged file must not keep the others from being counted or evicted.
+inline bool is_damage(const Error& error) {
+  return error.code == EIO && !error.is_outage && error.retry_reason == RetryReason::kNone;
+}
 
 struct EvictionCandidate {
   InodeNumber directory{};
@@ -28,11 +34,20 @@ struct EvictionCandidate {
   uint64_t last_use_value = 0;  // Of kLastUseWord.
 };
 
+// A file whose record may not match its names in the tree. See tree_usage.h.
+struct CountedFile {
+  InodeRecord record;
+  InodeNumber directory{};
+  std::string name;
+  uint32_t name_count = 0;
+};
+
 struct TreeSample {
   std::vector<EvictionCandidate> candidates;  // The cache entries among the files.
   TreeUsage usage;                            // Of all files.
   uint64_t name_count = 0;
-  bool is_complete = false;  // It covers the whole tree.
+  std::vector<CountedFile> counted_files;  // Only from count_next_files().
+  bool is_complete = false;                // It covers the whole tree.
 };
 
 class TreeWalker {
@@ -41,8 +56,8 @@ class TreeWalker {
 
   bool is_finished() const { return !has_unvisited_directories() && file_pages_.empty(); }
   Result<void> restart_walk(Worker& worker);
-  // Returns the usage of the next files. Walks depth first, so that few references become stale.
-  Result<TreeUsage> count_next_files(Worker& worker);
+  // Returns the next files. Walks depth first, so that few references become stale.
+  Result<TreeSample> count_next_files(Worker& worker);
   // Returns about `candidate_count` candidates, least recently used first. Continues the walk of
   // the previous call, and restarts it when needed.
   Result<TreeSample> take_sample(Worker& worker, size_t candidate_count);
@@ -95,6 +110,7 @@ class TreeWalker {
   PageQueue directory_pages_;  // Of directories with many subdirectories.
   PageQueue file_pages_;
   std::unordered_set<InodeNumber> visited_inodes_;  // Directories and files with several links.
+  std::map<InodeNumber, CountedFile> linked_files_;
 };
 
 }  // namespace poolfs

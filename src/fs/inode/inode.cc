@@ -70,7 +70,7 @@ Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number) {
   const bool is_pinned_by_image = inode && inode->is_pinned_by_image;
   inode = decode_inode_entry(context.layout, entry);
   if (!inode) return inode;
-  if (context.cache_tree == 0) context.cache_tree = inode->record.cache_tree;
+  if (!context.space_consumer) context.space_consumer = SpaceConsumer::make(inode->record);
   inode->is_pinned_by_image = is_pinned_by_image;
   if (inode->record.has_flag(kDeleting) || inode->record.has_flag(kDeleted)) {
     return make_error(ESTALE);

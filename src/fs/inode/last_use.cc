@@ -50,13 +50,17 @@ bool may_need_commit(const ReconnectingConnection& connection, const PendingAcce
          may_need_last_use(connection, access.line, access.use_time);
 }
 
+void set_use(PendingAccess& access, SlotIndex slot, PoolOffset line, Timestamp now) {
+  if (access.creation_time == 0) access.creation_time = now;
+  access.slot = slot;
+  access.line = line;
+  access.use_time = now;
+}
+
 void add_pending_access(Context& context, const Inode& inode, const auto& update) {
   const Timestamp now = context.get_time();
   context.volume.get_pending_accesses().update_entry(inode.record.number, [&](auto& access) {
-    if (access.creation_time == 0) access.creation_time = now;
-    access.slot = inode.entry.slot;
-    access.line = get_inode_word(context.layout, inode, kAccessTimeWord);
-    access.use_time = now;
+    set_use(access, inode.entry.slot, get_inode_word(context.layout, inode, kAccessTimeWord), now);
     update(access);
   });
 }
@@ -166,6 +170,23 @@ void record_open(Context& context, const OpenFile& file, const Inode& inode) {
   if (has_last_use(inode) && file.is_readable() && !file.has_no_access_time) {
     record_last_use(context, inode);
   }
+}
+
+void prepare_close(Context& context, OpenFile& file, const Inode& inode) {
+  file.first_use = {};
+  if (!has_last_use(inode) || !file.is_readable() || file.has_no_access_time) return;
+  file.first_use.slot = inode.entry.slot;
+  file.first_use.line = get_inode_word(context.layout, inode, kAccessTimeWord);
+  file.first_use.use_time = context.get_time();
+}
+
+void record_close(const OpenFile& file) {
+  if (file.first_use.use_time == 0 || file.has_no_access_time) return;
+  const Timestamp now = file.volume.get_clock().get_time();
+  if (is_recent(file.first_use.use_time, now)) return;
+  file.volume.get_pending_accesses().update_entry(file.get_inode_number(), [&](auto& access) {
+    set_use(access, file.first_use.slot, file.first_use.line, now);
+  });
 }
 
 void record_access(Context& context, const Inode& inode) {

@@ -1,8 +1,8 @@
 // The access time and the last-use time of files and symbolic links.
 //
 // A change stores the last-use time in its own transaction. An open or a read commits nothing: it
-// leaves an entry in PendingAccesses, which is saved at the close or after kMaxAccessDelay. A touch
-// in between makes that unnecessary.
+// leaves an entry in PendingAccesses, which is saved at the close or after kMaxAccessDelay. A read
+// without an open file saves it before it returns. A touch in between makes that unnecessary.
 //
 // Invariant: an entry is saved before the file's hazard slot is cleared. Otherwise an evictor could
 // find the file closed and its last use old, and remove a file that was just read.
@@ -22,6 +22,10 @@ Result<void> store_last_use(Context& context, const Inode& inode);
 // Record a pending access from the cached times of `inode`. They send no batch, and cannot fail.
 void record_open(Context& context, const OpenFile& file, const Inode& inode);
 void record_access(Context& context, const Inode& inode);
+// Reads of cached content record nothing, so a file whose open has counted as use is in use until
+// its close.
+void prepare_close(Context& context, OpenFile& file, const Inode& inode);
+void record_close(const OpenFile& file);
 
 // False if a use of `inode` would change nothing, since its last-use time is recent.
 bool needs_last_use(Context& context, const Inode& inode);

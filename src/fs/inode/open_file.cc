@@ -103,6 +103,7 @@ void File::defer_release(uint64_t current_size) {
 
 OpenFile::~OpenFile() {
   read_ahead.reset();
+  record_close(*this);
   if (lock_incarnation != 0) {
     if (const auto result = release_handle_locks(*this); !result) {
       spdlog::warn("cannot release the locks of inode {}: {}", to_integer(get_inode_number()),

@@ -3,6 +3,7 @@
 
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/data/file_data.h"
+#include "fs/eviction/tree_usage.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 
@@ -66,6 +67,7 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_
   if (!S_ISLNK(mode)) mode &= ~get_effective_umask(caller, directory);
   Inode inode = create_inode(context, mode, gid);
   inode.record.cache_tree = directory.record.cache_tree;
+  context.space_consumer = {directory.record.cache_tree};
   if (inode.is_directory()) {
     inode.record.parent = directory.record.number;
     inode.record.set_label({.is_independent = directory.record.get_label().is_independent});
@@ -138,6 +140,7 @@ Result<Attributes> FileSystem::link(const Caller& caller, InodeNumber inode_numb
       TRY(store_last_use(context, inode));
     }
     ++inode.record.link_count;
+    TRY(count_added_name(context, inode, name.cache_tree, inode.record.link_count - 1));
     TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));
     TRY(bind_name(context, TRY(enter_shard(context, directory)), name, inode));

@@ -137,15 +137,20 @@ Result<void> FileSystem::check_access(const Caller& caller, InodeNumber inode, i
 }
 
 Result<std::string> FileSystem::read_symlink(const Caller& caller, InodeNumber inode_number) {
-  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<std::string> {
+  bool is_in_tree = false;
+  auto result = volume_->run(caller, Access::kRead, [&](Context& context) -> Result<std::string> {
     const Inode inode = TRY(load_inode(context, inode_number));
     if (!S_ISLNK(inode.record.mode)) return make_error(EINVAL);
     std::string target(std::min(inode.record.size, kMaxSymlinkLength), '\0');
     refresh_times(context, inode);
     TRY(read_data(context, inode, 0, std::as_writable_bytes(std::span(target))));
     record_access(context, inode);
+    is_in_tree = inode.record.cache_tree != 0;
     return target;
   });
+  // No hazard slot keeps the link from being evicted while its use is pending.
+  if (result && is_in_tree) save_pending_access(*volume_, caller.stop_token, inode_number);
+  return result;
 }
 
 }  // namespace poolfs

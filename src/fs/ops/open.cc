@@ -80,6 +80,7 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
   file.was_created = false;
   file.attributes = TRY(get_lookup_attributes(context, inode));
   TRY(file.protect_inode(context, inode));
+  prepare_close(context, file, inode);
   if (!inode.record.is_immutable() || !file.is_readable()) {
     record_open(context, file, inode);
     return {};

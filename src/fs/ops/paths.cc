@@ -237,7 +237,12 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
   const FileContent content = TRY(volume_->run(caller, Access::kRead, read_content));
   // A failed attempt may have created `file` for a larger file, so test the size that the last
   // attempt found.
-  if (file && content.attributes.size > buffer.size()) *opened_file = File(std::move(file));
+  if (file && content.attributes.size > buffer.size()) {
+    *opened_file = File(std::move(file));
+  } else {
+    // No hazard slot keeps the file from being evicted while its use is pending.
+    save_pending_access(*volume_, caller.stop_token, content.attributes.inode);
+  }
   return content;
 }
 

@@ -39,7 +39,7 @@ Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& targ
   TRY(split_large_root(context, inode));
   TRY(store_inode(context, inode));
   const DirectoryShard shard = TRY(enter_shard(context, directory));
-  if (target.replaced) TRY(drop_link(context, *target.replaced));
+  if (target.replaced) TRY(drop_link(context, target.name, *target.replaced));
   TRY(bind_name(context, shard, target.name, inode));
   context.cache_event = CacheEvent::make(CacheEvent::kStore, inode.record);
   prefetch_next_inode(context);

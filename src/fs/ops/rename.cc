@@ -5,6 +5,7 @@
 #include "fs/directory/ancestors.h"
 #include "fs/directory/names.h"
 #include "fs/directory/path_guards.h"
+#include "fs/eviction/tree_usage.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 
@@ -53,8 +54,22 @@ Result<void> check_rename(Context& context, const Side& source, const Inode& sou
                                : Result<void>();
 }
 
+// Returns true if the record of `inode`, which is no directory, has changed.
+Result<bool> update_moved_file(Context& context, Inode& inode, const Side& origin,
+                               const Side& destination) {
+  InodeRecord& record = inode.record;
+  const auto old_fields = std::tuple(record.cache_tree, record.flags, record.device);
+  if (origin.name.cache_tree != destination.name.cache_tree || record.link_count == 1) {
+    count_removed_name(context, inode, origin.name.cache_tree, record.link_count - 1);
+    TRY(count_added_name(context, inode, destination.name.cache_tree, record.link_count - 1));
+  }
+  if (destination.freezes_new_inode) record.set_flag(kImmutable);
+  return std::tuple(record.cache_tree, record.flags, record.device) != old_fields;
+}
+
 // Updates `inode` for its new name, that of `destination`.
-Result<void> move_inode(Context& context, Inode& inode, const Side& destination) {
+Result<void> move_inode(Context& context, Inode& inode, const Side& origin,
+                        const Side& destination) {
   const Inode& parent = destination.directory;
   if (inode.is_directory()) {
     // R2: every move of a directory writes this word. Otherwise "a into b" and "b into a" could
@@ -67,7 +82,7 @@ Result<void> move_inode(Context& context, Inode& inode, const Side& destination)
     inode.record.parent = parent.record.number;
     set_short_name(inode, destination.name.entry_name);
     TRY(store_inode(context, inode));
-  } else if (assign_cache_tree(inode, parent, destination.freezes_new_inode)) {
+  } else if (TRY(update_moved_file(context, inode, origin, destination))) {
     TRY(split_large_root(context, inode));
     TRY(store_inode(context, inode));
   }
@@ -105,19 +120,19 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
   const DirectoryShard target_shard = &source.directory == &target.directory
                                           ? source_shard
                                           : TRY(enter_shard(context, target.directory));
-  TRY(move_inode(context, source_inode, target));
+  TRY(move_inode(context, source_inode, source, target));
   if (target.inode && mode == RenameMode::kExchange) {
     // An exchange keeps the replaced file visible, so it changes both bucket versions.
     // OverwriteDetector then orders no publication before it.
     for (const Side* side : {&source, &target})
       TRY(invalidate_guard(context.txn, side->name.entry));
-    TRY(move_inode(context, *target.inode, source));
+    TRY(move_inode(context, *target.inode, target, source));
     TRY(bind_name(context, target_shard, target.name, source_inode));
     return bind_name(context, source_shard, source.name, *target.inode);
   }
   if (target.inode) {
     TRY(release_cache_tree(context, *target.inode, target.directory));
-    TRY(drop_link(context, *target.inode));
+    TRY(drop_link(context, target.name, *target.inode));
   }
   return move_name(context, source_shard, source.name, target_shard, target.name, source_inode);
 }

@@ -6,6 +6,7 @@
 #include "fs/eviction/budget.h"
 #include "fs/eviction/evictor.h"
 #include "fs/eviction/tree_records.h"
+#include "fs/eviction/tree_usage.h"
 #include "fs/inode/attribute_record.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
@@ -29,18 +30,20 @@ Result<void> restore_times(Context& context, Inode& inode, const Attributes& att
   return store_time(context, inode, kLastUseWord, attributes.last_use_time);
 }
 
+// A file can be older than its tree's budget, and so exceed the limit for one file. Once it is
+// counted, store_inode() sees no growth.
+Result<void> ignore_size_limit(const Result<void>& count_result) {
+  return !count_result && count_result.error().code == EFBIG ? Result<void>() : count_result;
+}
+
 Result<InodeNumber> bind_restored_file(Context& context, Inode& directory, std::string_view name,
                                        Inode& inode, const Attributes& attributes) {
   Target target = TRY(find_target(context, directory, name, {}));
   restore_record(inode.record, attributes);
   inode.record.parent = attributes.publish_directory;
   assign_cache_tree(inode, directory, attributes.is_immutable);
-  // A file can be older than its tree's budget, and so exceed the limit for one file. Once it is
-  // counted, store_inode() sees no growth.
   TRY(split_large_root(context, inode));
-  if (auto result = count_usage_change(context, inode); !result && result.error().code != EFBIG) {
-    TRY(std::move(result));
-  }
+  TRY(ignore_size_limit(count_usage_change(context, inode)));
   TRY(bind_target(context, directory, target, inode));
   TRY(restore_times(context, inode, attributes));
   return inode.record.number;
@@ -207,10 +210,13 @@ Result<void> Restorer::link_file(InodeNumber file, InodeNumber parent, std::stri
     if (inode.record.link_count >= kMaxLinkCount) return make_error(EMLINK);
     Target target = TRY(find_target(context, directory, name, {}));
     ++inode.record.link_count;
+    TRY(ignore_size_limit(
+        count_added_name(context, inode, target.name.cache_tree, inode.record.link_count - 1)));
+    TRY(ignore_size_limit(count_usage_change(context, inode)));
     TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));
     const DirectoryShard shard = TRY(enter_shard(context, directory));
-    if (target.replaced) TRY(drop_link(context, *target.replaced));
+    if (target.replaced) TRY(drop_link(context, target.name, *target.replaced));
     return bind_name(context, shard, target.name, inode);
   });
 }
@@ -252,7 +258,7 @@ Result<bool> Restorer::evict_entries(InodeNumber directory) {
         return TRY(load_directory(context, directory)).record.cache_tree;
       }));
   return volume.run_with_worker(WorkerKind::kWriter, {}, [&](const WorkerLease& writer) {
-    return volume.get_evictor().evict_for_operation({}, writer, tree, EvictionScope::kOwnTree,
+    return volume.get_evictor().evict_for_operation({}, writer, {tree}, EvictionScope::kOwnTree,
                                                     /*lacks_blocks=*/true, kEntriesPerStep);
   });
 }

@@ -29,7 +29,7 @@ Result<void> unbind_child(Context& context, Inode& directory, Child& child,
                           const PathDirectories& path) {
   const DirectoryShard shard = TRY(enter_shard(context, directory));
   TRY(release_cache_tree(context, child.inode, directory));
-  TRY(drop_link(context, child.inode));
+  TRY(drop_link(context, child.name, child.inode));
   TRY(remove_name(context, shard, child.name));
   return require_unchanged_path(context, path);
 }

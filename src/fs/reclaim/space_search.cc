@@ -19,11 +19,11 @@ constexpr size_t kFirstEvictionStepSize = 32;
 class SpaceSearch {
  public:
   SpaceSearch(Volume& volume, const std::stop_token& stop_token, const WorkerLease& writer,
-              uint16_t cache_tree, const std::function<bool()>& retry_operation)
+              SpaceConsumer consumer, const std::function<bool()>& retry_operation)
       : volume_(volume),
         stop_token_(stop_token),
         writer_(writer),
-        cache_tree_(cache_tree),
+        consumer_(consumer),
         retry_operation_(retry_operation) {}
 
   Result<void> run_search() {
@@ -95,7 +95,7 @@ class SpaceSearch {
   Result<bool> retry_with_eviction(EvictionScope scope) {
     Evictor& evictor = volume_.get_evictor();
     for (size_t step_size = kFirstEvictionStepSize; TRY(evictor.evict_for_operation(
-             stop_token_, writer_, cache_tree_, scope, exhausted_heaps_[Heap::kData], step_size));
+             stop_token_, writer_, consumer_, scope, exhausted_heaps_[Heap::kData], step_size));
          step_size = std::min(2 * step_size, kSlotsPerHazardScan)) {
       if (retry_operation()) return true;
     }
@@ -126,7 +126,7 @@ class SpaceSearch {
   Volume& volume_;
   const std::stop_token& stop_token_;
   const WorkerLease& writer_;
-  const uint16_t cache_tree_;
+  const SpaceConsumer consumer_;
   const std::function<bool()>& retry_operation_;
   Allocator& allocator_ = *writer_.worker.allocator;
   bool skips_full_scan_ = allocator_.skips_full_scan();
@@ -138,9 +138,9 @@ class SpaceSearch {
 }  // namespace
 
 Result<void> search_for_space(Volume& volume, const std::stop_token& stop_token,
-                              const WorkerLease& writer, uint16_t cache_tree,
+                              const WorkerLease& writer, SpaceConsumer consumer,
                               const std::function<bool()>& retry_operation) {
-  return SpaceSearch(volume, stop_token, writer, cache_tree, retry_operation).run_search();
+  return SpaceSearch(volume, stop_token, writer, consumer, retry_operation).run_search();
 }
 
 }  // namespace poolfs

@@ -8,6 +8,7 @@
 
 #include <functional>
 
+#include "fs/eviction/tree_counters.h"
 #include "host/worker/worker_pool.h"
 
 namespace poolfs {
@@ -15,9 +16,9 @@ namespace poolfs {
 class Volume;
 
 // Ends when `retry_operation` returns true, which means any result but ENOSPC, or when nothing is
-// left to free. `cache_tree` is that of the operation, or 0.
+// left to free.
 Result<void> search_for_space(Volume& volume, const std::stop_token& stop_token,
-                              const WorkerLease& writer, uint16_t cache_tree,
+                              const WorkerLease& writer, SpaceConsumer consumer,
                               const std::function<bool()>& retry_operation);
 
 }  // namespace poolfs

@@ -50,7 +50,8 @@ struct Context {
   std::optional<SlotIndex> slot_to_reclaim{};
   UsageChanges usage_changes{};
   CacheEvent cache_event{};
-  uint16_t cache_tree = 0;                // Of the first loaded inode that is in one.
+  // Of the directory of the latest name, or else of the first loaded inode.
+  std::optional<SpaceConsumer> space_consumer{};
   std::array<SlotLock, 2> shard_locks{};  // Held until the commit has ended.
 
   Allocator& get_allocator() const { return *worker.allocator; }
@@ -69,7 +70,7 @@ class Volume {
  public:
   // Frees space until `retry_operation` returns true. It runs transactions on the Volume itself.
   using SpaceSearchFunction = Result<void>(Volume& volume, const std::stop_token& stop_token,
-                                           const WorkerLease& writer, uint16_t cache_tree,
+                                           const WorkerLease& writer, SpaceConsumer consumer,
                                            const std::function<bool()>& retry_operation);
 
   Volume(std::unique_ptr<PoolContext> pool_context, const FileSystemOptions& options,
@@ -170,7 +171,7 @@ class Volume {
     std::optional<SlotIndex> slot_to_reclaim;
     UsageChanges usage_changes;
     CacheEvent cache_event;
-    uint16_t cache_tree = 0;
+    SpaceConsumer consumer;
     RetryLimiter::Permit retry_permit;
     std::array<SlotLock, 2> shard_locks;
     const auto run_attempt = [&]() -> decltype(body(std::declval<Context&>())) {
@@ -193,7 +194,7 @@ class Volume {
       auto result = body(context);
       usage_changes = context.usage_changes;
       cache_event = context.cache_event;
-      cache_tree = context.cache_tree;
+      consumer = context.space_consumer.value_or(SpaceConsumer{});
       retry_action = context.retry_action;
       slot_to_reclaim = context.slot_to_reclaim;
       if (result) shard_locks = std::move(context.shard_locks);
@@ -207,7 +208,7 @@ class Volume {
                                    : run_transaction(worker.txn, run_attempt);
     const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
     if (lacks_space() && worker.allocator && access != Access::kReclaim) [[unlikely]] {
-      TRY(search_for_space_(*this, caller.stop_token, lease, cache_tree, [&] {
+      TRY(search_for_space_(*this, caller.stop_token, lease, consumer, [&] {
         result = worker.allocator->run(run_attempt);
         return !lacks_space();
       }));

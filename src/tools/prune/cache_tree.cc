@@ -201,7 +201,11 @@ class TreeScanner {
     const int descriptor = TRY(cursor.open_directory(*files[0].directory));
     for (CacheFile& file : files) {
       const Result<fuse::EntryState> state = read_entry_state(descriptor, file.name);
-      if (!state && state.error().code != ENOENT) return tl::make_unexpected(state.error());
+      if (!state && state.error().code == EIO) {
+        observer_.report_failure(file.get_path(), state.error());
+      } else if (!state && state.error().code != ENOENT) {
+        return tl::make_unexpected(state.error());
+      }
       if (!state || (!S_ISREG(state->mode) && !S_ISLNK(state->mode))) continue;
       if (!filter_.matches_origin(state->origin)) continue;
       assign_state(file, *state);

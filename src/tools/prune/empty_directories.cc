@@ -1,7 +1,12 @@
 #include "tools/prune/empty_directories.h"
 
 #include <fcntl.h>
+#include <grp.h>
+#include <pwd.h>
 #include <sys/stat.h>
+
+#include <climits>
+#include <map>
 
 #include "common/timestamp.h"
 #include "frontend/mount_api/ioctl.h"
@@ -18,18 +23,44 @@ bool has_fan_out_name(const CacheDirectory& directory) {
   return name.size() <= 2 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
+// For a user that this host does not know, the group of `directory` is the only evidence.
+bool is_owner_in_group(const CacheDirectory& directory, uint32_t gid) {
+  passwd entry{};
+  passwd* user = nullptr;
+  std::array<char, 16384> buffer{};
+  if (getpwuid_r(directory.uid, &entry, buffer.data(), buffer.size(), &user) != 0) return false;
+  if (user == nullptr) return directory.gid == gid;
+  int count = NGROUPS_MAX;
+  std::vector<gid_t> groups(count);
+  groups.resize(std::max(getgrouplist(user->pw_name, user->pw_gid, groups.data(), &count), 0));
+  return std::ranges::count(groups, gid) > 0;
+}
+
+// The results of is_owner_in_group(), by the directory's owner and group, and `gid`.
+using MembershipCache = std::map<std::array<uint32_t, 3>, bool>;
+
 // False if `poolfs cache create` has set the directory apart from its parent, or if it lets users
-// write who cannot write to its parent.
-bool can_be_recreated(const CacheDirectory& directory) {
+// write who cannot write to its parent, or if `PUT` would create it with a wider mode.
+bool can_be_recreated(const CacheDirectory& directory, MembershipCache& memberships) {
   constexpr uint32_t kSharedWrite = S_IWGRP | S_IWOTH;
   const CacheDirectory& parent = *directory.parent;
   if (directory.cache_tree != parent.cache_tree ||
       directory.is_independent != parent.is_independent) {
     return false;
   }
+  constexpr uint32_t kSharedSearch = S_IXGRP | S_IXOTH;
+  if (!directory.is_independent && (parent.mode & kSharedSearch & ~directory.mode) != 0)
+    return false;
   if ((parent.mode & S_IWOTH) != 0) return true;
-  return (directory.mode & kSharedWrite & ~parent.mode) == 0 &&
-         (directory.uid == parent.uid || (parent.mode & S_IWGRP) != 0);
+  if ((directory.mode & kSharedWrite & ~parent.mode) != 0 ||
+      ((directory.mode & S_IWGRP) != 0 && directory.gid != parent.gid)) {
+    return false;
+  }
+  if (directory.uid == parent.uid) return true;
+  if ((parent.mode & S_IWGRP) == 0) return false;
+  const auto [entry, is_new] = memberships.try_emplace({directory.uid, directory.gid, parent.gid});
+  if (is_new) entry->second = directory.uid == 0 || is_owner_in_group(directory, parent.gid);
+  return entry->second;
 }
 
 // Returns false if `directory` is in use, is gone, or may not be removed by this user.
@@ -63,6 +94,7 @@ void mark_removable_directories(std::deque<CacheDirectory>& directories) {
     if (directory.parent == nullptr) continue;
     fan_out_majorities[directory.parent->index] += has_fan_out_name(directory) ? 1 : -1;
   }
+  MembershipCache memberships;
   for (CacheDirectory& directory : directories) {
     if (directory.parent == nullptr || is_base_inode(directory.inode)) continue;
     const std::string& name = directory.name;
@@ -70,7 +102,7 @@ void mark_removable_directories(std::deque<CacheDirectory>& directories) {
     const bool is_expected_by_tool =
         name == "ac" || name == "cas" || name == "tmp" || name == "lock" ||
         (has_fan_out_name(directory) && fan_out_majorities[directory.parent->index] > 0);
-    directory.is_removable = !is_expected_by_tool && can_be_recreated(directory);
+    directory.is_removable = !is_expected_by_tool && can_be_recreated(directory, memberships);
   }
 }
 

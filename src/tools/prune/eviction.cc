@@ -10,7 +10,8 @@ namespace poolfs::prune {
 namespace {
 
 constexpr size_t kVictimsPerTask = 256;
-// The kernel reports the last close of a file to its daemon after close(2) has returned.
+// The kernel reports the last close of a file to its daemon after close(2) has returned, and a
+// remote host publishes it with its next heartbeat. The delay doubles with each retry.
 constexpr std::chrono::milliseconds kCloseDelay{100};
 
 // Keeps the write token of the previous name's directory.
@@ -33,6 +34,15 @@ class NameRemover {
                                        file.ignores_use);
   }
 
+  bool is_unused(const CacheFile& file) {
+    const auto state = cursor_.open_directory(*file.directory).and_then([&](int descriptor) {
+      return read_entry_state(descriptor, file.name);
+    });
+    return state && state->inode == file.state.inode &&
+           state->access_time == file.state.access_time &&
+           state->last_use_time == file.state.max_last_use_time;
+  }
+
  private:
   DirectoryCursor& cursor_;
   const CacheDirectory* directory_ = nullptr;
@@ -48,7 +58,9 @@ Result<EvictionOutcome> evict_inode(NameRemover& remover, std::span<const CacheF
       continue;
     }
     const int code = result.error().code;
-    if (code == ECANCELED || code == EISDIR) return EvictionOutcome::kChanged;
+    if (code == ECANCELED || code == EISDIR) {
+      return remover.is_unused(name) ? EvictionOutcome::kChanged : EvictionOutcome::kUsed;
+    }
     if (code == EBUSY) return EvictionOutcome::kOpen;
     if (code != ENOENT && code != ESTALE) return tl::make_unexpected(result.error());
   }
@@ -85,12 +97,12 @@ Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thre
   const auto is_finished = [](const Victim& victim) {
     return victim.outcome != EvictionOutcome::kOpen;
   };
-  for (; retry_count > 0; --retry_count) {
+  for (auto delay = kCloseDelay; retry_count > 0; --retry_count, delay *= 2) {
     TRY(try_victims(root_fd, victims, thread_count, [&](const Victim& victim) {
       if (is_finished(victim)) report_victim(victim);
     }));
     std::erase_if(victims, is_finished);
-    if (!victims.empty()) std::this_thread::sleep_for(kCloseDelay);
+    if (!victims.empty()) std::this_thread::sleep_for(delay);
   }
   return try_victims(root_fd, victims, thread_count, report_victim);
 }

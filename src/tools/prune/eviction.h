@@ -10,7 +10,8 @@ namespace poolfs::prune {
 enum class EvictionOutcome : uint8_t {
   kRemoved,
   kAlreadyGone,
-  kChanged,  // Used, replaced or moved since the scan.
+  kUsed,     // Or replaced, since the scan.
+  kChanged,  // In a way that is no use, such as by chmod or the rename of a directory.
   kOpen,
   kFailed,
 };

@@ -15,7 +15,7 @@ constexpr int kScanPauseFactor = 9;
 // Ends a pass whose target stays unmet while other hosts keep publishing.
 constexpr int kMaxScansPerPass = 3;
 // Only in the first pass: a watching pruner must keep up with the writers, and will scan again.
-constexpr int kOpenFileRetryCount = 3;
+constexpr int kOpenFileRetryCount = 5;
 // An empty directory is removed at this age, or at the maximum age of files if that is lower.
 constexpr std::chrono::milliseconds kMaxEmptyDirectoryAge = std::chrono::hours(1);
 // A publisher has created its file by then. This age applies if at least kMinExcessDirectoryCount
@@ -130,7 +130,7 @@ Result<void> Pruner::replace_scan() {
   remaining_files_ = {};
   skipped_files_.clear();
   empty_directories_ = {};
-  outdated_victim_count_ = kept_victim_count_ = 0;
+  outdated_victim_count_ = kept_victim_count_ = expired_count_ = 0;
   scan_ = {};
   scan_ = TRY(background_scan_.valid() ? background_scan_.get() : scan_tree());
   is_scan_outdated_ = false;
@@ -163,6 +163,7 @@ Result<std::string> Pruner::evict_to_targets(int root_fd) {
   if (const char* resource = deficit.find_scarce_resource()) {
     return fmt::format("the pool still has too few free {}", resource);
   }
+  if (expired_count_ > 0) return fmt::format("{} entries are older than --max-age", expired_count_);
   if (tree_bytes_ <= options_.max_size.value_or(tree_bytes_)) return "";
   return fmt::format("the files still take {}", format_size(tree_bytes_));
 }
@@ -232,11 +233,11 @@ Result<SpaceDeficit> Pruner::measure_deficit(int root_fd) const {
 
 std::vector<Victim> Pruner::select_victims(SpaceDeficit& deficit, Timestamp now) {
   std::vector<Victim> victims;
+  if (options_.max_age) expiry_time_ = now - std::chrono::nanoseconds(*options_.max_age).count();
   uint64_t kept_bytes = tree_bytes_;
   const auto must_be_removed = [&](const CacheFile& file) {
     return file.ignores_use || kept_bytes > options_.max_size.value_or(kept_bytes) ||
-           (options_.max_age && std::chrono::nanoseconds(file.last_use_time) <=
-                                    std::chrono::nanoseconds(now) - *options_.max_age);
+           (options_.max_age && file.last_use_time <= expiry_time_);
   };
   const auto try_select = [&](const Victim& victim) {
     if (!must_be_removed(victim.names[0]) && !deficit.is_reduced_by(victim.names)) return false;
@@ -258,6 +259,10 @@ std::vector<Victim> Pruner::select_victims(SpaceDeficit& deficit, Timestamp now)
 
 void Pruner::record_victim(const Victim& victim) {
   const std::lock_guard lock(mutex_);
+  if ((victim.outcome == EvictionOutcome::kChanged || victim.outcome == EvictionOutcome::kOpen) &&
+      options_.max_age && victim.names[0].last_use_time <= expiry_time_) {
+    ++expired_count_;
+  }
   switch (victim.outcome) {
     case EvictionOutcome::kRemoved:
       ++report_.removed_count;
@@ -270,6 +275,7 @@ void Pruner::record_victim(const Victim& victim) {
       empty_directories_.subtract_victim(victim);
       ++outdated_victim_count_;
       break;
+    case EvictionOutcome::kUsed:
     case EvictionOutcome::kChanged:
       ++report_.changed_count;
       ++outdated_victim_count_;

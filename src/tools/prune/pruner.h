@@ -103,6 +103,8 @@ class Pruner {
   EmptyDirectories empty_directories_;
   uint64_t outdated_victim_count_ = 0;  // Those of the current scan that are gone or have changed.
   uint64_t kept_victim_count_ = 0;      // Those that are open or could not be removed.
+  Timestamp expiry_time_ = 0;   // An entry that was last used by then exceeds the maximum age.
+  uint64_t expired_count_ = 0;  // The victims that stay although they exceed it.
   // A directory from which this user has removed a file: in the current scan, or in an earlier one.
   const CacheDirectory* writable_directory_ = nullptr;
   std::string earlier_writable_path_;

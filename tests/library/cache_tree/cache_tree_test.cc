@@ -70,8 +70,9 @@ TEST_P(CacheTreeTest, ImmutableFileAllowsEverythingElse) {
   EXPECT_OK(second_.link("cache/object", "cache/link"));
   EXPECT_OK(second_.rename("cache/link", "plain/moved"));
   EXPECT_TRUE(is_immutable("plain/moved"));
-  EXPECT_EQ(get_tree("plain/moved"), 0);
+  EXPECT_EQ(get_tree("plain/moved"), get_tree("cache")) << "it still has a name there";
   EXPECT_OK(second_.rename("base/file", "cache/object"));
+  EXPECT_EQ(get_tree("plain/moved"), 0);
   EXPECT_TRUE(is_immutable("cache/object"));
   EXPECT_EQ(REQUIRE(first_.read_file("cache/object")), "base content");
   EXPECT_OK(second_.unlink("cache/object"));

@@ -272,6 +272,82 @@ TEST_P(EvictionTest, TreeWithoutBudgetFillsThePoolButEmptiesNoOtherTree) {
   EXPECT_EQ(count_names("team"), 326);
 }
 
+// No host runs a round, so none learns of another's evictions from a report.
+TEST_P(EvictionTest, HostsTogetherLeaveTheProtectedShare) {
+  create_tree("team", kPoolSize);
+  create_tree("empty", kPoolSize);
+  const uint64_t capacity = REQUIRE(first_->get_space_usage({})).data_blocks.capacity * kBlockSize;
+  publish_entries(first_, "team", capacity * 8 / 10 / kEntrySize);
+  run_maintenance();
+  for (const TestHost& host : {first_, second_, pool_->join_host()}) {
+    while (host.write_file(generate_name(), std::string(kMiB, 'x'))) {
+    }
+  }
+  EXPECT_NEAR(count_names("team"), divide_up(capacity / 4, kEntrySize), 1);
+}
+
+TEST_P(EvictionTest, ManyUnlinkedFilesLeaveAProtectedTree) {
+  create_tree("team", kPoolSize);
+  create_tree("flood", kPoolSize);
+  publish_entries(first_, "team", 100);
+  run_maintenance();
+  std::vector<File> files;
+  do {
+    files.push_back(REQUIRE(second_.open("flood/scratch", O_WRONLY | O_CREAT)));
+    REQUIRE(second_.unlink("flood/scratch"));
+  } while (append_string(files.back(), std::string(kMiB, 'x')));
+  EXPECT_EQ(count_names("team"), 100);
+}
+
+TEST_P(EvictionTest, ConcurrentUploadsTakeAtMostHalfOfTheTree) {
+  create_tree("cache", kPoolSize);
+  publish_entries(first_, "cache", 600);
+  run_maintenance();
+  std::vector<File> uploads;
+  while (uploads.size() < 8) {
+    uploads.push_back(
+        REQUIRE(second_->create_unnamed_file({}, REQUIRE(second_.find_inode("cache")), 0644)));
+  }
+  Result<size_t> result;
+  for (size_t index = 0; result; ++index) {
+    result = append_string(uploads[index % uploads.size()], std::string(kMiB, 'x'));
+  }
+  EXPECT_ERRNO(result, EFBIG);
+  EXPECT_GE(count_names("cache"), 300);
+}
+
+TEST_P(EvictionTest, ExcessThatCannotBeEvictedIsReported) {
+  create_tree("cache", 2 * kMiB, /*is_independent=*/false);
+  for (int index = 0; index < 5; ++index) {
+    REQUIRE(first_.write_file("cache/" + generate_name(), std::string(kMiB, 'x')));
+  }
+  run_maintenance();
+  EXPECT_EQ(get_status().size, 5 * kMiB);
+}
+
+// The new entries are a tenth of the tree, but have 30 of its 31 directories.
+TEST_P(EvictionTest, SampleDoesNotFavorSmallDirectories) {
+  constexpr size_t kOldEntryCount = 60'000;
+  constexpr size_t kDirectoryCount = 30;
+  constexpr size_t kNewEntryCount = 200;
+  constexpr size_t kExcessCount = 64;
+  create_pool({.size = 400 * kMiB, .format = {.max_entries = 3 * kOldEntryCount}});
+  create_tree("cache", std::nullopt);
+  {
+    const TestHost publisher = pool_->join_mapped_host();
+    for (size_t index = 0; index <= kDirectoryCount; ++index) {
+      const std::string path = fmt::format("cache/{}", index);
+      REQUIRE(publisher.make_directory(path));
+      publish_entries(publisher, path, index == 0 ? kOldEntryCount : kNewEntryCount, 1);
+    }
+  }
+  // A small excess takes one small sample, which the new entries alone could fill.
+  create_tree("cache",
+              (kOldEntryCount + kDirectoryCount * kNewEntryCount - kExcessCount) * kBlockSize);
+  run_maintenance();
+  EXPECT_EQ(count_names("cache/0"), kOldEntryCount - kExcessCount);
+}
+
 TEST_P(EvictionTest, OversizedFileTakesAtMostHalfOfTheTree) {
   create_tree("cache", 8 * kMiB);
   publish_entries(first_, "cache", 128);

@@ -93,6 +93,28 @@ class ExhaustionTest : public LibraryTest {
 };
 INSTANTIATE_FOR_BACKENDS(ExhaustionTest);
 
+// The inode record shrinks from a block to the size of a small record.
+TEST_P(ExhaustionTest, WriteThatMergesExtentsNeedsNoFreeRecord) {
+  create_pool({.size = 32 << 20, .format = {.max_entries = 1024}});
+  const std::string content(32 * kBlockSize, 'a');
+  // Each write would take a record, so together they need more than a failed link leaves.
+  std::vector<File> files;
+  while (files.size() < 20) {
+    files.push_back(REQUIRE(first_.open(fmt::format("file{}", files.size()), O_RDWR | O_CREAT)));
+    for (size_t offset = 0; offset < content.size(); offset += 2 * kBlockSize) {
+      REQUIRE(write_string(files.back(), offset, "x"));
+    }
+  }
+  REQUIRE(first_.make_node("target", S_IFREG));
+  Result<Attributes> link;
+  for (int index = 0; link; ++index) link = first_.link("target", std::to_string(index));
+  EXPECT_ERRNO(link, ENOSPC);
+  for (File& file : files) {
+    EXPECT_OK(write_string(file, 0, content));
+    EXPECT_TRUE(REQUIRE(read_to_end(file)) == content);
+  }
+}
+
 TEST_P(ExhaustionTest, SurvivesTwentyTurnoversAtNinetyFivePercent) {
   create_used_pool({.size = 24 << 20});
   const uint64_t capacity = empty_report_.data_blocks.capacity;

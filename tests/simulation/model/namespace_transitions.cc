@@ -58,6 +58,9 @@ void require_replaceable_inode(Transition& transition, const ModelInode& inode,
 void add_name(ModelState& state, ModelInode& parent, std::string_view name, ModelInode& child) {
   state.names.push_back({parent.id, name, child.id});
   ++child.attributes.link_count;
+  if (!is_directory(child) && child.attributes.link_count == 1) {
+    child.attributes.cache_tree = parent.attributes.cache_tree;
+  }
   child.parent = parent.id;
   parent.attributes.modify_time = kTimeNow;
 }
@@ -66,6 +69,10 @@ void remove_name(ModelState& state, ModelInode& parent, std::string_view name, M
   *state.find_name(parent.id, name) = state.names.back();
   state.names.pop_back();
   --child.attributes.link_count;
+  if (!is_directory(child) && child.attributes.link_count > 0 &&
+      parent.attributes.cache_tree != 0) {
+    child.attributes.cache_tree = 0;
+  }
   parent.attributes.modify_time = kTimeNow;
 }
 
@@ -75,13 +82,13 @@ void add_moved_name(Transition& transition, ModelInode& parent, std::string_view
   add_name(transition.state, parent, name, child);
   if (is_directory(child)) return;
   Attributes& attributes = child.attributes;
-  attributes.cache_tree = parent.attributes.cache_tree;
   const Operation& operation = transition.operation;
   const bool may_freeze =
       operation.kind != OperationKind::kRename ||
       (attributes.link_count == 1 && (operation.uid == 0 || operation.uid == attributes.uid));
   // The clients declare every cache tree independent.
-  attributes.is_immutable |= may_freeze && attributes.cache_tree != 0 && S_ISREG(attributes.mode);
+  attributes.is_immutable |=
+      may_freeze && parent.attributes.cache_tree != 0 && S_ISREG(attributes.mode);
 }
 
 ModelInode& add_inode(Transition& transition, const ModelInode& parent, uint32_t mode) {

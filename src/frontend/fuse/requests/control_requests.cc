@@ -60,8 +60,17 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
   }
   if (request == kPinIoctl) return file_system.pin_directory(caller, directory);
   TRY(file_system.check_access(caller, directory, W_OK | X_OK));
-  return file_system.reclaim_space(request == kReclaimIoctl ? ReclaimScope::kEverything
-                                                            : ReclaimScope::kOrphans);
+  // Releasing the removed records restarts the listings of all hosts. So a user without privileges
+  // can do that only while records or listing pages are more than half used.
+  bool releases_records = request == kReclaimIoctl;
+  if (releases_records && !is_superuser(caller) &&
+      (caller.is_id_mapped || caller.uid != geteuid())) {
+    const SpaceUsage usage = TRY(file_system.get_space_usage(caller));
+    releases_records = usage.records.used > usage.records.capacity / 2 ||
+                       usage.listing_pages.used > usage.listing_pages.capacity / 2;
+  }
+  return file_system.reclaim_space(releases_records ? ReclaimScope::kEverything
+                                                    : ReclaimScope::kOrphans);
 }
 
 }  // namespace

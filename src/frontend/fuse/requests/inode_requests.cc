@@ -150,6 +150,15 @@ Reply PoolHandler::check_access(const RequestContext& context) {
 Reply PoolHandler::read_symlink(const RequestContext& context) {
   TRY(check_sticky_protection(context, "symlinks"));
   const std::string target = TRY(file_system_.read_symlink(context.caller, context.node.inode));
+  // The kernel would follow a cached target without a request, which records no use. The
+  // invalidation waits for the page's lock, and so for this reply.
+  const auto attributes = context.node.is_sealed
+                              ? Result<Attributes>()
+                              : file_system_.get_attributes(context.caller, context.node.inode);
+  if (attributes && attributes->cache_tree != 0) {
+    file_cache_.get_invalidator().start_invalidation(
+        context.request.header.nodeid, 0, target.size(), std::make_shared<std::atomic<uint32_t>>());
+  }
   std::memcpy(context.request.reply_buffer.data(), target.data(), target.size());
   return target.size();
 }
