@@ -58,6 +58,7 @@ The daemon first guessed which replies the kernel had applied, and nine bugs cam
 reads the result back with `AT_STATX_DONT_SYNC`, while the node's other replies wait. If the kernel has other values, a second thread
 takes the inode's lock with a `removexattr` whose reply the daemon holds, which keeps writers out, and the lookup is repeated. The refresh
 never waits for that lock, since its own requester may hold it. Each refresh has its own thread, so a blocked one delays no other file.
+`tests/regressions/mount/refresh_fails_beside_other_calls.py` runs it beside eleven kinds of call.
 
 ## Requests that look alike
 

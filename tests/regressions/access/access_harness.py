@@ -223,7 +223,7 @@ class Cluster:
         if not wait_until(lambda: is_listening(self.server_port), 20):
             raise SetupError("the memory server does not listen after 20 s")
 
-    def start_host(self, *options, has_listener=True):
+    def start_host(self, *options, has_listener=True, capability=None):
         name = f"host{len(self.hosts)}"
         path, port = f"{self.directory}/{name}", find_free_port()
         os.mkdir(path)
@@ -231,6 +231,10 @@ class Cluster:
         if self.daemon_uid is not None:
             os.chown(path, self.daemon_uid, self.daemon_uid)
             credentials = {"user": self.daemon_uid, "group": self.daemon_uid, "extra_groups": []}
+        if capability:
+            ids = [f"--reuid={self.daemon_uid}", f"--regid={self.daemon_uid}", "--clear-groups"]
+            sets = [f"--inh-caps=+{capability}", f"--ambient-caps=+{capability}"]
+            credentials = {"prefix": ["setpriv", *ids, *sets]}
         if has_listener:
             options = ("--http-listen", f"127.0.0.1:{port}", *options)
         process = self.start_process(

@@ -8,7 +8,7 @@ file in turn (MAP3), stat saves mapped stores (MAP4), and getcwd follows a move 
 (MNT4). Then the pool's root gets that user's group and mode 0770. After the other host's append,
 flock succeeds (LCK1), and 4 s later copy_file_range copies the whole file (MNT4).
 
-With --control everyone may read and search. A refusal to mount with a clear cause is also right.
+With --control everyone may read and search. A daemon that asks for a capability gets it.
 """
 import ctypes
 import fcntl
@@ -99,9 +99,10 @@ def test(binary, is_control):
         try:
             hosts = [cluster.start_host("--allow-other", has_listener=False) for _ in range(2)]
         except SetupError as error:
-            if "--allow-other" in str(error) and "root" in str(error):
-                return []
-            raise
+            if "CAP_DAC_READ_SEARCH" not in str(error):
+                raise
+            options = {"has_listener": False, "capability": "dac_read_search"}
+            hosts = [cluster.start_host("--allow-other", **options) for _ in range(2)]
         paths = [f"{host.path}/private" for host in hosts]
         make_directory(paths[0], directory_mode, (JOB_ID, JOB_ID))
         violations = []
