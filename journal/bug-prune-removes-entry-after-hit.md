@@ -13,3 +13,4 @@
 **Cost.** A `GET` of an entry that was last used over a second ago waits for one commit, which was in the background and shared by 64 entries.
 
 **What did not work.** A wait in `prune` would be free for readers, but right only while no host is paused.
+The first fix also committed a pending access time, which gave every first read a second round trip. `RoundTripTest.WholePaths` showed that.

@@ -32,6 +32,8 @@ inline std::vector<SamplePath> list_sample_paths() {
       {"bazel/ac/" + sha256, kWriteOnce},
       {"bazel/ac/ab/" + sha256, kWriteOnce},
       {"team/bazel/cas/ab/" + sha256, kWriteOnce},
+      {"team/bazel/blake3/cas/ab/" + sha256, kWriteOnce},
+      {"team/bazel/blake3/tmp/" + uuid, kRewritable},
       {"bazel/tmp/" + uuid, kRewritable},
       {"objects/ab/" + sha256, kWriteOnce},
       {"ccache-remote/bf/" + base32_key, kWriteOnce},

@@ -170,6 +170,9 @@ CacheEntryKind classify_cache_entry(const FileLocation& location) {
   return is_declared || is_write_once_entry(layout) ? kWriteOnce : kNone;
 }
 
+// Bazel inserts `blake3` between the directory that it was given and its layout.
+uint32_t count_layout_levels(std::string_view name) { return name == "blake3" ? 0 : 1; }
+
 ShortName make_short_name(std::string_view name) {
   ShortName short_name{};
   if (name.ends_with("-d") && is_hex(name.substr(0, name.size() - 2), kSha256Length)) {

@@ -38,6 +38,9 @@ enum class CacheEntryKind : uint8_t {
 
 CacheEntryKind classify_cache_entry(const FileLocation& location);
 
+// Returns what a directory with `name` adds to FileLocation::directory_depth.
+uint32_t count_layout_levels(std::string_view name);
+
 ShortName make_short_name(std::string_view name);
 // False if none was stored, or "/", which earlier versions stored for every long name.
 bool is_short_name_known(const ShortName& name);

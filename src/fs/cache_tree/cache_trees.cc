@@ -27,10 +27,12 @@ void add_path_directory(PathDirectories* path, InodeNumber directory) {
 // Returns the depth of `directory` below the root of its tree, up to kUnrecognizedDepth.
 Result<uint32_t> load_tree_depth(Context& context, InodeRecord directory, PathDirectories* path) {
   uint32_t depth = 0;
-  for (; depth < kUnrecognizedDepth && directory.number != kRootInode; ++depth) {
+  for (uint32_t count = 0; depth < kUnrecognizedDepth && directory.number != kRootInode; ++count) {
+    if (count > kUnrecognizedDepth) return kUnrecognizedDepth;
     const InodeRecord parent = TRY(load_unrecovered_inode(context, directory.parent)).record;
     if (parent.cache_tree != directory.cache_tree) break;
     add_path_directory(path, directory.number);
+    depth += count_layout_levels(get_short_name(directory.get_label()));
     directory = parent;
   }
   return depth;
@@ -43,17 +45,18 @@ Result<std::optional<uint32_t>> load_scope_depth(Context& context, InodeRecord d
   // The directory move word guards all further ancestors, so the write set stays bounded.
   constexpr uint32_t kMaxGuardedDepth = 32;
   const PoolOffset move_word = context.layout.get_directory_move_word();
-  uint32_t depth = 0;
-  for (; directory.number != scope.root; ++depth) {
+  uint32_t layout_depth = 0;
+  for (uint32_t depth = 0; directory.number != scope.root; ++depth) {
     if (directory.number == kRootInode || depth == kMaxAncestorCount) return std::nullopt;
     if (depth < kMaxGuardedDepth) add_path_directory(&path, directory.number);
     if (depth == kMaxGuardedDepth) {
       TRY(context.txn.add_to_write_set(move_word));
-      if (TRY(context.txn.load(move_word)) == scope.move_count) break;
+      if (TRY(context.txn.load(move_word)) == scope.move_count) return kUnrecognizedDepth;
     }
+    layout_depth += count_layout_levels(get_short_name(directory.get_label()));
     directory = TRY(load_unrecovered_inode(context, directory.parent)).record;
   }
-  return depth;
+  return layout_depth;
 }
 
 // A directory of the base image, or of an earlier version, has its name only in its parent.

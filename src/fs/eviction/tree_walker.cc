@@ -113,6 +113,19 @@ Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
   return inodes;
 }
 
+// Returns the inode that `name` refers to now.
+Result<LocatedInode> find_current_inode(Transaction& txn, const DecodedName& name) {
+  auto result = run_transaction(txn, [&]() -> Result<LocatedInode> {
+    TableEntry entry = TRY(find_entry(txn, {RecordKind::kName, name.record.parent, name.name}));
+    if (!entry.is_present) return LocatedInode{};
+    const InodeNumber number = TRY(decode_name(entry.record)).record.inode;
+    entry = TRY(find_entry(txn, {RecordKind::kInode, number}));
+    if (!entry.is_present) return LocatedInode{};
+    return LocatedInode{TRY(decode_inode(txn.get_layout(), entry.record)).record, entry.slot};
+  });
+  return !result && is_damage(result.error()) ? LocatedInode{} : result;
+}
+
 bool has_many_subdirectories(std::span<const std::span<const Word>> shards) {
   uint64_t counts = 0;
   uint64_t subdirectory_count = 0;
@@ -149,9 +162,13 @@ void TreeWalker::add_page(ReconnectingConnection& connection, PageQueue& queue, 
 // Ignores a directory with another tree index: the root of another tree may have been moved into
 // this one.
 void TreeWalker::add_directory(const InodeRecord& record, const InodeRecord& parent,
-                               uint32_t depth) {
+                               uint32_t parent_depth) {
   if (S_ISDIR(record.mode) && record.cache_tree == tree_.index &&
       visited_inodes_.insert(record.number).second) {
+    const uint32_t depth =
+        record.number == tree_.root
+            ? 0
+            : parent_depth + count_layout_levels(view_short_name(record.get_label().short_name));
     directories_.push_back(std::make_shared<Directory>(record, parent.get_label(), depth));
   }
 }
@@ -177,7 +194,7 @@ Result<void> TreeWalker::add_base_subdirectories(Worker& worker, const Directory
   const auto inodes = TRY(find_inodes(worker.txn, numbers));
   for (const LocatedInode& inode : inodes) {
     if (inode.record.parent == directory.record.number) {
-      add_directory(inode.record, directory.record, directory.depth + 1);
+      add_directory(inode.record, directory.record, directory.depth);
     }
   }
   return {};
@@ -287,6 +304,12 @@ Result<void> TreeWalker::visit_leaves(Worker& worker, size_t directory_leaf_coun
     children.push_back({directory, *name, {{}, SlotIndex{is_hint_valid ? *slot_hint : 0}}});
   }
   TRY(load_inodes(worker, children));
+  // A count must not miss a name whose file was just replaced: that host reports only the
+  // difference.
+  for (Child& child : children) {
+    if (is_depth_first_ && child.inode.record.link_count == 0)
+      child.inode = TRY(find_current_inode(worker.txn, child.name));
+  }
   return visit_children(worker, children, sample);
 }
 
@@ -336,7 +359,7 @@ Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> childre
   for (const Child& child : children) {
     const InodeRecord& record = child.inode.record;
     const Directory& directory = *child.directory;
-    add_directory(record, directory.record, directory.depth + 1);
+    add_directory(record, directory.record, directory.depth);
     const TreeUsage usage = StoredUsage::make(record).get_tree_usage();
     if (usage.file_count == 0) continue;
     if (record.link_count == 1 || visited_inodes_.insert(record.number).second) {

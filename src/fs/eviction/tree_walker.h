@@ -92,7 +92,7 @@ class TreeWalker {
   // where n is the maximum number of leaves below the page.
   void add_page(ReconnectingConnection& connection, PageQueue& queue, Page page,
                 bool keeps_key) const;
-  void add_directory(const InodeRecord& record, const InodeRecord& parent, uint32_t depth);
+  void add_directory(const InodeRecord& record, const InodeRecord& parent, uint32_t parent_depth);
   Result<void> add_base_subdirectories(Worker& worker, const Directory& directory);
   Result<void> expand_directories(Worker& worker, size_t count);
   Result<std::vector<Page>> take_leaves(ReconnectingConnection& connection, PageQueue& queue,

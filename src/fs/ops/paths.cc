@@ -214,6 +214,7 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
                       kMaxWholeFileSize);
   }
   std::unique_ptr<OpenFile> file;
+  bool is_use_pending = false;
   const auto read_content = [&](Context& context) -> Result<FileContent> {
     const Inode inode = TRY(find_regular_file(
         context, path, requires_cache_tree,
@@ -230,6 +231,7 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
                                      : read_data(context, inode, 0, buffer));
     TRY(context.txn.validate());
     record_access(context, inode);
+    is_use_pending = needs_last_use(context, inode);
     context.cache_event = CacheEvent::make(CacheEvent::kHit, inode.record);
     if (buffer.empty()) context.cache_event.size = 0;
     return FileContent{TRY(make_lookup_attributes(context, inode, times)), read_size};
@@ -239,7 +241,7 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
   // attempt found.
   if (file && content.attributes.size > buffer.size()) {
     *opened_file = File(std::move(file));
-  } else {
+  } else if (is_use_pending) {
     // No hazard slot keeps the file from being evicted while its use is pending.
     save_pending_access(*volume_, caller.stop_token, content.attributes.inode);
   }

@@ -144,8 +144,9 @@ class TreeScanner {
     directory.gid = state.gid;
     directory.cache_tree = state.cache_tree;
     if (const CacheDirectory* parent = directory.parent) {
-      directory.layout_depth =
-          parent->cache_tree == state.cache_tree ? parent->layout_depth + 1 : 0;
+      directory.layout_depth = parent->cache_tree == state.cache_tree
+                                   ? parent->layout_depth + count_layout_levels(directory.name)
+                                   : 0;
       directory.scope = parent->scope;
       directory.scope.parent_name =
           std::exchange(directory.scope.directory_name, make_short_name(directory.name));

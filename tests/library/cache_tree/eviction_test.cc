@@ -316,6 +316,29 @@ TEST_P(EvictionTest, ConcurrentUploadsTakeAtMostHalfOfTheTree) {
   EXPECT_GE(count_names("cache"), 300);
 }
 
+TEST_P(EvictionTest, RecountFindsEntriesThatAreReplacedMeanwhile) {
+  create_tree("cache", std::nullopt);
+  const auto replace_entries = [&] {
+    entry_count_ = 0;
+    publish_entries(first_, "cache", 5, 1);
+  };
+  replace_entries();
+  run_maintenance();
+  int remaining_batch_count = -1;
+  const auto observe_batch = [&](std::span<const PoolOperation>) {
+    if (remaining_batch_count-- == 0) replace_entries();
+  };
+  const TestHost host(
+      REQUIRE(FileSystem::join(std::make_shared<bench::ObservedPool>(pool_->open(), observe_batch),
+                               {.has_maintenance_thread = false})));
+  for (int batch_index = 0;; ++batch_index) {
+    remaining_batch_count = batch_index;
+    REQUIRE(host.create_cache_tree("cache"));
+    if (std::exchange(remaining_batch_count, -1) >= 0) break;
+    ASSERT_EQ(get_status().file_count, 5) << "batch " << batch_index;
+  }
+}
+
 TEST_P(EvictionTest, ExcessThatCannotBeEvictedIsReported) {
   create_tree("cache", 2 * kMiB, /*is_independent=*/false);
   for (int index = 0; index < 5; ++index) {
