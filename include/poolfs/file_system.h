@@ -223,7 +223,8 @@ class FileSystem {
   // Looks up each component of `path`, from the root. Does not follow symbolic links.
   Result<Attributes> lookup_path(const Caller& caller, std::string_view path);
   // Looks up all names at one instant. That takes a remote host one round trip, and at most one
-  // more for each further name that it has not seen recently.
+  // more for each further name that it has not seen recently. It fails with E2BIG if the names
+  // exceed one batch of the memory server, as a few thousand paths can.
   Result<ResolvedPaths> resolve_paths(const Caller& caller, const PathQuery& query);
   // Finds the regular file at `path`, from the root, and reads the start of its content, at one
   // instant. Counts as a read. `buffer` has at most kMaxWholeFileSize bytes. Fails with EXDEV if

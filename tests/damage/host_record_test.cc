@@ -166,6 +166,24 @@ TEST_F(HostRecordTest, RunningHostNeverAdoptsADamagedReservation) {
   EXPECT_EQ(REQUIRE(host.read_file("after")), make_sample_content("after", 20'000));
 }
 
+TEST_F(HostRecordTest, RunningHostFreesNothingForADamagedRemovalLogEntry) {
+  for (const unsigned bit : {0U, 1U, 2U, 3U, 4U, 5U, 6U, 7U, 31U}) {
+    reset_pool();
+    const TestHost host = join_host();
+    const auto replace_file = [&] {
+      return host.write_file("new", "").and_then([&] { return host.rename("new", "file"); });
+    };
+    REQUIRE(replace_file());
+    const WorkerIndex worker = layout_.get_worker(kFreeHost, 0);
+    const auto log =
+        RemovalLogState::decode(editor_.get_value(layout_.get_removal_log_word(worker)));
+    ASSERT_GT(log.count, 0);
+    flip_bit(layout_.get_removal_log_entry(worker, log.get_tail()), bit);
+    for (int count = 0; count < 8; ++count) ASSERT_OK(replace_file()) << bit;
+    EXPECT_THAT(list_errors(), testing::ElementsAre(HasSubstr("is leaked"))) << bit;
+  }
+}
+
 TEST_F(HostRecordTest, ReservationsOfFormat1GetTheirCheckCodesFromTheFirstOwner) {
   for (uint32_t slot = 0; slot < kReservationSlotCount; ++slot) {
     uint64_t& value = editor_.get_value(layout_.get_reservation_word(free_worker_, slot));

@@ -14,11 +14,23 @@ Result<RemovalLogState> load_removal_log_state(Transaction& txn, WorkerIndex own
                                   TRY(txn.load(txn.get_layout().get_removal_log_word(owner))));
 }
 
+constexpr uint64_t kHasCheckCode = uint64_t{1} << 62;
+
+// Differs if any single bit of `record` does.
+uint64_t compute_check_code(RecordReference record) { return record.get_value() % 7; }
+
 Result<void> free_oldest_record(Worker& worker, WorkerIndex owner, RemovalLogState& removal_log) {
   const PoolOffset entry =
       worker.txn.get_layout().get_removal_log_entry(owner, removal_log.get_tail());
   --removal_log.count;
-  return worker.allocator->free_record(RecordReference(TRY(worker.txn.load(entry))));
+  const uint64_t value = TRY(worker.txn.load(entry));
+  const RecordReference record(value);
+  // A damaged entry may name a unit that is in use. Its own record leaks, which fsck reports.
+  if ((value & kHasCheckCode) != 0 &&
+      extract_bits(value, RecordReference::kBitCount, 3) != compute_check_code(record)) {
+    return {};
+  }
+  return worker.allocator->free_record(record);
 }
 
 }  // namespace
@@ -54,8 +66,9 @@ Result<void> append_to_removal_log(Worker& worker, RecordReference record, Inode
     TRY(free_oldest_record(worker, owner, removal_log));
   }
   const PoolOffset entry = layout.get_removal_log_entry(owner, removal_log.head);
-  const uint64_t tag = RemovalLogEntry::compute_tag(directory);
-  TRY(txn.store(entry, kHasRecord | tag << RecordReference::kBitCount | record.get_value()));
+  const uint64_t tag = RemovalLogEntry::compute_tag(directory) << 3 | compute_check_code(record);
+  TRY(txn.store(
+      entry, kHasRecord | kHasCheckCode | tag << RecordReference::kBitCount | record.get_value()));
   TRY(txn.store(entry + kWordSize, remove_version.value));
   return txn.store(layout.get_removal_log_word(owner),
                    RemovalLogState{removal_log.head + 1, removal_log.count + 1}.encode());

@@ -8,17 +8,19 @@
 
 namespace poolfs {
 
-// The two words of a removal log entry: {kHasRecord, directory tag: 22, record: 40} and the remove
-// version.
+// The two words of a removal log entry: {kHasRecord, has a check code: 1, directory tag: 19, check
+// code: 3, record: 40} and the remove version.
 struct RemovalLogEntry {
   Word record;
   Word remove_version;
 
   // A listing copies only the records whose tag matches its directory.
   static uint64_t compute_tag(InodeNumber directory) {
-    return (to_integer(directory) * 0x9e3779b97f4a7c15) >> 42;
+    return (to_integer(directory) * 0x9e3779b97f4a7c15) >> 45;
   }
-  uint64_t get_tag() const { return extract_bits(record.value, RecordReference::kBitCount, 22); }
+  uint64_t get_tag() const {
+    return extract_bits(record.value, RecordReference::kBitCount + 3, 19);
+  }
 };
 static_assert(sizeof(RemovalLogEntry) == 2 * kWordSize);
 
