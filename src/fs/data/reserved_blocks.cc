@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/data/file_data.h"
+#include "fs/eviction/budget.h"
 #include "fs/lock/lock_set.h"
 #include "fs/lock/locks.h"
 #include "fs/reclaim/reclaim.h"
@@ -272,8 +273,13 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
         const Inode inode = TRY(load_mutable_file(context, file_));
         const uint64_t hole_count =
             range.end - range.first - TRY(get_coverage(context, inode, range)).data_count;
+        // In a tree with a budget, eviction makes the space.
+        if (hole_count == 0 || TRY(check_file_blocks(context, inode.record.cache_tree,
+                                                     inode.record.block_count + hole_count))) {
+          return 0;
+        }
         const BlockRange spare = get_spare_range(context.layout, hole_count, false);
-        return hole_count == 0 ? 0 : hole_count + spare.end - spare.first;
+        return hole_count + spare.end - spare.first;
       }));
   const auto has_free_space = [&]() -> Result<bool> {
     const Usage usage =

@@ -30,17 +30,6 @@ Result<uint64_t> load_max_file_blocks(Context& context, uint16_t tree, uint64_t 
   return limit / 2;
 }
 
-// Returns false if `tree` has no budget.
-Result<bool> check_file_blocks(Context& context, uint16_t tree, uint64_t block_count) {
-  const uint64_t max_block_count =
-      std::max(TRY(load_max_file_blocks(context, tree, block_count)), kUncheckedBlockCount);
-  if (block_count <= max_block_count) return max_block_count != UINT64_MAX;
-  // The pressure limit may be out of date, so make the evictor compute it again.
-  context.volume.get_tree_counters().mark_changed();
-  return make_error(EFBIG, "a file may have at most {}, which is half of its cache tree's limit",
-                    format_size(max_block_count * kBlockSize));
-}
-
 Result<void> store_label(Context& context, InodeNumber directory, std::string_view label) {
   const InodeRecord root = TRY(load_directory(context, directory)).record;
   auto tree = TRY(load_cache_tree(context.txn, root.cache_tree));
@@ -52,6 +41,16 @@ Result<void> store_label(Context& context, InodeNumber directory, std::string_vi
 }
 
 }  // namespace
+
+Result<bool> check_file_blocks(Context& context, uint16_t tree, uint64_t block_count) {
+  const uint64_t max_block_count =
+      std::max(TRY(load_max_file_blocks(context, tree, block_count)), kUncheckedBlockCount);
+  if (block_count <= max_block_count) return max_block_count != UINT64_MAX;
+  // The pressure limit may be out of date, so make the evictor compute it again.
+  context.volume.get_tree_counters().mark_changed();
+  return make_error(EFBIG, "a file may have at most {}, which is half of its cache tree's limit",
+                    format_size(max_block_count * kBlockSize));
+}
 
 Result<void> count_usage_change(Context& context, Inode& inode) {
   const InodeRecord& record = inode.record;

@@ -20,4 +20,7 @@ Result<void> update_tree_records(Volume& volume, const Caller& caller, InodeNumb
 // Fails with EINVAL if `directory` is, or would become, a part of a tree with another root.
 Result<void> check_may_have_budget(Context& context, InodeNumber directory);
 
+// Returns false if `tree` has no budget.
+Result<bool> check_file_blocks(Context& context, uint16_t tree, uint64_t block_count);
+
 }  // namespace poolfs

@@ -32,32 +32,42 @@ void extend_range(LockEntry& lock, const LockEntry& other) {
   lock.last_byte = std::max(lock.last_byte, other.last_byte);
 }
 
-// Replaces the owner's locks in the range of `request`, and merges neighbours of the same type and
-// handle. The owner's other handles keep their entries, which may then overlap, so that each fails
-// if the lock is broken.
-std::vector<LockEntry> apply_request(const LockVector& locks, const LockEntry& request) {
-  std::vector<LockEntry> result;
-  LockEntry merged = request;
+// Adds `lock`, merged with the neighbours that have its owner, type and handle.
+void add_merged_lock(LockVector& locks, const LockEntry& lock) {
+  LockEntry merged = lock;
+  std::erase_if(locks, [&](const LockEntry& other) {
+    const bool is_neighbour = is_held_by_requester(other, lock) && other.type == lock.type &&
+                              other.handle == lock.handle && are_mergeable(other, lock);
+    if (is_neighbour) extend_range(merged, other);
+    return is_neighbour;
+  });
+  locks.push_back(merged);
+}
+
+// Replaces the owner's locks in the range of `request`. The owner's other handles keep their
+// entries, which may then overlap, so that each fails if the lock is broken.
+LockVector apply_request(const LockVector& locks, const LockEntry& request) {
+  LockVector result(locks.get_allocator());
+  std::vector<LockEntry> converted_locks;
   for (const LockEntry& lock : locks) {
-    const bool is_same_handle = lock.handle == request.handle;
-    if (!is_held_by_requester(lock, request) || !are_mergeable(lock, request) ||
-        (lock.type == request.type ? !is_same_handle : !are_overlapping(lock, request))) {
+    if (!is_held_by_requester(lock, request) || !are_overlapping(lock, request) ||
+        lock.type == request.type) {
       result.push_back(lock);
-    } else if (lock.type == request.type) {
-      extend_range(merged, lock);
-    } else {
-      if (lock.first_byte < request.first_byte)
-        result.emplace_back(lock).last_byte = request.first_byte - 1;
-      if (lock.last_byte > request.last_byte)
-        result.emplace_back(lock).first_byte = request.last_byte + 1;
-      if (is_same_handle || request.type == LockType::kUnlock) continue;
-      LockEntry& converted = result.emplace_back(lock);
-      converted.type = request.type;
-      converted.first_byte = std::max(lock.first_byte, request.first_byte);
-      converted.last_byte = std::min(lock.last_byte, request.last_byte);
+      continue;
     }
+    if (lock.first_byte < request.first_byte)
+      result.emplace_back(lock).last_byte = request.first_byte - 1;
+    if (lock.last_byte > request.last_byte)
+      result.emplace_back(lock).first_byte = request.last_byte + 1;
+    if (lock.handle == request.handle) continue;
+    LockEntry& converted = converted_locks.emplace_back(lock);
+    converted.type = request.type;
+    converted.first_byte = std::max(lock.first_byte, request.first_byte);
+    converted.last_byte = std::min(lock.last_byte, request.last_byte);
   }
-  if (request.type != LockType::kUnlock) result.push_back(merged);
+  if (request.type == LockType::kUnlock) return result;
+  for (const LockEntry& lock : converted_locks) add_merged_lock(result, lock);
+  add_merged_lock(result, merge_owner_range(result, request));
   return result;
 }
 
@@ -265,9 +275,7 @@ Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,
   // Set this before the commit. Otherwise a concurrent write through `file` could skip
   // check_handle_locks() although the lock exists.
   if (request.type != LockType::kUnlock) file.lock_incarnation = request.incarnation;
-  const std::vector<LockEntry> result = apply_request(locks, request);
-  locks.resize(result.size());
-  std::ranges::copy(result, locks.begin());
+  locks = apply_request(locks, request);
   return {};
 }
 

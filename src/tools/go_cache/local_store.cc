@@ -130,10 +130,14 @@ Result<void> LocalStore::link_into_go_cache(const std::string& go_cache_director
   Digest digest{};
   crypto_hash_sha256(digest.data(), reinterpret_cast<const uint8_t*>(directory_.data()),
                      directory_.size());
-  directory_for_go_ =
-      fmt::format("{}/poolfs-{}", go_cache_directory, format_hex(std::span(digest).first(8)));
-  if (symlink(directory_.c_str(), directory_for_go_.c_str()) == 0 || errno == EEXIST) return {};
-  return make_system_error(directory_for_go_);
+  // A copy of GOCACHE may have replaced a link with a directory, which keeps its name.
+  for (std::string suffix;; suffix += '+') {
+    directory_for_go_ = fmt::format("{}/poolfs-{}{}", go_cache_directory,
+                                    format_hex(std::span(digest).first(8)), suffix);
+    if (symlink(directory_.c_str(), directory_for_go_.c_str()) == 0) return {};
+    if (errno != EEXIST) return make_system_error(directory_for_go_);
+    if (std::error_code error; fs::read_symlink(directory_for_go_, error) == directory_) return {};
+  }
 }
 
 std::string LocalStore::make_temporary_path() {

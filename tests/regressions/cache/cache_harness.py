@@ -41,7 +41,7 @@ def is_listening(port):
 
 
 def is_mounted(path):
-    with open("/proc/self/mountinfo") as mounts:
+    with open("/proc/self/mountinfo", errors="surrogateescape") as mounts:
         return any(line.split()[4] == path for line in mounts)
 
 

@@ -40,7 +40,7 @@ def is_listening(port):
 
 
 def is_mounted(mount_point):
-    with open("/proc/self/mountinfo") as mount_table:
+    with open("/proc/self/mountinfo", errors="surrogateescape") as mount_table:
         return any(line.split()[4] == mount_point for line in mount_table)
 
 

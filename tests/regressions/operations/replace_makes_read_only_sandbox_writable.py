@@ -54,7 +54,7 @@ def check_behaviour(fixture):
             lambda: successor.poll() is not None or b"mounted " in read_file(successor.log_path), 20
         )
     if try_write(job) != "refused":
-        with open(f"/proc/{job.pid}/mountinfo") as lines:
+        with open(f"/proc/{job.pid}/mountinfo", errors="surrogateescape") as lines:
             flags = [fields[5] for fields in map(str.split, lines) if fields[4] == mount_point]
         return f"the job's mount has {flags}, and the file has {read_file(mount_point + '/file')}"
 

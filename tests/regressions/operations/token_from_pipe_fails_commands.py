@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """Each command accepts a token from a pipe, which can be read only once. The control uses a file.
 """
-import subprocess
 
 from operator_harness import allocate_port, read_file, run_test, wait_until, write_file
 

@@ -76,10 +76,12 @@ Result<void> ObjectReader::check_attributes(const Request& request) {
     return make_error(ESTALE);
   }
   if (current.content_version != known.content_version) {
-    if (current.modify_time != known.modify_time) return make_error(ESTALE);
+    if (current.modify_time != known.modify_time && current.link_count == known.link_count)
+      return make_error(ESTALE);
     has_new_version_ = true;
   }
   known.content_version = current.content_version;
+  known.link_count = current.link_count;
   known.modify_time = current.modify_time;
   return {};
 }

@@ -32,53 +32,29 @@ auto retry_directory_races(const Step& step) {
   }
 }
 
-// Creates the directories of a request's path. Destruction removes those that are still empty,
-// unless keep_directories() was called.
-class DirectoryCreator {
- public:
-  explicit DirectoryCreator(const Request& request) : request_(request) {}
-  DirectoryCreator(const DirectoryCreator&) = delete;
-  DirectoryCreator& operator=(const DirectoryCreator&) = delete;
-  ~DirectoryCreator() {
-    for (; !created_names_.empty(); created_names_.pop_back()) {
-      const auto& [parent, name] = created_names_.back();
-      if (!request_.file_system.remove_directory(request_.caller, parent, name)) break;
-    }
-  }
+Result<Attributes> make_directory(const Request& request, const Attributes& parent,
+                                  std::string_view name) {
+  auto child = request.file_system.make_directory(request.caller, parent.inode, name, parent.mode);
+  if (child || child.error().code != EEXIST) return child;
+  child = request.file_system.lookup(request.caller, parent.inode, name);
+  if (child && (!S_ISDIR(child->mode) || child->cache_tree == 0)) return make_error(EEXIST);
+  return child;
+}
 
-  Result<Attributes> create_path(size_t max_depth) {
-    auto [directory, depth, child] = TRY(request_.find_location(max_depth));
-    if (child && depth < max_depth) return make_error(ENOTDIR);
-    if (depth < max_depth && !request_.condition.allows_missing) return make_error(ECANCELED);
-    for (; depth < max_depth; ++depth) {
-      directory = TRY(make_directory(directory, request_.path.get_components()[depth]));
-    }
-    return directory;
+Result<Attributes> try_make_directories(const Request& request, size_t max_depth) {
+  auto [directory, depth, child] = TRY(request.find_location(max_depth));
+  if (child && depth < max_depth) return make_error(ENOTDIR);
+  if (depth < max_depth && !request.condition.allows_missing) return make_error(ECANCELED);
+  for (; depth < max_depth; ++depth) {
+    directory = TRY(make_directory(request, directory, request.path.get_components()[depth]));
   }
-  void keep_directories() { created_names_.clear(); }
-
- private:
-  Result<Attributes> make_directory(const Attributes& parent, std::string_view name) {
-    FileSystem& file_system = request_.file_system;
-    auto child = file_system.make_directory(request_.caller, parent.inode, name, parent.mode);
-    if (child) created_names_.emplace_back(parent.inode, name);
-    if (child || child.error().code != EEXIST) return child;
-    child = file_system.lookup(request_.caller, parent.inode, name);
-    if (child && (!S_ISDIR(child->mode) || child->cache_tree == 0)) return make_error(EEXIST);
-    return child;
-  }
-
-  const Request& request_;
-  std::vector<std::pair<InodeNumber, std::string_view>> created_names_;
-};
+  return directory;
+}
 
 }  // namespace
 
 Result<Attributes> make_directories(const Request& request, size_t depth) {
-  DirectoryCreator creator(request);
-  Attributes directory = TRY(retry_directory_races([&] { return creator.create_path(depth); }));
-  creator.keep_directories();
-  return directory;
+  return retry_directory_races([&] { return try_make_directories(request, depth); });
 }
 
 Upload::Upload(Request request) : request_(std::move(request)) {
@@ -158,25 +134,21 @@ Result<void> Upload::publish_object() {
     const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
     if (!TRY(find_action_cache(request_))) return match;
   }
-  if (file_) TRY(start_write());
+  const std::string path = request_.path.format_text();
+  if (!file_) {
+    const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
+    const auto result = request_.file_system.publish_entry(request_.caller, kRootInode, path,
+                                                           buffer_, request_.condition);
+    if (result || !is_missing_object(result.error())) return result.map([](InodeNumber) {});
+  }
+  // The content takes its space before any directory is created, so a refusal leaves none.
+  TRY(start_write());
   TRY(finish_write());
   const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
-  const std::string path = request_.path.format_text();
-  const auto publish = [&] {
-    return file_ ? file_->publish_entry(request_.caller, kRootInode, path, request_.condition)
-                 : request_.file_system.publish_entry(request_.caller, kRootInode, path, buffer_,
-                                                      request_.condition);
-  };
-  if (const auto result = publish(); result || !is_missing_object(result.error())) {
-    return result.map([](InodeNumber) {});
-  }
-  // This creates the missing directories, or finds out why the path is invalid.
-  DirectoryCreator creator(request_);
   TRY(retry_directory_races([&]() -> Result<InodeNumber> {
-    TRY(creator.create_path(request_.path.get_parent_depth()));
-    return publish();
+    TRY(try_make_directories(request_, request_.path.get_parent_depth()));
+    return file_->publish_entry(request_.caller, kRootInode, path, request_.condition);
   }));
-  creator.keep_directories();
   return {};
 }
 
