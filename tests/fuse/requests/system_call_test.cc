@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <linux/fs.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/sysmacros.h>
 #include <sys/un.h>
@@ -76,6 +77,17 @@ TEST_P(SystemCallTest, CopyFileRangeCopiesCurrentContent) {
         size - 5);
     EXPECT_TRUE(read_file(second_ / "target") == generate_content(seed, size).substr(5));
   }
+}
+
+TEST_P(SystemCallTest, CopyWithinOneFileExtendsIt) {
+  const FileDescriptor file = open_file(first_ / "file", O_RDWR | O_CREAT);
+  write_all(file, "abc");
+  off_t source_offset = 0;
+  ASSERT_EQ(copy_file_range(file.get(), &source_offset, file.get(), nullptr, 2, 0), 2);
+  write_range(open_file(second_ / "file", O_WRONLY), 2, "C");
+  ASSERT_EQ(copy_file_range(file.get(), &source_offset, file.get(), nullptr, 2, 0), 2);
+  ASSERT_EQ(sendfile(file.get(), file.get(), &source_offset, 2), 2);
+  EXPECT_EQ(read_file(second_ / "file"), "abCabCabC");
 }
 
 TEST_P(SystemCallTest, FifosAndSocketsConnectProcessesOfOneHost) {

@@ -280,7 +280,13 @@ Reply PoolHandler::copy_range(const RequestContext& context) {
   }
   if (const auto& source = HandleTable::get_handle(arguments.fh_in).node) {
     const Attributes attributes = TRY(file_system_.get_attributes(context.caller, source->inode));
-    TRY(file_cache_.synchronize_file(*source, attributes, context.request.prepare_wait));
+    // The kernel applies no attributes to the target of an extending copy, so a refresh of that
+    // file cannot end. It has limited `len` to the source's cached size, so only a smaller matters.
+    const bool needs_size =
+        source != target.node && arguments.off_in + arguments.len > attributes.size;
+    const PrepareWait& prepare_wait = context.request.prepare_wait;
+    TRY(needs_size ? file_cache_.synchronize_file(*source, attributes, prepare_wait)
+                   : file_cache_.synchronize_pages(*source, attributes, prepare_wait));
   }
   return make_error(EOPNOTSUPP);
 }
