@@ -14,9 +14,10 @@ endfunction()
 #
 # Declares a GoogleTest binary. SOURCES defaults to *.cc and */*_test.cc. Each test case
 # is a CTest test, labelled with the directory's name. TIMEOUT applies to each case, and PROCESSORS
-# is the number of cores that CTest reserves for it.
+# is the number of cores that CTest reserves for it. No other test runs beside a case that matches
+# the GoogleTest filter SERIAL_FILTER.
 function(poolfs_add_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 test "" "TIMEOUT;PROCESSORS" "SOURCES;LIBRARIES")
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "TIMEOUT;PROCESSORS;SERIAL_FILTER" "SOURCES;LIBRARIES")
   if(NOT test_SOURCES)
     file(GLOB test_SOURCES CONFIGURE_DEPENDS *.cc */*_test.cc)
   endif()
@@ -29,7 +30,12 @@ function(poolfs_add_test name)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME label)
   add_executable(${name} ${test_SOURCES})
   target_link_libraries(${name} PRIVATE poolfs_test_support GTest::gmock_main ${test_LIBRARIES})
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-                       PROPERTIES LABELS ${label} TIMEOUT ${test_TIMEOUT}
-                                  PROCESSORS ${test_PROCESSORS})
+  set(options DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+              PROPERTIES LABELS ${label} TIMEOUT ${test_TIMEOUT} PROCESSORS ${test_PROCESSORS})
+  if(test_SERIAL_FILTER)
+    gtest_discover_tests(${name} TEST_FILTER -${test_SERIAL_FILTER} ${options})
+    gtest_discover_tests(${name} TEST_FILTER ${test_SERIAL_FILTER} ${options} RUN_SERIAL ON)
+  else()
+    gtest_discover_tests(${name} ${options})
+  endif()
 endfunction()

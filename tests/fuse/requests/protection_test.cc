@@ -1,17 +1,43 @@
 // Permission checks that only the kernel can make, on a mount with --allow-other alone.
+#include <sys/file.h>
+
 #include "fuse/fixtures.h"
 #include "support/shared_mapping.h"
 
 namespace poolfs::test {
 namespace {
 
+// Sets a machine-wide sysctl for its lifetime. The lock keeps the tests of another build directory
+// from taking the temporary value for the original one.
+class ScopedSysctl {
+ public:
+  ScopedSysctl(const Path& path, const std::string& value) : file_(open_file(path, O_RDWR)) {
+    check_call(flock(file_.get(), LOCK_EX), path);
+    if (const std::string current_value = read_file(path); current_value != value) {
+      write_range(file_, 0, value);
+      original_value_ = current_value;
+    }
+  }
+  ScopedSysctl(const ScopedSysctl&) = delete;
+  ScopedSysctl& operator=(const ScopedSysctl&) = delete;
+  ~ScopedSysctl() {
+    if (original_value_.empty()) return;
+    EXPECT_EQ(pwrite(file_.get(), original_value_.data(), original_value_.size(), 0),
+              std::ssize(original_value_));
+  }
+
+ private:
+  FileDescriptor file_;
+  std::string original_value_;  // Empty if the sysctl is unchanged.
+};
+
 class ProtectionTest : public MultiUserTest {
  protected:
   static constexpr uid_t kOtherUser = 1001;
 
-  // Sets fs.protected_`name` to Debian's default. Tests run in parallel, so none restores it.
-  static void enable_protection(const std::string& name) {
-    write_file("/proc/sys/fs/protected_" + name, name == "regular" ? "2" : "1");
+  // Sets fs.protected_`name` to Debian's default until the end of the test.
+  void enable_protection(const std::string& name) {
+    protection_.emplace("/proc/sys/fs/protected_" + name, name == "regular" ? "2\n" : "1\n");
   }
 
   // `mode` includes the file type.
@@ -53,6 +79,9 @@ class ProtectionTest : public MultiUserTest {
       }
     }
   }
+
+ private:
+  std::optional<ScopedSysctl> protection_;
 };
 
 TEST_P(ProtectionTest, HardLinkNeedsOwnershipOrReadAndWritePermission) {
