@@ -1,6 +1,6 @@
 #include "pool/remote/batch_coalescer.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <thread>
 
@@ -10,48 +10,74 @@
 namespace poolfs::test {
 namespace {
 
+// Only the test advances the clock. A request stays in flight while the test's thread runs further
+// batches from inside it.
+class BatchCoalescerTest : public testing::Test {
+ protected:
+  using Clock = BatchCoalescer::Clock;
+
+  void execute_comparison(uint64_t offset) {
+    auto comparison = PoolOperation::make_compare(PoolOffset{offset}, {});
+    EXPECT_TRUE(coalescer_.execute_batch({&comparison, 1}, 1, {}).result);
+    EXPECT_EQ(comparison.observed.value, offset + 1);
+  }
+
+  void run_during_request(std::function<void()> action) {
+    next_action_ = std::move(action);
+    execute_comparison(0);
+  }
+
+  RequestOutcome execute_request(std::span<PoolOperation> operations) {
+    EXPECT_TRUE(UrgentScope::is_thread_urgent());
+    request_offsets_.clear();
+    for (PoolOperation& operation : operations) {
+      if (operation.kind != PoolOperation::Kind::kCompare) continue;
+      operation.observed.value = request_offsets_.emplace_back(to_integer(operation.offset)) + 1;
+    }
+    if (const auto action = std::exchange(next_action_, nullptr)) action();
+    return {operations.size()};
+  }
+
+  // Far ahead of the real clock, so that no wait of the coalescer times out.
+  Clock::time_point time_ = Clock::now() + std::chrono::hours(24);
+  std::atomic<uint64_t> clock_read_count_ = 0;
+  std::function<void()> next_action_;
+  std::vector<uint64_t> request_offsets_;  // Of the latest request.
+  BatchCoalescer coalescer_{[this](std::span<PoolOperation> operations, uint64_t,
+                                   const std::stop_token&) { return execute_request(operations); },
+                            [this] {
+                              ++clock_read_count_;
+                              return time_;
+                            }};
+};
+
 // With at most three other requests in flight, an urgent batch never waits for another thread.
-TEST(BatchCoalescerTest, UrgentBatchSendsTheWaitingBatchesOnItsOwnThread) {
-  constexpr uint64_t kOtherThreadCount = 3;
-  constexpr PoolOffset kUrgentOffset{kOtherThreadCount * sizeof(Word)};
-  std::atomic<bool> has_queueing_delay = false;
-  std::atomic<int> shared_urgent_request_count = 0;
-  BatchCoalescer coalescer(
-      [&](std::span<PoolOperation> operations, uint64_t, const std::stop_token&) -> RequestOutcome {
-        for (PoolOperation& operation : operations) {
-          operation.observed.value = to_integer(operation.offset) + 1;
-          if (operation.offset != kUrgentOffset) continue;
-          EXPECT_TRUE(UrgentScope::is_thread_urgent());
-          if (operations.size() > 1) ++shared_urgent_request_count;
-        }
-        if (has_queueing_delay) std::this_thread::sleep_for(std::chrono::milliseconds(20));
-        return {operations.size()};
-      });
-  const auto execute_comparison = [&](PoolOffset offset) {
-    auto comparison = PoolOperation::make_compare(offset, {});
-    EXPECT_TRUE(coalescer.execute_batch({&comparison, 1}, 1, {}).result);
-    EXPECT_EQ(comparison.observed.value, to_integer(offset) + 1);
+TEST_F(BatchCoalescerTest, UrgentBatchSendsTheWaitingBatchesOnItsOwnThread) {
+  constexpr uint64_t kWaitingOffset = sizeof(Word);
+  constexpr uint64_t kUrgentOffset = 2 * sizeof(Word);
+  const auto delay_request = [&] { time_ += std::chrono::milliseconds(20); };
+  const auto send_urgent_batches = [&] {
+    next_action_ = delay_request;
+    execute_comparison(kUrgentOffset);
+    EXPECT_THAT(request_offsets_, testing::ElementsAre(kUrgentOffset));
+
+    // The waiter holds the coalescer's mutex from before it reads the clock until it waits.
+    const uint64_t read_count = clock_read_count_;
+    const std::jthread waiter([&] { execute_comparison(kWaitingOffset); });
+    ASSERT_TRUE(wait_until([&] { return clock_read_count_ != read_count; }));
+    execute_comparison(kUrgentOffset);
+    EXPECT_THAT(request_offsets_, testing::ElementsAre(kWaitingOffset, kUrgentOffset));
   };
   // Measures the round-trip time without a queue.
-  for (int index = 0; index < 50; ++index) execute_comparison(PoolOffset{0});
-  has_queueing_delay = true;
-
-  std::array<std::jthread, kOtherThreadCount> threads;
-  for (uint64_t index = 0; index < kOtherThreadCount; ++index) {
-    threads[index] = std::jthread([&, index](const std::stop_token& stop_token) {
-      while (!stop_token.stop_requested()) {
-        execute_comparison(PoolOffset{index * sizeof(Word)});
-        // Different pauses make some batches arrive while a request is in flight.
-        std::this_thread::sleep_for(std::chrono::milliseconds(2 * index));
-      }
-    });
-  }
   const UrgentScope urgent_scope(true);
-  EXPECT_TRUE(wait_until([&] {
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
-    execute_comparison(kUrgentOffset);
-    return shared_urgent_request_count >= 10;
-  }));
+  for (int index = 0; index < 50; ++index) execute_comparison(0);
+  run_during_request([&] {
+    run_during_request([&] {
+      // A queueing delay under concurrent load reduces the window to one request.
+      for (int index = 0; index < 50; ++index) run_during_request(delay_request);
+      run_during_request(send_urgent_batches);
+    });
+  });
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ RequestOutcome BatchCoalescer::execute_batch(std::span<PoolOperation> batch, uin
   }
   window_.record_arrival(batch_count_++);
   if (!next_group_) {
-    if (may_exceed_window() || get_next_send_time() <= Clock::now()) {
+    if (may_exceed_window() || get_next_send_time() <= get_time_()) {
       return send_request(lock, batch, 1, epoch, stop_token);
     }
     next_group_ = std::make_shared<Group>(epoch);
@@ -115,7 +115,7 @@ bool BatchCoalescer::wait_until_due(Lock& lock, Group& group) {
   const auto is_sent = [&] { return next_group_.get() != &group; };
   while (!is_sent()) {
     const Clock::time_point send_time = get_next_send_time();
-    if (send_time <= Clock::now() || stop_token.stop_requested()) return true;
+    if (send_time <= get_time_() || stop_token.stop_requested()) return true;
     group.send_time_changed.wait_until(
         lock, stop_token, send_time, [&] { return is_sent() || get_next_send_time() < send_time; });
   }
@@ -125,10 +125,10 @@ bool BatchCoalescer::wait_until_due(Lock& lock, Group& group) {
 RequestOutcome BatchCoalescer::send_request(Lock& lock, std::span<PoolOperation> operations,
                                             size_t batch_count, uint64_t epoch,
                                             const std::stop_token& stop_token) {
-  const Clock::time_point send_time = last_send_time_ = send_times_.emplace_back(Clock::now());
+  const Clock::time_point send_time = last_send_time_ = send_times_.emplace_back(get_time_());
   lock.unlock();
   RequestOutcome outcome = execute_request_(operations, epoch, stop_token);
-  const Clock::time_point end_time = Clock::now();
+  const Clock::time_point end_time = get_time_();
 
   lock.lock();
   send_times_.erase(std::ranges::lower_bound(send_times_, send_time));

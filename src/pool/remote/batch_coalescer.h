@@ -31,15 +31,16 @@ class BatchCoalescer {
   // Makes one round trip with these operations, in this epoch.
   using RequestFunction =
       std::function<RequestOutcome(std::span<PoolOperation>, uint64_t, const std::stop_token&)>;
+  using Clock = CongestionWindow::Clock;
+  using TimeFunction = std::function<Clock::time_point()>;
 
-  explicit BatchCoalescer(RequestFunction execute_request)
-      : execute_request_(std::move(execute_request)) {}
+  explicit BatchCoalescer(RequestFunction execute_request, TimeFunction get_time = Clock::now)
+      : execute_request_(std::move(execute_request)), get_time_(std::move(get_time)) {}
 
   RequestOutcome execute_batch(std::span<PoolOperation> batch, uint64_t epoch,
                                const std::stop_token& stop_token);
 
  private:
-  using Clock = CongestionWindow::Clock;
   using Lock = std::unique_lock<std::mutex>;
   struct Group;
 
@@ -55,6 +56,7 @@ class BatchCoalescer {
                               uint64_t epoch, const std::stop_token& stop_token);
 
   const RequestFunction execute_request_;
+  const TimeFunction get_time_;
 
   std::mutex mutex_;
   CongestionWindow window_;
