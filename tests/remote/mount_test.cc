@@ -20,6 +20,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kSampleCount = 101;
+
 class RemoteMountTest : public FileSystemFixture, public testing::WithParamInterface<std::string> {
  protected:
   virtual std::string get_mount_option() const { return "--reconnect-timeout=never"; }
@@ -35,13 +37,6 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
     ASSERT_TRUE(wait_until([&] {
       return run_shell("mountpoint -q \"$1\"", {mount_point_}).exit_status == 0;
     })) << daemon_->read_standard_error();
-    for (const auto& task :
-         fs::directory_iterator(fmt::format("/proc/{}/task", daemon_->get_pid()))) {
-      std::string name;
-      std::ifstream(task.path() / "comm") >> name;
-      if (name == "heartbeat" || name == "monitor" || name == "reclaimer" || name == "clock")
-        periodic_tasks_.push_back(task);
-    }
   }
 
   void TearDown() override {
@@ -53,28 +48,42 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
     expect_consistent_pool();
   }
 
-  // Returns the number of times that the daemon's periodic threads have blocked.
-  uint64_t count_periodic_waits() const {
+  std::vector<fs::path> find_periodic_tasks() const {
+    std::vector<fs::path> tasks;
+    for (const auto& task :
+         fs::directory_iterator(fmt::format("/proc/{}/task", daemon_->get_pid()))) {
+      std::string name;
+      std::ifstream(task.path() / "comm") >> name;
+      if (name == "heartbeat" || name == "monitor" || name == "reclaimer" || name == "clock")
+        tasks.push_back(task);
+    }
+    return tasks;
+  }
+
+  // Returns the number of times that `tasks` have blocked.
+  static uint64_t count_waits(const std::vector<fs::path>& tasks) {
     constexpr std::string_view kField = "\nvoluntary_ctxt_switches:";
     uint64_t wait_count = 0;
-    for (const fs::path& task : periodic_tasks_) {
+    for (const fs::path& task : tasks) {
       const std::string status = read_file(task / "status");
       wait_count += std::stoull(status.substr(status.find(kField) + kField.size()));
     }
     return wait_count;
   }
 
-  // The server also counts the batches of the periodic threads, and on a slow machine those overlap
-  // most calls of `operation`. Such calls are left out.
+  // The server also counts the batches of the daemon's periodic threads, and on a slow machine
+  // those overlap most calls of `operation`. Such calls are replaced by further ones, so the median
+  // is always that of kSampleCount calls.
   uint64_t count_median_round_trips(const std::function<void(int index)>& operation) {
+    const std::vector<fs::path> tasks = find_periodic_tasks();
     std::vector<uint64_t> counts;
-    for (int index = 0; index < 101; ++index) {
-      const uint64_t wait_count = count_periodic_waits();
+    for (int index = 0; std::ssize(counts) < kSampleCount; ++index) {
+      const uint64_t wait_count = count_waits(tasks);
       const uint64_t count = count_round_trips([&] { operation(index); });
-      if (count_periodic_waits() == wait_count) counts.push_back(count);
+      if (count_waits(tasks) == wait_count) counts.push_back(count);
     }
     std::ranges::sort(counts);
-    return counts.at(counts.size() / 2);
+    return counts[kSampleCount / 2];
   }
 
   // The kernel's check of a file's permissions takes `check_count` round trips.
@@ -83,7 +92,6 @@ class RemoteMountTest : public FileSystemFixture, public testing::WithParamInter
   fs::path mount_point_ = directory_.get_path() / "mount";
   std::unique_ptr<FaultProxy> proxy_;
   std::unique_ptr<ChildProcess> daemon_;
-  std::vector<fs::path> periodic_tasks_;
 };
 
 bool is_blocked_in_fuse(pid_t pid) {
@@ -220,11 +228,14 @@ void RemoteMountTest::expect_round_trips_of_publish_and_fetch(uint64_t check_cou
       fetch_object(index);
     };
     const uint64_t first_fetch_count = count_median_round_trips(fetch_new_object);
+    const auto count_on_existing_names = [&](const std::function<void(int index)>& operation) {
+      return count_median_round_trips([&](int index) { operation(index % kSampleCount); });
+    };
     // The kernel looks a replaced name up twice. Its outdated cached word must cost nothing more.
-    EXPECT_LE(count_median_round_trips(fetch_new_object), first_fetch_count + 1);
-    const uint64_t repeated_fetch_count = count_median_round_trips(fetch_object);
+    EXPECT_LE(count_on_existing_names(fetch_new_object), first_fetch_count + 1);
+    const uint64_t repeated_fetch_count = count_on_existing_names(fetch_object);
     const auto count_exists = [&](const char* prefix, bool is_expected) {
-      return count_median_round_trips(
+      return count_on_existing_names(
           [&](int index) { EXPECT_EQ(fs::exists(cache / get_name(prefix, index)), is_expected); });
     };
     fmt::print("round trips, {}: publish {}, first fetch {}, repeated fetch {}\n", kind,
@@ -309,21 +320,33 @@ class TimedOutMountTest : public RemoteMountTest {
 
 TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackIsSaved) {
   if (!check_shared_mapping_support(mount_point_)) return;
-  write_file(mount_point_ / "file", std::string(kPageSize, 'a'));
-  const SharedMapping mapping(open_file(mount_point_ / "file", O_RDWR), kPageSize);
-  mapping.store_byte(0, 'b');
-  proxy_->arm_fault({.kind = FaultKind::kLoseReply, .min_size = kPageSize, .on_injection = [this] {
-                       proxy_->set_link_state(LinkState::kResetting);
-                     }});
-  EXPECT_EQ(mapping.try_sync(), EIO);
   const TestHost other_host = join_mapped_host();
-  EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'b');
+  // The kernel can write a page back at any time, such as for another process's sync(2).
+  for (const bool should_start_write_back : {false, true}) {
+    const std::string name = fmt::format("file-{}", should_start_write_back);
+    SCOPED_TRACE(name);
+    write_file(mount_point_ / name, std::string(kPageSize, 'a'));
+    const FileDescriptor file = open_file(mount_point_ / name, O_RDWR);
+    const SharedMapping mapping(file, kPageSize);
+    mapping.load_byte(0);
+    proxy_->arm_fault({.kind = FaultKind::kLoseReply,
+                       .min_size = kPageSize,
+                       .on_injection = [this] { proxy_->set_link_state(LinkState::kResetting); }});
+    mapping.store_byte(0, 'b');
+    EXPECT_EQ(mapping.try_sync(), EIO);
+    EXPECT_EQ(REQUIRE(other_host.read_file(name)).at(0), 'b');
 
-  mapping.store_byte(0, 'a');
-  proxy_->set_link_state(LinkState::kConnected);
-  EXPECT_TRUE(wait_until([&] { return try_stat(mount_point_) == 0; }));
-  EXPECT_EQ(mapping.try_sync(), 0);
-  EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'a');
+    mapping.store_byte(0, 'a');
+    const auto sync_pages = [&](unsigned flags) {
+      EXPECT_THAT(get_call_errno(sync_file_range(file.get(), 0, 0, flags)), testing::AnyOf(0, EIO));
+    };
+    if (should_start_write_back) sync_pages(SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+    end_outage();
+    // Takes the error of a write-back that the test did not start, and starts none.
+    sync_pages(SYNC_FILE_RANGE_WAIT_BEFORE);
+    EXPECT_EQ(mapping.try_sync(), 0);
+    EXPECT_EQ(REQUIRE(other_host.read_file(name)).at(0), 'a');
+  }
 }
 
 TEST_P(TimedOutMountTest, TimedOutWriteBackIsNotRepeatedOverAnotherHostsWrite) {

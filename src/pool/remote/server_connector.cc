@@ -16,10 +16,10 @@ constexpr milliseconds kMinRetryDelay{2};
 constexpr milliseconds kMaxRetryDelay{250};
 // One probe of a replicated member outlasts a failover, so that no backoff is added to that.
 constexpr milliseconds kReplicaProbeDuration{2000};
+constexpr milliseconds kMaxStallTimeout{5000};
 
 // One stalled connection must be replaced well before calls fail.
 milliseconds choose_stall_timeout(const RemotePoolOptions& options) {
-  constexpr milliseconds kMaxStallTimeout{5000};
   return options.stall_timeout.value_or(
       std::clamp(options.reconnect_timeout.value_or(milliseconds::max()) / 2, milliseconds(1),
                  kMaxStallTimeout));
@@ -135,7 +135,10 @@ Result<RunSocket> ServerConnector::connect_to(const std::string& address,
                                               const ConnectionIdentity& identity,
                                               const std::stop_token& stop_token) {
   auto result = [&]() -> Result<RunSocket> {
-    ClientSocket socket = TRY(ClientSocket::connect_to(address, stall_timeout_, stop_token));
+    // Nothing repeats the first connection, so a short `reconnect_timeout` must not shorten it.
+    const auto timeout =
+        pool_size_ == 0 ? std::max(stall_timeout_, kMaxStallTimeout) : stall_timeout_;
+    ClientSocket socket = TRY(ClientSocket::connect_to(address, timeout, stop_token));
     if (auto peer_address = socket.get_peer_address()) {
       const std::scoped_lock lock(address_mutex_);
       address_ = std::move(*peer_address);

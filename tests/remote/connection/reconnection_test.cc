@@ -169,6 +169,11 @@ TEST_F(ReconnectionTest, StartedBatchExecutesBeforeItIsFinished) {
   EXPECT_FALSE(proxy_->deliver_delayed_bytes());
 }
 
+TEST_F(ReconnectionTest, ShortReconnectTimeoutDoesNotFailTheFirstConnection) {
+  proxy_->set_delay(milliseconds(50));
+  EXPECT_OK(RemotePool::open_url(proxy_->get_url(), {.reconnect_timeout = milliseconds(10)}));
+}
+
 TEST_F(ReconnectionTest, TimeoutDetectsASilentPartition) {
   const auto pool =
       REQUIRE(RemotePool::open_url(proxy_->get_url(), {.stall_timeout = milliseconds(4000)}));
