@@ -11,7 +11,6 @@ namespace {
 
 constexpr uint64_t kShardCount = 4;
 constexpr uint64_t kSeedsPerShard = 2500;
-constexpr bool kShouldCheckCoverage = kSamplingPeriod == 1;
 
 class RandomSimulationTest : public testing::TestWithParam<uint64_t> {
  protected:
@@ -27,7 +26,6 @@ class RandomSimulationTest : public testing::TestWithParam<uint64_t> {
     for (uint64_t index = 0; index < seed_count; index += kSamplingPeriod) {
       ASSERT_NO_FATAL_FAILURE(check_seed(first_seed + index));
     }
-    if (!kShouldCheckCoverage) return;
     // Any change of the code changes which seeds reach a rare path, so further seeds may be needed.
     for (uint64_t index = seed_count; index < 10 * seed_count && !is_covered(); ++index) {
       ASSERT_NO_FATAL_FAILURE(check_seed(first_seed + index));
@@ -41,7 +39,6 @@ TEST_P(RandomSimulationTest, FixedSeedsPassAndReachEveryRarePath) {
   ASSERT_NO_FATAL_FAILURE(check_seeds(GetParam() * kSeedsPerShard, kSeedsPerShard, [&] {
     return std::ranges::count(total_.counters, 0U) == 0;
   }));
-  if (!kShouldCheckCoverage) return;
   for (size_t index = 0; index < kCounterCount; ++index) {
     EXPECT_GT(total_.counters[index], 0U) << get_counter_name(static_cast<Counter>(index));
   }
@@ -53,23 +50,19 @@ TEST_P(RandomSimulationTest, PathSeedsPassAndCoverEveryEvent) {
   ASSERT_NO_FATAL_FAILURE(check_seeds(kFirstPathSeed + GetParam() * kSeedCount, kSeedCount, [&] {
     return std::ranges::count(total_.coverage, 0U, &Coverage::value_type::second) == 0;
   }));
-  if (!kShouldCheckCoverage) return;
   for (const auto& [name, count] : total_.coverage) EXPECT_GT(count, 0U) << name;
 }
 
-// Under AddressSanitizer, one seed with inline access takes most of a minute.
-#ifndef __SANITIZE_ADDRESS__
 TEST_P(RandomSimulationTest, SeedsWithInlineAccessPass) {
   const uint64_t first_seed = kFirstInlineSeed + GetParam() * kFirstPathSeed;
   const auto is_covered = [&] {
     return total_.get_counter(Counter::kHelps) > 0 && total_.get_counter(Counter::kRollbacks) > 0;
   };
-  for (uint64_t index = 0; index < 25 || !is_covered(); ++index) {
+  for (uint64_t index = 0; index * kSamplingPeriod < 25 || !is_covered(); ++index) {
     ASSERT_LT(index, 300U) << "no transaction was helped, or none rolled back";
     ASSERT_NO_FATAL_FAILURE(check_seed(first_seed + index));
   }
 }
-#endif
 
 INSTANTIATE_TEST_SUITE_P(Simulation, RandomSimulationTest,
                          testing::Range(uint64_t{0}, kShardCount));
@@ -84,9 +77,7 @@ TEST_F(SeedTest, SeedReplaysExactly) {
     return lines;
   };
   for (uint64_t seed = 0; seed < 10; ++seed) EXPECT_TRUE(record_trace(seed) == record_trace(seed));
-#ifndef __SANITIZE_ADDRESS__
   EXPECT_TRUE(record_trace(kFirstInlineSeed) == record_trace(kFirstInlineSeed));
-#endif
 }
 
 }  // namespace
