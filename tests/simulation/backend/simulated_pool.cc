@@ -66,6 +66,10 @@ class SimulatedConnection final : public PoolConnection {
 
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
+    if (const auto delay = simulator_.get_options().mean_batch_delay; delay.count() != 0) {
+      const std::chrono::nanoseconds jitter(simulator_.get_random().generate_below(delay.count()));
+      process_.sleep_for(delay / 2 + jitter);
+    }
     if (process_.has_crashed()) return report_crash();
     if (state_->is_broken) return make_error(ECONNRESET);
     TRY(check_batch(batch, simulator_.get_memory().size()));

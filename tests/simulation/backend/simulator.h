@@ -33,6 +33,8 @@ struct SimulatorOptions {
   StripeGeometry stripes{};
   // One remote batch in this many breaks its connection. 0: none does.
   uint64_t disconnect_period = 0;
+  // A fiber sleeps for 0.5 to 1.5 times this duration before each batch.
+  std::chrono::nanoseconds mean_batch_delay{};
   // Processes always read the same time. Sleeps still end.
   bool is_clock_frozen = false;
   // Receives one line for each pool access and each event.

@@ -186,7 +186,8 @@ HistoryEntry& Cluster::record_call(const Host& host, Operation operation) {
       history_.emplace_back(HistoryEntry{.id = static_cast<OperationId>(history_.size()),
                                          .host = host.number,
                                          .operation = std::move(operation),
-                                         .call_time = ++history_time_});
+                                         .call_time = ++history_time_,
+                                         .is_remote = simulator_.get_options().is_remote});
   if (simulator_.is_tracing()) simulator_.trace_event("CALL {}", format_call(entry));
   return entry;
 }

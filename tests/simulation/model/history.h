@@ -119,8 +119,15 @@ struct HistoryEntry {
   // An outage has ended the call. It takes effect before any call that its host starts after
   // `abort_time` succeeds, or never.
   bool has_timed_out = false;
-  // Set by the checker for a set_attributes: an unlink or rename is in progress during the call.
-  bool overlaps_removal = false;
+  bool is_remote = false;  // Whether the host uses a memory server.
+  // A set_attributes that keeps the record reads the link count again after its commit, and can see
+  // a later removal (journal/bug-touch-returns-later-link-count.md). If it returns 0, the checker
+  // orders that read as a second entry, with the same call and return times.
+  bool has_separate_link_count = false;
+  bool is_link_count_query = false;
+  // Set by the checker for a write: each read of its file returned before it was called. The model
+  // then omits its bytes, so that all orders of such writes lead to one state.
+  bool has_unread_payload = false;
 
   bool has_returned() const { return return_time != kNoReturn; }
 };

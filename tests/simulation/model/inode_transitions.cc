@@ -74,7 +74,7 @@ void apply_write(Transition& transition, ModelInode& inode) {
     return resize_file(inode, std::max(size, operation.offset + operation.payload.length));
   }
   const uint64_t offset = operation.kind == OperationKind::kAppend ? size : operation.offset;
-  inode.content.write_payload(offset, operation.payload);
+  if (!transition.entry.has_unread_payload) inode.content.write_payload(offset, operation.payload);
   resize_file(inode, std::max(size, offset + operation.payload.length));
   transition.expect(transition.outcome.written_size == operation.payload.length);
 }

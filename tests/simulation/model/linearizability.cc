@@ -23,6 +23,19 @@ bool must_precede(const HistoryEntry& first, const HistoryEntry& second) {
          kind < OperationKind::kExpireHost;
 }
 
+bool may_read_payload(const HistoryEntry& read, const HistoryEntry& write) {
+  const OperationKind kind = read.operation.kind;
+  return !read.outcome.bytes.empty() && read.return_time > write.call_time &&
+         (kind == OperationKind::kReadPath ||
+          (kind == OperationKind::kRead && read.operation.inode == write.operation.inode));
+}
+
+bool may_show_later_removal(const HistoryEntry& entry) {
+  return entry.operation.kind == OperationKind::kSetAttributes && !entry.operation.update.size &&
+         entry.has_returned() && entry.outcome.error == 0 &&
+         entry.outcome.attributes.link_count == 0;
+}
+
 // Whether an operation may be ordered after a change that was called after its abort time.
 enum class LateEffects { kExcluded, kIncluded };
 
@@ -180,13 +193,18 @@ Result<void> check_linearizability(const ModelState& initial_state,
                                    const History& recorded_history) {
   History history = recorded_history;
   for (HistoryEntry& entry : history) {
-    if (entry.operation.kind != OperationKind::kSetAttributes) continue;
-    entry.overlaps_removal = std::ranges::any_of(history, [&](const HistoryEntry& other) {
-      const OperationKind kind = other.operation.kind;
-      return (kind == OperationKind::kUnlink || kind == OperationKind::kRename ||
-              kind == OperationKind::kPublishHandle || kind == OperationKind::kPublishFile) &&
-             other.call_time < entry.return_time && entry.call_time < other.return_time;
-    });
+    if (entry.operation.kind == OperationKind::kWrite ||
+        entry.operation.kind == OperationKind::kAppend) {
+      entry.has_unread_payload = std::ranges::none_of(
+          history, [&](const HistoryEntry& other) { return may_read_payload(other, entry); });
+    }
+  }
+  for (size_t index = 0; index < recorded_history.size(); ++index) {
+    if (!may_show_later_removal(history[index])) continue;
+    history[index].has_separate_link_count = true;
+    HistoryEntry& query = history.emplace_back(recorded_history[index]);
+    query.operation.kind = OperationKind::kGetAttributes;
+    query.is_link_count_query = true;
   }
   // Late effects are rare, and multiply the orders. Any order without them is also one with them.
   HistoryOrder strict_order(initial_state, history, LateEffects::kExcluded);

@@ -89,12 +89,14 @@ bool apply_call(ModelState& state, const HistoryEntry& entry) {
   ModelInode* target_parent =
       operation.target_name.empty() ? inode : state.find_inode(operation.target_parent);
   if (inode == nullptr || target_parent == nullptr) return false;
+  if (entry.is_link_count_query) return inode->attributes.link_count == 0;
   if (entry.outcome.error == ESTALE) return apply_stale_outcome(*inode, *target_parent);
 
   Transition transition(state, entry);
   // Locks do not depend on the inode's record. Nor does a read of an immutable file, which an
-  // expired host can serve from its copy after the inode was freed.
-  const bool may_read_copy = operation.kind == kRead && inode->attributes.is_immutable;
+  // expired remote host can serve from its copy after the inode was freed.
+  const bool may_read_copy =
+      entry.is_remote && operation.kind == kRead && inode->attributes.is_immutable;
   if (operation.kind != kSetLock && !may_read_copy) {
     transition.require(inode->allocation != Allocation::kFreed, ESTALE);
     // An inode that is still usable while an unexpired host has it open was not freed.
@@ -194,10 +196,8 @@ void Transition::expect_attributes(ModelInode& inode, Detail detail) {
                                   : actual.cache_tree == 0 || may_have_joined_tree);
   expect(actual.is_immutable == expected.is_immutable);
   if (!S_ISDIR(expected.mode)) {
-    // set_attributes reads the link count anew after its commit, and may see a later removal.
-    const bool shows_later_removal = entry.overlaps_removal && actual.link_count == 0;
     expect(actual.size == expected.size &&
-           (actual.link_count == expected.link_count || shows_later_removal));
+           (actual.link_count == expected.link_count || entry.has_separate_link_count));
   }
   if (detail == Detail::kPartial) return;
   expect(normalize_time(actual.access_time) == expected.access_time &&
