@@ -54,3 +54,11 @@ foreach(transport mmap tcp)
 endforeach()
 add_fault_scenario(server-faults tcp_replicas=2 --servers 2 ${small_cluster} --seconds 8)
 add_fault_scenario(outage tcp_cache-tree --servers 2 ${small_cluster} --seconds 1)
+
+foreach(schedule host-network server-network replica-network replica-replacement)
+  add_test(NAME MachineFaults.${schedule}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/machine_faults.py $<TARGET_FILE:poolfs_cli>
+                   $<TARGET_FILE:poolfs_fault> ${schedule})
+  set_tests_properties(MachineFaults.${schedule} PROPERTIES LABELS fault TIMEOUT 600 PROCESSORS 4
+                                                            SKIP_RETURN_CODE 77)
+endforeach()

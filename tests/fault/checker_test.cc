@@ -192,11 +192,36 @@ TEST_F(CheckerTest, FindsErrorsThatNoFaultJustifies) {
   Event& kill = add_fault(kKill, 0);
   Event& pause = add_fault(kPause, 0);
   add_call(kFetch, 0, 0, ENOTCONN);
+  add_call(kEvict, 0, 0);
   Event& reread = add_call(kReread, 0, 7, ESTALE);
+  reread.start_time = pause.invoke_time;
   expect_violation(kill.host, 1, "P3: no fault");
   expect_violation(pause.host, 1, "P3: no fault");
   expect_violation(pause.return_time, 10 * kSecond, "P3: no fault");
   expect_violation(reread.result, kNoReply, "P3: no fault");
+}
+
+TEST_F(CheckerTest, PauseJustifiesEstaleOnlyForARemovedFile) {
+  add_publish(0, 7);
+  Event& pause = add_fault(kPause, 0);
+  Event& eviction = add_call(kEvict, 0, 0);
+  Event& reread = add_call(kReread, 0, 7, ESTALE);
+  reread.start_time = pause.invoke_time;
+  expect_violation(eviction.object, 1, "P3: no fault");
+  expect_violation(eviction.result, ENOENT, "P3: no fault");
+  expect_violation(reread.start_time, reread.invoke_time, "P3: no fault");
+  expect_violation(reread.kind, kReadBlock, "P3: no fault");
+  expect_violation(pause.object, 1, "P3: no fault");
+}
+
+TEST_F(CheckerTest, PauseJustifiesEioWithoutALockOnlyAfterAFence) {
+  Event& pause = add_fault(kPause, 0);
+  add_call(kReadBlock, 0, 0, EIO);
+  parameters_.lease_seconds = 100;
+  expect_violation(parameters_.lease_seconds, 120, "P3: no fault");
+  parameters_.lease_seconds = 120;
+  pause.allow_fence();
+  expect_violation(pause.size, 0, "P3: no fault");
 }
 
 TEST_F(CheckerTest, KillJustifiesEioOnlyForAConcurrentCallOfItsHost) {
@@ -253,6 +278,23 @@ TEST_F(CheckerTest, FindsRefusalsWithoutCause) {
   add_call(kCreate, 0, 7, ENOSPC);
   expect_violation(parameters_.allows_exhaustion, false, "P5: ENOSPC although");
   expect_violation(add_call(kEvict, 0, 0, ENOENT).result, ENOSPC, "P5: ENOSPC although");
+}
+
+TEST_F(CheckerTest, FindsRefusalsWhileSpaceIsFree) {
+  add_publish(0, 6);
+  add_publish(0, 7);
+  add_publish(0, 8, EEXIST, kLink);
+  add_publish(1, 9);
+  add_call(kEvict, 1, 0);
+  add_publish(2, 10, ENOSPC);
+  // The files of the values 7 and 10 exist.
+  parameters_.full_pool_block_count = 2 * kBlockSize / kDataBlockSize;
+  parameters_.full_pool_file_count = 3;
+  expect_violation(parameters_.full_pool_block_count, parameters_.full_pool_block_count + 1,
+                   "P5: ENOSPC with at most 2 of 3 files");
+  ++parameters_.full_pool_block_count;
+  parameters_.full_pool_file_count = 2;
+  EXPECT_THAT(find_violations(), IsEmpty());
 }
 
 TEST_F(CheckerTest, FindsWrongAnswersOverHttp) {

@@ -27,6 +27,7 @@ struct Arguments {
   std::filesystem::path mount;
   std::string fault_kind;
   std::optional<uint16_t> killed_client;
+  bool should_wait_for_input = false;
   std::string listen_address;
 };
 
@@ -78,12 +79,20 @@ void record_external_fault(const Arguments& arguments) {
   Event fault{.kind = arguments.fault_kind == "kill" ? EventKind::kKill : EventKind::kPause,
               .host = arguments.identity.host};
   if (arguments.killed_client) fault.object = *arguments.killed_client + 1;
-  recorder.record_invocation(fault);
-  std::this_thread::sleep_for(std::chrono::seconds(arguments.seconds));
-  fault.return_time = recorder.get_time();
-  // The window has slack at both ends, so the fault is certain to last only in its middle third.
-  const Time third = (fault.return_time - fault.invoke_time) / 3;
-  fault.set_progress_interval(fault.invoke_time + third, fault.return_time - third);
+  if (arguments.should_wait_for_input) {
+    recorder.record_invocation(fault);
+    fmt::print("recording\n");
+    std::cin.ignore(std::numeric_limits<std::streamsize>::max());
+    fault.return_time = recorder.get_time();
+  } else {
+    fault.allow_fence();
+    recorder.record_invocation(fault);
+    std::this_thread::sleep_for(std::chrono::seconds(arguments.seconds));
+    fault.return_time = recorder.get_time();
+    // The window has slack at both ends, so the fault is certain to last only in its middle third.
+    const Time third = (fault.return_time - fault.invoke_time) / 3;
+    fault.set_progress_interval(fault.invoke_time + third, fault.return_time - third);
+  }
   fault.result = 0;
   recorder.record_reply(fault);
 }
@@ -147,6 +156,8 @@ void define_parts(CLI::App& program, Arguments& arguments) {
     save_parameters(identity.history_directory, arguments.parameters);
   });
   init->add_option("--lease-seconds", arguments.parameters.lease_seconds, "The pool's lease");
+  init->add_option("--reconnect-timeout-seconds", arguments.parameters.reconnect_timeout_seconds,
+                   "The mounts' --reconnect-timeout");
   init->add_flag("--cache-tree", arguments.parameters.is_cache_tree,
                  "Each `mount` is a cache tree directly below a mount point");
   add_client("prepare", "Create the shared objects", std::mem_fn(&Session::create_objects));
@@ -164,6 +175,10 @@ void define_parts(CLI::App& program, Arguments& arguments) {
       ->required()
       ->check(CLI::IsMember({"kill", "pause"}));
   fault->add_option("--seconds", arguments.seconds)->check(CLI::PositiveNumber);
+  fault
+      ->add_flag("--until-end-of-input", arguments.should_wait_for_input,
+                 "Print a line, and end the fault with standard input. It includes no fence")
+      ->excludes("--seconds");
   fault->add_option("--killed-client", arguments.killed_client, "The kill hits this client");
   add_command("check", "Check a history",
               [&] { check_history_directory(identity.history_directory); });

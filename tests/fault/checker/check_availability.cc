@@ -68,6 +68,51 @@ bool is_timeout_result(const Event& event) {
          (event.result == ECONNRESET && event.kind == EventKind::kGet);
 }
 
+// True if a pause of `target`, which is a host or kAllHosts, overlaps the job of `event` and
+// satisfies `predicate`. The pause of one client does not count.
+bool has_pause(const CheckContext& context, const Event& event, uint16_t target, auto predicate) {
+  return context.faults.has_fault(
+      target, event.start_time, event.return_time, [&](const Event& fault) {
+        return fault.kind == EventKind::kPause && fault.host == target && fault.object == 0 &&
+               predicate(fault);
+      });
+}
+
+// The last heartbeat precedes the pause, and one delayed poll adds up to a quarter of the lease to
+// its age.
+bool may_last_leases(const CheckContext& context, const Event& pause, int lease_count) {
+  const Time lease = context.history.parameters.lease_seconds * kSecond;
+  return pause.return_time - pause.invoke_time >= lease_count * lease - lease / 2;
+}
+
+bool may_be_expired(const CheckContext& context, const Event& event, uint16_t target) {
+  return has_pause(context, event, target,
+                   [&](const Event& pause) { return may_last_leases(context, pause, 1); });
+}
+
+bool may_be_fenced(const CheckContext& context, const Event& event) {
+  constexpr int kLeasesBeforeRevocation = 10;
+  return has_pause(context, event, event.host, [&](const Event& pause) {
+    return may_last_leases(context, pause, pause.may_include_fence() ? 1 : kLeasesBeforeRevocation);
+  });
+}
+
+// True if another call may have removed a file or directory while the job of `event` used it.
+// Nobody removes a token, a block, a counter or another client's temporary file.
+bool may_use_removed_file(const CheckContext& context, const Event& event) {
+  if (event.kind < EventKind::kCreate || event.kind > EventKind::kEvict) return false;
+  const bool uses_key = event.kind != EventKind::kCreate && event.kind != EventKind::kFill &&
+                        event.kind != EventKind::kDiscard;
+  return std::ranges::any_of(context.history.events, [&](const Event& other) {
+    const bool may_remove =
+        other.kind == EventKind::kRecreate ||
+        (uses_key && is_key_removal(other) && (other.result == 0 || has_unknown_outcome(other)));
+    return may_remove && &other != &event && other.object == event.object &&
+           other.invoke_time <= event.return_time &&
+           (other.return_time >= event.start_time || has_unknown_outcome(other));
+  });
+}
+
 bool is_justified_by_fault(const CheckContext& context, const Event& event, Time connect_time) {
   if (event.result == kNoReply) {
     return context.faults.has_fault(event.host, event.invoke_time, kNever, [&](const Event& fault) {
@@ -85,16 +130,19 @@ bool is_justified_by_fault(const CheckContext& context, const Event& event, Time
   }
   // The kernel's fuse_dev_do_read() ends a request with EIO if SIGKILL interrupts its copy.
   if (event.result == EIO && is_daemon_killed_since(event.invoke_time)) return true;
-  if (event.result != ESTALE && event.result != EIO) return false;
-  // The last heartbeat precedes the pause, so a pause somewhat below the lease can expire a host.
-  const Time min_duration = context.history.parameters.lease_seconds * kSecond / 2;
-  // A lock outlasts the outage of a server only within the lease.
-  const bool uses_lock = event.kind == EventKind::kLock || event.kind == EventKind::kIncrement;
-  return context.faults.has_fault(
-      event.host, event.start_time, event.return_time, [&](const Event& fault) {
-        return fault.kind == EventKind::kPause && (fault.host == event.host || uses_lock) &&
-               fault.return_time - fault.invoke_time >= min_duration;
-      });
+  if (event.result == ESTALE) {
+    return may_be_expired(context, event, event.host) && may_use_removed_file(context, event);
+  }
+  if (event.result != EIO) return false;
+  if (may_be_fenced(context, event)) return true;
+  if (event.kind == EventKind::kLock || event.kind == EventKind::kIncrement) {
+    // A lock outlasts the outage of a server only within the lease.
+    return may_be_expired(context, event, event.host) || may_be_expired(context, event, kAllHosts);
+  }
+  // HTTP reports ESTALE as status 503. An upload has no name, so it is freed like a removed file.
+  return may_be_expired(context, event, event.host) &&
+         (event.kind == EventKind::kPut ||
+          (event.kind == EventKind::kGet && may_use_removed_file(context, event)));
 }
 
 }  // namespace

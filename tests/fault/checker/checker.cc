@@ -19,6 +19,7 @@ void CheckContext::report(Promise promise, std::string description,
 std::vector<Violation> check_history(const History& history) {
   CheckContext context(history);
   check_errors(context);
+  check_refusals(context);
   check_reads(context);
   check_temporary_files(context);
   check_durability(context);

@@ -37,6 +37,8 @@ void check_progress(CheckContext& context);
 void check_lock_progress(CheckContext& context);
 // P1, P3, P5: each error is one that the call's own host or a full pool justifies.
 void check_errors(CheckContext& context);
+// P5: a call gets ENOSPC only while the files that may exist fill the pool.
+void check_refusals(CheckContext& context);
 // P4: each read returns exactly the bytes of one write to that file. P3, P5: and that write was not
 // aborted.
 void check_reads(CheckContext& context);

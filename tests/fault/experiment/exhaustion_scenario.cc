@@ -28,7 +28,6 @@ constexpr std::array<Limit, 4> kLimits = {{{"table_slots", "--max-entries", 4000
 constexpr int kAmpleFactor = 20;
 constexpr int kMaxFillerCount = 16;
 constexpr uint32_t kMinSize = 8;
-constexpr uint32_t kDataBlockSize = 4096;
 constexpr const char* kDataHeap = "data_blocks";
 // Faults continue after the duration until the coverage is complete. Each kind has a probability of
 // at least 1/6, so this many miss one in fewer than 1 of 10^7 runs.

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <nlohmann/json.hpp>
 
 #include "client/names.h"
 #include "client/workload.h"
@@ -40,6 +41,20 @@ TestClusterOptions make_cluster_options(const ExperimentOptions& options, const 
           .should_check_pool = false};
 }
 
+// Reservations, removed files that are still open and the other objects may take an eighth of a
+// resource. A file takes two table slots, two records, one word line and at most one listing page.
+void set_full_pool_counts(Parameters& parameters, const TestCluster& cluster) {
+  const nlohmann::json status =
+      nlohmann::json::parse(run_poolfs_checked({"status", cluster.get_pool_location(), "--json"}));
+  const auto get_usable_count = [&](const char* resource) {
+    return status.at("space").at(resource).at("capacity").get<uint64_t>() * 7 / 8;
+  };
+  parameters.full_pool_block_count = get_usable_count("data_blocks");
+  parameters.full_pool_file_count =
+      std::min({get_usable_count("table_slots") / 2, get_usable_count("records") / 2,
+                get_usable_count("word_lines"), get_usable_count("listing_pages")});
+}
+
 uintmax_t get_size_or_zero(const std::filesystem::path& path) {
   return std::filesystem::exists(path) ? std::filesystem::file_size(path) : 0;
 }
@@ -68,6 +83,7 @@ Experiment::Experiment(const ExperimentOptions& options, const Setup& setup)
       cluster_(options.transports, make_cluster_options(options, setup)) {
   Parameters parameters = setup.parameters;
   parameters.is_cache_tree = options.should_use_cache_tree;
+  if (parameters.allows_exhaustion) set_full_pool_counts(parameters, cluster_);
   save_parameters(options.history_directory, parameters);
   if (parameters.is_cache_tree) {
     run_poolfs_checked({"cache", "create", "--independent", get_root(0)});
@@ -147,12 +163,14 @@ void Experiment::wait_for_clients() const {
            boundary_counts[index] != fault_boundary_counts_[clients_[index].host] ||
            get_size_or_zero(clients_[index].event_file) >= expected_sizes[index];
   };
-  std::ignore = wait_until(
-      [&] {
-        while (index < clients_.size() && has_progressed()) ++index;
-        return index == clients_.size();
-      },
-      kProgressTimeout);
+  // The timeout counts only the requested sleeps, and not the time in which the machine did not
+  // schedule this thread: the clients and daemons then do not run either.
+  constexpr auto kPollInterval = 5ms;
+  for (auto waited_time = 0ms; waited_time < kProgressTimeout; waited_time += kPollInterval) {
+    while (index < clients_.size() && has_progressed()) ++index;
+    if (index == clients_.size()) return;
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 void Experiment::record_fault(Recorder& recorder, EventKind kind, int host,

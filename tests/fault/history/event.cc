@@ -23,6 +23,11 @@ bool is_publish(const Event& event) {
   return event.kind >= EventKind::kRename && event.kind <= EventKind::kExchange;
 }
 
+bool is_key_removal(const Event& event) {
+  return event.kind == EventKind::kRename || event.kind == EventKind::kPut ||
+         event.kind == EventKind::kEvict || event.kind == EventKind::kDelete;
+}
+
 bool is_listed_entry(const Event& event) {
   return event.kind >= EventKind::kListedToken && event.kind <= EventKind::kListedStray;
 }

@@ -91,11 +91,16 @@ struct Event {
   bool has_progress_interval() const { return checksum != 0; }
   Time get_progress_begin() const { return static_cast<Time>(value); }
   Time get_progress_end() const { return static_cast<Time>(checksum); }
+  // For a pause during which an operator may have run `poolfs fence`.
+  void allow_fence() { size = 1; }
+  bool may_include_fence() const { return size != 0; }
 };
 static_assert(sizeof(Event) == 56 && std::has_unique_object_representations_v<Event>);
 
 bool is_fault(const Event& event);
 bool is_publish(const Event& event);
+// True for the kinds that remove or replace the file of key `object` when they succeed.
+bool is_key_removal(const Event& event);
 bool is_listed_entry(const Event& event);
 // True for the errors that the kernel returns once a mount's daemon is gone.
 bool is_disconnection(int result);

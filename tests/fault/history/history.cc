@@ -10,7 +10,8 @@ namespace poolfs::fault {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Parameters, directory_count, key_count, token_count,
                                    reserved_token_count, block_count, lease_seconds,
-                                   allows_exhaustion, is_cache_tree, reconnect_timeout_seconds)
+                                   allows_exhaustion, is_cache_tree, reconnect_timeout_seconds,
+                                   full_pool_block_count, full_pool_file_count)
 
 std::filesystem::path get_event_file(const std::filesystem::path& directory, uint16_t client) {
   return directory / fmt::format("client{}.events", client);

@@ -7,6 +7,8 @@
 
 namespace poolfs::fault {
 
+inline constexpr uint32_t kDataBlockSize = 4096;
+
 // What all clients and the checker of one run must agree on.
 struct Parameters {
   uint32_t directory_count = 4;  // Key or token N is in directory N % directory_count.
@@ -18,6 +20,9 @@ struct Parameters {
   bool allows_exhaustion = false;  // Whether the pool is small enough to justify ENOSPC.
   bool is_cache_tree = false;      // Whether the objects are in a cache tree.
   uint32_t reconnect_timeout_seconds = 15;
+  // ENOSPC needs files that take this many data blocks, or this many files.
+  uint64_t full_pool_block_count = 0;
+  uint64_t full_pool_file_count = 0;
 };
 
 // The events of each client are contiguous and in program order.
