@@ -1,0 +1,55 @@
+# Intermittent and weakened tests
+
+A review listed tests that could fail by load, and checks that had become less strict. *Stalls* below are random sleeps of single threads before
+socket calls, as in [descheduled-threads.md](descheduled-threads.md), on a machine with 32 cores and a load of 45 to 90.
+
+## Tests that could fail by load
+
+| Test | Cause | Change |
+|---|---|---|
+| `ProtectionTest` | It left `fs.protected_*` changed, so other tests saw values that depended on the order | It restores them under a lock, and CTest runs it alone |
+| `StoreThatUndoesATimedOutWriteBack...` | [The first connection's timeout](bug-short-reconnect-timeout-fails-mount.md). By reading, also a write-back of the kernel before the fault is armed, or in the outage | The fault is armed before the store. The test runs with and without a write-back in the outage, and takes its error before `msync` |
+| `ToolOutageTest` | By reading, the same first connection | None. Both tests still fail if the server is not scheduled for 3 s, which is an outage |
+| `RoundTripsOfPublishAndFetch` | By reading: the median was of however few of 101 calls had no periodic batch, possibly none, and the periodic threads were listed before all had their names. 8 runs with stalls passed | It continues until it has 101 such calls, and lists the threads then |
+| `BatchCoalescerTest.UrgentBatch...` | By reading: it needed real threads to overlap before the window adopted the delay as its base | A manual clock and nested requests. It checks the exact content of each request |
+| `TruncationTest` | Not load: 8 runs with stalls took 39 to 77 round trips. The backoff is random. Of about 230 simulated runs the median took about 60, one 160 and one 211, with a limit of 160 | It runs in the simulator, with a fixed seed and the same sizes and limit. The tail remains, so a change of the core can still move that seed above the limit, but reproducibly |
+| P3 in `random-faults` and `full-pool-faults` | By reading: the wait for the survivors ended after 30 s of wall clock. No run failed at the lowest priority on two shared cores | The wait counts only its own sleeps |
+| `OutageOfTheMemoryServer...`, `HeartbeatContinuesAfter...`, `SilentListenerLeaves...`, `UnfinishedHandshakeTimesOut` | None. Each short timeout runs only against a peer that never answers | None |
+
+## The fault checker
+
+| Error | Accepted before | Accepted now |
+|---|---|---|
+| ESTALE | Any call, after a pause of half a lease | After such a pause of its own daemon, and only if another call may have removed that key or its directory since the job began |
+| EIO | The same | A call under a lock, a `PUT`, or a `GET` of a removed file. Any other call needs a pause that can fence the host, or an outage |
+| ENOSPC | Any allocating call of a scenario that fills the pool | Only while the files that may exist take 7/8 of a resource. The lowest measured were 96% of the blocks, and 94% of the records and word lines |
+
+Half a lease stays the threshold for an expiry. One delayed poll adds a quarter of the lease to a heartbeat's age, and the last heartbeat precedes
+the pause, so a higher threshold would depend on load. A first bound of 30 names for each listing page was wrong: 160 pages ran out at 1,099 files.
+The bound is now one page for each file, so the check is weak in `exhaust-listings`.
+
+## The simulator
+
+- **Seed 1000000000594** has many concurrent appends to a file that nobody reads, and each of their orders was another state. The model now omits
+  bytes that no later read can return. Seeds change with the code, so the change was applied to 6b9417b too: the search gave up after 33 s of CPU time before, and passes in 1.5 s.
+- **The later link count** is [a bug](bug-touch-returns-later-link-count.md).
+- **The cached read of a freed file** returns the right bytes of an open, immutable file, as a local file system does, and the model compares them.
+  It is now accepted only from a remote host, since only that has a copy.
+- **Under AddressSanitizer**, the inline seeds and the coverage assertions run again. Four inline seeds took 8 s of CPU time, not minutes.
+
+## Faults of separate machines
+
+The campaigns on virtual machines are in [fault-test-runs.md](fault-test-runs.md#separate-machines),
+[black-box-fault-test.md](black-box-fault-test.md#runs-on-separate-machines), [replication-on-machines.md](replication-on-machines.md) and
+[replication-placement.md](replication-placement.md). Each of their faults now runs on one machine:
+
+| Fault | Test |
+|---|---|
+| Kills and pauses of hosts and servers, a lost replica file, a full pool with faults | `random-faults`, `server-faults`, `outage`, `full-pool-faults` |
+| `poolfs fence`; appends, mappings and locks during faults | `tests/history` |
+| One-way partitions of several hosts, a partition until they are fenced, a host's power loss | `MachineFaults.host-network` |
+| 2% packet loss, partitions of a member within and beyond the reconnect timeout, member 0's power loss | `MachineFaults.server-network` |
+| A replica that is cut off, cannot send, cannot receive or reaches no host; power losses with and without its files | `MachineFaults.replica-network` |
+| Every machine is destroyed and replaced under a new name | `MachineFaults.replica-replacement` |
+
+A power loss is a partition followed by SIGKILL, so that no peer gets a reset. The host's clients survive it. The replacements do not overlap.
