@@ -28,6 +28,9 @@ Half a lease stays the threshold for an expiry. One delayed poll adds a quarter 
 the pause, so a higher threshold would depend on load. A first bound of 30 names for each listing page was wrong: 160 pages ran out at 1,099 files.
 The bound is now one page for each file, so the check is weak in `exhaust-listings`.
 
+The second run of `MachineFaults.server-network` showed a false violation of P2, which `outage` could report too. A rename timed out, and its retry
+succeeded. The search took the two for interchangeable, tried only the first, and then had no position for the second. `RetriedWriteTest` has that history.
+
 ## The simulator
 
 - **Seed 1000000000594** has many concurrent appends to a file that nobody reads, and each of their orders was another state. The model now omits

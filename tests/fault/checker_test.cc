@@ -52,6 +52,7 @@ class CheckerTest : public testing::Test {
   Event& add_fault(EventKind kind, uint16_t host) {
     Event& fault = add_call(kind, 0, 0);
     fault.host = host;
+    fault.size = 0;
     fault.return_time = 1000 * kSecond;
     return fault;
   }

@@ -100,5 +100,23 @@ TEST(LinearizabilityTest, NamesTheWrongReadOfALongHistory) {
   EXPECT_EQ(find_linearization(operations, 0).blocking_operation, &operations.back());
 }
 
+TEST(RetriedWriteTest, SucceedsAfterAnEqualWriteThatTimedOut) {
+  const Operation retry{.invoke_time = 2,
+                        .return_time = 4,
+                        .condition = Condition::kEqual,
+                        .is_write = true,
+                        .operand = 1,
+                        .new_value = 2};
+  Operation timed_out_write = retry;
+  timed_out_write.invoke_time = 1;
+  timed_out_write.is_optional = true;
+  const Operation read{
+      .invoke_time = 5, .return_time = 6, .condition = Condition::kEqual, .operand = 2};
+  std::vector operations{retry, timed_out_write, read};
+  EXPECT_EQ(find_linearization(operations, 1).blocking_operation, nullptr);
+  operations[1].is_optional = false;
+  EXPECT_NE(find_linearization(operations, 1).blocking_operation, nullptr);
+}
+
 }  // namespace
 }  // namespace poolfs::fault

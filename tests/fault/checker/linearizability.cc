@@ -162,6 +162,8 @@ class RegisterOrder {
   bool are_interchangeable(const Candidate& first, const Candidate& second) const {
     const Operation& left = operations_[first.index];
     const Operation& right = operations_[second.index];
+    // A read of their common value makes neither of two writes necessary.
+    if (left.new_value == right.new_value && left.is_optional != right.is_optional) return false;
     return ((first.is_anonymous && second.is_anonymous) || left.new_value == right.new_value) &&
            left.condition == right.condition && left.operand == right.operand &&
            may_be_skipped(first.index) == may_be_skipped(second.index);
