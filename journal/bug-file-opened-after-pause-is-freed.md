@@ -8,6 +8,8 @@
 
 **Fix.** Every attempt that sets a hazard slot calls the same `renew_expired_lease()`. The host's record is thus in the read set, which is compared after the hazard store. That covers unnamed files too.
 
+The first version took the record from the cache after the inode, which required a second comparison. Beside an appender, a remote open then always lost until it requested priority, and `StarvationTest.ReadersBesideAnAppenderNeverDelayIt` failed in 35 of 40 runs. A retry now fetches both in one batch.
+
 **Cost.** One more compared word in each open, and no further round trip.
 
 **Test.** `tests/regressions/core/file_opened_after_pause_is_freed.py`; `ExpiredHostTest`, which is deterministic.

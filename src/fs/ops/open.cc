@@ -8,6 +8,7 @@
 #include "fs/ops/create.h"
 #include "fs/ops/lookup.h"
 #include "fs/ops/set_attributes.h"
+#include "fs/runtime/lease.h"
 
 namespace poolfs {
 namespace {
@@ -97,6 +98,7 @@ Result<File> FileSystem::open(const Caller& caller, InodeNumber inode, int flags
   auto file = std::make_unique<OpenFile>(*volume_, normalize_flags(flags & ~O_CREAT));
   TRY(volume_->run(caller, choose_access(*volume_, file->flags),
                    [&](Context& context) -> Result<void> {
+                     prefetch_lease(context);
                      return open_existing(context, *file, TRY(load_inode(context, inode)));
                    }));
   return File(std::move(file));
@@ -108,6 +110,7 @@ Result<File> FileSystem::open_at(const Caller& caller, InodeNumber parent,
   const bool may_create = (flags & O_CREAT) != 0;
   auto file = std::make_unique<OpenFile>(*volume_, flags);
   TRY(volume_->run(caller, choose_access(*volume_, flags), [&](Context& context) -> Result<void> {
+    prefetch_lease(context);
     if (is_dot_or_dot_dot(entry_name)) {
       return open_existing(context, *file, TRY(look_up_inode(context, parent, entry_name)));
     }

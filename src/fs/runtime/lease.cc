@@ -19,4 +19,9 @@ Result<void> renew_expired_lease(Context& context) {
   return request_retry(RetryReason::kConflict);
 }
 
+void prefetch_lease(Context& context) {
+  if (context.txn.get_conflict_count() == 0) return;
+  context.txn.refresh(context.layout.get_host_word(context.host.get_index()));
+}
+
 }  // namespace poolfs

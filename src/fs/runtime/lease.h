@@ -8,5 +8,8 @@ namespace poolfs {
 // expired. After a pause, its record stays expired until the next heartbeat. This adds the record
 // to the read set. If it is expired, this makes it live and retries the attempt.
 Result<void> renew_expired_lease(Context& context);
+// Call it first in such an attempt. A remote host then gets the record in the batch of the inode,
+// and needs no further comparison, which it would keep losing to a writer of the file.
+void prefetch_lease(Context& context);
 
 }  // namespace poolfs
