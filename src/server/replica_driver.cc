@@ -123,7 +123,7 @@ Result<ReplicaDriver::Admission> ReplicaDriver::admit_host(uint64_t previous_run
   const Lock lock(*this);
   PrimaryRun* run = replica_.get_primary_run();
   if (run == nullptr) return make_error(ECANCELED);
-  run->ensure_run_stored();
+  replica_.ensure_run_stored();
   const BatchHistory& history = run->get_history();
   return Admission{history.get_run_id(), TRY(history.find_last_position(previous_run_id)),
                    run->append_barrier()};

@@ -14,7 +14,9 @@ class ReplicaFileTest : public testing::Test {
   static constexpr PoolOffset kAddress{1024};
   static constexpr Region kCoveredRegion{PoolOffset{4096}, 4096};
 
-  ContentChecksum load_checksum() const { return {memory_, kAddress, kCoveredRegion, true}; }
+  ContentChecksum load_checksum() const {
+    return {memory_, kAddress, {{PoolOffset{3200}, 512}, kCoveredRegion}, true};
+  }
 
   std::vector<Word> words_ = std::vector<Word>(3 * 4096 / sizeof(Word));
   std::span<std::byte> bytes_ = std::as_writable_bytes(std::span(words_));

@@ -35,6 +35,7 @@ class BatchHistory {
 
   uint64_t get_run_id() const { return run_id_; }
   PoolOffset get_run_address() const { return address_; }
+  Region get_run_region() const { return {address_, sizeof(Word)}; }
   uint64_t get_position() const { return position_; }
   // Returns 0 if the pool has no such run.
   Result<uint64_t> find_last_position(uint64_t run_id) const;

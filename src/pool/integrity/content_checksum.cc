@@ -33,17 +33,18 @@ uint64_t compute_sum(const PoolMemory& memory, Region region) {
 }  // namespace
 
 ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
-                                 Region covered_region, bool is_maintained)
-    : memory_(memory), address_(address), covered_region_(covered_region) {
+                                 std::vector<Region> covered_regions, bool is_maintained)
+    : memory_(memory), address_(address), covered_regions_(std::move(covered_regions)) {
   std::atomic<uint64_t> sum = 0;
-  const auto add_part = [&](size_t index) {
-    const uint64_t start = index * kTaskSize;
-    sum += compute_sum(
-        memory, {covered_region.offset + start, std::min(kTaskSize, covered_region.size - start)});
-    return Result<void>();
-  };
-  std::ignore =
-      run_parallel_tasks(divide_up(covered_region.size, kTaskSize), kThreadCount, add_part);
+  for (const Region& covered : covered_regions_) {
+    const auto add_part = [&](size_t index) {
+      const uint64_t start = index * kTaskSize;
+      sum +=
+          compute_sum(memory, {covered.offset + start, std::min(kTaskSize, covered.size - start)});
+      return Result<void>();
+    };
+    std::ignore = run_parallel_tasks(divide_up(covered.size, kTaskSize), kThreadCount, add_part);
+  }
   sum_ = sum;
   if (Word word; is_maintained && memory.try_load(address, word) && word.tag == kValidTag) {
     state_ = word.value == sum_ ? ChecksumState::kVerified : ChecksumState::kDamaged;
@@ -60,18 +61,20 @@ void ContentChecksum::store_checksum(const Word& word) const {
 }
 
 ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> regions)
-    : checksum_(checksum), regions_(std::move(regions)) {
-  std::ranges::sort(regions_, {}, &Region::offset);
-  uint64_t previous_end = to_integer(checksum.covered_region_.offset);
-  const uint64_t covered_end = previous_end + checksum.covered_region_.size;
-  for (Region& region : regions_) {
-    const uint64_t offset = std::min(to_integer(region.offset), covered_end);
-    const uint64_t end = offset + std::min(region.size, covered_end - offset);
-    const uint64_t start = std::max(offset - offset % sizeof(Word), previous_end);
-    previous_end = std::max(divide_up(end, sizeof(Word)) * sizeof(Word), start);
-    region = {PoolOffset{start}, previous_end - start};
+    : checksum_(checksum) {
+  std::ranges::sort(regions, {}, &Region::offset);
+  regions_.reserve(regions.size());
+  for (const Region& covered : checksum.covered_regions_) {
+    uint64_t previous_end = to_integer(covered.offset);
+    const uint64_t covered_end = previous_end + covered.size;
+    for (const Region& region : regions) {
+      const uint64_t offset = std::min(to_integer(region.offset), covered_end);
+      const uint64_t end = offset + std::min(region.size, covered_end - offset);
+      const uint64_t start = std::max(offset - offset % sizeof(Word), previous_end);
+      previous_end = std::max(divide_up(end, sizeof(Word)) * sizeof(Word), start);
+      if (previous_end != start) regions_.push_back({PoolOffset{start}, previous_end - start});
+    }
   }
-  std::erase_if(regions_, [](const Region& region) { return region.size == 0; });
   if (regions_.empty()) return;
   checksum_.sum_ -= compute_region_sum();
   checksum_.store_checksum({});

@@ -5,7 +5,7 @@
 // proportional to its size. It is kept in one word that is local to the file.
 //
 // Invariants:
-// 1. Every store to the covered region happens during the lifetime of a Change.
+// 1. Every store to a covered region happens during the lifetime of a Change.
 // 2. The stored checksum is marked as invalid during a Change. A killed process therefore leaves
 //    either a matching checksum or none.
 #pragma once
@@ -27,7 +27,7 @@ class ContentChecksum {
   // Surrounds the stores to some regions. Two instances must not exist at the same time.
   class Change {
    public:
-    // `regions` may overlap, and may lie outside the covered region.
+    // `regions` may overlap, and may lie outside the covered regions.
     Change(ContentChecksum& checksum, std::vector<Region> regions);
     Change(const Change&) = delete;
     Change& operator=(const Change&) = delete;
@@ -40,9 +40,9 @@ class ContentChecksum {
     std::vector<Region> regions_;  // Word-aligned, covered and disjoint.
   };
 
-  // Reads all of `covered_region`, which is word-aligned, and stores nothing. The word at `address`
-  // is compared with the result only if `is_maintained`.
-  ContentChecksum(const PoolMemory& memory, PoolOffset address, Region covered_region,
+  // Reads all `covered_regions`, which are word-aligned and disjoint, and stores nothing. The word
+  // at `address` is compared with the result only if `is_maintained`.
+  ContentChecksum(const PoolMemory& memory, PoolOffset address, std::vector<Region> covered_regions,
                   bool is_maintained);
 
   ChecksumState get_state() const { return state_; }
@@ -54,7 +54,7 @@ class ContentChecksum {
 
   const PoolMemory memory_;
   const PoolOffset address_;
-  const Region covered_region_;
+  const std::vector<Region> covered_regions_;
   uint64_t sum_ = 0;
   ChecksumState state_ = ChecksumState::kUnverified;
 };

@@ -12,6 +12,12 @@ LogSender* Replica::find_log(uint64_t log_id) const {
   return nullptr;
 }
 
+void Replica::ensure_run_stored() {
+  if (run_->history_.is_run_stored()) return;
+  const ContentChecksum::Change change(checksum_, {run_->history_.get_run_region()});
+  run_->ensure_run_stored();
+}
+
 void Replica::handle_primary_tick() {
   if (!run_->history_.is_intact()) return discard_file();
   for (LogSender* log : {run_->backup_log_.get(), run_->join_log_.get()}) {
@@ -57,8 +63,8 @@ void Replica::handle_status_as_primary(const std::string& address,
 void Replica::adopt_acceptance(const ReplicaRecord& peer_record) {
   // A log would lack these stores.
   if (!peer_record.is_accepted_and_unused() || !is_sole() || run_->join_log_) return;
+  const ContentChecksum::Change change(checksum_, {{PoolOffset{}, kMemberHeaderSize}});
   std::ignore = clear_high_water_marks(file_.memory);  // The first page exists.
-  checksum_.accept_content();
 }
 
 std::unique_ptr<LogSender> Replica::open_log(const std::string& address,
@@ -148,6 +154,7 @@ void Replica::close_sent_log(uint64_t log_id, std::string_view cause) {
   const LogSender* log = find_log(log_id);
   if (log == nullptr) return;
   if (run_->awaits_partner_) {
+    const ContentChecksum::Change change(checksum_, {run_->history_.get_run_region()});
     run_->erase_run();
     set_role(ReplicaRole::kUnassigned, fmt::format("its partner {}", cause));
   } else if (log == run_->join_log_.get() && !run_->has_two_backups_) {

@@ -20,7 +20,8 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
       file_(std::move(file)),
       environment_(environment),
       record_(load_record(file_)),
-      checksum_(file_.memory, file_.checksum_address, file_.checksummed_region,
+      checksum_(file_.memory, file_.checksum_address,
+                file_.list_shared_regions(file_.checksummed_region),
                 record_.state != FileState::kUnreplicated) {}
 
 ContentChecksum::Change Replica::begin_change(std::span<const PoolOperation> operations) {
@@ -28,6 +29,7 @@ ContentChecksum::Change Replica::begin_change(std::span<const PoolOperation> ope
   for (const PoolOperation& operation : operations) {
     if (operation.can_write()) regions.push_back({operation.offset, get_access_length(operation)});
   }
+  if (!regions.empty()) regions.push_back(run_->history_.get_run_region());
   return {checksum_, std::move(regions)};
 }
 

@@ -38,6 +38,8 @@ class Replica {
 
   // For a primary. The result must exist while `operations` are executed.
   ContentChecksum::Change begin_change(std::span<const PoolOperation> operations);
+  // For a primary. Must precede the admission of each host.
+  void ensure_run_stored();
 
   void handle_tick();
   bool has_join() const { return run_ && run_->join_log_; }

@@ -16,12 +16,11 @@ Region ChunkedFile::get_region(uint64_t chunk_index) const {
   return {PoolOffset{start}, std::min(chunk_size_, file_.memory.get_size() - start)};
 }
 
-std::vector<Region> ChunkedFile::list_shared_regions(uint64_t chunk_index) const {
-  const Region chunk = get_region(chunk_index);
-  uint64_t start = to_integer(chunk.offset);
-  const uint64_t end = start + chunk.size;
+std::vector<Region> ReplicaFile::list_shared_regions(Region region) const {
+  uint64_t start = to_integer(region.offset);
+  const uint64_t end = start + region.size;
   std::vector<Region> regions;
-  for (const Region& local : file_.local_regions) {
+  for (const Region& local : local_regions) {
     const uint64_t shared_end = std::min(to_integer(local.offset), end);
     if (start < shared_end) regions.push_back({PoolOffset{start}, shared_end - start});
     start = std::max(start, to_integer(local.offset) + local.size);
@@ -32,7 +31,7 @@ std::vector<Region> ChunkedFile::list_shared_regions(uint64_t chunk_index) const
 
 ChunkHash ChunkedFile::compute_hash(uint64_t chunk_index) const {
   ChunkHash hash;
-  for (const Region& region : list_shared_regions(chunk_index)) {
+  for (const Region& region : file_.list_shared_regions(get_region(chunk_index))) {
     const XXH128_hash_t region_hash = XXH3_128bits_withSeed(file_.memory.get_bytes(region).data(),
                                                             region.size, to_integer(region.offset));
     hash.low ^= region_hash.low64;
@@ -42,7 +41,7 @@ ChunkHash ChunkedFile::compute_hash(uint64_t chunk_index) const {
 }
 
 void ChunkedFile::write_chunk(uint64_t chunk_index, std::span<const std::byte> bytes) const {
-  for (const Region& region : list_shared_regions(chunk_index)) {
+  for (const Region& region : file_.list_shared_regions(get_region(chunk_index))) {
     copy_bytes(bytes.subspan(to_integer(region.offset) % chunk_size_, region.size),
                file_.memory.get_bytes(region));
   }

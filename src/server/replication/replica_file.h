@@ -12,9 +12,12 @@ struct ReplicaFile {
   // The bytes that describe this file and not the member, in ascending order. They include the
   // ReplicaRecord, and are neither hashed nor copied (rules 12 and 13 of docs/replication.md).
   std::vector<Region> local_regions{};
-  // The word of the ContentChecksum, which is local too, and the bytes that it covers.
+  // The word of the ContentChecksum, which is local too. It covers the shared bytes of the region.
   PoolOffset checksum_address{};
   Region checksummed_region{};
+
+  // Returns the parts of `region` that are outside `local_regions`.
+  std::vector<Region> list_shared_regions(Region region) const;
 };
 
 class ChunkedFile {
@@ -33,8 +36,6 @@ class ChunkedFile {
   void write_chunk(uint64_t chunk_index, std::span<const std::byte> bytes) const;
 
  private:
-  std::vector<Region> list_shared_regions(uint64_t chunk_index) const;
-
   const ReplicaFile& file_;
   const uint64_t chunk_size_;
 };

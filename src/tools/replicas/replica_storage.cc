@@ -112,8 +112,9 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   const PoolOffset trailer_offset = TRY(get_trailer_offset(superblock));
   // No member has a high-water mark for itself.
   replica.file.checksum_address = get_high_water_mark_address(superblock.label.member_index);
-  replica.file.checksummed_region = {PoolOffset{kSuperblockSize},
-                                     to_integer(trailer_offset) - kSuperblockSize};
+  // The superblock, which precedes the high-water marks, has a checksum of its own.
+  constexpr PoolOffset kStart = get_high_water_mark_address(0);
+  replica.file.checksummed_region = {kStart, to_integer(trailer_offset) - to_integer(kStart)};
   replica.file.local_regions = {
       {kProcessSlotsOffset, kProcessSlotCount * sizeof(uint32_t)},
       {replica.file.checksum_address, sizeof(Word)},

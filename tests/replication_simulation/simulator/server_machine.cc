@@ -83,8 +83,8 @@ void ServerMachine::start_server(std::shared_ptr<ServerProcess> shared_state) {
   configuration.options.process_id = process_->context.process->arbiter.get_run_id();
   if (!file_.empty()) {
     configuration.file.checksum_address = kChecksumAddress;
-    configuration.file.checksummed_region = {PoolOffset{kMemberHeaderSize},
-                                             options_.file_size - kMemberHeaderSize - sizeof(Word)};
+    configuration.file.checksummed_region = {
+        kChecksumAddress, options_.file_size - to_integer(kChecksumAddress) - sizeof(Word)};
   }
   if (!file_.empty() || is_file_damaged_) {
     configuration.file.identity = {.pool_id = 1, .file_size = options_.file_size};
