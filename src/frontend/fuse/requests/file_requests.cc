@@ -32,9 +32,18 @@ Reply PoolHandler::open_file(const RequestContext& context) {
   // The mark precedes the open, whose attributes are then those after the last write.
   const bool needs_execution_mark =
       node && (flags & FileSystem::kOpenForExecution) != 0 && !node->copy_attributes().is_immutable;
+  const bool is_truncating_program =
+      node && (flags & O_TRUNC) != 0 &&
+      (node->copy_attributes().mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   std::shared_ptr<File> mark;
   File file = TRY(retry_while_running(context.request.prepare_wait, [&]() -> Result<File> {
     if (needs_execution_mark) mark = TRY(mark_running(file_system_, *node, context.caller));
+    // No other host may start the program between its truncation and the mark.
+    if (is_truncating_program && !mark) {
+      const File writer =
+          TRY(file_system_.open(context.caller, context.node.inode, open_flags & ~O_TRUNC));
+      mark = TRY(mark_writing(file_system_, writer, flags, context.caller));
+    }
     File opened = TRY(file_system_.open(context.caller, context.node.inode, open_flags));
     if (!mark) mark = TRY(mark_writing(file_system_, opened, flags, context.caller));
     return opened;

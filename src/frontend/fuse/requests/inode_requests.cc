@@ -63,20 +63,24 @@ Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
                                                const Attributes& attributes, bool has_handle) {
   const uint32_t thread_id = context.request.header.pid;
   const PrepareWait& prepare_wait = context.request.prepare_wait;
+  HeldLock held_lock = HeldLock::kNone;
   if (!file.has_current_attributes(attributes)) {
     prepare_wait();
     // Only lseek() sends the handle of a file with direct I/O, and it holds the inode's lock.
-    HeldLock held_lock = has_handle ? HeldLock::kFile : HeldLock::kNone;
+    if (has_handle) held_lock = HeldLock::kFile;
     if (!has_handle && has_kernel_permissions_)
       held_lock = find_lock_of_permission_check(thread_id);
     if (held_lock == HeldLock::kFile) file.confirm_all_replies();
     if (held_lock == HeldLock::kDirectory && file.has_current_permissions(attributes)) return {};
   }
-  if (file.handle_count > 0 && file.has_pages()) {
-    return file_cache_.synchronize_file(file, attributes, prepare_wait);
-  }
   // If no path leads to the mount, the reply itself has to do.
-  return file_cache_.refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
+  Result<void> result =
+      file.handle_count > 0 && file.has_pages()
+          ? file_cache_.synchronize_file(file, attributes, prepare_wait)
+          : file_cache_.refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
+  // Likewise if link() has locked the root, in which the refresh looks up its hidden directory.
+  if (!result && result.error().code == ESTALE && held_lock == HeldLock::kDirectory) return {};
+  return result;
 }
 
 // The caller may go on to "..". Not even a LOOKUP as the thread's previous request proves that the

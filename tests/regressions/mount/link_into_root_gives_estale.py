@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""A user links another user's file into the mount's root after another host's chmod. The link must
+succeed. With --control, the new name is in a subdirectory. Needs fs.protected_hardlinks = 1.
+"""
+import os
+import time
+
+from posix_harness import get_errno_name, run_test, write_file
+
+
+def test_link(cluster, is_control):
+    first, second = cluster.start_hosts(2, mount_options=["--allow-other"])
+    os.mkdir(f"{first}/directory")
+    for path in (first, f"{first}/directory"):
+        os.chmod(path, 0o777)
+    write_file(f"{first}/file", b"x")
+    os.open(f"{second}/file", os.O_PATH)
+    os.chmod(f"{first}/file", 0o666)
+
+    def link_file():
+        os.setuid(1234)
+        start_time = time.monotonic()
+        target = f"{second}/directory/link" if is_control else f"{second}/link"
+        error = get_errno_name(os.link, f"{second}/file", target)
+        print(f"link: {error} after {time.monotonic() - start_time:.1f} s")
+        return error is not None
+
+    if cluster.wait_for_child(cluster.start_child(link_file)):
+        return "a permitted link of an existing file failed"
+
+
+run_test(test_link)
