@@ -11,3 +11,5 @@ endforeach()
 
 add_test(NAME regressions/check-runner COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-runner)
 set_tests_properties(regressions/check-runner PROPERTIES LABELS regressions SKIP_RETURN_CODE 77)
+add_test(NAME regressions/check-known-issues COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-known-issues)
+set_tests_properties(regressions/check-known-issues PROPERTIES LABELS regressions)

@@ -1,0 +1,41 @@
+# Rarer cases and untested leads
+
+Nothing here has a script. Unless a line says that it was run, it comes from reading the code.
+
+## Limits of fixes
+
+The page of each bug has the details.
+
+- A positioned AIO write can be appended if its thread next appends the same bytes, or over 256 pages. An io_uring append beside `fstat` can overwrite data if its submission entry was reused.
+- Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
+- A directory's descriptor from before a pause beyond the lease can get its `flock` until the next poll.
+- A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool.
+- After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
+- `prune` can remove an empty directory that was just moved, or that an import has just created.
+- [Any user can restart listings](bug-any-user-restarts-listings.md) while over half of the records are used. A [moved entry stays immutable](bug-moved-entry-stays-immutable.md).
+- `export` omits a sparse file whose full size does not fit into `$TMPDIR`, and exits with 1.
+- Under `poolfs run`, a program with both `__asan_default_options` and its own `ASAN_OPTIONS` must add `verify_asan_link_order=0`.
+
+## Admitted earlier, and not attempted
+
+- An operation whose attempt takes over 0.27 s can [retry without end](starvation.md). With a round trip of 40 ms and 2,000 PUTs a second, `cache create` took over 45 s (run).
+- The [pool time](pool-time.md) can step back. Each reboot of a diskless host [leaks a host record](reboot-proof.md). [Memory grows](daemon-memory.md) with frequent fences.
+- Only a remote host or `poolfs fence` recovers a crashed remote host's record (run): a mapped host cannot revoke its connections.
+- After a daemon's crash, containers get ENOTCONN for good. An io_uring burst can strand a request, and two waits ignore SIGKILL in an outage.
+- Stalls of 2 to 5 s, failovers without a fault, and ENOENT from `getcwd` were each seen a few times, and are unexplained.
+
+## Leads
+
+- `trim_spare_blocks` and `punch_range` read the mapping lock without conflicting with a new one. A later step of a punch can grow the inode's record with emergency priority.
+- `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites. A batch that is refused with E2BIG fences its host.
+- A large PUT takes its mode and group at its start. `ac/ac/acac…` is no entry, and a directory `ROOT/cas/cas` disables the digest check for `cas/ac/ac…`.
+- go-cache needs `RENAME_NOREPLACE` in its local directory. With a `/.miss-on-outage` URL, it removes its local entries in an outage.
+- The preloaded library skips another one that has only `DT_HASH`, and binds old symbol versions to the new ones.
+- `fsck --accept` clears the high-water marks of member 0, so `serve --machines` may create a lost member empty. `fsck --repair` corrects a link count without validating it.
+- `mkfs --seal lib/` succeeds for a symbolic link (run), and seems to seal only the link.
+- A joining replica on a slow link can hold replies beyond the timeout. A replica's file with appended bytes was neither repaired nor refused (run once).
+
+## Not tested
+
+DAX devices and their write-back order, `check-fabric`, the systemd units, a power loss with files on disk, and `mount --replace` on an id-mapped mount.
+The regression scripts have run only on Linux 7.3; the guests with 6.1 and 6.12 run the other suites.
