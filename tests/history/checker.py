@@ -460,6 +460,12 @@ def check_results(calls, events, config):
             if config["pool"] != "replicated" or not fault["fault"].startswith("server")
         )
 
+    def may_wait_for_mapping_lock(call):
+        """A host that has a fault can hold the file's mapping lock until its lease ends."""
+        return (call.operation == "private_store" or "mmap" in call.arguments) and any(
+            fault["start"] <= call.end and fault["end"] >= call.start for fault in faults
+        )
+
     for event in events:
         if "problem" in event or (
             event.get("fault") == "fsck" and event["result"] and event["result"][0] not in (0, 3)
@@ -535,6 +541,7 @@ def check_results(calls, events, config):
             2.5 < call.end - call.start < INFINITY
             and operation != "lock"
             and not find_faults(call, call.start)
+            and not may_wait_for_mapping_lock(call)
         ):
             yield f"stall {operation}", call
         if error in (None, "PENDING") or (operation, error) in (
@@ -573,7 +580,7 @@ def check_results(calls, events, config):
                 }
                 and not call.target.startswith("base")
                 and (call.target, operation) != ("aux", "open")
-                and call.arguments != ["sendfile"]
+                and call.arguments[:1] != ["sendfile"]
             ):
                 yield f"ENOSPC {operation}", call
         elif error not in DEFINITE or call.target in ("aux", "listing"):
@@ -623,6 +630,8 @@ def check_results(calls, events, config):
                         "held_link_count",
                     )
                 )
+                # A PUT gets 503 if its host has expired.
+                or (error == "EIO" and call.via == "http" and operation in ("put", "create"))
                 or (
                     error in ("EIO", "EFAULT")
                     and operation

@@ -714,6 +714,7 @@ class Client:
                     raise OSError(errno.EFAULT, "short copy")
                 mapping.flush()
 
+        lock_time = time.monotonic()
         if not self.record_call("aux", "lock", [index, mode], acquire_lock)[0]:
             size = 4096 if index >= 2 else COUNTER_SIZE
             method = (
@@ -722,7 +723,7 @@ class Client:
             error, old = self.record_call(
                 target,
                 "load",
-                [method],
+                [method, lock_time],
                 lambda: decode_cells(self.read_descriptor(descriptor, method)[:size], size),
             )
             if not error and is_exclusive:
@@ -734,7 +735,7 @@ class Client:
                 self.record_call(
                     target,
                     "swap",
-                    [old, [number], "mmap" if is_mapped else "pwrite"],
+                    [old, [number], "mmap" if is_mapped else "pwrite", lock_time],
                     lambda: store_mapped(data) if is_mapped else os.pwrite(descriptor, data, 0),
                 )
             elif not error:

@@ -3,6 +3,7 @@
 the history in OUTPUT.
 """
 import argparse
+import contextlib
 import ctypes
 import json
 import mmap
@@ -237,12 +238,15 @@ def check_export():
     """
     archive = f"{WORK}/export{threading.get_ident()}.tar"
     with open(archive, "wb") as output:
-        if subprocess.run(
+        status = subprocess.run(
             [POOLFS, "export", url, *token], stdout=output, stderr=subprocess.DEVNULL, timeout=60
-        ).returncode not in (0, 1):
-            record_event(problem="export has crashed")
+        ).returncode
+    if status not in (0, 1):
+        record_event(problem="export has crashed")
     names, file_count = {name for group in groups for name in client.get_group_paths(group)}, 0
-    with tarfile.open(archive) as stream:
+    # An export that a server's fault has failed ends early.
+    expected_errors = [tarfile.ReadError] * (status == 1 and options.pool != "mapped")
+    with contextlib.suppress(*expected_errors), tarfile.open(archive) as stream:
         for member in stream:
             if member.isfile() and os.path.normpath(member.name) in names:
                 file_count += 1
