@@ -20,6 +20,7 @@ The page of each bug has the details.
 
 - An operation whose attempt takes over 0.27 s can [retry without end](starvation.md). With a round trip of 40 ms and 2,000 PUTs a second, `cache create` took over 45 s (run).
 - The [pool time](pool-time.md) can step back. Each reboot of a diskless host [leaks a host record](reboot-proof.md). [Memory grows](daemon-memory.md) with frequent fences.
+- Two failures in the last milliseconds of a move need `poolfs promote`. The simulator's sweep still waits until the hosts know a replacement.
 - Only a remote host or `poolfs fence` recovers a crashed remote host's record (run): a mapped host cannot revoke its connections.
 - After a daemon's crash, containers get ENOTCONN for good. An io_uring burst can strand a request, and two waits ignore SIGKILL in an outage.
 - Stalls of 2 to 5 s, failovers without a fault, and ENOENT from `getcwd` were each seen a few times, and are unexplained.
