@@ -12,7 +12,7 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 | Their inspection (`kPartInspectionTimeout`) | 50 ms | Waits as an append does |
 | Write-back for `stat` (`kStatTimeout`) | 2 s | Saves the pages by comparison |
 | The hidden name at a first fault (`kNodeNameTimeout`) | 100 ms | Later calls drop more pages |
-| Invalidation after a write (`kRangeTimeout`) | 1 s | **The write returns**, and a mapping has the old bytes until the queued invalidation runs |
+| Invalidation after a write (`kRangeTimeout`) | 1 s counted | **The write returns**, and a mapping has the old bytes until the queued invalidation runs |
 | Inspection of a caller (`kInspectionTimeout`, `kAddressSpaceTimeout`) | 5 s, 30 s | EAGAIN for a transfer; otherwise the call counts as unknown, as does a thread that runs for 1 s without sleeping |
 | Repair of a path (`kMaxAttemptCount`) | 32 attempts | ESTALE |
 | A running program (`retry_while_running`) | 2 s | ETXTBSY |

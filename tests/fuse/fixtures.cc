@@ -127,6 +127,7 @@ bool ObservedMount::can_block(uint32_t opcode) const {
 void ObservedMountTest::start_hosts(const std::vector<std::string>& mkfs_arguments,
                                     bool should_allow_other) {
   const TestCluster& cluster = start_cluster({.host_count = 1, .extra_arguments = mkfs_arguments});
+  observed_cluster_ = &cluster;
   remote_ = cluster.get_mount(0);
   pool_location_ = cluster.get_pool_location();
   local_ = observed_.emplace(cluster, GetParam(), should_allow_other).get_path();

@@ -90,6 +90,7 @@ class ObservedMountTest : public MountTest {
   void start_hosts(const std::vector<std::string>& mkfs_arguments = {},
                    bool should_allow_other = false);
 
+  const TestCluster* observed_cluster_ = nullptr;
   std::optional<ObservedMount> observed_;
   Path local_;
   Path remote_;

@@ -180,7 +180,11 @@ Result<void> FileCache::invalidate_pages(FileNode& file, ByteRange range,
   if (file.mapping) file.mapping->mark_overwritten(range);
   start_invalidation(file, range);
   lock.unlock();
-  return wait_for_invalidations(file, prepare_wait, kRangeTimeout);
+  for (DeadlockTimer timer = client_.start_timer(prepare_wait(), kRangeTimeout);;) {
+    Result<void> result = wait_for_invalidations(file, prepare_wait, DeadlockTimer::kInterval);
+    if (result || result.error().code != ETIMEDOUT) return result;
+    TRY(timer.check_expiry());
+  }
 }
 
 // A local change that has committed but not yet advanced `content_version` costs a comparison.
