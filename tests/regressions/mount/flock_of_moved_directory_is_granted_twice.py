@@ -7,7 +7,6 @@ file is renamed.
 """
 import fcntl
 import os
-import time
 
 from posix_harness import run_test, try_flock, write_file
 

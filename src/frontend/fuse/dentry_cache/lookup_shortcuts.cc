@@ -49,8 +49,15 @@ Result<void> LookupShortcuts::check_found_child(uint32_t thread_id, const Bindin
   const bool is_known_sealed_name = child.is_sealed && !add_sealed_directory_name(key.name);
   const bool is_target = threads_.access_record(
       thread_id, [](const ThreadRecord& record) { return record.presumed_rename.has_value(); });
-  if (is_target && !is_known_sealed_name && !directories_.has_entry(key)) return make_error(ESTALE);
-  return {};
+  if (!is_target || is_known_sealed_name || directories_.has_entry(key)) return {};
+  // This uses up the call's only repetition, in which a rename between directories refuses a move.
+  if (directories_.is_move(key, child.inode)) {
+    threads_.access_record(thread_id, [&](ThreadRecord& record) {
+      record.had_refused_move |=
+          record.presumed_rename && record.presumed_rename->parent_id != key.parent_id;
+    });
+  }
+  return make_error(ESTALE);
 }
 
 // The kernel must see a replaced inode that it knows, in order to notify its watchers, and to

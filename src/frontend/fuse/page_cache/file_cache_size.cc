@@ -164,6 +164,7 @@ Result<void> FileCache::repeat_lookup(FileNode& file, LoopbackClient::NodeDirect
 // Returns true if the kernel has the attributes of this lookup, or of a later reply.
 Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
                                        DeadlockTimer& timer, ByteRange& old_sizes) {
+  if (file.is_forgotten) return true;
   const auto reply_lock = TRY(lock_until_expiry(file.reply_mutex, timer));
   if (file.copy_forced_reply()) return false;
   // The replies that are on their way must not follow that of the lookup. Without a handle, the

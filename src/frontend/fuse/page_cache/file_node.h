@@ -196,6 +196,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // The OPENs with O_TRUNC that are in progress, and whether there has been any.
   std::atomic<uint32_t> truncating_open_count = 0;
   std::atomic<bool> had_truncating_open = false;
+  // The kernel has evicted the inode. A later lookup creates another FileNode.
+  std::atomic<bool> is_forgotten = false;
 
   // Held during a refresh of the kernel's attributes.
   std::timed_mutex refresh_mutex;

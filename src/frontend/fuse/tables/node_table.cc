@@ -76,6 +76,7 @@ bool NodeTable::forget_node(uint64_t node_id, uint64_t lookup_count) {
   if (position == shard.nodes.end()) return false;
   position->second.lookup_count -= lookup_count;
   if (position->second.lookup_count > 0) return false;
+  if (position->second.file) position->second.file->is_forgotten = true;
   shard.nodes.erase(position);
   return true;
 }
