@@ -2,6 +2,7 @@
 #include <csignal>
 #include <list>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "channel_fixture.h"
@@ -13,10 +14,29 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Replaces and looks up an object that no other seed uses.
+// The size of a shared object, modulo this count, is its index.
+constexpr off_t kSharedObjectCount = 3;
+
+std::string get_shared_name(off_t index) { return fmt::format("shared{}", index); }
+
+// Other processes replace the object meanwhile, so the call may fall back.
+void check_shared_object(TestClient& client, off_t index) {
+  struct stat status {};
+  const int result = client.get_status(from_root(get_shared_name(index)), true, status);
+  if (result == kFallback) return;
+  if (result != 0 || !S_ISREG(status.st_mode) || status.st_size == 0 ||
+      status.st_size % kSharedObjectCount != index) {
+    throw std::runtime_error(fmt::format("the lookup of {} returned {}, mode {:o} and size {}",
+                                         get_shared_name(index), result, status.st_mode,
+                                         status.st_size));
+  }
+}
+
+// Replaces and looks up the shared objects, and an object that no other seed uses.
 void run_cache_load(TestClient& client, uint64_t seed, uint64_t round_count) {
   std::mt19937_64 random(seed);
   const std::string name = fmt::format("object{}", seed);
+  std::set<off_t> published_indices;
   for (; round_count > 0; --round_count) {
     const auto size = static_cast<off_t>(1 + random() % 20'000);
     client.publish_object(name, generate_content(size, size));
@@ -26,6 +46,10 @@ void run_cache_load(TestClient& client, uint64_t seed, uint64_t round_count) {
     while (client.get_status(from_root(name), true, status) == kFallback)
       get_status(client.get_directory() / name);
     if (status.st_size != size) throw std::runtime_error("a lookup returned a wrong size");
+
+    client.publish_object(get_shared_name(size % kSharedObjectCount), generate_content(size, size));
+    published_indices.insert(size % kSharedObjectCount);
+    for (const off_t index : published_indices) check_shared_object(client, index);
   }
 }
 

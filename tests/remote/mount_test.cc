@@ -349,6 +349,25 @@ TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackIsSaved) {
   }
 }
 
+TEST_P(TimedOutMountTest, StoreThatUndoesATimedOutWriteBackAfterTheOutageIsSaved) {
+  if (!check_shared_mapping_support(mount_point_)) return;
+  write_file(mount_point_ / "file", std::string(kPageSize, 'a'));
+  const SharedMapping mapping(open_file(mount_point_ / "file", O_RDWR), kPageSize);
+  mapping.load_byte(0);
+  proxy_->arm_fault({.kind = FaultKind::kLoseReply, .min_size = kPageSize, .on_injection = [this] {
+                       proxy_->set_link_state(LinkState::kResetting);
+                     }});
+  mapping.store_byte(0, 'b');
+  EXPECT_EQ(mapping.try_sync(), EIO);
+  const TestHost other_host = join_mapped_host();
+  EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'b');
+
+  end_outage();
+  mapping.store_byte(0, 'a');
+  EXPECT_EQ(mapping.try_sync(), 0);
+  EXPECT_EQ(REQUIRE(other_host.read_file("file")).at(0), 'a');
+}
+
 TEST_P(TimedOutMountTest, TimedOutWriteBackIsNotRepeatedOverAnotherHostsWrite) {
   if (!check_shared_mapping_support(mount_point_)) return;
   write_file(mount_point_ / "file", std::string(kPageSize, 'a'));

@@ -20,10 +20,11 @@ class RaceFixture : public testing::TestWithParam<bool> {
   // `interfere` runs as the survivor, which then reads the tree.
   static void explore_race(const Scenario::Preparation& prepare,
                            const std::function<void(Scenario&)>& interfere,
-                           uint64_t sampling_period = 1) {
+                           uint64_t sampling_period = 1,
+                           uint32_t bucket_count = Scenario::kDefaultBucketCount) {
     uint64_t access_index = 0;
     for (bool is_stopped = true; is_stopped; access_index += sampling_period) {
-      Scenario scenario(GetParam());
+      Scenario scenario(GetParam(), 1, 3, 1, 0, bucket_count);
       scenario.cluster.get_simulator().set_clock_frozen(false);
       is_stopped =
           scenario.run_victim(prepare, access_index, [&] { scenario.victim_host.process.pause(); });

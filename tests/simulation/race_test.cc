@@ -5,7 +5,9 @@
 
 #include <set>
 
+#include "overlay/key_hash.h"
 #include "simulation/race_fixture.h"
+#include "simulation/test_scale.h"
 #include "support/result_assertions.h"
 #include "txn/transaction.h"
 
@@ -202,24 +204,48 @@ TEST(BucketMissTest, FurtherWordOfTheSameBatchNeedsAValidation) {
   EXPECT_EQ(get_retry_reason(txn.validate()), RetryReason::kConflict);
 }
 
+// The path guards of a directory are the consecutive buckets that start at its home bucket.
+bool have_disjoint_path_guards(const Scenario& scenario, InodeNumber first, InodeNumber second) {
+  constexpr uint64_t kPathGuardCount = 61;
+  Process& process = scenario.victim_host.process;
+  const Geometry geometry =
+      REQUIRE(attach_pool(process.get_pool(), process))->layout.get_geometry();
+  const auto get_home_bucket = [&](InodeNumber directory) {
+    return KeyHash::compute(geometry, {RecordKind::kInode, directory}).home_bucket;
+  };
+  const uint64_t distance =
+      (get_home_bucket(first) + geometry.bucket_count - get_home_bucket(second)) %
+      geometry.bucket_count;
+  return std::min(distance, geometry.bucket_count - distance) >= kPathGuardCount;
+}
+
 TEST_P(RaceTest, DirectoriesMoveIntoEachOther) {
+  // In the default table, all directories share path guards, on which the renames conflict even
+  // without the write of the directory_move word.
+  constexpr uint32_t kBucketCount = 1024;
   // With some of the names, the two renames share a guard word by chance.
   for (const char* name : {"n0", "n1", "n2"}) {
-    InodeNumber other_directory{};
+    std::string other_name;
     explore_race(
         [&](Scenario& scenario) {
-          other_directory =
-              scenario
-                  .execute_checked(scenario.victim,
-                                   make_operation(kMakeDirectory, scenario.second_directory, "n2"))
-                  .outcome.attributes.inode;
+          InodeNumber other_directory = scenario.empty_directory;
+          for (int index = 2;
+               !have_disjoint_path_guards(scenario, scenario.empty_directory, other_directory);
+               ++index) {
+            other_name = fmt::format("n{}", index);
+            const Operation mkdir =
+                make_operation(kMakeDirectory, scenario.second_directory, other_name);
+            other_directory =
+                scenario.execute_checked(scenario.victim, mkdir).outcome.attributes.inode;
+          }
           return scenario.make_victim_action(
               make_rename(scenario.first_directory, "n2", other_directory, name));
         },
         [&](Scenario& scenario) {
           scenario.survivor.execute(
-              make_rename(scenario.second_directory, "n2", scenario.empty_directory, name));
-        });
+              make_rename(scenario.second_directory, other_name, scenario.empty_directory, name));
+        },
+        kSamplingPeriod, kBucketCount);
   }
 }
 

@@ -10,7 +10,7 @@ namespace poolfs::simulation {
 using enum OperationKind;
 
 Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
-                   uint32_t workers_per_host, uint32_t retained_name_count)
+                   uint32_t workers_per_host, uint32_t retained_name_count, uint32_t bucket_count)
     : cluster({.simulator = {.is_remote = is_remote, .is_clock_frozen = true},
                .format = {.max_hosts = max_hosts,
                           .lease = kLeaseTicks * kTickInterval,
@@ -20,7 +20,7 @@ Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
                           .removal_log_capacity = 2,
                           .fingerprint_bits = 2,
                           .extent_fanout = 4,
-                          .bucket_count = 16,
+                          .bucket_count = bucket_count,
                           .record_count = 256 + retained_name_count,
                           .word_line_count = 128,
                           .listing_page_count = 128 + retained_name_count / kNamesPerListingPage,

@@ -23,12 +23,14 @@ class Scenario : public ScenarioTree {
   // Makes any further preparation, and returns the victim's action.
   using Preparation = std::function<Action(Scenario&)>;
 
+  static constexpr uint32_t kDefaultBucketCount = 16;
   static constexpr uint32_t kFileSize = 11 * kBlockSize;
   static constexpr Payload kSmallPayload{.source_offset = 1, .length = 100};
 
   // The clock is frozen. The pool gets additional space for `retained_name_count` copies of names.
   explicit Scenario(bool is_remote, uint32_t member_count = 1, uint32_t max_hosts = 3,
-                    uint32_t workers_per_host = 1, uint32_t retained_name_count = 0);
+                    uint32_t workers_per_host = 1, uint32_t retained_name_count = 0,
+                    uint32_t bucket_count = kDefaultBucketCount);
 
   // Runs the action, and calls `stop` before its access with `access_index`. Returns false if the
   // action has no such access.

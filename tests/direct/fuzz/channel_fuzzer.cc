@@ -88,6 +88,7 @@ class FuzzedMount {
       id = static_cast<uint64_t>(id == 0 ? start_directory_ : protected_inodes_.at(id - 1));
     }
     session.serve_request(slot);
+    require_that(slot.result != -EIO, "a request has failed with EIO");
     if (slot.request.operation != Operation::kGetStatus || slot.result <= 0) return;
     struct stat status {};
     std::memcpy(&status, slot.data.data(), slot.result);

@@ -163,14 +163,12 @@ void Experiment::wait_for_clients() const {
            boundary_counts[index] != fault_boundary_counts_[clients_[index].host] ||
            get_size_or_zero(clients_[index].event_file) >= expected_sizes[index];
   };
-  // The timeout counts only the requested sleeps, and not the time in which the machine did not
-  // schedule this thread: the clients and daemons then do not run either.
-  constexpr auto kPollInterval = 5ms;
-  for (auto waited_time = 0ms; waited_time < kProgressTimeout; waited_time += kPollInterval) {
-    while (index < clients_.size() && has_progressed()) ++index;
-    if (index == clients_.size()) return;
-    std::this_thread::sleep_for(kPollInterval);
-  }
+  std::ignore = wait_until(
+      [&] {
+        while (index < clients_.size() && has_progressed()) ++index;
+        return index == clients_.size();
+      },
+      kProgressTimeout);
 }
 
 void Experiment::record_fault(Recorder& recorder, EventKind kind, int host,

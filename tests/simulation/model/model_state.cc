@@ -104,7 +104,8 @@ uint64_t ModelState::compute_hash() const {
          static_cast<uint64_t>(inode.is_unnamed), static_cast<uint64_t>(attributes.access_time),
          static_cast<uint64_t>(attributes.modify_time), static_cast<uint64_t>(inode.allocation),
          inode.content.compute_hash(), inode.extended_attribute.source_offset,
-         inode.extended_attribute.length});
+         inode.extended_attribute.length, inode.tree_name_count,
+         static_cast<uint64_t>(inode.was_last_name_in_tree)});
   }
   for (const ModelName& name : names) {
     hash += combine_hashes({name.parent, std::hash<std::string_view>()(name.name), name.inode});

@@ -49,6 +49,9 @@ struct ModelInode {
   FileContent content{};
   bool is_unnamed = false;  // It has never had a name.
   Payload extended_attribute{};
+  // Of a file: a lower bound of the names that its record counts in `attributes.cache_tree`.
+  uint32_t tree_name_count = 0;
+  bool was_last_name_in_tree = false;  // False while it has a name.
 };
 
 struct ModelName {

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "simulation/model/transition.h"
 
@@ -55,12 +56,28 @@ void require_replaceable_inode(Transition& transition, const ModelInode& inode,
   transition.require(count_names(transition.state, inode) == 0, ENOTEMPTY);
 }
 
+// Follows the increment of the link count.
+void count_added_name(ModelInode& file, uint16_t tree) {
+  file.was_last_name_in_tree = false;
+  if (file.attributes.link_count == 1 || file.attributes.cache_tree == 0) {
+    file.attributes.cache_tree = tree;
+  }
+  if (tree != 0 && tree == file.attributes.cache_tree) ++file.tree_name_count;
+}
+
+// Follows the decrement of the link count.
+void count_removed_name(ModelInode& file, uint16_t tree) {
+  if (tree == 0) return;
+  // If `tree` is another one, a recount may have assigned the file to it, and the file leaves it.
+  file.tree_name_count = tree == file.attributes.cache_tree ? file.tree_name_count - 1 : 0;
+  file.was_last_name_in_tree = file.attributes.link_count == 0;
+  if (file.tree_name_count == 0 && file.attributes.link_count > 0) file.attributes.cache_tree = 0;
+}
+
 void add_name(ModelState& state, ModelInode& parent, std::string_view name, ModelInode& child) {
   state.names.push_back({parent.id, name, child.id});
   ++child.attributes.link_count;
-  if (!is_directory(child) && child.attributes.link_count == 1) {
-    child.attributes.cache_tree = parent.attributes.cache_tree;
-  }
+  if (!is_directory(child)) count_added_name(child, parent.attributes.cache_tree);
   child.parent = parent.id;
   parent.attributes.modify_time = kTimeNow;
 }
@@ -69,10 +86,7 @@ void remove_name(ModelState& state, ModelInode& parent, std::string_view name, M
   *state.find_name(parent.id, name) = state.names.back();
   state.names.pop_back();
   --child.attributes.link_count;
-  if (!is_directory(child) && child.attributes.link_count > 0 &&
-      parent.attributes.cache_tree != 0) {
-    child.attributes.cache_tree = 0;
-  }
+  if (!is_directory(child)) count_removed_name(child, parent.attributes.cache_tree);
   parent.attributes.modify_time = kTimeNow;
 }
 
@@ -271,11 +285,23 @@ void apply_rename(Transition& transition, ModelInode& source_parent, ModelInode&
     }
   }
   if (!transition.begin_effect()) return;
+  // A move within one tree does not change how a file with several names is counted.
+  std::vector<std::tuple<ModelInode*, uint16_t, uint32_t>> preserved_counts;
+  for (ModelInode* inode : {source, is_exchange ? target : nullptr}) {
+    if (inode != nullptr && inode->attributes.link_count > 1 &&
+        source_parent.attributes.cache_tree == target_parent.attributes.cache_tree) {
+      preserved_counts.emplace_back(inode, inode->attributes.cache_tree, inode->tree_name_count);
+    }
+  }
   remove_name(state, source_parent, operation.name, *source);
   if (target != nullptr) remove_name(state, target_parent, operation.target_name, *target);
   add_moved_name(transition, target_parent, operation.target_name, *source);
   if (target != nullptr && is_exchange)
     add_moved_name(transition, source_parent, operation.name, *target);
+  for (const auto& [inode, tree, name_count] : preserved_counts) {
+    inode->attributes.cache_tree = tree;
+    inode->tree_name_count = name_count;
+  }
 }
 
 void apply_create_unnamed_file(Transition& transition, ModelInode& directory) {

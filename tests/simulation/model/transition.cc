@@ -185,13 +185,12 @@ void Transition::expect_attributes(ModelInode& inode, Detail detail) {
   expect(actual.mode == expected.mode && actual.uid == expected.uid && actual.gid == expected.gid &&
          actual.is_pinned == expected.is_pinned);
   // The model numbers the trees in its own way.
-  // A recount may add a file to a tree in which it has a name, or had one before it was removed.
+  // A recount may add a file to a tree in which it has a name, or had its last name.
   const bool may_have_joined_tree =
-      !S_ISDIR(expected.mode) && ((expected.link_count == 0 && !inode.is_unnamed) ||
-                                  std::ranges::any_of(state.names, [&](const ModelName& name) {
-                                    return name.inode == inode.id &&
-                                           state.get_inode(name.parent).attributes.cache_tree != 0;
-                                  }));
+      !S_ISDIR(expected.mode) &&
+      (inode.was_last_name_in_tree || std::ranges::any_of(state.names, [&](const ModelName& name) {
+         return name.inode == inode.id && state.get_inode(name.parent).attributes.cache_tree != 0;
+       }));
   expect(expected.cache_tree != 0 ? actual.cache_tree != 0
                                   : actual.cache_tree == 0 || may_have_joined_tree);
   expect(actual.is_immutable == expected.is_immutable);
