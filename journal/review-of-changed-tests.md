@@ -1,0 +1,46 @@
+# Review of the changed tests
+
+A reader who wrote none of the changes compared them, as of ae508c4, with version 1.1.0 by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TruncationTest` | One simulated seed replaces a new schedule in each run. The limit stays 160 round trips | **Weaker.** [A simulated run took 211](intermittent-tests.md), which the test can no longer show. Run a range of seeds with that case, as an expected failure until it is fixed |
+| Defect patch `r02-directory-move-is-only-compared` | Also removes the path guards, which two directories share by chance in a small table | **Weaker.** `DirectoriesMoveIntoEachOther` need no longer detect the missing write of `directory_move` alone, which allows a directory cycle. Restore the patch, and give the test directories with disjoint guards |
+| The simulator's model: `cache_tree` | Follows the new counting of hard links, and allows for a recount | **Weaker.** A removed file that was never in a tree may report one, and a file that keeps one of two names in a tree may report none. Record whether the last name was in a tree, and count the names in it |
+| `StoreThatUndoesATimedOutWriteBackIsSaved` | Stores during the outage instead of after it, and consumes the kernel's write-back error before `msync` | **Weaker.** The loss of a store after the outage passes. Add the earlier sequence as a third case |
+| `ChannelFailureTest`: `run_cache_load` | Each process has its own name instead of three shared ones | **Weaker.** No lookup races with a replacement, so a wrong status in that race passes. Also look up shared names whose sizes identify them |
+| `Experiment::wait_for_clients` | The 30 s count requested sleeps, not elapsed time | **Weaker.** Under load, a call that is blocked for over 30 s passes P3. Restore the deadline |
+| Channel fuzzer | Checks `stat` instead of `open` of a secret file, and no longer rejects EIO | **Weaker**, slightly. `encode_result` returns no EIO now, but a change of that passes. Restore the assertion |
+| Other tests in `direct` and `preload`, `check-functions` | Handles, served reads and their quotas are gone. `stat` of an open file and links that lead upwards fall back. `select` and `poll` are not intercepted | Follows a deleted mechanism. `call_test.cc` still requires a served ENOENT |
+| `RunTest`, `PreloadedEquivalenceTest` | More rounds and sequences. The new call timeout is set to an hour | As strict: 1.1.0 had no timeout, and 1,000 served calls are still required |
+| `LiveFsckTest` | A smaller pool, and no wait for status 3 | As strict: `DisturbedCheckTest` and `fsck_exits_with_3_beside_writer.py` force a write in each pass |
+| `TransferTest`: `describe_tree` | Moved to a header. Compares `publish_directory` with the parent, as the product does | As strict |
+| `LocalStoreTest` | Real digests. Hard links count once | As strict |
+| `RoundTripsOfPublishAndFetch` | The median of exactly 101 undisturbed calls, with the same limits | As strict |
+| `ProtectionTest` | Restores the sysctls, and runs alone | As strict |
+| Both linearizability searches | Omit bytes that no read returns; distinguish a timed-out write from its retry | As strict |
+| The other 11 defect patches | Updated to the source, with the same defects and tests | As strict |
+| `KernelCacheTest` for a sealed subtree | Expects one FLUSH | Corrected behaviour: `close` releases a `flock` on a sealed file |
+| `EveryCloseOfTheWriterReportsLostStoresUntilFsyncHas` | Releases a lock in the outage | Corrected behaviour: the stores are otherwise retained |
+| `GoCacheTest`, `CacheTreeTest` | A removed object is a miss. A file stays in a tree while it has a name there | Corrected behaviour |
+| `ConditionalUnlinkSparesATouchedFile` | Identifies the file by its inode, and rejects `st_ino` | Corrected behaviour |
+| `ObsoleteStateTest`, `FormatVersion2Test` | The new feature bit, with one more case each | Corrected behaviour |
+| Fault checker | Accepts ESTALE, EIO and ENOSPC in fewer cases | Stricter |
+| The simulator's model: link count and cached reads | A later link count needs the removal of that file. Only a remote host may read a freed file | Stricter, but still accepts [an open bug](bug-touch-returns-later-link-count.md) |
+| `RandomSimulationTest` | Inline seeds and coverage also under AddressSanitizer | Stricter |
+| `BatchCoalescerTest` | A manual clock, and the exact content of each request | Stricter |
+| `RingTest`, `CallerInspectionTest` | Fewer waits for announcements; minimum numbers of rounds | Stricter |
+| `tests/regressions`, compared with b421915 | More cases, protocol version 4, and non-UTF-8 mount tables. A refusal to mount no longer passes. No existing script became an expected failure | As strict or stricter |
+| All other changed tests and fixtures, `run-conda`, `replication.pml` | Only added cases, assertions and faults | Stricter |
+
+## What was done about the seven weaker tests
+
+| Test | Now |
+|---|---|
+| `TruncationTest` | Runs 32 seeds for each of three extent sizes. Of 300 runs with 100 seeds, one exceeded 160 round trips: seed 29 with extents of 64 KiB took 211. That [bug is open](leads.md), and the test allows 211 for that case alone |
+| `r02-directory-move-is-only-compared` | Removes only the write of `directory_move`. The test has 1,024 buckets, chooses directories with disjoint path guards, and fails with the patch, mapped and remote. Under AddressSanitizer it pauses at every seventh access. A larger table alone did not work: the home buckets were only 50 apart in 4,096 |
+| The model's `cache_tree` | Counts a file's names in its tree, and records whether its last name was in one. A file may still report no tree after it lost a name in a *second* tree, or if its names are older than the tree |
+| `StoreThatUndoesATimedOutWriteBackIsSaved` | The earlier sequence is `StoreThatUndoesATimedOutWriteBackAfterTheOutageIsSaved` |
+| `run_cache_load` | All processes also replace and look up three shared names. A served lookup must succeed, with a size that identifies the name |
+| `Experiment::wait_for_clients` | The deadline is 30 s of elapsed time again |
+| Channel fuzzer | Rejects EIO again |
