@@ -44,3 +44,14 @@ A reader who wrote none of the changes compared them, as of ae508c4, with versio
 | `run_cache_load` | All processes also replace and look up three shared names. A served lookup must succeed, with a size that identifies the name |
 | `Experiment::wait_for_clients` | The deadline is 30 s of elapsed time again |
 | Channel fuzzer | Rejects EIO again |
+
+## Later commits
+
+These verdicts come from reading the diffs only.
+
+| Commit | Verdict |
+|---|---|
+| 555afa4 | As strict. The checksums cover more, and the defect patch has only a new context |
+| bdb9d4f | As strict. Two scripts share their setup with new ones, and only new scripts are expected failures |
+| 7c53b9c | Changes no existing test |
+| aa3cbb3, the history's checker | **Two exemptions are wider than their reasons**. A mapped call could stall during any fault, and a truncated export passed without a fault. Both were narrowed afterwards, without a second review: to a store that waits at most a lease, and to an overlapping fault of a server |

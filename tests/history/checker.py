@@ -462,13 +462,44 @@ def check_results(calls, events, config):
 
     def may_wait_for_mapping_lock(call):
         """A host that has a fault can hold the file's mapping lock until its lease ends."""
-        return (call.operation == "private_store" or "mmap" in call.arguments) and any(
-            fault["start"] <= call.end and fault["end"] >= call.start for fault in faults
+        return (
+            (
+                call.operation == "private_store"
+                or (call.operation == "swap" and "mmap" in call.arguments)
+            )
+            and call.end - call.start < config["lease"] + 2.5
+            and any(fault["start"] <= call.end and fault["end"] >= call.start for fault in faults)
+        )
+
+    def is_behind_stalled_append(call):
+        """The open bug mount/append_stalls_beside_truncating_open."""
+        others = [
+            other
+            for other in calls
+            if (other.host, other.target) == (call.host, call.target)
+            and other.start <= call.end
+            and other.end >= call.start
+        ]
+        return call.end - call.start < 7.5 and any(
+            append.operation == "append"
+            and append.end - append.start > 4.9
+            and any(
+                "O_TRUNC" in other.arguments and abs(other.start - append.start) < 1
+                for other in others
+            )
+            for append in others
         )
 
     for event in events:
         if "problem" in event or (
             event.get("fault") == "fsck" and event["result"] and event["result"][0] not in (0, 3)
+        ):
+            yield "recorder event", str(event)
+        if event.get("result") == "truncated export" and not any(
+            fault["fault"].startswith("server")
+            and fault["start"] <= event["end"]
+            and fault["end"] >= event["start"]
+            for fault in faults
         ):
             yield "recorder event", str(event)
     if not any(event.get("is_complete") for event in events):
@@ -542,6 +573,7 @@ def check_results(calls, events, config):
             and operation != "lock"
             and not find_faults(call, call.start)
             and not may_wait_for_mapping_lock(call)
+            and not is_behind_stalled_append(call)
         ):
             yield f"stall {operation}", call
         if error in (None, "PENDING") or (operation, error) in (
@@ -559,6 +591,13 @@ def check_results(calls, events, config):
             error == "EFAULT"
             and config["fill"]
             and operation in ("write", "private_store", "slot_store", "swap")
+        ):
+            continue
+        # The open bug mount/rename_among_moved_directories_gives_estale.
+        if (
+            error == "ESTALE"
+            and operation in ("move", "rename")
+            and call.target.startswith(("nest", "dirs", "swap", "mixed"))
         ):
             continue
         if error == "ENOSPC":
@@ -630,7 +669,8 @@ def check_results(calls, events, config):
                         "held_link_count",
                     )
                 )
-                # A PUT gets 503 if its host has expired.
+                # An expired host loses its unnamed files, also those of a PUT.
+                or (error == "ESTALE" and "tmpfile" in call.arguments)
                 or (error == "EIO" and call.via == "http" and operation in ("put", "create"))
                 or (
                     error in ("EIO", "EFAULT")

@@ -3,7 +3,6 @@
 the history in OUTPUT.
 """
 import argparse
-import contextlib
 import ctypes
 import json
 import mmap
@@ -244,9 +243,7 @@ def check_export():
     if status not in (0, 1):
         record_event(problem="export has crashed")
     names, file_count = {name for group in groups for name in client.get_group_paths(group)}, 0
-    # An export that a server's fault has failed ends early.
-    expected_errors = [tarfile.ReadError] * (status == 1 and options.pool != "mapped")
-    with contextlib.suppress(*expected_errors), tarfile.open(archive) as stream:
+    with tarfile.open(archive) as stream:
         for member in stream:
             if member.isfile() and os.path.normpath(member.name) in names:
                 file_count += 1
@@ -377,7 +374,10 @@ def inject_fault(kind, index):
                 process.send_signal(signal.SIGUSR1)
             time.sleep(0.003)
     elif kind == "export":
-        return check_export()
+        try:
+            return check_export()
+        except tarfile.ReadError:
+            return "truncated export"
     elif kind == "fsck":
         result = run_command(
             POOLFS, "fsck", url, *token, *generator.choice([[], ["--repair"]]), check=False

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A read-only copy of the mount stays on the old daemon, so its use must not delay `mount --replace`.
+"""A read-only copy of the mount stays on the old daemon, so its use must not delay `mount
+--replace`.
 
 A process has its working directory in the copy. With --control, that is outside the copy.
 """

@@ -23,13 +23,26 @@ def replace_beside_sandbox(fixture, is_empty=False, is_busy=False):
     try:
         assert sandbox.stdout.readline()
         namespace = os.open(f"/proc/{sandbox.pid}/ns/mnt", os.O_RDONLY)
-        command = ["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}", "touch", path + "/file"]
+        command = [
+            "nsenter",
+            f"--mount=/proc/{os.getpid()}/fd/{namespace}",
+            "touch",
+            path + "/file",
+        ]
         assert b"Read-only" in subprocess.run(command, capture_output=True).stderr
         if is_empty:
             sandbox.kill()
             sandbox.wait()
         with open(fixture.get_path("log"), "w") as log:
-            arguments = ["mount", "--replace", "--replace-timeout", "5s", "--foreground", pool, path]
+            arguments = [
+                "mount",
+                "--replace",
+                "--replace-timeout",
+                "5s",
+                "--foreground",
+                pool,
+                path,
+            ]
             processes.append(subprocess.Popen([fixture.binary, *arguments], stderr=log))
         while " as host " not in open(log.name).read():
             if processes[-1].poll() is not None:

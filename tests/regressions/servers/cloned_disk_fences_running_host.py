@@ -21,7 +21,9 @@ def test(network, is_control):
     network.run_local_command("mkfs", network.directory + "/pool", "--size", "128M")
     fcntl.flock(open_lock_file(boot_machine(network, "original", "uuid-1")), fcntl.LOCK_EX)
     shutil.copytree(network.directory + "/original/disk", network.directory + "/clone/disk")
-    descriptor = open_lock_file(boot_machine(network, "clone", "uuid-2" if is_control else "uuid-1"))
+    descriptor = open_lock_file(
+        boot_machine(network, "clone", "uuid-2" if is_control else "uuid-1")
+    )
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

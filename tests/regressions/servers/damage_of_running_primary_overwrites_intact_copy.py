@@ -20,10 +20,10 @@ def test(ring, is_control):
     assert read_file(ring.mount_pool() + "/file") == content
     paths = [ring.get_pool_path(1), ring.get_pool_path(2) + ".1"]
     with open(paths[is_control], "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-        markers = (content[start : start + 512] for start in range(0, len(content), 65536))
+        markers = (content[start:start + 512] for start in range(0, len(content), 65536))
         marker = next(marker for marker in markers if memory.find(marker) >= 0)
         while (offset := memory.find(marker)) >= 0:
-            memory[offset : offset + len(marker)] = bytes(len(marker))
+            memory[offset:offset + len(marker)] = bytes(len(marker))
     ring.start_server(2)
     ring.wait_for_redundancy(60)
     if not any(marker in read_file(path) for path in paths):

@@ -18,7 +18,7 @@ HISTORY_OFFSETS = range(4096 - 124 * 16, 4096, 16)
 def get_run_ids(path, offsets):
     with open(path, "rb") as file:
         page = file.read(4096)
-    return {page[o + 8 : o + 16]: o + 8 for o in offsets if any(page[o + 8 : o + 16])}
+    return {page[o + 8:o + 16]: o + 8 for o in offsets if any(page[o + 8:o + 16])}
 
 
 def test(ring, is_control):

@@ -1,0 +1,22 @@
+# What the fixes of version 1.2 cost
+
+The main job shows no cost above the noise. A warm Go build through go-cache takes about a fifth longer, since each output is hashed and each entry is requested.
+
+b65b642 and 6fb476b ran alternately, three times each, on an otherwise idle machine with 32 cores. The first rows are operations per second of
+`poolfs bench --duration 3s` on the 8 hosts of `poolfs cluster up`, over `/dev/fuse`. The last are `bench/go-build.sh`, relative to tmpfs.
+
+| | 1.1.0 | 6fb476b |
+|---|---|---|
+| Mapped, mount | 18,941, 17,677, 14,269 | 18,176, 20,866, 17,209 |
+| Mapped, HTTP | 34,412, 34,652, 31,626 | 35,912, 37,628, 35,017 |
+| One server, mount | 5,171, 4,792, 4,627 | 5,050, 5,476, 5,312 |
+| One server, HTTP | 14,954, 12,958, 12,991 | 15,699, 15,996, 15,785 |
+| Three replicated members, mount | 3,379, 3,007, 3,111 | 3,328, 3,552, 3,361 |
+| Three replicated members, HTTP | 9,344, 6,939, 9,075 | 9,207, 9,695, 9,356 |
+| go-cache with local copies | 1.16, 1.09, 1.14 | 1.41, 1.32, 1.41 |
+| go-cache without | 1.36, 1.30, 1.36 | 1.65, 1.61, 1.59 |
+
+An earlier series against 0c57678 had overlapping ranges in each of the first six rows too.
+
+**Not measured.** Runs of 3 s understate the commit that an HTTP hit now waits for, once a second for each object. Nor do they cover compiles under `poolfs run`,
+whose reads now use the mount; sealed files, which have one more request for each close and a checksum for each read; eviction's second commit; `export`; or a replica's start.
