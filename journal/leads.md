@@ -34,6 +34,7 @@ The page of each bug has the details.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites. A batch that is refused with E2BIG fences its host.
 - A large PUT takes its mode and group at its start. `ac/ac/acac…` is no entry, and a directory `ROOT/cas/cas` disables the digest check for `cas/ac/ac…`.
 - go-cache needs `RENAME_NOREPLACE` in its local directory. With a `/.miss-on-outage` URL, it removes its local entries in an outage.
+- In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right.
 - The preloaded library skips another one that has only `DT_HASH`, and binds old symbol versions to the new ones.
 - `fsck --accept` clears the high-water marks of member 0, so `serve --machines` may create a lost member empty. `fsck --repair` corrects a link count without validating it.
 - `mkfs --seal lib/` succeeds for a symbolic link (run), and seems to seal only the link.

@@ -54,4 +54,4 @@ These verdicts come from reading the diffs only.
 | 555afa4 | As strict. The checksums cover more, and the defect patch has only a new context |
 | bdb9d4f | As strict. Two scripts share their setup with new ones, and only new scripts are expected failures |
 | 7c53b9c | Changes no existing test |
-| aa3cbb3, the history's checker | **Two exemptions are wider than their reasons**. A mapped call could stall during any fault, and a truncated export passed without a fault. Both were narrowed afterwards, without a second review: to a store that waits at most a lease, and to an overlapping fault of a server |
+| aa3cbb3, the history's checker | **Two exemptions are wider than their reasons**. A mapped call could stall during any fault, and a truncated export passed without a fault. Both were narrowed afterwards, without a second review: to a store that waits at most a lease, and to an overlapping fault of a server. Further exemptions followed, also unreviewed: three open bugs by name, and an expired host's unnamed file and `close` |

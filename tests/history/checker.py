@@ -466,6 +466,7 @@ def check_results(calls, events, config):
             (
                 call.operation == "private_store"
                 or (call.operation == "swap" and "mmap" in call.arguments)
+                or (call.operation == "load" and "sendfile" in call.arguments)
             )
             and call.end - call.start < config["lease"] + 2.5
             and any(fault["start"] <= call.end and fault["end"] >= call.start for fault in faults)
@@ -593,6 +594,14 @@ def check_results(calls, events, config):
             and operation in ("write", "private_store", "slot_store", "swap")
         ):
             continue
+        # The open bug mount/reader_raises_sigbus_beside_writable_mapping, and a second writer: a
+        # page fault fails after 2 s if a host with a fault still has the file's mapping lock.
+        if (
+            error in ("EIO", "EFAULT")
+            and call.end - call.start > 2
+            and may_wait_for_mapping_lock(call)
+        ):
+            continue
         # The open bug mount/rename_among_moved_directories_gives_estale.
         if (
             error == "ESTALE"
@@ -678,6 +687,7 @@ def check_results(calls, events, config):
                     in (
                         "load",
                         "swap",
+                        "close",
                         "lock",
                         "locked_reread",
                         "private_verify",

@@ -640,9 +640,12 @@ try:
     if (
         options.clients > 2
         and "names" in options.weights
-        and 'call="open",route="channel"' not in open(f"{OUTPUT}/metrics0").read()
+        and not any(
+            'call="open",route="channel"' in open(f"{OUTPUT}/metrics{index}").read()
+            for index in range(options.hosts)
+        )
     ):
-        record_event(problem="poolfs run has served no open on host 0")
+        record_event(problem="poolfs run has served no open")
     write_file(
         f"{OUTPUT}/status",
         run_command(POOLFS, "status", url, "--json", *token, check=False).stdout.encode(),
