@@ -23,12 +23,30 @@ uint64_t compute_check_code(const Word& first_word) {
   return (XXH3_64bits(&first_word, sizeof(first_word)) & kCheckCodeMask) | kCheckCodeMarker;
 }
 
+bool has_valid_check_code(Word word) {
+  const uint64_t check_code = word.value & kCheckCodeMask;
+  word.value ^= check_code;
+  return check_code == compute_check_code(word);
+}
+
+// Undoes one flipped bit, since the file may be the only current copy.
+Word correct_word(const Word& word) {
+  if ((word.value & kCheckCodeMask) == 0 || has_valid_check_code(word)) return word;
+  for (unsigned bit = 0; bit < 128; ++bit) {
+    Word candidate = word;
+    (bit < 64 ? candidate.value : candidate.tag) ^= uint64_t{1} << bit % 64;
+    if (has_valid_check_code(candidate)) return candidate;
+  }
+  return word;
+}
+
 }  // namespace
 
 ReplicaRecord load_replica_record(const PoolMemory& memory) {
   RecordWords words;
   memory.try_load(kReplicaRecordOffset, words[0]);
   memory.try_load(kReplicaRecordOffset + sizeof(Word), words[1]);
+  words[0] = correct_word(words[0]);
   const uint64_t check_code = words[0].value & kCheckCodeMask;
   words[0].value ^= check_code;
   const auto record = std::bit_cast<ReplicaRecord>(words);
