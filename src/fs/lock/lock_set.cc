@@ -67,7 +67,10 @@ LockVector apply_request(const LockVector& locks, const LockEntry& request) {
   }
   if (request.type == LockType::kUnlock) return result;
   for (const LockEntry& lock : converted_locks) add_merged_lock(result, lock);
-  add_merged_lock(result, merge_owner_range(result, request));
+  // Covering the owner's whole range merges this handle's entries in it. That is a last resort: the
+  // owner of a closed open file description can be reused before its handle is released.
+  const bool is_near_limit = result.size() >= (kMaxLockRecords - 1) * kLocksPerRecord;
+  add_merged_lock(result, is_near_limit ? merge_owner_range(result, request) : request);
   return result;
 }
 

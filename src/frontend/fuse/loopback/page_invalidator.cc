@@ -1,6 +1,7 @@
 #include "frontend/fuse/loopback/page_invalidator.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
@@ -75,6 +76,9 @@ Result<void> PageInvalidator::start_watchdog() {
   const FileDescriptor abort_file(
       openat(open_control_directory().get(), abort_path.c_str(), O_WRONLY | O_CLOEXEC));
   if (!abort_file.is_valid()) return make_system_error("/sys/fs/fuse/connections/" + abort_path);
+  // Once this connection has ended, its device number and so `abort_file` may be another mount's.
+  pollfd connection{.fd = device_, .events = 0, .revents = 0};
+  if (poll(&connection, 1, 0) > 0 && (connection.revents & POLLERR) != 0) return {};
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error("pipe");
   const FileDescriptor read_end(pipe_ends[0]);
