@@ -10,13 +10,17 @@ namespace {
 
 constexpr int kPollMilliseconds = 10;
 
-bool is_own_socket(const SocketAddress& address) {
+// Compares both ends: the kernel gives one local port to connections with different destinations,
+// also in different processes.
+bool is_own_connection(const std::string& source_address, const std::string& target_address) {
   return std::ranges::any_of(
       std::filesystem::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
-        SocketAddress local;
-        return getsockname(std::stoi(entry.path().filename()), local.get_pointer(), &local.size) ==
-                   0 &&
-               local.format_text() == address.format_text();
+        const int socket = std::stoi(entry.path().filename());
+        SocketAddress source;
+        SocketAddress target;
+        return getsockname(socket, source.get_pointer(), &source.size) == 0 &&
+               getpeername(socket, target.get_pointer(), &target.size) == 0 &&
+               source.format_text() == source_address && target.format_text() == target_address;
       });
 }
 
@@ -36,7 +40,8 @@ void StreamProxy::accept_connections(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     SocketAddress peer;
     FileDescriptor client(accept4(listener_.get(), peer.get_pointer(), &peer.size, SOCK_CLOEXEC));
-    if (!client.is_valid() || (!admits_this_process_ && is_own_socket(peer))) continue;
+    if (!client.is_valid()) continue;
+    if (!admits_this_process_ && is_own_connection(peer.format_text(), address_)) continue;
     relays.emplace_back(std::bind_front(&StreamProxy::relay_bytes, this), std::move(client));
   }
 }
