@@ -1,11 +1,15 @@
-# A program in a read-only sandbox makes a replacement fail
+# A program in a read-only sandbox made a replacement fail
 
-Open. Found by independent testing of the fixes for recovery. A process had its working directory in a sandbox's read-only copy of the mount, and `mount --replace` failed with EBUSY
-after `--replace-timeout`. The old daemon keeps serving. Version 1.1 was still waiting after 45 s with a timeout of 5 s.
+**Who found it.** Independent testing of the fixes for recovery.
 
-`is_propagated_mount_in_use()` counts every copy, also one that [is bound over itself](bug-replace-makes-read-only-sandbox-writable.md) afterwards.
+**How it showed.** A process had its working directory in a sandbox's read-only copy of the mount, and `mount --replace` failed with EBUSY after `--replace-timeout`. Version 1.1 was still waiting after 45 s with a timeout of 5 s.
 
-Skipping restricted copies there was tried. The command then succeeded, but only after the whole timeout, at which `retire_daemon()` detaches a busy mount. That would also detach
-every program that has begun to use the old mount meanwhile, so the change was dropped.
+**Cause.** An unmount removes the lowest mount on the directory in each namespace, and fails if that is in use (`propagate_mount_busy`). The clone that [keeps the restrictions](bug-replace-makes-read-only-sandbox-writable.md) was on top of the copy.
 
-Test, expected to fail: `tests/regressions/operations/busy_read_only_sandbox_blocks_replace.py`.
+**Fix.** The clone goes beneath the copy. The unmount removes the clone, and the program keeps the mount that it had.
+
+**Test.** `operations/busy_read_only_sandbox_blocks_replace.py` and `replace_keeps_restrictions_of_any_sandbox.py` in `tests/regressions`.
+
+**What did not work.** Only skipping restricted copies in the search for users. The command then succeeded after the whole timeout, by detaching the busy mount from all its users.
+
+**Limit.** The clone still goes on top, once the copy is unused, in two cases. Beneath the copy in a peer of the host's mount, it would propagate to the host. And `can_move_mount_beneath` of Linux 6.x refuses a copy that a user namespace has locked.

@@ -14,4 +14,4 @@
 
 **Cost.** The old daemon keeps its host record until those namespaces end, or until it gets SIGTERM.
 
-**Limit.** It misses a namespace that has no process in `/proc`, or that restricts its copy between the scan and the unmount.
+**Later.** It missed [some namespaces](bug-replace-makes-empty-namespace-writable.md), and [a user of the copy](bug-busy-read-only-sandbox-blocks-replace.md) made the command fail.

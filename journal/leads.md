@@ -37,7 +37,6 @@ The page of each bug has the details.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right.
 - The preloaded library skips another one that has only `DT_HASH`, and binds old symbol versions to the new ones.
 - `fsck --accept` clears the high-water marks of member 0, so `serve --machines` may create a lost member empty. `fsck --repair` corrects a link count without validating it.
-- After `remount,ro` and an immediate `mount --replace`, the old daemon still accepted a PUT (run once). A chroot may hide a sandbox's copies from a replacement.
 - An import may empty every tree with a budget for a file that can never fit.
 - `mkfs --seal lib/` succeeds for a symbolic link (run), and seems to seal only the link.
 - A joining replica on a slow link can hold replies beyond the timeout. A replica's file with appended bytes was neither repaired nor refused (run once).

@@ -5,7 +5,6 @@
 #include "common/net/socket_address.h"
 #include "daemon/daemon_process.h"
 #include "daemon/predecessor.h"
-#include "daemon/propagated_mounts.h"
 
 namespace poolfs {
 namespace {
@@ -108,7 +107,6 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   if (predecessor) {
     TRY(predecessor->wait_until_unused(options_.replace_timeout));
     TRY(predecessor->check_restrictions_unchanged());
-    TRY(preserve_restricted_copies(TRY(read_mount_id(mount_point_))));
     TRY(mount_->attach_beneath());
   }
   TRY(start_http_servers(std::move(http_listeners)));

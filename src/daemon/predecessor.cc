@@ -11,6 +11,7 @@
 #include "common/net/socket_address.h"
 #include "common/os/mount_info.h"
 #include "daemon/daemon_process.h"
+#include "daemon/mount_namespaces.h"
 #include "daemon/propagated_mounts.h"
 #include "frontend/mount_api/ioctl.h"
 
@@ -78,10 +79,12 @@ Result<Predecessor> Predecessor::claim_mount(const std::filesystem::path& mount_
   if (predecessor.device_number_ == 0) {
     return make_error(EINVAL, "{} is not the root of its pool", mount_point.native());
   }
+  predecessor.mount_id_ = TRY(read_mount_id(predecessor.mount_point_));
+  // Before the claim, at which the old daemon applies a remount for the last time.
+  predecessor.restrictions_ = TRY(predecessor.read_restrictions());
   const fuse::DaemonInfo info = TRY(send_claim(predecessor.mount_point_));
   predecessor.pool_id_ = info.pool_id;
   predecessor.pid_ = info.pid;
-  predecessor.restrictions_ = TRY(predecessor.read_restrictions());
   predecessor.process_ = TRY(ProcessHandle::open(info.pid));
   for (const int listener : std::span(info.listeners).first(info.listener_count)) {
     add_inherited_listener(TRY(predecessor.process_.copy_descriptor(listener)));
@@ -90,10 +93,9 @@ Result<Predecessor> Predecessor::claim_mount(const std::filesystem::path& mount_
 }
 
 Result<Predecessor::Restrictions> Predecessor::read_restrictions() const {
-  const long mount_id = TRY(read_mount_id(mount_point_));
   std::ifstream lines(kMountInfoPath);
   for (std::string line; std::getline(lines, line);) {
-    if (const MountInfo mount(line); mount.id == mount_id) {
+    if (const MountInfo mount(line); mount.id == mount_id_) {
       return Restrictions{
           .is_superblock_read_only = mount.is_superblock_read_only,
           .is_read_only = mount.is_read_only,
@@ -134,9 +136,11 @@ Result<void> Predecessor::check_restrictions_unchanged() const {
 Result<void> Predecessor::wait_until_unused(std::chrono::milliseconds timeout) const {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (bool is_first_attempt = true; is_mounted();) {
-    // This only marks an unused mount, with EAGAIN. The claim has cleared any earlier mark.
-    if (!is_propagated_mount_in_use(TRY(read_mount_id(mount_point_))) &&
-        (umount2(mount_point_.c_str(), MNT_EXPIRE) == 0 || errno != EBUSY)) {
+    // This only marks an unused mount, with EAGAIN. is_mounted() clears any earlier mark.
+    const auto is_unused = [&] {
+      return is_mounted() && (umount2(mount_point_.c_str(), MNT_EXPIRE) == 0 || errno != EBUSY);
+    };
+    if (is_unused() && TRY(preserve_restricted_copies(mount_id_, true)) && is_unused()) {
       return {};
     }
     if (std::exchange(is_first_attempt, false)) {
@@ -159,6 +163,9 @@ Result<void> Predecessor::retire_daemon(std::chrono::milliseconds timeout) const
   shut_down_inherited_listeners();
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (int flags = 0; is_mounted();) {
+    // A sandbox may have started since the previous scan.
+    if (const auto result = preserve_restricted_copies(mount_id_, false); !result)
+      spdlog::error(describe_error(result.error()));
     if (umount2(mount_point_.c_str(), flags) == 0) break;
     if (errno != EBUSY) return make_system_error("cannot unmount " + mount_point_.native());
     if (wait_for_event(termination_event_, kPollInterval)) {

@@ -52,6 +52,7 @@ class Predecessor {
 
   std::filesystem::path mount_point_;
   dev_t device_number_ = 0;
+  long mount_id_ = 0;
   uint64_t pool_id_ = 0;
   pid_t pid_ = 0;
   Restrictions restrictions_;

@@ -102,6 +102,7 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
           fuse_ioctl_out{}, TRY(file_system_.get_directory_position(context.caller, directory)));
     case kClaimMountIoctl:
       if (!is_superuser(context.caller)) return make_error(EPERM);
+      remount_monitor_.apply_mount_mode();  // The mount is about to leave the mount table.
       return context.request.write_reply(
           fuse_ioctl_out{},
           TRY(successor_claim_.grant_claim(static_cast<pid_t>(context.request.header.pid),

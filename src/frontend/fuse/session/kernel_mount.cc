@@ -25,7 +25,6 @@ namespace poolfs::fuse {
 namespace {
 
 constexpr const char* kFileSystemType = "fuse.poolfs";
-constexpr unsigned kAttachBeneathFlags = MOVE_MOUNT_F_EMPTY_PATH | 0x200;  // MOVE_MOUNT_BENEATH
 
 // A request gets ECONNABORTED or ECANCELED while the kernel is still tearing the connection down.
 bool is_daemon_gone(const std::filesystem::path& mount_point) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/mount.h>
 #include <sys/types.h>
 
 #include <atomic>
@@ -12,6 +13,9 @@
 #include "common/result.h"
 
 namespace poolfs::fuse {
+
+inline constexpr unsigned kAttachBeneathFlags =
+    MOVE_MOUNT_F_EMPTY_PATH | 0x200;  // MOVE_MOUNT_BENEATH
 
 struct KernelMountOptions {
   std::string source{};  // The first column of /proc/mounts.
