@@ -21,7 +21,7 @@ The page of each bug has the details.
 - An operation whose attempt takes over 0.27 s can [retry without end](starvation.md). With a round trip of 40 ms and 2,000 PUTs a second, `cache create` took over 45 s (run).
 - On a full pool, a write beside the reclamation of a truncated file can exceed the 160 round trips that `TruncationTest` requires. One of 300 simulated runs took 211 (run: seed 29, extents of 64 KiB). The cause is unknown, and the test exempts that case.
 - The [pool time](pool-time.md) can step back. Each reboot of a diskless host [leaks a host record](reboot-proof.md). [Memory grows](daemon-memory.md) with frequent fences.
-- Two failures in the last milliseconds of a move need `poolfs promote`. The simulator's sweep still waits until the hosts know a replacement.
+- Two failures in the last milliseconds of a move need `poolfs promote`.
 - Only a remote host or `poolfs fence` recovers a crashed remote host's record (run): a mapped host cannot revoke its connections.
 - After a daemon's crash, containers get ENOTCONN for good. An io_uring burst can strand a request, and two waits ignore SIGKILL in an outage.
 - Stalls of 2 to 5 s, failovers without a fault, and ENOENT from `getcwd` were each seen a few times, and are unexplained.

@@ -65,6 +65,9 @@ Seven of the first 32 patches went unnoticed.
 | A host keeps the sockets of a replaced primary | The 5 s stall timeout rescued the test. A new one sets it to an hour |
 | A replica is not marked | The patch was wrong: the replica record refuses a mapping, and the feature bit only stops older programs |
 
+So that calls use the backup's route, the sweeps were changed to begin one poll period after the restart. That dropped the faults that strike before the hosts know the backup.
+Each scenario now runs with both beginnings. The earlier one, with the suffix `_early`, showed no failure.
+
 ## Model
 
 `specs/replication.pml` follows the code function by function. It counts a timeout of a healthy log as a fault, which

@@ -16,10 +16,22 @@ struct Scenario {
   std::string retained_machine{};
   bool has_preferred_primary = false;
   size_t arbiter_count = 1;
+  // Begins at the hosts' first success after the restart, when they may not know the backup yet.
+  bool starts_early = false;
 };
 
+std::vector<Scenario> add_early_variants(std::vector<Scenario> scenarios) {
+  for (Scenario variant : std::vector(scenarios)) {
+    if (variant.name == "steady") variant.final_event = "confirmed";  // By either replica.
+    variant.name += "_early";
+    variant.starts_early = true;
+    scenarios.push_back(std::move(variant));
+  }
+  return scenarios;
+}
+
 const std::vector<Scenario>& get_scenarios() {
-  static const std::vector<Scenario> scenarios = {
+  static const std::vector<Scenario> scenarios = add_early_variants({
       {"steady", 150ms, "write is confirmed by the backup"},
       {"primary_failover", 600ms, "won the ticket", {{"server0", "crash"}}},
       {"backup_failover", 600ms, "won the ticket", {{"server1", "pause"}}},
@@ -47,7 +59,7 @@ const std::vector<Scenario>& get_scenarios() {
        2},
       {"backup_move", 800ms, "a new replica has replaced it", {}, false, "server0"},
       {"primary_move", 1200ms, "a new replica has replaced it", {}, false, "server1", true},
-  };
+  });
   return scenarios;
 }
 
@@ -66,7 +78,9 @@ class ScenarioRun {
     TRY(cluster_.run_for(scenario_.duration));
     TRY(check_scenario_events(initial_counts));
     const std::vector<uint64_t>& transitions = cluster_.get_transition_steps();
-    const uint64_t step_period = has_all_steps ? 1 : scenario_.name == "steady" ? 5 : UINT64_MAX;
+    const uint64_t step_period = has_all_steps                          ? 1
+                                 : scenario_.name.starts_with("steady") ? 5
+                                                                        : UINT64_MAX;
     std::vector<uint64_t> steps;
     for (uint64_t step = start_step_; step <= cluster_.get_step_count(); ++step) {
       if ((step - start_step_) % step_period == 0 ||
@@ -159,7 +173,8 @@ class ScenarioRun {
     pair.primary->start_process();
     pair.backup->start_process();
     TRY(cluster_.wait_for_redundancy());
-    TRY(cluster_.run_for(kSlowPollPeriod));  // Until the hosts know the backup.
+    TRY(scenario_.starts_early ? cluster_.wait_for_service(kMaxFailoverTime)
+                               : cluster_.run_for(kSlowPollPeriod));
 
     start_step_ = cluster_.get_step_count();
     for (const auto& [address, kind_name] : scenario_.faults) inject_fault(address, kind_name);
