@@ -34,7 +34,7 @@ the automatic choice could select different files. Both now compare them only wi
 The checksum caused one regression, which `FailoverTest.OverwrittenPrimaryYieldsAndCatchesUp` found. A server that was paused inside a batch stored it into a first page that
 had been zeroed meanwhile, and then refused that file as "not a poolfs pool". The test for a zero header now ignores the words that a server stores.
 
-Damage remains unnoticed if it arises while the server runs and a partner then catches up, or if both servers were killed inside a batch.
+Damage remains unnoticed if both servers were killed inside a batch. [Damage to a running server's file](bug-damage-of-running-primary-overwrites-intact-copy.md) needed a further fix.
 
 ## Cost
 

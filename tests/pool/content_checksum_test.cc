@@ -40,6 +40,7 @@ TEST_F(ReplicaFileTest, ChecksumFollowsOverlappingAndUnalignedChanges) {
       ASSERT_NE(load_checksum().get_state(), ChecksumState::kDamaged);
     }
     ASSERT_EQ(load_checksum().get_state(), ChecksumState::kVerified);
+    ASSERT_FALSE(checksum.take_damage_event());
   }
 }
 
@@ -74,6 +75,39 @@ TEST_F(ReplicaFileTest, RecordOfVersion11IsValid) {
   std::memcpy(&bytes_[to_integer(kReplicaRecordOffset)], &record, sizeof(record));
   EXPECT_EQ(load_replica_record(memory_).state, FileState::kSole);
   EXPECT_EQ(load_replica_record(memory_).term, 4);
+}
+
+TEST_F(ReplicaFileTest, DamagedPageIsRepairedOnlyFromItsCurrentContent) {
+  ContentChecksum checksum = load_checksum();
+  const std::span<std::byte> page = memory_.get_bytes(kCoveredRegion);
+  const std::vector old_content(page.begin(), page.end());
+  {
+    const ContentChecksum::Change change(checksum, {{kCoveredRegion.offset, 1}});
+    page[0] = std::byte{1};
+  }
+  const std::vector current_content(page.begin(), page.end());
+  page[100] = std::byte{2};
+  const Region file{PoolOffset{}, bytes_.size()};
+  EXPECT_EQ(checksum.list_damaged_pages(file), std::vector{kCoveredRegion});
+  EXPECT_FALSE(checksum.repair_page(kCoveredRegion, old_content));
+  EXPECT_TRUE(checksum.repair_page(kCoveredRegion, current_content));
+  EXPECT_TRUE(checksum.list_damaged_pages(file).empty());
+  EXPECT_EQ(load_checksum().get_state(), ChecksumState::kVerified);
+}
+
+// Such a change leaves the sum of the page as it was.
+TEST_F(ReplicaFileTest, RepairDoesNotUndoAChangeThatStoresTheDamagedValue) {
+  const std::span<std::byte> page = memory_.get_bytes(kCoveredRegion);
+  for (const uint64_t size : {uint64_t{1}, kCoveredRegion.size}) {
+    page[0] = std::byte{1};
+    const std::vector old_content(page.begin(), page.end());
+    ContentChecksum checksum = load_checksum();
+    page[0] = {};
+    { const ContentChecksum::Change change(checksum, {{kCoveredRegion.offset, size}}); }
+    EXPECT_FALSE(checksum.repair_page(kCoveredRegion, old_content));
+    EXPECT_EQ(checksum.take_damage_event(), size != kCoveredRegion.size);
+    EXPECT_EQ(checksum.list_damaged_pages(kCoveredRegion).empty(), size == kCoveredRegion.size);
+  }
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Replicas that return with other files, and two failures at once.
+#include "common/bits.h"
 #include "pair_fixture.h"
 #include "pool/mapped/mapped_pool.h"
 
@@ -234,6 +235,58 @@ TEST_F(TwoFailuresTest, ForcedPromotionRefusesWhileALaterServerIsSilent) {
   second_.server.send_signal(SIGCONT);
   wait_for_redundancy(url_);
   expect_files(url_, file_count);
+}
+
+class LiveDamageTest : public TwoFailuresTest {
+ protected:
+  void SetUp() override {
+    TwoFailuresTest::SetUp();
+    REQUIRE(join_pool(url_).write_file("saved", content_));
+  }
+
+  // Changes one byte in each page of the saved file.
+  void damage_content(const Machine& machine) const {
+    const auto pool = REQUIRE(MappedPool::open_path(machine.path));
+    const std::span<std::byte> bytes = pool->get_mapped_bytes();
+    size_t damaged_size = 0;
+    for (size_t offset = 0; offset + kPageSize <= bytes.size(); offset += kPageSize) {
+      if (std::memcmp(&bytes[offset], content_.data(), kPageSize) != 0) continue;
+      bytes[offset + 100] = {};
+      damaged_size += kPageSize;
+    }
+    ASSERT_GE(damaged_size, content_.size());
+  }
+
+  static constexpr size_t kPageSize = ContentChecksum::kDefaultPageSize;
+  const std::string content_ = std::string(size_t{1} << 20, 'x');
+};
+
+TEST_F(LiveDamageTest, CatchUpUnderLoadRepairsThePrimary) {
+  Workload workload(url_);
+  second_.server.stop_process(SIGTERM);
+  workload.wait_for_progress();
+  damage_content(first_);
+  start_machine(second_);
+  wait_for_redundancy(url_);
+  EXPECT_TRUE(REQUIRE(join_pool(url_).read_file("saved")) == content_);
+  first_.server.stop_process(SIGKILL);
+  EXPECT_TRUE(REQUIRE(join_pool(url_).read_file("saved")) == content_);
+  expect_files(url_, workload.finish_workload());
+}
+
+TEST_F(LiveDamageTest, ReplicaCatchesUpAfterAChangeOfADamagedPage) {
+  const PoolOffset offset{read_file(first_.path).find(content_.substr(0, kPageSize))};
+  for (Machine* machine : {&second_, &first_}) {
+    damage_content(*machine);
+    const auto pool = REQUIRE(open_pool(url_, {}));
+    const auto connection = pool->create_connection(0);
+    REQUIRE(connection->reconnect({}));
+    auto write = PoolOperation::make_write(offset, get_bytes(content_[0]));
+    std::ignore = connection->execute({&write, 1}, {});  // The failover may precede the reply.
+    machine->server.wait_for_message("has a wrong checksum");
+    wait_for_redundancy(url_);
+    EXPECT_TRUE(REQUIRE(join_pool(url_).read_file("saved")) == content_);
+  }
 }
 
 }  // namespace

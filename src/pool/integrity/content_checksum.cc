@@ -1,5 +1,7 @@
 #include "pool/integrity/content_checksum.h"
 
+#include <numeric>
+
 #include "common/bits.h"
 #include "common/thread/parallel_tasks.h"
 #include "pool/mapped/batch_executor.h"
@@ -9,16 +11,15 @@ namespace {
 
 // The tag of a valid checksum word.
 constexpr uint64_t kValidTag = 0x6d75'736b'6365'6863;
-constexpr uint64_t kTaskSize = uint64_t{64} << 20;
+constexpr uint64_t kPagesPerTask = 16384;
 constexpr size_t kThreadCount = 8;
 
 // The mixing step of XXH3, with keys that depend on the offset.
-uint64_t compute_sum(const PoolMemory& memory, Region region) {
+uint64_t compute_sum(PoolOffset offset, std::span<const std::byte> bytes) {
   constexpr uint64_t kValueKeyFactor = 0x9e37'79b1'85eb'ca87;
   constexpr uint64_t kTagKeyFactor = 0xc2b2'ae3d'27d4'eb4f;
   __extension__ using Product = unsigned __int128;
-  const std::span<const std::byte> bytes = memory.get_bytes(region);
-  uint64_t index = to_integer(region.offset) / sizeof(Word);
+  uint64_t index = to_integer(offset) / sizeof(Word);
   uint64_t sum = 0;
   for (size_t position = 0; position < bytes.size(); position += sizeof(Word), ++index) {
     Word word;
@@ -32,20 +33,32 @@ uint64_t compute_sum(const PoolMemory& memory, Region region) {
 
 }  // namespace
 
-ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
-                                 std::vector<Region> covered_regions, bool is_maintained)
-    : memory_(memory), address_(address), covered_regions_(std::move(covered_regions)) {
-  std::atomic<uint64_t> sum = 0;
+void ContentChecksum::visit_covered_parts(Region page, const auto& visit) const {
   for (const Region& covered : covered_regions_) {
-    const auto add_part = [&](size_t index) {
-      const uint64_t start = index * kTaskSize;
-      sum +=
-          compute_sum(memory, {covered.offset + start, std::min(kTaskSize, covered.size - start)});
-      return Result<void>();
-    };
-    std::ignore = run_parallel_tasks(divide_up(covered.size, kTaskSize), kThreadCount, add_part);
+    const PoolOffset start = std::max(page.offset, covered.offset);
+    const PoolOffset end = std::min(page.offset + page.size, covered.offset + covered.size);
+    if (start < end) visit(Region{start, to_integer(end) - to_integer(start)});
   }
-  sum_ = sum;
+}
+
+ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
+                                 std::vector<Region> covered_regions, bool is_maintained,
+                                 uint64_t page_size)
+    : memory_(memory),
+      address_(address),
+      covered_regions_(std::move(covered_regions)),
+      page_size_(page_size),
+      page_sums_(divide_up(memory.get_size(), page_size)) {
+  const auto compute_page_sums = [&](size_t task_index) {
+    const uint64_t end_index = std::min((task_index + 1) * kPagesPerTask, page_sums_.size());
+    for (uint64_t index = task_index * kPagesPerTask; index < end_index; ++index) {
+      page_sums_[index] = compute_page_sum(get_page(index), memory.get_bytes(get_page(index)));
+    }
+    return Result<void>();
+  };
+  std::ignore = run_parallel_tasks(divide_up(page_sums_.size(), kPagesPerTask), kThreadCount,
+                                   compute_page_sums);
+  sum_ = std::reduce(page_sums_.begin(), page_sums_.end());
   if (Word word; is_maintained && memory.try_load(address, word) && word.tag == kValidTag) {
     state_ = word.value == sum_ ? ChecksumState::kVerified : ChecksumState::kDamaged;
   }
@@ -56,12 +69,63 @@ void ContentChecksum::accept_content() {
   store_checksum({sum_, kValidTag});
 }
 
+std::vector<Region> ContentChecksum::list_damaged_pages(Region region) const {
+  std::vector<Region> pages;
+  const uint64_t end_index = divide_up(to_integer(region.offset) + region.size, page_size_);
+  for (uint64_t index = to_integer(region.offset) / page_size_; index < end_index; ++index) {
+    if (!has_expected_sum(index)) pages.push_back(get_page(index));
+  }
+  return pages;
+}
+
+bool ContentChecksum::repair_page(Region page, std::span<const std::byte> bytes) {
+  const uint64_t index = to_integer(page.offset) / page_size_;
+  if (unrepairable_pages_.contains(index) || compute_page_sum(page, bytes) != page_sums_[index]) {
+    return false;
+  }
+  visit_covered_parts(page, [&](Region part) {
+    // A batch that only reads may load these words meanwhile.
+    for (PoolOffset offset = part.offset; offset < part.offset + part.size;
+         offset = offset + sizeof(Word)) {
+      Word word;
+      copy_bytes(bytes.subspan(to_integer(offset) % page_size_, sizeof(word)),
+                 get_writable_bytes(word));
+      BatchExecutor(memory_).push_back(PoolOperation::make_store(offset, word));
+    }
+  });
+  return true;
+}
+
+Region ContentChecksum::get_page(uint64_t page_index) const {
+  const uint64_t start = page_index * page_size_;
+  return {PoolOffset{start}, std::min(page_size_, memory_.get_size() - start)};
+}
+
+uint64_t ContentChecksum::compute_page_sum(Region page, std::span<const std::byte> bytes) const {
+  uint64_t sum = 0;
+  visit_covered_parts(page, [&](Region part) {
+    sum += compute_sum(part.offset, bytes.subspan(to_integer(part.offset) % page_size_, part.size));
+  });
+  return sum;
+}
+
+bool ContentChecksum::has_expected_sum(uint64_t page_index) const {
+  const Region page = get_page(page_index);
+  return compute_page_sum(page, memory_.get_bytes(page)) == page_sums_[page_index];
+}
+
+void ContentChecksum::add_to_sums(uint64_t page_index, uint64_t difference) {
+  page_sums_[page_index] += difference;
+  sum_ += difference;
+}
+
 void ContentChecksum::store_checksum(const Word& word) const {
   BatchExecutor(memory_).push_back(PoolOperation::make_store(address_, word));
 }
 
 ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> regions)
     : checksum_(checksum) {
+  const uint64_t page_size = checksum.page_size_;
   std::ranges::sort(regions, {}, &Region::offset);
   regions_.reserve(regions.size());
   for (const Region& covered : checksum.covered_regions_) {
@@ -70,26 +134,41 @@ ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> r
     for (const Region& region : regions) {
       const uint64_t offset = std::min(to_integer(region.offset), covered_end);
       const uint64_t end = offset + std::min(region.size, covered_end - offset);
-      const uint64_t start = std::max(offset - offset % sizeof(Word), previous_end);
+      uint64_t start = std::max(offset - offset % sizeof(Word), previous_end);
       previous_end = std::max(divide_up(end, sizeof(Word)) * sizeof(Word), start);
-      if (previous_end != start) regions_.push_back({PoolOffset{start}, previous_end - start});
+      while (start < previous_end) {
+        const uint64_t size = std::min(previous_end - start, page_size - start % page_size);
+        regions_.push_back({PoolOffset{start}, size});
+        start += size;
+      }
     }
   }
   if (regions_.empty()) return;
-  checksum_.sum_ -= compute_region_sum();
-  checksum_.store_checksum({});
+  uint64_t verified_page_index = UINT64_MAX;
+  for (const Region& region : regions_) {
+    const uint64_t page_index = to_integer(region.offset) / page_size;
+    if (region.size == page_size) {  // The change replaces any damage.
+      checksum.add_to_sums(page_index, -checksum.page_sums_[page_index]);
+      checksum.unrepairable_pages_.erase(page_index);
+      continue;
+    }
+    if (std::exchange(verified_page_index, page_index) != page_index &&
+        !checksum.has_expected_sum(page_index)) {
+      checksum.has_damage_event_ |= checksum.unrepairable_pages_.insert(page_index).second;
+    }
+    checksum.add_to_sums(page_index,
+                         -compute_sum(region.offset, checksum.memory_.get_bytes(region)));
+  }
+  checksum.store_checksum({});
 }
 
 ContentChecksum::Change::~Change() {
   if (regions_.empty()) return;
-  checksum_.sum_ += compute_region_sum();
+  for (const Region& region : regions_) {
+    checksum_.add_to_sums(to_integer(region.offset) / checksum_.page_size_,
+                          compute_sum(region.offset, checksum_.memory_.get_bytes(region)));
+  }
   checksum_.accept_content();
-}
-
-uint64_t ContentChecksum::Change::compute_region_sum() const {
-  uint64_t sum = 0;
-  for (const Region& region : regions_) sum += compute_sum(checksum_.memory_, region);
-  return sum;
 }
 
 }  // namespace poolfs

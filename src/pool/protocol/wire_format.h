@@ -47,6 +47,8 @@ enum class FrameType : uint8_t {
   kLogTicket,
   kLogEnd,
   kLogAcknowledgement,
+  kLogRepairRequest,
+  kLogRepairReply,
 };
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.

@@ -18,6 +18,7 @@ Result<void> LogReceiver::apply_record(const Frame& record) {
   FrameReader reader(record.body);
   if (record.type == FrameType::kLogHashes) return compare_hashes(reader);
   if (record.type == FrameType::kLogChunk) return apply_chunk(reader);
+  if (record.type == FrameType::kLogRepairRequest) return handle_repair_request(reader);
   TRY(expect_frame_type(record, FrameType::kLogEffects));
   return apply_effects(reader);
 }
@@ -67,6 +68,19 @@ Result<void> LogReceiver::apply_chunk(FrameReader& reader) {
   return {};
 }
 
+Result<void> LogReceiver::handle_repair_request(FrameReader& reader) {
+  const auto chunk_index = TRY(reader.read_value<uint64_t>());
+  if (missing_chunks_.empty() || missing_chunks_.front() != chunk_index) {
+    return make_error(EPROTO, "chunk {} of a repair request is not the next one", chunk_index);
+  }
+  ByteBuffer frame;
+  FrameWriter writer(frame, FrameType::kLogRepairReply);
+  writer.append_bytes(chunks_.get_chunk(chunk_index));
+  writer.finish_frame();
+  append_to_buffer(unsent_replies_, frame);
+  return {};
+}
+
 ByteBuffer LogReceiver::make_acknowledgement(uint64_t size) {
   applied_size_ += size;
   ByteBuffer frame;
@@ -75,7 +89,8 @@ ByteBuffer LogReceiver::make_acknowledgement(uint64_t size) {
   writer.append_bytes(std::as_bytes(std::span(unreported_chunks_)));
   writer.finish_frame();
   unreported_chunks_.clear();
-  return frame;
+  append_to_buffer(unsent_replies_, frame);
+  return std::exchange(unsent_replies_, {});
 }
 
 }  // namespace poolfs

@@ -17,15 +17,17 @@ class LogReceiver {
   uint64_t get_synchronized_bytes() const { return synchronized_bytes_; }
   uint64_t get_copied_bytes() const { return copied_bytes_; }
 
-  // For kLogEffects, kLogHashes and kLogChunk.
+  // For kLogEffects, kLogHashes, kLogChunk and kLogRepairRequest.
   Result<void> apply_record(const Frame& record);
-  // `size` counts the bytes of all records that were applied since the previous call.
+  // `size` counts the bytes of all records that were applied since the previous call. The
+  // result begins with the replies to those records.
   ByteBuffer make_acknowledgement(uint64_t size);
 
  private:
   Result<void> apply_effects(FrameReader& reader);
   Result<void> compare_hashes(FrameReader& reader);
   Result<void> apply_chunk(FrameReader& reader);
+  Result<void> handle_repair_request(FrameReader& reader);
 
   const PoolMemory& memory_;
   const ChunkedFile chunks_;
@@ -35,6 +37,7 @@ class LogReceiver {
   uint64_t hash_count_;
   std::deque<uint64_t> missing_chunks_;
   std::vector<uint64_t> unreported_chunks_;
+  ByteBuffer unsent_replies_;
   uint64_t synchronized_bytes_;
   uint64_t copied_bytes_ = 0;
 };

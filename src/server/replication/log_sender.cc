@@ -13,10 +13,13 @@ constexpr uint64_t kMaxPendingHashCount = 128;
 }  // namespace
 
 LogSender::LogSender(const ReplicaOptions& options, const ReplicaFile& file,
+                     ContentChecksum& checksum, ReplicaEnvironment& environment,
                      std::unique_ptr<LogStream> stream, const LogBegin& begin,
                      uint64_t target_process_id)
     : options_(options),
       chunks_(file, options.chunk_size),
+      checksum_(checksum),
+      environment_(environment),
       stream_(std::move(stream)),
       begin_(begin),
       target_process_id_(target_process_id),
@@ -68,13 +71,45 @@ void LogSender::append_ticket(const Ticket& ticket, uint32_t term) {
 
 void LogSender::append_end(const LogEnd& end) { append_record(FrameType::kLogEnd, get_bytes(end)); }
 
+// The target may have the only intact copy of a page that is damaged here.
+void LogSender::append_chunk_or_repair_request() {
+  const uint64_t chunk_index = requested_chunks_.front();
+  if (repair_state_ == RepairState::kNone &&
+      !checksum_.list_damaged_pages(chunks_.get_region(chunk_index)).empty()) {
+    repair_state_ = RepairState::kRequested;
+    return append_record(FrameType::kLogRepairRequest, get_bytes(chunk_index));
+  }
+  repair_state_ = RepairState::kNone;
+  requested_chunks_.pop_front();
+  ++appended_.chunk_count;
+  append_record(FrameType::kLogChunk, get_bytes(chunk_index), chunks_.get_chunk(chunk_index));
+}
+
+Result<void> LogSender::repair_chunk(std::span<const std::byte> target_bytes) {
+  if (repair_state_ != RepairState::kRequested ||
+      target_bytes.size() != chunks_.get_region(requested_chunks_.front()).size) {
+    return make_error(EPROTO, "a repair reply of {} bytes was not requested", target_bytes.size());
+  }
+  repair_state_ = RepairState::kFinished;
+  const Region chunk = chunks_.get_region(requested_chunks_.front());
+  const std::vector<Region> pages = checksum_.list_damaged_pages(chunk);
+  size_t repaired_count = 0;
+  for (const Region& page : pages) {
+    const auto bytes =
+        target_bytes.subspan(to_integer(page.offset) % options_.chunk_size, page.size);
+    if (checksum_.repair_page(page, bytes)) ++repaired_count;
+  }
+  environment_.report_event(
+      fmt::format("has repaired {} of {} damaged pages in the chunk at offset {} from its peer{}",
+                  repaired_count, pages.size(), to_integer(chunk.offset),
+                  repaired_count == pages.size() ? "" : "; run `poolfs fsck --data` on the pool"));
+  return {};
+}
+
 bool LogSender::continue_copy() {
-  if (!requested_chunks_.empty() &&
+  if (!requested_chunks_.empty() && repair_state_ != RepairState::kRequested &&
       appended_.chunk_count - acknowledged_.chunk_count < options_.max_sent_chunk_count) {
-    const uint64_t chunk_index = requested_chunks_.front();
-    requested_chunks_.pop_front();
-    ++appended_.chunk_count;
-    append_record(FrameType::kLogChunk, get_bytes(chunk_index), chunks_.get_chunk(chunk_index));
+    append_chunk_or_repair_request();
     return true;
   }
   const uint64_t pending_count =
@@ -99,6 +134,7 @@ Region LogSender::get_next_hashed_region() const {
 }
 
 Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
+  if (frame.type == FrameType::kLogRepairReply) return repair_chunk(frame.body);
   TRY(expect_frame_type(frame, FrameType::kLogAcknowledgement));
   FrameReader reader(frame.body);
   const uint64_t applied_size = TRY(reader.read_value<LogAcknowledgement>()).applied_size;

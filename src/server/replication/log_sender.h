@@ -25,8 +25,9 @@ struct LogPoint {
 
 class LogSender {
  public:
-  LogSender(const ReplicaOptions& options, const ReplicaFile& file,
-            std::unique_ptr<LogStream> stream, const LogBegin& begin, uint64_t target_process_id);
+  LogSender(const ReplicaOptions& options, const ReplicaFile& file, ContentChecksum& checksum,
+            ReplicaEnvironment& environment, std::unique_ptr<LogStream> stream,
+            const LogBegin& begin, uint64_t target_process_id);
 
   uint64_t get_log_id() const { return begin_.log_id; }
   uint64_t get_target_replica_id() const { return begin_.target_replica_id; }
@@ -46,6 +47,7 @@ class LogSender {
   bool continue_copy();
   Region get_next_hashed_region() const;
 
+  // For a kLogAcknowledgement or a kLogRepairReply.
   Result<void> handle_acknowledgement(const Frame& frame);
   // The target's status shows that it receives this log. Unlike an acknowledgement, a status never
   // waits behind bulk data.
@@ -66,12 +68,19 @@ class LogSender {
     uint64_t chunk_count = 0;
   };
 
+  // Of the first requested chunk.
+  enum class RepairState : uint8_t { kNone, kRequested, kFinished };
+
   void begin_record(FrameType type, size_t body_size);
   void append_record(FrameType type, std::span<const std::byte> header,
                      std::span<const std::byte> payload = {});
+  void append_chunk_or_repair_request();
+  Result<void> repair_chunk(std::span<const std::byte> target_bytes);
 
   const ReplicaOptions& options_;
   const ChunkedFile chunks_;
+  ContentChecksum& checksum_;
+  ReplicaEnvironment& environment_;
   std::unique_ptr<LogStream> stream_;
   const LogBegin begin_;
   const uint64_t target_process_id_;
@@ -81,6 +90,7 @@ class LogSender {
   Prefix acknowledged_;
   std::deque<Prefix> unacknowledged_;      // One for each record.
   std::deque<uint64_t> requested_chunks_;  // They differ, and have not been appended.
+  RepairState repair_state_ = RepairState::kNone;
   uint64_t silent_tick_count_ = 0;
   uint64_t unacknowledged_tick_count_ = 0;
 };

@@ -57,6 +57,8 @@ struct EffectHeader {
 };
 
 // A kLogHashes record has the hashes of the next chunks. A kLogChunk has an index and the bytes.
+// A kLogRepairRequest has the index of a chunk that is damaged in the primary's file. The target
+// returns its own bytes of that chunk in a kLogRepairReply.
 struct ChunkHash {
   uint64_t low = 0;
   uint64_t high = 0;

@@ -79,7 +79,8 @@ std::unique_ptr<LogSender> Replica::open_log(const std::string& address,
                        .identity = file_.identity,
                        .term = record_.term,
                        .needs_copy = needs_copy};
-  return std::make_unique<LogSender>(options_, file_, environment_.open_log(address, log_id), begin,
+  return std::make_unique<LogSender>(options_, file_, checksum_, environment_,
+                                     environment_.open_log(address, log_id), begin,
                                      target.process_id);
 }
 

@@ -22,7 +22,8 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
       record_(load_record(file_)),
       checksum_(file_.memory, file_.checksum_address,
                 file_.list_shared_regions(file_.checksummed_region),
-                record_.state != FileState::kUnreplicated) {}
+                record_.state != FileState::kUnreplicated,
+                std::min(ContentChecksum::kDefaultPageSize, options_.chunk_size)) {}
 
 ContentChecksum::Change Replica::begin_change(std::span<const PoolOperation> operations) {
   std::vector<Region> regions;
@@ -118,7 +119,20 @@ void Replica::record_host_contact() {
   tickets_.resume_claims();
 }
 
+// Rule 15. The partner has the only intact copy of the page, which a later join would overwrite.
+void Replica::discard_unrepairable_file() {
+  if (!checksum_.take_damage_event()) return;
+  environment_.report_event("has found damage in a page that a batch changes");
+  const LogSender* log = run_ ? run_->backup_log_.get() : nullptr;
+  const bool can_partner_continue =
+      tickets_.has_valid_ticket() &&
+      (role_ == ReplicaRole::kBackup ||
+       (log != nullptr && log->get_acknowledged_ticket() == tickets_.get_latest_ticket().id));
+  if (can_partner_continue) discard_file();
+}
+
 void Replica::handle_tick() {
+  discard_unrepairable_file();
   const bool was_claiming = tickets_.is_claiming();
   const bool should_poll = tick_count_++ % options_.poll_tick_count == 0;
   peers_.handle_tick(record_.partner_id);

@@ -79,6 +79,7 @@ class Replica {
   void become_sole(std::string_view cause, uint32_t min_term = 0);
   // Returns false if it has discarded the file.
   bool begin_run();
+  void discard_unrepairable_file();
   void poll_servers();
   Result<ByteBuffer> handle_status_request(const Frame& frame);
   void handle_promotion(const Promotion& promotion);

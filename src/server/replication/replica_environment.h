@@ -20,7 +20,7 @@ struct ReplicaOptions {
   uint32_t poll_tick_count = 2;
   uint32_t timeout_tick_count = 16;
 
-  uint64_t chunk_size = uint64_t{128} << 10;  // Must be equal in all replicas.
+  uint64_t chunk_size = uint64_t{128} << 10;  // A power of 2, and equal in all replicas.
   // A join keeps at most this many chunks unacknowledged, which bounds the queue that it adds to
   // the network.
   uint64_t max_sent_chunk_count = 8;
