@@ -32,13 +32,25 @@ Result<std::shared_ptr<File>> mark_running(FileSystem& file_system, FileNode& fi
   return mark;
 }
 
-Result<std::shared_ptr<File>> mark_writing(FileSystem& file_system, const File& file,
-                                           uint32_t flags, const Caller& caller) {
+std::unique_ptr<WriterMark> WriterMark::create(FileSystem& file_system, const File& file,
+                                               uint32_t flags) {
   const Attributes& attributes = file.get_initial_attributes();
   if ((flags & O_ACCMODE) == O_RDONLY || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) {
     return nullptr;
   }
-  return create_mark(file_system, attributes.inode, caller, &File::mark_writing);
+  return std::make_unique<WriterMark>(file_system, attributes.inode);
+}
+
+Result<void> WriterMark::set_mark(const Caller& caller) {
+  if (is_set_) return {};
+  auto mark = TRY(create_mark(file_system_, inode_, caller, &File::mark_writing));
+  if (!is_set_.exchange(true)) mark_ = std::move(mark);
+  return {};
+}
+
+Result<void> mark_writing(WriterMark* mark, const Caller& caller, const PrepareWait& prepare_wait) {
+  if (mark == nullptr) return {};
+  return retry_while_running(prepare_wait, [&] { return mark->set_mark(caller); });
 }
 
 }  // namespace poolfs::fuse

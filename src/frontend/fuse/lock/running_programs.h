@@ -1,9 +1,10 @@
-// The kernel refuses to write a program that runs on its own host, and to run one that is open
-// for writing. Marks in the pool extend that ETXTBSY to the other hosts.
+// The kernel refuses to write a program that runs on its own host, and to run one that is being
+// written. Marks in the pool extend that ETXTBSY to the other hosts.
 #pragma once
 
 #include "common/thread/interruptible_sleep.h"
-#include "frontend/fuse/page_cache/file_cache.h"
+#include "frontend/fuse/page_cache/file_node.h"
+#include "frontend/fuse/protocol/request.h"
 
 namespace poolfs::fuse {
 
@@ -11,9 +12,29 @@ namespace poolfs::fuse {
 // no space for it, which must not keep the program from running.
 Result<std::shared_ptr<File>> mark_running(FileSystem& file_system, FileNode& file,
                                            const Caller& caller);
-// The same for one open with `flags`. Null unless that can write, and `file` has an execute bit.
-Result<std::shared_ptr<File>> mark_writing(FileSystem& file_system, const File& file,
-                                           uint32_t flags, const Caller& caller);
+
+// The mark of a handle that can write a file with an execute bit. It lasts from the handle's first
+// change of the content, so that a paused host blocks no program that it has left intact.
+// Thread-safe.
+class WriterMark {
+ public:
+  // Returns null if an open of `file` with `flags` needs none.
+  static std::unique_ptr<WriterMark> create(FileSystem& file_system, const File& file,
+                                            uint32_t flags);
+  WriterMark(FileSystem& file_system, InodeNumber inode) : file_system_(file_system), inode_(inode) {}
+
+  // Precedes each change. Fails with ETXTBSY if another host runs the program.
+  Result<void> set_mark(const Caller& caller);
+
+ private:
+  FileSystem& file_system_;
+  const InodeNumber inode_;
+  std::atomic<bool> is_set_ = false;
+  std::shared_ptr<File> mark_;  // Only the thread that sets `is_set_` writes it.
+};
+
+// Sets `mark`, which may be null, with the retries of retry_while_running().
+Result<void> mark_writing(WriterMark* mark, const Caller& caller, const PrepareWait& prepare_wait);
 
 // Another host removes its mark only just after an exit or close(), so this repeats `operation`
 // for about 2 s while it fails with ETXTBSY.

@@ -36,18 +36,18 @@ Reply PoolHandler::open_file(const RequestContext& context) {
       node && (flags & O_TRUNC) != 0 &&
       (node->copy_attributes().mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   std::shared_ptr<File> mark;
-  File file = TRY(retry_while_running(context.request.prepare_wait, [&]() -> Result<File> {
-    if (needs_execution_mark) mark = TRY(mark_running(file_system_, *node, context.caller));
-    // No other host may start the program between its truncation and the mark.
-    if (is_truncating_program && !mark) {
-      const File writer =
-          TRY(file_system_.open(context.caller, context.node.inode, open_flags & ~O_TRUNC));
-      mark = TRY(mark_writing(file_system_, writer, flags, context.caller));
-    }
-    File opened = TRY(file_system_.open(context.caller, context.node.inode, open_flags));
-    if (!mark) mark = TRY(mark_writing(file_system_, opened, flags, context.caller));
-    return opened;
-  }));
+  const auto open_inode = [&](int inode_flags) {
+    return retry_while_running(context.request.prepare_wait, [&]() -> Result<File> {
+      if (needs_execution_mark) mark = TRY(mark_running(file_system_, *node, context.caller));
+      return file_system_.open(context.caller, context.node.inode, inode_flags);
+    });
+  };
+  File file = TRY(open_inode(is_truncating_program ? open_flags & ~O_TRUNC : open_flags));
+  auto writer_mark = WriterMark::create(file_system_, file, flags);
+  // No other host may start the program between its truncation and the mark.
+  if ((flags & O_TRUNC) != 0)
+    TRY(mark_writing(writer_mark.get(), context.caller, context.request.prepare_wait));
+  if (is_truncating_program) file = TRY(open_inode(open_flags));
   if (is_own_request(context)) {
     fuse_open_out reply = TRY(add_file_handle(std::move(file), nullptr, flags));
     reply.open_flags = client_.get_open_flags(context.request.header.pid);
@@ -74,6 +74,7 @@ Reply PoolHandler::open_file(const RequestContext& context) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   }
   HandleTable::get_handle(reply.fh).program_mark = std::move(mark);
+  HandleTable::get_handle(reply.fh).writer_mark = std::move(writer_mark);
   return context.request.write_reply(reply);
 }
 
@@ -86,17 +87,19 @@ Reply PoolHandler::create_file(const RequestContext& context) {
   const auto flags = static_cast<int>(O_CREAT | (arguments.flags & (kOpenFlagMask | O_EXCL)));
   const Caller creator = context.make_creator(arguments.umask);
   const bool is_unnamed = context.request.header.opcode == FUSE_TMPFILE;
-  Result<File> file =
-      is_unnamed ? file_system_.create_unnamed_file(creator, context.node.inode, arguments.mode)
-                 : file_system_.open_at(creator, context.node.inode, key.name, flags,
-                                        arguments.mode & ALLPERMS);
+  const PrepareWait& prepare_wait = context.request.prepare_wait;
+  // The truncation follows every step that can refuse the call.
+  Result<File> file = retry_while_running(prepare_wait, [&] {
+    return is_unnamed ? file_system_.create_unnamed_file(creator, context.node.inode, arguments.mode)
+                      : file_system_.open_at(creator, context.node.inode, key.name, flags & ~O_TRUNC,
+                                             arguments.mode & ALLPERMS);
+  });
   if (!file) {
     const bool is_other_type = file.error().code == ELOOP || file.error().code == ENXIO;
     return is_other_type ? make_error(ESTALE) : tl::make_unexpected(file.error());
   }
-  const Attributes attributes = file->get_initial_attributes();
+  Attributes attributes = file->get_initial_attributes();
   if (!S_ISREG(attributes.mode)) return make_error(ESTALE);
-  auto mark = TRY(mark_writing(file_system_, *file, arguments.flags, context.caller));
   const uint64_t node_id = nodes_.choose_file_id(attributes);
   // The kernel would apply this reply's size to a file that is open under another name, however old
   // it is by then. After a lookup it sends an OPEN.
@@ -105,10 +108,18 @@ Reply PoolHandler::create_file(const RequestContext& context) {
       !retry_inode_references_.is_retrying(context.request.header.pid)) {
     return make_error(ESTALE);
   }
+  const bool is_new = is_unnamed || file->was_created();
+  const bool is_truncation = !is_new && (flags & O_TRUNC) != 0;
+  auto writer_mark = WriterMark::create(file_system_, *file, arguments.flags);
+  if (is_new || is_truncation) TRY(mark_writing(writer_mark.get(), context.caller, prepare_wait));
+  if (is_truncation) {
+    file = TRY(file_system_.open(context.caller, attributes.inode, flags));
+    attributes = file->get_initial_attributes();
+  }
   const Result<fuse_open_out> handle =
       add_file_handle(std::move(*file), add_lookup(context, node_id, attributes), arguments.flags);
   if (!handle) nodes_.forget_node(node_id, 1);
-  if (handle) HandleTable::get_handle(handle->fh).program_mark = std::move(mark);
+  if (handle) HandleTable::get_handle(handle->fh).writer_mark = std::move(writer_mark);
   if (handle && !is_unnamed) shortcuts_.record_creation(key, node_id);
   fuse_entry_out entry = encode_entry(node_id, attributes);
   // With this count, the kernel refuses to link a file of O_TMPFILE | O_EXCL.
@@ -171,6 +182,8 @@ Reply PoolHandler::read_file(const RequestContext& context) {
         std::move(size), read_range, file_cache_.get_fault_count(), context.request);
   }
   if (!handle.node) return handle.file.read(context.caller, arguments.offset, buffer);
+  // A store may follow, but a load must succeed even if another host runs the program.
+  if (handle.writer_mark) std::ignore = handle.writer_mark->set_mark(context.caller);
   Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,
                                       context.request.prepare_wait);
   // The kernel takes a short read for the end of the file.

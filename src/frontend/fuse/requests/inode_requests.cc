@@ -123,6 +123,7 @@ Result<Attributes> PoolHandler::truncate_handle(const RequestContext& context, H
   const uint32_t thread_id = context.request.header.pid;
   const std::optional<uint32_t> failed_writer_id =
       handle.node->failed_writer_id.exchange(std::nullopt);
+  TRY(mark_writing(handle.writer_mark.get(), context.caller, context.request.prepare_wait));
   const uint64_t new_size = update.size.value_or(0);
   const bool is_cached_size = handle.node->copy_size().is_possible(new_size);
   if (failed_writer_id || is_cached_size) update.required_size = update.size;

@@ -110,6 +110,7 @@ Reply PoolHandler::write_file(const RequestContext& context) {
 // append must commit in the order of their offsets.
 Result<size_t> PoolHandler::write_in_order(const RequestContext& context, Handle& handle,
                                            const fuse_write_in& arguments) {
+  TRY(mark_writing(handle.writer_mark.get(), context.caller, context.request.prepare_wait));
   FileNode& file = *handle.node;
   const uint64_t offset = arguments.offset;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
@@ -237,6 +238,7 @@ Reply PoolHandler::sync_file(const RequestContext& context) {
 Reply PoolHandler::allocate_range(const RequestContext& context) {
   const auto arguments = context.request.take_arguments<fuse_fallocate_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
+  TRY(mark_writing(handle.writer_mark.get(), context.caller, context.request.prepare_wait));
   const uint64_t hole_size = (arguments.mode & FALLOC_FL_PUNCH_HOLE) != 0 ? arguments.length : 0;
   const LocalChange change(*handle.node, {arguments.offset, hole_size});
   TRY(handle.file.allocate(context.caller, static_cast<int>(arguments.mode), arguments.offset,
@@ -255,6 +257,7 @@ Reply PoolHandler::copy_range(const RequestContext& context) {
   const auto arguments = context.request.take_arguments<fuse_copy_file_range_in>();
   Handle& target = HandleTable::get_handle(arguments.fh_out);
   TRY(file_cache_.save_retained_stores(target.node->inode, context.request.prepare_wait));
+  TRY(mark_writing(target.writer_mark.get(), context.caller, context.request.prepare_wait));
   const uint64_t total_size = std::min(arguments.len, kMaxCopySize);
   const LocalChange change(*target.node, {arguments.off_out, total_size});
   const auto copy_part = [&](uint64_t offset) -> Result<size_t> {

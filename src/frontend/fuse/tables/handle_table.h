@@ -6,6 +6,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "frontend/fuse/lock/running_programs.h"
 #include "frontend/fuse/page_cache/file_node.h"
 #include "frontend/fuse/requests/file_position_check.h"
 #include "poolfs/file_system.h"
@@ -27,7 +28,8 @@ struct Handle : std::enable_shared_from_this<Handle> {
   std::shared_ptr<FileNode> node{};  // For a regular file whose content may change.
   bool is_read_write = false;
   std::atomic<uint32_t> synced_error_count = 0;
-  std::shared_ptr<File> program_mark{};  // From mark_running() or mark_writing().
+  std::shared_ptr<File> program_mark{};  // From mark_running().
+  std::unique_ptr<WriterMark> writer_mark{};
   FilePositionCheck file_position_check{};
   bool has_directory_lock = false;
   // For a directory: the snapshot that READDIR serves. The kernel serializes those requests.
