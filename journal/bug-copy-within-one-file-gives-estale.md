@@ -13,5 +13,3 @@ target, and only if that file ends inside the range. It still invalidates outdat
 and the other requests with that flag, a truncation and FALLOCATE, run no refresh.
 
 **Test.** `SystemCallTest.CopyWithinOneFileExtendsIt`.
-
-**Open.** Two simultaneous copies in opposite directions can still wait for each other until the timeout, if another host has just shrunk both files.

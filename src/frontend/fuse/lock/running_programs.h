@@ -21,7 +21,8 @@ class WriterMark {
   // Returns null if an open of `file` with `flags` needs none.
   static std::unique_ptr<WriterMark> create(FileSystem& file_system, const File& file,
                                             uint32_t flags);
-  WriterMark(FileSystem& file_system, InodeNumber inode) : file_system_(file_system), inode_(inode) {}
+  WriterMark(FileSystem& file_system, InodeNumber inode)
+      : file_system_(file_system), inode_(inode) {}
 
   // Precedes each change. Fails with ETXTBSY if another host runs the program.
   Result<void> set_mark(const Caller& caller);

@@ -205,6 +205,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // attributes wait for it.
   std::timed_mutex reply_mutex;
   std::atomic<std::optional<uint32_t>> refresh_thread_id{};
+  // The COPY_FILE_RANGE that holds the inode's lock may be refreshing its source.
+  std::atomic<bool> is_waiting_copy_target = false;
 
   // Held by a write that the kernel may have computed from its cached size.
   std::timed_mutex append_mutex;

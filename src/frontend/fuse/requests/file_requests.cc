@@ -90,9 +90,10 @@ Reply PoolHandler::create_file(const RequestContext& context) {
   const PrepareWait& prepare_wait = context.request.prepare_wait;
   // The truncation follows every step that can refuse the call.
   Result<File> file = retry_while_running(prepare_wait, [&] {
-    return is_unnamed ? file_system_.create_unnamed_file(creator, context.node.inode, arguments.mode)
-                      : file_system_.open_at(creator, context.node.inode, key.name, flags & ~O_TRUNC,
-                                             arguments.mode & ALLPERMS);
+    return is_unnamed
+               ? file_system_.create_unnamed_file(creator, context.node.inode, arguments.mode)
+               : file_system_.open_at(creator, context.node.inode, key.name, flags & ~O_TRUNC,
+                                      arguments.mode & ALLPERMS);
   });
   if (!file) {
     const bool is_other_type = file.error().code == ELOOP || file.error().code == ENXIO;

@@ -283,13 +283,18 @@ Reply PoolHandler::copy_range(const RequestContext& context) {
   }
   if (const auto& source = HandleTable::get_handle(arguments.fh_in).node) {
     const Attributes attributes = TRY(file_system_.get_attributes(context.caller, source->inode));
-    // The kernel applies no attributes to the target of an extending copy, so a refresh of that
-    // file cannot end. It has limited `len` to the source's cached size, so only a smaller matters.
+    // The kernel applies no attributes to the target of an extending copy, so a cycle of copies
+    // must omit one refresh. It has limited `len` to the source's cached size, so only a smaller
+    // size matters.
+    target.node->is_waiting_copy_target = true;
     const bool needs_size =
-        source != target.node && arguments.off_in + arguments.len > attributes.size;
+        !source->is_waiting_copy_target && arguments.off_in + arguments.len > attributes.size;
     const PrepareWait& prepare_wait = context.request.prepare_wait;
-    TRY(needs_size ? file_cache_.synchronize_file(*source, attributes, prepare_wait)
-                   : file_cache_.synchronize_pages(*source, attributes, prepare_wait));
+    const Result<void> result =
+        needs_size ? file_cache_.synchronize_file(*source, attributes, prepare_wait)
+                   : file_cache_.synchronize_pages(*source, attributes, prepare_wait);
+    target.node->is_waiting_copy_target = false;
+    if (!result) return tl::make_unexpected(result.error());
   }
   return make_error(EOPNOTSUPP);
 }
