@@ -28,7 +28,6 @@ The page of each bug has the details.
 
 ## Leads
 
-- A `link` into the mount's root can take 2 s (run).
 - One file's failed refresh fails every lock request of the mount, and a fault that waits for the mapping lock may delay them. `flock` on a directory that a mount covers excludes no other host.
 - `trim_spare_blocks` and `punch_range` read the mapping lock without conflicting with a new one. A later step of a punch can grow the inode's record with emergency priority.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites. A batch that is refused with E2BIG fences its host.

@@ -183,6 +183,7 @@ void PoolHandler::continue_system_call(RequestContext& context) {
   if (is_handle_request(header.opcode)) return;
   bool is_move_confirmed = false;
   threads_.access_record(header.pid, [&](ThreadRecord& record) {
+    if (header.opcode == FUSE_LOOKUP) record.lookup_parent_id = header.nodeid;
     is_move_confirmed = record.moved_node_id == header.nodeid;
     if (is_move_confirmed) record.moved_node_id = 0;
     if (record.node_id != header.nodeid) return;
@@ -310,14 +311,17 @@ Reply PoolHandler::route_call(const RequestContext& context) {
 }
 
 void PoolHandler::forget_nodes(Request& request) {
+  const auto forget_node = [this](uint64_t node_id, uint64_t lookup_count) {
+    if (node_id == LoopbackClient::kNodeDirectoryId) node_directory_lookup_count_ -= lookup_count;
+    directories_.forget_node(node_id, lookup_count);
+  };
   if (request.header.opcode == FUSE_FORGET) {
-    directories_.forget_node(request.header.nodeid,
-                             request.take_arguments<fuse_forget_in>().nlookup);
+    forget_node(request.header.nodeid, request.take_arguments<fuse_forget_in>().nlookup);
     return;
   }
   for (auto count = request.take_arguments<fuse_batch_forget_in>().count; count > 0; --count) {
     const auto forgotten = request.take_value<fuse_forget_one>();
-    directories_.forget_node(forgotten.nodeid, forgotten.nlookup);
+    forget_node(forgotten.nodeid, forgotten.nlookup);
   }
 }
 

@@ -190,6 +190,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   ThreadTable threads_;
   LookupShortcuts shortcuts_;
   LoopbackClient client_;
+  std::atomic<uint64_t> node_directory_lookup_count_ = 0;  // Of the hidden directory of `client_`.
   FileCache file_cache_;
   MappedReads mapped_reads_;
   DentryRevalidator paths_{file_system_, nodes_, directories_, client_};

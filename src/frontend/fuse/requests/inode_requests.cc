@@ -72,13 +72,19 @@ Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
       held_lock = find_lock_of_permission_check(thread_id);
     if (held_lock == HeldLock::kFile) file.confirm_all_replies();
     if (held_lock == HeldLock::kDirectory && file.has_current_permissions(attributes)) return {};
+    // A refresh would wait for the root's lock, to look up its hidden directory.
+    if (held_lock == HeldLock::kDirectory && node_directory_lookup_count_ == 0 &&
+        threads_.access_record(thread_id, std::mem_fn(&ThreadRecord::lookup_parent_id)) ==
+            FUSE_ROOT_ID) {
+      return {};
+    }
   }
   // If no path leads to the mount, the reply itself has to do.
   Result<void> result =
       file.handle_count > 0 && file.has_pages()
           ? file_cache_.synchronize_file(file, attributes, prepare_wait)
           : file_cache_.refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
-  // Likewise if link() has locked the root, in which the refresh looks up its hidden directory.
+  // Likewise if link() has locked the root, and the hidden directory's FORGET was still queued.
   if (!result && result.error().code == ESTALE && held_lock == HeldLock::kDirectory) return {};
   return result;
 }

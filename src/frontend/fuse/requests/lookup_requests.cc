@@ -112,6 +112,7 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
   const bool is_handle = key.name == ".";
   const uint64_t node_id = is_handle ? key.parent_id : LoopbackClient::parse_node_name(key.name);
   if (!is_handle && node_id == LoopbackClient::kNodeDirectoryId) {
+    ++node_directory_lookup_count_;
     // The kernel keeps sealed attributes, so it sends no other request than LOOKUP for this node.
     return context.request.write_reply(
         encode_entry(node_id, {.mode = S_IFDIR | 0111, .link_count = 1, .is_sealed = true}));

@@ -52,7 +52,8 @@ struct ThreadRecord {
   FoundName previous;
   uint64_t node_id = 0;
   uint32_t owner = 0;
-  bool is_node_unused = false;  // The thread has sent no request on the node since.
+  uint64_t lookup_parent_id = 0;  // Of the latest LOOKUP, even if that failed.
+  bool is_node_unused = false;    // The thread has sent no request on the node since.
   // The LOOKUP failed with this, but was answered with the node that the kernel had.
   std::optional<Error> deferred_error;
   // A directory that a LOOKUP found under a new parent, and that the thread has not used since.

@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""A user links another user's file into the mount's root after another host's chmod. No thread of
+the daemon may wait for the root's lock, which the link holds. With --control, chmod runs on the
+same host. The bug needs fs.protected_hardlinks = 1.
+"""
+import contextlib
+import glob
+import os
+import time
+
+from posix_harness import read_file, run_test, write_file
+
+
+def is_waiting_for_directory_lock(pid):
+    for task in glob.glob(f"/proc/{pid}/task/*"):
+        with contextlib.suppress(OSError):
+            if b"(fuse-node) D" in read_file(f"{task}/stat"):
+                stack = read_file(f"{task}/stack")
+                if b"path_openat" in stack or b"path_lookupat" in stack:
+                    return True
+    return False
+
+
+def test_link(cluster, is_control):
+    first, second = cluster.start_hosts(2, mount_options=["--allow-other"])
+    os.chmod(first, 0o777)
+    write_file(f"{first}/file", b"x")
+    os.open(f"{second}/file", os.O_PATH)
+    os.chmod(f"{second if is_control else first}/file", 0o666)
+
+    def link_file():
+        os.setuid(1234)
+        os.link(f"{second}/file", f"{second}/link")
+
+    if is_control:
+        os.stat(f"{second}/file")
+    pid = cluster.start_child(link_file)
+    while not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+        if is_waiting_for_directory_lock(cluster.daemons[1].pid):
+            return "the link waits for a lookup of the daemon, which waits for the link"
+        time.sleep(0.05)
+    if cluster.wait_for_child(pid):
+        return "a permitted link of an existing file failed"
+
+
+run_test(test_link)
