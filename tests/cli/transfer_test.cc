@@ -257,13 +257,78 @@ TEST_P(TransferTest, DamagedBlockOmitsOnlyItsFile) {
 
 TEST_P(TransferTest, FileThatDoesNotFitIntoTmpdirOmitsOnlyItself) {
   REQUIRE(host_.write_file("small", "content"));
-  REQUIRE(host_.write_file("sparse", ""));
-  REQUIRE(host_.set_attributes("sparse", {.size = 17 * kMebibyte}));
+  REQUIRE(host_.write_file("large", generate_content(1, 17 * kMebibyte)));
   const ProcessResult result = run_script(R"(TMPDIR=$3.missing "$1" export "$2" > "$3")", source_);
   EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.standard_error, HasSubstr("omitted ./sparse: cannot buffer"));
+  EXPECT_THAT(result.standard_error, HasSubstr("omitted ./large: cannot buffer"));
   ASSERT_EQ(import_stream(target_), "success");
   EXPECT_THAT(REQUIRE(target_.join_mapped_host().list_names(".")), ElementsAre("small"));
+}
+
+TEST_P(TransferTest, HolesNeedNoSpaceInTmpdir) {
+  constexpr uint64_t kSize = uint64_t{1} << 36;
+  const std::string content = generate_content(1, kMebibyte + 5);
+  const std::map<std::string, std::vector<uint64_t>> offsets_by_name = {
+      {"hole", {}}, {"ends", {0, kSize - content.size()}}, {std::string(200, '\xff'), {kSize / 2}}};
+  for (const auto& [name, offsets] : offsets_by_name) {
+    File file = REQUIRE(host_.open(name, O_CREAT | O_WRONLY));
+    REQUIRE(file.set_attributes({}, {.size = kSize}));
+    for (const uint64_t offset : offsets) {
+      for (size_t size = 0; size < content.size();)
+        size +=
+            REQUIRE(file.write({}, offset + size, std::as_bytes(std::span(content)).subspan(size)));
+    }
+  }
+  const ProcessResult result = run_script(
+      R"(TMPDIR=$3.missing "$1" export "$2" > "$3" && head -c 4096 <(tar -xOf "$3" ./ends))",
+      source_);
+  ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+  EXPECT_TRUE(result.standard_output == content.substr(0, 4096));
+  ASSERT_EQ(import_stream(target_), "success");
+  const TestHost copy = target_.join_mapped_host();
+  for (const auto& [name, offsets] : offsets_by_name) {
+    File file = REQUIRE(copy.open(name, O_RDONLY));
+    EXPECT_EQ(file.get_initial_attributes().size, kSize);
+    uint64_t hole_offset = 0;
+    for (const uint64_t offset : offsets) {
+      EXPECT_EQ(REQUIRE(file.seek({}, hole_offset, SEEK_DATA)), offset / kBlockSize * kBlockSize);
+      hole_offset = REQUIRE(file.seek({}, offset, SEEK_HOLE));
+      std::string text(content.size(), '\0');
+      const auto bytes = std::as_writable_bytes(std::span(text));
+      REQUIRE(file.read({}, offset, bytes.first(kBlockSize)));
+      REQUIRE(file.read({}, offset + kBlockSize, bytes.subspan(kBlockSize)));
+      EXPECT_TRUE(text == content) << offset;
+    }
+    EXPECT_FALSE(file.seek({}, hole_offset, SEEK_DATA));
+  }
+  const InodeNumber inode = REQUIRE(copy.find_inode("ends"));
+  ASSERT_EQ(import_stream(target_), "success");
+  EXPECT_EQ(REQUIRE(copy.find_inode("ends")), inode);
+}
+
+TEST_P(TransferTest, FileAboveTheCapacityEvictsNothing) {
+  REQUIRE(host_.create_cache_tree("cache", {.max_size = 32 * kMebibyte}));
+  for (int index = 0; index < 50; ++index)
+    REQUIRE(host_.write_file(fmt::format("cache/{}", index), "entry"));
+  REQUIRE(host_.write_file("large", generate_content(1, 70 * kMebibyte)));
+  export_stream(source_);
+  EXPECT_THAT(import_stream(target_), HasSubstr("./large: No space left"));
+  EXPECT_EQ(REQUIRE(target_.join_mapped_host().list_names("cache")).size(), 50);
+}
+
+TEST_P(TransferTest, PinnedDirectoryEndsTheImportOnlyIfItGrantsMore) {
+  REQUIRE(host_.make_directory("tools", 0700));
+  REQUIRE(host_.write_file("tools/file", "content"));
+  const TestHost copy = target_.join_mapped_host();
+  REQUIRE(copy.make_directory("tools", 0755));
+  REQUIRE(copy.pin_directory("tools"));
+  export_stream(source_);
+  EXPECT_THAT(import_stream(target_), HasSubstr("./tools: it is pinned"));
+  EXPECT_FALSE(copy.find_inode("tools/file"));
+  REQUIRE(host_.set_attributes("tools", {.mode = 0775}));
+  export_stream(source_);
+  EXPECT_THAT(import_stream(target_), HasSubstr("omitted the mode 775 of ./tools"));
+  EXPECT_EQ(REQUIRE(copy.read_file("tools/file")), "content");
 }
 
 // tests/format/make-export has the commands that made the files.

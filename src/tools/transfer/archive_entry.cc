@@ -4,10 +4,10 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <cstring>
 
 #include "common/extended_attributes.h"
 #include "common/os/file_descriptor.h"
-#include "common/thread/parallel_tasks.h"
 
 namespace poolfs {
 
@@ -32,16 +32,43 @@ Result<ContentBuffer> ContentBuffer::create(uint64_t size) {
   return buffer;
 }
 
-Result<void> ContentBuffer::visit_chunks(
-    size_t thread_count,
-    const std::function<Result<size_t>(uint64_t, std::span<std::byte>)>& visit) const {
-  const size_t chunk_count = (bytes_.size() + kMaxAtomicWriteSize - 1) / kMaxAtomicWriteSize;
-  return run_parallel_tasks(chunk_count, thread_count, [&](size_t index) -> Result<void> {
-    const size_t offset = index * kMaxAtomicWriteSize;
-    TRY(visit(offset,
-              bytes_.subspan(offset, std::min(kMaxAtomicWriteSize, bytes_.size() - offset))));
-    return {};
-  });
+Result<void> ArchiveEntry::allocate_content(uint64_t file_size) {
+  uint64_t size = regions.empty() ? file_size : 0;
+  for (const DataRegion& region : regions) size += region.size;
+  content = TRY(ContentBuffer::create(size));
+  return {};
+}
+
+std::vector<ContentChunk> ArchiveEntry::get_chunks() const {
+  std::vector<ContentChunk> chunks;
+  std::span<std::byte> rest = content.get_bytes();
+  const DataRegion whole_file{0, rest.size()};
+  for (const DataRegion& region : regions.empty() ? std::span(&whole_file, 1) : regions) {
+    for (uint64_t offset = 0; offset < region.size; offset += kMaxAtomicWriteSize) {
+      const size_t size = std::min(kMaxAtomicWriteSize, region.size - offset);
+      chunks.push_back({region.offset + offset, rest.first(size)});
+      rest = rest.subspan(size);
+    }
+  }
+  return chunks;
+}
+
+Result<bool> has_content(File& file, const ArchiveEntry& entry) {
+  uint64_t hole_offset = 0;
+  for (const DataRegion& region : entry.regions) {
+    const Result<uint64_t> offset = file.seek({}, hole_offset, SEEK_DATA);
+    if ((offset || offset.error().code != ENXIO) && TRY(offset) < region.offset) return false;
+    hole_offset = region.offset + region.size;
+  }
+  std::vector<std::byte> buffer;
+  for (const auto& [offset, bytes] : entry.get_chunks()) {
+    buffer.resize(bytes.size());
+    if (TRY(file.read({}, offset, buffer)) != bytes.size() ||
+        std::memcmp(buffer.data(), bytes.data(), bytes.size()) != 0) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Result<void> export_extended_attributes(FileSystem& file_system, ArchiveEntry& entry) {

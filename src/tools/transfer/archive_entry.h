@@ -20,10 +20,6 @@ class ContentBuffer {
   static Result<ContentBuffer> create(uint64_t size);
   std::span<std::byte> get_bytes() const { return bytes_; }
   void shrink_to(size_t size) { bytes_ = bytes_.first(size); }
-  // Calls `visit(offset, chunk)` for each kMaxAtomicWriteSize bytes, and ignores its count.
-  Result<void> visit_chunks(
-      size_t thread_count,
-      const std::function<Result<size_t>(uint64_t, std::span<std::byte>)>& visit) const;
 
  private:
   std::vector<std::byte> memory_;
@@ -31,7 +27,25 @@ class ContentBuffer {
   std::span<std::byte> bytes_;
 };
 
+struct DataRegion {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+struct ContentChunk {
+  uint64_t offset = 0;  // In the file.
+  std::span<std::byte> bytes;
+};
+
 struct ArchiveEntry {
+  uint64_t get_file_size() const {
+    return regions.empty() ? content.get_bytes().size() : regions.back().offset;
+  }
+  // Creates `content` for `regions`, or if there are none, for `file_size` bytes.
+  Result<void> allocate_content(uint64_t file_size);
+  // Splits `content` into chunks of at most kMaxAtomicWriteSize bytes, in ascending order.
+  std::vector<ContentChunk> get_chunks() const;
+
   std::string path{};  // kRootEntryPath, or its parent's path, "/" and a name.
   Attributes attributes{};
   bool is_published = false;  // Attributes::publish_directory is the parent of `path`.
@@ -44,12 +58,21 @@ struct ArchiveEntry {
   bool is_hard_link = false;          // A further name of the previous entry.
   bool is_trailer = false;            // The last entry, which repeats the root.
   ContentBuffer content{};
+  // Unless it is empty, `content` has only these regions. The last is the empty one at the end.
+  std::vector<DataRegion> regions{};
 };
+
+// True if `file`, which has the size of `entry`, has its content, and no data outside its regions.
+Result<bool> has_content(File& file, const ArchiveEntry& entry);
 
 // Sets `entry.extended_attributes` from the inode of `entry.attributes`.
 Result<void> export_extended_attributes(FileSystem& file_system, ArchiveEntry& entry);
 Result<void> import_extended_attributes(FileSystem& file_system, const ArchiveEntry& entry,
                                         InodeNumber inode);
+
+inline bool has_vanished(const auto& result) {
+  return !result && (result.error().code == ENOENT || result.error().code == ESTALE);
+}
 
 std::string_view get_entry_parent(std::string_view path);
 std::string_view get_entry_name(std::string_view path);

@@ -16,6 +16,8 @@ namespace {
 constexpr int kStreamBlockSize = 64 << 10;
 constexpr const char* kChecksumKey = "poolfs.checksum";
 constexpr const char* kLabelKey = "poolfs.label";
+// libarchive 3.6 truncates the path of a sparse entry if it is not in the locale's character set.
+constexpr const char* kSparsePathKey = "poolfs.path";
 // A hint outside the checksum, which a reader may ignore.
 constexpr const char* kReplacesBaseKey = "poolfs.replaces_base";
 // One record holds them all, since the key of a pax record cannot hold every name.
@@ -48,6 +50,7 @@ uint64_t compute_checksum(const ArchiveEntry& entry, uint64_t previous_checksum)
                       entry.is_hard_link);
   visit_extra_fields(entry, [&](const char*, auto value) { text += fmt::format(" {:d}", value); });
   text += entry.extended_attributes;
+  for (const auto& [offset, size] : entry.regions) text += fmt::format(" {} {}", offset, size);
   const std::span content = entry.content.get_bytes();
   return XXH3_64bits_withSeed(content.data(), content.size(),
                               XXH3_64bits_withSeed(text.data(), text.size(), previous_checksum));
@@ -67,14 +70,47 @@ tl::unexpected<Error> make_read_error(archive* handle) {
                     cause != nullptr ? cause : "it ends before its trailer");
 }
 
-// One call of archive_write_data() writes at most INT_MAX bytes.
-bool write_content(archive* handle, std::span<const std::byte> content) {
-  while (!content.empty()) {
-    const ssize_t size = archive_write_data(handle, content.data(), content.size());
-    if (size <= 0) return false;
-    content = content.subspan(static_cast<size_t>(size));
+// libarchive also takes the zeros of a hole, and discards them.
+bool write_content(archive* handle, const ArchiveEntry& entry) {
+  static const std::vector<std::byte> kZeros(kMaxAtomicWriteSize);
+  uint64_t offset = 0;
+  const auto write_bytes = [&](std::span<const std::byte> bytes) {
+    offset += bytes.size();
+    return archive_write_data(handle, bytes.data(), bytes.size()) == std::ssize(bytes);
+  };
+  const auto write_hole = [&](uint64_t end) {
+    while (offset < end) {
+      if (!write_bytes({kZeros.data(), std::min(kZeros.size(), end - offset)})) return false;
+    }
+    return true;
+  };
+  for (const ContentChunk& chunk : entry.get_chunks()) {
+    if (!write_hole(chunk.offset) || !write_bytes(chunk.bytes)) return false;
   }
-  return true;
+  return write_hole(entry.get_file_size());
+}
+
+// The checksum verifies the regions.
+Result<void> read_content(archive* handle, archive_entry* header, ArchiveEntry& entry) {
+  const auto file_size = static_cast<uint64_t>(archive_entry_size(header));
+  int64_t offset = 0;
+  if (archive_entry_sparse_reset(header) > 0) {
+    for (int64_t size = 0; archive_entry_sparse_next(header, &offset, &size) == ARCHIVE_OK;) {
+      if (size > 0)
+        entry.regions.push_back({static_cast<uint64_t>(offset), static_cast<uint64_t>(size)});
+    }
+    entry.regions.push_back({file_size, 0});
+  }
+  TRY(entry.allocate_content(file_size));
+  for (std::span rest = entry.content.get_bytes(); !rest.empty();) {
+    const void* block = nullptr;
+    size_t size = 0;
+    if (archive_read_data_block(handle, &block, &size, &offset) != ARCHIVE_OK || size > rest.size())
+      return make_read_error(handle);
+    std::copy_n(static_cast<const std::byte*>(block), size, rest.begin());
+    rest = rest.subspan(size);
+  }
+  return {};
 }
 
 void set_header_time(archive_entry* header, Timestamp time, const auto& set_time) {
@@ -99,7 +135,11 @@ Header encode_header(const ArchiveEntry& entry, uint64_t checksum) {
   archive_entry_set_uid(header, attributes.uid);
   archive_entry_set_gid(header, attributes.gid);
   archive_entry_set_rdev(header, attributes.device);
-  archive_entry_set_size(header, std::ssize(entry.content.get_bytes()));
+  archive_entry_set_size(header, static_cast<int64_t>(entry.get_file_size()));
+  for (const auto& [offset, size] : entry.regions) {
+    archive_entry_sparse_add_entry(header, static_cast<int64_t>(offset),
+                                   static_cast<int64_t>(size));
+  }
   set_header_time(header, attributes.access_time, archive_entry_set_atime);
   set_header_time(header, attributes.modify_time, archive_entry_set_mtime);
   if (S_ISLNK(attributes.mode)) archive_entry_set_symlink(header, entry.symlink_target.c_str());
@@ -108,6 +148,7 @@ Header encode_header(const ArchiveEntry& entry, uint64_t checksum) {
   };
   add_attribute(kChecksumKey, std::to_string(checksum));
   if (!entry.label.empty()) add_attribute(kLabelKey, entry.label);
+  if (!entry.regions.empty()) add_attribute(kSparsePathKey, entry.path);
   if (entry.replaces_base_entry) add_attribute(kReplacesBaseKey, "1");
   if (!entry.extended_attributes.empty())
     add_attribute(kExtendedAttributesKey, entry.extended_attributes);
@@ -137,6 +178,7 @@ ArchiveEntry decode_header(archive_entry* header, ExtendedAttributes& values) {
                      .symlink_target = copy_text(archive_entry_symlink(header)),
                      .extended_attributes = values[kExtendedAttributesKey],
                      .is_hard_link = archive_entry_hardlink(header) != nullptr};
+  if (values.contains(kSparsePathKey)) entry.path = values[kSparsePathKey];
   if (entry.path.ends_with('/')) entry.path.pop_back();
   Attributes& attributes = entry.attributes;
   attributes.mode = entry.is_hard_link ? archive_entry_perm(header) : archive_entry_mode(header);
@@ -182,8 +224,7 @@ Result<void> ArchiveWriter::write_entry(const ArchiveEntry& entry) {
   } else {
     link_target_ = entry.path;
   }
-  if (!is_success(archive_write_header(handle, header.get())) ||
-      !write_content(handle, entry.content.get_bytes()) ||
+  if (!is_success(archive_write_header(handle, header.get())) || !write_content(handle, entry) ||
       (entry.is_trailer && archive_write_close(handle) != ARCHIVE_OK)) {
     status_ = make_write_error(handle);
   }
@@ -217,12 +258,7 @@ Result<ArchiveEntry> ArchiveReader::read_entry() {
                       "{} has no checksum: the stream is damaged, or is not from `poolfs export`",
                       entry.path);
   }
-  entry.content = TRY(ContentBuffer::create(static_cast<uint64_t>(archive_entry_size(header))));
-  const std::span content = entry.content.get_bytes();
-  if (!content.empty() &&
-      archive_read_data(handle, content.data(), content.size()) != std::ssize(content)) {
-    return make_read_error(handle);
-  }
+  TRY(read_content(handle, header, entry));
   checksum_ = compute_checksum(entry, checksum_);
   if (values[kChecksumKey] != std::to_string(checksum_)) {
     return make_error(EBADMSG, "the stream is damaged: {} has a wrong checksum", entry.path);

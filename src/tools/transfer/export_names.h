@@ -27,10 +27,6 @@ struct SourceNames {
 // Without `includes_sealed`, the sealed directories other than the root have no children.
 Result<SourceNames> collect_names(FileSystem& file_system, bool includes_sealed);
 
-inline bool has_vanished(const auto& result) {
-  return !result && (result.error().code == ENOENT || result.error().code == ESTALE);
-}
-
 // The loss of the whole pool gives the same error. The trailer of the stream detects that.
 inline bool is_damaged(const auto& result) {
   return !result && result.error().code == EIO && !result.error().is_outage;

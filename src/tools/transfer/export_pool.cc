@@ -212,6 +212,7 @@ class Exporter {
     file.defer_release();
     for (size_t attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
       entry.content = {};
+      entry.regions.clear();
       if (attempt > 0 && attributes.size < kMaxAtomicWriteSize) {
         // One read is atomic, and a short one has reached the end of the file.
         entry.content = TRY(ContentBuffer::create(kMaxAtomicWriteSize));
@@ -221,26 +222,71 @@ class Exporter {
         entry.content.shrink_to(version.read_size);
         if (entry.content.get_bytes().size() < kMaxAtomicWriteSize) return true;
       } else {
-        entry.content = TRY(read_content(file, attributes.size));
+        TRY(read_content(file, entry));
         if (attributes.is_immutable || attributes.is_sealed) return true;
       }
       const Attributes current = TRY(file_system_.get_attributes({}, attributes.inode));
       if (current.content_version == attributes.content_version) return true;
+      // A link or a chmod changes the version too.
+      const bool may_be_unchanged = has_same_size_and_time(current, attributes);
       attributes = current;
+      if (may_be_unchanged && attributes.size >= kMaxAtomicWriteSize &&
+          TRY(confirm_content(file, entry))) {
+        return true;
+      }
     }
     return false;
   }
 
+  static bool has_same_size_and_time(const Attributes& left, const Attributes& right) {
+    return left.size == right.size && left.modify_time == right.modify_time;
+  }
+
+  // A writer may have restored the time, so only a second read can tell.
+  Result<bool> confirm_content(File& file, const ArchiveEntry& entry) {
+    return entry.get_file_size() == entry.attributes.size && TRY(has_content(file, entry)) &&
+           has_same_size_and_time(TRY(file_system_.get_attributes({}, entry.attributes.inode)),
+                                  entry.attributes);
+  }
+
+  static Result<std::vector<DataRegion>> find_data_regions(File& file, uint64_t size) {
+    const auto seek_from = [&](uint64_t offset, int whence) -> Result<uint64_t> {
+      const Result<uint64_t> result = file.seek({}, offset, whence);
+      return !result && result.error().code == ENXIO ? size : std::min(size, TRY(result));
+    };
+    std::vector<DataRegion> regions;
+    for (uint64_t offset = TRY(seek_from(0, SEEK_DATA)); offset < size;) {
+      const uint64_t end = TRY(seek_from(offset, SEEK_HOLE));
+      // After a concurrent write, regions can be empty or adjacent, which a reader would not
+      // return.
+      if (!regions.empty() && regions.back().offset + regions.back().size == offset) {
+        regions.back().size += end - offset;
+      } else if (end > offset) {
+        regions.push_back({offset, end - offset});
+      }
+      offset = TRY(seek_from(end, SEEK_DATA));
+    }
+    regions.push_back({size, 0});
+    return regions;
+  }
+
   // A read is short only if the content version has changed.
-  static Result<ContentBuffer> read_content(File& file, uint64_t size) {
-    // EIO omits only this file, which may be a sparse one of any size.
-    ContentBuffer content = TRY(ContentBuffer::create(size).map_error(
-        [](const Error& error) { return make_error(EIO, "{}", describe_error(error)).value(); }));
+  static Result<void> read_content(File& file, ArchiveEntry& entry) {
+    const uint64_t size = entry.attributes.size;
+    // Version 1.1 cannot import a sparse entry, so only a file that needs one gets it.
+    if (!entry.allocate_content(size)) {
+      entry.regions = TRY(find_data_regions(file, size));
+      // EIO omits only this file.
+      if (const Result<void> result = entry.allocate_content(size); !result)
+        return make_error(EIO, "{}", describe_error(result.error()));
+      if (entry.regions.front().size == size) entry.regions.clear();
+    }
+    const std::vector<ContentChunk> chunks = entry.get_chunks();
     const size_t thread_count = size > ContentBuffer::kMaxMemorySize ? kThreadsPerLargeFile : 1;
-    TRY(content.visit_chunks(thread_count, [&](uint64_t offset, std::span<std::byte> chunk) {
-      return file.read({}, offset, chunk);
-    }));
-    return content;
+    return run_parallel_tasks(chunks.size(), thread_count, [&](size_t index) -> Result<void> {
+      TRY(file.read({}, chunks[index].offset, chunks[index].bytes));
+      return {};
+    });
   }
 
   FileSystem& file_system_;

@@ -7,7 +7,36 @@
 
 namespace poolfs {
 
+Result<void> retry_after_removal(const std::function<Result<void>(bool)>& step) {
+  constexpr int kMaxAttemptCount = 20;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<void> result = step(attempt_count > 1);
+    if (!has_vanished(result) || attempt_count == kMaxAttemptCount) return result;
+  }
+}
+
 Result<void> ImportDirectories::add_directory(const ArchiveEntry& entry) {
+  return retry_after_removal([&](bool is_retry) -> Result<void> {
+    if (is_retry) TRY(restore_removed_parents(entry.path));
+    return try_add_directory(entry);
+  });
+}
+
+Result<void> ImportDirectories::restore_removed_parents(std::string_view path) {
+  std::vector<ArchiveEntry> entries;
+  for (; path != kRootEntryPath; path = get_entry_parent(path)) {
+    const Directory parent = TRY(find_parent(path));
+    const Result<Attributes> current = file_system_.get_attributes({}, parent.inode);
+    if (parent.is_tree_root || (!has_vanished(current) && TRY(current).link_count > 0)) break;
+    entries.push_back({.path = std::string(get_entry_parent(path)),
+                       .attributes = parent.source,
+                       .extended_attributes = parent.extended_attributes});
+  }
+  for (; !entries.empty(); entries.pop_back()) TRY(try_add_directory(entries.back()));
+  return {};
+}
+
+Result<void> ImportDirectories::try_add_directory(const ArchiveEntry& entry) {
   const Directory parent =
       entry.path == kRootEntryPath ? Directory{} : TRY(find_parent(entry.path));
   const std::string_view name = get_entry_name(entry.path);
@@ -26,7 +55,8 @@ Result<void> ImportDirectories::add_directory(const ArchiveEntry& entry) {
   if (!is_sealed) TRY(restore_attributes(inode, entry));
   const std::lock_guard lock(mutex_);
   const bool has_budget = entry.is_tree_root ? entry.max_size != 0 : parent.has_budget;
-  directories_[entry.path] = {inode, entry.is_tree_root, has_budget, entry.attributes};
+  directories_[entry.path] = {inode, entry.is_tree_root, has_budget, entry.attributes,
+                              entry.extended_attributes};
   if (entry.is_tree_root && has_budget) roots_with_budget_.push_back(inode);
   return {};
 }
@@ -111,9 +141,18 @@ Result<void> ImportDirectories::restore_attributes(InodeNumber directory,
   const auto result = file_system_.set_attributes(
       {}, directory, {.mode = source.mode, .uid = source.uid, .gid = source.gid});
   if (!result && result.error().code == EBUSY) {
-    return make_error(EBUSY, "it is pinned in this pool, with another owner or mode");
+    // The files below it must not become accessible to further users.
+    const Attributes target = TRY(file_system_.get_attributes({}, directory));
+    if (target.uid != source.uid || target.gid != source.gid ||
+        ((target.mode ^ source.mode) & ~(source.mode & ACCESSPERMS)) != 0) {
+      return make_error(EBUSY, "it is pinned in this pool, with another owner or mode");
+    }
+    const std::lock_guard lock(mutex_);
+    omissions_.push_back(fmt::format("the mode {:o} of {}: it is pinned in this pool with {:o}",
+                                     source.mode & ALLPERMS, entry.path, target.mode & ALLPERMS));
+  } else {
+    TRY(result);
   }
-  TRY(result);
   TRY(import_extended_attributes(file_system_, entry, directory));
   if (!entry.is_tree_root) return {};
   CacheTreeOptions options{.label = entry.label};
@@ -145,7 +184,7 @@ Result<void> ImportDirectories::complete_directories() {
   return run_parallel_tasks(items.size(), thread_count, [&](size_t index) -> Result<void> {
     const Result<void> result = restore_directory(items[index]->second);
     // Another host has removed the directory.
-    if (!result && result.error().code == ESTALE) return {};
+    if (has_vanished(result)) return {};
     return add_entry_path(items[index]->first, result);
   });
 }

@@ -8,6 +8,10 @@
 
 namespace poolfs {
 
+// Repeats `step(is_retry)` if `prune` has removed its directory, if its file was evicted before it
+// had all its links, or if this host has expired and lost its unnamed file.
+Result<void> retry_after_removal(const std::function<Result<void>(bool)>& step);
+
 // The directories of an import. All paths are resolved by this table, and so never through a
 // symbolic link.
 class ImportDirectories {
@@ -18,6 +22,9 @@ class ImportDirectories {
   // Creates the directory unless it exists, and sets its owner, mode and cache tree. It replaces a
   // file of another type. Thread-safe.
   Result<void> add_directory(const ArchiveEntry& entry);
+  // Adds the ancestors of `path` again that another host has removed, except for the root of a
+  // cache tree. Thread-safe.
+  Result<void> restore_removed_parents(std::string_view path);
   // Thread-safe.
   Result<InodeNumber> find_parent_inode(std::string_view path);
   // Frees the name of the directory at `path` for a file. Fails with EISDIR if anything below it is
@@ -28,6 +35,7 @@ class ImportDirectories {
   // Evicts a few entries of each such tree. Returns false if none has any.
   Result<bool> evict_entries();
   const std::vector<std::string>& get_displaced_paths() const { return displaced_paths_; }
+  const std::vector<std::string>& get_omissions() const { return omissions_; }
   // Call it last, since each new name changes the times of its directory.
   Result<void> complete_directories();
 
@@ -37,6 +45,7 @@ class ImportDirectories {
     bool is_tree_root = false;
     bool has_budget = false;  // Its tree has.
     Attributes source{};      // From the stream.
+    std::string extended_attributes{};
   };
 
   struct BaseTree {
@@ -44,6 +53,7 @@ class ImportDirectories {
     bool has_sealed_file = false;
   };
 
+  Result<void> try_add_directory(const ArchiveEntry& entry);
   // Fails with EISDIR if anything below `path` is pinned, or is not from the base image.
   Result<BaseTree> list_base_tree(std::string_view path);
   // No name of a sealed file can be removed, so the source pool has renamed this directory too.
@@ -57,6 +67,7 @@ class ImportDirectories {
   Restorer& restorer_;
   std::mutex mutex_;
   std::vector<std::string> displaced_paths_;
+  std::vector<std::string> omissions_;
   std::vector<InodeNumber> roots_with_budget_;
   std::map<std::string, Directory, std::less<>> directories_;
 };

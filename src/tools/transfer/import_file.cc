@@ -6,11 +6,10 @@
 #include <cstring>
 
 #include "common/extended_attributes.h"
+#include "common/units.h"
 
 namespace poolfs {
 namespace {
-
-constexpr int kMaxAttemptCount = 20;
 
 // True if `content` has a whole block of zeros at `offset`.
 bool is_hole(std::span<const std::byte> content, size_t offset) {
@@ -79,20 +78,12 @@ class FileImporter {
              (!S_ISLNK(attributes.mode) ||
               TRY(file_system_.read_symlink({}, inode)) == file_.entry.symlink_target);
     }
-    if (attributes.size != content_.size() ||
+    if (attributes.size != file_.entry.get_file_size() ||
         (!attributes.is_sealed && attributes.link_count != TRY(count_own_names(inode)))) {
       return false;
     }
     File handle = TRY(file_system_.open({}, inode, O_RDONLY | O_NOATIME));
-    std::vector<std::byte> buffer(std::min(content_.size(), kMaxAtomicWriteSize));
-    for (size_t offset = 0; offset < content_.size(); offset += buffer.size()) {
-      buffer.resize(std::min(buffer.size(), content_.size() - offset));
-      if (TRY(handle.read({}, offset, buffer)) != buffer.size() ||
-          std::memcmp(buffer.data(), &content_[offset], buffer.size()) != 0) {
-        return false;
-      }
-    }
-    return true;
+    return has_content(handle, file_.entry);
   }
 
   // Returns how many of the stream's names for this file refer to `inode`.
@@ -117,11 +108,12 @@ class FileImporter {
 
   Result<void> create_regular_file() {
     if (content_.size() <= kMaxWholeFileSize && file_.link_paths.empty() &&
-        file_.entry.extended_attributes.empty() &&
+        file_.entry.extended_attributes.empty() && file_.entry.regions.empty() &&
         count_data_blocks(content_) * kBlockSize >= content_.size()) {
       TRY(restorer_.create_file(parent_, name_, attributes_, content_));
       return {};
     }
+    TRY(check_capacity());
     // The handle also prevents eviction until all links exist.
     File handle = TRY(file_system_.create_unnamed_file({}, parent_, 0));
     const InodeNumber inode = handle.get_initial_attributes().inode;
@@ -136,20 +128,33 @@ class FileImporter {
     return create_links(inode);
   }
 
+  // No tree must evict for a file that can never fit.
+  Result<void> check_capacity() {
+    if (content_.size() <= kMaxWholeFileSize) return {};
+    const uint64_t capacity = TRY(file_system_.get_space_usage({})).data_blocks.capacity;
+    const uint64_t block_count = count_data_blocks(content_);
+    if (block_count <= capacity) return {};
+    return make_error(EFBIG, "{}: the file has {} of data, and the pool's capacity is {}",
+                      describe_error({ENOSPC, {}}), format_size(block_count * kBlockSize),
+                      format_size(capacity * kBlockSize));
+  }
+
   // Continues after the bytes that an earlier call has written.
   Result<void> write_content(File& handle) {
-    while (written_size_ < content_.size()) {
-      size_t end = written_size_;
-      const size_t max_end = std::min(content_.size(), end + kMaxAtomicWriteSize);
-      while (end < max_end && !is_hole(content_, end)) end = std::min(max_end, end + kBlockSize);
-      if (end == written_size_) {
-        written_size_ += kBlockSize;
-      } else {
-        written_size_ +=
-            TRY(handle.write({}, written_size_, content_.first(end).subspan(written_size_)));
+    for (const ContentChunk& chunk : file_.entry.get_chunks()) {
+      const auto start = static_cast<size_t>(chunk.bytes.data() - content_.data());
+      const auto content = content_.first(start + chunk.bytes.size());
+      while (written_size_ < content.size()) {
+        size_t end = written_size_;
+        while (end < content.size() && !is_hole(content, end))
+          end = std::min(content.size(), end + kBlockSize);
+        written_size_ += end == written_size_
+                             ? kBlockSize
+                             : TRY(handle.write({}, chunk.offset + written_size_ - start,
+                                                content.first(end).subspan(written_size_)));
       }
     }
-    TRY(handle.set_attributes({}, {.size = content_.size()}));
+    TRY(handle.set_attributes({}, {.size = file_.entry.get_file_size()}));
     return {};
   }
 
@@ -190,6 +195,7 @@ class FileImporter {
 Result<bool> is_droppable(Restorer& restorer, ImportDirectories& directories,
                           const LinkedFile& file) {
   if (!file.link_paths.empty()) return false;
+  TRY(directories.restore_removed_parents(file.entry.path));
   const InodeNumber parent = TRY(directories.find_parent_inode(file.entry.path));
   return restorer.is_cache_entry(parent, get_entry_name(file.entry.path),
                                  make_attributes(file.entry, parent));
@@ -197,14 +203,15 @@ Result<bool> is_droppable(Restorer& restorer, ImportDirectories& directories,
 
 Result<void> import_file(FileSystem& file_system, Restorer& restorer,
                          ImportDirectories& directories, const LinkedFile& file) {
-  const InodeNumber parent = TRY(directories.find_parent_inode(file.entry.path));
-  for (int attempt_count = 1;; ++attempt_count) {
-    Result<void> result =
-        FileImporter(file_system, restorer, directories, file, parent).import_once();
-    // ESTALE: this host has expired and lost its unnamed file, or the file was evicted before it
-    // had all its links.
-    if (result || result.error().code != ESTALE || attempt_count == kMaxAttemptCount) return result;
-  }
+  return retry_after_removal([&](bool is_retry) -> Result<void> {
+    if (is_retry) {
+      TRY(directories.restore_removed_parents(file.entry.path));
+      for (const std::string& path : file.link_paths)
+        TRY(directories.restore_removed_parents(path));
+    }
+    const InodeNumber parent = TRY(directories.find_parent_inode(file.entry.path));
+    return FileImporter(file_system, restorer, directories, file, parent).import_once();
+  });
 }
 
 }  // namespace poolfs

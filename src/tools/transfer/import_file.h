@@ -14,8 +14,9 @@ struct LinkedFile {
 Result<bool> is_droppable(Restorer& restorer, ImportDirectories& directories,
                           const LinkedFile& file);
 
-// Gives `file` each of its names, and replaces what has them. Fails with EFBIG for a cache entry
-// that exceeds both the limit of its tree and the free space. Thread-safe.
+// Gives `file` each of its names, and replaces what has them. Fails with EFBIG for a file above
+// the pool's capacity, and for a cache entry that exceeds both the limit of its tree and the free
+// space. Thread-safe.
 Result<void> import_file(FileSystem& file_system, Restorer& restorer,
                          ImportDirectories& directories, const LinkedFile& file);
 

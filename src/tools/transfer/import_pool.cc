@@ -67,6 +67,7 @@ class Importer {
     TRY(directories_.complete_directories());
     report.oversized_count = oversized_count_;
     report.omissions = std::move(omissions_);
+    std::ranges::copy(directories_.get_omissions(), std::back_inserter(report.omissions));
     report.displaced_paths = directories_.get_displaced_paths();
     return report;
   }
@@ -84,7 +85,7 @@ class Importer {
     std::vector<const LinkedFile*> postponed_files;
     TRY(run_parallel_tasks(batch.files.size(), thread_count, [&](size_t index) -> Result<void> {
       Result<void> result = import_or_omit_file(batch.files[index]);
-      if (result || result.error().code != ENOSPC) return result;
+      if (result || (result.error().code != ENOSPC && result.error().code != EFBIG)) return result;
       const std::lock_guard lock(mutex_);
       postponed_files.push_back(&batch.files[index]);
       return {};
