@@ -70,6 +70,23 @@ TEST_P(PruneRaceTest, ChmodAfterScanDoesNotSaveAnExpiredEntry) {
   EXPECT_EQ(report.unmet_target, "");
 }
 
+TEST_P(PruneRaceTest, RenameOfADirectoryAfterTheScanSavesNoEntry) {
+  start_cache();
+  const std::vector<prune::PruneOptions> targets = {
+      {.directory = {}, .max_size = 0},
+      {.directory = {}, .max_age = 1h},
+      {.directory = {}, .origin_filter = {.uid = geteuid()}}};
+  for (size_t index = 0; index < targets.size(); ++index) {
+    const std::string name = fmt::format("job{}", index);
+    create_file(name + "/file", 1, 2h);
+    const auto report = prune_with_interference(targets[index], 1, [&] {
+      fs::rename(get_cache(1) / name, get_cache(1) / (name + "-done"));
+    });
+    EXPECT_EQ(report.unmet_target, "");
+    ASSERT_EQ(list_files(), Names{}) << index;
+  }
+}
+
 TEST_P(PruneRaceTest, DoesNotFollowDirectoryReplacedBySymlink) {
   start_cache();
   // Only the root of a tree can leave another tree.

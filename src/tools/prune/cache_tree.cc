@@ -125,8 +125,13 @@ class TreeScanner {
 
  private:
   // Reports a local error, and passes on any other.
-  Result<void> skip_local_error(const CacheDirectory& directory, Result<void> result) const {
-    if (result || result.error().code == ENOENT) return {};
+  Result<void> skip_local_error(const CacheDirectory& directory, Result<void> result) {
+    if (result) return {};
+    if (result.error().code == ENOENT) {
+      const std::scoped_lock lock(mutex_);
+      tree_.has_missing_directory = true;
+      return {};
+    }
     if (!is_local_error(result.error())) return result;
     observer_.report_failure(directory.get_path(), result.error());
     return {};

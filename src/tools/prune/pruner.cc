@@ -48,6 +48,10 @@ Result<PruneReport> Pruner::run_pass() {
   // Open only during a pass, so that a watching pruner does not keep the mount busy.
   const FileDescriptor root = TRY(open_root(options_.directory));
   std::string unmet_target = TRY(scan_and_evict(root.get()));
+  // Free space is measured, and a watching pruner scans again by itself.
+  if (unmet_target.empty() && is_first_pass_ && report_.failure_count == 0 &&
+      !options_.is_dry_run && options_.needs_scan())
+    unmet_target = TRY(evict_moved_entries(root.get()));
   is_first_pass_ = false;
   const std::lock_guard lock(mutex_);
   report_.other_files = scan_.tree.other_files;
@@ -57,15 +61,14 @@ Result<PruneReport> Pruner::run_pass() {
 
 // Files that an old scan lacks are newer than those it has, so its order is still right. But only
 // a scan that started in this pass can show that nothing is left.
-Result<std::string> Pruner::scan_and_evict(int root_fd) {
+Result<std::string> Pruner::scan_and_evict(int root_fd, bool has_new_scan) {
   const bool is_scan_allowed = Clock::now() >= scan_.next_scan_time;
   const bool was_exhausted = std::exchange(is_exhausted_, false);
-  bool should_scan =
-      background_scan_.valid()
-          ? background_scan_.wait_for(Clock::duration(0)) == std::future_status::ready
-          : is_scan_allowed &&
-                (options_.max_size || options_.max_age || !options_.origin_filter.is_empty());
-  for (int scan_count = 0;; should_scan = true) {
+  bool should_scan = background_scan_.valid() ? background_scan_.wait_for(Clock::duration(0)) ==
+                                                    std::future_status::ready
+                                              : is_scan_allowed && options_.needs_scan();
+  if (has_new_scan) should_scan = false;
+  for (int scan_count = has_new_scan ? 1 : 0;; should_scan = true) {
     if (should_scan) {
       scan_count += background_scan_.valid() ? 0 : 1;
       TRY(replace_scan());
@@ -87,6 +90,25 @@ Result<std::string> Pruner::scan_and_evict(int root_fd) {
     if (!skipped_files_.empty()) return target + ", and the remaining files hold none of those";
     return "no file is left to evict, but " + target;
   }
+}
+
+Result<std::string> Pruner::evict_moved_entries(int root_fd) {
+  // Only once, since other programs may remove directories during every scan.
+  bool has_missing_directory = scan_.tree.has_missing_directory;
+  for (int scan_count = 1; has_missing_directory || !missed_inodes_.empty(); ++scan_count) {
+    const std::unordered_set<InodeNumber> inodes = std::exchange(missed_inodes_, {});
+    TRY(replace_scan());
+    if (!std::exchange(has_missing_directory, false) &&
+        std::ranges::none_of(remaining_files_, [&](const CacheFile& file) {
+          return inodes.contains(file.state.inode);
+        })) {
+      break;
+    }
+    if (scan_count > kMaxScansPerPass) return "entries are moved as fast as they are scanned";
+    std::string target = TRY(scan_and_evict(root_fd, /*has_new_scan=*/true));
+    if (!target.empty()) return target;
+  }
+  return "";
 }
 
 Result<void> Pruner::prefetch_scan() {
@@ -129,6 +151,7 @@ Result<void> Pruner::replace_scan() {
   writable_directory_ = nullptr;
   remaining_files_ = {};
   skipped_files_.clear();
+  missed_inodes_.clear();
   empty_directories_ = {};
   outdated_victim_count_ = kept_victim_count_ = expired_count_ = 0;
   scan_ = {};
@@ -263,6 +286,12 @@ void Pruner::record_victim(const Victim& victim) {
       options_.max_age && victim.names[0].last_use_time <= expiry_time_) {
     ++expired_count_;
   }
+  // The other targets count a changed victim themselves.
+  const bool has_changed =
+      victim.names[0].ignores_use &&
+      (victim.outcome == EvictionOutcome::kChanged || victim.outcome == EvictionOutcome::kUsed);
+  if (is_first_pass_ && (has_changed || victim.outcome == EvictionOutcome::kAlreadyGone))
+    missed_inodes_.insert(victim.names[0].state.inode);
   switch (victim.outcome) {
     case EvictionOutcome::kRemoved:
       ++report_.removed_count;

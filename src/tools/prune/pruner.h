@@ -2,7 +2,8 @@
 //
 // Pruners on several hosts do not coordinate. Together they evict what one would, because:
 // 1. All sort the files into the same order, and evict a prefix of it.
-// 2. A victim that is already gone counts as evicted.
+// 2. A victim that is already gone counts as evicted, unless the next scan finds it at another
+// path.
 // 3. Free space is measured after the scan, and after orphans are reclaimed. What another pruner
 //    removed is then either free in the measurement or counted under 2. If it is both, the round
 //    evicts too little, and the next round measures again.
@@ -13,6 +14,7 @@
 #include <future>
 #include <mutex>
 #include <optional>
+#include <unordered_set>
 
 #include "tools/prune/empty_directories.h"
 #include "tools/prune/space_deficit.h"
@@ -30,6 +32,8 @@ struct PruneOptions {
   size_t thread_count = 1;
   // Unless it is empty, the only target is the removal of every entry that matches.
   OriginFilter origin_filter{};
+
+  bool needs_scan() const { return max_size || max_age || !origin_filter.is_empty(); }
 };
 
 struct PruneReport {
@@ -74,7 +78,9 @@ class Pruner {
   // Waits for the background scan, or scans now if there is none.
   Result<void> replace_scan();
   // Returns the value for PruneReport::unmet_target.
-  Result<std::string> scan_and_evict(int root_fd);
+  Result<std::string> scan_and_evict(int root_fd, bool has_new_scan = false);
+  // After scan_and_evict() has met the targets: evicts what a rename has hidden from it.
+  Result<std::string> evict_moved_entries(int root_fd);
   // Works on the current scan, and returns a description of a target that it cannot meet.
   Result<std::string> evict_to_targets(int root_fd);
   Result<double> get_min_free_fraction(const SpaceUsage& usage) const;
@@ -105,6 +111,8 @@ class Pruner {
   uint64_t kept_victim_count_ = 0;      // Those that are open or could not be removed.
   Timestamp expiry_time_ = 0;   // An entry that was last used by then exceeds the maximum age.
   uint64_t expired_count_ = 0;  // The victims that stay although they exceed it.
+  // The victims that were gone or had changed, and that a rename may have left below the directory.
+  std::unordered_set<InodeNumber> missed_inodes_;
   // A directory from which this user has removed a file: in the current scan, or in an earlier one.
   const CacheDirectory* writable_directory_ = nullptr;
   std::string earlier_writable_path_;
