@@ -82,7 +82,7 @@ class File {
   Result<InodeNumber> publish(const Caller& caller, InodeNumber parent, std::string_view name,
                               PublishCondition condition = {});
   // The same for a `path` below `start`, in one atomic step. Its directory must be in a cache tree
-  // (EXDEV).
+  // (EXDEV). The file gets the mode and group that FileSystem::publish_entry() would give it.
   Result<InodeNumber> publish_entry(const Caller& caller, InodeNumber start, std::string_view path,
                                     PublishCondition condition = {});
 

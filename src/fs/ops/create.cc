@@ -53,9 +53,8 @@ void prefetch_creation(Context& context, InodeNumber parent, std::string_view en
     context.txn.prefetch_memory({context.layout.get_unit(Heap::kData, *block), kBlockSize});
 }
 
-Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_t mode) {
-  const Caller& caller = context.caller;
-  TRY(check_may_create(caller, directory));
+std::pair<uint32_t, uint32_t> compute_child_mode_and_group(const Caller& caller,
+                                                           const Inode& directory, uint32_t mode) {
   const bool inherits_group = (directory.record.mode & S_ISGID) != 0;
   const uint32_t gid = inherits_group ? directory.record.gid : caller.gid;
   if (S_ISDIR(mode)) {
@@ -65,7 +64,13 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_
     mode &= ~S_ISGID;
   }
   if (!S_ISLNK(mode)) mode &= ~get_effective_umask(caller, directory);
-  Inode inode = create_inode(context, mode, gid);
+  return {mode, gid};
+}
+
+Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_t mode) {
+  TRY(check_may_create(context.caller, directory));
+  const auto [child_mode, gid] = compute_child_mode_and_group(context.caller, directory, mode);
+  Inode inode = create_inode(context, child_mode, gid);
   inode.record.cache_tree = directory.record.cache_tree;
   context.space_consumer = {directory.record.cache_tree};
   if (inode.is_directory()) {

@@ -8,6 +8,9 @@ namespace poolfs {
 void prefetch_creation(Context& context, InodeNumber parent, std::string_view entry_name);
 // Checks the permission to create in `directory`, and returns the new inode, not yet stored.
 Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_t mode);
+// Applies the umask and the directory's set-group-ID bit.
+std::pair<uint32_t, uint32_t> compute_child_mode_and_group(const Caller& caller,
+                                                           const Inode& directory, uint32_t mode);
 // Stores a new `inode` under `name`, and returns its attributes.
 Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, Inode& inode);
 

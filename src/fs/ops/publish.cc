@@ -76,9 +76,14 @@ Result<InodeNumber> publish_content(Context& context, Inode& directory, std::str
 // Storing the inode writes its table slot, so a reclaimer that has loaded it as an orphan
 // conflicts.
 Result<InodeNumber> publish_open_file(Context& context, OpenFile& file, Inode& directory,
-                                      std::string_view name, PublishCondition condition) {
+                                      std::string_view name, PublishCondition condition,
+                                      bool inherits_permissions = false) {
   Target target = TRY(find_target(context, directory, name, condition));
   Inode inode = TRY(load_open_file(context, file));
+  if (inherits_permissions) {
+    std::tie(inode.record.mode, inode.record.gid) = compute_child_mode_and_group(
+        context.caller, directory, S_IFREG | (directory.record.mode & DEFFILEMODE));
+  }
   TRY(add_first_link(context, inode));
   TRY(store_last_use(context, inode));
   mark_published_file(inode, directory);
@@ -166,7 +171,8 @@ Result<InodeNumber> File::publish_entry(const Caller& caller, InodeNumber start,
                                         std::string_view path, PublishCondition condition) {
   const auto publish = [&](Context& context, const PathDirectories&, Inode& directory,
                            std::string_view name) {
-    return publish_open_file(context, *state_, directory, name, condition);
+    return publish_open_file(context, *state_, directory, name, condition,
+                             /*inherits_permissions=*/true);
   };
   return publish_at_path(state_->volume, caller, start, path, publish);
 }
