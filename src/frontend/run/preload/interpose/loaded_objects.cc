@@ -21,9 +21,40 @@ const Element* find_table(const link_map& object, Elf64_Sxword tag) {
   return nullptr;
 }
 
+// Returns 0 unless the symbol at `index` is the default definition of `name`.
+uintptr_t resolve_symbol(const link_map& object, uint32_t index, const char* name) {
+  const Elf64_Sym& symbol = find_table<Elf64_Sym>(object, DT_SYMTAB)[index];
+  const auto* versions = find_table<uint16_t>(object, DT_VERSYM);
+  if (symbol.st_shndx == SHN_UNDEF ||
+      (versions != nullptr && (versions[index] & kHiddenVersionBit) != 0) ||
+      !are_names_equal(find_table<char>(object, DT_STRTAB) + symbol.st_name, name)) {
+    return 0;
+  }
+  const uintptr_t address = object.l_addr + symbol.st_value;
+  const bool is_indirect = ELF64_ST_TYPE(symbol.st_info) == STT_GNU_IFUNC;
+  return is_indirect ? reinterpret_cast<uintptr_t (*)()>(address)() : address;
+}
+
+uintptr_t find_sysv_symbol(const link_map& object, const char* name) {
+  // header: the bucket count and the symbol count.
+  const auto* header = find_table<uint32_t>(object, DT_HASH);
+  if (header == nullptr || header[0] == 0) return 0;
+  uint32_t hash = 0;
+  for (const char* next = name; *next != '\0'; ++next) {
+    hash = (hash << 4) + *next;
+    hash = (hash ^ ((hash >> 24) & 0xf0)) & 0x0fffffff;
+  }
+  const uint32_t* buckets = header + 2;
+  const uint32_t* chain = buckets + header[0];
+  for (uint32_t index = buckets[hash % header[0]]; index != 0; index = chain[index]) {
+    if (const uintptr_t address = resolve_symbol(object, index, name); address != 0) return address;
+  }
+  return 0;
+}
+
 uintptr_t find_symbol(const link_map& object, const char* name) {
   const auto* header = find_table<uint32_t>(object, DT_GNU_HASH);
-  if (header == nullptr || header[0] == 0) return 0;
+  if (header == nullptr || header[0] == 0) return find_sysv_symbol(object, name);
   uint32_t hash = 5381;
   for (const char* next = name; *next != '\0'; ++next) hash = hash * 33 + *next;
   // header: the bucket count, the first hashed symbol, and the 64-bit words of the Bloom filter.
@@ -31,15 +62,8 @@ uintptr_t find_symbol(const link_map& object, const char* name) {
   const uint32_t* chain = buckets + header[0] - header[1];
   for (uint32_t index = buckets[hash % header[0]]; index != 0; ++index) {
     if ((chain[index] | 1) == (hash | 1)) {
-      const Elf64_Sym& symbol = find_table<Elf64_Sym>(object, DT_SYMTAB)[index];
-      const auto* versions = find_table<uint16_t>(object, DT_VERSYM);
-      if (symbol.st_shndx != SHN_UNDEF &&
-          (versions == nullptr || (versions[index] & kHiddenVersionBit) == 0) &&
-          are_names_equal(find_table<char>(object, DT_STRTAB) + symbol.st_name, name)) {
-        const uintptr_t address = object.l_addr + symbol.st_value;
-        const bool is_indirect = ELF64_ST_TYPE(symbol.st_info) == STT_GNU_IFUNC;
-        return is_indirect ? reinterpret_cast<uintptr_t (*)()>(address)() : address;
-      }
+      if (const uintptr_t address = resolve_symbol(object, index, name); address != 0)
+        return address;
     }
     if ((chain[index] & 1) != 0) break;
   }
