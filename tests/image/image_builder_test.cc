@@ -99,6 +99,8 @@ TEST_F(ImageBuilderTest, RefusesSealOutsideTheImage) {
   run_in_source("mkdir -p usr/lib; ln -s /absent lib");
   EXPECT_THAT(scan_source({"usr/lob"}).error().message, HasSubstr("cannot seal usr/lob: no such"));
   EXPECT_THAT(scan_source({"lib/gcc"}).error().message, HasSubstr("lib is a symbolic link"));
+  ASSERT_FALSE(scan_source({"lib/"}));
+  EXPECT_THAT(scan_source({"lib/"}).error().message, HasSubstr("lib is a symbolic link"));
   EXPECT_EQ(scan_source({"../usr"}).error().code, ENOENT);
 }
 
