@@ -11,9 +11,9 @@ The page of each bug has the details.
 - A directory's descriptor from before a pause beyond the lease can get its `flock` until the next poll.
 - A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
-- `prune` can remove an empty directory that was just moved, or that an import has just created.
+- `prune` can remove an empty directory that was just moved. Its scan misses an entry that moves into a directory that it has already listed, or gets a new name there.
+- Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.
 - [Any user can restart listings](bug-any-user-restarts-listings.md) while over half of the records are used. A [moved entry stays immutable](bug-moved-entry-stays-immutable.md).
-- `export` omits a sparse file whose full size does not fit into `$TMPDIR`, and exits with 1.
 - Under `poolfs run`, a program with both `__asan_default_options` and its own `ASAN_OPTIONS` must add `verify_asan_link_order=0`.
 
 ## Admitted earlier, and not attempted
@@ -31,13 +31,9 @@ The page of each bug has the details.
 - One file's failed refresh fails every lock request of the mount, and a fault that waits for the mapping lock may delay them. `flock` on a directory that a mount covers excludes no other host.
 - `trim_spare_blocks` and `punch_range` read the mapping lock without conflicting with a new one. A later step of a punch can grow the inode's record with emergency priority.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites. A batch that is refused with E2BIG fences its host.
-- A large PUT takes its mode and group at its start. `ac/ac/acac…` is no entry, and a directory `ROOT/cas/cas` disables the digest check for `cas/ac/ac…`.
-- go-cache needs `RENAME_NOREPLACE` in its local directory. With a `/.miss-on-outage` URL, it removes its local entries in an outage.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right.
-- The preloaded library skips another one that has only `DT_HASH`, and binds old symbol versions to the new ones.
+- The preloaded library gives a program that was linked against glibc 2.3 or older the current `realpath`, `timer_create` and `lio_listio`.
 - `fsck --accept` clears the high-water marks of member 0, so `serve --machines` may create a lost member empty. `fsck --repair` corrects a link count without validating it.
-- An import may empty every tree with a budget for a file that can never fit.
-- `mkfs --seal lib/` succeeds for a symbolic link (run), and seems to seal only the link.
 - A joining replica on a slow link can hold replies beyond the timeout. A replica's file with appended bytes was neither repaired nor refused (run once).
 
 ## Not tested

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "http/http_fixture.h"
+#include "pool/remote/remote_pool.h"
 #include "tools/go_cache/downloader.h"
 
 namespace poolfs::test {
@@ -143,6 +144,22 @@ TEST_F(GoCacheTest, SilentListenerLeavesALocalCache) {
   EXPECT_THAT(testing::internal::GetCapturedStderr(),
               HasSubstr("timed out; continuing without the shared cache"));
   EXPECT_EQ(get_output("writer"), "hello");
+}
+
+TEST_F(GoCacheTest, OutageLeavesALocalCacheDespiteThePrefixForMisses) {
+  http_server_.reset();
+  const RemotePoolOptions options{.stall_timeout = std::chrono::hours(1),
+                                  .reconnect_timeout = std::chrono::milliseconds(500)};
+  host_ = TestHost(
+      REQUIRE(FileSystem::join(REQUIRE(RemotePool::open_url(server_->get_url(), options)))));
+  start_http_server({});
+  const std::string url = std::exchange(url_, url_ + "/.miss-on-outage");
+  run_session("writer", format_put());
+  server_.reset();
+  EXPECT_EQ(get_output("writer"), "hello");
+  url_ = url;
+  restart_server();
+  EXPECT_TRUE(wait_until([&] { return send_request("GET " + object_path_).status == 200; }));
 }
 
 TEST_F(GoCacheTest, IncompleteBodyIsNotStored) {

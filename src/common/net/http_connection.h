@@ -11,6 +11,9 @@
 
 namespace poolfs::http {
 
+// Before a path, it makes a listener answer GET and HEAD with 404 in place of 503.
+inline constexpr std::string_view kMissOnOutagePrefix = "/.miss-on-outage/";
+
 struct Url {
   // Whether `text` has a scheme, supported or not.
   static bool is_url(std::string_view text);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "common/net/http_connection.h"
 #include "common/net/release_listener.h"
 #include "frontend/http/methods/exchange.h"
 
@@ -12,7 +13,6 @@ namespace {
 
 constexpr std::string_view kScheme = "http://";
 // With this first component, a client asks for a miss where the pool cannot answer.
-constexpr std::string_view kMissOnOutagePrefix = "/.miss-on-outage/";
 constexpr unsigned kIdleTimeoutSeconds = 120;
 
 void delete_exchange(void*, MHD_Connection*, void** state, MHD_RequestTerminationCode) {

@@ -17,7 +17,11 @@ inline constexpr size_t kMaxSuccessorCount = 64;
 class RemoteStore {
  public:
   RemoteStore(http::Url url, http::ClientOptions options, LocalStore& local_store)
-      : url_(std::move(url)), options_(std::move(options)), local_store_(local_store) {}
+      : url_(std::move(url)), options_(std::move(options)), local_store_(local_store) {
+    // A miss removes the local entry, so an outage must not look like one.
+    if (url_.path.starts_with(http::kMissOnOutagePrefix))
+      url_.path.erase(0, http::kMissOnOutagePrefix.size() - 1);
+  }
 
   // Adds the entry to the local store. An absent object may have been pruned as poisoned, so a
   // local entry stands in only if the listener gives no answer, or has refused its upload.
@@ -42,7 +46,7 @@ class RemoteStore {
   // Ignores ENOENT.
   void report_failure(const Error& error);
 
-  const http::Url url_;
+  http::Url url_;
   const http::ClientOptions options_;
   LocalStore& local_store_;
   std::atomic<bool> is_available_ = true;
