@@ -75,7 +75,12 @@ Result<void> try_victims(int root_fd, std::span<Victim> victims, size_t thread_c
     const size_t end = std::min(victims.size(), (task_index + 1) * kVictimsPerTask);
     for (size_t index = task_index * kVictimsPerTask; index < end; ++index) {
       Victim& victim = victims[index];
-      const Result<EvictionOutcome> outcome = evict_inode(remover, victim.names);
+      Result<EvictionOutcome> outcome = evict_inode(remover, victim.names);
+      // Unlike damage, an outage fails the root too, or has ended.
+      if (!outcome && outcome.error().code == EIO) {
+        TRY(fuse::get_entry_state(root_fd, "."));
+        outcome = evict_inode(remover, victim.names);
+      }
       if (!outcome && !is_local_error(outcome.error())) return tl::make_unexpected(outcome.error());
       victim.outcome = outcome.value_or(EvictionOutcome::kFailed);
       if (!outcome) victim.error = outcome.error();

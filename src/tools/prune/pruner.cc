@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <map>
 #include <thread>
 
 #include "common/units.h"
@@ -134,19 +135,32 @@ Result<Pruner::Scan> Pruner::scan_tree() {
     report_.scanned_count += file_count;
     observer_.report_progress(report_);
   };
-  const auto report_failure = [&](const std::string& path, const Error& error) {
-    const std::lock_guard lock(mutex_);
-    record_failure(path, error);
-  };
   const FileDescriptor root = TRY(open_root(options_.directory));
-  CacheTree tree =
-      TRY(scan_cache_tree(root.get(), options_.thread_count, {report_scanned_files, report_failure},
-                          options_.origin_filter));
+  std::map<std::string, Error> failures;
+  const auto add_failure = [&](const std::string& path, const Error& error) {
+    const std::lock_guard lock(mutex_);
+    failures[path] = error;
+  };
+  CacheTree tree;
+  // An outage gives EIO too, and its partial scan would evict new entries. Only damage repeats.
+  for (int scan_count = 1;; ++scan_count) {
+    const auto earlier_failures = std::exchange(failures, {});
+    tree = {};
+    tree = TRY(scan_cache_tree(root.get(), options_.thread_count,
+                               {report_scanned_files, add_failure}, options_.origin_filter));
+    const auto is_confirmed = [&](const auto& failure) {
+      return failure.second.code != EIO || earlier_failures.contains(failure.first);
+    };
+    if (std::ranges::all_of(failures, is_confirmed)) break;
+    if (scan_count == kMaxScansPerPass) return make_error(EIO);
+  }
+  for (const std::lock_guard lock(mutex_); const auto& [path, error] : failures)
+    record_failure(path, error);
   const auto end_time = Clock::now();
   return Scan{std::move(tree), end_time + kScanPauseFactor * (end_time - start_time)};
 }
 
-Result<void> Pruner::replace_scan() {
+void Pruner::discard_scan() {
   earlier_writable_path_ = get_writable_path();
   writable_directory_ = nullptr;
   remaining_files_ = {};
@@ -155,6 +169,10 @@ Result<void> Pruner::replace_scan() {
   empty_directories_ = {};
   outdated_victim_count_ = kept_victim_count_ = expired_count_ = 0;
   scan_ = {};
+}
+
+Result<void> Pruner::replace_scan() {
+  discard_scan();
   scan_ = TRY(background_scan_.valid() ? background_scan_.get() : scan_tree());
   is_scan_outdated_ = false;
   remaining_files_ = scan_.tree.files;
@@ -178,9 +196,12 @@ Result<std::string> Pruner::evict_to_targets(int root_fd) {
       outdated_victim_count_ = 0;
       break;
     }
-    TRY(evict_victims(root_fd, victims, options_.thread_count,
-                      is_first_pass_ ? kOpenFileRetryCount : 0,
-                      [&](const Victim& victim) { record_victim(victim); }));
+    const Result<void> result = evict_victims(root_fd, victims, options_.thread_count,
+                                              is_first_pass_ ? kOpenFileRetryCount : 0,
+                                              [&](const Victim& victim) { record_victim(victim); });
+    // Some victims remain, and are older than the rest of the scan.
+    if (!result) discard_scan();
+    TRY(result);
   }
 
   if (const char* resource = deficit.find_scarce_resource()) {

@@ -75,6 +75,7 @@ class Pruner {
   };
 
   Result<Scan> scan_tree();
+  void discard_scan();
   // Waits for the background scan, or scans now if there is none.
   Result<void> replace_scan();
   // Returns the value for PruneReport::unmet_target.
