@@ -13,3 +13,7 @@
 **Cost.** A rename to a layout name loads up to 7 ancestors, which a remote host has cached. A deeper cache is no longer evicted. Data that is put into a layout within two levels still looks like a cache.
 
 **What did not work.** Requiring a declaration for every layout was not built: the budget of each existing tree would silently stop working.
+
+**Open: within two levels.** `tar` makes the same calls when it restores a Bazel cache, which must be evicted, and when it extracts a content-addressed store, which must not.
+The names, modes and digests are the same too, so no rule of the file system separates them. Only a declaration can, and existing trees have none.
+Test, expected to fail: `regressions/operations/budget_evicts_other_data_in_cache_layout`.
