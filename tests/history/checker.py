@@ -602,13 +602,6 @@ def check_results(calls, events, config):
             and may_wait_for_mapping_lock(call)
         ):
             continue
-        # The open bug mount/rename_among_moved_directories_gives_estale.
-        if (
-            error == "ESTALE"
-            and operation in ("move", "rename")
-            and call.target.startswith(("nest", "dirs", "swap", "mixed"))
-        ):
-            continue
         if error == "ENOSPC":
             if not config["fill"] or (
                 operation

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <bit>
 #include <set>
+#include <thread>
 #include <vector>
 
 #include "common/bits.h"
@@ -24,6 +25,7 @@ constexpr uint64_t kMaxControlBlockCount = 1024;
 constexpr uint8_t kTruncationOpcode = 55;  // IORING_OP_FTRUNCATE, Linux 6.9.
 constexpr uint64_t kMemoryPageSize = 4096;
 constexpr uint64_t kMaxRequestPageCount = 256;
+constexpr std::chrono::milliseconds kMaxReturnWait{1024};
 
 bool is_append(uint64_t write_flags, bool has_append_flag) {
   return (write_flags & RWF_APPEND) != 0 || (has_append_flag && (write_flags & kNoAppendFlag) == 0);
@@ -66,8 +68,8 @@ std::vector<iovec> read_buffer_list(uint32_t thread_id, uint64_t address, uint64
   return buffers;
 }
 
-// True if the request with `data` cannot be from a call that writes `buffers` to `descriptor`.
-// `buffers` is empty if they are unknown.
+// True if the request with `data` differs from a call that writes `buffers` to `descriptor`, which
+// another thread may have changed since. `buffers` is empty if they are unknown.
 bool is_other_write(const InspectedWrite& write, std::span<const std::byte> data,
                     uint64_t descriptor, const std::vector<iovec>& buffers = {}) {
   if (!write.may_have_returned) return false;
@@ -99,6 +101,21 @@ std::optional<bool> is_earlier_write_appending(const InspectedWrite& write,
   return false;
 }
 
+// For an appending `call` that differs from the request. Only its return without the reply proves
+// that the request is from an earlier call.
+std::optional<bool> is_differing_write_appending(const InspectedWrite& write,
+                                                 const SystemCall& call) {
+  if (find_memory_mappings(write.thread_id, "/[aio]").empty() &&
+      read_ring_transfers(write.thread_id).empty()) {
+    return true;
+  }
+  for (std::chrono::milliseconds wait{1}; wait <= kMaxReturnWait; wait *= 2) {
+    std::this_thread::sleep_for(wait);
+    if (read_system_call(write.thread_id) != call) return false;
+  }
+  return std::nullopt;
+}
+
 // The submitted writes that the request can be from must agree.
 std::optional<bool> is_submission_appending(const InspectedWrite& write,
                                             std::span<const std::byte> data,
@@ -107,6 +124,7 @@ std::optional<bool> is_submission_appending(const InspectedWrite& write,
   const bool has_append_flag = (write.open_flags & O_APPEND) != 0;
   if (call.arguments[1] > kMaxControlBlockCount) return std::nullopt;
   std::optional<bool> result;
+  bool has_append = false;
   for (uint64_t index = 0; index < call.arguments[1]; ++index) {
     const auto address =
         read_value<uint64_t>(thread_id, call.arguments[2] + index * sizeof(uint64_t));
@@ -115,16 +133,19 @@ std::optional<bool> is_submission_appending(const InspectedWrite& write,
     if (block->aio_lio_opcode != IOCB_CMD_PWRITE && block->aio_lio_opcode != IOCB_CMD_PWRITEV) {
       continue;
     }
+    const bool is_block_append = is_append(block->aio_rw_flags, has_append_flag);
+    has_append |= is_block_append;
     if (is_other_write(write, data, block->aio_fildes,
                        read_buffer_list(thread_id, block->aio_buf, block->aio_nbytes,
                                         block->aio_lio_opcode == IOCB_CMD_PWRITEV))) {
       continue;
     }
-    const bool is_block_append = is_append(block->aio_rw_flags, has_append_flag);
     if (result.value_or(is_block_append) != is_block_append) return std::nullopt;
     result = is_block_append;
   }
-  return result ? result : is_earlier_write_appending(write, call);
+  if (result) return result;
+  return has_append ? is_differing_write_appending(write, call)
+                    : is_earlier_write_appending(write, call);
 }
 
 // Counts only the buffers whose descriptions are still readable.
@@ -151,12 +172,15 @@ std::optional<bool> is_thread_appending(const InspectedWrite& write,
     case SYS_pwritev:
     case SYS_pwritev2: {
       const bool is_vector = call->number != SYS_write && call->number != SYS_pwrite64;
-      if (is_other_write(
+      const bool is_appending =
+          is_append(call->number == SYS_pwritev2 ? arguments[5] : 0, has_append_flag);
+      if (!is_other_write(
               write, data, arguments[0],
               read_buffer_list(write.thread_id, arguments[1], arguments[2], is_vector))) {
-        break;
+        return is_appending;
       }
-      return is_append(call->number == SYS_pwritev2 ? arguments[5] : 0, has_append_flag);
+      if (is_appending) return is_differing_write_appending(write, *call);
+      break;
     }
     case SYS_sendfile:
     case SYS_splice:
@@ -353,12 +377,15 @@ bool is_thread_creating_name(uint32_t thread_id, std::string_view name) {
   return classify_system_call(thread_id, is_creating).value_or(false);
 }
 
-bool may_hold_rename_locks(uint32_t thread_id) {
+bool is_thread_resolving_path(uint32_t thread_id) {
   const auto is_resolving_path = [=](const SystemCall&) {
     return read_kernel_stack(thread_id).find(" link_path_walk") != std::string::npos;
   };
-  return is_thread_renaming(thread_id).value_or(false) &&
-         !classify_system_call(thread_id, is_resolving_path).value_or(false);
+  return classify_system_call(thread_id, is_resolving_path).value_or(false);
+}
+
+bool may_hold_rename_locks(uint32_t thread_id) {
+  return is_thread_renaming(thread_id).value_or(false) && !is_thread_resolving_path(thread_id);
 }
 
 bool is_thread_checking_permission(uint32_t thread_id) {

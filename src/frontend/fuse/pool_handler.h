@@ -92,6 +92,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                  std::optional<Attributes> parent);
   bool is_rename_source_moved(const RequestContext& context, const BindingKey& key,
                               const Attributes& child);
+  Result<void> refuse_rename_alias(const RequestContext& context, FileNode* file);
   Attributes add_pending_link(const RequestContext& context, uint64_t node_id,
                               Attributes attributes);
   // These count one lookup.
@@ -156,7 +157,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                       const fuse_write_in& arguments);
   Result<size_t> write_or_append(const RequestContext& context, Handle& handle,
                                  const fuse_write_in& arguments,
-                                 std::unique_lock<std::timed_mutex>& append_lock, bool& is_moved);
+                                 std::unique_lock<std::timed_mutex>& append_lock,
+                                 bool& is_appended);
   Reply sync_file(const RequestContext& context);
   Reply allocate_range(const RequestContext& context);
   Reply copy_range(const RequestContext& context);

@@ -27,6 +27,8 @@ def test(cluster, is_control):
             continue
         source, target = get_path(name), f"{get_path(parent)}/{name}"
         if error := get_errno_name(os.rename, host + source, host + target):
+            if error == "EINVAL" and cluster.arguments.variant != "einval":
+                continue  # The open bug mount/rename_beside_path_repair_gives_einval.
             return f"the rename of {source} to {target} gave {error}"
         parents[name] = parent
     return None

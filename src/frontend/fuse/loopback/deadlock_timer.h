@@ -23,6 +23,8 @@ class DeadlockTimer {
         stop_token_(std::move(stop_token)),
         remaining_interval_count_(timeout / kInterval) {}
 
+  const std::stop_token& get_stop_token() const { return stop_token_; }
+
   // The waiter calls this at least once in each kInterval. Fails with ETIMEDOUT, with EINTR after a
   // stop request or an abort, or with the error of an outage.
   Result<void> check_expiry() {

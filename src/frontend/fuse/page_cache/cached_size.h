@@ -69,8 +69,8 @@ class CachedSize {
     ++change_count_;
   }
 
-  // For an append that the kernel has placed at an outdated size. It may be the first of several
-  // parts, and the next one has the offset `end`.
+  // For a write at the end of the file. It may be the first of several parts of an append, and the
+  // next one has the offset `end`, whatever size the kernel has got since.
   void continue_append_at(uint64_t end) {
     extend_to(end);
     if (!current_.has_bound(end)) superseded_ = {end, end};

@@ -180,7 +180,13 @@ Result<void> FileCache::invalidate_pages(FileNode& file, ByteRange range,
   if (file.mapping) file.mapping->mark_overwritten(range);
   start_invalidation(file, range);
   lock.unlock();
-  for (DeadlockTimer timer = client_.start_timer(prepare_wait(), kRangeTimeout);;) {
+  DeadlockTimer timer = client_.start_timer(prepare_wait(), kRangeTimeout);
+  return wait_for_invalidations(file, timer);
+}
+
+Result<void> FileCache::wait_for_invalidations(FileNode& file, DeadlockTimer& timer) {
+  const PrepareWait prepare_wait = [&] { return timer.get_stop_token(); };
+  while (true) {
     Result<void> result = wait_for_invalidations(file, prepare_wait, DeadlockTimer::kInterval);
     if (result || result.error().code != ETIMEDOUT) return result;
     TRY(timer.check_expiry());

@@ -148,6 +148,8 @@ class FileCache {
   // These need the file's `refresh_mutex`. `old_sizes` spans the sizes that the kernel has had.
   Result<void> repeat_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
                              const std::stop_token& stop_token, DeadlockTimer& timer);
+  Result<void> wait_for_invalidations(FileNode& file, DeadlockTimer& timer);
+  Result<uint64_t> drop_padded_pages(FileNode& file, ByteRange old_sizes, DeadlockTimer& timer);
   Result<bool> attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
                               DeadlockTimer& timer, ByteRange& old_sizes);
   // For a new WritableMapping. After a failure, later calls may have to drop more pages.

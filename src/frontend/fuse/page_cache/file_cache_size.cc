@@ -161,12 +161,33 @@ Result<void> FileCache::repeat_lookup(FileNode& file, LoopbackClient::NodeDirect
   return {};
 }
 
+// The cached page at the end of the file is padded with zeros, which a larger size would show to
+// every reader at once. Returns a size up to which all remaining and later pages have data.
+Result<uint64_t> FileCache::drop_padded_pages(FileNode& file, ByteRange old_sizes,
+                                              DeadlockTimer& timer) {
+  if (!file.was_opened_for_reading) return UINT64_MAX;
+  const std::stop_token& stop_token = timer.get_stop_token();
+  const uint64_t size =
+      TRY(file_system_.get_attributes({.stop_token = stop_token}, file.inode)).size;
+  const uint64_t start = old_sizes.offset - old_sizes.offset % kBlockSize;
+  const uint64_t end = std::max(old_sizes.get_end(), file.copy_size().get_upper_bound());
+  if (size <= old_sizes.offset || start == end || !file.has_pages()) return size;
+  {
+    const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+    if (file.mapping) file.mapping->mark_local_changes();
+    start_invalidation(file, {start, end - start});
+  }
+  TRY(wait_for_invalidations(file, timer));
+  return size;
+}
+
 // Returns true if the kernel has the attributes of this lookup, or of a later reply.
 Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
                                        DeadlockTimer& timer, ByteRange& old_sizes) {
   if (file.is_forgotten) return true;
   const auto reply_lock = TRY(lock_until_expiry(file.reply_mutex, timer));
   if (file.copy_forced_reply()) return false;
+  file.max_refresh_size = TRY(drop_padded_pages(file, old_sizes, timer));
   // The replies that are on their way must not follow that of the lookup. Without a handle, the
   // kernel may evict the inode, and then takes any reply.
   const TimePoint start_time = CachedSize::Clock::now();

@@ -198,6 +198,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<bool> had_truncating_open = false;
   // The kernel has evicted the inode. A later lookup creates another FileNode.
   std::atomic<bool> is_forgotten = false;
+  // A second node of the file, for a presumed rename. No other call has tried to use it yet.
+  std::atomic<bool> is_unused_rename_alias = false;
 
   // Held during a refresh of the kernel's attributes.
   std::timed_mutex refresh_mutex;
@@ -205,6 +207,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // attributes wait for it.
   std::timed_mutex reply_mutex;
   std::atomic<std::optional<uint32_t>> refresh_thread_id{};
+  // The reply to that lookup must not extend the file beyond this.
+  std::atomic<uint64_t> max_refresh_size = UINT64_MAX;
   // The COPY_FILE_RANGE that holds the inode's lock may be refreshing its source.
   std::atomic<bool> is_waiting_copy_target = false;
 

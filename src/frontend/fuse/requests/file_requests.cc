@@ -27,6 +27,7 @@ Reply PoolHandler::open_file(const RequestContext& context) {
   const uint32_t flags = context.request.take_arguments<fuse_open_in>().flags;
   if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_sticky_protection(context, "regular"));
   const std::shared_ptr<FileNode> node = nodes_.find_file(context.request.header.nodeid);
+  TRY(refuse_rename_alias(context, node.get()));
   const TruncatingOpen truncating_open((flags & O_TRUNC) != 0 ? node.get() : nullptr);
   const auto open_flags = static_cast<int>(flags & kOpenFlagMask);
   // The mark precedes the open, whose attributes are then those after the last write.

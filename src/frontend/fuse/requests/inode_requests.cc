@@ -112,6 +112,7 @@ Reply PoolHandler::set_attributes(const RequestContext& context) {
                                       : handle.file.set_attributes(context.caller, update);
   };
   const auto file = nodes_.find_file(context.request.header.nodeid);
+  TRY(refuse_rename_alias(context, file.get()));
   // The write-back of an earlier store would overwrite the time.
   if (file && update.modify_time)
     TRY(file_cache_.flush_dirty_pages(*file, context.request.prepare_wait));

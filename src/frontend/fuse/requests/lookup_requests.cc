@@ -44,7 +44,8 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
       (S_ISDIR(child->mode) && directories_.is_move(key, child->inode) &&
        is_thread_creating_name(thread_id, key.name))) {
     const uint64_t alias_id = nodes_.generate_alias_id();
-    add_lookup(context, alias_id, *child);
+    if (const auto file = add_lookup(context, alias_id, *child))
+      file->is_unused_rename_alias = true;
     return context.request.write_reply(encode_entry(alias_id, *child));
   }
   const DentryMirror::Binding binding = bind_node(context, key, *child);
@@ -117,8 +118,13 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
     return context.request.write_reply(
         encode_entry(node_id, {.mode = S_IFDIR | 0111, .link_count = 1, .is_sealed = true}));
   }
-  const Attributes attributes =
-      TRY(file_system_.get_attributes(root, nodes_.get_info(node_id).inode));
+  Attributes attributes = TRY(file_system_.get_attributes(root, nodes_.get_info(node_id).inode));
+  if (const auto file = nodes_.find_file(node_id);
+      file && file->refresh_thread_id.load() == context.request.header.pid) {
+    attributes.size = std::min(
+        attributes.size,
+        std::max(file->max_refresh_size.load(), file->copy_size().get_current_lower_bound()));
+  }
   const bool is_valid_id = (node_id & kAliasBit) != 0 || node_id == get_primary_id(attributes);
   if (is_handle && (attributes.link_count == 0 || !is_valid_id)) return make_error(ESTALE);
   add_lookup(context, node_id, attributes);
@@ -172,20 +178,32 @@ bool PoolHandler::is_rename_source_moved(const RequestContext& context, const Bi
   return !current || current->inode != child.inode;
 }
 
+// Any call of a thread that cannot be inspected may get that alias, which has pages and a size of
+// its own. ESTALE makes the kernel repeat the call's lookup, which then finds the file's usual
+// node.
+Result<void> PoolHandler::refuse_rename_alias(const RequestContext& context, FileNode* file) {
+  if (file == nullptr || !file->is_unused_rename_alias.exchange(false)) return {};
+  threads_.access_record(context.request.header.pid, [](ThreadRecord& record) { record = {}; });
+  return make_error(ESTALE);
+}
+
 DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, const BindingKey& key,
                                              const Attributes& attributes) {
   const uint32_t thread_id = context.request.header.pid;
   DentryMirror::Binding binding{nodes_.choose_file_id(attributes)};
   if (S_ISDIR(attributes.mode) && !attributes.is_sealed) {
     // The kernel repeats a system call whose lookup could not move the directory, but only once.
-    auto [refused_id,
-          had_refused_move] = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
-      return std::pair(is_own_request(context) ? 0 : record.moved_node_id, record.had_refused_move);
-    });
+    const auto [refused_id, had_refused_move, had_several_moves] =
+        threads_.access_record(thread_id, [&](const ThreadRecord& record) {
+          return std::tuple(is_own_request(context) ? 0 : record.moved_node_id,
+                            record.had_refused_move, record.had_several_moves);
+        });
     // A rename's own lock refuses each move, so its repetition must attempt none.
-    const bool is_any_move_refused = had_refused_move &&
-                                     directories_.is_move(key, attributes.inode) &&
-                                     is_thread_renaming(thread_id).value_or(true);
+    const bool is_any_move_refused =
+        (had_refused_move || (had_several_moves && !is_own_request(context))) &&
+        directories_.is_move(key, attributes.inode) &&
+        is_thread_renaming(thread_id).value_or(true) &&
+        (had_refused_move || !is_thread_resolving_path(thread_id));
     binding =
         directories_.bind_directory(key, attributes, context.rename_version, context.start_time,
                                     is_any_move_refused ? DentryMirror::kAnyNodeId : refused_id);
@@ -197,7 +215,8 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
     record.record_lookup(key, attributes.inode, binding.node_id);
     record.owner = attributes.uid;
     record.had_refused_move |= binding.was_refused;
-    if (binding.is_move) record.moved_node_id = binding.node_id;
+    if (binding.is_move)
+      record.had_several_moves |= std::exchange(record.moved_node_id, binding.node_id) != 0;
   });
   return binding;
 }

@@ -61,6 +61,7 @@ Reply PoolHandler::link_inode(const RequestContext& context) {
   const uint64_t source_id = context.request.take_arguments<fuse_link_in>().oldnodeid;
   const BindingKey key = context.take_name();
   const auto file = nodes_.find_file(source_id);
+  TRY(refuse_rename_alias(context, file.get()));
   TRY(save_published_file(context, nodes_.get_info(source_id).inode, file.get()));
   const auto link = [&] {
     return file_system_.link(context.caller, nodes_.get_info(source_id).inode, context.node.inode,

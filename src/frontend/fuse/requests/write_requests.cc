@@ -127,14 +127,14 @@ Result<size_t> PoolHandler::write_in_order(const RequestContext& context, Handle
     // The holder may be waiting for a request of the LoopbackClient, which needs a thread.
     lock = TRY(lock_mutex(file.append_mutex, context.request.prepare_wait));
   }
-  bool is_moved = false;
-  Result<size_t> size = write_or_append(context, handle, arguments, lock, is_moved);
+  bool is_appended = false;
+  Result<size_t> size = write_or_append(context, handle, arguments, lock, is_appended);
   // Such a write may hold no lock of the kernel, so an append can be in progress.
-  if (size && !is_moved && has_asynchronous_requests(arguments.flags) &&
+  if (size && !is_appended && has_asynchronous_requests(arguments.flags) &&
       offset + *size <= cached_size.get_lower_bound()) {
     return size;
   }
-  if (size && is_moved) {
+  if (size && is_appended) {
     file.update_size([&](CachedSize& cached) { cached.continue_append_at(offset + *size); });
   } else if (size || !may_have_later_parts(arguments) ||
              !read_call_flags_unlocked(context.request, arguments, lock)
@@ -181,11 +181,11 @@ Result<void> PoolHandler::wait_for_earlier_parts(const RequestContext& context, 
 }
 
 // The kernel sends an append as a write at its cached size, which other hosts do not update.
-// Sets `is_moved` if the data goes to the true end of the file instead.
+// Sets `is_appended` if the data goes to the true end of the file, as a later part then must too.
 Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handle& handle,
                                             const fuse_write_in& arguments,
                                             std::unique_lock<std::timed_mutex>& append_lock,
-                                            bool& is_moved) {
+                                            bool& is_appended) {
   const std::span<const std::byte> data = context.request.payload.first(arguments.size);
   const uint64_t offset = arguments.offset;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
@@ -195,6 +195,7 @@ Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handl
   }
   // At the true end of the file, both are the same.
   Result<size_t> size = handle.file.append(context.caller, data, offset);
+  is_appended = size && cached_size.is_possible(offset);
   if (size || size.error().code != ECANCELED) return size;
 
   const WriteCallFlags call_flags =
@@ -215,7 +216,7 @@ Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handl
       TRY(file_cache_.refresh_size(*handle.node, context.request.prepare_wait));
     return make_error(EAGAIN);
   }
-  is_moved = *is_append;
+  is_appended = *is_append;
   return *is_append ? handle.file.append(context.caller, data)
                     : handle.file.write(context.caller, offset, data);
 }

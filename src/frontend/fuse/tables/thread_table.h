@@ -58,7 +58,8 @@ struct ThreadRecord {
   std::optional<Error> deferred_error;
   // A directory that a LOOKUP found under a new parent, and that the thread has not used since.
   uint64_t moved_node_id = 0;
-  bool had_refused_move = false;  // Since the latest RENAME of the thread.
+  bool had_refused_move = false;   // Since the latest RENAME of the thread.
+  bool had_several_moves = false;  // Likewise: a move that may have been refused was overwritten.
   std::optional<PresumedRename> presumed_rename;
   int idle_tick_count = 0;
 };
