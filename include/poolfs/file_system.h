@@ -120,10 +120,13 @@ class File {
   // Until the handle closes, mark_running() of other hosts fails with ETXTBSY, and vice versa.
   Result<void> mark_writing(const Caller& caller);
 
-  // The next three serve a writable memory mapping.
-  // Takes the file's mapping lock for this host until the handle closes, or fails with EBUSY after
-  // 2 s.
-  Result<void> claim_mapping(const Caller& caller);
+  // The next four serve a writable memory mapping.
+  // Takes the file's mapping lock until the handle closes. With `should_wait` it requests the lock
+  // from its holder, and waits behind earlier waiters; without, either gives EBUSY.
+  Result<void> claim_mapping(const Caller& caller, bool should_wait = false);
+  // True if this handle has the mapping lock, and another has requested it. The request changes the
+  // file's content version.
+  Result<bool> is_mapping_requested(const Caller& caller);
   // Reads up to kMaxAtomicWriteSize bytes, and reserves their blocks without setting the mtime.
   // Also fails with EIO if a lock of `lock_holder`, another handle of the file, has been broken.
   Result<size_t> read_mapped_range(const Caller& caller, uint64_t offset,

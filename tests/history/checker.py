@@ -594,14 +594,6 @@ def check_results(calls, events, config):
             and operation in ("write", "private_store", "slot_store", "swap")
         ):
             continue
-        # The open bug mount/reader_raises_sigbus_beside_writable_mapping, and a second writer: a
-        # page fault fails after 2 s if a host with a fault still has the file's mapping lock.
-        if (
-            error in ("EIO", "EFAULT")
-            and call.end - call.start > 2
-            and may_wait_for_mapping_lock(call)
-        ):
-            continue
         if error == "ENOSPC":
             if not config["fill"] or (
                 operation

@@ -33,7 +33,7 @@ class GrantAttempt {
   bool has_room_to_grow() const { return locks_.size() + 2 <= set_.locks.size() + kLocksPerRecord; }
 
   LockEntry make_request(const WaiterState& waiter) const {
-    return make_lock_entry(context_, *waiter.file, waiter.lock, get_lock_kind(waiter.lock));
+    return make_lock_entry(context_, *waiter.file, waiter.lock, waiter.kind);
   }
 
   bool is_own_entry(const LockEntry& entry) const {
@@ -73,9 +73,11 @@ class GrantAttempt {
         waiter.status = TRY(find_live_conflict(context_, locks_, entry))
                             ? WaiterStatus::kBehindBlockedWaiter
                             : WaiterStatus::kBehindReadyWaiter;
+        const auto ready_timeout =
+            entry.kind == LockKind::kMapping ? kMappingHandoffTimeout : kHandoffTimeout;
         const auto timeout =
-            kHandoffTimeout * (1 << std::min(entry.close_sequence, kMaxDoublingCount));
-        has_timed_out = waiter.ready_delay >= kHandoffTimeout || waiter.delay >= timeout;
+            ready_timeout * (1 << std::min(entry.close_sequence, kMaxDoublingCount));
+        has_timed_out = waiter.ready_delay >= ready_timeout || waiter.delay >= timeout;
         if (!has_timed_out) return false;
       }
       entry.state = LockState::kOvertaken;

@@ -27,6 +27,9 @@ struct Context;
 struct OpenFile;
 
 inline constexpr std::chrono::milliseconds kHandoffTimeout{250};
+// A host that hands over a mapping lock requests it again at once, and must not overtake a slow
+// one.
+inline constexpr std::chrono::milliseconds kMappingHandoffTimeout{10'000};
 
 enum class WaiterStatus {
   kNew,
@@ -40,6 +43,7 @@ enum class WaiterStatus {
 struct WaiterState {
   OpenFile* file = nullptr;
   FileLock lock;
+  LockKind kind{};
   uint64_t id = 0;
   WaiterStatus status{};
   std::optional<Error> error{};  // For kFailed.

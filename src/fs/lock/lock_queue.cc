@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/thread/abortable_wait.h"
 #include "fs/lock/lock_set.h"
 
 namespace poolfs {
@@ -25,26 +26,32 @@ bool is_granted(const WaiterState& waiter) { return waiter.status == WaiterStatu
 }  // namespace
 
 Result<void> LockQueue::wait_for_lock(File& file, const FileLock& lock,
-                                      const std::stop_token& stop_token) {
+                                      const std::stop_token& stop_token,
+                                      std::optional<LockKind> kind,
+                                      const std::function<Result<void>()>& notify_holder) {
   LockQueue queue(file);
-  queue.add_waiter(0, file, lock);
+  queue.add_waiter(0, file, lock, kind);
+  Result<void> notification;
   do {
     if (!queue.needs_advance()) {
       queue.volume_.get_environment().sleep_for(queue.get_poll_interval());
       poll_queues(std::array{&queue}, stop_token);
     } else if (FinishedWaiters finished = queue.advance_waiters(stop_token); !finished.empty()) {
       return std::move(finished.front().second);
+    } else if (notify_holder) {
+      notification = notify_holder();
     }
-  } while (!stop_token.stop_requested());
+  } while (notification && !is_stopped_or_aborted(stop_token));
   queue.leave_queue(stop_token);
-  return make_error(EINTR);
+  return notification ? make_error(EINTR) : notification;
 }
 
 Result<bool> LockQueue::try_lock_in_order(File& file, const FileLock& lock,
-                                          const std::stop_token& stop_token) {
+                                          const std::stop_token& stop_token,
+                                          std::optional<LockKind> kind) {
   LockQueue queue(file);
   queue.options_.may_add_entries = false;
-  queue.add_waiter(0, file, lock);
+  queue.add_waiter(0, file, lock, kind);
   FinishedWaiters finished = queue.advance_waiters(stop_token);
   if (!finished.empty()) TRY(std::move(finished.front().second));
   return !finished.empty();
@@ -67,8 +74,12 @@ LockQueue::LockQueue(const File& file)
       options_{.inode = file.state_->get_inode_number(),
                .queue_id = volume_.generate_handle_number()} {}
 
-void LockQueue::add_waiter(uint64_t id, File& file, const FileLock& lock) {
-  waiters_.push_back({.file = file.state_.get(), .lock = lock, .id = id});
+void LockQueue::add_waiter(uint64_t id, File& file, const FileLock& lock,
+                           std::optional<LockKind> kind) {
+  waiters_.push_back({.file = file.state_.get(),
+                      .lock = lock,
+                      .kind = kind.value_or(get_lock_kind(lock)),
+                      .id = id});
   needs_advance_ = true;
 }
 

@@ -20,20 +20,24 @@ class LockQueue {
   using FinishedWaiters = std::vector<std::pair<uint64_t, Result<void>>>;
 
   // Blocks until `lock` is set, as the only waiter of a temporary LockQueue. Fails with EINTR once
-  // `stop_token` is stopped.
+  // `stop_token` is stopped. `notify_holder` runs after each attempt that leaves it waiting.
   static Result<void> wait_for_lock(File& file, const FileLock& lock,
-                                    const std::stop_token& stop_token);
+                                    const std::stop_token& stop_token,
+                                    std::optional<LockKind> kind = {},
+                                    const std::function<Result<void>()>& notify_holder = {});
   // Sets `lock` unless a holder or a waiter precedes it. Does not join the queue.
   static Result<bool> try_lock_in_order(File& file, const FileLock& lock,
-                                        const std::stop_token& stop_token);
+                                        const std::stop_token& stop_token,
+                                        std::optional<LockKind> kind = {});
   // True if a live host waits for a lock on the inode of `file`, and has not been overtaken.
   static Result<bool> has_queued_waiter(const File& file, const std::stop_token& stop_token);
 
   // For the inode of `file`, which the queue may outlive.
   explicit LockQueue(const File& file);
 
-  // `file` must stay open until the waiter has finished or is removed.
-  void add_waiter(uint64_t id, File& file, const FileLock& lock);
+  // `file` must stay open until the waiter has finished or is removed. `kind` replaces that of
+  // `lock`.
+  void add_waiter(uint64_t id, File& file, const FileLock& lock, std::optional<LockKind> kind = {});
   void remove_waiter(uint64_t id);
   // Removes all waiters, and their entries in the pool at once or after an outage.
   void leave_queue(const std::stop_token& stop_token);

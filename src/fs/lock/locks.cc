@@ -99,6 +99,22 @@ Result<void> set_mark(OpenFile& file, const Caller& caller, LockKind kind) {
   return {};
 }
 
+bool is_held_mapping_lock(const LockEntry& lock) {
+  return lock.kind == LockKind::kMapping && lock.state == LockState::kHeld;
+}
+
+// The holder polls the content version. That changes once only, since each change makes the
+// holder's write-back start again.
+Result<void> request_mapping_lock(Context& context, InodeNumber inode) {
+  LockSet set = TRY(load_locks(context, inode));
+  LockVector locks = TRY(select_unabandoned_locks(context, set));
+  const auto holder = std::ranges::find_if(locks, is_held_mapping_lock);
+  if (holder == locks.end() || holder->close_sequence != 0) return {};
+  holder->close_sequence = 1;
+  TRY(add_entry_to_write_set(context.txn, TRY(load_inode(context, inode)).entry));
+  return store_locks(context, set, locks);
+}
+
 // Repeats `find_conflict` while `should_retry` accepts the conflict and the time that has passed.
 template <typename Finder, typename Predicate>
 Result<std::optional<LockEntry>> wait_for_no_conflict(OpenFile& file, const Caller& caller,
@@ -175,7 +191,7 @@ Result<void> remove_abandoned_locks(Context& context, InodeNumber inode) {
 Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber inode) {
   for (const LockEntry& lock :
        TRY(select_unabandoned_locks(context, TRY(load_locks(context, inode))))) {
-    if (lock.kind == LockKind::kMapping && lock.state == LockState::kHeld) return lock.host;
+    if (is_held_mapping_lock(lock)) return lock.host;
   }
   return std::nullopt;
 }
@@ -245,28 +261,29 @@ Result<void> File::mark_writing(const Caller& caller) {
   return set_mark(*state_, caller, LockKind::kWriter);
 }
 
-// The holder may have called munmap(), which the kernel does not report, so every conflict waits up
-// to kReleaseTimeout. Meanwhile this changes the inode's content version, which makes the holder
-// check whether it still needs its mapping lock.
-Result<void> File::claim_mapping(const Caller& caller) {
-  const auto invalidate_inode = [&](Context& context) -> Result<void> {
-    return add_entry_to_write_set(context.txn,
-                                  TRY(load_inode(context, state_->get_inode_number())).entry);
-  };
-  const auto try_claim = [&]() -> Result<std::optional<LockEntry>> {
-    const FileLock claim{.type = LockType::kExclusive,
-                         .owner = reinterpret_cast<uintptr_t>(state_.get())};
-    const auto holder = TRY(run_lock_request(*state_, caller, claim, LockKind::kMapping));
-    if (holder) TRY(state_->volume.run(caller, Access::kCoordinate, invalidate_inode));
-    return holder;
-  };
-  const auto conflict = TRY(wait_for_no_conflict(
-      *state_, caller, try_claim, [](const LockEntry&, std::chrono::nanoseconds elapsed) {
-        return elapsed < kReleaseTimeout;
-      }));
-  if (!conflict) return {};
-  return make_error(EBUSY, "host {} has a writable mapping of the file with st_ino {}",
-                    static_cast<uint32_t>(conflict->host), state_->attributes.serial_number);
+Result<void> File::claim_mapping(const Caller& caller, bool should_wait) {
+  const FileLock claim{.type = LockType::kExclusive,
+                       .owner = reinterpret_cast<uintptr_t>(state_.get())};
+  if (should_wait) {
+    return LockQueue::wait_for_lock(*this, claim, caller.stop_token, LockKind::kMapping, [&] {
+      return state_->volume.run(caller, Access::kCoordinate, [&](Context& context) {
+        return request_mapping_lock(context, state_->get_inode_number());
+      });
+    });
+  }
+  if (TRY(LockQueue::try_lock_in_order(*this, claim, caller.stop_token, LockKind::kMapping)))
+    return {};
+  return make_error(EBUSY);
+}
+
+Result<bool> File::is_mapping_requested(const Caller& caller) {
+  return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
+    const LockSet set = TRY(load_locks(context, state_->get_inode_number()));
+    return std::ranges::any_of(set.locks, [&](const LockEntry& lock) {
+      return is_held_mapping_lock(lock) && is_set_through(lock, *state_) &&
+             lock.close_sequence != 0;
+    });
+  });
 }
 
 }  // namespace poolfs

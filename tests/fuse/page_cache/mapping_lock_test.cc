@@ -1,9 +1,11 @@
-// Only one host at a time can fault in pages of a file that it has open for reading and writing.
-#include <gmock/gmock.h>
+// Only one host at a time has pages of a file that it has open for reading and writing.
 #include <sys/file.h>
 #include <sys/sendfile.h>
 
+#include <atomic>
 #include <csignal>
+#include <cstring>
+#include <list>
 
 #include "fuse/fixtures.h"
 #include "support/shared_mapping.h"
@@ -22,30 +24,73 @@ class MappingLockTest : public TwoMountTest {
   static int try_mapped_store(const Path& path, size_t offset, char value) {
     return SharedMapping(open_file(path, O_RDWR), 4).try_store(offset, value);
   }
+
+  static void expect_store_is_visible(const Path& path, const SharedMapping& other_mapping) {
+    EXPECT_EQ(try_mapped_store(path, 1, 'X'), 0);
+    EXPECT_EQ(other_mapping.load_byte(1), 'X');
+  }
 };
 
-TEST_P(MappingLockTest, SecondHostGetsSigbusUntilTheFirstHasFinished) {
+TEST_P(MappingLockTest, SecondHostTakesOverAndTheFirstContinues) {
   if (!check_shared_mapping_support(first_)) return;
   {
     const FileDescriptor file = open_file(first_ / "file", O_RDWR);
     const SharedMapping mapping(file, 4);
     mapping.store_byte(0, 'a');
-    EXPECT_EQ(try_mapped_store(second_ / "file", 1, 'X'), SIGBUS);
+    expect_store_is_visible(second_ / "file", mapping);
     mapping.store_byte(2, 'c');
   }
   EXPECT_EQ(try_mapped_store(second_ / "file", 3, 'd'), 0);
-  EXPECT_EQ(read_file(first_ / "file"), "a.cd");
+  EXPECT_EQ(SharedMapping(open_file(first_ / "file", O_RDWR), 4).load_byte(3), 'd');
+  EXPECT_EQ(read_file(first_ / "file"), "aXcd");
 }
 
-TEST_P(MappingLockTest, RefusalDoesNotAffectALaterOpen) {
+TEST_P(MappingLockTest, AtomicIncrementsOfTwoHostsAreAllCounted) {
   if (!check_shared_mapping_support(first_)) return;
-  const SharedMapping refused_mapping(open_file(second_ / "file", O_RDWR), 4);
-  {
-    const SharedMapping mapping(open_file(first_ / "file", O_RDWR), 4);
-    mapping.store_byte(0, 'a');
-    EXPECT_NE(refused_mapping.try_store(1, 'X'), 0);
+  constexpr uint64_t kTurnCount = 6;
+  write_file(first_ / "file", std::string(1 << 20, '\0'));
+  // Word 0 is the sum, 1 and 2 are each host's count, and the last one is the turn.
+  const auto increment_until_last_turn = [](const Path& path, uint64_t host_index) {
+    const SharedMapping mapping(open_file(path, O_RDWR), 1 << 20);
+    const std::span words(reinterpret_cast<std::atomic<uint64_t>*>(mapping.get_data()), 1 << 17);
+    for (uint64_t turn = 0; (turn = words.back()) < kTurnCount;) {
+      ++words[0];
+      ++words[1 + host_index];
+      if (turn % 2 == host_index) ++words.back();
+    }
+    return mapping.try_sync();
+  };
+  ForkedProcess first([&] { return increment_until_last_turn(first_ / "file", 0); });
+  ForkedProcess second([&] { return increment_until_last_turn(second_ / "file", 1); });
+  ASSERT_EQ(first.wait_for_exit(), 0);
+  ASSERT_EQ(second.wait_for_exit(), 0);
+  std::array<uint64_t, 3> counts{};
+  std::memcpy(counts.data(), read_file(first_ / "file").data(), sizeof(counts));
+  EXPECT_GE(counts[0], kTurnCount);
+  EXPECT_EQ(counts[0], counts[1] + counts[2]);
+}
+
+// Each host has more waiting faults than the kernel has slots for background requests.
+TEST_P(MappingLockTest, HostsThatWaitForEachOthersFilesDoNotDeadlock) {
+  if (!check_shared_mapping_support(first_)) return;
+  const std::array mounts = {first_, second_};
+  for (const size_t size : {1, 1 << 16}) {
+    const auto get_path = [&](size_t mount_index, size_t index) {
+      return mounts[mount_index % 2] / fmt::format("{}_{}", size, index);
+    };
+    std::list<SharedMapping> holders;
+    std::list<SharedMapping> waiters;
+    for (size_t index = 0; index < 40; ++index) {
+      write_file(get_path(index, index), std::string(size, '.'));
+      holders.emplace_back(open_file(get_path(index, index), O_RDWR), size).store_byte(0, 'a');
+      waiters.emplace_back(open_file(get_path(index + 1, index), O_RDWR), size);
+    }
+    std::list<ForkedProcess> loaders;
+    for (const SharedMapping& waiter : waiters) {
+      loaders.emplace_back([&] { return waiter.load_byte(0) == 'a' ? 0 : 1; });
+    }
+    for (ForkedProcess& loader : loaders) EXPECT_EQ(loader.wait_for_exit(), 0);
   }
-  EXPECT_EQ(try_mapped_store(second_ / "file", 3, 'd'), 0);
 }
 
 TEST_P(MappingLockTest, MappingLockOutlastsTheDescriptorAndCoversEveryName) {
@@ -55,7 +100,7 @@ TEST_P(MappingLockTest, MappingLockOutlastsTheDescriptorAndCoversEveryName) {
   mapping.store_byte(0, 'a');
   EXPECT_EQ(try_mapped_store(first_ / "link", 1, 'b'), 0);
   EXPECT_EQ(mapping.load_byte(1), 'b');
-  EXPECT_EQ(try_mapped_store(second_ / "link", 2, 'X'), SIGBUS);
+  expect_store_is_visible(second_ / "link", mapping);
 }
 
 TEST_P(MappingLockTest, PageThatWasCachedBeforeTheWritableOpenNeedsTheLockToo) {
@@ -65,7 +110,7 @@ TEST_P(MappingLockTest, PageThatWasCachedBeforeTheWritableOpenNeedsTheLockToo) {
   ASSERT_EQ(read_only_mapping.get_content(), "....");
   const SharedMapping mapping(open_file(first_ / "file", O_RDWR), 4);
   ASSERT_EQ(mapping.load_byte(0), '.');
-  EXPECT_EQ(try_mapped_store(second_ / "file", 0, 'X'), SIGBUS);
+  expect_store_is_visible(second_ / "file", mapping);
 }
 
 TEST_P(MappingLockTest, PageThatSendfileCachedNeedsTheLockToo) {
@@ -75,7 +120,7 @@ TEST_P(MappingLockTest, PageThatSendfileCachedNeedsTheLockToo) {
   const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
   ASSERT_EQ(sendfile(output.get(), open_file(first_ / "file", O_RDONLY).get(), nullptr, 4), 4);
   mapping.store_byte(0, 'a');
-  EXPECT_EQ(try_mapped_store(second_ / "file", 1, 'X'), SIGBUS);
+  expect_store_is_visible(second_ / "file", mapping);
 }
 
 TEST_P(MappingLockTest, MappingLockBlocksNoReadWriteLockOrReadOnlyMapping) {
@@ -97,9 +142,8 @@ TEST_P(MappingLockTest, DeathOfTheHostEndsItsMappingLock) {
   const SharedMapping mapping(open_file(first_ / "file", O_RDWR), 4);
   mapping.store_byte(0, 'a');
   ASSERT_EQ(mapping.try_sync(), 0);
-  EXPECT_EQ(try_mapped_store(second_ / "file", 1, 'X'), SIGBUS);
   cluster_->kill_host(0);
-  EXPECT_TRUE(wait_until([&] { return try_mapped_store(second_ / "file", 2, 'c') == 0; }));
+  EXPECT_EQ(try_mapped_store(second_ / "file", 2, 'c'), 0);
   EXPECT_EQ(read_file(second_ / "file"), "a.c.");
 }
 
@@ -117,22 +161,17 @@ TEST_P(MappingLockTest, HostsThatAlternateLoseNoIncrement) {
   EXPECT_EQ(read_range(readers[0], 0, 1)[0], '.' + 20);
 }
 
-TEST_P(MappingLockTest, EveryIncrementUnderALockIsSavedOrRaisesSigbus) {
+TEST_P(MappingLockTest, EveryIncrementUnderALockIsSaved) {
   if (!check_shared_mapping_support(first_)) return;
   const std::array files = {open_file(first_ / "file", O_RDWR),
                             open_file(second_ / "file", O_RDWR)};
   const std::array mappings = {SharedMapping(files[0], 4), SharedMapping(files[1], 4)};
-  int increment_count = 0;
   for (const int index : {0, 1, 0, 0}) {
     set_lock(files[index], LockKind::kRecord, F_WRLCK);
-    if (mappings[index].try_store(1, '!') == 0) {
-      mappings[index].store_byte(0, static_cast<char>(mappings[index].load_byte(0) + 1));
-      ++increment_count;
-    }
+    mappings[index].store_byte(0, static_cast<char>(mappings[index].load_byte(0) + 1));
     set_lock(files[index], LockKind::kRecord, F_UNLCK);
   }
-  EXPECT_GE(increment_count, 3);
-  EXPECT_EQ(read_range(files[1], 0, 1)[0], '.' + increment_count);
+  EXPECT_EQ(read_range(files[1], 0, 1)[0], '.' + 4);
 }
 
 TEST_P(MappingLockTest, HostsThatLockMapAndUnmapInTurnGetNoSigbus) {
@@ -163,13 +202,18 @@ TEST_P(MappingLockTest, DescriptorWithoutAMappingKeepsNoMappingLock) {
 TEST_P(MappingLockTest, ReadOnlyMappingNeedsTheMappingLockWhileItsHostHasAWritableDescriptor) {
   if (!check_shared_mapping_support(first_)) return;
   const SharedMapping claimer(open_file(first_ / "file", O_RDWR), 4);
-  claimer.load_byte(0);
-  FileDescriptor file = open_file(second_ / "file", O_RDWR);
+  const FileDescriptor file = open_file(second_ / "file", O_RDWR);
   const Mapping reader(open_file(second_ / "file", O_RDONLY), 4, PROT_READ, MAP_SHARED);
-  const auto try_load = [&] { return try_access([&] { EXPECT_EQ(*reader.get_data(), '.'); }); };
-  EXPECT_FALSE(try_load());
-  file.reset();
-  EXPECT_TRUE(wait_until(try_load));
+  claimer.store_byte(0, 'a');
+  EXPECT_TRUE(try_access([&] { EXPECT_EQ(*reader.get_data(), 'a'); }));
+}
+
+TEST_P(MappingLockTest, PrivateMappingsOfWritableDescriptorsWorkOnTwoHosts) {
+  const Mapping first(open_file(first_ / "file", O_RDWR), 4, PROT_READ, MAP_PRIVATE);
+  const Mapping second(open_file(second_ / "file", O_RDWR), 4, PROT_READ, MAP_PRIVATE);
+  for (const Mapping* mapping : {&first, &second, &first}) {
+    EXPECT_TRUE(try_access([&] { EXPECT_EQ(*mapping->get_data(), '.'); }));
+  }
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST(MappingLockTest);
@@ -223,7 +267,7 @@ TEST_P(SqliteTest, SecondHostOfAnOpenWalDatabaseConfirmsNoRowThatIsLost) {
   const Path outer = write_script("outer", ".system " + format_command(second_, inner));
   run_shell_checked(format_command(first_, outer));
   EXPECT_EQ(check_confirmed_rows(outer), kRowCount);
-  EXPECT_THAT(check_confirmed_rows(inner), testing::AnyOf(0, kRowCount));
+  EXPECT_EQ(check_confirmed_rows(inner), kRowCount);
 }
 
 TEST_P(SqliteTest, ConcurrentHostsOfAWalDatabaseConfirmNoRowThatIsLost) {

@@ -207,6 +207,21 @@ TEST_P(SlowNetworkTest, AnotherHostMapsAFileRightAfterItWasUnmapped) {
   EXPECT_EQ(read_file(second_ / "file"), "ab");
 }
 
+TEST_P(SlowNetworkTest, FaultWaitsForTheMappingLockOfASlowHost) {
+  if (!check_shared_mapping_support(first_)) return;
+  write_file(first_ / "file", "..");
+  const SharedMapping holder(open_file(slow_ / "file", O_RDWR), 2);
+  // A fault may lock the address space while it waits for the proxy, so each has its own process.
+  ASSERT_EQ(run_in_process([&] { return holder.try_store(0, 'a'); }), 0);
+  proxy_->set_delay(milliseconds(400));
+  const auto load_first_byte = [&] {
+    const char value = SharedMapping(open_file(first_ / "file", O_RDWR), 2).load_byte(0);
+    return value == 'a' ? 0 : 1;
+  };
+  EXPECT_EQ(run_in_process(load_first_byte), 0);
+  proxy_->set_delay({});
+}
+
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(SlowNetworkTest, get_remote_transports());
 
 class ServerOutageTest : public TwoMountTest {

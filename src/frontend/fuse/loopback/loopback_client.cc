@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "common/os/child_process.h"
+#include "frontend/fuse/loopback/timed_task.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -22,6 +23,8 @@ namespace {
 constexpr std::chrono::milliseconds kNodeNameTimeout{100};
 // Before Linux 6.16, a page can be dropped during its WRITE, and its READ then waits for that.
 constexpr std::chrono::milliseconds kPageReferenceTimeout{100};
+// The kernel shortens a longer call (VM_READAHEAD_PAGES).
+constexpr uint64_t kMaxReadaheadSize = 128 << 10;
 // Longer than any name in a pool, so that it hides none.
 const std::string kNodeNamePrefix(NAME_MAX, '.');
 
@@ -54,26 +57,6 @@ Result<struct statx> get_cached_status(int directory, const std::string& name) {
   return status;
 }
 
-template <typename Task, typename T = std::invoke_result_t<Task>>
-std::future<T> start_task(UnsharedFilesThread& thread, Task task) {
-  const auto promise = std::make_shared<std::promise<T>>();
-  std::future<T> result = promise->get_future();
-  thread.start_task([promise, task = std::move(task)] {
-    promise->set_value(task());
-    return Result<void>();
-  });
-  return result;
-}
-
-// The task still runs after `timer` has ended the wait.
-template <typename T>
-Result<void> wait_for_task(const std::future<T>& result, DeadlockTimer& timer) {
-  while (result.wait_for(DeadlockTimer::kInterval) != std::future_status::ready) {
-    TRY(timer.check_expiry());
-  }
-  return {};
-}
-
 Result<void> run_timed_task(UnsharedFilesThread& thread, UnsharedFilesThread::Task task,
                             DeadlockTimer timer) {
   auto result = start_task(thread, std::move(task));
@@ -88,6 +71,7 @@ struct LoopbackClient::NodeThread {
   struct TaskState {
     const State mount;
     int directory = -1;
+    FileDescriptor file{};
     std::atomic<bool> is_busy = true;  // The last task of each use clears it.
   };
 
@@ -211,6 +195,7 @@ T LoopbackClient::NodeDirectory::wait_for_result(std::future<T>& result, Deadloc
 // The descriptor would make an `umount` fail that follows the reply.
 LoopbackClient::NodeDirectory::~NodeDirectory() {
   const auto result = start_task(thread_.thread, [state = thread_.state] {
+    state->file.reset();
     if (state->directory >= 0) close(std::exchange(state->directory, -1));
     return state->is_busy.exchange(false);
   });
@@ -229,6 +214,43 @@ Result<CachedStatus> LoopbackClient::NodeDirectory::look_up_node(uint64_t node_i
   const struct statx status = TRY(wait_for_result(result, timer));
   return CachedStatus{
       status.stx_size, status.stx_mode, {status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec}};
+}
+
+Result<void> LoopbackClient::NodeDirectory::start_write_back(uint64_t node_id,
+                                                             DeadlockTimer& timer) {
+  auto result = start_task(thread_.thread, [state = thread_.state, node_id]() -> Result<void> {
+    state->file.reset(
+        openat(state->directory, make_node_name(node_id).c_str(), O_RDONLY | O_NONBLOCK));
+    if (!state->file.is_valid() ||
+        sync_file_range(state->file.get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0) {
+      return make_error(errno);
+    }
+    return {};
+  });
+  return wait_for_result(result, timer);
+}
+
+Result<uint64_t> LoopbackClient::NodeDirectory::start_readahead(
+    const std::vector<std::pair<uint64_t, uint64_t>>& ranges, DeadlockTimer& timer) {
+  auto result = start_task(thread_.thread, [=, state = thread_.state]() -> Result<uint64_t> {
+    const FileDescriptor& file = state->file;
+    for (auto [offset, end] : ranges) {
+      for (; offset < end; offset += kMaxReadaheadSize) {
+        readahead(file.get(), static_cast<off64_t>(offset),
+                  std::min(end - offset, kMaxReadaheadSize));
+      }
+    }
+    return TRY(get_cached_status(file.get(), "")).stx_size;
+  });
+  return wait_for_result(result, timer);
+}
+
+Result<void> LoopbackClient::NodeDirectory::evict_unused_pages(DeadlockTimer& timer) {
+  auto result = start_task(thread_.thread, [state = thread_.state] {
+    posix_fadvise(state->file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    return Result<void>();
+  });
+  return wait_for_result(result, timer);
 }
 
 // The kernel checks no permission for a name in the system namespace.

@@ -9,6 +9,7 @@
 #include <sys/wait.h>
 
 #include "common/os/child_process.h"
+#include "frontend/fuse/loopback/timed_task.h"
 #include "frontend/fuse/protocol/notification.h"
 
 namespace poolfs::fuse {
@@ -29,7 +30,8 @@ FileDescriptor open_control_directory() {
 PageInvalidator::PageInvalidator(const KernelMount& mount)
     : device_(mount.get_device()),
       device_number_(mount.get_device_number()),
-      thread_("fuse-invalidate", device_) {}
+      thread_("fuse-invalidate", device_),
+      handover_thread_("fuse-handover", device_) {}
 
 PageInvalidator::~PageInvalidator() {
   watchdog_input_.reset();
@@ -69,6 +71,16 @@ void PageInvalidator::start_invalidation(uint64_t node_id, uint64_t offset, uint
 Result<void> PageInvalidator::wait_for_invalidations(
     const std::stop_token& stop_token, std::optional<std::chrono::milliseconds> timeout) {
   return thread_.run_task([] { return Result<void>(); }, stop_token, timeout);
+}
+
+Result<void> PageInvalidator::invalidate_for_handover(uint64_t node_id, uint64_t offset,
+                                                      uint64_t size, DeadlockTimer& timer) {
+  ensure_watchdog();
+  auto result = start_task(handover_thread_, [=, device = device_] {
+    return invalidate_pages(device, node_id, offset, size);
+  });
+  TRY(wait_for_task(result, timer));
+  return result.get();
 }
 
 Result<void> PageInvalidator::start_watchdog() {

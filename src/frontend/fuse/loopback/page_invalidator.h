@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "common/thread/unshared_files_thread.h"
+#include "frontend/fuse/loopback/deadlock_timer.h"
 #include "frontend/fuse/session/kernel_mount.h"
 
 namespace poolfs::fuse {
@@ -27,6 +28,9 @@ class PageInvalidator {
   // Waits for the invalidations of all files that have been started.
   Result<void> wait_for_invalidations(const std::stop_token& stop_token,
                                       std::optional<std::chrono::milliseconds> timeout);
+  // Waits for no other invalidation than an earlier one of this function.
+  Result<void> invalidate_for_handover(uint64_t node_id, uint64_t offset, uint64_t size,
+                                       DeadlockTimer& timer);
   // Drops a directory entry, if the kernel has it, and waits for that.
   Result<void> invalidate_name(uint64_t parent_id, const std::string& name,
                                const std::stop_token& stop_token);
@@ -38,6 +42,7 @@ class PageInvalidator {
   const int device_;
   const dev_t device_number_;
   UnsharedFilesThread thread_;
+  UnsharedFilesThread handover_thread_;
   std::once_flag watchdog_start_;
   pid_t watchdog_pid_ = 0;
   FileDescriptor watchdog_input_;

@@ -24,6 +24,7 @@ class DroppedPageDetector {
                   const std::stop_token& stop_token);
   // For a READ, which shows that the earlier pages of `range` have been dropped.
   void record_read(const FileNode& file, ByteRange range);
+  bool has_samples() const { return sample_count_ > 0; }
   // Returns true once for each loss. The caller must not hold `mapping_mutex`.
   bool detect_loss(FileNode& file, const PrepareWait& prepare_wait);
   // A sample keeps its page from being evicted. Null stands for all files.

@@ -17,10 +17,7 @@ constexpr uint64_t kUnknownVersion = UINT64_MAX;
 
 void FileCache::add_handle(FileNode& file, bool is_read_write) {
   ++file.handle_count;
-  if (is_read_write) {
-    ++file.read_write_handle_count;
-    file.has_new_read_write_handle = true;
-  }
+  if (is_read_write) ++file.read_write_handle_count;
   if (!file.was_paged && !file.was_opened_for_reading) return;
   const std::scoped_lock lock(mutex_);
   add_paged_file(file);
@@ -43,6 +40,7 @@ void FileCache::end_closed_mapping(FileNode& file) {
   if (file.mapping && file.mapping->has_retained_pages()) return;
   if (file.read_write_handle_count > 0 || !std::exchange(file.was_mapped, false)) return;
   --mapped_file_count_;
+  dropped_pages_.remove_samples(&file);
   if (!file.mapping) return;
   file.has_uncopied_pages = true;
   end_mapping(file);
@@ -63,7 +61,6 @@ void FileCache::release_handle(const Handle& handle, const PrepareWait& prepare_
 
 void FileCache::end_mapping(FileNode& file) {
   file.has_mapping = false;
-  dropped_pages_.remove_samples(&file);
   client_.close_file(file.node_id);
   file.mapping.reset();
 }
@@ -96,68 +93,48 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
   const Caller caller{.stop_token = prepare_wait()};
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   dropped_pages_.record_read(file, {offset, buffer.size()});
-  if (!file.mapping && !file.has_uncopied_pages) {
-    file.content_version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
-  }
-  const auto read_without_copy = [&] {
-    file.has_uncopied_pages = true;
-    lock.unlock();
-    const uint64_t visible_size = file.copy_size().get_current_lower_bound();
-    Result<size_t> size = source.read(caller, offset, buffer);
-    // The kernel zeroes the bytes beyond its size when a local call extends the file.
-    if (size && offset + *size > visible_size) file.content_version = kUnknownVersion;
-    return size;
-  };
-  if (file.read_write_handle_count == 0) return read_without_copy();
+  const ByteRange range{offset, buffer.size()};
+  TRY(wait_for_stable_mapping_lock(file, range, lock, caller.stop_token));
   const bool is_first_read = !file.mapping;
-  if (is_first_read) {
-    Result<File> writer = open_for_mapping(file, caller);
-    // The file has become immutable. Loads still work, and a write-back fails.
-    if (!writer && writer.error().code == EPERM) return read_without_copy();
-    file.mapping = std::make_unique<WritableMapping>(TRY(std::move(writer)),
-                                                     [&file] { return file.copy_local_changes(); });
-    file.unlock_count = 0;
-    file.has_mapping = true;
-    if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;
+  bool is_writable = file.read_write_handle_count > 0;
+  if (is_writable && is_first_read) is_writable = TRY(take_mapping_lock(file, range, lock, caller));
+  if (is_writable) {
+    Result<size_t> size = read_mapped_pages(file, source, caller, offset, buffer);
+    if (!size && size.error().code == EIO && !size.error().is_outage &&
+        TRY(file.mapping->has_lost_mapping_lock(caller))) {
+      is_writable = TRY(take_mapping_lock(file, range, lock, caller));
+      if (is_writable) size = read_mapped_pages(file, source, caller, offset, buffer);
+    }
+    if (is_writable) {
+      lock.unlock();
+      if (size && is_first_read) prepare_client(file, caller.stop_token);
+      return size;
+    }
   }
-  // A refusal that precedes an open() must not fail the faults that follow it.
-  if (file.has_new_read_write_handle.exchange(false)) file.mapping->forget_claim_error();
-  file.fault_index = ++fault_count_;
-  const uint64_t visible_size = file.copy_size().get_upper_bound();
-  const size_t size = TRY(read_mapped_pages(file, source, caller, offset, buffer, visible_size));
-  if (offset + size > visible_size) file.content_version = kUnknownVersion;
+  TRY(reset_content_version(file, caller));
+  file.has_uncopied_pages = true;
   lock.unlock();
-  if (is_first_read) prepare_client(file, caller.stop_token);
+  const uint64_t visible_size = file.copy_size().get_current_lower_bound();
+  Result<size_t> size = source.read(caller, offset, buffer);
+  // The kernel zeroes the bytes beyond its size when a local call extends the file.
+  if (size && offset + *size > visible_size) file.content_version = kUnknownVersion;
   return size;
 }
 
-Result<File> FileCache::open_for_mapping(FileNode& file, const Caller& caller) {
-  Result<File> writer = file_system_.open(caller, file.inode, O_RDWR | FileSystem::kOpenForMapping);
-  if (writer) writer->track_content_version(file.content_version);
-  return writer;
+Result<void> FileCache::reset_content_version(FileNode& file, const Caller& caller) {
+  if (file.mapping || file.has_uncopied_pages) return {};
+  file.content_version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
+  return {};
 }
 
-// Another host may have had its own pages since the mapping lock was lost, so all of these go.
 Result<size_t> FileCache::read_mapped_pages(FileNode& file, File& source, const Caller& caller,
-                                            uint64_t offset, std::span<std::byte> buffer,
-                                            uint64_t visible_size) {
+                                            uint64_t offset, std::span<std::byte> buffer) {
+  file.fault_index = ++fault_count_;
+  const uint64_t visible_size = file.copy_size().get_upper_bound();
   TRY(write_retained_pages(file, caller));
-  const auto read_range = [&] {
-    return file.mapping->read_pages(caller, offset, buffer, visible_size, &source);
-  };
-  Result<size_t> size = read_range();
-  if (size || size.error().code != EIO || size.error().is_outage ||
-      !TRY(file.mapping->has_lost_mapping_lock(caller))) {
-    return size;
-  }
-  Result<File> writer = open_for_mapping(file, caller);
-  if (!writer && writer.error().code == EPERM) {
-    file.has_uncopied_pages = true;
-    return source.read(caller, offset, buffer);
-  }
-  file.mapping->replace_file(TRY(std::move(writer)));
-  start_invalidation(file, kWholeFile);
-  return read_range();
+  const size_t size = TRY(file.mapping->read_pages(caller, offset, buffer, visible_size, &source));
+  if (offset + size > visible_size) file.content_version = kUnknownVersion;
+  return size;
 }
 
 void FileCache::start_invalidation(FileNode& file, ByteRange range) {
@@ -204,7 +181,6 @@ Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attr
     if (version != old_version && version != file.content_version) {
       if (file.has_uncopied_pages) start_invalidation(file, kWholeFile);
       if (file.mapping) {
-        file.has_foreign_change = true;
         for (const ByteRange range : TRY(file.mapping->find_outdated_ranges(caller))) {
           start_invalidation(file, range);
         }

@@ -72,13 +72,15 @@ class FileCache {
   Result<void> save_all_stores(const PrepareWait& prepare_wait);
   // The same, and then end_unused_mapping() for a few files.
   Result<void> flush_all_dirty_pages(const PrepareWait& prepare_wait);
-  // Calls end_unused_mapping() for the files that another host may be waiting to map.
-  Result<void> yield_mapping_locks(const PrepareWait& prepare_wait);
   // Ends the mapping and its mapping lock if no page is mapped, pinned or dirty. Drops no such
   // page.
   Result<void> end_unused_mapping(FileNode& file, const PrepareWait& prepare_wait);
   // Answers a READ of the LoopbackClient, which shows that `range` is not cached.
   Result<size_t> refuse_own_read(FileNode& file, ByteRange range, const PrepareWait& prepare_wait);
+
+  // file_cache_mapping_lock.cc
+  // Hands over each mapping lock that another host has requested. One thread calls this.
+  Result<void> yield_mapping_locks(const PrepareWait& prepare_wait);
 
   // file_cache_failed_stores.cc. The kernel can forget a node meanwhile, so these take an inode.
   bool has_retained_stores() const { return retaining_file_count_ > 0; }
@@ -116,6 +118,7 @@ class FileCache {
 
  private:
   using FileList = std::vector<std::shared_ptr<FileNode>>;
+  using MutexLock = std::unique_lock<std::timed_mutex>;
 
   // Needs `mutex_`.
   void add_paged_file(FileNode& file);
@@ -126,13 +129,25 @@ class FileCache {
   // So do these. The first has an effect if the file has no O_RDWR handle and no retained page.
   void end_closed_mapping(FileNode& file);
   Result<size_t> read_mapped_pages(FileNode& file, File& source, const Caller& caller,
-                                   uint64_t offset, std::span<std::byte> buffer,
-                                   uint64_t visible_size);
-  Result<File> open_for_mapping(FileNode& file, const Caller& caller);
+                                   uint64_t offset, std::span<std::byte> buffer);
+  // Precedes the first page of a file that has none.
+  Result<void> reset_content_version(FileNode& file, const Caller& caller);
   Result<void> write_retained_pages(FileNode& file, const Caller& caller);
   // Follows each saving: takes over the mapping's loss, and lists the file if it retains pages.
   void record_saving_outcome(FileNode& file);
 
+  // These release `lock`, which has the file's `mapping_mutex`, while they wait. `range` is that of
+  // a READ, which fails with EBUSY if it must not wait.
+  static Result<void> wait_for_stable_mapping_lock(FileNode& file, ByteRange range, MutexLock& lock,
+                                                   const std::stop_token& stop_token);
+  // Returns false if the file's pages can no longer take stores.
+  Result<bool> take_mapping_lock(FileNode& file, ByteRange range, MutexLock& lock,
+                                 const Caller& caller);
+  Result<void> drop_mapped_pages(FileNode& file, MutexLock& lock,
+                                 const std::stop_token& stop_token);
+
+  Result<void> yield_mapping_lock(FileNode& file, uint64_t content_version,
+                                  const std::stop_token& stop_token);
   void record_loss(FileNode& file, const Error& error);
   FileList list_retaining_files(std::optional<InodeNumber> inode);
   Result<std::vector<std::byte>> read_cached_pages(FileNode& file, ByteRange range,

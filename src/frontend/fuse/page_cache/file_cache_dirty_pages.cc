@@ -78,7 +78,7 @@ Result<void> FileCache::end_unused_mapping(FileNode& file, const PrepareWait& pr
     lock = TRY(lock_unless_aborted(file.mapping_mutex));
     if (file.fault_index != fault_index) return {};
   }
-  if (file.mapping && file.mapping->has_mapping_lock() && !file.mapping->has_retained_pages()) {
+  if (file.mapping && !file.mapping->has_retained_pages()) {
     end_mapping(file);
   }
   return {};
@@ -103,7 +103,7 @@ Result<size_t> FileCache::refuse_own_read(FileNode& file, ByteRange range,
   prepare_wait();
   dropped_pages_.record_read(file, range);
   const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-  if (file.mapping && !file.mapping->has_retained_pages()) file.mapping->forget_pages(range);
+  file.forget_absent_pages(range);
   return make_error(ENODATA);
 }
 
@@ -136,26 +136,6 @@ Result<void> FileCache::save_all_stores(const PrepareWait& prepare_wait) {
     if (!is_written) TRY(flush_dirty_pages(*file, prepare_wait));
   }
   return save_retained_stores(std::nullopt, prepare_wait);
-}
-
-// A host that waits for a mapping lock keeps changing the file's content version.
-Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
-  const FileList files = list_mapped_files();
-  if (files.empty()) return {};
-  std::vector<ContentState> states(files.size());
-  std::ranges::transform(files, states.begin(), &FileNode::copy_content_state);
-  TRY(file_system_.update_content_states({.stop_token = prepare_wait()}, states));
-  for (size_t index = 0; index < files.size(); ++index) {
-    FileNode& file = *files[index];
-    const std::optional<uint64_t> version = states[index].content_version;
-    // A request that depends on the same state reports an error.
-    if (!file.record_content_state(states[index]) && version) {
-      std::ignore = synchronize_pages(file, {.content_version = *version}, prepare_wait);
-    }
-    if (file.has_foreign_change.exchange(false))
-      std::ignore = end_unused_mapping(file, prepare_wait);
-  }
-  return {};
 }
 
 Result<void> FileCache::flush_all_dirty_pages(const PrepareWait& prepare_wait) {

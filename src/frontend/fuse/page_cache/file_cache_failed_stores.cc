@@ -34,7 +34,7 @@ void FileCache::record_saving_outcome(FileNode& file) {
 }
 
 void FileCache::check_dropped_pages(FileNode& file, const PrepareWait& prepare_wait) {
-  if (!file.has_mapping) return;
+  if (!dropped_pages_.has_samples()) return;
   if (dropped_pages_.detect_loss(file, prepare_wait)) {
     record_loss(file, {EIO, "the kernel dropped a page while a direct read was filling it"});
   }

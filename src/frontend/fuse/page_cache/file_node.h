@@ -144,6 +144,10 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::optional<ByteRange> find_mapped_range(uint64_t offset) const {
     return mapping ? mapping->find_next_range(offset) : std::nullopt;
   }
+  // Likewise. The kernel has neither these pages nor a WRITE of them in progress.
+  void forget_absent_pages(ByteRange range) const {
+    if (mapping && !mapping->has_retained_pages()) mapping->forget_pages(range);
+  }
   // Returns the range of each LocalChange in progress.
   std::vector<ByteRange> copy_local_changes() {
     const std::scoped_lock lock(cache_mutex_);
@@ -170,7 +174,6 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   const InodeNumber inode;
   std::atomic<uint32_t> handle_count = 0;
   std::atomic<uint32_t> read_write_handle_count = 0;
-  std::atomic<bool> has_new_read_write_handle = false;  // Since the last page fault.
   // An OPEN has found the file immutable, so no further O_RDWR handle is added.
   std::atomic<bool> is_immutable = false;
   // The kernel may keep the pages for good: none is from before that, or can be stored into.
@@ -229,8 +232,12 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // The mount's fault count at the latest READ into `mapping`, and the unlocks since the first.
   std::atomic<uint64_t> fault_index = 0;
   std::atomic<uint64_t> unlock_count = 0;
-  // Another host has changed the content version, as it does while it waits for the mapping lock.
-  std::atomic<bool> has_foreign_change = false;
+  // A READ is taking the mapping lock, or it is being handed over. No other READ is served
+  // meanwhile.
+  bool is_mapping_lock_changing = false;
+  // The content version at which no other host had requested the mapping lock.
+  std::atomic<uint64_t> unrequested_version = 0;
+  uint32_t failed_handover_count = 0;  // In a row.
 
   // The kernel would pass the error of a write-back to any one read(), write() or close(), of any
   // process. So its WRITE succeeds, and each handle reports the error.

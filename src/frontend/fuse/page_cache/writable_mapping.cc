@@ -13,9 +13,6 @@
 namespace poolfs::fuse {
 namespace {
 
-// The kernel repeats a failed READ several times for one fault, and each attempt to take the
-// mapping lock waits 2 s before it fails.
-constexpr std::chrono::milliseconds kMappingLockErrorLifetime{200};
 // Other mappings cannot displace the copies of the latest request.
 constexpr size_t kMinCopiesPerMapping = kMaxAtomicWriteSize / kBlockSize;
 
@@ -101,23 +98,9 @@ WritableMapping::~WritableMapping() {
   if (is_large) malloc_trim(0);
 }
 
-Result<void> WritableMapping::acquire_mapping_lock(const Caller& caller) {
-  if (has_mapping_lock_) return {};
-  if (mapping_lock_error_ && Clock::now() < mapping_lock_time_ + kMappingLockErrorLifetime) {
-    return tl::make_unexpected(*mapping_lock_error_);
-  }
-  Result<void> result = file_.claim_mapping(caller);
-  has_mapping_lock_ = result.has_value();
-  if (result || result.error().code != EBUSY) return result;
-  mapping_lock_error_ = Error{EIO, result.error().message};
-  mapping_lock_time_ = Clock::now();
-  return tl::make_unexpected(*mapping_lock_error_);
-}
-
 Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset,
                                            std::span<std::byte> buffer, uint64_t visible_size,
                                            const File* lock_holder) {
-  TRY(acquire_mapping_lock(caller));
   file_.set_no_access_time(false);
   const auto content =
       buffer.first(TRY(file_.read_mapped_range(caller, offset, buffer, lock_holder)));
@@ -290,7 +273,6 @@ Result<bool> WritableMapping::has_lost_mapping_lock(const Caller& caller) {
 
 void WritableMapping::replace_file(File file) {
   file_ = std::move(file);
-  has_mapping_lock_ = false;
   for (auto& [offset, page] : pages_) page.is_discarded = true;
 }
 

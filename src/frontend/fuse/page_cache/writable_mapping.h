@@ -2,7 +2,6 @@
 
 #include <array>
 #include <atomic>
-#include <chrono>
 #include <functional>
 #include <list>
 #include <map>
@@ -30,7 +29,7 @@ inline constexpr ByteRange kWholeFile{0, INT64_MAX};
 // The kernel reports neither mmap() nor a store: only a READ for a page fault, and much later a
 // WRITE of the whole page. So every page that is read while the file is open O_RDWR counts as
 // writable, and its READ, the last request whose failure the program notices, does three things:
-// 1. It takes the file's mapping lock, since two hosts' page caches cannot be kept equal.
+// 1. It needs the file's mapping lock, since two hosts' page caches cannot be kept equal.
 // 2. It reserves the page's block, so that the write-back cannot fail with ENOSPC.
 // 3. It keeps a copy, so that the write-back saves only the bytes that stores have changed.
 //
@@ -51,6 +50,7 @@ class WritableMapping {
   // Returns the ranges that calls of this host are changing.
   using ListLocalChanges = std::function<std::vector<ByteRange>()>;
 
+  // `file` has the mapping lock.
   // While all mappings together have more than `max_copy_count` copies, this one replaces its
   // oldest by hashes. The stores into such a page are not saved if another host changes it.
   // All mappings together also retain at most that many pages.
@@ -78,9 +78,9 @@ class WritableMapping {
   std::optional<Loss> take_loss() { return std::exchange(loss_, std::nullopt); }
   // True if another host has broken the mapping lock, or this host has been fenced.
   Result<bool> has_lost_mapping_lock(const Caller& caller);
-  // Discards every page, so that the next READ takes the mapping lock through `file`.
+  Result<bool> is_requested(const Caller& caller) { return file_.is_mapping_requested(caller); }
+  // Discards every page. `file` has taken the mapping lock again.
   void replace_file(File file);
-  void forget_claim_error() { mapping_lock_error_.reset(); }
   // Counts the calls of read_pages() and write_pages() on all mappings.
   static uint64_t get_update_count() { return update_count_; }
   // Like write_pages(), for `data` that was read from the page cache after `update_count`. A page
@@ -107,10 +107,8 @@ class WritableMapping {
   // The kernel must have neither these pages nor a WRITE of them in progress.
   void forget_pages(ByteRange range);
   static size_t get_copy_count() { return copy_count_; }
-  bool has_mapping_lock() const { return has_mapping_lock_; }
 
  private:
-  using Clock = std::chrono::steady_clock;
   using PageBytes = std::array<std::byte, kBlockSize>;
   using PageHash = std::array<uint64_t, 2>;
 
@@ -151,7 +149,6 @@ class WritableMapping {
   bool retain_pages(uint64_t offset, std::span<const std::byte> data);
   void erase_retained_pages(ByteRange range);
   void discard_pages(ByteRange range, const Error& error);
-  Result<void> acquire_mapping_lock(const Caller& caller);
 
   static inline std::atomic<uint64_t> update_count_ = 0;
   static inline std::atomic<size_t> copy_count_ = 0;
@@ -160,9 +157,6 @@ class WritableMapping {
   File file_;
   const ListLocalChanges list_local_changes_;
   const size_t max_copy_count_;
-  bool has_mapping_lock_ = false;
-  std::optional<Error> mapping_lock_error_;
-  Clock::time_point mapping_lock_time_{};
   std::map<uint64_t, Page> pages_;                             // By offset.
   std::list<Copy> copies_;                                     // The oldest is the first.
   std::map<uint64_t, std::vector<std::byte>> retained_pages_;  // By offset.

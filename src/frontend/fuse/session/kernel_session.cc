@@ -15,6 +15,9 @@ constexpr const char* kUringParameterPath = "/sys/module/fuse/parameters/enable_
 constexpr std::chrono::milliseconds kTickInterval{250};
 // Read-ahead, write-back, asynchronous I/O and RELEASE. On a remote host, each takes a thread.
 constexpr uint16_t kMaxBackgroundRequestCount = 16;
+// From this many on, the kernel reads a single page synchronously (fuse_readahead). So the READs
+// that wait for a mapping lock leave slots for WRITEs.
+constexpr uint16_t kCongestionThreshold = 12;
 
 // Symbolic links can be cached because an inode's target never changes. Nothing here lets the
 // kernel cache mutable state (R12). Without FUSE_ASYNC_DIO, io_uring continues a short read at its
@@ -33,7 +36,7 @@ fuse_init_out make_init_reply(const fuse_init_in& offer, uint64_t flags) {
   reply.flags = static_cast<uint32_t>(flags);
   reply.flags2 = static_cast<uint32_t>(flags >> 32);
   reply.max_background = kMaxBackgroundRequestCount;
-  reply.congestion_threshold = kMaxBackgroundRequestCount;
+  reply.congestion_threshold = kCongestionThreshold;
   reply.max_write = kMaxPayloadSize;
   reply.max_pages = kMaxPayloadSize / getpagesize();
   reply.time_gran = 1;

@@ -1,0 +1,155 @@
+// Moves a file's mapping lock between hosts, so that only one has pages that can take stores.
+//
+// 1. A READ of such a page waits until its host has the lock, and requests it from the holder.
+// 2. The holder stops serving READs, has the kernel write back and drop every page, and releases
+//    the lock. The next access to a page is a READ again.
+// 3. A waiting READ keeps its pages locked. So a handover uses no thread that another file's page
+//    can block, and waits for no page of a READ that it delays, except until a timeout. After that
+//    the host serves its READs and tries again.
+#include <fcntl.h>
+
+#include <thread>
+
+#include "common/bits.h"
+#include "frontend/fuse/page_cache/file_cache.h"
+
+namespace poolfs::fuse {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{1};
+// Each failed handover of a file doubles it.
+constexpr std::chrono::milliseconds kMinHandoverTimeout{200};
+constexpr uint32_t kMaxDoublingCount = 8;
+
+// A READ of several pages is a readahead. It occupies one of the slots that WRITEs need, and after
+// its failure the kernel reads the needed page without a slot. The congestion threshold limits the
+// slots of the readaheads of one page.
+bool may_wait(ByteRange range) { return range.size <= kBlockSize; }
+
+auto run_unlocked(std::unique_lock<std::timed_mutex>& lock, const auto& action) {
+  lock.unlock();
+  auto result = action();
+  lock.lock();
+  return result;
+}
+
+Result<void> sleep_until_next_poll(DeadlockTimer& timer) {
+  std::this_thread::sleep_for(kPollInterval);
+  return timer.check_expiry();
+}
+
+}  // namespace
+
+Result<void> FileCache::wait_for_stable_mapping_lock(FileNode& file, ByteRange range,
+                                                     MutexLock& lock,
+                                                     const std::stop_token& stop_token) {
+  while (file.is_mapping_lock_changing) {
+    file.forget_absent_pages(range);
+    if (!may_wait(range)) return make_error(EBUSY);
+    if (is_stopped_or_aborted(stop_token)) return make_error(EINTR);
+    lock.unlock();
+    std::this_thread::sleep_for(kPollInterval);
+    lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  }
+  return {};
+}
+
+Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, MutexLock& lock,
+                                          const Caller& caller) {
+  Result<File> writer = file_system_.open(caller, file.inode, O_RDWR | FileSystem::kOpenForMapping);
+  // The file has become immutable. Loads still work, and a write-back fails.
+  if (!writer && writer.error().code == EPERM) return false;
+  if (!writer) return tl::make_unexpected(writer.error());
+  Result<void> claim = writer->claim_mapping(caller);
+  if (!claim && claim.error().code == EBUSY && may_wait(range)) {
+    file.forget_absent_pages(range);
+    file.is_mapping_lock_changing = true;
+    claim = run_unlocked(lock, [&] { return writer->claim_mapping(caller, true); });
+    file.is_mapping_lock_changing = false;
+  }
+  TRY(claim);
+  if (file.read_write_handle_count == 0) return false;
+  TRY(reset_content_version(file, caller));
+  writer->track_content_version(file.content_version);
+  if (file.mapping) {
+    // Another host may have had its own pages since the mapping lock was lost, so all of these go.
+    file.mapping->replace_file(std::move(*writer));
+    start_invalidation(file, kWholeFile);
+    return true;
+  }
+  file.mapping = std::make_unique<WritableMapping>(std::move(*writer),
+                                                   [&file] { return file.copy_local_changes(); });
+  file.unlock_count = 0;
+  file.failed_handover_count = 0;
+  file.has_mapping = true;
+  if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;
+  return true;
+}
+
+Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
+  const FileList files = list_mapped_files();
+  if (files.empty()) return {};
+  std::vector<ContentState> states(files.size());
+  std::ranges::transform(files, states.begin(), &FileNode::copy_content_state);
+  TRY(file_system_.update_content_states({.stop_token = prepare_wait()}, states));
+  for (size_t index = 0; index < files.size(); ++index) {
+    FileNode& file = *files[index];
+    file.record_content_state(states[index]);
+    const std::optional<uint64_t> version = states[index].content_version;
+    // After a failure, the next call tries again.
+    if (version && *version != file.unrequested_version) {
+      std::ignore = yield_mapping_lock(file, *version, prepare_wait());
+    }
+  }
+  return {};
+}
+
+Result<void> FileCache::yield_mapping_lock(FileNode& file, uint64_t content_version,
+                                           const std::stop_token& stop_token) {
+  MutexLock lock(file.mapping_mutex);
+  if (!file.mapping || file.is_mapping_lock_changing) return {};
+  if (!TRY(file.mapping->is_requested({.stop_token = stop_token}))) {
+    file.unrequested_version = content_version;
+    return {};
+  }
+  file.is_mapping_lock_changing = true;
+  const Result<void> result = drop_mapped_pages(file, lock, stop_token);
+  file.is_mapping_lock_changing = false;
+  if (!result) ++file.failed_handover_count;
+  TRY(result);
+  if (file.mapping) end_mapping(file);
+  return {};
+}
+
+// An invalidation reports no failure, and before Linux 6.16 it does not wait for every WRITE. So a
+// page counts as dropped only once the kernel has sent another READ of it.
+Result<void> FileCache::drop_mapped_pages(FileNode& file, MutexLock& lock,
+                                          const std::stop_token& stop_token) {
+  const auto timeout =
+      kMinHandoverTimeout * (1 << std::min(file.failed_handover_count, kMaxDoublingCount));
+  const auto directory =
+      TRY(run_unlocked(lock, [&] { return client_.open_node_directory(stop_token); }));
+  DeadlockTimer timer = client_.start_timer(stop_token, timeout);
+  // The invalidation would write one page at a time.
+  TRY(run_unlocked(lock, [&] { return directory->start_write_back(file.node_id, timer); }));
+  std::vector<std::pair<uint64_t, uint64_t>> ranges;
+  for (uint64_t offset = 0; const auto range = file.find_mapped_range(offset);) {
+    offset = range->get_end();
+    ranges.emplace_back(range->offset, offset);
+    TRY(run_unlocked(lock, [&] {
+      return invalidator_.invalidate_for_handover(file.node_id, range->offset, range->size, timer);
+    }));
+  }
+  const uint64_t size =
+      TRY(run_unlocked(lock, [&] { return directory->start_readahead(ranges, timer); }));
+  const uint64_t end = round_up(size, kBlockSize);
+  file.forget_absent_pages({end, kWholeFile.size - end});
+  while (file.find_mapped_range(0)) {
+    TRY(run_unlocked(lock, [&] { return sleep_until_next_poll(timer); }));
+  }
+  // The refused READs leave empty pages, which later faults would read one at a time.
+  std::ignore = run_unlocked(lock, [&] { return directory->evict_unused_pages(timer); });
+  return {};
+}
+
+}  // namespace poolfs::fuse
