@@ -85,7 +85,8 @@ that do not overlap in time, which is why CI includes the fault scenarios, for t
 With both annotations, 505 tests gave no report. ASan and UBSan gave none either.
 
 A third kind came with the threads that have a descriptor table of their own: TSan took descriptor 4 of two such threads for one.
-It has no annotation for that, so the reports whose stacks include `mount_client.cc` or `send_notification` are suppressed.
+It has no annotation for that. Suppressions by source file also hid every race on memory in those files, so a report hook replaced them. It drops a
+report only if its location is a descriptor, and one of its threads has a table of its own.
 
 The fault scenarios `pause`, `pause-beyond-lease` and `rename-steps` took 187 to 341 s each on a mapped
 pool under TSan, so CI leaves them to the release build.

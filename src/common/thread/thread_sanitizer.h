@@ -20,6 +20,10 @@ inline void ignore_data_races([[maybe_unused]] std::span<std::byte> bytes) {
 #endif
 }
 
+// For a thread with a descriptor table of its own. ThreadSanitizer assumes one table, and so
+// confuses this thread's descriptors with those of others. Its races on memory are still reported.
+void ignore_descriptor_races();
+
 // Declares that a scope happens after each scope with the same `key` that has already ended. Scopes
 // that overlap in time remain concurrent.
 class ExternallyOrderedScope {

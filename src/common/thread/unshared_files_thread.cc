@@ -11,15 +11,7 @@
 
 #include "common/thread/abortable_wait.h"
 #include "common/thread/thread_group.h"
-
-#ifdef __SANITIZE_THREAD__
-// ThreadSanitizer assumes one descriptor table, and so confuses the descriptors of the
-// LoopbackClient, the PageInvalidator and inspections with those of other threads.
-extern "C" const char* __tsan_default_suppressions() {
-  return "race:loopback_client.cc\nrace:send_notification\n"
-         "race:caller_inspection.cc";
-}
-#endif
+#include "common/thread/thread_sanitizer.h"
 
 namespace poolfs {
 namespace {
@@ -33,6 +25,7 @@ struct QueuedTask {
 };
 
 Result<void> isolate_descriptors(int kept_descriptor) {
+  ignore_descriptor_races();
   if (close_range(kept_descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0 ||
       (kept_descriptor > 0 && close_range(0, kept_descriptor - 1, 0) != 0)) {
     return make_system_error("close_range");
