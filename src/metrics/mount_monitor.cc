@@ -9,12 +9,9 @@
 namespace poolfs {
 namespace {
 
-constexpr std::chrono::seconds kMinSampleInterval{5};
+constexpr std::chrono::seconds kSampleInterval{5};
 // A sample reads 200 kB of a pool for 256 hosts.
-constexpr std::chrono::seconds kMinRemoteSampleInterval{20};
-// On a large pool the interval grows, so that sampling takes at most 0.2% of the time.
-constexpr int kIntervalPerSampleDuration = 500;
-constexpr std::chrono::seconds kMaxSampleInterval{120};
+constexpr std::chrono::seconds kRemoteSampleInterval{20};
 constexpr std::chrono::seconds kTreeSampleInterval{5};
 constexpr std::array kSeriousErrors = {EIO, ENOSPC, EFBIG, ENFILE};
 
@@ -39,21 +36,16 @@ Result<std::unique_ptr<MountMonitor>> MountMonitor::start(FileSystem& file_syste
 }
 
 void MountMonitor::sample_space(const std::stop_token& stop_token) {
-  using Clock = std::chrono::steady_clock;
   SpaceWarnings warnings;
-  const auto min_interval =
-      file_system_.is_remote() ? kMinRemoteSampleInterval : kMinSampleInterval;
-  for (Clock::duration interval{}; sleep_unless_stopped(interval, stop_token);) {
-    const auto start_time = Clock::now();
+  const auto interval = file_system_.is_remote() ? kRemoteSampleInterval : kSampleInterval;
+  do {
     const Result<SpaceUsage> space = file_system_.get_space_usage({.stop_token = stop_token});
-    interval = std::clamp<Clock::duration>((Clock::now() - start_time) * kIntervalPerSampleDuration,
-                                           min_interval, kMaxSampleInterval);
     if (space) {
       for (const std::string& warning : warnings.update_usage(*space)) spdlog::warn("{}", warning);
     }
     const std::lock_guard lock(mutex_);
     space_ = space ? std::optional(*space) : std::nullopt;
-  }
+  } while (sleep_unless_stopped(interval, stop_token));
 }
 
 Result<void> MountMonitor::set_description(const std::string& description) {

@@ -4,9 +4,12 @@
 #include <thread>
 
 #include "metrics/metrics_endpoint.h"
+#include "metrics/mount_monitor.h"
 #include "metrics/space_warnings.h"
+#include "support/intercepted_pool.h"
 #include "support/result_assertions.h"
 #include "support/test_cluster.h"
+#include "support/test_pool.h"
 
 namespace poolfs::test {
 namespace {
@@ -111,6 +114,24 @@ TEST(SpaceWarningsTest, WarnsOncePerThresholdUntilUsageFalls) {
   EXPECT_THAT(warned_at, ElementsAre(92, 99, 94));
 }
 
+TEST(MountMonitorTest, SlowSampleDoesNotDelayTheNextOne) {
+  const TestPool pool(Backend::kMapped, {});
+  std::atomic<int> batch_count = 0;
+  std::atomic<bool> should_delay = false;
+  const auto intercepted_pool = std::make_shared<InterceptedPool>(pool.open(), [&] {
+    if (should_delay.exchange(false)) std::this_thread::sleep_for(300ms);
+    ++batch_count;
+  });
+  const auto host = REQUIRE(FileSystem::join(intercepted_pool, {.has_maintenance_thread = false}));
+  batch_count = 0;
+  REQUIRE(host->get_space_usage({}));
+  const int batches_per_sample = batch_count.exchange(0);
+  should_delay = true;
+  const LatencyHistograms latencies({"read"});
+  const auto monitor = REQUIRE(MountMonitor::start(*host, latencies, ""));
+  EXPECT_TRUE(wait_until([&] { return batch_count >= 2 * batches_per_sample; }));
+}
+
 using MountMetricsTest = MountTest;
 
 TEST_P(MountMetricsTest, ExportsRequestsAndSpaceAndWarnsBeforeThePoolFills) {
@@ -122,9 +143,7 @@ TEST_P(MountMetricsTest, ExportsRequestsAndSpaceAndWarnsBeforeThePoolFills) {
   EXPECT_THAT(
       run_shell("head -c 32M /dev/zero >\"$1\"", {cluster.get_mount(0) / "file"}).standard_error,
       HasSubstr("No space left"));
-  // After a slow sample of the free space, the next one follows up to 120 s later.
-  EXPECT_TRUE(
-      wait_until([&] { return read_log().find("data_blocks are ") != std::string::npos; }, 180s));
+  EXPECT_TRUE(wait_until([&] { return read_log().find("data_blocks are ") != std::string::npos; }));
   const std::string text = scrape_metrics(read_log());
   EXPECT_THAT(text, ContainsRegex("poolfs_mount_request_duration_seconds_count.operation=.write"));
   EXPECT_THAT(text, ContainsRegex("poolfs_mount_commits_total [1-9]"));

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+
+#include "pool/pool.h"
+
+namespace poolfs::test {
+
+// Wraps a mapped pool, and calls `before_batch` in the thread that executes each batch.
+class InterceptedPool final : public Pool {
+ public:
+  InterceptedPool(std::shared_ptr<Pool> pool, std::function<void()> before_batch)
+      : pool_(std::move(pool)), before_batch_(std::move(before_batch)) {}
+
+  const std::string& get_location() const override { return pool_->get_location(); }
+  uint64_t get_size() const override { return pool_->get_size(); }
+  bool is_remote() const override { return false; }
+  std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override {
+    return std::make_unique<Connection>(pool_->create_connection(incarnation), before_batch_);
+  }
+  Result<void> revoke_incarnation(uint64_t /*incarnation*/) override { return {}; }
+
+ private:
+  class Connection final : public PoolConnection {
+   public:
+    Connection(std::unique_ptr<PoolConnection> connection, std::function<void()> before_batch)
+        : connection_(std::move(connection)), before_batch_(std::move(before_batch)) {}
+
+    Result<size_t> execute(std::span<PoolOperation> batch,
+                           const std::stop_token& stop_token) override {
+      before_batch_();
+      return connection_->execute(batch, stop_token);
+    }
+    Result<void> reconnect(const std::stop_token& stop_token) override {
+      return connection_->reconnect(stop_token);
+    }
+
+   private:
+    const std::unique_ptr<PoolConnection> connection_;
+    const std::function<void()> before_batch_;
+  };
+
+  const std::shared_ptr<Pool> pool_;
+  const std::function<void()> before_batch_;
+};
+
+}  // namespace poolfs::test
