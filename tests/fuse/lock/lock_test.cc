@@ -52,6 +52,17 @@ TEST_P(LockTest, FlockExcludesAcrossHostsAndDescriptors) {
   EXPECT_EQ(flock(second.get(), LOCK_EX), 0);
 }
 
+// For the daemon, a close of a duplicate looks like a last close whose thread is descheduled.
+TEST_P(LockTest, LockOfAClosingHandleIsRefusedOnlyAfterTheWholeWait) {
+  const FileDescriptor holder = open_lock_file(first_);
+  const FileDescriptor contender = open_lock_file(second_);
+  ASSERT_EQ(try_flock(holder, LOCK_EX), 0);
+  const auto start_time = std::chrono::steady_clock::now();
+  close(fcntl(holder.get(), F_DUPFD_CLOEXEC, 0));
+  EXPECT_EQ(try_flock(contender, LOCK_EX), EWOULDBLOCK);
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, std::chrono::seconds(2));
+}
+
 TEST_P(LockTest, RecordLocksCoverRanges) {
   const FileDescriptor first = open_lock_file(first_);
   const FileDescriptor second = open_lock_file(second_);

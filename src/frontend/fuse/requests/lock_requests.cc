@@ -7,8 +7,9 @@
 namespace poolfs::fuse {
 namespace {
 
-// Between one and two tick intervals.
-constexpr int kClosingTickCount = 2;
+// 2 to 2.25 s, which covers a conflicting request's wait. If the mark ends while the closing thread
+// is descheduled, a request that follows the close is refused.
+constexpr int kClosingTickCount = 9;
 
 LockType decode_lock_type(uint32_t type) {
   if (type == F_UNLCK) return LockType::kUnlock;
