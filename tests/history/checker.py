@@ -4,8 +4,10 @@
 """
 import bisect
 import collections
+import fcntl
 import glob
 import json
+import os
 import stat
 import sys
 
@@ -50,8 +52,11 @@ DISCONNECTED = {
     "EPIPE",
     "EFAULT",
 }
+OPENS = ("open", "open_taken", "creat")
 KILLS = ("kill", "term", "pause_kill")
 IS_STRICT = "--strict" in sys.argv
+# An exemption for an open bug ends with its line in that file.
+OPEN_BUGS = open(f"{os.path.dirname(__file__)}/../regressions/open_bugs.txt").read().split()
 
 
 class Call:
@@ -144,7 +149,10 @@ def step_names(state, call, is_unknown):
     if operation == "rename":
         other, flags = state[arguments[1]], arguments[2]
         # The kernel derives these errors from two separate lookups (P2: one component at a time).
-        if not IS_STRICT and call.error in ("EEXIST", "EISDIR", "ENOTDIR"):
+        if not IS_STRICT and (
+            (call.error, flags) == ("EEXIST", 1)
+            or (call.error in ("EISDIR", "ENOTDIR") and not flags and "mixed" in call.target)
+        ):
             return (
                 state
                 if other
@@ -244,8 +252,9 @@ def step_lock(state, call, is_unknown):
 
 
 def step_nest(state, call, is_unknown):
+    # The paths may be outdated, and resolve one component at a time.
     if call.error and not is_unknown:
-        return state
+        return state if call.error in ("ENOENT", "EINVAL", "ENOTEMPTY") else None
     if call.operation == "children":
         return (
             state
@@ -469,11 +478,55 @@ def check_results(calls, events, config):
                 or (call.operation == "load" and "sendfile" in call.arguments)
             )
             and call.end - call.start < config["lease"] + 2.5
-            and any(fault["start"] <= call.end and fault["end"] >= call.start for fault in faults)
+            # Without a fault, the holder gives the lock up within about a second.
+            and sum(
+                max(0, min(fault["end"], call.end) - max(fault["start"], call.start))
+                for fault in faults
+            )
+            > 0.5
+        )
+
+    def overlaps_change(call):
+        return any(
+            other.target == call.target
+            and other.operation not in READS
+            and other.start <= call.end
+            and other.limit >= call.start
+            for other in calls
+        )
+
+    def may_have_lost_lock(call):
+        """True if the call's descriptor can have had a lock, or the file's mapping lock."""
+        if call.operation == "close":
+            opening = max(
+                (
+                    other
+                    for other in calls
+                    if other.client == call.client
+                    and other.start < call.start
+                    and (other.operation in OPENS or "excl" in other.arguments)
+                ),
+                key=lambda other: other.start,
+            )
+            return (opening.target, opening.operation) == ("aux", "open") and (
+                opening.arguments[1] & os.O_RDWR
+                or opening.arguments[0].startswith("files/lock")
+                or opening.arguments == ["other", os.O_RDONLY]
+            )
+        if call.operation == "private_verify":
+            return call.arguments[1] not in ("GET", "stat")
+        return call.operation in (
+            "load",
+            "swap",
+            "lock",
+            "locked_reread",
+            "private_refresh",
+            "private_copy",
         )
 
     def is_behind_stalled_append(call):
-        """The open bug mount/append_stalls_beside_truncating_open."""
+        if "mount/append_stalls_beside_truncating_open" not in OPEN_BUGS:
+            return False
         others = [
             other
             for other in calls
@@ -579,7 +632,6 @@ def check_results(calls, events, config):
             yield f"stall {operation}", call
         if error in (None, "PENDING") or (operation, error) in (
             ("write_immutable", "EPERM"),
-            ("lock", "EAGAIN"),
             ("remove", "ENOENT"),
             ("private_remove", "ENOENT"),
             ("open_entry", "ENOENT"),
@@ -587,8 +639,15 @@ def check_results(calls, events, config):
             ("prune_parents", "ENOTEMPTY"),
         ):
             continue
+        # Only the lock of a register, which has two arguments, records whether it may wait.
+        if (operation, error) == ("lock", "EAGAIN") and (
+            len(call.arguments) > 2 or call.arguments[1] & fcntl.LOCK_NB
+        ):
+            continue
         # A GET of a changing file may end early, and a page fault may fail on a full pool.
-        if (error, operation, call.via) == ("EPIPE", "pread", "http") or (
+        if (error, operation, call.via) == ("EPIPE", "pread", "http") and overlaps_change(call):
+            continue
+        if (
             error == "EFAULT"
             and config["fill"]
             and operation in ("write", "private_store", "slot_store", "swap")
@@ -666,20 +725,7 @@ def check_results(calls, events, config):
                 # An expired host loses its unnamed files, also those of a PUT.
                 or (error == "ESTALE" and "tmpfile" in call.arguments)
                 or (error == "EIO" and call.via == "http" and operation in ("put", "create"))
-                or (
-                    error in ("EIO", "EFAULT")
-                    and operation
-                    in (
-                        "load",
-                        "swap",
-                        "close",
-                        "lock",
-                        "locked_reread",
-                        "private_verify",
-                        "private_refresh",
-                        "private_copy",
-                    )
-                )
+                or (error in ("EIO", "EFAULT") and may_have_lost_lock(call))
             ):
                 continue
             last_faults = [
@@ -715,10 +761,9 @@ def check_history(calls, events, config, targets=None):
     """Yields (kind, detail) for each violation. `targets` restricts the objects that are
     linearized.
     """
+    objects = partition_calls(calls, events, config)
     yield from check_results(calls, events, config)
-    for target, members in sorted(
-        partition_calls(calls, events, config).items(), key=lambda item: item[0].startswith("file")
-    ):
+    for target, members in sorted(objects.items(), key=lambda item: item[0].startswith("file")):
         if targets is None or target in targets:
             yield from filter(None, [check_linearizable(target, members)])
             yield from check_change_times(members) if target.startswith("file") else []
