@@ -33,14 +33,14 @@ def make_frame(frame_type, body):
 
 
 def serve_refusals(port, cause):
-    """Returns the number of refused connections."""
-    refusal_count, deadline = 0, time.monotonic() + 2
+    """Serves until 2 s after the first refusal, and returns the number of refusals."""
+    refusal_count, deadline = 0, time.monotonic() + 20
     with socket.create_server(("127.0.0.1", port)) as listener:
         listener.settimeout(0.2)
         while time.monotonic() < deadline:
             try:
                 with listener.accept()[0] as connection:
-                    connection.settimeout(1)
+                    connection.settimeout(5)
                     connection.sendall(
                         make_frame(
                             CHALLENGE_TYPE, b"poolfsms" + struct.pack("<Q", 4) + os.urandom(32)
@@ -49,6 +49,7 @@ def serve_refusals(port, cause):
                     if connection.recv(4096):
                         connection.sendall(make_frame(REFUSAL_TYPE, bytes([cause])))
                         refusal_count += 1
+                        deadline = min(deadline, time.monotonic() + 2)
             except OSError:
                 pass
     return refusal_count

@@ -2,9 +2,9 @@
 """Following a symbolic link and reading a file count as use, also the second time.
 
 In an independent directory, one program follows a symbolic link every 0.1 s for 7 s, and reads an
-entry as often through one descriptor, which it then closes. 1.5 s later, `prune --max-age 5s` runs.
-Expected: both remain. With --control, the link is last followed on a host that has never followed
-it, and each read opens the entry again.
+entry as often through one descriptor, which it then closes. Halfway, another entry is PUT.
+Expected: 1.5 s later, that is the first that `prune` would remove. With --control, the link is last
+followed on a host that has never followed it, and each read opens the entry again.
 """
 import os
 import time
@@ -19,7 +19,9 @@ def test(binary, is_control):
         host.send_request("PUT", "/cache/entry", b"content")
         os.symlink(".", f"{tree}/link")
         descriptor = os.open(f"{tree}/entry", os.O_RDONLY)
-        for _ in range(70):
+        for index in range(70):
+            if index == 35:
+                host.send_request("PUT", "/cache/unused", b"content")
             os.stat(f"{tree}/link")
             os.pread(descriptor, 100, 0)
             if is_control:
@@ -30,11 +32,12 @@ def test(binary, is_control):
         if is_control:
             os.stat(f"{other_host.path}/cache/link")
         time.sleep(1.5)
-        print(cluster.run_command("prune", tree, "--max-age", "5s", check=False).stdout, end="")
+        output = cluster.run_command("prune", tree, "--max-age", "0", "--dry-run").stdout
+        paths = output.splitlines()
         return [
-            f"--max-age 5s removed '{name}', which was used 1.5 s earlier"
+            f"'{name}' counts as older than an entry from 3.5 s before its last use"
             for name in ("link", "entry")
-            if not os.path.lexists(f"{tree}/{name}")
+            if paths.index(f"{tree}/{name}") < paths.index(f"{tree}/unused")
         ]
 
 

@@ -1,20 +1,20 @@
 #!/usr/bin/env python3
 """The change of a killed HTTP client must not take effect after a later call of its host succeeds.
 
-While the memory server is paused, curl sends a PUT or a DELETE, and is killed and reaped. Then a
+While the memory server is paused, a client sends a PUT or a DELETE, and closes its socket. Then a
 second client PUTs the same name through the same listener, and the server resumes. After that
-PUT's 201, the object must have its body. The control kills no client: its first request completes.
+PUT's 201, the object must have its body. In the control, the first request completes.
 """
 import collections
 import http.client
 import os
 import signal
-import subprocess
 import time
 
-from connectors_harness import Cluster, SetupError, run_test, write_file
+from connectors_harness import Cluster, SetupError, run_test
 
 ROUND_COUNT = 10
+OLD_BODY = b"old" * 10_000
 
 
 def send_request(host, method, path, body=None):
@@ -28,27 +28,35 @@ def require_status(connection, expected):
         raise SetupError(f"a request has status {status} instead of {expected}")
 
 
+def send_headers(host, method, path):
+    """Waits for "100 Continue", since only a request that the listener has read is ordered."""
+    connection = http.client.HTTPConnection("127.0.0.1", host.port, timeout=30)
+    headers = {"Expect": "100-continue", "Content-Length": len(OLD_BODY)}
+    connection.request(method, path, headers=headers)
+    if not (response := connection.sock.recv(4096)).startswith(b"HTTP/1.1 100"):
+        raise SetupError(f"the response to the headers is {response}")
+    return connection
+
+
 def put_after_killed_client(binary, is_control):
     with Cluster(binary, is_remote=True) as cluster:
         host = cluster.add_host()
         cluster.run_command("cache", "create", f"{host.path}/cache")
-        body_path = f"{cluster.directory}/body"
-        write_file(body_path, b"old" * 100_000)
         counts = collections.Counter()
-        for method, options in (("PUT", ["-T", body_path]), ("DELETE", ["-X", "DELETE"])):
+        for method in ("PUT", "DELETE"):
             for index in range(ROUND_COUNT):
                 path = f"/cache/{method}{index}"
                 require_status(send_request(host, "PUT", path, b"initial"), 201)
-                command = ["curl", "-s", "--noproxy", "*", *options, host.url + path]
+                client = send_headers(host, method, path)
                 if is_control:
-                    subprocess.run(command, check=True, timeout=30)
+                    client.send(OLD_BODY)
+                    client.getresponse()
                 cluster.server.send_signal(signal.SIGSTOP)
                 os.waitid(os.P_PID, cluster.server.pid, os.WSTOPPED)
                 if not is_control:
-                    client = subprocess.Popen(command)
+                    client.send(OLD_BODY)
                     time.sleep(0.4)
-                    client.kill()
-                    client.wait()
+                    client.close()
                 connection = send_request(host, "PUT", path, b"new")
                 time.sleep(0.4)
                 cluster.server.send_signal(signal.SIGCONT)

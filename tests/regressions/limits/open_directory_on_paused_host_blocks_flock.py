@@ -7,7 +7,7 @@ import os
 import signal
 import time
 
-from mount_harness import run_test
+from mount_harness import read_file, run_test, wait_until
 
 
 def lock_directory(path):
@@ -15,8 +15,9 @@ def lock_directory(path):
     fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)
 
 
-def hold_directory_open(path):
+def hold_directory_open(path, pipe):
     os.open(path, os.O_RDONLY)
+    os.write(pipe, b"x")
     time.sleep(60)
 
 
@@ -24,9 +25,12 @@ def test_directory_lock(cluster, is_control):
     first, second = cluster.start_hosts(2)
     for name in ("locked", "other"):
         os.mkdir(f"{second}/{name}")
-    cluster.start_child(hold_directory_open, f"{first}/{'other' if is_control else 'locked'}")
-    time.sleep(1)
+    read_end, write_end = os.pipe()
+    open_path = f"{first}/{'other' if is_control else 'locked'}"
+    cluster.start_child(hold_directory_open, open_path, write_end)
+    os.read(read_end, 1)
     cluster.daemons[0].send_signal(signal.SIGSTOP)
+    wait_until(lambda: b") T " in read_file(f"/proc/{cluster.daemons[0].pid}/stat"), 30, "pause")
     if cluster.wait_for_child(cluster.start_child(lock_directory, f"{second}/locked")) != 0:
         return "flock did not succeed within 10 s, although no process holds the lock"
 
