@@ -8,7 +8,7 @@
 
 **Fix.** `is_head_parsed_completely()` walks the raw head, whose size the library reports, and requires the parsed strings to cover it. That also replaces the test for folded headers, which compared two pointers. A second `Content-Range` is refused too. An exception in a request's handler now closes only its connection.
 
-**Test.** `HttpTest.RefusesANulAtEveryPositionWithinAString` and `AmbiguousFramingEndsTheConnection`; `access/nul_byte_in_request_is_accepted.py` and `cache/empty_header_name_stores_headers_as_body.py` in `tests/regressions`. `AcceptsEachValidFormOfAHead` guards against false refusals. No known request throws, so the exception handler has no test.
+**Test.** `HttpTest.RefusesANulAtEveryPositionWithinAString` and `AmbiguousFramingEndsTheConnection`; `access/nul_byte_in_request_is_accepted.py` and `cache/empty_header_name_stores_headers_as_body.py` in `tests/regressions`. `AcceptsEachValidFormOfAHead` guards against false refusals. No known request throws, so `HttpExceptionTest` throws from an access to the pool.
 
 **Rejected.** The strict mode of 0.9.75 checks neither case. Version 1.0 has a new parser, but Debian 12 does not package it. Moving the listener to Boost.Beast would have replaced all of its connection handling.
 

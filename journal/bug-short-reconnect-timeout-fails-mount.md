@@ -8,7 +8,7 @@
 
 **Fix.** The first connection gets at least the default 5 s. The wait for a replicated member's first primary is unchanged.
 
-**Test.** `ReconnectionTest.ShortReconnectTimeoutDoesNotFailTheFirstConnection`.
+**Test.** `ReconnectionTest.ShortReconnectTimeoutDoesNotFailTheFirstConnection`. Its first version passed without the fix, since the proxy delayed only batches, and not the handshake.
 
 **Cost.** With a short timeout, a mount of a silent server fails after 5 s instead of sooner.
 

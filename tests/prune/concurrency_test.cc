@@ -115,6 +115,30 @@ TEST_P(PruneRaceTest, PrunerWithOutdatedScanEvictsNothingMore) {
   EXPECT_EQ(list_files(), get_object_names(160, 200));
 }
 
+TEST_P(PruneRaceTest, RetriesAFileWhoseCloseIsPublishedLate) {
+  start_cache();
+  create_file("open", 1, 2h);
+  create_file("closed", 1, 1h);
+  FileDescriptor file(open((get_cache() / "open").c_str(), O_WRONLY | O_CLOEXEC));
+  wait_for_open_file_count(1);
+  std::vector<std::string> removed_paths;
+  prune::PruneObserver observer;
+  observer.report_removal = [&](const prune::CacheFile& removed_file) {
+    removed_paths.push_back(removed_file.get_path());
+    file = {};
+    // The pruner's own host has a directory open.
+    EXPECT_TRUE(wait_until([&] {
+      const auto hosts = REQUIRE(read_pool_status(pool_context_->pool)).hosts;
+      return std::ranges::count(hosts, 0U, &HostStatus::open_file_count) > 0;
+    }));
+  };
+  prune::Pruner pruner({.directory = get_cache(1), .max_size = 0}, observer);
+  const prune::PruneReport report = REQUIRE(pruner.run_pass());
+  EXPECT_THAT(removed_paths, testing::ElementsAre("closed", "open"));
+  EXPECT_EQ(report.changed_count, 0);
+  EXPECT_EQ(report.unmet_target, "");
+}
+
 TEST_P(PruneRaceTest, SimultaneousPrunersEvictWhatOneWould) {
   // A pruner counts the other hosts' reservations as used. Their size is inverse to --max-hosts.
   start_cache({.host_count = 4,

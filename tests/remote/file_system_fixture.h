@@ -38,14 +38,7 @@ class FileSystemFixture : public ServerFixture {
     std::vector<std::shared_ptr<Pool>> members;
     std::istringstream urls(location);
     for (std::string url; std::getline(urls, url, ',');) {
-      // Unlike later connections, the first one fails after a single stall timeout, which may be
-      // short.
-      Result<std::shared_ptr<Pool>> member;
-      EXPECT_TRUE(wait_until([&] {
-        member = RemotePool::open_url(url, options);
-        return get_errno(member) != ETIMEDOUT;
-      }));
-      members.push_back(REQUIRE(member));
+      members.push_back(REQUIRE(RemotePool::open_url(url, options)));
     }
     const auto pool =
         members.size() == 1 ? members[0] : REQUIRE(open_striped_pool(location, members));

@@ -170,8 +170,13 @@ TEST_F(ReconnectionTest, StartedBatchExecutesBeforeItIsFinished) {
 }
 
 TEST_F(ReconnectionTest, ShortReconnectTimeoutDoesNotFailTheFirstConnection) {
-  proxy_->set_delay(milliseconds(50));
-  EXPECT_OK(RemotePool::open_url(proxy_->get_url(), {.reconnect_timeout = milliseconds(10)}));
+  proxy_->set_link_state(LinkState::kSilent);
+  auto pool = std::async(std::launch::async, [&] {
+    return RemotePool::open_url(proxy_->get_url(), {.reconnect_timeout = milliseconds(10)});
+  });
+  EXPECT_EQ(pool.wait_for(milliseconds(300)), std::future_status::timeout);
+  proxy_->set_link_state(LinkState::kConnected);
+  EXPECT_OK(pool.get());
 }
 
 TEST_F(ReconnectionTest, TimeoutDetectsASilentPartition) {
