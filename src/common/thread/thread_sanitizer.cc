@@ -20,9 +20,9 @@ int __tsan_get_report_thread(const void* report, size_t index, int* thread, uint
 }
 
 // These calls allocate an object of the runtime. It is freed when any table reuses the descriptor's
-// number, and that report has no location.
+// number, and that report has no location. The frames are named `__interceptor_NAME`.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race_top:^pipe2$\nrace_top:^socketpair$\nrace_top:^eventfd$\nrace_top:^epoll_create1$";
+  return "race_top:_pipe2$\nrace_top:_socketpair$\nrace_top:_eventfd$\nrace_top:_epoll_create1$";
 }
 
 namespace {
