@@ -16,6 +16,29 @@ socket calls, as in [descheduled-threads.md](descheduled-threads.md), on a machi
 | P3 in `random-faults` and `full-pool-faults` | By reading: the wait for the survivors ended after 30 s of wall clock. No run failed at the lowest priority on two shared cores | None. Counting only the sleeps of the wait [weakened P3](review-of-changed-tests.md), and was reverted |
 | `OutageOfTheMemoryServer...`, `HeartbeatContinuesAfter...`, `SilentListenerLeaves...`, `UnfinishedHandshakeTimesOut` | None. Each short timeout runs only against a peer that never answers | None |
 
+## The regression scripts
+
+224 scripts ran once with stalls of up to 640 ms, at a load of 40 to 160. Three exceeded their 110 s, and are unchanged: a longer limit would excuse a wait for the lease.
+
+| Script | Cause | Change |
+|---|---|---|
+| `flock_on_sealed_file_outlives_close` | [A bug](bug-lock-outlives-descheduled-close.md) | None |
+| `abandoned_request_overwrites_later_put` | The listener had not read the killed client's request after 0.4 s, which is [a limit of the fix](bug-abandoned-request-overwrites-later-put.md) that remains | It waits for `100 Continue`. The documentation now has that limit |
+| `prune_removes_entry_after_hit`, and by reading `followed_symlink_counts_as_unused` | `prune --max-age 5s` had to end within 4 s | They compare the order with entries that were stored in between |
+| By reading, scripts that pause a host | `kill` returns before the other threads stop | `pause_host` waits for the stop |
+
+The three rewritten scripts still fail with version 1.1.0. A wrong guess was that the periodic refresh could hide an expected failure: six such scripts still showed their bug after a sleep of 4 s.
+Several scripts still assume that a daemon runs within a few seconds, or a server within a `--reconnect-timeout` of 1 s.
+
+## What cc686f1 had relaxed
+
+| Change | Now |
+|---|---|
+| The tests of `prune` wait for closes | They still do, since any wait of `prune` is a duration. That is 3.1 s now, and `RetriesAFileWhoseCloseIsPublishedLate` tests the retry |
+| `SimultaneousPrunersEvictWhatOneWould` has smaller reservations | Unchanged. Reservations count as used, as documented, so `prune` can exceed its target by what hosts return later. With the earlier pool, 30 runs ended with at most 50.9% free, for a limit of 52% |
+| 180 s for the warning of a full pool | [Fixed](bug-slow-sample-delays-space-warning.md), and restored |
+| The fixture repeats a first connection | [Fixed](bug-short-reconnect-timeout-fails-mount.md), and restored |
+
 ## The fault checker
 
 | Error | Accepted before | Accepted now |

@@ -55,3 +55,38 @@ These verdicts come from reading the diffs only.
 | bdb9d4f | As strict. Two scripts share their setup with new ones, and only new scripts are expected failures |
 | 7c53b9c | Changes no existing test |
 | aa3cbb3, the history's checker | **Two exemptions are wider than their reasons**. A mapped call could stall during any fault, and a truncated export passed without a fault. Both were narrowed afterwards, without a second review: to a store that waits at most a lease, and to an overlapping fault of a server. Further exemptions followed, also unreviewed: three open bugs by name, and an expired host's unnamed file and `close` |
+
+## The second review
+
+Another reader, who wrote none of them, checked the changes up to 0e80aec. The repairs are that reader's.
+
+| Test | Verdict |
+|---|---|
+| The seven restorations (69d4b8e) | Each does what the table above says. `TruncationTest` still allows one seed 211 round trips, and does not notice a fix |
+| Other commits after aa3cbb3 | Only new tests and formatting, except as follows |
+| `RecordCorrectsOneFlippedBitAndDetectsTwo` (1ffa829) | Corrected behaviour: the old result lost the only current copy. It tried 128 pairs of bits, and now tries all 8,128. The name holds only for its record, since the code is a hash: in a model of 1,000 records, 477 of 8,128,000 pairs were one bit from another valid record |
+| `refusal_without_token_ends_mount` | As strict: only the mock's protocol version differs from the original. With version 3 it shows the bug in 1.1.0. The mock now waits for the first connection before its 2 s begin |
+| The recorder's export (75052ec) | **Weaker.** During a server's fault, a truncated export could exit with 0. That is a violation again |
+| The `race` marks | Each script can miss by its schedule. In 10 runs, seven showed their bug each time, `reservation_is_lost_with_killed_writer` 3 times, and `unreserved_overwrites_consume_reservation` 7 times. That one now keeps the pool full and splits more extents, and showed it in 30 of 30 runs. It keeps the mark, since nothing proves that it must |
+
+### Exemptions of the history's checker
+
+| Exemption | Verdict |
+|---|---|
+| Two open bugs by name | They outlived a fix. Each now ends with its line in `open_bugs.txt` |
+| A stall, EIO or EFAULT behind a mapping lock | Documented, but any overlap with a fault sufficed. It now needs 0.5 s. It does not check that the faulty host had that file |
+| EIO after an expiry (084ae93 added `close`) | **Wider** than a broken lock. A `close` now needs a locked or `O_RDWR` descriptor, and a `GET` or `stat` of a private file is not excused |
+| EEXIST, EISDIR and ENOTDIR of a rename | **Wider** than two separate lookups. EEXIST now needs `RENAME_NOREPLACE`, and the others need names that can have either type |
+| Any definite error among nested directories | **Wider.** Now only ENOENT, EINVAL and ENOTEMPTY, which an outdated path gives |
+| EAGAIN of a lock | **Wider.** A blocking lock of a register may no longer give it. Range locks do not record whether they block |
+| A `GET` that ends early | **Wider.** It now needs an overlapping change of the file |
+| ESTALE after an expiry | **Still wider** than P4: it does not check that the file was removed. The fault test does |
+| A truncated export during a server's fault | **Still wider** on a replicated pool, where no call may fail. None occurred in 10 histories |
+| EIO after faults that sum to 60% of `--reconnect-timeout` | **Still wider.** It allows for the time to reconnect, which the record lacks |
+| A kill, a fence, a `PUT` or unnamed file of an expired host, a full pool | Documented |
+
+### Tests that nobody had seen fail
+
+With its fix removed, each of these fails: `ChecksAnOutputDirectoryWithoutATree`, `RootMayHaveTheNameOfAKind`, `RunningHostFreesNothingForADamagedRemovalLogEntry`,
+`JoinIsRefusedUntilAHostWithoutPathGuardsIsFenced` and `FirstHostSetsTheFeatureBit`. **`ShortReconnectTimeoutDoesNotFailTheFirstConnection` passed**, since it delayed no
+handshake. Its replacement fails.

@@ -242,6 +242,15 @@ def check_export():
         ).returncode
     if status not in (0, 1):
         record_event(problem="export has crashed")
+    try:
+        return check_archive(archive)
+    except tarfile.ReadError:
+        if status == 0:
+            record_event(problem="a truncated export has exit status 0")
+        return "truncated export"
+
+
+def check_archive(archive):
     names, file_count = {name for group in groups for name in client.get_group_paths(group)}, 0
     with tarfile.open(archive) as stream:
         for member in stream:
@@ -374,10 +383,7 @@ def inject_fault(kind, index):
                 process.send_signal(signal.SIGUSR1)
             time.sleep(0.003)
     elif kind == "export":
-        try:
-            return check_export()
-        except tarfile.ReadError:
-            return "truncated export"
+        return check_export()
     elif kind == "fsck":
         result = run_command(
             POOLFS, "fsck", url, *token, *generator.choice([[], ["--repair"]]), check=False

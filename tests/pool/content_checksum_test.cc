@@ -56,17 +56,20 @@ TEST_F(ReplicaFileTest, ChecksumDetectsEachChangedByte) {
 TEST_F(ReplicaFileTest, RecordCorrectsOneFlippedBitAndDetectsTwo) {
   store_replica_record(memory_, {FileState::kPaired, 4, 77, 1, 2});
   EXPECT_EQ(load_replica_record(memory_).term, 4);
-  for (std::byte& byte : memory_.get_bytes({kReplicaRecordOffset, sizeof(Word)})) {
-    for (int bit = 0; bit < 8; ++bit) {
-      byte ^= std::byte{1} << bit;
-      const ReplicaRecord record = load_replica_record(memory_);
-      EXPECT_EQ(std::tuple(record.state, record.term, record.log_id),
-                std::tuple(FileState::kPaired, 4U, 77U));
-      const std::byte second_bit = std::byte{1} << (bit + 1) % 8;
-      byte ^= second_bit;
-      EXPECT_EQ(load_replica_record(memory_).state, FileState::kDamaged);
-      byte ^= std::byte{1} << bit | second_bit;
+  const auto bytes = memory_.get_bytes({kReplicaRecordOffset, sizeof(Word)});
+  const auto flip_bit = [&](size_t bit) { bytes[bit / 8] ^= std::byte{1} << bit % 8; };
+  for (size_t first_bit = 0; first_bit < 8 * bytes.size(); ++first_bit) {
+    flip_bit(first_bit);
+    const ReplicaRecord record = load_replica_record(memory_);
+    EXPECT_EQ(std::tuple(record.state, record.term, record.log_id),
+              std::tuple(FileState::kPaired, 4U, 77U));
+    for (size_t second_bit = 0; second_bit < first_bit; ++second_bit) {
+      flip_bit(second_bit);
+      EXPECT_EQ(load_replica_record(memory_).state, FileState::kDamaged)
+          << "bits " << first_bit << " and " << second_bit;
+      flip_bit(second_bit);
     }
+    flip_bit(first_bit);
   }
 }
 

@@ -3,6 +3,7 @@
 
 The first MiB of a file is reserved, and 32 MiB are written after it. On the full pool, blocks of
 those 32 MiB are overwritten, which may succeed or fail. Then each reserved block is written once.
+Other files take each block that becomes free meanwhile.
 The control omits the overwrites outside the reserved range.
 """
 
@@ -26,11 +27,15 @@ def find_violation(cluster, is_control):
         try:
             for offset in range(0, 0 if is_control else WRITTEN_SIZE, 2 * BLOCK_SIZE):
                 os.pwrite(file.fileno(), b"b" * BLOCK_SIZE, RESERVED_SIZE + offset)
+                if offset % (128 * BLOCK_SIZE) == 0:
+                    fill_data_heap(f"{mount_point}/filler{offset}")
         except OSError as error:
             if error.errno != errno.ENOSPC:
                 raise
             print(f"ENOSPC after {offset // (2 * BLOCK_SIZE)} unreserved overwrites")
-        for offset in range(0, RESERVED_SIZE, BLOCK_SIZE):
+        # Every second block comes first, since each of those splits an extent.
+        offsets = range(0, RESERVED_SIZE, BLOCK_SIZE)
+        for offset in [*offsets[::2], *offsets[1::2]]:
             try:
                 os.pwrite(file.fileno(), b"c" * BLOCK_SIZE, offset)
             except OSError as error:
