@@ -74,7 +74,6 @@ size_t Transaction::append_commit(auto& batch) {
       PoolOperation::make_write(get_layout().get_descriptor(get_transaction_worker(transaction_id)),
                                 std::as_bytes(std::span(entries_))));
   append_commit_operations(batch, get_layout(), transaction_id, entries_, 0);
-  if (final_load_) batch.push_back(PoolOperation(*final_load_));
   return comparison_end;
 }
 
@@ -137,9 +136,6 @@ Result<void> Transaction::commit() {
     return tl::make_unexpected(std::move(progress.error()));
   }
   if (progress != CommitProgress::kCompleted) {
-    // The batch ended early, so its final load may have run before a helper committed. Discard the
-    // result.
-    if (final_load_) *static_cast<Word*>(final_load_->output) = {};
     // From here on the transaction may commit, so no interrupt may end the wait for its outcome.
     const std::stop_token* stop_token = connection_.exchange_stop_token(nullptr);
     auto outcome = resolve_commit(!progress);

@@ -25,7 +25,6 @@ void Transaction::begin_attempt() {
   prefetches_.clear();
   snapshot_.clear_results();
   staged_copies_.clear();
-  final_load_.reset();
   staged_hazard_ = {};
   arena_.release();
 }

@@ -138,12 +138,6 @@ class Transaction {
   // Loads words that do not join the read set. They are in the result once validate() has returned,
   // and each value is one that its word held while the read set so far was current.
   Result<std::span<const Word>> sample(PoolOffset address, uint32_t word_count);
-  // Appends a load of `address` into `output` to the commit batch, so `output` is a state after the
-  // commit. It is zeroed if that batch did not complete the commit, and unchanged if the write set
-  // is empty.
-  void load_after_commit(PoolOffset address, Word& output) {
-    final_load_ = PoolOperation::make_load(address, {&output, 1});
-  }
   // Runs loads whose words do not join the read set. The caller resolves those that are not clean.
   Result<void> execute_loads(std::span<const PoolOperation> loads);
   Result<Word> resolve(PoolOffset address, const Word& word);
@@ -333,7 +327,6 @@ class Transaction {
   std::vector<PoolOperation> assumptions_;
   std::vector<PoolOperation> prefetches_;
   std::vector<StagedCopy> staged_copies_;
-  std::optional<PoolOperation> final_load_;
   Hazard staged_hazard_;
   Hazard stored_hazard_;  // By any attempt of the current run_transaction.
   alignas(Word) std::array<std::byte, 32768> arena_buffer_;

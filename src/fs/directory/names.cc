@@ -180,9 +180,8 @@ void refresh_link_drop(Context& context, const Name& name, const Inode& inode) {
   if (name.entry.is_present && context.volume.is_remote()) {
     refresh_listing_slot(context, name.listing_position);
   }
-  if (inode.record.link_count > 1) {
-    refresh_times(context, inode);
-  } else if (inode.is_in_overlay()) {
+  refresh_times(context, inode);
+  if (inode.record.link_count <= 1 && inode.is_in_overlay()) {
     prefetch_reclaim_bit(context.txn, inode.entry.slot);
   }
 }
@@ -196,7 +195,7 @@ void prefetch_link_drop(Context& context, const Name& name, const Inode& inode) 
       connection.is_remote() && name.entry.is_present && inode.is_in_overlay() &&
       find_recent_word(connection, get_reclaim_word(context.layout, inode.entry.slot)) &&
       has_listing_slot_hint(context, name.listing_position, name.entry.reference);
-  if (!has_hints) refresh_link_drop(context, name, inode);
+  has_hints ? prefetch_times(context, inode) : refresh_link_drop(context, name, inode);
 }
 
 Result<void> drop_link(Context& context, const Name& name, Inode& inode) {
@@ -204,9 +203,8 @@ Result<void> drop_link(Context& context, const Name& name, Inode& inode) {
   --inode.record.link_count;
   inode.record.set_eviction_mark(0);
   TRY(store_inode(context, inode));
-  // An orphan's change time is not updated. Each touch writes that word, so replacing a popular
-  // file would conflict with its readers.
-  return inode.record.is_orphan() ? Result<void>() : update_change_time(context, inode);
+  // R2: this also orders the last removal against a touch, which does not write the inode's slot.
+  return update_change_time(context, inode);
 }
 
 }  // namespace poolfs

@@ -106,25 +106,10 @@ class TouchMerger {
   Timestamp start_time_ = 0;
 };
 
-Result<bool> is_removed(Volume& volume, InodeNumber number) {
-  Result<bool> is_orphan = volume.run({}, Access::kRead, [&](Context& context) {
-    return load_unrecovered_inode(context, number).map([](const Inode& inode) {
-      return inode.record.is_orphan();
-    });
-  });
-  if (!is_orphan && is_orphan.error().code == ESTALE) return true;
-  return is_orphan;
-}
-
 Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, InodeNumber number,
                                         const AttributeUpdate& update, OpenFile* file) {
   TouchMerger merger;
   bool is_invalidating = false;
-  // A change of only the times does not have the inode's slot in its write set, so it can commit
-  // just after the last name was removed. The commit therefore loads the slot again into
-  // `slot_after`. If that differs from `slot_before`, the link count is checked below.
-  Word slot_before;
-  Word slot_after;
   uint64_t old_version = 0;
   bool should_trim_spare_blocks = false;
   Attributes attributes =
@@ -150,18 +135,11 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
           TRY(apply_update(context, inode, update, file != nullptr));
         }
         is_invalidating = inode.record.has_flag(kInvalidating);
-        slot_before = slot_after = {};
-        if (const PoolOffset slot = get_inode_slot(context.layout, inode);
-            !context.txn.is_in_write_set(slot)) {
-          slot_before = slot_after = TRY(context.txn.load_original(slot));
-          context.txn.load_after_commit(slot, slot_after);
-        }
         return load_attributes(context, inode);
       }));
   if (file != nullptr) file->advance_version({old_version, attributes.content_version});
   // An error is ignored: the file then keeps its spare blocks until it is freed.
   if (should_trim_spare_blocks) std::ignore = trim_spare_blocks(volume, number);
-  if (slot_after != slot_before && TRY(is_removed(volume, number))) attributes.link_count = 0;
   if (is_invalidating) TRY(complete_invalidation(volume, number));
   return attributes;
 }

@@ -120,11 +120,6 @@ struct HistoryEntry {
   // `abort_time` succeeds, or never.
   bool has_timed_out = false;
   bool is_remote = false;  // Whether the host uses a memory server.
-  // A set_attributes that keeps the record reads the link count again after its commit, and can see
-  // a later removal (journal/bug-touch-returns-later-link-count.md). If it returns 0, the checker
-  // orders that read as a second entry, with the same call and return times.
-  bool has_separate_link_count = false;
-  bool is_link_count_query = false;
   // Set by the checker for a write: each read of its file returned before it was called. The model
   // then omits its bytes, so that all orders of such writes lead to one state.
   bool has_unread_payload = false;

@@ -30,12 +30,6 @@ bool may_read_payload(const HistoryEntry& read, const HistoryEntry& write) {
           (kind == OperationKind::kRead && read.operation.inode == write.operation.inode));
 }
 
-bool may_show_later_removal(const HistoryEntry& entry) {
-  return entry.operation.kind == OperationKind::kSetAttributes && !entry.operation.update.size &&
-         entry.has_returned() && entry.outcome.error == 0 &&
-         entry.outcome.attributes.link_count == 0;
-}
-
 // Whether an operation may be ordered after a change that was called after its abort time.
 enum class LateEffects { kExcluded, kIncluded };
 
@@ -198,13 +192,6 @@ Result<void> check_linearizability(const ModelState& initial_state,
       entry.has_unread_payload = std::ranges::none_of(
           history, [&](const HistoryEntry& other) { return may_read_payload(other, entry); });
     }
-  }
-  for (size_t index = 0; index < recorded_history.size(); ++index) {
-    if (!may_show_later_removal(history[index])) continue;
-    history[index].has_separate_link_count = true;
-    HistoryEntry& query = history.emplace_back(recorded_history[index]);
-    query.operation.kind = OperationKind::kGetAttributes;
-    query.is_link_count_query = true;
   }
   // Late effects are rare, and multiply the orders. Any order without them is also one with them.
   HistoryOrder strict_order(initial_state, history, LateEffects::kExcluded);

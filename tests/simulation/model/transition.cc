@@ -89,7 +89,6 @@ bool apply_call(ModelState& state, const HistoryEntry& entry) {
   ModelInode* target_parent =
       operation.target_name.empty() ? inode : state.find_inode(operation.target_parent);
   if (inode == nullptr || target_parent == nullptr) return false;
-  if (entry.is_link_count_query) return inode->attributes.link_count == 0;
   if (entry.outcome.error == ESTALE) return apply_stale_outcome(*inode, *target_parent);
 
   Transition transition(state, entry);
@@ -195,8 +194,7 @@ void Transition::expect_attributes(ModelInode& inode, Detail detail) {
                                   : actual.cache_tree == 0 || may_have_joined_tree);
   expect(actual.is_immutable == expected.is_immutable);
   if (!S_ISDIR(expected.mode)) {
-    expect(actual.size == expected.size &&
-           (actual.link_count == expected.link_count || entry.has_separate_link_count));
+    expect(actual.size == expected.size && actual.link_count == expected.link_count);
   }
   if (detail == Detail::kPartial) return;
   expect(normalize_time(actual.access_time) == expected.access_time &&
