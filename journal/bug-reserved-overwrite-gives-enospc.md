@@ -6,10 +6,10 @@
 
 **Cause.** The spare blocks covered only 32 KiB of copies. A second `fallocate` that found no hole added none. Any overwrite of the file may use them, and keeps those that become extent nodes.
 
-**Fix.** A file with reserved overwrites has up to 256 more spare blocks, and each such `fallocate` tops them up. **The third case is open.**
+**Fix.** A file with reserved overwrites has up to 256 more spare blocks, and each such `fallocate` tops them up. For the third case, a file that has spare blocks gets more as it grows, and keeps them for all of its blocks while one is unwritten. That costs 3% of its size.
 
 **Test.** `tests/regressions/core/large_write_to_reserved_written_range_fails.py` and `tests/regressions/core/second_fallocate_reserves_too_few_spare_blocks.py` and `tests/regressions/core/unreserved_overwrites_consume_reservation.py`.
 
 **Rejected for the first case.** A short write would have cost no space, but a write of up to 1 MiB is promised to be atomic.
 
-**Options for the third, none built.** Refusing the spare blocks to every overwrite fails the second write to a reserved block, which each small sequential write is. Refusing them below a threshold does the same to scattered writes. Telling the two apart needs a bit in each extent, and so a new format.
+**Rejected for the third.** At first I looked only for ways to refuse those overwrites. Refusing the spare blocks to every overwrite fails the second write to a reserved block, which each small sequential write is. Refusing them below a threshold does the same to scattered writes. Telling the two apart needs a bit in each extent, and so a new format.

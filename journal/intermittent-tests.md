@@ -12,7 +12,7 @@ socket calls, as in [descheduled-threads.md](descheduled-threads.md), on a machi
 | `ToolOutageTest` | By reading, the same first connection | None. Both tests still fail if the server is not scheduled for 3 s, which is an outage |
 | `RoundTripsOfPublishAndFetch` | By reading: the median was of however few of 101 calls had no periodic batch, possibly none, and the periodic threads were listed before all had their names. 8 runs with stalls passed | It continues until it has 101 such calls, and lists the threads then |
 | `BatchCoalescerTest.UrgentBatch...` | By reading: it needed real threads to overlap before the window adopted the delay as its base | A manual clock and nested requests. It checks the exact content of each request |
-| `TruncationTest` | Not load: 8 runs with stalls took 39 to 77 round trips. The backoff is random. Of about 230 simulated runs the median took about 60, one 160 and one 211, with a limit of 160 | It runs in the simulator, with 32 seeds and the same sizes and limit, except for [the run that takes 211](leads.md). Trimming one leaf at a time fails it with 274. The tail remains, so a change of the core can still move a seed above the limit, but reproducibly |
+| `TruncationTest` | Not load: 8 runs with stalls took 39 to 77 round trips. The backoff is random. Of about 230 simulated runs the median took about 60, one 160 and one 211, with a limit of 160 | It runs in the simulator, with 32 seeds and the same sizes and limit. The run of 211 was [a bug](bug-helper-takes-a-round-trip-for-each-intent.md). Trimming one leaf at a time fails it with 274 |
 | P3 in `random-faults` and `full-pool-faults` | By reading: the wait for the survivors ended after 30 s of wall clock. No run failed at the lowest priority on two shared cores | None. Counting only the sleeps of the wait [weakened P3](review-of-changed-tests.md), and was reverted |
 | `OutageOfTheMemoryServer...`, `HeartbeatContinuesAfter...`, `SilentListenerLeaves...`, `UnfinishedHandshakeTimesOut` | None. Each short timeout runs only against a peer that never answers | None |
 

@@ -19,7 +19,6 @@ The page of each bug has the details.
 ## Admitted earlier, and not attempted
 
 - An operation whose attempt takes over 0.27 s can [retry without end](starvation.md). With a round trip of 40 ms and 2,000 PUTs a second, `cache create` took over 45 s (run).
-- On a full pool, a write beside the reclamation of a truncated file can exceed the 160 round trips that `TruncationTest` requires. One of 300 simulated runs took 211 (run: seed 29, extents of 64 KiB). The cause is unknown, and the test exempts that case.
 - The [pool time](pool-time.md) can step back. Each reboot of a diskless host [leaks a host record](reboot-proof.md). [Memory grows](daemon-memory.md) with frequent fences.
 - Two failures in the last milliseconds of a move need `poolfs promote`.
 - Only a remote host or `poolfs fence` recovers a crashed remote host's record (run): a mapped host cannot revoke its connections.
@@ -29,7 +28,7 @@ The page of each bug has the details.
 ## Leads
 
 - One file's failed refresh fails every lock request of the mount, and a fault that waits for the mapping lock may delay them. `flock` on a directory that a mount covers excludes no other host.
-- `trim_spare_blocks` and `punch_range` read the mapping lock without conflicting with a new one. A later step of a punch can grow the inode's record with emergency priority.
+- A later step of a punch can grow the inode's record with emergency priority.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites. A batch that is refused with E2BIG fences its host.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. It did not recur on 300 new mounts. A failed connection is not repeated before the next mount event.
 - Three pruners once left 498 hard-linked entries instead of 500 (run); 18 rounds with four pruners were exact. One pruner's removal of a link can make another take the entry for changed, and evict a further one.

@@ -152,9 +152,20 @@ struct HostInfo {
   uint32_t pid = 0;
   std::array<char, 116> host_name{};
   std::array<char, 320> description{};
-  std::array<uint8_t, 64> reserved_reboot_proof{};
 };
-static_assert(sizeof(HostInfo) == kHostInfoSize && offsetof(HostInfo, description) == 128);
+static_assert(sizeof(HostInfo) == 448 && offsetof(HostInfo, description) == 128);
+
+// Follows the HostInfo. The reservation of `worker` may hold reserved blocks of `inode`: those from
+// `first_block` up to `end_block`, and `spare_count` spare blocks.
+struct LoanRecord {
+  InodeNumber inode{};
+  uint32_t first_block = 0;
+  uint32_t end_block = 0;
+  uint32_t spare_count = 0;
+  WorkerIndex worker{};
+  uint64_t checksum = 0;
+};
+static_assert(sizeof(LoanRecord) == 32 && sizeof(HostInfo) + sizeof(LoanRecord) <= kHostInfoSize);
 
 // The words of an inode's line.
 enum InodeWord : uint8_t {

@@ -7,6 +7,7 @@
 
 #include "format/clock_words.h"
 #include "host/host_liveness.h"
+#include "host/loan_record.h"
 #include "host/pool_features.h"
 #include "txn/damaged_intents.h"
 
@@ -153,13 +154,18 @@ Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
   }
 }
 
-Result<bool> Host::recover(ReconnectingConnection& connection, HostIndex index) {
+Result<bool> Host::recover(ReconnectingConnection& connection, HostIndex index,
+                           const LoanHandler& complete_loan) {
   const Word word = TRY(load_word(connection, connection.get_layout().get_host_word(index)));
   if (HostRecord::decode(word.value).state != HostState::kDead) return false;
+  if (!complete_loan && TRY(load_loan_record(connection, index))) return false;
   auto claimed_host = claim(connection, index, word, "recovering a dead host");
   if (!claimed_host && claimed_host.error().code == EUCLEAN) return true;
   if (claimed_host && *claimed_host == nullptr) return false;
-  Result<void> result = claimed_host.and_then([](const auto& host) { return host->leave(); });
+  Result<void> result = claimed_host.and_then([&](const auto& host) -> Result<void> {
+    if (complete_loan) TRY(complete_loan(*host));
+    return host->leave();
+  });
   // The fence has hit the temporary incarnation, and its successor continues the recovery. If
   // kFenced reached the caller, that would join again and abandon its own live record.
   if (get_retry_reason(result) == RetryReason::kFenced) return false;

@@ -4,6 +4,8 @@
 // record, and leaves again. A recoverer that pauses or dies is a host that paused or died.
 #pragma once
 
+#include <functional>
+
 #include "host/host_name.h"
 #include "host/host_table.h"
 #include "host/worker/worker_set.h"
@@ -12,12 +14,16 @@ namespace poolfs {
 
 class Host {
  public:
+  using LoanHandler = std::function<Result<void>(Host&)>;
+
   // Claims a dead or free record, and skips those whose workers are damaged. `connection` belongs
   // to no host.
   static Result<std::unique_ptr<Host>> join(ReconnectingConnection& connection);
   // Frees what the host holds if it is dead. Returns false if it is not, or if another host was
-  // first.
-  static Result<bool> recover(ReconnectingConnection& connection, HostIndex index);
+  // first. Without `complete_loan`, a host that has a LoanRecord stays dead, for a mount to
+  // recover.
+  static Result<bool> recover(ReconnectingConnection& connection, HostIndex index,
+                              const LoanHandler& complete_loan = {});
 
   Host(const ReconnectingConnection& connection, HostIndex index, uint64_t incarnation,
        std::unique_ptr<LivenessLock> liveness_lock);

@@ -22,8 +22,9 @@ nanoseconds get_lease(const Layout& layout) {
   return std::chrono::milliseconds(layout.get_geometry().lease_milliseconds);
 }
 
-Result<void> recover_host(ReconnectingConnection& connection, HostIndex index) {
-  if (TRY(Host::recover(connection, index))) {
+Result<void> recover_host(ReconnectingConnection& connection, HostIndex index,
+                          const Host::LoanHandler& complete_loan) {
+  if (TRY(Host::recover(connection, index, complete_loan))) {
     connection.add_count(Counter::kRecoveredHosts);
     spdlog::info("recovered the space of dead host {}", static_cast<uint32_t>(index));
   }
@@ -32,8 +33,9 @@ Result<void> recover_host(ReconnectingConnection& connection, HostIndex index) {
 
 }  // namespace
 
-Monitor::Monitor(const PoolContext& pool_context, PoolClock& clock)
+Monitor::Monitor(const PoolContext& pool_context, PoolClock& clock, Host::LoanHandler complete_loan)
     : clock_(clock),
+      complete_loan_(std::move(complete_loan)),
       environment_(pool_context.environment),
       lease_(get_lease(pool_context.layout)),
       previous_poll_time_(environment_.get_monotonic_time()),
@@ -84,7 +86,7 @@ Result<void> Monitor::handle_missed_heartbeat(ReconnectingConnection& connection
   if (!record.is_joined() || is_revocable ||
       environment_.probe_liveness(record.incarnation) == Liveness::kGone) {
     if (TRY(declare_dead(connection, index, record.incarnation, /*can_wait=*/false)))
-      TRY(recover_host(connection, index));
+      TRY(recover_host(connection, index, complete_loan_));
   } else if (record.state == HostState::kLive && heartbeat_age >= lease_ &&
              TRY(change_host_state(connection, index, word, HostState::kExpired))) {
     connection.add_count(Counter::kExpiredHosts);

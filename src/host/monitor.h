@@ -8,7 +8,7 @@ namespace poolfs {
 // Watches the heartbeats of the other hosts.
 class Monitor {
  public:
-  Monitor(const PoolContext& pool_context, PoolClock& clock);
+  Monitor(const PoolContext& pool_context, PoolClock& clock, Host::LoanHandler complete_loan);
 
   static std::chrono::nanoseconds get_poll_interval(const Layout& layout);
   // Watching the other hosts reads 48 bytes for each host record, so a remote host does it less
@@ -30,6 +30,7 @@ class Monitor {
                                        const Word& word, std::chrono::nanoseconds heartbeat_age);
 
   PoolClock& clock_;
+  const Host::LoanHandler complete_loan_;
   Environment& environment_;
   std::chrono::nanoseconds lease_;
   std::chrono::nanoseconds previous_poll_time_;

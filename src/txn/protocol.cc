@@ -1,6 +1,7 @@
 #include "txn/protocol.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "txn/commit_operations.h"
 #include "txn/damaged_intents.h"
@@ -19,6 +20,24 @@ Result<Word> load_raw_word(ReconnectingConnection& connection, PoolOffset addres
   return word;
 }
 
+// Counts the leading `entries` that have received their write intent, by a binary search. Intents
+// are placed in order, so one proves that all earlier ones were placed. The count may be too low.
+Result<size_t> count_placed_intents(ReconnectingConnection& connection,
+                                    TransactionId transaction_id,
+                                    std::span<const DescriptorEntry> entries) {
+  size_t count = 0;
+  for (size_t end = entries.size(); count < end;) {
+    const size_t index = std::midpoint(count, end);
+    if (TRY(load_raw_word(connection, entries[index].address)) ==
+        make_write_intent(entries[index], transaction_id)) {
+      count = index + 1;
+    } else {
+      end = index;
+    }
+  }
+  return count;
+}
+
 // Places the write intents and commits, skipping each write intent that another helper has already
 // placed. If a word holds anything else, the primary decides: this cleans up if it carries
 // `transaction_id`, and otherwise rolls back.
@@ -34,6 +53,7 @@ Result<void> drive_once(ReconnectingConnection& connection, TransactionId transa
     if (failed_index == batch.size()) return {};
     index += failed_index;
     if (batch[failed_index].observed != make_write_intent(entries[index], transaction_id)) break;
+    index += TRY(count_placed_intents(connection, transaction_id, entries.subspan(index + 1)));
   }
 
   batch.clear();

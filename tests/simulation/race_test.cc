@@ -167,6 +167,17 @@ TEST_P(RaceTest, FileAttributesAndUtimens) {
       });
 }
 
+TEST_P(RaceTest, UtimensAndLastUnlink) {
+  explore_race(
+      [](Scenario& scenario) {
+        return scenario.make_victim_action(make_update(scenario.file, {.modify_time = 3}));
+      },
+      [](Scenario& scenario) {
+        scenario.survivor.execute(make_operation(kGetAttributes, scenario.file));
+        scenario.survivor.execute(make_operation(kUnlink, scenario.first_directory, "n0"));
+      });
+}
+
 TEST_P(RaceTest, DirectoryAttributesAndUtimensBeforeAChange) {
   explore_race(
       [](Scenario& scenario) {
@@ -366,6 +377,43 @@ TEST_P(RaceTest, MkdirAndCacheTreeCreation) {
   };
   explore_directory_race(make_mkdir, make_cache_tree_creation);
   explore_directory_race(make_cache_tree_creation, make_mkdir);
+}
+
+// The link takes its timestamp, and its host expires. It commits during the recount that follows.
+TEST_P(RaceTest, RecountAndDelayedLink) {
+  constexpr uint64_t kMutationCount = 12;  // After the refill of the reservation.
+  bool is_stopped = true;
+  for (uint64_t access_index = 0; is_stopped; access_index += kSamplingPeriod) {
+    Scenario scenario(GetParam());
+    scenario.cluster.get_simulator().set_clock_frozen(false);
+    scenario.execute_checked(scenario.survivor, make_cache_tree_creation(scenario));
+    const InodeNumber file =
+        scenario.execute_checked(scenario.survivor, make_create(scenario.first_directory, "n4"))
+            .outcome.attributes.inode;
+    Process& process = scenario.survivor_host.process;
+    process.call_before_access(
+        kMutationCount, [&] { process.pause(); }, AccessFilter::kMutation);
+    scenario.run_as_survivor([&] {
+      scenario.survivor.execute({.kind = kLink,
+                                 .inode = file,
+                                 .target_parent = scenario.first_directory,
+                                 .target_name = "n3"});
+    });
+    const auto prepare_recount = [](Scenario& scenario) -> Scenario::Action {
+      return [&] { scenario.cluster.expire_other_hosts(scenario.victim_host); };
+    };
+    is_stopped = scenario.run_victim(prepare_recount, access_index,
+                                     [&] { scenario.victim_host.process.pause(); });
+    for (Host& host : scenario.cluster.get_hosts()) {
+      host.process.resume();
+      scenario.cluster.run_fibers();
+    }
+    scenario.execute_checked(scenario.survivor,
+                             make_operation(kUnlink, scenario.first_directory, "n3"));
+    scenario.execute_checked(scenario.survivor, make_operation(kGetAttributes, file));
+    const Result<Statistics> result = scenario.finish_scenario();
+    ASSERT_TRUE(result) << "access " << access_index << ": " << describe_error(result.error());
+  }
 }
 
 TEST_P(RaceTest, RenameAndCacheTreeCreation) {

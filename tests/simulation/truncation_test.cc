@@ -66,9 +66,7 @@ TEST_P(TruncationTest, WritesTakeABoundedNumberOfRoundTrips) {
   cluster.run_fibers();
   EXPECT_EQ(cluster.get_failure(), std::nullopt);
   fmt::print("round trips of the slowest write: {}\n", max_count);
-  // An open bug, which journal/leads.md lists: this schedule exceeds the limit of 160.
-  const bool is_known_failure = extent_size == size_t{16} * kBlockSize && seed == 29;
-  EXPECT_LE(max_count, is_known_failure ? 211 : 160);
+  EXPECT_LE(max_count, 160);
 }
 
 INSTANTIATE_TEST_SUITE_P(, TruncationTest,

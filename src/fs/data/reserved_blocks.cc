@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "fs/data/file_data.h"
+#include "common/thread/abortable_wait.h"
+#include "fs/data/block_loan.h"
 #include "fs/eviction/budget.h"
 #include "fs/lock/lock_set.h"
 #include "fs/lock/locks.h"
@@ -11,100 +12,10 @@
 namespace poolfs {
 namespace {
 
-constexpr uint64_t kBlocksPerTransaction = kMaxAtomicWriteSize / kBlockSize;
-constexpr int kMaxSkippedExtentCount = 64;
-// The blocks for copying one root-to-leaf path of extent nodes, if each node splits.
-constexpr uint64_t kNodeBlockCount = 8;
-constexpr uint64_t kMinSpareBlockCount = kOverwriteBlockCount + kNodeBlockCount;
-// A paused or dead host may never return the spare blocks that it has borrowed.
+// A paused host may never return the spare blocks that it has borrowed.
 constexpr std::chrono::seconds kLoanTimeout{2};
 constexpr std::chrono::microseconds kMaxLoanPollInterval{16'000};
-constexpr BlockRange kSpareBlocks{kMaxFileBlocks, kMaxExtentBlocks};
-
-// Returns the spare blocks that a file with `block_count` reserved blocks needs. In the worst case
-// each block becomes an extent of its own, and each leaf is half full. Counting two entries less
-// per leaf covers the index nodes. Reserved overwrites also need the copy of one atomic write.
-BlockRange get_spare_range(const Layout& layout, uint64_t block_count, bool covers_overwrites) {
-  const uint64_t blocks_per_node = std::max(layout.get_geometry().extent_fanout / 2, 3U) - 2;
-  const uint64_t node_count = round_up(block_count / blocks_per_node, kNodeBlockCount);
-  const uint64_t copy_count = covers_overwrites ? std::min(block_count, kBlocksPerTransaction) : 0;
-  return {kSpareBlocks.first, kSpareBlocks.first + kMinSpareBlockCount + node_count + copy_count};
-}
-
-Result<void> copy_base_blocks(Context& context, Inode& inode, BlockRange range) {
-  const uint64_t offset = range.first * kBlockSize;
-  const auto bytes = context.txn.allocate_bytes((range.end - range.first) * kBlockSize);
-  return write_data(context, inode, offset,
-                    bytes.first(TRY(read_data(context, inode, offset, bytes))));
-}
-
-Result<void> map_unwritten_blocks(Context& context, Inode& inode, BlockRange range) {
-  Allocator& allocator = context.get_allocator();
-  TRY(allocator.require(Heap::kData, range.end - range.first, Priority::kNormal));
-  ExtentVector extents(context.txn.get_arena());
-  for (uint64_t block = range.first; block < range.end; block += extents.back().block_count) {
-    const UnitRange units = allocator.take_range(Heap::kData, range.end - block);
-    const uint64_t offset = to_integer(context.layout.get_unit(Heap::kData, units.first_unit));
-    extents.push_back({static_cast<uint32_t>(block), units.count, offset | Extent::kUnwrittenBit});
-  }
-  return replace_extents(context, inode, range, extents);
-}
-
-struct ReservationStep {
-  // The base image extent that was copied, or with `target` 0 the hole that was filled. The range
-  // continues at its end, also if it is empty.
-  Extent replaced;
-  bool has_skipped_unwritten_blocks = false;
-  bool has_written_blocks = false;  // Skipped or copied.
-};
-
-// Handles the first hole or base image extent of `range`, as far as `max_count` blocks go. The
-// caller stores the inode.
-Result<ReservationStep> reserve_first_hole(Context& context, Inode& inode, BlockRange range,
-                                           uint64_t max_count) {
-  if (inode.record.has_flag(kHasExcessBlocks)) {
-    return context.request_retry_action(RetryAction::kTrimExcessBlocks, inode.record.number);
-  }
-  ReservationStep step;
-  uint64_t block = range.first;
-  for (int count = 0; count < kMaxSkippedExtentCount && block < range.end; ++count) {
-    const auto extent = TRY(find_next_extent(context, inode, block));
-    const bool is_hole = !extent || extent->first_block > block;
-    if (!is_hole) {
-      (extent->is_unwritten() ? step.has_skipped_unwritten_blocks : step.has_written_blocks) = true;
-    }
-    if (!is_hole && find_data_unit(context.layout, *extent)) {
-      block = extent->get_end_block();
-      continue;
-    }
-    uint64_t end = std::min(range.end, block + max_count);
-    if (extent) end = std::min(end, is_hole ? extent->first_block : extent->get_end_block());
-    TRY(is_hole ? map_unwritten_blocks(context, inode, {block, end})
-                : copy_base_blocks(context, inode, {block, end}));
-    step.replaced.block_count = end - block;
-    if (!is_hole)
-      step.replaced.target = extent->target + (block - extent->first_block) * kBlockSize;
-    break;
-  }
-  step.replaced.first_block = block;
-  return step;
-}
-
-// Frees up to `max_count` blocks of the last unwritten extent in `range`, and returns them.
-Result<BlockRange> free_unwritten_blocks(Context& context, Inode& inode, BlockRange range,
-                                         uint64_t max_count) {
-  context.priority = Priority::kEmergency;
-  const ExtentVector extents = TRY(find_extents(context, inode, range));
-  const auto extent =
-      std::find_if(extents.rbegin(), extents.rend(), std::mem_fn(&Extent::is_unwritten));
-  if (extent == extents.rend() || range.first == range.end) return BlockRange{};
-  const uint64_t end = std::min(range.end, extent->get_end_block());
-  const BlockRange freed{
-      std::max({range.first, uint64_t{extent->first_block}, end - std::min(end, max_count)}), end};
-  TRY(replace_extents(context, inode, freed, {}));
-  TRY(store_inode(context, inode));
-  return freed;
-}
+constexpr std::chrono::microseconds kLockPollInterval{200};
 
 // A page fault accepts reserved blocks without a commit, so the mapping lock stands for it. Makes
 // the commit conflict with a new mapping lock.
@@ -117,76 +28,14 @@ Result<bool> is_mapped_by_other_handle(Context& context, const OpenFile& file) {
       });
 }
 
-// Moves a file's reserved blocks into the reservation of one worker, where no other host can take
-// them. Destruction gives the file back those that are left.
-class BlockLoan {
- public:
-  BlockLoan(OpenFile& file, const WorkerLease& writer) : file_(file), writer_(writer) {
-    writer_.worker.allocator->set_keeps_surplus(true);
+Result<SlotLock> acquire_loan_lock(Volume& volume, const std::stop_token& stop_token) {
+  std::atomic<bool>& is_locked = volume.get_loan_lock();
+  while (is_locked.exchange(true)) {
+    if (is_stopped_or_aborted(stop_token)) return translate_error({EINTR, {}}, stop_token);
+    volume.get_environment().sleep_for(kLockPollInterval);
   }
-  BlockLoan(const BlockLoan&) = delete;
-  BlockLoan& operator=(const BlockLoan&) = delete;
-
-  ~BlockLoan() {
-    std::ranges::sort(borrowed_ranges_, {}, &BlockRange::first);
-    // Borrowing may have emptied and freed extent nodes, which returning the blocks of a concurrent
-    // loan must allocate again. So up to kNodeBlockCount further blocks become spare blocks, or
-    // each such cycle would lose one to the pool.
-    uint64_t spare_count = borrowed_ranges_.empty() ? 0 : kNodeBlockCount;
-    for (const BlockRange range : borrowed_ranges_) {
-      if (range.first >= kSpareBlocks.first) {
-        spare_count += range.end - range.first;
-      } else {
-        std::ignore = return_blocks(range, range.end - range.first);
-      }
-    }
-    std::ignore = return_blocks(kSpareBlocks, spare_count);
-    writer_.worker.allocator->set_keeps_surplus(false);
-  }
-
-  // Frees up to `max_count` unwritten blocks of `range` into the reservation of `writer_`. Returns
-  // their count, which is below `max_count` only if `range` has no more.
-  Result<uint64_t> borrow_blocks(BlockRange range, uint64_t max_count) {
-    uint64_t count = 0;
-    while (count < max_count) {
-      const auto free_blocks = [&](Context& context) -> Result<BlockRange> {
-        Inode inode = TRY(load_unrecovered_inode(context, file_.get_inode_number()));
-        return free_unwritten_blocks(context, inode, range,
-                                     std::min(max_count - count, kBlocksPerTransaction));
-      };
-      const BlockRange freed = TRY(file_.volume.run_reclamation(writer_, {}, free_blocks));
-      if (freed.first == freed.end) break;
-      borrowed_ranges_.push_back(freed);
-      count += freed.end - freed.first;
-    }
-    return count;
-  }
-
- private:
-  // Maps up to `max_count` blocks of the reservation into the holes of `range`, as unwritten
-  // extents. Blocks that have been written meanwhile are skipped.
-  Result<void> return_blocks(BlockRange range, uint64_t max_count) {
-    const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
-      const uint64_t count = context.get_allocator().count_available_units(Heap::kData);
-      if (count == 0) return BlockRange{range.end, range.end};
-      Inode inode = TRY(load_unrecovered_inode(context, file_.get_inode_number()));
-      const Extent hole =
-          TRY(reserve_first_hole(context, inode, range, std::min(count, max_count))).replaced;
-      if (hole.block_count > 0) TRY(store_inode(context, inode));
-      return BlockRange{hole.first_block, hole.get_end_block()};
-    };
-    while (range.first < range.end && max_count > 0) {
-      const BlockRange returned = TRY(file_.volume.run_reclamation(writer_, {}, reserve_next_hole));
-      max_count -= returned.end - returned.first;
-      range.first = returned.end;
-    }
-    return {};
-  }
-
-  OpenFile& file_;
-  const WorkerLease& writer_;
-  std::vector<BlockRange> borrowed_ranges_;
-};
+  return SlotLock(&is_locked);
+}
 
 struct BlockCoverage {
   bool is_complete = false;  // Every block is a data block of the file.
@@ -208,12 +57,14 @@ Result<BlockCoverage> get_coverage(Context& context, const Inode& inode, BlockRa
 
 // Returns the spare blocks that no write needs.
 Result<BlockRange> find_surplus_blocks(Context& context, const Inode& inode) {
-  if (TRY(find_mapping_host(context, inode.record.number))) return BlockRange{};
   const BlockCoverage coverage = TRY(get_coverage(context, inode, {0, kSpareBlocks.first}));
   const bool covers_overwrites =
       inode.record.has_reserved_overwrites() && !inode.record.is_immutable();
+  // An overwrite of any block can consume the spare blocks that the unwritten ones need.
+  const bool covers_all_blocks =
+      covers_overwrites || (coverage.unwritten_count > 0 && !inode.record.is_immutable());
   const uint64_t reserved_count =
-      covers_overwrites ? coverage.data_count : coverage.unwritten_count;
+      covers_all_blocks ? coverage.data_count : coverage.unwritten_count;
   const auto leaf = TRY(load_last_leaf(context, inode));
   const uint64_t end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
   if (reserved_count == 0) return BlockRange{kSpareBlocks.first, end_block};
@@ -373,8 +224,7 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
         return inode.record.has_reserved_overwrites() ? required_count : kMinSpareBlockCount;
       }));
   bool lacks_spare_blocks = false;
-  const auto write = [&](const WorkerLease& writer) -> Result<size_t> {
-    BlockLoan loan(file, writer);
+  const auto borrow_and_write = [&](const WorkerLease& writer, BlockLoan& loan) -> Result<size_t> {
     // The spare blocks come first, since splitting an unwritten extent can take a new node.
     uint64_t spare_count = TRY(loan.borrow_blocks(kSpareBlocks, min_spare_count));
     const uint64_t inner_count =
@@ -390,17 +240,28 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
       return body(context, written_blocks);
     });
   };
+  const auto write_with_loan = [&]() -> Result<size_t> {
+    const SlotLock lock = TRY(acquire_loan_lock(file.volume, caller.stop_token));
+    return file.volume.run_with_worker(
+        WorkerKind::kWriter, {}, [&](const WorkerLease& writer) -> Result<size_t> {
+          BlockLoan loan(file.volume, writer, file.get_inode_number());
+          TRY(loan.begin_loan(inner_blocks, required_count));
+          Result<size_t> size = borrow_and_write(writer, loan);
+          std::ignore = loan.complete_loan();
+          return size;
+        });
+  };
   const auto load_change_time = [&](Context& context) -> Result<Timestamp> {
     const Inode inode = TRY(load_inode(context, file.get_inode_number()));
     return TRY(load_times(context, inode))[kChangeTimeWord];
   };
-  // Concurrent writes may have borrowed the spare blocks. Retry while the change time shows that
+  // Other hosts may have borrowed the spare blocks. Retry while the change time shows that
   // they make progress, and for kLoanTimeout afterwards.
   Environment& environment = file.volume.get_environment();
   std::optional<Timestamp> previous_change_time;
   std::chrono::nanoseconds deadline{};
   while (true) {
-    Result<size_t> size = file.volume.run_with_worker(WorkerKind::kWriter, {}, write);
+    Result<size_t> size = write_with_loan();
     if (size || size.error().code != ENOSPC || !lacks_spare_blocks) return size;
     const Timestamp change_time = TRY(file.volume.run(caller, Access::kRead, load_change_time));
     if (std::exchange(previous_change_time, change_time) != change_time) {
@@ -421,6 +282,7 @@ Result<void> trim_spare_blocks(Volume& volume, InodeNumber number) {
   Surplus surplus;
   const auto trim_last_extent = [&](Context& context) -> Result<Surplus> {
     Inode inode = TRY(load_inode(context, number));
+    if (TRY(find_mapping_host(context, number))) return Surplus{};
     const BlockRange blocks = inode.content_version == surplus.content_version
                                   ? surplus.blocks
                                   : TRY(find_surplus_blocks(context, inode));

@@ -10,13 +10,10 @@
 #include <functional>
 #include <vector>
 
-#include "fs/data/extent_tree.h"
+#include "fs/data/unwritten_extents.h"
 #include "fs/inode/open_file.h"
 
 namespace poolfs {
-
-// A file's spare blocks let a full pool overwrite this many blocks at once.
-inline constexpr uint64_t kOverwriteBlockCount = 8;
 
 // How long the overwrite of a written block stays reserved. An unwritten block always stays so.
 enum class ReservationLifetime { kMapping, kFile };

@@ -22,6 +22,7 @@
 #include "fs/eviction/evict_entries.h"
 #include "fs/eviction/tree_counters.h"
 #include "fs/eviction/tree_records.h"
+#include "fs/eviction/tree_usage.h"
 #include "fs/eviction/tree_walker.h"
 #include "host/worker/worker_pool.h"
 
@@ -64,7 +65,7 @@ class Evictor {
     TreeUsage initial_usage;  // Of the record.
     CacheCounts initial_counts{};
     TreeUsage initial_own_evictions;
-    Timestamp start_time = 0;
+    ChangeTimes change_times{};
     TreeUsage counted_usage{};
   };
   // The state before a complete sample, which may miss later changes.

@@ -7,21 +7,17 @@ namespace poolfs {
 
 Result<Evictor::Recount> Evictor::start_recount(const std::stop_token& stop_token, uint16_t index) {
   const TreeUsage own_evictions = volume_.get_tree_counters().get_entry(index).get_evicted_usage();
-  return volume_.run_with_worker(WorkerKind::kReader, stop_token,
-                                 [&](const WorkerLease& lease) -> Result<Recount> {
-                                   Transaction& txn = lease.worker.txn;
-                                   const CacheTree tree = TRY(run_transaction(txn, [&] {
-                                                            return load_cache_tree(txn, index);
-                                                          })).value_or(CacheTree{});
-                                   Recount recount{index,
-                                                   TreeWalker(volume_, tree.record),
-                                                   get_known_usage(tree),
-                                                   tree.state.counts,
-                                                   own_evictions,
-                                                   volume_.get_clock().get_time()};
-                                   TRY(recount.walker.restart_walk(lease.worker));
-                                   return recount;
-                                 });
+  return volume_.run_with_worker(
+      WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) -> Result<Recount> {
+        Transaction& txn = lease.worker.txn;
+        const CacheTree tree = TRY(run_transaction(txn, [&] {
+                                 return load_cache_tree(txn, index);
+                               })).value_or(CacheTree{});
+        Recount recount{index, TreeWalker(volume_, tree.record), get_known_usage(tree),
+                        tree.state.counts, own_evictions};
+        TRY(recount.walker.restart_walk(lease.worker));
+        return recount;
+      });
 }
 
 Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount& recount) {
@@ -31,9 +27,15 @@ Result<bool> Evictor::advance_recount(const std::stop_token& stop_token, Recount
         return recount.walker.count_next_files(lease.worker);
       }));
   recount.counted_usage = recount.counted_usage + sample.usage;
-  TRY(repair_file_trees(volume_, stop_token, recount.index, recount.start_time,
+  TRY(repair_file_trees(volume_, stop_token, recount.index, recount.change_times,
                         std::move(sample.counted_files)));
   if (!recount.walker.is_finished()) return false;
+  if (!recount.change_times.is_complete && !recount.change_times.times.empty()) {
+    Recount second_walk = TRY(start_recount(stop_token, recount.index));
+    second_walk.change_times = {std::move(recount.change_times.times), true};
+    recount = std::move(second_walk);
+    return false;
+  }
   TRY(store_counted_usage(stop_token, recount.index, recount.counted_usage, &recount, {}));
   return true;
 }

@@ -27,7 +27,16 @@ bool repair_record(InodeRecord& record, uint16_t tree, uint32_t name_count) {
   return std::pair(record.cache_tree, record.device) != old_fields;
 }
 
-Result<void> repair_file(Context& context, uint16_t tree, Timestamp start_time,
+// In the first walk, records the change time of `inode` and returns false.
+Result<bool> check_unchanged(Context& context, const Inode& inode, ChangeTimes& change_times) {
+  const Timestamp change_time = TRY(load_times(context, inode))[kChangeTimeWord];
+  Timestamp& recorded_time = change_times.times[inode.record.number];
+  if (change_times.is_complete) return recorded_time == change_time;
+  recorded_time = change_time;
+  return false;
+}
+
+Result<void> repair_file(Context& context, uint16_t tree, ChangeTimes& change_times,
                          const CountedFile& file) {
   const auto directory = load_directory(context, file.directory);
   const auto name =
@@ -37,8 +46,8 @@ Result<void> repair_file(Context& context, uint16_t tree, Timestamp start_time,
   if (TRY(Result<Name>(name)).inode != file.record.number) return {};
   Inode inode = TRY(load_named_inode(context, *name));
   uint32_t name_count = file.name_count;
-  if (inode.record.link_count > 1 &&
-      TRY(load_times(context, inode))[kChangeTimeWord] >= start_time) {
+  if (inode.record.link_count > 1 && !TRY(check_unchanged(context, inode, change_times))) {
+    if (!change_times.is_complete) return {};
     // The walk may have miscounted names that changed meanwhile.
     context.usage_changes.request_recount();
     if (inode.record.cache_tree == tree) return {};
@@ -55,7 +64,7 @@ Result<void> repair_file(Context& context, uint16_t tree, Timestamp start_time,
   return store_inode(context, inode);
 }
 
-Result<void> repair_group(Context& context, uint16_t tree, Timestamp start_time,
+Result<void> repair_group(Context& context, uint16_t tree, ChangeTimes& change_times,
                           std::span<const CountedFile> group) {
   if (context.volume.is_remote()) {
     std::vector<EntryKey> keys;
@@ -63,7 +72,7 @@ Result<void> repair_group(Context& context, uint16_t tree, Timestamp start_time,
       keys.push_back({RecordKind::kName, file.directory, file.name});
     TRY(fetch_entries(context.txn, keys));
   }
-  for (const CountedFile& file : group) TRY(repair_file(context, tree, start_time, file));
+  for (const CountedFile& file : group) TRY(repair_file(context, tree, change_times, file));
   return {};
 }
 
@@ -111,7 +120,7 @@ void count_removed_name(Context& context, Inode& inode, uint16_t tree, uint32_t 
 }
 
 Result<void> repair_file_trees(Volume& volume, const std::stop_token& stop_token, uint16_t tree,
-                               Timestamp start_time, std::vector<CountedFile> files) {
+                               ChangeTimes& change_times, std::vector<CountedFile> files) {
   if (volume.is_read_only()) return {};
   std::erase_if(files, [tree](const CountedFile& file) {
     InodeRecord record = file.record;
@@ -123,7 +132,7 @@ Result<void> repair_file_trees(Volume& volume, const std::stop_token& stop_token
     const auto result =
         volume.run({.stop_token = stop_token}, Access::kReclaim, [&](Context& context) {
           if (context.txn.get_conflict_count() > 2) group = group.first(1);
-          return repair_group(context, tree, start_time, group);
+          return repair_group(context, tree, change_times, group);
         });
     if (!result) {
       // As in an eviction, a full pool or a damaged file must not block the other files.

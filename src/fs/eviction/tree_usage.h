@@ -9,6 +9,8 @@
 //    records.
 #pragma once
 
+#include <unordered_map>
+
 #include "fs/eviction/tree_walker.h"
 #include "fs/inode/inode.h"
 
@@ -20,8 +22,17 @@ Result<void> count_added_name(Context& context, Inode& inode, uint16_t tree,
                               uint32_t other_link_count);
 void count_removed_name(Context& context, Inode& inode, uint16_t tree, uint32_t other_link_count);
 
-// Restores 1 and 2 for `files`, which a walk of `tree` has counted since `start_time`.
+// A walk can miscount the names of a file that changes meanwhile. An old change time does not
+// exclude that, since a commit can follow its timestamp by any delay. So the first walk only
+// records the change times of the files whose counts differ, and a second one corrects the files
+// that still have them.
+struct ChangeTimes {
+  std::unordered_map<InodeNumber, Timestamp> times;
+  bool is_complete = false;  // The first walk has ended.
+};
+
+// Restores 1 and 2 for `files`, which a walk of `tree` has counted.
 Result<void> repair_file_trees(Volume& volume, const std::stop_token& stop_token, uint16_t tree,
-                               Timestamp start_time, std::vector<CountedFile> files);
+                               ChangeTimes& change_times, std::vector<CountedFile> files);
 
 }  // namespace poolfs

@@ -189,8 +189,10 @@ Result<void> remove_abandoned_locks(Context& context, InodeNumber inode) {
 }
 
 Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber inode) {
-  for (const LockEntry& lock :
-       TRY(select_unabandoned_locks(context, TRY(load_locks(context, inode))))) {
+  const LockSet set = TRY(load_locks(context, inode));
+  // R2: a page fault accepts reserved blocks without a commit, so the lock stands for it.
+  if (context.txn.get_worker()) TRY(add_entry_to_write_set(context.txn, set.entries.front()));
+  for (const LockEntry& lock : TRY(select_unabandoned_locks(context, set))) {
     if (is_held_mapping_lock(lock)) return lock.host;
   }
   return std::nullopt;

@@ -78,7 +78,9 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
       if (position >= kMaxFileSize) return make_error(EFBIG);
       const auto part = data.subspan(start, std::min<uint64_t>(size, kMaxFileSize - position));
       blocks = get_block_range(position, position + part.size());
+      const uint64_t old_block_count = inode.record.block_count;
       TRY(write_data(context, inode, position, part, DataLifetime::kOperation));
+      TRY(extend_spare_blocks(context, inode, old_block_count));
       change = TRY(store_changed_inode(context, inode));
       return part.size();
     };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/thread/interruptible_sleep.h"
+#include "fs/data/block_loan.h"
 #include "fs/eviction/evictor.h"
 #include "fs/inode/last_use.h"
 #include "fs/listing/retained_names.h"
@@ -68,6 +69,11 @@ std::jthread start_periodic_thread(const char* name,
 }
 
 }  // namespace
+
+Maintenance::Maintenance(Volume& volume)
+    : volume_(volume),
+      monitor_(membership_.get_pool_context(), volume.get_clock(),
+               std::bind_front(&BlockLoan::complete_abandoned_loan, std::ref(volume))) {}
 
 void Maintenance::start_threads() {
   const auto get_heartbeat_interval = [this] {

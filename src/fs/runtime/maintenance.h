@@ -8,7 +8,7 @@ namespace poolfs {
 
 class Maintenance {
  public:
-  explicit Maintenance(Volume& volume) : volume_(volume) {}
+  explicit Maintenance(Volume& volume);
 
   // Must be called after the join. Unless `has_threads`, the caller must call run_all_tasks()
   // periodically.
@@ -32,7 +32,7 @@ class Maintenance {
   Membership& membership_ = volume_.get_membership();
   std::atomic<bool> is_sending_heartbeat_ = false;
   std::atomic<bool> is_monitoring_ = false;
-  Monitor monitor_{membership_.get_pool_context(), volume_.get_clock()};
+  Monitor monitor_;
   std::atomic<bool> is_reclaiming_ = false;
   std::chrono::nanoseconds next_sweep_time_{};
   OrphanSweep sweep_;

@@ -1,5 +1,6 @@
 #include "fs/runtime/volume.h"
 
+#include "fs/data/block_loan.h"
 #include "fs/data/file_data.h"
 #include "fs/directory/shards.h"
 #include "fs/eviction/evictor.h"
@@ -11,7 +12,8 @@ Volume::Volume(std::unique_ptr<PoolContext> pool_context, const FileSystemOption
     : options_(options),
       search_for_space_(search_for_space),
       membership_(std::move(pool_context),
-                  [this](Host& host) {
+                  [this](Host& host) -> Result<void> {
+                    TRY(BlockLoan::complete_abandoned_loan(*this, host));
                     return options_.caches_pinned_names ? unpin_counter_.register_host(host)
                                                         : Result<void>();
                   }),

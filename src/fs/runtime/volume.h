@@ -105,6 +105,7 @@ class Volume {
   void set_has_budgets(bool has_budgets) { has_budgets_ = has_budgets; }
   Evictor& get_evictor() { return *evictor_; }
   WorkerPool& get_workers() { return membership_.get_workers(); }
+  std::atomic<bool>& get_loan_lock() { return loan_lock_; }
   uint32_t generate_handle_number() { return ++handle_count_; }
   uint64_t get_reclaimed_inode_count() const { return reclaimed_inode_count_; }
   void add_reclaimed_inodes(uint64_t count) { reclaimed_inode_count_ += count; }
@@ -242,6 +243,7 @@ class Volume {
   TreeCounters tree_counters_;
   std::unique_ptr<Evictor> evictor_;
   std::atomic<bool> has_budgets_ = false;
+  std::atomic<bool> loan_lock_ = false;
   std::atomic<uint32_t> handle_count_ = 0;
   std::atomic<uint64_t> reclaimed_inode_count_ = 0;
   DeferredCalls deferred_transactions_{get_environment()};

@@ -34,6 +34,14 @@ uint64_t WorkerSet::get_counter(Counter counter) const {
   return total;
 }
 
+Worker* WorkerSet::find_writer(WorkerIndex index) {
+  for (size_t slot_index = 0; slot_index < writers_.size(); ++slot_index) {
+    const WorkerSlot& slot = writers_[slot_index];
+    if (slot.is_usable && get_index(*slot.worker) == index) return slot.worker.get();
+  }
+  return nullptr;
+}
+
 void WorkerSet::replace_worker(WorkerSlot& slot, std::unique_ptr<Worker> worker) {
   const std::scoped_lock lock(mutex_);
   for (size_t index = 0; slot.worker && index < kCounterCount; ++index) {

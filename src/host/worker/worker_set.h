@@ -31,6 +31,8 @@ class WorkerSet {
 
   WorkerSlot& get_writer_slot(size_t index) { return writers_[index]; }
   size_t get_writer_slot_count() const { return writers_.size(); }
+  // Returns null unless the writer is usable. The caller must have exclusive use of every slot.
+  Worker* find_writer(WorkerIndex index);
   WorkerSlot& get_reader_slot(size_t index) { return readers_[index]; }
   // Includes the workers that have been removed.
   uint64_t get_counter(Counter counter) const;

@@ -1,0 +1,38 @@
+#include "host/loan_record.h"
+
+#include "format/checksums.h"
+
+namespace poolfs {
+namespace {
+
+PoolOffset get_address(const ReconnectingConnection& connection, HostIndex host) {
+  return connection.get_layout().get_host_info(host) + sizeof(HostInfo);
+}
+
+// `mkfs --force` need not clear the host areas, so the checksum depends on the pool.
+uint64_t compute_checksum(const ReconnectingConnection& connection, const LoanRecord& record) {
+  const auto bytes = get_bytes(record).first(offsetof(LoanRecord, checksum));
+  return static_cast<uint64_t>(compute_block_checksum(bytes)) ^
+         connection.get_layout().get_geometry().hash_seed;
+}
+
+}  // namespace
+
+Result<std::optional<LoanRecord>> load_loan_record(ReconnectingConnection& connection,
+                                                   HostIndex host) {
+  LoanRecord record;
+  auto read = PoolOperation::make_read(get_address(connection, host), get_writable_bytes(record));
+  TRY(connection.execute_reads({&read, 1}));
+  if (record.inode == kNoInode || record.checksum != compute_checksum(connection, record))
+    return std::nullopt;
+  return record;
+}
+
+Result<void> store_loan_record(ReconnectingConnection& connection, HostIndex host,
+                               LoanRecord record) {
+  record.checksum = compute_checksum(connection, record);
+  auto write = PoolOperation::make_write(get_address(connection, host), get_bytes(record));
+  return connection.execute_private_writes({&write, 1});
+}
+
+}  // namespace poolfs

@@ -1,0 +1,16 @@
+// The LoanRecord in a host's area. See fs/data/block_loan.h.
+#pragma once
+
+#include "format/words.h"
+#include "txn/connection/reconnecting_connection.h"
+
+namespace poolfs {
+
+// Returns nothing if the record is empty, torn or damaged.
+Result<std::optional<LoanRecord>> load_loan_record(ReconnectingConnection& connection,
+                                                   HostIndex host);
+// Sets the checksum of `record`. `connection` belongs to `host`.
+Result<void> store_loan_record(ReconnectingConnection& connection, HostIndex host,
+                               LoanRecord record);
+
+}  // namespace poolfs
