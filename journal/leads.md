@@ -29,7 +29,7 @@ The page of each bug has the details.
 
 - One file's failed refresh fails every lock request of the mount, and a fault that waits for the mapping lock may delay them. `flock` on a directory that a mount covers excludes no other host.
 - A later step of a punch can grow the inode's record with emergency priority.
-- `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites. A batch that is refused with E2BIG fences its host.
+- `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. It did not recur on 300 new mounts. A failed connection is not repeated before the next mount event.
 - Three pruners once left 498 hard-linked entries instead of 500 (run); 18 rounds with four pruners were exact. One pruner's removal of a link can make another take the entry for changed, and evict a further one.
 - The preloaded library gives a program that was linked against glibc 2.3 or older the current `realpath`, `timer_create` and `lio_listio`.

@@ -116,7 +116,7 @@ class Allocator {
   }
   // Returns most of a reservation that frees have made large.
   Result<void> return_surplus() {
-    return has_surplus() ? return_units(batch_sizes_, kAllHeaps) : Result<void>();
+    return has_surplus() ? return_units(batch_sizes_, select_returned_heaps()) : Result<void>();
   }
   // Returns everything but the emergency reserve to the bitmaps.
   Result<void> return_reservation(const HeapSet& heaps = kAllHeaps) {
@@ -145,6 +145,7 @@ class Allocator {
   uint32_t find_slot(Heap heap);
 
   bool has_surplus(uint32_t slot_margin = 0) const;
+  HeapSet select_returned_heaps() const;
   Result<void> refill(Heap heap, uint32_t missing_count);
   Result<void> take_from_bitmap(Heap heap, uint32_t required_count, uint64_t word_count);
   Result<void> return_units(const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps);

@@ -239,6 +239,14 @@ class PoolConnection {
   // Fails with EINTR when `stop_token` ends the wait, and with another code when waiting is
   // useless. ESTALE means that the pool lacks something that this process wrote or read.
   virtual Result<void> reconnect(const std::stop_token& stop_token) = 0;
+
+  // True if `batch` accesses the striped region of a striped pool.
+  virtual bool needs_data_members(std::span<const PoolOperation> /*batch*/) const { return false; }
+  // Like reconnect(), but only for the other batches. Earlier writes to the striped region may
+  // still run.
+  virtual Result<void> reconnect_metadata(const std::stop_token& stop_token) {
+    return reconnect(stop_token);
+  }
 };
 
 // Thread-safe.

@@ -91,7 +91,9 @@ class StripedPool::Connection final : public PoolConnection {
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
     if (!is_connected_) return make_error(ECONNRESET);
-    Result<size_t> result = TRY(has_striped_access(batch)) || !pending_high_water_marks_.empty()
+    const bool is_striped = TRY(has_striped_access(batch));
+    if (is_striped && !has_data_members_) return make_error(ECONNRESET);
+    Result<size_t> result = is_striped || !pending_high_water_marks_.empty()
                                 ? execute_steps(batch, stop_token)
                                 : members_[0].execute_batch(batch, stop_token);
     is_connected_ = result || result.error().code == E2BIG;
@@ -111,8 +113,22 @@ class StripedPool::Connection final : public PoolConnection {
       TRY(connect_members(stop_token));
       result = verify_high_water_marks(stop_token);
     } while (!result && result.error().code == ECONNRESET);
-    is_connected_ = result.has_value();
+    is_connected_ = has_data_members_ = result.has_value();
     return result;
+  }
+
+  bool needs_data_members(std::span<const PoolOperation> batch) const override {
+    return std::ranges::any_of(batch, std::bind_front(&StripedStep::is_striped, &step_));
+  }
+
+  Result<void> reconnect_metadata(const std::stop_token& stop_token) override {
+    is_connected_ = has_data_members_ = false;
+    pending_high_water_marks_.clear();
+    TRY(members_[0].ensure_connected(stop_token));
+    // Only the other members can show that a new run of member 0 is an older copy.
+    if (!is_first_member_verified()) return reconnect(stop_token);
+    is_connected_ = true;
+    return {};
   }
 
   Result<void> poll_data_members(const std::stop_token& stop_token) {
@@ -142,6 +158,12 @@ class StripedPool::Connection final : public PoolConnection {
   Result<void> connect_members(const std::stop_token& stop_token) {
     for (MemberConnection& member : members_) TRY(member.ensure_connected(stop_token));
     return {};
+  }
+
+  bool is_first_member_verified() const {
+    const std::scoped_lock lock(pool_.mutex_);
+    return !pool_.verified_run_ids_.empty() &&
+           pool_.verified_run_ids_[0] == members_[0].get_run_id();
   }
 
   bool is_verified() const {
@@ -237,6 +259,7 @@ class StripedPool::Connection final : public PoolConnection {
   // By member. Member 0 must raise these before a commit can refer to the written bytes.
   std::map<uint32_t, Word> pending_high_water_marks_;
   bool is_connected_ = false;
+  bool has_data_members_ = false;
 };
 
 std::unique_ptr<PoolConnection> StripedPool::create_connection(uint64_t incarnation) {

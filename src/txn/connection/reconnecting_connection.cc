@@ -54,7 +54,9 @@ PoolContext::PoolContext(std::shared_ptr<Pool> attached_pool, const Layout& pool
       slot_hints(choose_slot_hint_count(*pool, layout)),
       identity(std::make_shared<PoolIdentity>(
           pool, has_superblock ? std::optional(layout.get_geometry().hash_seed) : std::nullopt)),
-      abandoned_writes(std::make_shared<DeferredTasks<ReconnectingConnection&>>(environment)) {}
+      abandoned_writes(std::make_shared<DeferredTasks<ReconnectingConnection&>>(environment)),
+      abandoned_data_writes(std::make_shared<DeferredTasks<ReconnectingConnection&>>(environment)) {
+}
 
 PoolContext::PoolContext(const PoolContext& origin, HostIndex host_index, uint64_t host_incarnation)
     : pool(origin.pool),
@@ -66,6 +68,7 @@ PoolContext::PoolContext(const PoolContext& origin, HostIndex host_index, uint64
       slot_hints(origin.slot_hints),
       identity(origin.identity),
       abandoned_writes(origin.abandoned_writes),
+      abandoned_data_writes(origin.abandoned_data_writes),
       abort_source(origin.abort_source) {}
 
 bool PoolContext::confirm_membership(const Word& word) {
@@ -163,17 +166,22 @@ Result<void> ReconnectingConnection::verify_pool_identity() {
 }
 
 Result<void> ReconnectingConnection::reconnect(PoolConnection& pool_connection,
-                                               const std::stop_token* stop_token) {
-  auto result = run_wait(
-      stop_token, [&](const std::stop_token& token) { return pool_connection.reconnect(token); });
+                                               const std::stop_token* stop_token, bool needs_data) {
+  auto result = run_wait(stop_token, [&](const std::stop_token& token) {
+    return needs_data ? pool_connection.reconnect(token)
+                      : pool_connection.reconnect_metadata(token);
+  });
   if (result || result.error().code != ESTALE) return result;
   identity_.record_loss(result.error().message);
   return identity_.get_error();
 }
 
-Result<void> ReconnectingConnection::ensure_connected(const std::stop_token* stop_token) {
+Result<void> ReconnectingConnection::ensure_connected(const std::stop_token* stop_token,
+                                                      bool needs_data) {
+  if (needs_data && !has_data_members_) is_connected_ = false;
   while (!is_connected_ && !pool_context_.is_fenced && has_original_pool()) {
-    TRY(reconnect(*pool_connection_, stop_token));
+    TRY(reconnect(*pool_connection_, stop_token, needs_data));
+    has_data_members_ = needs_data;
     is_connected_ = true;
     if (!pool_context_.host) break;
     // Invariant 2. The load needs no helping: a transaction that has a host record in its write set
@@ -193,21 +201,42 @@ Result<void> ReconnectingConnection::ensure_connected(const std::stop_token* sto
 }
 
 Result<void> ReconnectingConnection::ensure_ready() {
-  TRY(ensure_connected(stop_token_));
+  TRY(ensure_connected(stop_token_, /*needs_data=*/false));
   if (is_recovering_ || abandoned_writes_.is_empty()) return {};
   return run_without_recovery([this] {
     return abandoned_writes_.run_tasks([this] { return is_stop_requested(); }, *this);
   });
 }
 
+Result<void> ReconnectingConnection::resolve_data_writes() {
+  if (is_recovering_ || !has_abandoned_writes()) return {};
+  TRY(ensure_ready());
+  return pool_context_.abandoned_data_writes->run_tasks([this] { return is_stop_requested(); },
+                                                        *this);
+}
+
+Result<void> ReconnectingConnection::prepare_batch(bool needs_data) {
+  TRY(ensure_connected(stop_token_, needs_data));
+  TRY(ensure_ready());
+  if (!needs_data) return {};
+  TRY(resolve_data_writes());
+  return ensure_connected(stop_token_,
+                          needs_data);  // A task may have reconnected only to member 0.
+}
+
 // The deferred task takes over the broken connection, and this object gets a new one. So any thread
 // can run the task, even while another uses this object.
-void ReconnectingConnection::abandon_connection() {
+void ReconnectingConnection::abandon_connection(bool has_data_access) {
   const std::shared_ptr<PoolConnection> pool_connection =
       std::exchange(pool_connection_, create_pool_connection());
   is_connected_ = false;
-  abandoned_writes_.add_task([pool_connection](ReconnectingConnection& connection) {
-    return connection.reconnect(*pool_connection, connection.stop_token_);
+  const auto reconnect_all = [pool_connection](ReconnectingConnection& connection) {
+    return connection.reconnect(*pool_connection, connection.stop_token_, /*needs_data=*/true);
+  };
+  abandoned_writes_.add_task([=](ReconnectingConnection& connection) -> Result<void> {
+    TRY(connection.reconnect(*pool_connection, connection.stop_token_, /*needs_data=*/false));
+    if (has_data_access) connection.pool_context_.abandoned_data_writes->add_task(reconnect_all);
+    return {};
   });
 }
 
@@ -219,23 +248,23 @@ void ReconnectingConnection::abandon_commit(WorkerIndex worker) {
 }
 
 Result<size_t> ReconnectingConnection::execute(std::span<PoolOperation> batch) {
-  if (!is_ready()) [[unlikely]] {
-    TRY(ensure_ready());
-  }
+  const bool needs_data = needs_data_members(batch);
+  if (needs_data || !is_ready()) TRY(prepare_batch(needs_data));
   return send_batch(batch, stop_token_);
 }
 
 Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> batch) {
-  if (!is_ready()) [[unlikely]] {
-    TRY(ensure_ready());
-  }
+  const bool needs_data = needs_data_members(batch);
+  if (needs_data || !is_ready()) TRY(prepare_batch(needs_data));
   auto result = send_batch(batch, nullptr);
-  // A remote pool validates the ranges of a batch before it sends any part.
-  if (result || (is_remote() && result.error().code == EFAULT)) return result;
-  const Result<void> reconnection =
-      is_broken(result) ? ensure_connected(nullptr) : tl::make_unexpected(result.error());
+  // A remote pool validates the ranges and the size of a request before it sends any part.
+  if (result || (is_remote() && (result.error().code == EFAULT || result.error().code == E2BIG))) {
+    return result;
+  }
+  const Result<void> reconnection = is_broken(result) ? ensure_connected(nullptr, needs_data)
+                                                      : tl::make_unexpected(result.error());
   if (reconnection) return result;
-  if (is_remote()) abandon_connection();
+  if (is_remote()) abandon_connection(needs_data);
   const bool is_unreachable = reconnection.error().code == ETIMEDOUT;
   // After ETIMEDOUT the server may become reachable again, and the deferred task then resolves the
   // write. After any other error this host cannot resolve it, so the incarnation ends, and its

@@ -7,6 +7,9 @@
 //    write is abandoned. No connection of the process, in any incarnation, starts another batch
 //    before the write is resolved: it can no longer run, and its transaction has left no write
 //    intent. Otherwise the network or a helper could commit it after a later call.
+// 5. On a striped pool, 4 needs only member 0, which has every commit. A late write on another
+//    member can only reach blocks of a worker's reservation. Until resolve_data_writes() succeeds,
+//    the process accesses no block, takes none out of a reservation, and releases no worker.
 //
 // ETIMEDOUT means that the timeout or an abort has ended a wait for the server.
 #pragma once
@@ -46,6 +49,8 @@ struct PoolContext {
   const std::shared_ptr<PoolIdentity> identity;
   // The tasks that resolve abandoned writes. All incarnations share them.
   const std::shared_ptr<DeferredTasks<ReconnectingConnection&>> abandoned_writes;
+  // What remains of them on the data members of a striped pool (invariant 5).
+  const std::shared_ptr<DeferredTasks<ReconnectingConnection&>> abandoned_data_writes;
   std::atomic<bool> is_fenced = false;
   // Set by an operation that has found the host record expired and renews the lease itself. The
   // heartbeat would then see a live record, and miss that reclaimers may have ignored the hazard
@@ -86,6 +91,12 @@ class ReconnectingConnection final : public PoolReader {
   }
   // Reconnects and resolves the abandoned writes, as every batch does before it is sent.
   Result<void> ensure_ready();
+  bool has_abandoned_writes() const {
+    // In this order, since a task of the first queue adds one to the second.
+    return !abandoned_writes_.is_empty() || !pool_context_.abandoned_data_writes->is_empty();
+  }
+  // Waits until no abandoned write can run on any member (invariant 5).
+  Result<void> resolve_data_writes();
   // Exempts the batches of `function` from invariant 4.
   Result<void> run_without_recovery(const auto& function) {
     const bool was_recovering = std::exchange(is_recovering_, true);
@@ -133,10 +144,15 @@ class ReconnectingConnection final : public PoolReader {
  private:
   // In these, `*stop_token` ends a wait with EINTR, and an abort with ETIMEDOUT. It may be null.
   auto run_wait(const std::stop_token* stop_token, const auto& wait);
-  Result<void> ensure_connected(const std::stop_token* stop_token);
-  Result<void> reconnect(PoolConnection& pool_connection, const std::stop_token* stop_token);
+  Result<void> ensure_connected(const std::stop_token* stop_token, bool needs_data);
+  Result<void> reconnect(PoolConnection& pool_connection, const std::stop_token* stop_token,
+                         bool needs_data);
   Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token);
-  void abandon_connection();
+  bool needs_data_members(std::span<const PoolOperation> batch) const {
+    return is_remote() && pool_connection_->needs_data_members(batch);
+  }
+  Result<void> prepare_batch(bool needs_data);
+  void abandon_connection(bool has_data_access);
   std::unique_ptr<PoolConnection> create_pool_connection() const;
 
   PoolContext& pool_context_;
@@ -146,6 +162,7 @@ class ReconnectingConnection final : public PoolReader {
   std::unique_ptr<PoolConnection> pool_connection_;
   const PoolMemory* memory_;
   bool is_connected_;
+  bool has_data_members_ = false;  // The latest reconnection has included them.
   bool is_recovering_ = false;
   std::stop_token abort_token_;
   std::stop_source wait_source_{std::nostopstate};  // Used by run_wait().
