@@ -36,13 +36,23 @@ Result<void> configure_socket(int socket, milliseconds timeout) {
   return {};
 }
 
+// Returns false after `timeout`. A signal does not restart that.
+bool wait_for_events(int socket, int16_t events, milliseconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  pollfd request{.fd = socket, .events = events, .revents = 0};
+  while (poll(&request, 1, static_cast<int>(timeout.count())) < 0 && errno == EINTR) {
+    timeout = std::max(std::chrono::ceil<milliseconds>(deadline - std::chrono::steady_clock::now()),
+                       milliseconds(0));
+  }
+  return request.revents != 0;
+}
+
 Result<void> wait_for_connection(int socket, milliseconds timeout,
                                  const std::stop_token& stop_token) {
   const auto interrupter = make_interrupter(stop_token, socket);
-  pollfd request{.fd = socket, .events = POLLOUT, .revents = 0};
   int error = ETIMEDOUT;
   socklen_t error_size = sizeof(error);
-  if (TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(timeout.count()))) == 1) {
+  if (wait_for_events(socket, POLLOUT, timeout)) {
     getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &error_size);
   }
   if (error != 0) return make_error(error);
@@ -69,9 +79,17 @@ Result<FileDescriptor> connect_socket(const SocketAddress& address, milliseconds
 
 // Succeeds if the transfer that just failed should be repeated. A timeout is ignored while a slow
 // link still carries the request: its segments are then in flight, and none has timed out.
-Result<void> check_transfer_error(int socket) {
-  if (errno == EINTR) return {};
-  if (errno != EAGAIN) return make_error(errno);
+Result<void> check_transfer_error(int socket, int16_t events) {
+  if (errno == EINTR) {
+    // Each repeated call has the whole timeout again, so periodic signals would disable it.
+    timeval interval{};
+    socklen_t interval_size = sizeof(interval);
+    getsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &interval, &interval_size);
+    const milliseconds timeout(interval.tv_sec * 1000 + interval.tv_usec / 1000);
+    if (timeout.count() == 0 || wait_for_events(socket, events, timeout)) return {};
+  } else if (errno != EAGAIN) {
+    return make_error(errno);
+  }
   tcp_info info{};
   socklen_t info_size = sizeof(info);
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &info_size);
@@ -109,7 +127,7 @@ Result<void> send_all_buffers(int socket, std::span<iovec> buffers) {
     const msghdr message = make_message(buffers);
     const ssize_t size = sendmsg(socket, &message, MSG_NOSIGNAL);
     if (size < 0) {
-      TRY(check_transfer_error(socket));
+      TRY(check_transfer_error(socket, POLLOUT));
     } else {
       consume_buffers(buffers, static_cast<size_t>(size));
     }
@@ -128,7 +146,7 @@ Result<Frame> receive_bulk_and_frame(int socket, FrameAssembler& assembler, size
     const ssize_t size = recvmsg(socket, &message, 0);
     if (size == 0) return make_error(ECONNRESET, "the peer closed the connection");
     if (size < 0) {
-      TRY(check_transfer_error(socket));
+      TRY(check_transfer_error(socket, POLLIN));
       continue;
     }
     const size_t frame_byte_count = consume_buffers(unfilled, static_cast<size_t>(size));

@@ -1,6 +1,7 @@
 // RemotePool through broken connections, revocation and server restarts.
 #include <sys/stat.h>
 
+#include <csignal>
 #include <future>
 
 #include "pool/remote/single_flight.h"
@@ -189,6 +190,26 @@ TEST_F(ReconnectionTest, TimeoutDetectsASilentPartition) {
   EXPECT_OK(store_value(*connection, 1));
 }
 
+TEST_F(ReconnectionTest, PeriodicSignalsDoNotDisableTheTimeout) {
+  const LoopbackListener listener = listen_on_loopback();
+  Result<ClientSocket> socket = make_error(ETIMEDOUT);
+  ASSERT_TRUE(wait_until([&] {
+    socket = ClientSocket::connect_to(listener.url, milliseconds(500), {});
+    return socket.has_value();
+  }));
+  const auto previous_handler = std::signal(SIGURG, [](int) {});
+  std::atomic<int> error_code = -1;
+  std::jthread receiver([&](const std::stop_token& stop_token) {
+    error_code = get_errno(socket->exchange_frames({}, kMaxHandshakeBodySize, stop_token));
+  });
+  EXPECT_TRUE(wait_until([&] {
+    pthread_kill(receiver.native_handle(), SIGURG);
+    return error_code != -1;
+  }));
+  EXPECT_EQ(error_code, ETIMEDOUT);
+  std::ignore = std::signal(SIGURG, previous_handler);
+}
+
 TEST_F(ReconnectionTest, WaitForAReplyIsInterruptibleAndDelaysNoOtherConnection) {
   proxy_->arm_fault({.kind = FaultKind::kDelayRequest, .is_silent = true});
   const std::stop_source stop_source;
@@ -252,6 +273,8 @@ TEST_F(UnsentBatchTest, InvalidRangeDoesNotFenceTheHost) {
   ReconnectingConnection connection(*pool_context);
   auto store = PoolOperation::make_store(PoolOffset{memory_->get_size()}, {});
   EXPECT_ERRNO(connection.execute_writes({&store, 1}), EFAULT);
+  std::vector<PoolOperation> oversized_batch(kMaxBatchOperations + 1);
+  EXPECT_ERRNO(connection.execute_writes(oversized_batch), E2BIG);
   EXPECT_FALSE(pool_context->is_fenced);
   EXPECT_OK(connection.verify_pool_identity());
 }
