@@ -26,3 +26,4 @@ On a striped pool, a connection whose first batch accesses no block takes one mo
 ## Tests
 
 `tests/regressions/servers/timed_out_data_write_blocks_metadata_calls.py` and `MemberOutageTest`. Its case for the heartbeat now restarts member 0, so that the other calls still fail.
+`TimedOutCommitTest` expected this bug's EIO from `statfs`, and now expects success. It also showed that late bytes were no longer refused after the next call, so any call resolves them once no member has an outage.

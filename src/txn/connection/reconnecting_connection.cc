@@ -200,28 +200,23 @@ Result<void> ReconnectingConnection::ensure_connected(const std::stop_token* sto
   return {};
 }
 
-Result<void> ReconnectingConnection::ensure_ready() {
-  TRY(ensure_connected(stop_token_, /*needs_data=*/false));
-  if (is_recovering_ || abandoned_writes_.is_empty()) return {};
-  return run_without_recovery([this] {
-    return abandoned_writes_.run_tasks([this] { return is_stop_requested(); }, *this);
+Result<void> ReconnectingConnection::resolve_abandoned_writes(bool needs_data) {
+  if (is_recovering_ || !has_abandoned_writes()) return {};
+  return run_without_recovery([&]() -> Result<void> {
+    const auto is_stopped = [this] { return is_stop_requested(); };
+    TRY(abandoned_writes_.run_tasks(is_stopped, *this));
+    if (!needs_data && !std::ranges::all_of(pool_context_.pool->get_server_statuses(),
+                                            &ServerStatus::is_connected)) {
+      return {};
+    }
+    return pool_context_.abandoned_data_writes->run_tasks(is_stopped, *this);
   });
 }
 
-Result<void> ReconnectingConnection::resolve_data_writes() {
-  if (is_recovering_ || !has_abandoned_writes()) return {};
-  TRY(ensure_ready());
-  return pool_context_.abandoned_data_writes->run_tasks([this] { return is_stop_requested(); },
-                                                        *this);
-}
-
-Result<void> ReconnectingConnection::prepare_batch(bool needs_data) {
+Result<void> ReconnectingConnection::ensure_ready(bool needs_data) {
   TRY(ensure_connected(stop_token_, needs_data));
-  TRY(ensure_ready());
-  if (!needs_data) return {};
-  TRY(resolve_data_writes());
-  return ensure_connected(stop_token_,
-                          needs_data);  // A task may have reconnected only to member 0.
+  TRY(resolve_abandoned_writes(needs_data));
+  return ensure_connected(stop_token_, needs_data);  // A task may have reconnected it.
 }
 
 // The deferred task takes over the broken connection, and this object gets a new one. So any thread
@@ -249,13 +244,13 @@ void ReconnectingConnection::abandon_commit(WorkerIndex worker) {
 
 Result<size_t> ReconnectingConnection::execute(std::span<PoolOperation> batch) {
   const bool needs_data = needs_data_members(batch);
-  if (needs_data || !is_ready()) TRY(prepare_batch(needs_data));
+  if (needs_data || !is_ready()) TRY(ensure_ready(needs_data));
   return send_batch(batch, stop_token_);
 }
 
 Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> batch) {
   const bool needs_data = needs_data_members(batch);
-  if (needs_data || !is_ready()) TRY(prepare_batch(needs_data));
+  if (needs_data || !is_ready()) TRY(ensure_ready(needs_data));
   auto result = send_batch(batch, nullptr);
   // A remote pool validates the ranges and the size of a request before it sends any part.
   if (result || (is_remote() && (result.error().code == EFAULT || result.error().code == E2BIG))) {

@@ -86,17 +86,17 @@ class ReconnectingConnection final : public PoolReader {
   bool has_original_pool() const { return identity_.is_valid(memory_); }
   // False if the next batch must reconnect or resolve a write first, or would fail.
   bool is_ready() const {
-    return is_connected_ && !pool_context_.is_fenced && abandoned_writes_.is_empty() &&
+    return is_connected_ && !pool_context_.is_fenced && !has_abandoned_writes() &&
            has_original_pool();
   }
   // Reconnects and resolves the abandoned writes, as every batch does before it is sent.
-  Result<void> ensure_ready();
+  Result<void> ensure_ready(bool needs_data = false);
   bool has_abandoned_writes() const {
     // In this order, since a task of the first queue adds one to the second.
     return !abandoned_writes_.is_empty() || !pool_context_.abandoned_data_writes->is_empty();
   }
   // Waits until no abandoned write can run on any member (invariant 5).
-  Result<void> resolve_data_writes();
+  Result<void> resolve_data_writes() { return resolve_abandoned_writes(/*needs_data=*/true); }
   // Exempts the batches of `function` from invariant 4.
   Result<void> run_without_recovery(const auto& function) {
     const bool was_recovering = std::exchange(is_recovering_, true);
@@ -151,7 +151,7 @@ class ReconnectingConnection final : public PoolReader {
   bool needs_data_members(std::span<const PoolOperation> batch) const {
     return is_remote() && pool_connection_->needs_data_members(batch);
   }
-  Result<void> prepare_batch(bool needs_data);
+  Result<void> resolve_abandoned_writes(bool needs_data);
   void abandon_connection(bool has_data_access);
   std::unique_ptr<PoolConnection> create_pool_connection() const;
 

@@ -237,7 +237,8 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
       const FaultStatus status = proxy_->get_fault_status();
       EXPECT_TRUE(result || (result.error().is_outage && status == FaultStatus::kInjected));
       if (status != FaultStatus::kInjected) return status;
-      EXPECT_ERRNO(host->get_space_usage({}), EIO);
+      EXPECT_EQ(get_errno(host->get_space_usage({})),
+                GetParam().member_index.value_or(0) == 0 ? EIO : 0);
 
       proxy_->set_link_state(LinkState::kConnected);
       wait_for_reconnection(host);
