@@ -10,3 +10,5 @@ Selecting the accepted file would have overwritten an intact copy with a torn on
 The cost is the one that the operator asked for: that member once accepts the others in any state.
 
 Tests: `tests/regressions/servers/power_loss_remedy_does_not_restore_service.py`, and `TwoFailuresTest.PromotionPrefersALaterFileToAnAcceptedOne`.
+
+A later guess was that the cleared marks let `serve --machines` create a lost member empty. They keep their positions, and in two runs the server refused with "both copies of member 1 are lost".

@@ -23,8 +23,14 @@ Result<std::unique_ptr<PoolContext>> attach_member(std::shared_ptr<Pool> member,
 Result<void> set_replication_feature(const MappedPool& member, bool is_replicated) {
   Superblock superblock;
   member.get_memory().try_read({}, get_writable_bytes(superblock));
-  if (superblock.is_replicated() == is_replicated) return {};
-  superblock.features ^= kReplicationFeature;
+  if (!superblock.is_replicated() && !is_replicated) return {};
+  const uint64_t features = (superblock.features & ~kReplicationFeature) | kCheckedReplicaFeature |
+                            (is_replicated ? kReplicationFeature : 0);
+  if (superblock.features == features) return {};
+  if (!has_valid_checksum(superblock)) {
+    return make_error(EIO, "{}: the superblock has a wrong checksum", member.get_location());
+  }
+  superblock.features = features;
   superblock.checksum = compute_superblock_checksum(superblock);
   if (pwrite(member.get_file().get(), &superblock, sizeof(superblock), 0) == sizeof(superblock))
     return {};
@@ -44,7 +50,7 @@ Result<void> make_pool_member(const std::filesystem::path& path, Pool& other_mem
     return make_error(EINVAL, "{}: the pool has {} members, so --member is 1 to {}, not {}",
                       other_member.get_location(), member_count, member_count - 1, member_index);
   }
-  superblock.features &= ~kReplicationFeature;
+  superblock.features &= ~(kReplicationFeature | kCheckedReplicaFeature);
   superblock = make_member_superblock(superblock, member_index);
   const std::filesystem::path target = TRY(resolve_pool_path(path));
   const NewPoolFile file = TRY(NewPoolFile::create(target, should_overwrite));

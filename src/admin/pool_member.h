@@ -13,7 +13,8 @@ Result<std::unique_ptr<PoolContext>> attach_member(std::shared_ptr<Pool> member,
                                                    Environment& environment);
 
 class MappedPool;
-// Changes the bit and the checksum in one system call, which a kill cannot divide.
+// Changes the bit and the checksum in one system call, which a kill cannot divide. A present or
+// former replica also gets kCheckedReplicaFeature.
 Result<void> set_replication_feature(const MappedPool& member, bool is_replicated);
 
 }  // namespace poolfs

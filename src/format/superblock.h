@@ -20,11 +20,13 @@ inline constexpr uint64_t kExtendedRecordsFeature = 8;
 inline constexpr uint64_t kChecksumFeature = 16;  // See format/checksums.h.
 // Hosts rely on path guards and on FileState, which version 1.1 ignores.
 inline constexpr uint64_t kPathGuardFeature = 32;
+// The replica record has a check code, which version 1.1 would take for damage.
+inline constexpr uint64_t kCheckedReplicaFeature = 64;
 inline constexpr uint64_t kHostFeatures = kExtendedRecordsFeature | kPathGuardFeature;
 // The bits of Superblock::features that this program implements.
 inline constexpr uint64_t kSupportedFeatures = kStripingFeature | kReplicationFeature |
-                                               kMetadataMemberFeature | kHostFeatures |
-                                               kChecksumFeature;
+                                               kCheckedReplicaFeature | kMetadataMemberFeature |
+                                               kHostFeatures | kChecksumFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };

@@ -183,6 +183,25 @@ void ReplicaDriver::add_subscriber(uint64_t subscriber_id, const Waker& waker) {
   subscribers_.emplace(subscriber_id, &waker);
 }
 
+void ReplicaDriver::add_address_handler(const AddressHandler& handler) {
+  const Lock lock(*this);
+  address_handlers_.insert(&handler);
+}
+
+void ReplicaDriver::remove_address_handler(const AddressHandler& handler) {
+  const Lock lock(*this);
+  address_handlers_.erase(&handler);
+}
+
+void ReplicaDriver::announce_new_addresses() {
+  const auto previous_addresses =
+      std::exchange(announced_addresses_, replica_.get_status().peer_addresses);
+  for (const std::string& address : announced_addresses_) {
+    if (std::ranges::count(previous_addresses, address) != 0) continue;
+    for (const AddressHandler* handler : address_handlers_) (*handler)(address);
+  }
+}
+
 void ReplicaDriver::remove_waker(const Waker& waker) {
   const auto has_waker = [&](const auto& entry) { return entry.second == &waker; };
   const Lock lock(*this);
@@ -212,6 +231,7 @@ void ReplicaDriver::handle_reply(const std::string& address, const Result<Frame>
   const Result<void> result =
       reply.and_then([&](const Frame& frame) { return replica_.handle_reply(address, frame); });
   if (!result) replica_.handle_failed_request(address);
+  announce_new_addresses();
   wake_released_sessions();
   const Result<void> previous = std::exchange(request_targets_[address].result, result);
   if (!result && (previous || previous.error().code != result.error().code)) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "pool/integrity/dirty_flag.h"
 #include "server/peer_links.h"
@@ -21,6 +22,7 @@ struct ReplicaConfiguration {
 
 // Makes a session's event loop call it again. Runs on any thread, under the driver's mutex.
 using Waker = std::function<void()>;
+using AddressHandler = std::function<void(const std::string&)>;
 
 class ReplicaDriver : private ReplicaEnvironment {
  public:
@@ -62,6 +64,9 @@ class ReplicaDriver : private ReplicaEnvironment {
   void handle_closed_log(uint64_t log_id);
   // `waker` runs once for each BackupAnswer::kApplied that the subscriber is due.
   void add_subscriber(uint64_t subscriber_id, const Waker& waker);
+  // `handler` runs like a Waker, for each address that is new in the status.
+  void add_address_handler(const AddressHandler& handler);
+  void remove_address_handler(const AddressHandler& handler);
   void remove_waker(const Waker& waker);
 
  protected:
@@ -84,6 +89,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   Result<PrimaryRun*> find_run(uint64_t run_id);
   void discard_overwritten_file();
   void wake_released_sessions();
+  void announce_new_addresses();
   std::vector<std::shared_ptr<PeerLink>> take_finished_links();
   void handle_reply(const std::string& address, const Result<Frame>& reply);
 
@@ -106,6 +112,8 @@ class ReplicaDriver : private ReplicaEnvironment {
   std::map<std::string, RequestTarget> request_targets_;
   std::multimap<uint64_t, const Waker*> held_sessions_;  // By required sequence.
   std::map<uint64_t, const Waker*> subscribers_;
+  std::set<const AddressHandler*> address_handlers_;
+  std::vector<std::string> announced_addresses_;
   Replica replica_;
   std::jthread timer_;
 };

@@ -1,7 +1,9 @@
 // Replicas that return with other files, and two failures at once.
 #include "common/bits.h"
+#include "format/superblock.h"
 #include "pair_fixture.h"
 #include "pool/mapped/mapped_pool.h"
+#include "server/replication/replica_environment.h"
 
 namespace poolfs::test {
 namespace {
@@ -40,6 +42,7 @@ INSTANTIATE_TEST_SUITE_P(
         FileDamage{"Term", "printf '\\1' | dd of=$1 bs=1 seek=2085 conv=notrunc"},
         FileDamage{"ZeroedInsideABatch", "dd if=/dev/zero of=$1 bs=1K count=1 conv=notrunc"},
         FileDamage{"Torn", "cp $1.torn $1"}, FileDamage{"Truncated", "truncate -s 1M $1"},
+        FileDamage{"Appended", "head -c 2M /dev/urandom >>$1"},
         FileDamage{"Superblock", "dd if=/dev/urandom of=$1 bs=8 seek=1 count=300 conv=notrunc"},
         FileDamage{"Content", "dd if=/dev/urandom of=$1 bs=4K seek=1 count=7000 conv=notrunc"}),
     [](const auto& info) { return info.param.name; });
@@ -286,6 +289,63 @@ TEST_F(LiveDamageTest, ReplicaCatchesUpAfterAChangeOfADamagedPage) {
     machine->server.wait_for_message("has a wrong checksum");
     wait_for_redundancy(url_);
     EXPECT_TRUE(REQUIRE(join_pool(url_).read_file("saved")) == content_);
+  }
+}
+
+TEST_F(TwoFailuresTest, CatchUpOverASlowLinkFailsNoWrite) {
+  const TestHost host = join_pool(url_);
+  second_.server.stop_process(SIGKILL);
+  const std::string content(size_t{8} << 20, 'x');
+  REQUIRE(host.write_file("file", content));
+  failover_timeout_ = std::chrono::seconds(1);
+  first_.server.stop_process(SIGTERM);
+  start_machine(first_);
+  second_.peer_link.set_byte_delay(std::chrono::microseconds(15));
+  start_machine(second_);
+  second_.server.wait_for_message("is now joining");
+  for (uint64_t size = 0; size <= ReplicaOptions().max_backlog_size + content.size();
+       size += content.size()) {
+    REQUIRE(host.write_file("file", content));
+  }
+  second_.peer_link.set_byte_delay({});
+  wait_for_redundancy(url_);
+  EXPECT_TRUE(REQUIRE(host.read_file("file")) == content);
+}
+
+TEST_F(TwoFailuresTest, ForcedPromotionRefusesToReplaceALaterTornFile) {
+  first_.server.stop_process(SIGTERM);
+  const uint64_t file_count = Workload(url_).finish_workload();
+  second_.server.stop_process(SIGKILL);
+  run_shell_checked("cp $1 $1.torn; mv $1.torn $1", {second_.path});
+  start_machine(first_);
+  start_machine(second_);
+  ASSERT_THAT(run_poolfs({"promote", url_, "--force"}).standard_error, HasSubstr("fsck --accept"));
+  second_.server.stop_process(SIGTERM);
+  run_poolfs_checked({"fsck", "--accept", "--force", second_.path});
+  start_machine(second_);
+  run_poolfs_checked({"promote", url_, "--force"});
+  expect_files(url_, file_count);
+}
+
+TEST_F(TwoFailuresTest, FileOfVersion11GetsTheFeatureBitWithItsFirstRole) {
+  const auto load_superblock = [](const Machine& machine) {
+    Superblock superblock;
+    REQUIRE(MappedPool::open_path(machine.path))
+        ->get_memory()
+        .try_read({}, get_writable_bytes(superblock));
+    return superblock;
+  };
+  for (Machine* machine : {&first_, &second_}) {
+    machine->server.stop_process(SIGTERM);
+    Superblock superblock = load_superblock(*machine);
+    superblock.features &= ~kCheckedReplicaFeature;
+    superblock.checksum = compute_superblock_checksum(superblock);
+    copy_bytes(get_bytes(superblock),
+               REQUIRE(MappedPool::open_path(machine->path))->get_mapped_bytes());
+  }
+  start_pair();
+  for (const Machine* machine : {&first_, &second_}) {
+    EXPECT_NE(load_superblock(*machine).features & kCheckedReplicaFeature, 0);
   }
 }
 

@@ -17,6 +17,8 @@ class StreamProxy {
     holds_requests_ = holds_requests;
     holds_replies_ = holds_replies;
   }
+  // Limits the bandwidth of each connection.
+  void set_byte_delay(std::chrono::microseconds delay) { byte_delay_ = delay; }
 
  private:
   void accept_connections(const std::stop_token& stop_token);
@@ -28,6 +30,7 @@ class StreamProxy {
   std::string address_;
   std::atomic<bool> holds_requests_ = false;
   std::atomic<bool> holds_replies_ = false;
+  std::atomic<std::chrono::microseconds> byte_delay_{};
   std::jthread acceptor_;
 };
 

@@ -78,6 +78,7 @@ struct ReplicaStatusFields {
   }
 };
 
+// A connection that has requested a status also gets a kAnnouncement with each new peer address.
 struct ReplicaStatus : ReplicaStatusFields {
   std::vector<std::string> peer_addresses{};  // Of the other replicas that answer this one.
 };

@@ -49,6 +49,7 @@ enum class FrameType : uint8_t {
   kLogAcknowledgement,
   kLogRepairRequest,
   kLogRepairReply,
+  kAnnouncement,  // From a replica, without a request: pool/protocol/replica_protocol.h.
 };
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.

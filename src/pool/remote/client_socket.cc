@@ -215,6 +215,19 @@ Result<Frame> ClientSocket::receive_reply(std::vector<iovec>& bulk_buffers, size
   return frame;
 }
 
+Result<void> ClientSocket::receive_bytes(ByteBuffer& bytes, const std::stop_token& stop_token) {
+  const auto interrupter = make_interrupter(stop_token, socket_.get());
+  for (std::array<std::byte, 1024> buffer{};;) {
+    const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    if (size == 0) return make_error(ECONNRESET, "the peer closed the connection");
+    if (size > 0) {
+      append_to_buffer(bytes, std::span(buffer).first(static_cast<size_t>(size)));
+      return {};
+    }
+    TRY(check_transfer_error(socket_.get(), POLLIN));
+  }
+}
+
 Result<std::string> ClientSocket::get_peer_address() const {
   SocketAddress peer;
   if (getpeername(socket_.get(), peer.get_pointer(), &peer.size) != 0)

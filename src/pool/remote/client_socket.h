@@ -33,6 +33,8 @@ class ClientSocket {
   Result<void> send_buffers(std::span<iovec> buffers, const std::stop_token& stop_token);
   Result<Frame> receive_reply(std::vector<iovec>& bulk_buffers, size_t max_body_size,
                               const std::stop_token& stop_token);
+  // For a peer that may send several frames at once. Appends at least one byte to `bytes`.
+  Result<void> receive_bytes(ByteBuffer& bytes, const std::stop_token& stop_token);
   void release_frame() { assembler_.discard_frame(); }
 
   // The numeric HOST:PORT.

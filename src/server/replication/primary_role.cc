@@ -20,6 +20,12 @@ void Replica::ensure_run_stored() {
 
 void Replica::handle_primary_tick() {
   if (!run_->history_.is_intact()) return discard_file();
+  // A target on a slow link keeps answering, while its backlog holds replies until calls fail.
+  if (tick_count_ % options_.get_long_timeout() == 0 &&
+      std::exchange(state_.due_sequence, run_->sequence_) > run_->released_sequence_ &&
+      run_->waits_for_join() && !run_->has_two_backups_) {
+    return close_sent_log(run_->join_log_->get_log_id(), "is too slow for the writes");
+  }
   for (LogSender* log : {run_->backup_log_.get(), run_->join_log_.get()}) {
     if (log == nullptr) continue;
     // Closing one log may close the other, or end the run.

@@ -10,7 +10,8 @@ constexpr uint32_t kSoleTermIncrement = 2;
 
 ReplicaRecord load_record(const ReplicaFile& file) {
   if (file.memory.get_size() != 0) return load_replica_record(file.memory);
-  return {.state = file.is_damaged ? FileState::kDamaged : FileState::kAbsent};
+  return {.state = file.is_damaged ? FileState::kDamaged : FileState::kAbsent,
+          .term = file.torn_term};
 }
 
 }  // namespace
@@ -69,7 +70,7 @@ void Replica::store_record(const ReplicaRecord& record) {
 }
 
 Result<void> Replica::ensure_file_marked() {
-  if (record_.state != FileState::kUnreplicated) return {};
+  if (role_ != ReplicaRole::kUnassigned) return {};
   return environment_.mark_file_replicated();
 }
 

@@ -142,6 +142,8 @@ class Replica {
     bool is_retiring_backup = false;
     // Of a primary: the `state_id` of the latest peer that it has reported as having a later term.
     uint64_t refused_state_id = 0;
+    // Of a primary: a join ends if it still holds this reply after one long timeout.
+    uint64_t due_sequence = 0;
     // Of a suspended primary: stays open until the last record has arrived.
     std::unique_ptr<LogStream> ended_stream{};
   } state_;

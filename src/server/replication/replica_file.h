@@ -9,6 +9,8 @@ struct ReplicaFile {
   PoolMemory memory{{}, false};  // Empty if the file is absent or damaged.
   MemberIdentity identity{};     // Unknown if the file is absent, or its superblock is damaged.
   bool is_damaged = false;
+  uint32_t torn_term =
+      0;  // Of a damaged file that `fsck --accept` can make usable, and otherwise 0.
   // The bytes that describe this file and not the member, in ascending order. They include the
   // ReplicaRecord, and are neither hashed nor copied (rules 12 and 13 of docs/replication.md).
   std::vector<Region> local_regions{};

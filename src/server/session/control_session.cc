@@ -4,8 +4,16 @@ namespace poolfs {
 
 ControlSession::ControlSession(ServerProcess& process, ReplicaDriver* replica,
                                uint64_t connection_id, const Waker& waker)
-    : process_(process), replica_(replica), add_due_answer_([this, waker] {
+    : process_(process),
+      replica_(replica),
+      add_due_answer_([this, waker] {
         ++due_answer_count_;
+        waker();
+      }),
+      add_due_address_([this, waker](const std::string& address) {
+        std::unique_lock lock(announcement_mutex_);
+        due_addresses_.insert(address);
+        lock.unlock();
         waker();
       }) {
   if (replica_ != nullptr) replica_->add_subscriber(connection_id, add_due_answer_);
@@ -14,6 +22,7 @@ ControlSession::ControlSession(ServerProcess& process, ReplicaDriver* replica,
 ControlSession::~ControlSession() {
   if (replica_ == nullptr) return;
   replica_->remove_waker(add_due_answer_);
+  replica_->remove_address_handler(add_due_address_);
   if (log_id_ != 0) replica_->handle_closed_log(log_id_);
 }
 
@@ -36,6 +45,14 @@ void ControlSession::append_due_answers(ByteBuffer& output) {
   for (uint64_t count = due_answer_count_.exchange(0); count != 0; --count) {
     append_to_buffer(output, make_frame(FrameType::kBackupAnswer, BackupAnswer::kApplied));
   }
+  const std::scoped_lock lock(announcement_mutex_);
+  for (const std::string& address : std::exchange(due_addresses_, {})) {
+    ByteBuffer frame;
+    FrameWriter writer(frame, FrameType::kAnnouncement);
+    writer.append_bytes(std::as_bytes(std::span(address)));
+    writer.finish_frame();
+    append_to_buffer(output, frame);
+  }
 }
 
 Result<ByteBuffer> ControlSession::handle_request(const Frame& request) {
@@ -43,7 +60,10 @@ Result<ByteBuffer> ControlSession::handle_request(const Frame& request) {
     const std::scoped_lock lock(process_.arbiter_mutex);
     return process_.arbiter.handle_request(request);
   }
-  if (replica_ != nullptr) return replica_->handle_request(request);
+  if (replica_ != nullptr) {
+    if (request.type == FrameType::kStatusRequest) replica_->add_address_handler(add_due_address_);
+    return replica_->handle_request(request);
+  }
   TRY(expect_frame_type(request, FrameType::kStatusRequest));
   return encode_status(
       {{.process_id = process_.arbiter.get_run_id(), .role = ReplicaRole::kUnreplicated}});

@@ -28,7 +28,7 @@ class ControlSession {
 
   // Appends the replies to `output`. After an error, close the connection.
   Result<void> receive_frames(ByteStream& stream, ByteBuffer& output);
-  // Appends each BackupAnswer::kApplied for which the waker has run.
+  // Appends each BackupAnswer::kApplied and each kAnnouncement for which the waker has run.
   void append_due_answers(ByteBuffer& output);
 
  private:
@@ -38,6 +38,9 @@ class ControlSession {
   ReplicaDriver* const replica_;
   std::atomic<uint64_t> due_answer_count_ = 0;
   const Waker add_due_answer_;
+  std::mutex announcement_mutex_;
+  std::set<std::string> due_addresses_;
+  const AddressHandler add_due_address_;
   StreamBuffer input_;
   uint64_t log_id_ = 0;
 };

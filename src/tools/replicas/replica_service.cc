@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include "admin/pool_member.h"
 #include "common/thread/interruptible_sleep.h"
@@ -46,6 +47,13 @@ void update_arbiters(std::span<const std::unique_ptr<ReplicaService>> services) 
     service->visit_server(
         [&](MemoryServer& server) { server.get_replica()->set_arbiters(addresses); });
   }
+}
+
+// True for an outdated copy of the primary's member to which bytes were appended.
+bool has_excess_bytes(const ReplicaStatusFields& status, const ReplicaStatusFields& peer) {
+  MemberIdentity identity = status.identity;
+  return std::exchange(identity.file_size, peer.identity.file_size) > peer.identity.file_size &&
+         identity == peer.identity && peer.is_serving() && status.record.term <= peer.record.term;
 }
 
 }  // namespace
@@ -99,6 +107,10 @@ Result<void> ReplicaService::maintain_replica() {
   const std::vector<Peer> peers = replica.list_responsive_peers();
   report_wait(status, peers);
   if (status.role != ReplicaRole::kUnassigned) return {};
+  for (const Peer& peer : peers) {
+    if (has_excess_bytes(status, *peer.status))
+      return truncate_file(peer.status->identity.file_size);
+  }
   TRY(check_configured_peer(status, peers));
   if (status.record.state <= FileState::kSole) return {};
   std::error_code error;
@@ -119,6 +131,18 @@ Result<void> ReplicaService::maintain_replica() {
     return create_member();
   }
   return {};
+}
+
+Result<void> ReplicaService::truncate_file(uint64_t size) {
+  {
+    const std::scoped_lock lock(mutex_);
+    server_.reset();
+  }
+  if (truncate(options_.path.c_str(), static_cast<off_t>(size)) != 0)
+    return make_system_error(options_.path.string());
+  spdlog::warn("{}: was larger than its member, and is truncated to {} bytes",
+               options_.path.string(), size);
+  return restart_server();
 }
 
 Result<void> ReplicaService::create_member() {

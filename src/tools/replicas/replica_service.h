@@ -43,6 +43,7 @@ class ReplicaService {
   Result<void> check_peer(const ReplicaStatus& status, const ReplicaStatusFields& peer) const;
   Result<void> check_configured_peer(const ReplicaStatus& status, std::span<const Peer> peers);
   Result<void> prepare_file(const Peer& peer);
+  Result<void> truncate_file(uint64_t size);
   Result<void> create_member();
   void report_wait(const ReplicaStatus& status, std::span<const Peer> peers);
 

@@ -95,10 +95,13 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
     replica.file.identity =
         make_member_identity(superblock, std::max(pool->get_size(), superblock.get_file_size()));
   }
+  const ReplicaRecord record = load_replica_record(pool->get_memory());
   Result<void> check = decode_superblock(*pool, superblock).and_then([&](const Layout&) {
-    return check_dirty_flag(*pool);
+    Result<void> result = check_dirty_flag(*pool);
+    if (!result && record.is_complete()) replica.file.torn_term = record.term;
+    return result;
   });
-  if (check && load_replica_record(pool->get_memory()).state > FileState::kSole) {
+  if (check && record.state > FileState::kSole) {
     check = make_error(EIO, "{}: the replica record is corrupt", path.string());
   }
   if (!check) {

@@ -150,6 +150,14 @@ Result<std::pair<std::string, Promotion>> plan_promotion(const MemberReport& mem
     if (const auto check = check_same_member(latest.status->identity, *status); !check) {
       return make_error(EINVAL, "{} {}", address, check.error().message);
     }
+    if (status->record.state == FileState::kDamaged &&
+        status->record.term > latest.status->record.term) {
+      return make_error(EUCLEAN,
+                        "the file of {} was in use at a power loss or a copy, but has term {}, and "
+                        "that of {} only {}; stop its server, and run `poolfs fsck --accept "
+                        "--force` on that file, or remove it to discard its changes",
+                        address, status->record.term, latest.address, latest.status->record.term);
+    }
     promotion.max_term = std::max<uint64_t>(promotion.max_term, status->record.term);
   }
   if (const Result<void> check = check_latest(member, latest); !check && !is_forced) {

@@ -29,7 +29,7 @@ def boot_machine(network, node, firmware_uuid):
     return path
 
 
-def replace_machines_during_pause(network, replacement_count):
+def replace_machines_during_pause(network, replacement_count, is_cut_off=False):
     """Returns a description of the bug if the paused mount then fails to read its file."""
     machines = ["a", "b", "c"]
     options = ("--failover-timeout", "1h")
@@ -38,6 +38,8 @@ def replace_machines_during_pause(network, replacement_count):
     write_file(path + "/file", content)
     network.daemons["host"].send_signal(signal.SIGSTOP)
     try:
+        if is_cut_off:
+            network.partition_nodes(["host"], machines)
         for index, node in enumerate(["d", "e", "f"][:replacement_count]):
             network.stop_server(machines[index], signal.SIGKILL)
             machines[index] = node

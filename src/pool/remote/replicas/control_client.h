@@ -1,6 +1,8 @@
 // Connections that carry no batches. A server admits them in every role.
 #pragma once
 
+#include <set>
+
 #include "pool/protocol/replica_protocol.h"
 #include "pool/remote/client_socket.h"
 
@@ -26,13 +28,22 @@ class ControlClient {
                                      const std::stop_token& stop_token = {});
   // Of the latest connection.
   const std::string& get_numeric_address() const { return numeric_address_; }
+  // Also has the addresses that arrived before a failure of the connection.
+  std::set<std::string> take_announced_addresses() {
+    return std::exchange(announced_addresses_, {});
+  }
 
  private:
+  Result<Frame> receive_reply(ClientSocket& socket, const std::stop_token& stop_token);
+
   std::string address_;
   TokenKey key_;
   std::chrono::milliseconds timeout_;
   std::optional<ClientSocket> socket_;
   std::string numeric_address_;
+  ByteBuffer input_;
+  size_t consumed_size_ = 0;  // Of `input_`.
+  std::set<std::string> announced_addresses_;
 };
 
 }  // namespace poolfs

@@ -168,6 +168,7 @@ void ReplicaLocator::poll_server(Server& server, ControlClient& client,
     server.numeric_address = client.get_numeric_address();
     for (const std::string& address : status->peer_addresses) add_server(address, false);
   }
+  for (const std::string& address : client.take_announced_addresses()) add_server(address, false);
   server.status = std::move(status);
   select_roles(server);
   if (ring_ && identity_.is_known()) exchange_ring_addresses(server);

@@ -1,0 +1,10 @@
+#!/usr/bin/env python3
+"""REP4: a running mount finds replacements with new names, also if it was cut off meanwhile.
+
+All three machines of a ring are replaced in turn while no packet of theirs reaches a host.
+Expected: its mount then reads its file. With --control, the daemon is only stopped.
+"""
+from scenario_harness import replace_machines_during_pause
+from servers_harness import run_test
+
+run_test(lambda network, is_control: replace_machines_during_pause(network, 3, not is_control))
