@@ -524,26 +524,6 @@ def check_results(calls, events, config):
             "private_copy",
         )
 
-    def is_behind_stalled_append(call):
-        if "mount/append_stalls_beside_truncating_open" not in OPEN_BUGS:
-            return False
-        others = [
-            other
-            for other in calls
-            if (other.host, other.target) == (call.host, call.target)
-            and other.start <= call.end
-            and other.end >= call.start
-        ]
-        return call.end - call.start < 7.5 and any(
-            append.operation == "append"
-            and append.end - append.start > 4.9
-            and any(
-                "O_TRUNC" in other.arguments and abs(other.start - append.start) < 1
-                for other in others
-            )
-            for append in others
-        )
-
     for event in events:
         if "problem" in event or (
             event.get("fault") == "fsck" and event["result"] and event["result"][0] not in (0, 3)
@@ -627,7 +607,6 @@ def check_results(calls, events, config):
             and operation != "lock"
             and not find_faults(call, call.start)
             and not may_wait_for_mapping_lock(call)
-            and not is_behind_stalled_append(call)
         ):
             yield f"stall {operation}", call
         if error in (None, "PENDING") or (operation, error) in (

@@ -68,36 +68,60 @@ std::vector<iovec> read_buffer_list(uint32_t thread_id, uint64_t address, uint64
   return buffers;
 }
 
+bool is_other_file(const InspectedWrite& write, uint64_t descriptor) {
+  const auto status = read_descriptor_status(write.thread_id, static_cast<int>(descriptor));
+  return status && status->stat_inode_number != 0 &&
+         status->stat_inode_number != write.stat_inode_number;
+}
+
+// Empty if `buffers` are unknown or unreadable, or if the kernel may split them into requests.
+std::optional<bool> has_equal_content(uint32_t thread_id, const std::vector<iovec>& buffers,
+                                      std::span<const std::byte> data) {
+  if (buffers.empty()) return std::nullopt;
+  std::vector<std::byte> content;
+  uint64_t page_count = 0;
+  for (const iovec& buffer : buffers) {
+    page_count += buffer.iov_len / kMemoryPageSize + 2;
+    if (page_count > kMaxRequestPageCount) return std::nullopt;
+    content.resize(content.size() + buffer.iov_len);
+    if (!read_thread_memory(thread_id, std::bit_cast<uint64_t>(buffer.iov_base),
+                            std::span(content).last(buffer.iov_len))) {
+      return std::nullopt;
+    }
+  }
+  return std::ranges::equal(content, data);
+}
+
 // True if the request with `data` differs from a call that writes `buffers` to `descriptor`, which
 // another thread may have changed since. `buffers` is empty if they are unknown.
 bool is_other_write(const InspectedWrite& write, std::span<const std::byte> data,
                     uint64_t descriptor, const std::vector<iovec>& buffers = {}) {
-  if (!write.may_have_returned) return false;
-  const auto status = read_descriptor_status(write.thread_id, static_cast<int>(descriptor));
-  const bool is_other_file = status && status->stat_inode_number != 0 &&
-                             status->stat_inode_number != write.stat_inode_number;
-  std::vector<std::byte> content;
-  uint64_t page_count = 0;
-  for (const iovec& buffer : buffers) {
-    // The request may be any part of a call that the kernel splits.
-    page_count += buffer.iov_len / kMemoryPageSize + 2;
-    if (page_count > kMaxRequestPageCount) return is_other_file;
-    content.resize(content.size() + buffer.iov_len);
-    if (!read_thread_memory(write.thread_id, std::bit_cast<uint64_t>(buffer.iov_base),
-                            std::span(content).last(buffer.iov_len))) {
-      return is_other_file;
-    }
-  }
-  return is_other_file || (!buffers.empty() && !std::ranges::equal(content, data));
+  return write.may_have_returned &&
+         (is_other_file(write, descriptor) ||
+          !has_equal_content(write.thread_id, buffers, data).value_or(true));
 }
 
-// The thread has gone on after submitting the write, whereas it would wait for an append. With
-// O_DIRECT, io_uring can issue a write during any system call.
+bool matches_submission(const InspectedWrite& write, std::span<const std::byte> data,
+                        const io_uring_sqe& entry) {
+  const bool is_vector = entry.opcode == IORING_OP_WRITEV;
+  return (is_vector || entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITE_FIXED) &&
+         ((entry.flags & IOSQE_FIXED_FILE) != 0 || !is_other_file(write, entry.fd)) &&
+         has_equal_content(write.thread_id,
+                           read_buffer_list(write.thread_id, entry.addr, entry.len, is_vector),
+                           data)
+             .value_or(false);
+}
+
+// With O_DIRECT, io_uring can issue a write during any system call.
+bool may_hide_other_write(uint32_t thread_id, uint32_t open_flags, const SystemCall& call) {
+  return call.may_be_32_bit ||
+         ((open_flags & O_DIRECT) != 0 && !read_ring_transfers(thread_id).empty());
+}
+
+// The thread has gone on after submitting the write, whereas it would wait for an append.
 std::optional<bool> is_earlier_write_appending(const InspectedWrite& write,
                                                const SystemCall& call) {
-  if (call.may_be_32_bit ||
-      ((write.open_flags & O_DIRECT) != 0 && !read_ring_transfers(write.thread_id).empty()))
-    return std::nullopt;
+  if (may_hide_other_write(write.thread_id, write.open_flags, call)) return std::nullopt;
   return false;
 }
 
@@ -318,11 +342,13 @@ Result<WriteCallFlags> read_write_call_flags(const InspectedWrite& write,
                                              std::span<const std::byte> data,
                                              std::chrono::milliseconds timeout) {
   // The inspection can outlast the request's buffer.
-  std::vector<std::byte> copy;
-  if (write.may_have_returned) copy.assign(data.begin(), data.end());
+  std::vector<std::byte> copy(data.begin(), data.end());
   return run_inspection(timeout, [write, copy = std::move(copy)] {
     WriteCallFlags call_flags{is_thread_appending(write, copy)};
     if (call_flags.is_append) return call_flags;
+    bool has_positioned_write = false;
+    bool has_positioned_match = false;
+    bool has_append_match = false;
     for (const io_uring_sqe& entry : read_ring_transfers(write.thread_id)) {
       const bool has_append_flag = (entry.rw_flags & RWF_APPEND) != 0;
       const bool covers_offset =
@@ -331,9 +357,31 @@ Result<WriteCallFlags> read_write_call_flags(const InspectedWrite& write,
            write.offset - entry.off < sum_buffer_sizes(write.thread_id, entry));
       call_flags.has_append_submission |= has_append_flag;
       call_flags.has_no_append_submission |= (entry.rw_flags & kNoAppendFlag) != 0 && covers_offset;
+      if (has_append_flag) {
+        has_append_match = has_append_match || matches_submission(write, copy, entry);
+      } else {
+        has_positioned_write |= covers_offset || entry.off == UINT64_MAX;
+        has_positioned_match |= entry.off == write.offset && matches_submission(write, copy, entry);
+      }
+    }
+    if (has_append_match ? !has_positioned_write
+                         : has_positioned_match && !call_flags.has_append_submission) {
+      call_flags.is_matching_submission_append = has_append_match;
     }
     return call_flags;
   });
+}
+
+bool is_thread_writing_synchronously(uint32_t thread_id, uint32_t open_flags,
+                                     std::chrono::milliseconds timeout) {
+  const auto inspect = [=] {
+    constexpr std::array kWriteCalls = {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev,
+                                        SYS_pwritev2};
+    const std::optional<SystemCall> call = read_system_call(thread_id);
+    return call && std::ranges::count(kWriteCalls, call->number) != 0 &&
+           !may_hide_other_write(thread_id, open_flags, *call);
+  };
+  return run_inspection(timeout, inspect).value_or(false);
 }
 
 Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size) {

@@ -30,6 +30,9 @@ struct WriteCallFlags {
   // replaces it, so these show what the process has asked for recently.
   bool has_append_submission = false;
   bool has_no_append_submission = false;  // That covers the offset.
+  // That of a submission with the request's file and bytes, if none of the other kind can be its
+  // source.
+  std::optional<bool> is_matching_submission_append{};
 };
 
 struct InspectedWrite {
@@ -45,6 +48,10 @@ struct InspectedWrite {
 Result<WriteCallFlags> read_write_call_flags(
     const InspectedWrite& write, std::span<const std::byte> data,
     std::chrono::milliseconds timeout = kInspectionTimeout);
+// True if the thread is in a call whose parts the kernel sends one after the other. Does not wait
+// for the process's memory, unless `open_flags` has O_DIRECT.
+bool is_thread_writing_synchronously(uint32_t thread_id, uint32_t open_flags,
+                                     std::chrono::milliseconds timeout);
 // True if a recent io_uring submission truncates a file to `size`.
 Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size);
 // After a failed asynchronous write, the kernel sends the SETATTR of ftruncate() to its cached

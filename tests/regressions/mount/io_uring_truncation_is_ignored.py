@@ -15,6 +15,9 @@ def test_truncation(cluster, is_control):
         print("this kernel has no IORING_OP_FTRUNCATE")
         return None
     first, second = cluster.start_hosts(2)
+    # This submission makes each write below ambiguous.
+    append_ring = Ring()
+    append_ring.run_request(IORING_OP_WRITE, os.memfd_create("log"), 0, b"x", os.RWF_APPEND)
     for name in range(5):
         write_file(f"{second}/{name}", b"0000")
         descriptor = os.open(f"{first}/{name}", os.O_WRONLY | os.O_DIRECT)

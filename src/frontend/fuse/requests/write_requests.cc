@@ -154,10 +154,12 @@ Result<void> PoolHandler::wait_for_earlier_parts(const RequestContext& context, 
   const uint32_t thread_id = context.request.header.pid;
   const bool has_append_flag = (arguments.flags & O_APPEND) != 0;
   const std::stop_token stop_token = context.request.prepare_wait();
+  if (is_thread_writing_synchronously(thread_id, arguments.flags, kPartInspectionTimeout))
+    return {};
+  const Result<WriteCallFlags> inspection =
+      read_call_flags(context.request, arguments, kPartInspectionTimeout);
   // Waiting like an append costs only time.
-  const WriteCallFlags call_flags =
-      read_call_flags(context.request, arguments, kPartInspectionTimeout)
-          .value_or(WriteCallFlags{.is_append = true});
+  const WriteCallFlags call_flags = inspection.value_or(WriteCallFlags{.is_append = true});
   std::chrono::milliseconds timeout = kPartTimeout;
   if (!call_flags.is_append.value_or(has_append_flag && !call_flags.has_no_append_submission)) {
     // It is probably no append. If it is one, its offset is right unless the size is out of date.
@@ -173,8 +175,13 @@ Result<void> PoolHandler::wait_for_earlier_parts(const RequestContext& context, 
   for (DeadlockTimer timer = client_.start_timer(stop_token, timeout);
        !is_next_part(file.copy_size(), arguments.offset);) {
     if (file.failed_writer_id.load() == thread_id) return make_error(EAGAIN);
-    if (Result<void> wait = timer.check_expiry(); !wait)
-      return wait.error().code == ETIMEDOUT ? Result<void>() : wait;
+    if (Result<void> wait = timer.check_expiry(); !wait) {
+      if (wait.error().code != ETIMEDOUT) return wait;
+      // An append starts only at a size that the kernel had, so this would overtake a part.
+      const bool is_later_part = inspection && call_flags.is_append.value_or(false) &&
+                                 !file.copy_size().is_possible(arguments.offset);
+      return is_later_part ? make_error(EAGAIN) : Result<void>();
+    }
     sleep_unless_stopped(kPartWait, stop_token);
   }
   return {};
@@ -209,6 +216,7 @@ Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handl
                TRY(is_inner_hole(context.caller, handle.file, arguments))))) {
     is_append = false;
   }
+  if (!is_append && !has_append_flag) is_append = call_flags.is_matching_submission_append;
   // Either guess could destroy data. With the current size, a repeated call is unambiguous, but so
   // would be the further parts of this one.
   if (!is_append) {
