@@ -1,10 +1,9 @@
 # Valid calls that fail, and unchecked cases (open)
 
-**Who found it.** A reading of the journal and the documents. Only the first row has a script, in `tests/regressions/mount/`.
+**Who found it.** A reading of the journal and the documents. None has a script.
 
 | Case | State |
 |---|---|
-| ESPIPE from io_uring at the file position (`io_uring_write_at_position_gives_espipe.py`) | `fuse_direct_IO` advances a local copy of `ki_pos`, and no reply can set a position. Without the error, the call would overwrite the previous one |
 | ENOMEM in an outage | The call must fail anyway. `fuse_dentry_revalidate` keeps the entry, and the mounts below it, only for ENOMEM and EINTR |
 | EACCES from `rename(x, x)` after a move | Not attempted. It probably needs an alias, which the kernel's refusal to move an entry forces |
 | EBUSY from `umount` without root | Not attempted. The detached copy of the mount that avoids it needs `CAP_SYS_ADMIN` |

@@ -9,4 +9,4 @@ the cleanup of a failed asynchronous write that of `ftruncate`. Each pair needs 
 
 **Fix.** None. That no WRITE has failed does not prove an `ftruncate`: `fuse_direct_IO` also truncates after an EFAULT, for which it sends no request.
 
-**Test.** `tests/regressions/access/write_of_untraceable_process_gives_eagain.py`, an expected failure.
+**Test.** `tests/regressions/access/write_of_untraceable_process_gives_eagain.py` and `load/other_pid_namespace_write_gives_eagain.py`, expected failures.

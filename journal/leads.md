@@ -6,10 +6,10 @@ Nothing here has a script. Unless a line says that it was run, it comes from rea
 
 The page of each bug has the details.
 
-- A positioned AIO write can be appended if its thread next appends the same bytes, or over 256 pages. An io_uring append beside `fstat` can overwrite data if its submission entry was reused.
+- A positioned AIO write can be appended if its thread next appends the same bytes, or over 256 pages. An asynchronous or untraceable append beside `O_TRUNC` can wait for 5 s.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
 - A directory's descriptor from before a pause beyond the lease can get its `flock` until the next poll.
-- A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool.
+- A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
 - `prune` can remove an empty directory that was just moved. Its scan misses an entry that moves into a directory that it has already listed, or gets a new name there.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.

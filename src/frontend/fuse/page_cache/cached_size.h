@@ -35,6 +35,10 @@ class CachedSize {
   bool is_possible(uint64_t size) const {
     return current_.contains(size) || (superseded_ && superseded_->contains(size));
   }
+  // Like is_possible(), but false for most sizes that no reply or write has had.
+  bool may_have_cached(uint64_t size) const {
+    return current_.may_include(size) || (superseded_ && superseded_->may_include(size));
+  }
   // Like is_possible(), but ignores the sizes that only a race between replies can have left.
   bool is_probable(uint64_t size) const {
     return size == latest_ || current_.has_bound(size) ||
@@ -63,7 +67,8 @@ class CachedSize {
   void extend_to(uint64_t end) {
     has_pending_extension_ |= end > current_.low;
     latest_ = std::max(latest_, end);
-    current_ = {std::max(current_.low, end), std::max(current_.high, end)};
+    current_ = {std::max(current_.low, end), std::max(current_.high, end),
+                end < current_.high ? current_.size_filter : 0};
     superseded_.reset();
     extension_time_ = Clock::now();
     ++change_count_;
@@ -96,11 +101,25 @@ class CachedSize {
   struct Interval {
     uint64_t low = 0;
     uint64_t high = 0;
+    uint64_t size_filter = 0;  // A Bloom filter of the bounds of the merged intervals.
+
+    static uint64_t get_filter_bits(uint64_t size) {
+      const uint64_t hash = size * 0x9e3779b97f4a7c15;
+      return uint64_t{1} << (hash >> 58) | uint64_t{1} << (hash >> 52 & 63) |
+             uint64_t{1} << (hash >> 46 & 63);
+    }
+    uint64_t get_full_filter() const {
+      return size_filter | get_filter_bits(low) | get_filter_bits(high);
+    }
+    bool may_include(uint64_t size) const {
+      return contains(size) && (get_filter_bits(size) & ~get_full_filter()) == 0;
+    }
 
     bool contains(uint64_t size) const { return low <= size && size <= high; }
     bool has_bound(uint64_t size) const { return size == low || size == high; }
     Interval merge(const Interval& other) const {
-      return {std::min(low, other.low), std::max(high, other.high)};
+      return {std::min(low, other.low), std::max(high, other.high),
+              get_full_filter() | other.get_full_filter()};
     }
   };
 

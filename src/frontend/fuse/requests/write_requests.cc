@@ -211,7 +211,7 @@ Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handl
   if (!is_append && has_append_flag && !call_flags.has_no_append_submission) {
     is_append = cached_size.is_possible(offset);
   } else if (!is_append &&
-             ((!cached_size.is_probable(offset) && !call_flags.has_append_submission) ||
+             ((!cached_size.may_have_cached(offset) && !call_flags.has_append_submission) ||
               (!has_append_flag && !call_flags.has_append_submission &&
                TRY(is_inner_hole(context.caller, handle.file, arguments))))) {
     is_append = false;
