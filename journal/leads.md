@@ -27,6 +27,7 @@ The page of each bug has the details.
 
 ## Leads
 
+- Callers outside the daemon's PID namespace share one `ThreadRecord`, so another one's lookup can erase a deferred error or a refused move, or skip `check_sticky_protection`.
 - One file's failed refresh fails every lock request of the mount, and a fault that waits for the mapping lock may delay them. `flock` on a directory that a mount covers excludes no other host.
 - A later step of a punch can grow the inode's record with emergency priority.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites.

@@ -18,7 +18,8 @@ void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-cleanup");
   size_t busy_node_count = 0;
   while (sleep_unless_stopped(kTickInterval, stop_token)) {
-    retry_inode_references_.advance_tick();
+    retry_inode_references_.advance_tick(
+        [this](uint32_t thread_id) { return threads_.has_stalled_request(thread_id); });
     threads_.advance_tick();
     mapped_reads_.advance_tick();
     remount_monitor_.apply_mount_mode();

@@ -18,6 +18,11 @@ bool is_handle_request(uint32_t opcode) {
          opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
 }
 
+// A SETLKW can wait indefinitely, and no later request belongs to its call.
+bool retains_thread_record(uint32_t opcode) {
+  return !is_handle_request(opcode) && opcode != FUSE_SETLKW;
+}
+
 // A WRITE and a FLUSH save retained stores too, but not in every case.
 bool depends_on_content(uint32_t opcode) {
   return opcode == FUSE_OPEN || opcode == FUSE_READ || opcode == FUSE_GETATTR ||
@@ -164,11 +169,15 @@ Reply PoolHandler::handle_request(Request& request) {
              (query.capability == checked_capability && has_other_file_system_uid(thread_id, uid));
     };
   }
+  const uint32_t caller_id = header.pid;
+  const bool is_record_retained = retains_thread_record(header.opcode);
   continue_system_call(context);
   track_applied_replies(request);
   Reply reply = context.deferred_error && header.opcode != FUSE_LOOKUP
                     ? Reply(tl::make_unexpected(*context.deferred_error))
                     : route_call(context);
+  if (is_record_retained)
+    threads_.access_record(caller_id, [](ThreadRecord& record) { --record.running_request_count; });
   if (reply) return reply;
   if (reply.error().code == ESTALE) retry_inode_references_.begin_retry(header.pid);
   if ((reply.error().code == EIO && !reply.error().is_outage) || reply.error().code == ESPIPE) {
@@ -181,8 +190,16 @@ Reply PoolHandler::handle_request(Request& request) {
 void PoolHandler::continue_system_call(RequestContext& context) {
   const fuse_in_header& header = context.request.header;
   if (is_handle_request(header.opcode)) return;
+  // The lookup that gave the kernel an alias held the directory's lock, so the rename has ended.
+  // Only a regular file's alias can be refused, so any use of another node has to count as that
+  // end.
+  if (header.pid == kAnonymousThreadId) {
+    const auto file = nodes_.find_file(header.nodeid);
+    if (!file || file->is_unused_rename_alias) anonymous_lookups_.remove_inode(context.node.inode);
+  }
   bool is_move_confirmed = false;
   threads_.access_record(header.pid, [&](ThreadRecord& record) {
+    if (retains_thread_record(header.opcode)) ++record.running_request_count;
     if (header.opcode == FUSE_LOOKUP) record.lookup_parent_id = header.nodeid;
     is_move_confirmed = record.moved_node_id == header.nodeid;
     if (is_move_confirmed) record.moved_node_id = 0;
@@ -313,7 +330,11 @@ Reply PoolHandler::route_call(const RequestContext& context) {
 void PoolHandler::forget_nodes(Request& request) {
   const auto forget_node = [this](uint64_t node_id, uint64_t lookup_count) {
     if (node_id == LoopbackClient::kNodeDirectoryId) node_directory_lookup_count_ -= lookup_count;
+    const auto inode = anonymous_lookups_.is_empty()
+                           ? std::nullopt
+                           : std::optional(nodes_.get_info(node_id).inode);
     directories_.forget_node(node_id, lookup_count);
+    if (inode) anonymous_lookups_.remove_if_forgotten(*inode, nodes_);
   };
   if (request.header.opcode == FUSE_FORGET) {
     forget_node(request.header.nodeid, request.take_arguments<fuse_forget_in>().nlookup);

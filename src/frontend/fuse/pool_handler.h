@@ -14,6 +14,7 @@
 #include "frontend/fuse/requests/successor_claim.h"
 #include "frontend/fuse/session/kernel_mount.h"
 #include "frontend/fuse/session/remount_monitor.h"
+#include "frontend/fuse/tables/anonymous_lookups.h"
 #include "frontend/fuse/tables/handle_table.h"
 #include "frontend/fuse/tables/node_table.h"
 #include "frontend/fuse/tables/retry_inode_references.h"
@@ -190,6 +191,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   NodeTable nodes_;
   DentryMirror directories_{nodes_};
   ThreadTable threads_;
+  AnonymousLookups anonymous_lookups_;
   LookupShortcuts shortcuts_;
   LoopbackClient client_;
   std::atomic<uint64_t> node_directory_lookup_count_ = 0;  // Of the hidden directory of `client_`.

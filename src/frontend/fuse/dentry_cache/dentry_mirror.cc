@@ -20,7 +20,8 @@ DentryMirror::Binding DentryMirror::bind_directory(const BindingKey& key,
     node_id = nodes_.generate_alias_id();  // This lookup has preceded a rename and the pin.
   } else if (was_refused || (known != nullptr && known->is_removed) ||
              (is_move(known, key) && is_ancestor(node_id, key.parent_id))) {
-    node_id = preferred_aliases_[directory.inode] = nodes_.generate_alias_id();
+    node_id = nodes_.generate_alias_id();
+    set_preferred_id(directory.inode, node_id);
   }
   Binding binding{
       .node_id = node_id, .is_move = is_move(find_node(node_id), key), .was_refused = was_refused};
@@ -174,14 +175,19 @@ bool DentryMirror::prefer_node(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
   const Node* node = find_node(node_id);
   if (node == nullptr || node->is_removed) return false;
-  if (get_preferred_id(node->link.inode) != node_id) preferred_aliases_[node->link.inode] = node_id;
+  if (get_preferred_id(node->link.inode) != node_id) set_preferred_id(node->link.inode, node_id);
   return true;
 }
 
 bool DentryMirror::is_preferred(uint64_t node_id) {
+  return is_preferred_since(node_id, Clock::time_point::max());
+}
+
+bool DentryMirror::is_preferred_since(uint64_t node_id, Clock::time_point start_time) {
   const std::scoped_lock lock(mutex_);
   const Node* node = find_node(node_id);
-  return node != nullptr && get_preferred_id(node->link.inode) == node_id;
+  return node != nullptr && get_preferred_id(node->link.inode) == node_id &&
+         node->replacement_time < start_time;
 }
 
 bool DentryMirror::is_still_pinned(const Attributes& directory,
@@ -243,6 +249,12 @@ DentryMirror::Node* DentryMirror::find_node(const BindingKey& key) {
 uint64_t DentryMirror::get_preferred_id(InodeNumber inode) const {
   const auto alias = preferred_aliases_.find(inode);
   return alias != preferred_aliases_.end() ? alias->second : static_cast<uint64_t>(inode);
+}
+
+void DentryMirror::set_preferred_id(InodeNumber inode, uint64_t node_id) {
+  if (Node* replaced = find_node(get_preferred_id(inode)))
+    replaced->replacement_time = Clock::now();
+  preferred_aliases_[inode] = node_id;
 }
 
 bool DentryMirror::is_ancestor(uint64_t node_id, uint64_t descendant_id) {

@@ -80,6 +80,8 @@ class DentryMirror {
   // Makes later lookups of the node's directory return this node. Returns false if they cannot.
   bool prefer_node(uint64_t node_id);
   bool is_preferred(uint64_t node_id);
+  // Whether all lookups of the node's directory since `start_time` have chosen this node.
+  bool is_preferred_since(uint64_t node_id, Clock::time_point start_time);
 
   // Keeps the attributes of a pinned directory, whose mode and owner stay valid until an unpin.
   // `start_time` precedes their load from the pool.
@@ -99,12 +101,14 @@ class DentryMirror {
     bool is_removed = false;
     bool has_several_names = false;
     InodeNumber parent_inode{};
-    Clock::time_point rename_time{};  // Of the latest rename by this host.
+    Clock::time_point rename_time{};       // Of the latest rename by this host.
+    Clock::time_point replacement_time{};  // When another node last became the preferred one.
   };
 
   Node* find_node(uint64_t node_id);
   Node* find_node(const BindingKey& key);
   uint64_t get_preferred_id(InodeNumber inode) const;
+  void set_preferred_id(InodeNumber inode, uint64_t node_id);
   bool is_ancestor(uint64_t node_id, uint64_t descendant_id);
   void attach_node(Node& node, const BindingKey& key);
   void detach_node(Node* node);

@@ -9,8 +9,9 @@ namespace poolfs::fuse {
 namespace {
 
 constexpr size_t kNodesPerRound = 256;
-// An attempt fails if the directory is renamed again, or if the kernel is running a rename.
-constexpr int kMaxAttemptCount = 32;
+// An attempt fails if the directory is renamed again, or if the kernel is running a rename or has
+// locked the old parent.
+constexpr int kMaxAttemptCount = 512;
 constexpr std::chrono::milliseconds kAttemptInterval{2};
 
 bool is_missing(const Error& error) { return error.code == ENOENT || error.code == ESTALE; }
@@ -70,11 +71,14 @@ Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t
     // A removed directory has no path, and the kernel keeps its last parent, as a local one does.
     const auto parent = file_system_.lookup(caller, nodes_.get_info(node_id).inode, "..");
     if (!parent && is_missing(parent.error())) break;
+    const auto start_time = DentryMirror::Clock::now();
     if (!(thread_id ? tree_.prefer_node(node_id) : tree_.is_preferred(node_id))) return {};
     const std::stop_token stop_token = prepare_wait();
     result = find_path(caller, node_id).and_then([&](const DirectoryPath& path) {
       return client_.resolve_path(path, stop_token);
     });
+    // The path may have led to an alias that another thread got after a refused move.
+    if (result && !tree_.is_preferred_since(node_id, start_time)) result = make_error(ESTALE);
     if (result || !is_missing(result.error())) break;
     std::this_thread::sleep_for(kAttemptInterval);
   }

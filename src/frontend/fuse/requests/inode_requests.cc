@@ -25,8 +25,15 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
     }
   }
   // Saving a store sets the mtime, which stat() of a path should show.
-  if (file && context.follows_lookup && !is_own_request(context)) {
-    TRY(file_cache_.write_back_dirty_pages(*file, context.request.prepare_wait, kStatTimeout));
+  const bool may_follow_lookup =
+      context.request.header.pid == kAnonymousThreadId ? !has_handle : context.follows_lookup;
+  if (file && may_follow_lookup && !is_own_request(context)) {
+    const auto mapped_file =
+        file->is_unused_rename_alias ? nodes_.find_file(static_cast<uint64_t>(file->inode)) : file;
+    if (mapped_file) {
+      TRY(file_cache_.write_back_dirty_pages(*mapped_file, context.request.prepare_wait,
+                                             kStatTimeout));
+    }
   }
   // A permission check uses only the mode and the owner, which a pin has fixed.
   const bool should_reuse_pins = is_remote_ && has_kernel_permissions_ && !file;

@@ -17,6 +17,13 @@ bool is_lookup_result(const Error& error) {
          error.code == ENAMETOOLONG || error.code == ENOTDIR;
 }
 
+// The use of a FIFO, socket or device sends no request, so nothing would remove its name from
+// AnonymousLookups.
+bool uses_anonymous_lookups(uint32_t thread_id, const Attributes& child) {
+  return thread_id == kAnonymousThreadId && !child.is_sealed &&
+         (S_ISREG(child.mode) || S_ISDIR(child.mode) || S_ISLNK(child.mode));
+}
+
 }  // namespace
 
 Reply PoolHandler::look_up_name(const RequestContext& context) {
@@ -166,10 +173,13 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
 bool PoolHandler::is_rename_source_moved(const RequestContext& context, const BindingKey& key,
                                          const Attributes& child) {
   const uint32_t thread_id = context.request.header.pid;
-  const auto source = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
+  const auto find_source = [&](const ThreadRecord& record) {
     const FoundName* name = record.find_previous_name(key);
     return name != nullptr && name->inode == child.inode ? std::optional(*name) : std::nullopt;
-  });
+  };
+  const auto source = uses_anonymous_lookups(thread_id, child)
+                          ? anonymous_lookups_.find_other_name(key, child.inode)
+                          : threads_.access_record(thread_id, find_source);
   if (!source || child.is_sealed || !is_thread_renaming(thread_id).value_or(true)) return false;
   if (S_ISDIR(child.mode) || child.link_count == 1) return true;
   const Result<Attributes> current =
@@ -183,7 +193,7 @@ bool PoolHandler::is_rename_source_moved(const RequestContext& context, const Bi
 // node.
 Result<void> PoolHandler::refuse_rename_alias(const RequestContext& context, FileNode* file) {
   if (file == nullptr || !file->is_unused_rename_alias.exchange(false)) return {};
-  threads_.access_record(context.request.header.pid, [](ThreadRecord& record) { record = {}; });
+  threads_.access_record(context.request.header.pid, std::mem_fn(&ThreadRecord::end_system_call));
   return make_error(ESTALE);
 }
 
@@ -210,6 +220,10 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
   } else {
     directories_.unbind_name(key);
     add_lookup(context, binding.node_id, attributes);
+  }
+  if (context.request.header.opcode == FUSE_LOOKUP &&
+      uses_anonymous_lookups(thread_id, attributes)) {
+    anonymous_lookups_.record_name(key, attributes.inode);
   }
   threads_.access_record(thread_id, [&](ThreadRecord& record) {
     record.record_lookup(key, attributes.inode, binding.node_id);

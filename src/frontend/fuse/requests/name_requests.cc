@@ -76,6 +76,7 @@ Reply PoolHandler::link_inode(const RequestContext& context) {
 // count meanwhile, and it refuses to link a file whose count is 0.
 void PoolHandler::record_link_removal(const RequestContext& context, const BindingKey& key) {
   const uint32_t thread_id = context.request.header.pid;
+  anonymous_lookups_.remove_name(key);
   const uint64_t node_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
     return record.latest.get_key() == key ? record.node_id : 0;
   });
@@ -123,7 +124,8 @@ Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_p
   const BindingKey source = context.take_name();
   const BindingKey target{target_parent_id, context.request.take_name()};
   record_link_removal(context, target);
-  threads_.access_record(context.request.header.pid, [](ThreadRecord& record) { record = {}; });
+  threads_.access_record(context.request.header.pid, std::mem_fn(&ThreadRecord::end_system_call));
+  anonymous_lookups_.remove_name(source);
   TRY(save_named_file(context, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(context, target));
   TRY(file_system_.rename(context.caller, context.node.inode, source.name,

@@ -29,11 +29,12 @@ void RetryInodeReferences::hold_file(uint32_t thread_id, File file) {
   }
 }
 
-void RetryInodeReferences::advance_tick() {
+void RetryInodeReferences::advance_tick(const std::function<bool(uint32_t)>& has_stalled_request) {
   std::map<uint32_t, Retry> ended;
   const std::scoped_lock lock(mutex_);
   for (auto position = retries_.begin(); position != retries_.end();) {
     const auto current = position++;
+    if (has_stalled_request(current->first)) continue;
     if (--current->second.remaining_tick_count == 0) ended.insert(retries_.extract(current));
   }
   retry_count_ = retries_.size();

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -18,9 +19,10 @@ class RetryInodeReferences {
   bool is_retrying(uint32_t thread_id);
   void hold_file(uint32_t thread_id, File file);
   // Ends each retry at its kLifetimeTickCount-th call. Unlike a deadline, ticks stop while the
-  // host is paused, and a pause is the usual cause of the race.
+  // host is paused, and a pause is the usual cause of the race. They also stop for a thread for
+  // which `has_stalled_request` is true.
   static constexpr int kLifetimeTickCount = 8;
-  void advance_tick();
+  void advance_tick(const std::function<bool(uint32_t)>& has_stalled_request);
 
  private:
   // link() looks up the whole target path between the lookup of its source and the request.

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <cerrno>
+#include <csignal>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -10,6 +12,9 @@
 #include "poolfs/result.h"
 
 namespace poolfs::fuse {
+
+// The kernel sends this for all callers outside the daemon's PID namespace.
+inline constexpr uint32_t kAnonymousThreadId = 0;
 
 struct FoundName {
   uint64_t parent_id = 0;
@@ -48,6 +53,12 @@ struct ThreadRecord {
     deferred_error.reset();
   }
 
+  void end_system_call() {
+    const int count = running_request_count;
+    *this = {};
+    running_request_count = count;
+  }
+
   FoundName latest;
   FoundName previous;
   uint64_t node_id = 0;
@@ -62,6 +73,7 @@ struct ThreadRecord {
   bool had_several_moves = false;  // Likewise: a move that may have been refused was overwritten.
   std::optional<PresumedRename> presumed_rename;
   int idle_tick_count = 0;
+  int running_request_count = 0;
 };
 
 // Thread-safe.
@@ -77,18 +89,40 @@ class ThreadTable {
     return function(record);
   }
 
-  // Drops the records that were idle for kLifetimeTickCount calls.
+  // True if a request of the thread has been running since before the latest tick.
+  bool has_stalled_request(uint32_t thread_id) {
+    Shard& shard = shards_[thread_id % shards_.size()];
+    const std::scoped_lock lock(shard.mutex);
+    const auto position = shard.records.find(thread_id);
+    return position != shard.records.end() && position->second.running_request_count > 0 &&
+           position->second.idle_tick_count > 0;
+  }
+
+  // After kLifetimeTickCount calls without a request, drops the record of a thread that has exited.
+  // Any other thread keeps its names, because its next request may be queued in the kernel.
   void advance_tick() {
     for (Shard& shard : shards_) {
       const std::scoped_lock lock(shard.mutex);
-      for (auto& [thread_id, record] : shard.records) ++record.idle_tick_count;
-      std::erase_if(shard.records, [](const auto& element) {
-        return element.second.idle_tick_count > kLifetimeTickCount;
-      });
+      for (auto position = shard.records.begin(); position != shard.records.end();) {
+        const auto current = position++;
+        ThreadRecord& record = current->second;
+        if (++record.idle_tick_count <= kLifetimeTickCount || record.running_request_count > 0)
+          continue;
+        record.idle_tick_count = 0;
+        record.deferred_error.reset();
+        record.moved_node_id = 0;
+        record.had_refused_move = record.had_several_moves = false;
+        if (!is_thread_alive(current->first)) shard.records.erase(current);
+      }
     }
   }
 
  private:
+  static bool is_thread_alive(uint32_t thread_id) {
+    return thread_id != kAnonymousThreadId &&
+           (kill(static_cast<pid_t>(thread_id), 0) == 0 || errno != ESRCH);
+  }
+
   static constexpr int kLifetimeTickCount = 40;
 
   struct alignas(64) Shard {

@@ -1,0 +1,91 @@
+// The state that links the requests of one system call.
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "frontend/fuse/dentry_cache/dentry_mirror.h"
+#include "frontend/fuse/tables/anonymous_lookups.h"
+#include "frontend/fuse/tables/retry_inode_references.h"
+
+namespace poolfs::fuse {
+namespace {
+
+constexpr InodeNumber kInode{100};
+constexpr BindingKey kSource{1, "job"};
+constexpr BindingKey kTarget{2, "job.claimed"};
+constexpr uint32_t kUnusedThreadId = INT32_MAX;  // Above PID_MAX_LIMIT.
+constexpr int kTickCount = 1000;
+
+void advance_ticks(ThreadTable& threads) {
+  for (int count = 0; count < kTickCount; ++count) threads.advance_tick();
+}
+
+ThreadRecord copy_record(ThreadTable& threads, uint32_t thread_id) {
+  return threads.access_record(thread_id, [](const ThreadRecord& record) { return record; });
+}
+
+TEST(CallerStateTest, KeepsNamesUntilThreadExits) {
+  ThreadTable threads;
+  const auto own_id = static_cast<uint32_t>(gettid());
+  for (const uint32_t thread_id : {own_id, kUnusedThreadId}) {
+    threads.access_record(thread_id, [](ThreadRecord& record) {
+      record.record_lookup(kSource, kInode, 100);
+      record.deferred_error = make_error(EIO).value();
+    });
+  }
+  advance_ticks(threads);
+  const ThreadRecord record = copy_record(threads, own_id);
+  EXPECT_EQ(record.find_previous_name(kTarget), &record.latest);
+  EXPECT_FALSE(record.deferred_error);
+  EXPECT_FALSE(copy_record(threads, kUnusedThreadId).is_node_unused);
+}
+
+TEST(CallerStateTest, KeepsMoveAndRetryWhileRequestRuns) {
+  ThreadTable threads;
+  RetryInodeReferences references;
+  const auto thread_id = static_cast<uint32_t>(gettid());
+  threads.access_record(thread_id, [](ThreadRecord& record) { record.moved_node_id = 100; });
+  references.begin_retry(thread_id);
+  for (const bool is_running : {true, false}) {
+    threads.access_record(thread_id, [&](ThreadRecord& record) {
+      record.running_request_count = is_running ? 1 : 0;
+    });
+    for (int count = 0; count < kTickCount; ++count) {
+      references.advance_tick([&](uint32_t id) { return threads.has_stalled_request(id); });
+      threads.advance_tick();
+    }
+    EXPECT_EQ(references.is_retrying(thread_id), is_running);
+    EXPECT_EQ(copy_record(threads, thread_id).moved_node_id != 0, is_running);
+  }
+}
+
+TEST(CallerStateTest, KeepsAnonymousSourceUntilItsNameIsRemoved) {
+  AnonymousLookups lookups;
+  lookups.record_name(kSource, kInode);
+  lookups.record_name({1, "unrelated"}, InodeNumber{101});
+  lookups.record_name(kSource, InodeNumber{102});
+  EXPECT_TRUE(lookups.find_other_name(kTarget, kInode));
+  EXPECT_FALSE(lookups.find_other_name(kSource, kInode));
+  lookups.remove_name(kSource);
+  EXPECT_FALSE(lookups.find_other_name(kTarget, kInode));
+  EXPECT_FALSE(lookups.is_empty());
+  NodeTable nodes(Attributes{});
+  lookups.remove_if_forgotten(InodeNumber{101}, nodes);
+  EXPECT_TRUE(lookups.is_empty());
+}
+
+TEST(CallerStateTest, RepairDetectsAliasOfOtherThread) {
+  using Clock = DentryMirror::Clock;
+  NodeTable nodes(Attributes{});
+  DentryMirror mirror(nodes);
+  const Attributes directory{.inode = kInode, .mode = S_IFDIR};
+  const auto start_time = Clock::now();
+  const uint64_t node_id = mirror.bind_directory(kSource, directory, 1, start_time, 0).node_id;
+  EXPECT_TRUE(mirror.is_preferred_since(node_id, start_time));
+  EXPECT_NE(mirror.bind_directory(kTarget, directory, 2, start_time, node_id).node_id, node_id);
+  ASSERT_TRUE(mirror.prefer_node(node_id));
+  EXPECT_TRUE(mirror.is_preferred(node_id));
+  EXPECT_FALSE(mirror.is_preferred_since(node_id, start_time));
+}
+
+}  // namespace
+}  // namespace poolfs::fuse
