@@ -73,8 +73,8 @@ Another reader, who wrote none of them, checked the changes up to 0e80aec. The r
 
 | Exemption | Verdict |
 |---|---|
-| Two open bugs by name | They outlived a fix. Each now ends with its line in `open_bugs.txt` |
-| A stall, EIO or EFAULT behind a mapping lock | Documented, but any overlap with a fault sufficed. It now needs 0.5 s. It does not check that the faulty host had that file |
+| Three open bugs by name | Each went with its fix. That of ESTALE is back, for [the case that remains](bug-concurrent-directory-renames-give-estale.md) |
+| A stall behind a mapping lock | Documented, but any overlap with a fault sufficed. It now needs 0.5 s. It does not check that the faulty host had that file |
 | EIO after an expiry (084ae93 added `close`) | **Wider** than a broken lock. A `close` now needs a locked or `O_RDWR` descriptor, and a `GET` or `stat` of a private file is not excused |
 | EEXIST, EISDIR and ENOTDIR of a rename | **Wider** than two separate lookups. EEXIST now needs `RENAME_NOREPLACE`, and the others need names that can have either type |
 | Any definite error among nested directories | **Wider.** Now only ENOENT, EINVAL and ENOTEMPTY, which an outdated path gives |
@@ -83,10 +83,26 @@ Another reader, who wrote none of them, checked the changes up to 0e80aec. The r
 | ESTALE after an expiry | **Still wider** than P4: it does not check that the file was removed. The fault test does |
 | A truncated export during a server's fault | **Still wider** on a replicated pool, where no call may fail. None occurred in 10 histories |
 | EIO after faults that sum to 60% of `--reconnect-timeout` | **Still wider.** It allows for the time to reconnect, which the record lacks |
-| A kill, a fence, a `PUT` or unnamed file of an expired host, a full pool | Documented |
+| A kill, a fence, a `PUT` or unnamed file of an expired host, a full pool | Documented. Two of the four kinds of `PUT` were missing, which failed 1 of 35 histories, and were added |
 
 ### Tests that nobody had seen fail
 
 With its fix removed, each of these fails: `ChecksAnOutputDirectoryWithoutATree`, `RootMayHaveTheNameOfAKind`, `RunningHostFreesNothingForADamagedRemovalLogEntry`,
 `JoinIsRefusedUntilAHostWithoutPathGuardsIsFenced` and `FirstHostSetsTheFeatureBit`. **`ShortReconnectTimeoutDoesNotFailTheFirstConnection` passed**, since it delayed no
 handshake. Its replacement fails.
+
+### Changes after 0e80aec
+
+These verdicts come from reading the diffs only.
+
+| Test | Verdict |
+|---|---|
+| `MappingLockTest`, `SqliteTest` (0728418) | Corrected behaviour. Where SIGBUS was expected, each host must now load the other's store. The deleted test was of the refusal |
+| `FileThatDoesNotFitIntoTmpdirOmitsOnlyItself` | As strict: holes need no buffer now, so the file has data |
+| `BrokenCommitTest`, `HeartbeatContinuesAfterAnAbandonedWrite` | Corrected behaviour: a call that needs only member 0 must succeed. The second restarts member 0, so that the write still blocks |
+| `StreamProxy` | The old one was wrong: it took a server's connection for the test's own |
+| `rename_among_moved_directories_gives_estale` | No longer an expected failure, but it skips any number of EINVALs, for an open bug that it names |
+| `TruncationTest`, the model's link count, the replication sweep, `reservation_is_lost_with_killed_writer`, `io_uring_truncation_is_ignored` | Stricter |
+| Three defect patches | Only a new context |
+
+In 2 of 22 histories at a load of about 150, the saving of mapped stores took 3 to 4 s on a host without a fault. Whether only the load caused that is unknown, and the checker does not excuse it.
