@@ -1,12 +1,11 @@
-# Renaming a new file onto a moved directory gave ESTALE
+# A rename onto a moved directory gave ESTALE
 
-**Who found it.** The recorded histories in CI.
+**Who found it.** The recorded histories, in 1 of about 30 runs.
 
-**How it showed.** With `--presume-lookups`, a thread created a file and renamed it onto a directory that another host had just moved to
-a new parent. It got ESTALE instead of EISDIR.
+**How it showed.** Publishing a file under the name of a directory that another host had just moved gave ESTALE instead of EISDIR.
 
-**Cause.** The kernel repeats a call once. The failed presumption used that repetition, and in it the rename's own lock refused to move the directory's entry.
+**Cause.** The wrong presumption of an absent target used up the call's one repetition. In that, `__d_unalias` refused to move the directory, since another rename held the mutex.
 
-**Fix.** That failure now counts as a refused move, so the repetition gets an [alias](node-identity.md#node-ids).
+**Fix.** After an ESTALE from the daemon, a move under the locks of that thread's rename gets an alias.
 
-**Test.** `tests/regressions/mount/rename_onto_moved_directory_gives_estale.py`. Its first version passed without the fix, since a loopback server turns presumptions off.
+**Test.** `tests/regressions/mount/rename_onto_moved_directory_gives_estale.py`.

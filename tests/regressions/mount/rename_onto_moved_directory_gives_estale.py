@@ -1,26 +1,37 @@
 #!/usr/bin/env python3
-"""A thread creates a file, and renames it onto a directory that another host has just moved to a
-new parent. The rename must fail with EISDIR. With --control, the other host creates the file.
+"""Renaming a new file onto a directory that another host has just moved gives EISDIR, while another
+process renames across directories. With --control, there is no such process.
 """
 import os
 
-from posix_harness import get_errno_name, run_test
+from posix_harness import get_errno_name, run_test, write_file
+
+
+def rename_repeatedly(host):
+    while True:
+        os.rename(f"{host}/a/file", f"{host}/b/file")
+        os.rename(f"{host}/b/file", f"{host}/a/file")
+
+
+def publish_file(directory, index):
+    write_file(f"{directory}/tmp{index}", b"")
+    error = get_errno_name(os.rename, f"{directory}/tmp{index}", f"{directory}/target{index}")
+    return error != "EISDIR"
 
 
 def test_rename(cluster, is_control):
     first, second = cluster.start_hosts(2, mount_options=["--presume-lookups=yes"])
-    for name in ("old", "new"):
+    for name in ("a", "b", "old", "new"):
         os.mkdir(f"{first}/{name}")
-    for index in range(10):
-        os.mkdir(f"{second}/old/directory{index}")
-        os.rename(f"{first}/old/directory{index}", f"{first}/new/target{index}")
-        root = first if is_control else second
-        os.close(os.open(f"{root}/old/file{index}", os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644))
-        error = get_errno_name(
-            os.rename, f"{second}/old/file{index}", f"{second}/new/target{index}"
-        )
-        if error != "EISDIR":
-            return f"round {index}: the rename gave {error} instead of EISDIR"
+    write_file(f"{first}/a/file", b"")
+    if not is_control:
+        cluster.start_child(rename_repeatedly, first)
+    for index in range(50):
+        os.mkdir(f"{first}/old/{index}")
+        os.rename(f"{second}/old/{index}", f"{second}/new/target{index}")
+        # A thread that has had an ESTALE gets no presumed lookups for some time.
+        if cluster.wait_for_child(cluster.start_child(publish_file, f"{first}/new", index)):
+            return f"rename {index} did not give EISDIR"
 
 
 run_test(test_rename, "tcp")

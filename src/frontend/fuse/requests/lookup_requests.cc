@@ -208,12 +208,14 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
           return std::tuple(is_own_request(context) ? 0 : record.moved_node_id,
                             record.had_refused_move, record.had_several_moves);
         });
+    const bool may_be_last_attempt =
+        !is_own_request(context) &&
+        (had_several_moves || retry_inode_references_.is_retrying(thread_id));
     // A rename's own lock refuses each move, so its repetition must attempt none.
-    const bool is_any_move_refused =
-        (had_refused_move || (had_several_moves && !is_own_request(context))) &&
-        directories_.is_move(key, attributes.inode) &&
-        is_thread_renaming(thread_id).value_or(true) &&
-        (had_refused_move || !is_thread_resolving_path(thread_id));
+    const bool is_any_move_refused = (had_refused_move || may_be_last_attempt) &&
+                                     directories_.is_move(key, attributes.inode) &&
+                                     is_thread_renaming(thread_id).value_or(true) &&
+                                     (had_refused_move || !is_thread_resolving_path(thread_id));
     binding =
         directories_.bind_directory(key, attributes, context.rename_version, context.start_time,
                                     is_any_move_refused ? DentryMirror::kAnyNodeId : refused_id);
