@@ -1,14 +1,18 @@
-# `flock` of a moved directory is granted twice (open)
+# `flock` of a moved directory was granted twice
 
 **Who found it.** Independent testing of the mount's fixes. b65b642 has it too.
 
-**How it shows.** A program has a directory open, another host moves it to a new parent, and the first host looks up the new path during
-an unrelated rename. The old descriptor and a new one can then both hold `LOCK_EX`.
+**How it showed.** A program had a directory open, another host moved it to a new parent, and the first host looked up the new path during
+an unrelated rename. The old descriptor and a new one could then both hold `LOCK_EX`.
 
-**Cause.** From reading the code: the kernel cannot move the entry while the rename holds its lock, so the lookup gets an
-[alias](node-identity.md#node-ids), a second kernel inode. The kernel handles a directory's `flock` alone, for each inode. No path leads to the old one, so
-the daemon cannot take its proxy lock there.
+**Cause.** The kernel cannot move the entry while the rename holds its lock, so the lookup gets an
+[alias](node-identity.md#node-ids), a second kernel inode. The kernel handles a directory's `flock` alone, for each inode. The daemon opened the path, compared only `st_ino`,
+and so took its proxy lock on the alias.
 
-**Status.** No fix was tried. Without the alias, the lookup would fail with ESTALE.
+**Fix.** It compares the node ID in the file handle, and opens the right node with `open_by_handle_at`.
 
-**Test.** `tests/regressions/mount/flock_of_moved_directory_is_granted_twice.py`, an expected failure.
+**Rejected.** Without the alias, the lookup would fail with ESTALE. A name in the hidden directory would move the directory's entry there.
+
+**Test.** `tests/regressions/mount/flock_of_moved_directory_is_granted_twice.py`, which failed 4 of 4 runs before. There is no deterministic test.
+
+**Cost.** That call needs root. By reading, another daemon keeps the lock in the pool instead, so other hosts wait while no path leads to the old descriptor's node.

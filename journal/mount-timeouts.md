@@ -11,6 +11,9 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 | Earlier parts of an asynchronous or uninspected append (`kPartTimeout`, `kUnknownPartTimeout`) | 5 s or 0.2 s counted | EAGAIN if the write is known to be a later part. Otherwise **it goes on**, since there may be no earlier part |
 | Their inspection (`kPartInspectionTimeout`) | 50 ms | Waits as an append does |
 | Write-back for `stat` (`kStatTimeout`) | 2 s | Saves the pages by comparison |
+| WRITEs after a snapshot | 2 s counted | Another host's later write to the page gives a false EIO |
+| Refresh after a read beyond a mapping's cached size | 2 s counted | The read returns, and the size stays old until the periodic refresh |
+| Handover of a mapping lock | 0.2 s counted, then doubled | It starts again |
 | The hidden name at a first fault (`kNodeNameTimeout`) | 100 ms | Later calls drop more pages |
 | Invalidation after a write (`kRangeTimeout`) | 1 s counted | **The write returns**, and a mapping has the old bytes until the queued invalidation runs |
 | Inspection of a caller (`kInspectionTimeout`, `kAddressSpaceTimeout`) | 5 s, 30 s | EAGAIN for a transfer; otherwise the call counts as unknown, as does a thread that runs for 1 s without sleeping |

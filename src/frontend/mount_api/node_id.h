@@ -58,4 +58,15 @@ struct BindingKey {
   }
 };
 
+// struct file_handle, as FUSE fills it.
+struct FuseFileHandle {
+  static constexpr int kType = 0x81;  // FILEID_INO64_GEN
+
+  uint32_t size = 12;
+  int type = 0;
+  uint32_t node_id_high = 0;
+  uint32_t node_id_low = 0;
+  uint32_t generation = 0;
+};
+
 }  // namespace poolfs::fuse

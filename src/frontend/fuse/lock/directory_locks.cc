@@ -141,7 +141,7 @@ Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const C
     directory.has_descriptor = true;
     return client_.open_directory(directory.get_key(), path,
                                   directory.file->get_initial_attributes().serial_number,
-                                  caller.stop_token);
+                                  directory.node_id, caller.stop_token);
   };
   for (int attempt_count = 0; attempt_count < kMaxOpenAttemptCount; ++attempt_count) {
     const uint64_t version = TRY(file_system_.get_directory_rename_version(caller));

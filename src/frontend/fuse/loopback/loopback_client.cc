@@ -47,6 +47,26 @@ Result<std::array<FileDescriptor, 2>> create_page_pipe() {
   return std::array{FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
+Result<void> start_file_write_back(int file) {
+  if (sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE) != 0) return make_error(errno);
+  return {};
+}
+
+// A directory that the kernel could not move has several nodes, each with its own flock state.
+Result<FileDescriptor> select_node(FileDescriptor directory, uint64_t node_id) {
+  FuseFileHandle handle;
+  auto* header = reinterpret_cast<file_handle*>(&handle);
+  int mount_id = 0;
+  if (name_to_handle_at(directory.get(), "", header, &mount_id, AT_EMPTY_PATH) != 0)
+    return make_error(errno);
+  if ((uint64_t{handle.node_id_high} << 32 | handle.node_id_low) == node_id) return directory;
+  handle.node_id_high = static_cast<uint32_t>(node_id >> 32);
+  handle.node_id_low = static_cast<uint32_t>(node_id);
+  FileDescriptor node(open_by_handle_at(directory.get(), header, O_RDONLY));
+  if (!node.is_valid()) return make_error(errno);
+  return node;
+}
+
 // Sends no GETATTR, and so shows what the kernel caches.
 Result<struct statx> get_cached_status(int directory, const std::string& name) {
   struct statx status {};
@@ -221,11 +241,8 @@ Result<void> LoopbackClient::NodeDirectory::start_write_back(uint64_t node_id,
   auto result = start_task(thread_.thread, [state = thread_.state, node_id]() -> Result<void> {
     state->file.reset(
         openat(state->directory, make_node_name(node_id).c_str(), O_RDONLY | O_NONBLOCK));
-    if (!state->file.is_valid() ||
-        sync_file_range(state->file.get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0) {
-      return make_error(errno);
-    }
-    return {};
+    if (!state->file.is_valid()) return make_error(errno);
+    return start_file_write_back(state->file.get());
   });
   return wait_for_result(result, timer);
 }
@@ -296,7 +313,7 @@ Result<void> LoopbackClient::resolve_path(const DirectoryPath& path,
 }
 
 Result<void> LoopbackClient::open_directory(uint64_t key, const DirectoryPath& path,
-                                            uint32_t serial_number,
+                                            uint32_t serial_number, uint64_t node_id,
                                             const std::stop_token& stop_token) {
   return run_task(stop_token, [=](State& state) -> Result<void> {
     if (state.descriptors.contains(key)) return {};
@@ -304,9 +321,9 @@ Result<void> LoopbackClient::open_directory(uint64_t key, const DirectoryPath& p
     const FileDescriptor target = TRY(state.open_path(path));
     if (TRY(get_cached_status(target.get(), "")).stx_ino != serial_number)
       return make_error(ESTALE);
-    const int directory = openat(target.get(), ".", O_RDONLY);
-    if (directory < 0) return make_error(errno);
-    state.descriptors[key] = directory;
+    FileDescriptor directory(openat(target.get(), ".", O_RDONLY));
+    if (!directory.is_valid()) return make_error(errno);
+    state.descriptors[key] = TRY(select_node(std::move(directory), node_id)).release();
     return {};
   });
 }
@@ -368,6 +385,13 @@ Result<void> LoopbackClient::write_back_files(std::vector<uint64_t> node_ids,
     return Result<void>();
   };
   return write_back_thread_.run_task(task, stop_token, timeout);
+}
+
+Result<void> LoopbackClient::start_write_back(uint64_t node_id, const std::stop_token& stop_token) {
+  return run_timed_task(
+      page_thread_,
+      [=, state = page_state_] { return state->use_file(node_id, start_file_write_back); },
+      start_timer(stop_token));
 }
 
 Result<std::vector<std::byte>> LoopbackClient::read_cached_pages(

@@ -99,8 +99,9 @@ class LoopbackClient {
 
   // These keep one descriptor for each `key`. `operation` is that of flock(2), and never waits.
   // open_directory() fails with ESTALE if `path` leads to another st_ino than `serial_number`.
+  // If it leads to another node of that directory than `node_id`, only root can open the latter.
   Result<void> open_directory(uint64_t key, const DirectoryPath& path, uint32_t serial_number,
-                              const std::stop_token& stop_token);
+                              uint64_t node_id, const std::stop_token& stop_token);
   Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
   Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);
 
@@ -108,6 +109,8 @@ class LoopbackClient {
   // kernel's lock of each dirty file. It may keep their descriptors until close_file().
   Result<void> write_back_files(std::vector<uint64_t> node_ids, const std::stop_token& stop_token,
                                 std::optional<std::chrono::milliseconds> timeout);
+  // Waits for no WRITE, and otherwise works like read_cached_pages().
+  Result<void> start_write_back(uint64_t node_id, const std::stop_token& stop_token);
   // Reads through the page cache, up to the first page whose READ fails. It may keep a descriptor
   // too. It needs no lock of the file, nor after cache_node_name() that of the root directory.
   // `should_evict` first drops the pages that are neither mapped, pinned nor dirty.

@@ -113,6 +113,9 @@ class FileCache {
                                   const PrepareWait& prepare_wait);
   // Likewise, for a WRITE.
   Result<void> refresh_size(FileNode& file, const PrepareWait& prepare_wait);
+  // For a direct READ that has found data up to `end`. The program may then store there, and the
+  // kernel writes a page back only up to its cached size.
+  void extend_mapped_size(FileNode& file, uint64_t end, const PrepareWait& prepare_wait);
   // Answers the request of LoopbackClient::start_locking_inode(), once the refresh has ended.
   static Reply hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait);
 
@@ -148,6 +151,7 @@ class FileCache {
 
   Result<void> yield_mapping_lock(FileNode& file, uint64_t content_version,
                                   const std::stop_token& stop_token);
+  Result<void> wait_for_pending_writes(FileNode& file, const std::stop_token& stop_token);
   void record_loss(FileNode& file, const Error& error);
   FileList list_retaining_files(std::optional<InodeNumber> inode);
   Result<std::vector<std::byte>> read_cached_pages(FileNode& file, ByteRange range,

@@ -1,4 +1,6 @@
 // Saving the stores through writable mappings.
+#include "common/exponential_backoff.h"
+#include "common/thread/interruptible_sleep.h"
 #include "frontend/fuse/page_cache/file_cache.h"
 
 namespace poolfs::fuse {
@@ -23,14 +25,13 @@ void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std
     start_invalidation(file, {offset, data.size()});
     return record_loss(file, {EPERM, "the file was immutable at the fault of a dirty page"});
   }
-  const std::optional<size_t> index = file.mapping->find_unchanged_page(offset, data);
+  const size_t index = file.mapping->find_unchanged_page(offset, data).value_or(0);
   std::ignore = file.mapping->write_pages(caller, offset, data, lock_holders);
   record_saving_outcome(file);
   lock.unlock();
-  if (!index) return;
-  dropped_pages_.add_sample(
-      file, offset + *index,
-      data.subspan(*index, std::min<size_t>(data.size() - *index, kBlockSize)), caller.stop_token);
+  dropped_pages_.add_sample(file, offset + index,
+                            data.subspan(index, std::min<size_t>(data.size() - index, kBlockSize)),
+                            caller.stop_token);
   close_if_unmapped(file);
 }
 
@@ -59,8 +60,27 @@ Result<void> FileCache::flush_dirty_pages(FileNode& file, const PrepareWait& pre
     offset = range->offset + std::max<uint64_t>(snapshot->size(), 1);
   }
   lock.unlock();
+  TRY(wait_for_pending_writes(file, caller.stop_token));
   TRY(wait_for_invalidations(file, prepare_wait));
   return save_retained_stores(file.inode, prepare_wait);
+}
+
+// A page that stayed dirty would count as a conflict with another host's later write. The timeout
+// is for a request during which the kernel sends no WRITE; the stores are saved in any case.
+Result<void> FileCache::wait_for_pending_writes(FileNode& file, const std::stop_token& stop_token) {
+  DeadlockTimer timer = client_.start_timer(stop_token);
+  ExponentialBackoff<std::chrono::microseconds> backoff(std::chrono::microseconds(100),
+                                                        std::chrono::milliseconds(50));
+  for (bool can_wait = true;;) {
+    auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+    if (file.mapping && !can_wait) file.mapping->forget_pending_writes(kWholeFile);
+    if (!file.mapping || !file.mapping->has_pending_writes()) return {};
+    lock.unlock();
+    // A congested kernel ignores this call.
+    can_wait = client_.start_write_back(file.node_id, stop_token) && timer.check_expiry();
+    close_if_unmapped(file);
+    sleep_unless_stopped(backoff.take_delay(), stop_token);
+  }
 }
 
 // Once every page has been absent since the latest READ, the next store needs another READ.

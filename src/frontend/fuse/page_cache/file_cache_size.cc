@@ -113,6 +113,13 @@ Result<void> FileCache::refresh_size(FileNode& file, const PrepareWait& prepare_
   return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
 }
 
+// Asynchronous READs can occupy every slot that the refresh needs. Their data is right without it.
+void FileCache::extend_mapped_size(FileNode& file, uint64_t end, const PrepareWait& prepare_wait) {
+  if (!file.has_mapping || end <= file.copy_size().get_upper_bound()) return;
+  std::ignore = run_refresh(file, std::nullopt, prepare_wait(), LoopbackClient::kTimeout);
+  std::ignore = wait_for_invalidations(file, prepare_wait, LoopbackClient::kTimeout);
+}
+
 Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait) {
   file.confirm_all_replies();
   TRY(lock_mutex(file.refresh_mutex, prepare_wait));

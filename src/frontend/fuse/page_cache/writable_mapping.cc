@@ -185,6 +185,7 @@ Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
                                           LockHolders lock_holders) {
   const ByteRange range{offset, round_up(data.size(), kBlockSize)};
   erase_retained_pages(range);
+  forget_pending_writes(range);
   const Result<bool> is_complete = save_pages(caller, offset, data, lock_holders);
   if (is_complete.value_or(false)) return {};
   if (is_complete) {
@@ -293,8 +294,18 @@ Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offs
                         .first(std::min(range.size, offset + data.size() - range.offset)),
                     lock_holders);
     if (!result && is_retriable(result.error())) return result;
+    for (auto& [page_offset, page] : select_pages(pages_, range)) page.is_write_pending = true;
   }
   return {};
+}
+
+bool WritableMapping::has_pending_writes() const {
+  return std::ranges::any_of(pages_,
+                             [](const auto& entry) { return entry.second.is_write_pending; });
+}
+
+void WritableMapping::forget_pending_writes(ByteRange range) {
+  for (auto& [offset, page] : select_pages(pages_, range)) page.is_write_pending = false;
 }
 
 std::optional<size_t> WritableMapping::find_unchanged_page(uint64_t offset,

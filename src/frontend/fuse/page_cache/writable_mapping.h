@@ -88,6 +88,9 @@ class WritableMapping {
   Result<void> write_snapshot(const Caller& caller, uint64_t offset,
                               std::span<const std::byte> data, uint64_t update_count,
                               LockHolders lock_holders = {});
+  // True if write_snapshot() has saved a page whose WRITE has not arrived since.
+  bool has_pending_writes() const;
+  void forget_pending_writes(ByteRange range);
 
   // Returns the index in `data` of the first page that has no change.
   std::optional<size_t> find_unchanged_page(uint64_t offset, std::span<const std::byte> data) const;
@@ -130,6 +133,7 @@ class WritableMapping {
     std::variant<std::monostate, CopyIterator, PageHash> content{};  // The first means zeros.
     bool is_invalidated = false;
     bool is_discarded = false;
+    bool is_write_pending = false;
   };
 
   // Pads `data` with zeros.

@@ -28,6 +28,9 @@ Reply PoolHandler::open_file(const RequestContext& context) {
   if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_sticky_protection(context, "regular"));
   const std::shared_ptr<FileNode> node = nodes_.find_file(context.request.header.nodeid);
   TRY(refuse_rename_alias(context, node.get()));
+  // Before Linux 6.16, the WRITE of an earlier store could follow the truncation.
+  if (node && (flags & O_TRUNC) != 0)
+    TRY(file_cache_.flush_dirty_pages(*node, context.request.prepare_wait));
   const TruncatingOpen truncating_open((flags & O_TRUNC) != 0 ? node.get() : nullptr);
   const auto open_flags = static_cast<int>(flags & kOpenFlagMask);
   // The mark precedes the open, whose attributes are then those after the last write.
@@ -178,6 +181,10 @@ Reply PoolHandler::read_file(const RequestContext& context) {
     if (!file_cache_.has_mappings()) return size;
     // The reply locks the buffer's pages, and the holder of such a lock may wait for a WRITE.
     context.request.prepare_wait();
+    if (handle.node && size.value_or(0) > 0) {
+      file_cache_.extend_mapped_size(*handle.node, arguments.offset + *size,
+                                     context.request.prepare_wait);
+    }
     return mapped_reads_.complete_read(
         {context.request.header.pid, handle.file.get_initial_attributes().serial_number,
          arguments.offset, arguments.size},

@@ -14,17 +14,6 @@ namespace {
 
 constexpr uintptr_t kPageSize = 4096;
 
-// struct file_handle, as FUSE fills it.
-struct FuseFileHandle {
-  static constexpr int kType = 0x81;  // FILEID_INO64_GEN
-
-  uint32_t size = 12;
-  int type = 0;
-  uint32_t node_id_high = 0;
-  uint32_t node_id_low = 0;
-  uint32_t generation = 0;
-};
-
 // rt_sigprocmask() copies the mask before it rejects `how`.
 bool is_page_readable(uintptr_t page) {
   constexpr int kInvalidHow = -1;
@@ -42,12 +31,12 @@ bool may_identify_nodes() {
 }  // namespace
 
 std::optional<NodeIdentity> identify_node(int directory_fd, const char* path) {
-  FuseFileHandle handle;
+  fuse::FuseFileHandle handle;
   int mount_id = 0;
   // XFS has the same type of handle, but with a random generation.
   if (call_kernel(SYS_name_to_handle_at, directory_fd, path, &handle, &mount_id, AT_EMPTY_PATH) <
           0 ||
-      handle.type != FuseFileHandle::kType || handle.generation != 0) {
+      handle.type != fuse::FuseFileHandle::kType || handle.generation != 0) {
     return std::nullopt;
   }
   return NodeIdentity{mount_id, uint64_t{handle.node_id_high} << 32 | handle.node_id_low};

@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""Like direct_read_into_changed_page_is_lost.py, but 128 later pages have unsaved stores too. The
+data must be saved, or a call must fail (B1). With --control, no other thread maps the file.
+"""
+import mmap
+import os
+import signal
+import threading
+
+from mount_harness import read_file, run_test, wait_until, write_file
+
+SIZE = 129 * 4096
+
+
+def map_file_during_read(reader, source, input_daemon, is_control):
+    def is_reading():
+        return read_file("/proc/self/syscall").split()[1:2] == [hex(source).encode()]
+
+    wait_until(is_reading, 60, "the main thread's read")
+    if not is_control:
+        mmap.mmap(reader, 0, prot=mmap.PROT_READ).close()
+    input_daemon.send_signal(signal.SIGCONT)
+
+
+def test_direct_read(cluster, is_control):
+    first, second = cluster.start_hosts(2)
+    write_file(f"{second}/input", b"n")
+    write_file(f"{first}/output", b"o" * SIZE)
+    source, reader = (os.open(path, os.O_RDONLY) for path in (f"{second}/input", f"{first}/output"))
+    mapping = mmap.mmap(os.open(f"{first}/output", os.O_RDWR), 0)
+    cluster.daemons[1].send_signal(signal.SIGSTOP)
+    os.waitpid(cluster.daemons[1].pid, os.WUNTRACED)
+    arguments = (reader, source, cluster.daemons[1], is_control)
+    threading.Thread(target=map_file_during_read, args=arguments).start()
+    mapping[:] = b"s" * SIZE
+    try:
+        os.preadv(source, [memoryview(mapping)[:1]], 0)
+        mapping.flush()
+    except OSError:
+        return None
+    if (content := read_file(f"{second}/output")[:1]) != b"n":
+        return f"read and msync succeeded, but the file has {content}"
+
+
+run_test(test_direct_read)

@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""Another host extends a mapped file within its last page. A store into the new bytes, which pread
+has returned, is saved (MAP4). With --control, fstat precedes the store.
+"""
+import mmap
+import os
+
+from posix_harness import get_errno_name, read_file, run_test, write_file
+
+
+def test_store(cluster, is_control):
+    first, second = cluster.start_hosts(2)
+    for index in range(10):
+        write_file(f"{first}/{index}", bytes(200))
+        descriptor = os.open(f"{first}/{index}", os.O_RDWR)
+        mapping = mmap.mmap(descriptor, 0)
+        os.ftruncate(descriptor, 100)
+        assert mapping[0] == 0
+        os.truncate(f"{second}/{index}", 200)
+        assert len(os.pread(descriptor, 4096, 0)) == 200
+        if is_control:
+            os.fstat(descriptor)
+        mapping[50:150] = b"b" * 100
+        error = get_errno_name(mapping.flush)
+        if (count := read_file(f"{second}/{index}").count(b"b")) != 100:
+            return f"{count} of 100 stored bytes were saved, and msync gave {error}"
+
+
+run_test(test_store)
