@@ -144,11 +144,12 @@ uint32_t IdMap::get_host_id(uint32_t pool_id) const {
 
 Result<void> check_mount_id_map_support() {
   if (geteuid() != 0) return make_error(EPERM, "--allow-idmap needs a daemon that runs as root");
-  const auto status = list_mounts(0).and_then([](const std::vector<uint64_t>& mount_ids) {
-    return read_mount_status(0, mount_ids.empty() ? 0 : mount_ids.back());
-  });
-  // The two kinds of field were added together.
-  if (status && ((*status)->field_mask & kSupportedMaskField) != 0) return {};
+  // Any listed mount may be unmounted meanwhile.
+  for (const uint64_t mount_id : list_mounts(0).value_or(std::vector<uint64_t>())) {
+    const auto status = read_mount_status(0, mount_id);
+    // The two kinds of field were added together.
+    if (status && ((*status)->field_mask & kSupportedMaskField) != 0) return {};
+  }
   return make_error(EOPNOTSUPP, "--allow-idmap needs the statmount system call of Linux 6.15");
 }
 
