@@ -25,8 +25,9 @@ constexpr std::chrono::milliseconds kNodeNameTimeout{100};
 constexpr std::chrono::milliseconds kPageReferenceTimeout{100};
 // The kernel shortens a longer call (VM_READAHEAD_PAGES).
 constexpr uint64_t kMaxReadaheadSize = 128 << 10;
-// Longer than any name in a pool, so that it hides none.
-const std::string kNodeNamePrefix(NAME_MAX, '.');
+// Longer than any name in a pool, so that it hides none. Never destroyed, since detached threads
+// read it until the process has exited.
+const std::string& kNodeNamePrefix = *new std::string(NAME_MAX, '.');
 
 std::string make_node_name(uint64_t node_id) { return kNodeNamePrefix + std::to_string(node_id); }
 
