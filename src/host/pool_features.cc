@@ -1,6 +1,19 @@
 #include "host/pool_features.h"
 
 namespace poolfs {
+namespace {
+
+// An older host reads the feature bits only when it attaches. After a fence, it can therefore
+// rejoin for as long as a server speaks its protocol.
+Result<void> check_server_version(const Pool& pool) {
+  if (!TRY(pool.has_older_server())) return {};
+  return make_error(EBUSY,
+                    "{}: its memory server runs an older version of poolfs, which cannot share a "
+                    "pool with this one; stop it first",
+                    pool.get_location());
+}
+
+}  // namespace
 
 Result<bool> has_host_features(ReconnectingConnection& connection) {
   Superblock superblock;
@@ -16,6 +29,8 @@ Result<bool> enable_extended_records(ReconnectingConnection& connection) {
   Superblock superblock;
   TRY(connection.read_bytes(PoolOffset{0}, get_writable_bytes(superblock)));
   if (superblock.geometry.hash_seed != *hash_seed || !has_valid_checksum(superblock)) return false;
+  if ((superblock.features & kHostFeatures) != kHostFeatures)
+    TRY(check_server_version(*connection.get_pool_context().pool));
   using Words = std::array<Word, sizeof(Superblock) / kWordSize>;
   const auto old_words = std::bit_cast<Words>(superblock);
   superblock.features |= kHostFeatures;

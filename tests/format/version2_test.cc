@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "format/superblock.h"
+#include "pool/mapped/file_lock.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/result_assertions.h"
@@ -74,6 +75,23 @@ TEST_F(FormatVersion2Test, FirstHostSetsTheFeatureBit) {
     EXPECT_EQ(superblock.features, kHostFeatures);
     EXPECT_EQ(superblock.checksum, compute_superblock_checksum(superblock));
   }
+}
+
+// A fenced host of version 1.1 could rejoin through that server, which locks only this byte.
+TEST_F(FormatVersion2Test, FirstHostRefusesToJoinBesideAnOlderServer) {
+  extract_fixture("version2.mapped");
+  const auto join_pool = [&] {
+    return run_shell(R"("$1" export "$2" >/dev/null)", {get_poolfs_binary(), pool_path_});
+  };
+  {
+    const FileDescriptor file(open(pool_path_.c_str(), O_RDWR | O_CLOEXEC));
+    ASSERT_TRUE(REQUIRE(try_set_file_lock(file, F_WRLCK, LockByte::kServer)));
+    EXPECT_THAT(join_pool().standard_error, HasSubstr("memory server runs an older version"));
+    EXPECT_EQ(read_file(pool_path_)[offsetof(Superblock, features)], 0);
+  }
+  const auto server = spawn_poolfs({"serve", pool_path_, "--listen=127.0.0.1:0"});
+  wait_for_server_url(*server);
+  EXPECT_EQ(join_pool().exit_status, 0);
 }
 
 // Its member 0 has stripes, unlike that of a new pool with five members.

@@ -9,9 +9,10 @@
 namespace poolfs {
 
 enum class LockByte : off_t {
-  kMapping = 0,    // Shared by every MappedPool.
-  kServer = 1,     // Held exclusively by the memory server.
-  kDirtyFlag = 2,  // Shared by every DirtyFlag.
+  kMapping = 0,        // Shared by every MappedPool.
+  kServer = 1,         // Held exclusively by the memory server.
+  kDirtyFlag = 2,      // Shared by every DirtyFlag.
+  kCurrentServer = 3,  // Shared by a server of version 1.2 or later, before it locks kServer.
 };
 
 inline struct flock make_file_lock(int16_t type, LockByte byte) {

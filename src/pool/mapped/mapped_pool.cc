@@ -171,8 +171,16 @@ Result<void> MappedPool::acquire_exclusive_lock() const {
                     location_);
 }
 
+// The last test excludes a current server that has stopped after the first.
+Result<bool> MappedPool::has_older_server() const {
+  return TRY(is_locked_elsewhere(file_, LockByte::kServer)) &&
+         !TRY(is_locked_elsewhere(file_, LockByte::kCurrentServer)) &&
+         TRY(is_locked_elsewhere(file_, LockByte::kServer));
+}
+
 Result<FileDescriptor> MappedPool::acquire_server_lock() const {
   FileDescriptor file = TRY(reopen_file());
+  TRY(try_set_file_lock(file, F_RDLCK, LockByte::kCurrentServer));
   if (TRY(try_set_file_lock(file, F_WRLCK, LockByte::kServer))) return file;
   return make_error(EBUSY, "{}: another memory server holds this pool; stop it first", location_);
 }

@@ -38,6 +38,7 @@ class MappedPool final : public Pool {
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   Result<void> revoke_incarnation(uint64_t incarnation) override;
   Result<std::shared_ptr<DirtyFlag>> acquire_dirty_flag() override;
+  Result<bool> has_older_server() const override;
 
   const PoolMemory& get_memory() const { return memory_; }
   std::span<std::byte> get_mapped_bytes() const { return mapping_.get_bytes(); }
