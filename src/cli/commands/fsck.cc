@@ -1,7 +1,10 @@
 #include "admin/pool_member.h"
 #include "cli/command.h"
 #include "cli/report_output.h"
+#include "pool/open_pool.h"
 #include "poolfs/admin.h"
+#include "tools/replicas/replica_scrub.h"
+#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 namespace {
@@ -110,12 +113,29 @@ Result<int> accept_member(const FsckArguments& arguments, const std::shared_ptr<
   return kExitSuccess;
 }
 
+// Returns the messages of `operation`, or none for a pool without replicas.
+Result<std::vector<std::string>> run_on_replicas(const PoolArguments& arguments, Pool& pool,
+                                                 const auto& operation) {
+  if (!pool.is_remote() || !TRY(fetch_unchecked_superblock(pool)).is_replicated()) return {};
+  return operation(TRY(parse_pool_url(arguments.location)),
+                   TRY(load_token_key(arguments.options.token_file)));
+}
+
 Result<FsckResult> check_and_accept_pool(const FsckArguments& arguments,
                                          const std::shared_ptr<Pool>& pool) {
   FsckResult result;
-  if (arguments.should_repair) result.repairs = TRY(repair_pool(pool));
-  result.report = TRY(arguments.checks_data || arguments.should_repair ? check_pool_and_data(pool)
-                                                                       : check_pool(pool));
+  if (arguments.should_repair) {
+    // This comes first, because repair_pool() removes each file that is damaged in a primary.
+    result.repairs = TRY(run_on_replicas(arguments.pool, *pool, repair_replicas));
+    std::ranges::move(TRY(repair_pool(pool)), std::back_inserter(result.repairs));
+  }
+  if (arguments.checks_data || arguments.should_repair) {
+    result.report = TRY(check_pool_and_data(pool));
+    std::ranges::move(TRY(run_on_replicas(arguments.pool, *pool, scrub_replicas)),
+                      std::back_inserter(result.report.errors));
+  } else {
+    result.report = TRY(check_pool(pool));
+  }
   if (arguments.should_accept && (result.report.errors.empty() || arguments.is_forced)) {
     TRY(accept_pool(pool));
     if (!arguments.is_json) fmt::print("{}: accepted\n", arguments.pool.location);

@@ -50,6 +50,10 @@ enum class FrameType : uint8_t {
   kLogRepairRequest,
   kLogRepairReply,
   kAnnouncement,  // From a replica, without a request: pool/protocol/replica_protocol.h.
+  // Between fsck and a replica: pool/protocol/replica_protocol.h.
+  kScrubRequest,
+  kScrubReply,
+  kRejoinRequest,
 };
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.

@@ -1,5 +1,6 @@
 #include "server/replication/replica.h"
 
+#include "common/bits.h"
 #include "pool/mapped/batch_executor.h"
 
 namespace poolfs {
@@ -175,9 +176,27 @@ Result<ByteBuffer> Replica::handle_request(const Frame& request) {
     return make_frame(FrameType::kBackupAnswer,
                       is_current ? BackupAnswer::kCurrent : BackupAnswer::kObsolete);
   }
+  if (request.type == FrameType::kScrubRequest) return handle_scrub_request(request);
+  if (request.type == FrameType::kRejoinRequest) {
+    // For the other servers, this equals a restart of this process (rule 9).
+    if (TRY(decode_message<uint64_t>(request.type, request)) == state_id_ &&
+        role_ == ReplicaRole::kBackup)
+      set_role(ReplicaRole::kUnassigned, "`poolfs fsck --repair` has requested a catch-up");
+    return encode_status(get_status());
+  }
   if (request.type != FrameType::kPromotion) return handle_status_request(request);
   handle_promotion(TRY(decode_message<Promotion>(request.type, request)));
   return encode_status(get_status());
+}
+
+Result<ByteBuffer> Replica::handle_scrub_request(const Frame& frame) const {
+  const auto index = TRY(decode_message<uint64_t>(FrameType::kScrubRequest, frame));
+  const uint64_t file_size = file_.memory.get_size();
+  if (!has_file() || index >= divide_up(file_size, kScrubSegmentSize))
+    return make_error(EPROTO, "the file has no segment {} to scrub", index);
+  const uint64_t offset = index * kScrubSegmentSize;
+  const Region segment{PoolOffset{offset}, std::min(kScrubSegmentSize, file_size - offset)};
+  return make_frame(FrameType::kScrubReply, uint64_t{checksum_.list_damaged_pages(segment).size()});
 }
 
 Result<ByteBuffer> Replica::handle_status_request(const Frame& frame) {

@@ -51,7 +51,7 @@ class Replica {
   // The file has been overwritten. Gives up the role for good (rule 15).
   void discard_file();
 
-  // Returns the reply to a kStatusRequest, kBackupQuery or kPromotion.
+  // Returns the reply to a request of pool/protocol/replica_protocol.h.
   Result<ByteBuffer> handle_request(const Frame& request);
   // For the reply to ReplicaEnvironment::send_request().
   Result<void> handle_reply(const std::string& address, const Frame& reply);
@@ -81,6 +81,7 @@ class Replica {
   bool begin_run();
   void discard_unrepairable_file();
   void poll_servers();
+  Result<ByteBuffer> handle_scrub_request(const Frame& frame) const;
   Result<ByteBuffer> handle_status_request(const Frame& frame);
   void handle_promotion(const Promotion& promotion);
   void handle_status(const std::string& address, const ReplicaStatus& peer);

@@ -31,8 +31,8 @@ def find_port_pair():
 
 
 class Ring:
-    def __init__(self, binary, machine_count=3):
-        self.binary = binary
+    def __init__(self, binary, machine_count=3, server_options=()):
+        self.binary, self.server_options = binary, server_options
         self.directory = tempfile.mkdtemp(prefix="replication-", dir="/dev/shm")
         ports = set()
         while len(ports) < machine_count:
@@ -67,6 +67,7 @@ class Ring:
             "8",
             "--threads",
             "2",
+            *self.server_options,
         )
 
     def stop_server(self, index, signal_number=signal.SIGKILL):
@@ -141,7 +142,7 @@ def write_file(path, content):
         file.write(content)
 
 
-def run_test(test, machine_count=3):
+def run_test(test, machine_count=3, server_options=()):
     """`test(ring, is_control)` returns a description of the bug, or None."""
 
     def raise_timeout(*_):
@@ -149,7 +150,7 @@ def run_test(test, machine_count=3):
 
     signal.signal(signal.SIGALRM, raise_timeout)
     signal.alarm(110)
-    ring = Ring(os.path.abspath(sys.argv[1]), machine_count)
+    ring = Ring(os.path.abspath(sys.argv[1]), machine_count, server_options)
     try:
         assert ring.start_servers(), "the pool is not redundant: " + ring.read_log("server0")
         failure = test(ring, "--control" in sys.argv)

@@ -1,0 +1,108 @@
+#include "tools/replicas/replica_scrub.h"
+
+#include <thread>
+
+#include "common/bits.h"
+#include "pool/remote/replicas/control_client.h"
+
+namespace poolfs {
+namespace {
+
+constexpr ReportOptions kReportOptions{.timeout = std::chrono::seconds(5)};
+// For one request, and for a wait during which no catch-up makes progress.
+constexpr std::chrono::seconds kProgressTimeout{30};
+constexpr std::chrono::milliseconds kPollInterval{100};
+
+Result<uint64_t> count_damaged_pages(const ReplicaReport& replica, const TokenKey& key) {
+  const auto& [address, status] = replica;
+  if (!status || (status->role != ReplicaRole::kPrimary && status->role != ReplicaRole::kBackup))
+    return 0;
+  ControlClient client(address, key, kProgressTimeout);
+  uint64_t page_count = 0;
+  for (uint64_t index = 0; index < divide_up(status->identity.file_size, kScrubSegmentSize);
+       ++index) {
+    const Result<Frame> reply = client.exchange_frames(make_frame(FrameType::kScrubRequest, index));
+    if (!reply) {
+      return make_error(reply.error().code, "cannot verify the file of {}: {}", address,
+                        describe_error(reply.error()));
+    }
+    page_count += TRY(decode_message<uint64_t>(FrameType::kScrubReply, *reply));
+  }
+  return page_count;
+}
+
+Result<uint64_t> count_damaged_pages(const MemberReport& member, const TokenKey& key) {
+  uint64_t page_count = 0;
+  for (const ReplicaReport& replica : member.replicas)
+    page_count += TRY(count_damaged_pages(replica, key));
+  return page_count;
+}
+
+Result<MemberReport> wait_for_copies(const PoolUrl& url, size_t member_index, const TokenKey& key,
+                                     uint32_t copy_count) {
+  auto deadline = std::chrono::steady_clock::now() + kProgressTimeout;
+  uint64_t synchronized_bytes = 0;
+  while (std::chrono::steady_clock::now() < deadline) {
+    MemberReport member = fetch_member_report(url.members[member_index], key, kReportOptions);
+    if (member.get_copy_count() >= copy_count) return member;
+    for (const auto& [address, status] : member.replicas) {
+      if (status && status->role == ReplicaRole::kJoining &&
+          status->synchronized_bytes > synchronized_bytes) {
+        synchronized_bytes = status->synchronized_bytes;
+        deadline = std::chrono::steady_clock::now() + kProgressTimeout;
+      }
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return make_error(ETIMEDOUT,
+                    "member {} has had no {} for {} s; `poolfs status` shows each replica",
+                    member_index, copy_count == 1 ? "primary" : "backup", kProgressTimeout.count());
+}
+
+Result<void> request_rejoin(const MemberReport& member, size_t member_index, const TokenKey& key) {
+  for (const auto& [address, status] : member.replicas) {
+    if (!status || &*status != member.find_backup()) continue;
+    ControlClient client(address, key, kProgressTimeout);
+    TRY(client.exchange_frames(make_frame(FrameType::kRejoinRequest, status->state_id)));
+    return {};
+  }
+  return make_error(EAGAIN,
+                    "member {} has damaged pages, and no running backup to repair them from; start "
+                    "its second server, and repeat this after the catch-up",
+                    member_index);
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> scrub_replicas(const PoolUrl& url, const TokenKey& key) {
+  std::vector<std::string> errors;
+  for (const MemberReport& member : fetch_member_reports(url, key, kReportOptions)) {
+    for (const ReplicaReport& replica : member.replicas) {
+      const uint64_t page_count = TRY(count_damaged_pages(replica, key));
+      if (page_count == 0) continue;
+      errors.push_back(fmt::format("member {}: {} pages of its {} {} have a wrong checksum",
+                                   replica.status->identity.member_index, page_count,
+                                   get_role_name(replica.status->role), replica.address));
+    }
+  }
+  return errors;
+}
+
+Result<std::vector<std::string>> repair_replicas(const PoolUrl& url, const TokenKey& key) {
+  std::vector<std::string> changes;
+  const size_t member_count = fetch_member_reports(url, key).size();
+  for (size_t index = 0; index < member_count; ++index) {
+    const MemberReport member = TRY(wait_for_copies(url, index, key, 1));
+    const uint64_t page_count = TRY(count_damaged_pages(member, key));
+    if (page_count == 0) continue;
+    TRY(request_rejoin(member, index, key));
+    const uint64_t remaining_count =
+        TRY(count_damaged_pages(TRY(wait_for_copies(url, index, key, 2)), key));
+    changes.push_back(
+        fmt::format("repaired {} of {} damaged pages of member {} from its other copy",
+                    page_count - std::min(remaining_count, page_count), page_count, index));
+  }
+  return changes;
+}
+
+}  // namespace poolfs
