@@ -34,7 +34,6 @@ The page of each bug has the details.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. It did not recur on 300 new mounts. A failed connection is not repeated before the next mount event.
 - Three pruners once left 498 hard-linked entries instead of 500 (run); 18 rounds with four pruners were exact. One pruner's removal of a link can make another take the entry for changed, and evict a further one.
 - The preloaded library gives a program that was linked against glibc 2.3 or older the current `realpath`, `timer_create` and `lio_listio`.
-- `fsck --repair` corrects a link count without validating it.
 
 ## Not tested
 

@@ -30,6 +30,7 @@ struct CacheTreeStatus {
   uint64_t size = 0;      // In bytes, of whole blocks.
   uint64_t file_count = 0;
   CacheCounts counts{};
+  bool is_damaged = false;  // One of its two records is damaged, and that record's fields are 0.
 };
 
 }  // namespace poolfs

@@ -329,6 +329,10 @@ class FileSystem {
   Result<DirectorySnapshot> take_directory_snapshot(const Caller& caller, InodeNumber directory);
   // Copies all entries of a snapshot.
   Result<Listing> list_directory(const Caller& caller, InodeNumber directory);
+  // For a directory whose listing fails because of a damaged name. Returns each intact entry that
+  // exists throughout the call, and is no snapshot. Only for the superuser.
+  Result<std::vector<DirectoryEntry>> list_intact_entries(const Caller& caller,
+                                                          InodeNumber directory);
   // Returns every unsealed inode that has a name throughout the call, wherever it moves, and some
   // that have one only for a part of it. Reads the whole table. Only for the superuser.
   Result<std::vector<LinkedInode>> list_inodes(const Caller& caller);

@@ -290,7 +290,9 @@ struct CacheTreeRecord {
   uint64_t index = 0;
   RecordKind kind = RecordKind::kCacheTree;
   uint8_t name_length = 0;
-  std::array<uint8_t, 2> unused{};
+  // 1 if each named file with this `cache_tree` has a name in the tree. 0 in versions up to 1.1.
+  uint8_t has_verified_files = 0;
+  uint8_t unused = 0;
   uint32_t checksum = 0;
   InodeNumber root{};
   uint64_t max_block_count = 0;  // The budget, or 0.

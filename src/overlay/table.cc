@@ -346,6 +346,35 @@ Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key,
   return entry;
 }
 
+Result<TableEntry> find_damaged_entry(Transaction& txn, const EntryKey& key) {
+  const Layout& layout = txn.get_layout();
+  TableEntry entry = make_unique_entry(layout, key);
+  const uint64_t positions = TRY(txn.load(get_bucket_version_address(txn, entry.hash))) |
+                             make_mask(kFirstOverflowPosition);
+  int match_count = 0;
+  for (uint32_t position = 0; position < kProbePositionCount; ++position) {
+    if (extract_bits(positions, position, 1) == 0) continue;
+    const uint64_t bucket = entry.hash.get_bucket(layout.get_geometry(), position);
+    for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
+      const SlotIndex slot{bucket * kWordsPerBucket + index};
+      const uint64_t value = TRY(txn.load(layout.get_slot(slot)));
+      if (value == 0 || get_slot_tag(value) != make_slot_tag(entry.hash.fingerprint, position))
+        continue;
+      ++match_count;
+      entry.slot = slot;
+      entry.position = position;
+      entry.reference = RecordReference(value);
+    }
+  }
+  if (match_count != 1) {
+    return make_error(EIO,
+                      "{} table slots have the tag of a damaged record; see `poolfs fsck --help`",
+                      match_count);
+  }
+  entry.is_present = true;
+  return entry;
+}
+
 Result<TableEntry> load_entry_at(Transaction& txn, SlotIndex slot) {
   const uint64_t value = TRY(txn.load(txn.get_layout().get_slot(slot)));
   TableEntry entry;

@@ -31,6 +31,9 @@ struct TableEntry {
 void prefetch_entry(Transaction& txn, const EntryKey& key);
 Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key,
                               DependentReadScope read_scope = DependentReadScope::kMetadata);
+// For a key that exists, after find_entry() has met a damaged record. Returns its entry without
+// `record`. Fails with EIO unless exactly one slot has the tag of `key`.
+Result<TableEntry> find_damaged_entry(Transaction& txn, const EntryKey& key);
 // Returns an absent entry without a scan. Only for a key that no other transaction can insert,
 // which is the number of a new inode.
 TableEntry make_unique_entry(const Layout& layout, const EntryKey& key);

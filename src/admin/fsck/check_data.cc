@@ -3,20 +3,19 @@
 
 namespace poolfs {
 
-Result<std::vector<std::string>> check_image_data(ReconnectingConnection& connection,
-                                                  const ImageReader& image,
-                                                  size_t max_error_count) {
+Result<std::vector<std::string>> CheckPass::check_image_data(size_t max_error_count) const {
   std::vector<std::string> errors;
-  if (!image.has_data_checksums()) return errors;
+  if (!image_.has_data_checksums()) return errors;
   std::vector<std::byte> buffer(kMaxAtomicWriteSize);
-  for (uint64_t number = 1; number <= image.get_inode_count() && errors.size() < max_error_count;
+  for (uint64_t number = 1; number <= image_.get_inode_count() && errors.size() < max_error_count;
        ++number) {
-    const ImageInode inode = TRY(image.read_inode(connection, InodeNumber{number}));
+    if (unused_base_contents_.contains(InodeNumber{number})) continue;
+    const ImageInode inode = TRY(image_.read_inode(connection_, InodeNumber{number}));
     const uint64_t size = S_ISDIR(inode.attributes.mode) ? 0 : inode.attributes.size;
     Result<void> result;
     for (uint64_t offset = 0; result && offset < size; offset += buffer.size()) {
-      result = image.read_data(connection, inode.data_offset + offset,
-                               std::span(buffer).first(std::min(buffer.size(), size - offset)));
+      result = image_.read_data(connection_, inode.data_offset + offset,
+                                std::span(buffer).first(std::min(buffer.size(), size - offset)));
     }
     if (result) continue;
     if (result.error().code != EIO || result.error().is_outage)

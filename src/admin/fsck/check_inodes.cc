@@ -57,6 +57,8 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot,
   const OwnerCounts::Category category =
       record.is_orphan() ? &HeapAccount::orphaned : &HeapAccount::live;
   TRY(owner_counts_.claim_record(RecordReference(word.value), category));
+  if (is_base_inode(record.number) && record.link_count == 0)
+    unused_base_contents_.insert(record.number);
   if (record.has_flag(kDeleted)) return {};
   ++counts_.inode_count;
   if (record.has_flag(kHasExtendedAttributes)) ++missing_attribute_counts_[record.number];
@@ -82,6 +84,8 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot,
     }
   }
   TRY(extent_result);
+  if (is_base_inode(record.number) && !totals.maps_image)
+    unused_base_contents_.insert(record.number);
   if (totals.block_count != record.block_count) {
     return make_error(EIO, "it records {} blocks, but maps {}", record.block_count,
                       totals.block_count);
@@ -113,6 +117,8 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
     }
     if (const auto unit = find_data_unit(layout_, extent)) {
       TRY(owner_counts_.claim_units(Heap::kData, *unit, extent.block_count, category));
+    } else {
+      totals.maps_image = true;
     }
     totals.block_count += extent.block_count;
     totals.end_block = extent.get_end_block();

@@ -39,10 +39,6 @@ Result<std::unique_ptr<PoolContext>> attach_checksummed_pool(const std::shared_p
 // Returns the base image for a CheckPass.
 Result<std::unique_ptr<ImageReader>> open_checked_image(ReconnectingConnection& connection);
 
-// Returns an error for each of up to `max_error_count` base files whose content is damaged.
-Result<std::vector<std::string>> check_image_data(ReconnectingConnection& connection,
-                                                  const ImageReader& image, size_t max_error_count);
-
 class CheckPass {
  public:
   CheckPass(ReconnectingConnection& connection, const ImageReader& image,
@@ -62,6 +58,9 @@ class CheckPass {
   // True if no transaction has run during the pass.
   bool is_exact() const { return !is_disturbed_; }
   CheckReport make_report() const;
+  // Returns an error for each of up to `max_error_count` base files whose content is damaged, and
+  // still in use.
+  Result<std::vector<std::string>> check_image_data(size_t max_error_count) const;
   // The slots whose entries had any error, which a concurrent change may have caused.
   const std::vector<SlotIndex>& get_suspect_slots() const { return suspect_slots_; }
   // The files with a data block whose validated copy has a wrong checksum, and their content
@@ -118,6 +117,7 @@ class CheckPass {
     uint64_t written_end_block = 0;
     uint64_t verified_end_block = 0;  // The content of the blocks before it is verified.
     bool has_damaged_data = false;
+    bool maps_image = false;
   };
   struct DamagedTree {
     InodeRecord record;
@@ -230,6 +230,7 @@ class CheckPass {
   std::map<InodeNumber, uint64_t> damaged_files_;
   std::optional<std::set<SlotIndex>> data_slots_;
   std::set<SlotIndex> unverified_slots_;
+  std::set<InodeNumber> unused_base_contents_;  // Base inodes that were removed or rewritten.
   std::vector<std::byte> data_buffer_;
   std::map<SlotIndex, DamagedTree> damaged_trees_;
   // Only in the trial of confirm_node_corrections(): the counts of the whole pool.

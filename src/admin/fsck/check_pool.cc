@@ -133,12 +133,6 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
   ReconnectingConnection connection(pool_context);
   const auto image = TRY(open_checked_image(connection));
   const Result<void> image_result = image->validate(connection);
-  std::vector<std::string> image_errors;
-  if (!image_result) {
-    image_errors.push_back(describe_error(image_result.error()));
-  } else if (checks_data) {
-    image_errors = TRY(check_image_data(connection, *image, kMaxErrorCount));
-  }
 
   const auto deadline = environment.get_monotonic_time() + kIdleTimeout;
   std::map<InodeNumber, uint64_t> damaged_files;
@@ -154,11 +148,16 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
       report.errors.push_back(
           fmt::format("inode {}: a data block has a wrong checksum", to_integer(inode)));
     }
-    report.errors.insert(report.errors.end(), image_errors.begin(), image_errors.end());
     // Always allow a second pass: the first is inexact if it has itself completed a dead host's
     // transaction.
     if (report.is_exact || pass_count == kMaxPassCount ||
         (pass_count > 1 && environment.get_monotonic_time() >= deadline)) {
+      if (!image_result) {
+        report.errors.push_back(describe_error(image_result.error()));
+      } else if (checks_data) {
+        std::ranges::move(TRY(pass.check_image_data(kMaxErrorCount)),
+                          std::back_inserter(report.errors));
+      }
       return report;
     }
     environment.sleep_for(kRetryDelay);

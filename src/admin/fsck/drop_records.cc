@@ -1,6 +1,7 @@
 #include "admin/fsck/drop_records.h"
 
 #include "fs/directory/names.h"
+#include "fs/eviction/tree_usage.h"
 
 namespace poolfs {
 namespace {
@@ -78,7 +79,11 @@ Result<std::string> apply_step(Context& context, const DamagedOrphan& file) {
 
 Result<std::string> apply_step(Context& context, const ExcessLinks& links) {
   Inode inode = TRY(load_inode(context, links.inode));
+  if (inode.record.link_count < links.count) return make_error(ECANCELED);
   inode.record.link_count -= links.count;
+  // The lost names may have been the file's only ones in its cache tree.
+  if (inode.record.link_count > 0 && inode.record.cache_tree != 0)
+    TRY(store_has_verified_files(context, inode.record.cache_tree, false));
   TRY(store_inode(context, inode));
   return fmt::format("lowered the link count of inode {} to {}", to_integer(links.inode),
                      inode.record.link_count);

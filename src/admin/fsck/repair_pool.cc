@@ -5,6 +5,9 @@
 #include "admin/fsck/check_pass.h"
 #include "admin/fsck/correct_records.h"
 #include "fs/directory/names.h"
+#include "fs/eviction/budget.h"
+#include "fs/eviction/tree_records.h"
+#include "fs/eviction/tree_walker.h"
 #include "fs/runtime/joined_volume.h"
 
 namespace poolfs {
@@ -44,7 +47,7 @@ class PoolRepair {
           TRY(load_word(connection_, get_repair_word(pool_context_.layout))).value;
       CheckPass pass(connection_, *image_, no_converter_, false);
       TRY(pass.run());
-      if (TRY(correct_records(pass))) continue;
+      if (TRY(correct_records(pass)) || TRY(recount_trees())) continue;
       if (!pass.is_exact()) {
         ++inexact_count;
       } else if (!TRY(apply_steps(TRY(pass.plan_repair()), repair_count))) {
@@ -57,14 +60,18 @@ class PoolRepair {
 
  private:
   // Joins the pool at the first change.
-  auto run_change(const auto& body) -> decltype(body(std::declval<Context&>())) {
+  Result<Volume*> join_volume() {
     if (!joined_)
       joined_ = TRY(JoinedVolume::join(
           TRY(attach_pool(pool_context_.pool, pool_context_.environment)), host_options_));
-    return joined_->volume.run({}, Access::kWrite, body);
+    return &joined_->volume;
   }
 
-  // These two return true if they have changed anything. They skip what fails with EIO, which is
+  auto run_change(const auto& body) -> decltype(body(std::declval<Context&>())) {
+    return TRY(join_volume())->run({}, Access::kWrite, body);
+  }
+
+  // These three return true if they have changed anything. They skip what fails with EIO, which is
   // other damage that the next check reports.
   Result<bool> correct_records(CheckPass& pass) {
     const size_t old_count = changes_.size();
@@ -76,6 +83,27 @@ class PoolRepair {
       if ((!is_corrected && is_corrected.error().code == EIO) || !TRY(is_corrected)) continue;
       changes_.push_back(fmt::format("corrected a flipped bit in a record of table slot {}",
                                      static_cast<uint64_t>(slot)));
+    }
+    return changes_.size() != old_count;
+  }
+
+  Result<bool> recount_trees() {
+    const size_t old_count = changes_.size();
+    TreeIndexCache cache;
+    const auto txn = std::make_unique<Transaction>(connection_, std::nullopt);
+    auto trees = load_cache_trees(*txn, cache);
+    if (!trees && is_damage(trees.error())) return false;
+    for (const CacheTree& tree : TRY(std::move(trees))) {
+      // A tree of an earlier version is no reason to join its pool.
+      const bool needs_recount =
+          tree.damage == TreeDamage::kUsageRecord ||
+          (tree.damage == TreeDamage::kNone && joined_ && tree.record.has_verified_files == 0);
+      if (!needs_recount) continue;
+      const auto result = update_tree_records(*TRY(join_volume()), {}, tree.record.root, {});
+      if (!result && (is_damage(result.error()) || result.error().code == ESTALE)) continue;
+      TRY(result);
+      if (recounted_trees_.insert(tree.get_index()).second)
+        changes_.push_back(fmt::format("recounted the usage of cache tree {}", tree.get_index()));
     }
     return changes_.size() != old_count;
   }
@@ -122,6 +150,7 @@ class PoolRepair {
   const RecordConverter no_converter_;
   std::unique_ptr<ImageReader> image_;
   std::unique_ptr<JoinedVolume> joined_;
+  std::set<uint16_t> recounted_trees_;
   std::vector<std::string> changes_;
 };
 

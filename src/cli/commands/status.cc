@@ -185,6 +185,13 @@ Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
   } else if (!members.empty()) {
     print_json_line({{"pool", location}, {"members", make_members_json(members)}});
   }
+  if (status && !arguments.should_watch &&
+      std::ranges::any_of(status->cache_trees, &CacheTreeStatus::is_damaged)) {
+    return make_error(
+        EIO,
+        "{}: a cache tree has a damaged record, whose values show as 0; run `poolfs fsck --repair`",
+        location);
+  }
   // A watch continues through an outage.
   if (status || (arguments.should_watch && pool && is_replicated)) return {};
   return tl::make_unexpected(status.error());

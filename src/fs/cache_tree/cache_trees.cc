@@ -119,7 +119,7 @@ Result<bool> try_create_root(Context& context, InodeNumber number,
   const auto tree = static_cast<uint16_t>(tried_count % kMaxCacheTreeCount + 1);
   TRY(txn.store(cursor, tried_count + 1));
   if (TRY(load_tree_record(txn, tree))) return false;
-  CacheTree new_tree{{.index = tree, .root = number}, {}};
+  CacheTree new_tree{{.index = tree, .has_verified_files = 1, .root = number}, {}};
   postpone_recount(new_tree.state);
   TRY(store_tree_record(context, new_tree.record));
   TRY(store_tree_state(context, new_tree));

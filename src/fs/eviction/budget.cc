@@ -4,6 +4,7 @@
 #include "fs/directory/path_guards.h"
 #include "fs/eviction/evictor.h"
 #include "fs/eviction/pressure.h"
+#include "fs/eviction/tree_usage.h"
 #include "fs/inode/permissions.h"
 
 namespace poolfs {
@@ -103,6 +104,7 @@ Result<void> update_tree_records(Volume& volume, const Caller& caller, InodeNumb
     return TRY(load_directory(context, directory)).record.cache_tree;
   };
   const uint16_t tree = TRY(volume.run(caller, Access::kRead, load_index));
+  TRY(detach_external_files(volume, caller.stop_token, tree));
   TRY(volume.get_evictor().recount_tree(caller.stop_token, tree));
   if (!options.label.empty()) {
     TRY(volume.run(caller, Access::kWrite, [&](Context& context) {

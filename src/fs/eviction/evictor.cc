@@ -88,6 +88,7 @@ TreeUsage Evictor::get_known_usage(const CacheTree& tree) {
 Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
                                               const CacheTree& tree, const TreeUsage& limit,
                                               RecountStart recount_start) {
+  if (tree.damage == TreeDamage::kTreeRecord) return Report{};
   TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
   CacheCounts counts = entry.get_counts();
   CacheCounts& reported_counts = reported_counts_[tree.get_index()];

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "fs/eviction/tree_walker.h"
 #include "fs/runtime/volume.h"
 
 namespace poolfs {
@@ -15,13 +16,21 @@ EntryKey make_key(uint64_t tree, std::string_view name = {}) {
   return {RecordKind::kCacheTree, InodeNumber{tree}, name};
 }
 
+// Returns the entry of `key`, which the caller replaces or removes. A damaged record leaks until
+// `fsck --repair`: if the damage is in its slot, that refers to a unit of another owner.
+Result<TableEntry> free_entry_record(Context& context, const EntryKey& key) {
+  const Result<TableEntry> entry = find_entry(context.txn, key);
+  if (!entry && is_damage(entry.error())) return find_damaged_entry(context.txn, key);
+  if (TRY(entry).is_present) TRY(context.get_allocator().free_record(entry->reference));
+  return *entry;
+}
+
 // Returns true if it has inserted the record.
 Result<bool> store_record(Context& context, std::span<const std::byte> record) {
   Allocator& allocator = context.get_allocator();
   const auto bytes = context.txn.build_table_record({record});
-  TableEntry entry = TRY(find_entry(context.txn, TRY(decode_key(bytes))));
+  TableEntry entry = TRY(free_entry_record(context, TRY(decode_key(bytes))));
   const bool is_new = !entry.is_present;
-  if (!is_new) TRY(allocator.free_record(entry.reference));
   const RecordReference reference =
       TRY(allocator.write_record(bytes, is_new ? Priority::kNormal : Priority::kEmergency));
   TRY(store_entry(context.txn, entry, reference, bytes));
@@ -33,7 +42,8 @@ Result<void> fetch_tree_records(Transaction& txn, std::span<const uint16_t> indi
   for (const uint16_t index : indices) {
     keys.insert(keys.end(), {make_key(index), make_key(index, CacheUsageRecord::kName)});
   }
-  return fetch_entries(txn, keys);
+  const Result<void> result = fetch_entries(txn, keys);
+  return !result && is_damage(result.error()) ? Result<void>() : result;
 }
 
 }  // namespace
@@ -47,7 +57,9 @@ Result<std::optional<CacheTreeRecord>> load_tree_record(Transaction& txn, uint16
 Result<std::optional<CacheTree>> load_cache_tree(Transaction& txn, uint16_t tree) {
   const auto record = TRY(load_tree_record(txn, tree));
   if (!record) return std::nullopt;
-  const TableEntry entry = TRY(find_entry(txn, make_key(tree, CacheUsageRecord::kName)));
+  const Result<TableEntry> result = find_entry(txn, make_key(tree, CacheUsageRecord::kName));
+  if (!result && is_damage(result.error())) return CacheTree{*record, {}, TreeDamage::kUsageRecord};
+  const TableEntry entry = TRY(result);
   if (!entry.is_present || entry.record.size() < sizeof(CacheUsageRecord)) {
     return CacheTree{*record, {}};
   }
@@ -72,7 +84,10 @@ Result<std::vector<CacheTree>> load_cache_trees(Transaction& txn, TreeIndexCache
       if (txn.get_connection().is_remote()) TRY(fetch_tree_records(txn, group));
       trees.resize(loaded_count);
       for (const uint16_t index : group) {
-        if (const auto tree = TRY(load_cache_tree(txn, index))) trees.push_back(*tree);
+        auto result = load_cache_tree(txn, index);
+        if (!result && is_damage(result.error()))
+          result = CacheTree{{.index = index}, {}, TreeDamage::kTreeRecord};
+        if (const auto tree = TRY(std::move(result))) trees.push_back(*tree);
       }
       return group.size();
     })));
@@ -98,13 +113,11 @@ Result<void> store_tree_state(Context& context, const CacheTree& tree) {
 
 Result<void> remove_tree_records(Context& context, uint16_t tree) {
   for (const std::string_view name : {std::string_view(), CacheUsageRecord::kName}) {
-    TableEntry entry = TRY(find_entry(context.txn, make_key(tree, name)));
+    TableEntry entry = TRY(free_entry_record(context, make_key(tree, name)));
     if (!entry.is_present && name.empty()) {
       return make_error(EIO, "cache tree {} has no record", tree);
     }
-    if (!entry.is_present) continue;
-    TRY(context.get_allocator().free_record(entry.reference));
-    TRY(remove_entry(context.txn, entry));
+    if (entry.is_present) TRY(remove_entry(context.txn, entry));
   }
   return context.txn.add_to_write_set(context.layout.get_cache_tree_word());
 }

@@ -9,9 +9,16 @@ namespace poolfs {
 
 struct Context;
 
+enum class TreeDamage : uint8_t {
+  kNone,
+  kUsageRecord,  // `state` is empty, and store_tree_state() replaces the record.
+  kTreeRecord,   // Only the index is known.
+};
+
 struct CacheTree {
   CacheTreeRecord record;
   CacheUsageRecord state;
+  TreeDamage damage = TreeDamage::kNone;
 
   uint16_t get_index() const { return static_cast<uint16_t>(record.index); }
   bool has_budget() const { return record.max_block_count != 0; }
@@ -30,7 +37,8 @@ struct CacheTree {
             .max_size = record.max_block_count * kBlockSize,
             .size = static_cast<uint64_t>(usage.block_count) * kBlockSize,
             .file_count = static_cast<uint64_t>(usage.file_count),
-            .counts = state.counts};
+            .counts = state.counts,
+            .is_damaged = damage != TreeDamage::kNone};
   }
 };
 
@@ -41,9 +49,10 @@ struct TreeIndexCache {
 };
 
 Result<std::optional<CacheTreeRecord>> load_tree_record(Transaction& txn, uint16_t tree);
-// A tree from an earlier version of poolfs gets an empty `state`, whose recount is due.
+// A tree from an earlier version of poolfs, or with a damaged usage record, gets an empty `state`,
+// whose recount is due.
 Result<std::optional<CacheTree>> load_cache_tree(Transaction& txn, uint16_t tree);
-// Runs transactions of its own on `txn`. The result is no snapshot.
+// Runs transactions of its own on `txn`. The result is no snapshot, and includes damaged trees.
 Result<std::vector<CacheTree>> load_cache_trees(Transaction& txn, TreeIndexCache& cache);
 
 // Each inserts or replaces the record.

@@ -2,11 +2,21 @@
 
 #include "fs/directory/names.h"
 #include "fs/eviction/budget.h"
+#include "fs/eviction/tree_records.h"
+#include "fs/inode/table_scan.h"
 
 namespace poolfs {
 namespace {
 
 constexpr size_t kRepairsPerCommit = 32;
+// Bounds the read set of detach_file().
+constexpr size_t kMaxValidatedNameCount = 16;
+
+struct ExternalName {
+  InodeNumber directory{};
+  std::string name;
+};
+using ExternalNames = std::map<InodeNumber, std::vector<ExternalName>>;
 
 void set_tree(InodeRecord& record, uint16_t tree, uint32_t name_count) {
   record.cache_tree = tree;
@@ -76,6 +86,48 @@ Result<void> repair_group(Context& context, uint16_t tree, ChangeTimes& change_t
   return {};
 }
 
+// Returns the names outside `tree` of the inodes whose `cache_tree` is `tree`.
+Result<ExternalNames> list_external_names(Volume& volume, const Caller& caller, uint16_t tree) {
+  std::unordered_set<InodeNumber> inodes;
+  TRY(scan_table_records(volume, caller, RecordKind::kInode, [&](std::span<const std::byte> bytes) {
+    const auto inode = decode_inode(volume.get_layout(), bytes);
+    if (inode && inode->record.cache_tree == tree) inodes.insert(inode->record.number);
+  }));
+  ExternalNames names;
+  TRY(scan_table_records(volume, caller, RecordKind::kName, [&](std::span<const std::byte> bytes) {
+    const auto name = decode_name(bytes);
+    if (name && inodes.contains(name->record.inode) && !inodes.contains(name->record.parent))
+      names[name->record.inode].push_back({name->record.parent, std::string(name->name)});
+  }));
+  return names;
+}
+
+// Changes nothing unless `names`, from a scan that began at `start_time`, are all names of `file`.
+Result<void> detach_file(Context& context, uint16_t tree, Timestamp start_time, InodeNumber file,
+                         std::span<const ExternalName> names) {
+  Inode inode = TRY(load_inode(context, file));
+  InodeRecord& record = inode.record;
+  if (!record.can_be_evicted() || record.cache_tree != tree || record.link_count != names.size())
+    return {};
+  if (names.size() > kMaxValidatedNameCount) {
+    if (TRY(load_times(context, inode))[kChangeTimeWord] >= start_time) return {};
+    names = names.first(kMaxValidatedNameCount);
+    context.usage_changes.request_recount();
+  }
+  for (const ExternalName& external_name : names) {
+    const Inode directory = TRY(load_directory(context, external_name.directory));
+    const Name name = TRY(find_name(context, directory, external_name.name));
+    if (name.inode != file || name.cache_tree == tree) return {};
+    // The recount of another tree assigns the file to it.
+    if (name.cache_tree != 0) context.usage_changes.request_recount();
+  }
+  set_tree(record, 0, 1);
+  inode.stored_usage.tree = 0;
+  // R2: a rename into the tree writes the change time word.
+  TRY(context.txn.add_to_write_set(get_inode_word(context.layout, inode, kChangeTimeWord)));
+  return store_inode(context, inode);
+}
+
 }  // namespace
 
 Result<void> count_added_name(Context& context, Inode& inode, uint16_t tree,
@@ -143,6 +195,32 @@ Result<void> repair_file_trees(Volume& volume, const std::stop_token& stop_token
     remainder = remainder.subspan(group.size());
   }
   return {};
+}
+
+Result<void> detach_external_files(Volume& volume, const std::stop_token& stop_token,
+                                   uint16_t tree) {
+  const Caller caller{.stop_token = stop_token};
+  const auto record = TRY(volume.run(caller, Access::kRead, [&](Context& context) {
+    return load_tree_record(context.txn, tree);
+  }));
+  if (!record || record->has_verified_files != 0) return {};
+  const Timestamp start_time = volume.get_clock().get_time();
+  for (const auto& file : TRY(list_external_names(volume, caller, tree))) {
+    const auto result = volume.run(caller, Access::kReclaim, [&](Context& context) {
+      return detach_file(context, tree, start_time, file.first, file.second);
+    });
+    if (!result && result.error().code != ESTALE && !is_damage(result.error())) TRY(result);
+  }
+  return volume.run(caller, Access::kReclaim, [&](Context& context) {
+    return store_has_verified_files(context, tree, true);
+  });
+}
+
+Result<void> store_has_verified_files(Context& context, uint16_t tree, bool has_verified_files) {
+  auto record = TRY(load_tree_record(context.txn, tree));
+  if (!record) return {};
+  record->has_verified_files = has_verified_files ? 1 : 0;
+  return store_tree_record(context, *record);
 }
 
 }  // namespace poolfs

@@ -35,4 +35,11 @@ struct ChangeTimes {
 Result<void> repair_file_trees(Volume& volume, const std::stop_token& stop_token, uint16_t tree,
                                ChangeTimes& change_times, std::vector<CountedFile> files);
 
+// Restores 1 for the files that count for `tree` without a name in it, and that no walk reaches. A
+// recount must follow. Scans the table twice, unless the tree's record has `has_verified_files`.
+Result<void> detach_external_files(Volume& volume, const std::stop_token& stop_token,
+                                   uint16_t tree);
+// Does nothing if `tree` has no record.
+Result<void> store_has_verified_files(Context& context, uint16_t tree, bool has_verified_files);
+
 }  // namespace poolfs

@@ -56,7 +56,7 @@ Result<uint16_t> try_create_tree(Context& context, InodeNumber root) {
   const auto tree = static_cast<uint16_t>(tried_count % kMaxCacheTreeCount + 1);
   TRY(context.txn.store(cursor, tried_count + 1));
   if (TRY(load_tree_record(context.txn, tree))) return 0;
-  CacheTree new_tree{{.index = tree, .root = root}, {}};
+  CacheTree new_tree{{.index = tree, .has_verified_files = 1, .root = root}, {}};
   postpone_recount(new_tree.state);
   TRY(store_tree_record(context, new_tree.record));
   TRY(store_tree_state(context, new_tree));

@@ -4,6 +4,7 @@
 
 #include <sys/stat.h>
 
+#include <map>
 #include <unordered_set>
 
 #include "common/thread/parallel_tasks.h"
@@ -31,7 +32,8 @@ class NameCollector {
       assign_paths();
       TRY(find_missing_inodes());
     } while (!missing_inodes_.empty() &&
-             ++walk_count < (errors_.empty() ? kMaxWalkCount : kMaxWalkCountAfterDamage));
+             ++walk_count < (errors_.empty() && part_errors_.empty() ? kMaxWalkCount
+                                                                     : kMaxWalkCountAfterDamage));
     TRY(assign_cache_trees());
     TRY(compare_with_base());
     add_omissions();
@@ -59,13 +61,29 @@ class NameCollector {
     return {};
   }
 
+  // Returns true if `result`, of reading `part` of `directory`, shows damage.
+  bool record_damage(const auto& result, InodeNumber directory, std::string_view part) {
+    if (!is_damaged(result)) return false;
+    const std::lock_guard lock(mutex_);
+    part_errors_[{directory, part}] = describe_error(result.error());
+    return true;
+  }
+
+  Result<std::vector<DirectoryEntry>> list_children(InodeNumber inode) {
+    Result<Listing> listing = file_system_.list_directory({}, inode);
+    if (record_damage(listing, inode, "the damaged entries"))
+      return file_system_.list_intact_entries({}, inode);
+    return TRY(std::move(listing)).entries;
+  }
+
   Result<void> visit_directory(InodeNumber inode) {
     ArchiveEntry entry{.attributes = TRY(file_system_.get_attributes({}, inode))};
     if (entry.attributes.link_count == 0) return {};
-    TRY(export_extended_attributes(file_system_, entry));
+    const Result<void> result = export_extended_attributes(file_system_, entry);
+    if (!record_damage(result, inode, "the extended attributes")) TRY(result);
     std::vector<DirectoryEntry> children;
     if (includes_sealed_ || !entry.attributes.is_sealed || inode == kRootInode)
-      children = TRY(file_system_.list_directory({}, inode)).entries;
+      children = TRY(list_children(inode));
     std::ranges::sort(children, {}, &DirectoryEntry::name);
 
     const std::lock_guard lock(mutex_);
@@ -148,11 +166,24 @@ class NameCollector {
     });
   }
 
+  InodeNumber find_tree_root(uint16_t tree) const {
+    const auto root = std::ranges::find(names_.directory_order, tree, [&](InodeNumber inode) {
+      return names_.directories.at(inode).entry.attributes.cache_tree;
+    });
+    return root == names_.directory_order.end() ? InodeNumber{} : *root;
+  }
+
   // The records decide, since directories that were read during `cache create` disagree.
   Result<void> assign_cache_trees() {
     for (const CacheTreeStatus& tree : TRY(file_system_.get_cache_trees({}))) {
-      const auto root = names_.directories.find(tree.root);
+      const auto root = names_.directories.find(
+          tree.root != InodeNumber{} ? tree.root : find_tree_root(tree.index));
       if (root == names_.directories.end()) continue;
+      if (tree.is_damaged) {
+        names_.omissions.push_back(fmt::format(
+            "the {} of the cache tree {}: its record is damaged",
+            tree.root != InodeNumber{} ? "label" : "budget and label", root->second.entry.path));
+      }
       root->second.entry.is_tree_root = true;
       root->second.entry.max_size = tree.max_size;
       root->second.entry.label = tree.label;
@@ -178,6 +209,12 @@ class NameCollector {
       if (get_name_count(inode) == 0)
         names_.omissions.push_back(fmt::format("{}: {}", path, errors_.at(inode)));
     }
+    for (const auto& [key, error] : part_errors_) {
+      const auto& [inode, part] = key;
+      if (get_name_count(inode) == 0) continue;
+      names_.omissions.push_back(
+          fmt::format("{} of {}: {}", part, names_.directories.at(inode).entry.path, error));
+    }
     if (missing_inodes_.empty()) return;
     names_.omissions.push_back(fmt::format(
         "names of {} inodes, such as inode {}, which no listing showed: they were moved during "
@@ -195,6 +232,8 @@ class NameCollector {
   std::unordered_set<InodeNumber> visited_directories_;
   std::vector<InodeNumber> next_level_;
   std::unordered_map<InodeNumber, std::string> errors_;  // Of damaged directories.
+  // Of directories that are exported without a part, by directory and part.
+  std::map<std::pair<InodeNumber, std::string_view>, std::string> part_errors_;
 };
 
 }  // namespace

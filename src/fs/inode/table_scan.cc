@@ -1,0 +1,74 @@
+#include "fs/inode/table_scan.h"
+
+#include "format/checksums.h"
+#include "overlay/table.h"
+#include "txn/record_batch.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint64_t kBucketsPerScan = 4096;
+
+// Returns the slots that have changed during the scan, and whose records it has ignored (R3).
+Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
+                                            uint64_t first_bucket,
+                                            const RecordVisitor& visit_record) {
+  const Layout& layout = connection.get_layout();
+  std::vector<Word> words(
+      std::min(kBucketsPerScan, layout.get_geometry().bucket_count - first_bucket) *
+      kWordsPerBucket);
+  TRY(load_words(connection, layout.get_bucket(first_bucket), words));
+  RecordBatch records;
+  std::vector<SlotIndex> slots;
+  std::vector<PoolOperation> comparisons;
+  for (size_t index = 0; index < words.size(); ++index) {
+    if (index % kWordsPerBucket == 0 || words[index].value == 0 ||
+        !records.add_record(layout, words[index].value)) {
+      continue;
+    }
+    slots.push_back(SlotIndex{first_bucket * kWordsPerBucket + index});
+    comparisons.push_back(PoolOperation::make_compare(layout.get_slot(slots.back()), words[index]));
+  }
+  std::vector<PoolOperation> batch = records.make_reads();
+  batch.insert(batch.end(), comparisons.begin(), comparisons.end());
+  TRY(connection.execute_reads(batch));
+  std::vector<SlotIndex> changed_slots;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const PoolOperation& comparison = batch[slots.size() + index];
+    if (comparison.observed == comparison.expected) {
+      visit_record(RecordBatch::get_record(batch[index]));
+    } else {
+      changed_slots.push_back(slots[index]);
+    }
+  }
+  return changed_slots;
+}
+
+}  // namespace
+
+Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind kind,
+                                const RecordVisitor& visit_record) {
+  const Layout& layout = volume.get_layout();
+  const RecordVisitor filter_record = [&](std::span<const std::byte> record) {
+    const Result<EntryKey> key = decode_key(record);
+    if (key && key->kind == kind && verify_record(layout, record)) visit_record(record);
+  };
+  for (uint64_t bucket = 0; bucket < layout.get_geometry().bucket_count;
+       bucket += kBucketsPerScan) {
+    const std::vector<SlotIndex> changed_slots =
+        TRY(volume.run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
+          return scan_buckets(connection, bucket, filter_record);
+        }));
+    for (const SlotIndex slot : changed_slots) {
+      const std::vector<std::byte> record = TRY(volume.run(
+          caller, Access::kRead, [&](Context& context) -> Result<std::vector<std::byte>> {
+            const TableEntry entry = TRY(load_entry_at(context.txn, slot));
+            return std::vector(entry.record.begin(), entry.record.end());
+          }));
+      if (!record.empty()) filter_record(record);
+    }
+  }
+  return {};
+}
+
+}  // namespace poolfs

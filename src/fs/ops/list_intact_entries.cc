@@ -1,0 +1,63 @@
+// The entries that a lookup still finds in a directory with damaged name records.
+#include <set>
+
+#include "format/checksums.h"
+#include "fs/directory/names.h"
+#include "fs/eviction/tree_walker.h"
+#include "fs/inode/permissions.h"
+#include "fs/listing/listing_scan.h"
+#include "fs/listing/snapshot_version.h"
+
+namespace poolfs {
+namespace {
+
+// Includes whiteouts, and the base entries that a record hides.
+Result<std::vector<DirectoryEntry>> list_candidates(Volume& volume,
+                                                    ReconnectingConnection& connection,
+                                                    InodeNumber directory,
+                                                    std::span<const ShardRoot> roots) {
+  std::vector<DirectoryEntry> entries;
+  if (is_base_inode(directory)) {
+    const ImageInode base = TRY(volume.read_base_inode(connection, directory));
+    entries = TRY(volume.get_image().list_entries(connection, base));
+  }
+  const std::vector<uint32_t> leaves = TRY(collect_leaf_pages(connection, roots));
+  TRY(scan_leaf_pages(connection, leaves, kHasRecord, [&](auto slots) -> Result<void> {
+    const CopiedRecords copies = TRY(copy_listed_records(connection, std::move(slots)));
+    for (const CopiedRecord& copy : copies.records) {
+      const auto name = decode_name(copy.bytes);
+      if (!name || !verify_record(volume.get_layout(), copy.bytes)) continue;
+      entries.push_back({std::string(name->name), name->record.inode,
+                         uint32_t{name->record.type} << kTypeShift, name->record.serial_number});
+    }
+    return {};
+  }));
+  return entries;
+}
+
+}  // namespace
+
+Result<std::vector<DirectoryEntry>> FileSystem::list_intact_entries(const Caller& caller,
+                                                                    InodeNumber directory) {
+  if (!is_superuser(caller)) return make_error(EPERM);
+  const SnapshotVersion version = TRY(load_snapshot_version(*volume_, caller, directory));
+  const std::vector<DirectoryEntry> candidates =
+      TRY(volume_->run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
+        return list_candidates(*volume_, connection, directory, version.roots);
+      }));
+  std::vector<DirectoryEntry> entries;
+  std::set<std::string_view> names;
+  for (const DirectoryEntry& entry : candidates) {
+    const auto inode =
+        volume_->run(caller, Access::kRead, [&](Context& context) -> Result<InodeNumber> {
+          const Inode parent = TRY(load_directory(context, directory));
+          return TRY(find_name(context, parent, entry.name)).inode;
+        });
+    if (!inode && is_damage(inode.error())) continue;
+    if (TRY(inode) == entry.inode && entry.inode != kNoInode && names.insert(entry.name).second)
+      entries.push_back(entry);
+  }
+  return entries;
+}
+
+}  // namespace poolfs
