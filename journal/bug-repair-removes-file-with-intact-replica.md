@@ -10,6 +10,8 @@
 
 Discarding the damaged replica was the first idea. It loses data if the two files are damaged in different pages, as they can be in the original script. A repair through the open log would keep the member redundant, but needs new states in the log and its model.
 
+The first version failed if a server stopped during its scan, although `fsck` otherwise survives a failover. The check now warns and skips that replica, and the repair starts again.
+
 **Test.** `tests/regressions/servers/repair_removes_file_with_intact_replica.py`.
 
 **Cost.** Three frame types. For `--data`, each server reads its whole file, and holds the replica's mutex for each request; the effect on hosts is unmeasured. A damaged member has one copy during the catch-up. A page that is damaged in both files is reported until it is overwritten, also after its file was removed.

@@ -1,5 +1,7 @@
 #include "tools/replicas/replica_scrub.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "common/bits.h"
@@ -9,7 +11,8 @@ namespace poolfs {
 namespace {
 
 constexpr ReportOptions kReportOptions{.timeout = std::chrono::seconds(5)};
-// For one request, and for a wait during which no catch-up makes progress.
+constexpr int kMaxAttemptCount = 4;
+// For a wait during which no catch-up makes progress.
 constexpr std::chrono::seconds kProgressTimeout{30};
 constexpr std::chrono::milliseconds kPollInterval{100};
 
@@ -17,7 +20,7 @@ Result<uint64_t> count_damaged_pages(const ReplicaReport& replica, const TokenKe
   const auto& [address, status] = replica;
   if (!status || (status->role != ReplicaRole::kPrimary && status->role != ReplicaRole::kBackup))
     return 0;
-  ControlClient client(address, key, kProgressTimeout);
+  ControlClient client(address, key, kReportOptions.timeout);
   uint64_t page_count = 0;
   for (uint64_t index = 0; index < divide_up(status->identity.file_size, kScrubSegmentSize);
        ++index) {
@@ -62,7 +65,7 @@ Result<MemberReport> wait_for_copies(const PoolUrl& url, size_t member_index, co
 Result<void> request_rejoin(const MemberReport& member, size_t member_index, const TokenKey& key) {
   for (const auto& [address, status] : member.replicas) {
     if (!status || &*status != member.find_backup()) continue;
-    ControlClient client(address, key, kProgressTimeout);
+    ControlClient client(address, key, kReportOptions.timeout);
     TRY(client.exchange_frames(make_frame(FrameType::kRejoinRequest, status->state_id)));
     return {};
   }
@@ -72,13 +75,28 @@ Result<void> request_rejoin(const MemberReport& member, size_t member_index, con
                     member_index);
 }
 
+// Returns a description of the change, or "".
+Result<std::string> repair_member(const PoolUrl& url, size_t index, const TokenKey& key) {
+  const MemberReport member = TRY(wait_for_copies(url, index, key, 1));
+  const uint64_t page_count = TRY(count_damaged_pages(member, key));
+  if (page_count == 0) return "";
+  TRY(request_rejoin(member, index, key));
+  const uint64_t remaining_count =
+      TRY(count_damaged_pages(TRY(wait_for_copies(url, index, key, 2)), key));
+  return fmt::format("repaired {} of {} damaged pages of member {} from its other copy",
+                     page_count - std::min(remaining_count, page_count), page_count, index);
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> scrub_replicas(const PoolUrl& url, const TokenKey& key) {
   std::vector<std::string> errors;
   for (const MemberReport& member : fetch_member_reports(url, key, kReportOptions)) {
     for (const ReplicaReport& replica : member.replicas) {
-      const uint64_t page_count = TRY(count_damaged_pages(replica, key));
+      // A server that fails meanwhile is skipped, like one that was not running.
+      const Result<uint64_t> result = count_damaged_pages(replica, key);
+      if (!result) spdlog::warn("{}", describe_error(result.error()));
+      const uint64_t page_count = result.value_or(0);
       if (page_count == 0) continue;
       errors.push_back(fmt::format("member {}: {} pages of its {} {} have a wrong checksum",
                                    replica.status->identity.member_index, page_count,
@@ -92,15 +110,11 @@ Result<std::vector<std::string>> repair_replicas(const PoolUrl& url, const Token
   std::vector<std::string> changes;
   const size_t member_count = fetch_member_reports(url, key).size();
   for (size_t index = 0; index < member_count; ++index) {
-    const MemberReport member = TRY(wait_for_copies(url, index, key, 1));
-    const uint64_t page_count = TRY(count_damaged_pages(member, key));
-    if (page_count == 0) continue;
-    TRY(request_rejoin(member, index, key));
-    const uint64_t remaining_count =
-        TRY(count_damaged_pages(TRY(wait_for_copies(url, index, key, 2)), key));
-    changes.push_back(
-        fmt::format("repaired {} of {} damaged pages of member {} from its other copy",
-                    page_count - std::min(remaining_count, page_count), page_count, index));
+    auto change = repair_member(url, index, key);
+    // After a server has failed, the next attempt waits for the new primary.
+    for (int count = 1; !change && count < kMaxAttemptCount; ++count)
+      change = repair_member(url, index, key);
+    if (!TRY(change).empty()) changes.push_back(*change);
   }
   return changes;
 }
