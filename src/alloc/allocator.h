@@ -46,7 +46,7 @@ class Allocator {
   auto run(Body&& body) -> decltype(body()) {
     is_exhausted_ = {};
     if (txn_.has_abandoned_commit()) TRY(reload_reservation());
-    if (!keeps_surplus_) TRY(return_surplus());
+    TRY(return_surplus());
     expected_counts_ = {};
     while (true) {
       auto result = run_with_reservation(body);
@@ -55,7 +55,7 @@ class Allocator {
     }
   }
 
-  // While set, run() returns no surplus to the bitmaps, where another host could take it. So the
+  // While set, no surplus returns to the bitmaps, where another host could take it. So the
   // units that one run() frees are available to the next.
   void set_keeps_surplus(bool keeps_surplus) { keeps_surplus_ = keeps_surplus; }
   bool keeps_surplus() const { return keeps_surplus_; }

@@ -224,6 +224,7 @@ std::vector<std::pair<uint32_t, uint32_t>> Allocator::select_surplus(
 
 Result<void> Allocator::return_units(const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps) {
   if (txn_.has_abandoned_commit()) TRY(reload_reservation());
+  if (keeps_surplus_) return {};
   const auto surplus = select_surplus(kept_counts, heaps);
   for (size_t start = 0; start < surplus.size(); start += kMaxReturnedSlots) {
     const auto part =

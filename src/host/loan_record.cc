@@ -16,6 +16,10 @@ uint64_t compute_checksum(const ReconnectingConnection& connection, const LoanRe
          connection.get_layout().get_geometry().hash_seed;
 }
 
+bool is_valid(const ReconnectingConnection& connection, const LoanRecord& record) {
+  return record.inode != kNoInode && record.checksum == compute_checksum(connection, record);
+}
+
 }  // namespace
 
 Result<std::optional<LoanRecord>> load_loan_record(ReconnectingConnection& connection,
@@ -23,9 +27,19 @@ Result<std::optional<LoanRecord>> load_loan_record(ReconnectingConnection& conne
   LoanRecord record;
   auto read = PoolOperation::make_read(get_address(connection, host), get_writable_bytes(record));
   TRY(connection.execute_reads({&read, 1}));
-  if (record.inode == kNoInode || record.checksum != compute_checksum(connection, record))
-    return std::nullopt;
-  return record;
+  return is_valid(connection, record) ? std::optional(record) : std::nullopt;
+}
+
+Result<std::vector<LoanRecord>> load_loan_records(ReconnectingConnection& connection) {
+  std::vector<LoanRecord> records(connection.get_layout().get_geometry().max_hosts);
+  std::vector<PoolOperation> reads;
+  for (uint32_t index = 0; index < records.size(); ++index) {
+    reads.push_back(PoolOperation::make_read(get_address(connection, HostIndex{index}),
+                                             get_writable_bytes(records[index])));
+  }
+  TRY(connection.execute_reads(reads));
+  std::erase_if(records, [&](const LoanRecord& record) { return !is_valid(connection, record); });
+  return records;
 }
 
 Result<void> store_loan_record(ReconnectingConnection& connection, HostIndex host,

@@ -3,13 +3,11 @@
 #include <algorithm>
 
 namespace poolfs {
+namespace {
 
-BlockLoan::BlockLoan(Volume& volume, const WorkerLease& writer, InodeNumber inode)
-    : volume_(volume), writer_(writer), inode_(inode) {
-  writer_.worker.allocator->set_keeps_surplus(true);
-}
+bool is_outage(const Error& error) { return translate_error(error, {}).value().is_outage; }
 
-BlockLoan::~BlockLoan() { writer_.worker.allocator->set_keeps_surplus(false); }
+}  // namespace
 
 Result<void> BlockLoan::complete_abandoned_loan(Volume& volume, Host& host) {
   const auto record = TRY(load_loan_record(host.get_monitor_connection(), host.get_index()));
@@ -18,39 +16,67 @@ Result<void> BlockLoan::complete_abandoned_loan(Volume& volume, Host& host) {
   if (worker == nullptr)
     return store_loan_record(host.get_monitor_connection(), host.get_index(), {});
   const WorkerLease writer{{}, host, *worker};
-  BlockLoan loan(volume, writer, record->inode);
-  loan.borrowed_ranges_ = {{record->first_block, record->end_block},
-                           {kSpareBlocks.first, kSpareBlocks.first + record->spare_count}};
-  return loan.complete_loan();
+  return BlockLoan(volume, writer, *record).complete_loan();
 }
 
 Result<void> BlockLoan::begin_loan(BlockRange data_blocks, uint64_t spare_count) {
-  return store_loan_record(writer_.worker.connection, writer_.host.get_index(),
-                           {.inode = inode_,
-                            .first_block = static_cast<uint32_t>(data_blocks.first),
-                            .end_block = static_cast<uint32_t>(data_blocks.end),
-                            .spare_count = static_cast<uint32_t>(spare_count),
-                            .worker = writer_.worker.txn.get_worker().value_or(kNoWorker)});
+  record_.first_block = data_blocks.first;
+  record_.end_block = data_blocks.end;
+  record_.spare_count = spare_count;
+  record_.worker = writer_.worker.txn.get_worker().value_or(kNoWorker);
+  TRY(store_loan_record(writer_.worker.connection, writer_.host.get_index(), record_));
+  writer_.worker.allocator->set_keeps_surplus(true);
+  return {};
+}
+
+void BlockLoan::assume_all_borrowed() {
+  writer_.worker.allocator->set_keeps_surplus(true);
+  borrowed_ranges_ = {{record_.first_block, record_.end_block},
+                      {kSpareBlocks.first, kSpareBlocks.first + record_.spare_count}};
 }
 
 Result<uint64_t> BlockLoan::borrow_blocks(BlockRange range, uint64_t max_count) {
   uint64_t count = 0;
   while (count < max_count) {
     const auto free_blocks = [&](Context& context) -> Result<BlockRange> {
-      Inode inode = TRY(load_unrecovered_inode(context, inode_));
+      Inode inode = TRY(load_unrecovered_inode(context, record_.inode));
       return free_unwritten_blocks(context, inode, range,
                                    std::min(max_count - count, kBlocksPerTransaction));
     };
-    const BlockRange freed = TRY(volume_.run_reclamation(writer_, {}, free_blocks));
-    if (freed.first == freed.end) break;
-    borrowed_ranges_.push_back(freed);
-    count += freed.end - freed.first;
+    const Result<BlockRange> freed = volume_.run_reclamation(writer_, {}, free_blocks);
+    if (!freed) {
+      if (is_outage(freed.error())) assume_all_borrowed();
+      return tl::make_unexpected(freed.error());
+    }
+    if (freed->first == freed->end) break;
+    borrowed_ranges_.push_back(*freed);
+    count += freed->end - freed->first;
   }
   return count;
 }
 
-// An error of return_blocks() is ignored: the file may have been freed, or be damaged.
 Result<void> BlockLoan::complete_loan() {
+  TRY(return_all_blocks());
+  return store_loan_record(writer_.worker.connection, writer_.host.get_index(), {});
+}
+
+void BlockLoan::defer_completion() {
+  if (writer_.worker.allocator->keeps_surplus())
+    get_worker_state(writer_.worker).deferred_loan = record_;
+}
+
+// The LoanRecord stays in the pool, since it may be that of a later loan. Completing a loan twice
+// only reserves further blocks.
+Result<void> BlockLoan::complete_deferred_loan(Volume& volume, const WorkerLease& writer) {
+  const auto record = std::exchange(get_worker_state(writer.worker).deferred_loan, std::nullopt);
+  if (!record) return {};
+  BlockLoan loan(volume, writer, *record);
+  Result<void> result = loan.return_all_blocks();
+  if (!result) loan.defer_completion();
+  return result;
+}
+
+Result<void> BlockLoan::return_all_blocks() {
   std::ranges::sort(borrowed_ranges_, {}, &BlockRange::first);
   // Borrowing may have emptied and freed extent nodes, which returning the blocks of a concurrent
   // loan must allocate again. So up to kNodeBlockCount further blocks become spare blocks, or
@@ -60,11 +86,12 @@ Result<void> BlockLoan::complete_loan() {
     if (range.first >= kSpareBlocks.first) {
       spare_count += range.end - range.first;
     } else {
-      std::ignore = return_blocks(range, range.end - range.first);
+      TRY(return_blocks(range, range.end - range.first));
     }
   }
-  std::ignore = return_blocks(kSpareBlocks, spare_count);
-  return store_loan_record(writer_.worker.connection, writer_.host.get_index(), {});
+  TRY(return_blocks(kSpareBlocks, spare_count));
+  writer_.worker.allocator->set_keeps_surplus(false);
+  return {};
 }
 
 // Maps up to `max_count` blocks of the reservation into the holes of `range`, as unwritten
@@ -73,16 +100,22 @@ Result<void> BlockLoan::return_blocks(BlockRange range, uint64_t max_count) {
   const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
     const uint64_t count = context.get_allocator().count_available_units(Heap::kData);
     if (count == 0) return BlockRange{range.end, range.end};
-    Inode inode = TRY(load_unrecovered_inode(context, inode_));
+    Inode inode = TRY(load_unrecovered_inode(context, record_.inode));
     const Extent hole =
         TRY(reserve_first_hole(context, inode, range, std::min(count, max_count))).replaced;
     if (hole.block_count > 0) TRY(store_inode(context, inode));
     return BlockRange{hole.first_block, hole.get_end_block()};
   };
   while (range.first < range.end && max_count > 0) {
-    const BlockRange returned = TRY(volume_.run_reclamation(writer_, {}, reserve_next_hole));
-    max_count -= returned.end - returned.first;
-    range.first = returned.end;
+    const Result<BlockRange> returned = volume_.run_reclamation(writer_, {}, reserve_next_hole);
+    if (!returned) {
+      // Any other error lasts: the file has been freed, or is damaged.
+      if (get_retry_reason(returned) != RetryReason::kFenced && !is_outage(returned.error()))
+        return {};
+      return tl::make_unexpected(returned.error());
+    }
+    max_count -= returned->end - returned->first;
+    range.first = returned->end;
   }
   return {};
 }

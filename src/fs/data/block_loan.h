@@ -14,10 +14,10 @@ namespace poolfs {
 
 class BlockLoan {
  public:
-  BlockLoan(Volume& volume, const WorkerLease& writer, InodeNumber inode);
+  BlockLoan(Volume& volume, const WorkerLease& writer, InodeNumber inode)
+      : volume_(volume), writer_(writer), record_{.inode = inode} {}
   BlockLoan(const BlockLoan&) = delete;
   BlockLoan& operator=(const BlockLoan&) = delete;
-  ~BlockLoan();
 
   // Completes the loan that the previous owner of `host`'s record has left, if any. No worker of
   // `host` may have been used yet.
@@ -29,14 +29,26 @@ class BlockLoan {
   // Frees up to `max_count` unwritten blocks of `range` into the reservation of the writer. Returns
   // their count, which is below `max_count` only if `range` has no more.
   Result<uint64_t> borrow_blocks(BlockRange range, uint64_t max_count);
+  // Fails in an outage or after a fence. The writer then keeps the blocks.
   Result<void> complete_loan();
+  // Leaves the blocks to complete_deferred_loan(), which precedes the writer's next operation.
+  void defer_completion();
+  static Result<void> complete_deferred_loan(Volume& volume, const WorkerLease& writer);
 
  private:
+  BlockLoan(Volume& volume, const WorkerLease& writer, const LoanRecord& record)
+      : volume_(volume), writer_(writer), record_(record) {
+    assume_all_borrowed();
+  }
+
+  // For a loan of which it is unknown how far it got.
+  void assume_all_borrowed();
+  Result<void> return_all_blocks();
   Result<void> return_blocks(BlockRange range, uint64_t max_count);
 
   Volume& volume_;
   const WorkerLease& writer_;
-  const InodeNumber inode_;
+  LoanRecord record_;
   std::vector<BlockRange> borrowed_ranges_;
 };
 

@@ -204,8 +204,18 @@ Result<bool> has_spare_blocks(Context& context, const Inode& inode) {
 Result<bool> may_use_reserved_blocks(Context& context, OpenFile& file, BlockRange range) {
   const Inode inode = TRY(load_inode(context, file.get_inode_number()));
   const BlockCoverage coverage = TRY(get_coverage(context, inode, range));
-  return coverage.is_complete && (coverage.unwritten_count > 0 || file.has_reserved_blocks ||
-                                  TRY(has_spare_blocks(context, inode)));
+  if (coverage.is_complete) {
+    return coverage.unwritten_count > 0 || file.has_reserved_blocks ||
+           TRY(has_spare_blocks(context, inode));
+  }
+  if (range.first * kBlockSize >= inode.record.size && !TRY(has_spare_blocks(context, inode)))
+    return false;
+  // The blocks that a concurrent write has borrowed are holes meanwhile.
+  return std::ranges::any_of(TRY(load_loan_records(context.worker.connection)),
+                             [&](const LoanRecord& loan) {
+                               return loan.inode == inode.record.number &&
+                                      loan.first_block < range.end && range.first < loan.end_block;
+                             });
 }
 
 Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
@@ -247,7 +257,7 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
           BlockLoan loan(file.volume, writer, file.get_inode_number());
           TRY(loan.begin_loan(inner_blocks, required_count));
           Result<size_t> size = borrow_and_write(writer, loan);
-          std::ignore = loan.complete_loan();
+          if (!loan.complete_loan()) loan.defer_completion();
           return size;
         });
   };

@@ -169,6 +169,9 @@ class Volume {
                      RetryAction& retry_action, Body& body)
       -> decltype(body(std::declval<Context&>())) {
     Worker& worker = lease.worker;
+    if (worker.allocator && worker.allocator->keeps_surplus()) [[unlikely]] {
+      TRY(complete_deferred_loan(lease));
+    }
     std::optional<SlotIndex> slot_to_reclaim;
     UsageChanges usage_changes;
     CacheEvent cache_event;
@@ -224,6 +227,7 @@ class Volume {
   }
 
   static Result<void> run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token);
+  Result<void> complete_deferred_loan(const WorkerLease& writer);
   Result<void> prepare(const Caller& caller, const RetryAction& retry_action, Access& access);
 
   const FileSystemOptions options_;

@@ -28,6 +28,7 @@ struct WorkerState final : Worker::Extension {
   std::array<ShardHint, 31> shard_hints{};  // By the directory's line.
   RetentionBounds retention_bounds;
   std::optional<InodeNumber> next_inode_number;
+  std::optional<LoanRecord> deferred_loan;
 };
 
 inline WorkerState& get_worker_state(Worker& worker) {

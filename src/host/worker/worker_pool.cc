@@ -25,6 +25,7 @@ WorkerLease lend_worker(SlotLock lock, Host& host, WorkerSlot& slot,
 Result<void> sweep_slot(WorkerSet& workers, WorkerSlot& slot, const std::stop_token& stop_token) {
   if (!slot.worker) return {};
   Worker& worker = *slot.worker;
+  if (worker.allocator && worker.allocator->keeps_surplus()) return {};
   worker.connection.exchange_stop_token(get_connection_token(stop_token));
   const bool is_surplus = ++slot.idle_sweep_count >= kIdleSweepsBeforeRemoval &&
                           (!worker.allocator || workers.is_borrowed(worker));
