@@ -6,7 +6,7 @@
 
 **Cause.** Each store of the inode changes the content version.
 
-**Fix.** If the version has changed, but not the size or the mtime, `export` reads the file again and compares the bytes.
+**Fix.** If the version has changed, but not the size or the mtime, `export` reads the file again and compares the bytes. That alone [mixed versions](bug-export-mixes-versions-with-restored-mtime.md).
 
 **Test.** `tests/regressions/operations/export_omits_unchanged_file_beside_links.py`.
 

@@ -113,6 +113,10 @@ class File {
   // From now on, a write, allocation or attribute change through this handle advances `version`
   // if it is the only change since that version. An append at an unknown offset does not.
   void track_content_version(std::atomic<uint64_t>& version);
+  // Changes whenever a whole block of data below the size is overwritten or removed, and sometimes
+  // without that. Unlike the content version, it need not change for a link, an append or a write
+  // into a hole.
+  Result<uint64_t> get_overwrite_version(const Caller& caller);
 
   // Until the handle closes, and while the file has an execute bit, other hosts get ETXTBSY from
   // opening it for writing and from truncating it without a handle.

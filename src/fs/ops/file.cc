@@ -189,6 +189,14 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   return {};
 }
 
+Result<uint64_t> File::get_overwrite_version(const Caller& caller) {
+  return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<uint64_t> {
+    const Inode inode = TRY(load_open_file(context, *state_));
+    const Word guard = TRY(context.txn.load_original(get_overwrite_guard(context.layout, inode)));
+    return static_cast<uint64_t>(get_transaction_id(guard));
+  });
+}
+
 Result<uint64_t> File::seek(const Caller& caller, uint64_t offset, int whence) {
   if (whence != SEEK_DATA && whence != SEEK_HOLE) return make_error(EINVAL);
   return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<uint64_t> {

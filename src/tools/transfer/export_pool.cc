@@ -213,6 +213,7 @@ class Exporter {
     for (size_t attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
       entry.content = {};
       entry.regions.clear();
+      std::optional<uint64_t> overwrite_version;
       if (attempt > 0 && attributes.size < kMaxAtomicWriteSize) {
         // One read is atomic, and a short one has reached the end of the file.
         entry.content = TRY(ContentBuffer::create(kMaxAtomicWriteSize));
@@ -222,6 +223,7 @@ class Exporter {
         entry.content.shrink_to(version.read_size);
         if (entry.content.get_bytes().size() < kMaxAtomicWriteSize) return true;
       } else {
+        if (attempt > 0) overwrite_version = TRY(file.get_overwrite_version({}));
         TRY(read_content(file, entry));
         if (attributes.is_immutable || attributes.is_sealed) return true;
       }
@@ -230,8 +232,8 @@ class Exporter {
       // A link or a chmod changes the version too.
       const bool may_be_unchanged = has_same_size_and_time(current, attributes);
       attributes = current;
-      if (may_be_unchanged && attributes.size >= kMaxAtomicWriteSize &&
-          TRY(confirm_content(file, entry))) {
+      if (may_be_unchanged && overwrite_version &&
+          TRY(confirm_content(file, entry, *overwrite_version))) {
         return true;
       }
     }
@@ -242,9 +244,27 @@ class Exporter {
     return left.size == right.size && left.modify_time == right.modify_time;
   }
 
-  // A writer may have restored the time, so only a second read can tell.
-  Result<bool> confirm_content(File& file, const ArchiveEntry& entry) {
-    return entry.get_file_size() == entry.attributes.size && TRY(has_content(file, entry)) &&
+  // Compares the size and the partial last block with one atomic read.
+  static Result<bool> has_same_last_block(File& file, const ArchiveEntry& entry) {
+    const size_t size = entry.attributes.size % kBlockSize;
+    const uint64_t offset = entry.attributes.size - size;
+    std::array<std::byte, kBlockSize> expected{};
+    std::array<std::byte, kBlockSize> actual{};
+    for (const ContentChunk& chunk : entry.get_chunks()) {
+      const uint64_t start = std::max(offset, chunk.offset);
+      if (start < chunk.offset + chunk.bytes.size())
+        std::ranges::copy(chunk.bytes.subspan(start - chunk.offset), &expected[start - offset]);
+    }
+    return TRY(file.read({}, offset, actual)) == size &&
+           std::ranges::equal(std::span(actual).first(size), std::span(expected).first(size));
+  }
+
+  // With an equal overwrite version, a whole block has changed at most once, from a hole to data.
+  // So if a second read is equal too, the file had this content during has_same_last_block().
+  Result<bool> confirm_content(File& file, const ArchiveEntry& entry, uint64_t overwrite_version) {
+    return entry.get_file_size() == entry.attributes.size &&
+           TRY(has_same_last_block(file, entry)) && TRY(has_content(file, entry)) &&
+           TRY(file.get_overwrite_version({})) == overwrite_version &&
            has_same_size_and_time(TRY(file_system_.get_attributes({}, entry.attributes.inode)),
                                   entry.attributes);
   }
