@@ -41,6 +41,39 @@ class PruneRaceTest : public PruneFixture {
 };
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(PruneRaceTest, get_pool_transports());
 
+// The scan reads the states of 512 files at a time.
+TEST_P(PruneRaceTest, FindsEntriesRenamedAfterTheirListing) {
+  start_cache();
+  run_shell_checked(R"(cd "$1" && touch $(seq 513))", {get_cache()});
+  const auto rename_entries = [&] {
+    for (int index = 1; index <= 513; ++index)
+      fs::rename(get_cache() / std::to_string(index), get_cache() / fmt::format("new{}", index));
+  };
+  prune::PruneOptions options;
+  options.origin_filter.uid = geteuid();
+  options.thread_count = 1;
+  EXPECT_EQ(prune_with_interference(options, 512, rename_entries).unmet_target, "");
+  EXPECT_TRUE(fs::is_empty(get_cache()));
+}
+
+TEST_P(PruneRaceTest, OriginFilterFindsEntryMovedIntoListedDirectory) {
+  start_cache();
+  run_shell_checked(R"(cd "$1" && mkdir a b && touch a/1 b/2)", {get_cache()});
+  const auto exchange_entries = [&] {
+    fs::rename(get_cache() / "a/1", get_cache() / "b/1");
+    fs::rename(get_cache() / "b/2", get_cache() / "a/2");
+    // The scan begins with the last directory of the listing, so its former entry is known.
+    const bool is_a_scanned = fs::directory_iterator(get_cache())->path().filename() == "b";
+    fs::remove(get_cache() / (is_a_scanned ? "b/1" : "a/2"));
+  };
+  prune::PruneOptions options;
+  options.origin_filter.uid = geteuid();
+  options.thread_count = 1;
+  EXPECT_EQ(prune_with_interference(options, 1, exchange_entries).unmet_target, "");
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(get_cache()))
+    EXPECT_TRUE(entry.is_directory()) << entry.path();
+}
+
 TEST_P(PruneRaceTest, KeepsFilesUsedSinceScanAndEvictsNextOnes) {
   start_cache();
   create_objects(10, 4096);

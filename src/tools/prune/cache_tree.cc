@@ -129,7 +129,7 @@ class TreeScanner {
     if (result) return {};
     if (result.error().code == ENOENT) {
       const std::scoped_lock lock(mutex_);
-      tree_.has_missing_directory = true;
+      tree_.has_missing_name = true;
       return {};
     }
     if (!is_local_error(result.error())) return result;
@@ -203,7 +203,7 @@ class TreeScanner {
 
   // `files` are in one directory. One that is gone, special or filtered out keeps a link count of
   // 0.
-  Result<void> read_file_states(DirectoryCursor& cursor, std::span<CacheFile> files) const {
+  Result<void> read_file_states(DirectoryCursor& cursor, std::span<CacheFile> files) {
     const int descriptor = TRY(cursor.open_directory(*files[0].directory));
     for (CacheFile& file : files) {
       const Result<fuse::EntryState> state = read_entry_state(descriptor, file.name);
@@ -211,6 +211,9 @@ class TreeScanner {
         observer_.report_failure(file.get_path(), state.error());
       } else if (!state && state.error().code != ENOENT) {
         return tl::make_unexpected(state.error());
+      } else if (!state) {
+        const std::scoped_lock lock(mutex_);
+        tree_.has_missing_name = true;
       }
       if (!state || (!S_ISREG(state->mode) && !S_ISLNK(state->mode))) continue;
       if (!filter_.matches_origin(state->origin)) continue;

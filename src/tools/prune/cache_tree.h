@@ -74,7 +74,7 @@ struct CacheTree {
   // of one inode are adjacent.
   std::vector<CacheFile> files;
   OtherFiles other_files;
-  bool has_missing_directory = false;  // One was removed or renamed during the scan.
+  bool has_missing_name = false;  // One was removed or renamed during the scan.
 };
 
 // Both are called from any thread.

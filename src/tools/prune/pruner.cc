@@ -94,12 +94,14 @@ Result<std::string> Pruner::scan_and_evict(int root_fd, bool has_new_scan) {
 }
 
 Result<std::string> Pruner::evict_moved_entries(int root_fd) {
-  // Only once, since other programs may remove directories during every scan.
-  bool has_missing_directory = scan_.tree.has_missing_directory;
-  for (int scan_count = 1; has_missing_directory || !missed_inodes_.empty(); ++scan_count) {
+  // Only once, since other programs may remove names during every scan. A move into a directory
+  // that is already listed gives no error, and an origin filter must not miss that entry.
+  bool may_lack_entries = scan_.tree.has_missing_name ||
+                          (!options_.origin_filter.is_empty() && scan_.tree.directories.size() > 1);
+  for (int scan_count = 1; may_lack_entries || !missed_inodes_.empty(); ++scan_count) {
     const std::unordered_set<InodeNumber> inodes = std::exchange(missed_inodes_, {});
     TRY(replace_scan());
-    if (!std::exchange(has_missing_directory, false) &&
+    if (!std::exchange(may_lack_entries, false) &&
         std::ranges::none_of(remaining_files_, [&](const CacheFile& file) {
           return inodes.contains(file.state.inode);
         })) {
