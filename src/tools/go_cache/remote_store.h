@@ -19,7 +19,7 @@ class RemoteStore {
   RemoteStore(http::Url url, http::ClientOptions options, LocalStore& local_store)
       : url_(std::move(url)), options_(std::move(options)), local_store_(local_store) {
     // A miss removes the local entry, so an outage must not look like one.
-    if (url_.path.starts_with(http::kMissOnOutagePrefix))
+    if ((url_.path + "/").starts_with(http::kMissOnOutagePrefix))
       url_.path.erase(0, http::kMissOnOutagePrefix.size() - 1);
   }
 
