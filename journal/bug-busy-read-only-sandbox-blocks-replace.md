@@ -13,3 +13,5 @@
 **What did not work.** Only skipping restricted copies in the search for users. The command then succeeded after the whole timeout, by detaching the busy mount from all its users.
 
 **Limit.** The clone still goes on top, once the copy is unused, in two cases. Beneath the copy in a peer of the host's mount, it would propagate to the host. And `can_move_mount_beneath` of Linux 6.x refuses a copy that a user namespace has locked.
+
+**Superseded.** The scan of other namespaces is gone, since a replacement [no longer propagates](bug-replace-propagates-into-sandboxes.md).

@@ -11,3 +11,5 @@
 **Test.** `tests/regressions/operations/replace_ignores_timeout_for_other_mount_namespace.py`, and `operations/documented_procedures.py`.
 
 **Rejected.** Only detaching is shorter, but puts every such job on two hosts: `getcwd` fails, and a rename gives EXDEV.
+
+**Superseded.** The scan of other namespaces is gone, since a replacement [no longer propagates](bug-replace-propagates-into-sandboxes.md).

@@ -15,13 +15,15 @@ and all mounts outside that process's chroot.
 
 **Limit.** `/proc` shows neither another PID namespace's processes nor a descriptor in a socket's queue. `NS_MNT_GET_NEXT` would, but needs Linux 6.12.
 
-## Open: a sandbox that is being set up
+## A sandbox that is being set up
 
-A namespace that restricts its copy between the last scan and the unmount still loses the restriction. Linux has no call that unmounts only if no copy has changed.
-Test, expected to fail: `operations/replace_makes_starting_sandbox_writable.py`.
+A namespace that restricts its copy between the last scan and the unmount still lost the restriction. Linux has no call that unmounts only if no copy has changed.
+Test: `operations/replace_makes_starting_sandbox_writable.py`.
 
 | Attempt | Outcome |
 |---|---|
 | Scan again directly before each `umount2` (kept) | With a new sandbox every 5 ms, 32 of 141 became writable in one run, against 15 of 16 before |
 | Make the new mount private, so that the unmount does not propagate | Not built. It needs no scan, but each long-running service would keep a covered copy of every later mount, so no replaced daemon would ever exit |
 | Attach the new mount with all restrictions, and clear them in each known copy | Not built. No path leads to a copy before the unmount, so valid writes would fail after it |
+
+**Superseded.** The scan of other namespaces is gone, since a replacement [no longer propagates](bug-replace-propagates-into-sandboxes.md).

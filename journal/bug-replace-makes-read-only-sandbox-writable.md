@@ -15,3 +15,5 @@
 **Cost.** The old daemon keeps its host record until those namespaces end, or until it gets SIGTERM.
 
 **Later.** It missed [some namespaces](bug-replace-makes-empty-namespace-writable.md), and [a user of the copy](bug-busy-read-only-sandbox-blocks-replace.md) made the command fail.
+
+**Superseded.** The scan of other namespaces is gone, since a replacement [no longer propagates](bug-replace-propagates-into-sandboxes.md).

@@ -5,6 +5,7 @@
 #include "common/net/socket_address.h"
 #include "daemon/daemon_process.h"
 #include "daemon/predecessor.h"
+#include "daemon/propagation_barrier.h"
 
 namespace poolfs {
 namespace {
@@ -107,10 +108,14 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   if (predecessor) {
     TRY(predecessor->wait_until_unused(options_.replace_timeout));
     TRY(predecessor->check_restrictions_unchanged());
-    TRY(mount_->attach_beneath());
+    TRY(run_without_propagation(mount_point_, predecessor->get_mount_id(), [&]() -> Result<void> {
+      TRY(mount_->attach_beneath());
+      TRY(start_http_servers(std::move(http_listeners)));
+      return predecessor->retire_daemon(options_.replace_timeout);
+    }));
+  } else {
+    TRY(start_http_servers(std::move(http_listeners)));
   }
-  TRY(start_http_servers(std::move(http_listeners)));
-  if (predecessor) TRY(predecessor->retire_daemon(options_.replace_timeout));
   spdlog::info("mounted {:?} on {:?} as host {}, over {}", pool_location, mount_point_.native(),
                file_system_->get_host_index(), transport);
   return {};

@@ -11,8 +11,6 @@
 #include "common/net/socket_address.h"
 #include "common/os/mount_info.h"
 #include "daemon/daemon_process.h"
-#include "daemon/mount_namespaces.h"
-#include "daemon/propagated_mounts.h"
 #include "frontend/mount_api/ioctl.h"
 
 namespace poolfs {
@@ -21,6 +19,14 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval{10};
 // A running daemon must get the time to answer also with `--replace-timeout 0s`.
 constexpr std::chrono::milliseconds kMinAnswerTimeout{10'000};
+
+// Returns the ID that mountinfo has for the mount of `path`, without a request to any daemon.
+Result<long> read_mount_id(const std::filesystem::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0)
+    return make_system_error(path.native());
+  return static_cast<long>(status.stx_mnt_id);
+}
 
 // A child sends the request, since not even SIGKILL ends one that a paused daemon has received.
 Result<void> wait_for_answer(const std::filesystem::path& mount_point,
@@ -137,12 +143,7 @@ Result<void> Predecessor::wait_until_unused(std::chrono::milliseconds timeout) c
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (bool is_first_attempt = true; is_mounted();) {
     // This only marks an unused mount, with EAGAIN. is_mounted() clears any earlier mark.
-    const auto is_unused = [&] {
-      return is_mounted() && (umount2(mount_point_.c_str(), MNT_EXPIRE) == 0 || errno != EBUSY);
-    };
-    if (is_unused() && TRY(preserve_restricted_copies(mount_id_, true)) && is_unused()) {
-      return {};
-    }
+    if (umount2(mount_point_.c_str(), MNT_EXPIRE) == 0 || errno != EBUSY) return {};
     if (std::exchange(is_first_attempt, false)) {
       spdlog::info("waiting until no program uses {:?}", mount_point_.native());
     }
@@ -163,9 +164,6 @@ Result<void> Predecessor::retire_daemon(std::chrono::milliseconds timeout) const
   shut_down_inherited_listeners();
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (int flags = 0; is_mounted();) {
-    // A sandbox may have started since the previous scan.
-    if (const auto result = preserve_restricted_copies(mount_id_, false); !result)
-      spdlog::error(describe_error(result.error()));
     if (umount2(mount_point_.c_str(), flags) == 0) break;
     if (errno != EBUSY) return make_system_error("cannot unmount " + mount_point_.native());
     if (wait_for_event(termination_event_, kPollInterval)) {

@@ -23,6 +23,7 @@ class Predecessor {
                                          std::chrono::milliseconds timeout);
 
   const std::filesystem::path& get_mount_point() const { return mount_point_; }
+  long get_mount_id() const { return mount_id_; }
   // `status` is that of the pool which `file_system` has joined.
   Result<void> check_same_pool(const FileSystem& file_system, const PoolStatus& status,
                                const std::string& pool_location) const;

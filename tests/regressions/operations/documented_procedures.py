@@ -121,7 +121,7 @@ class Procedures:
     def run_refused_replace(self):
         script = 'cd "$0" && echo && read -r line'
         job = self.fixture.start_process(
-            ["unshare", "--mount", "--propagation=slave", "sh", "-c", script, self.mount_point],
+            ["sh", "-c", script, self.mount_point],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
         )

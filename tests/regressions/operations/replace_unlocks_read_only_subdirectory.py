@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""OPS25: a read-only bind mount of a subdirectory, locked by a user namespace, must stay in effect.
+
+After `mount --replace`, the job's `umount -l` succeeds and uncovers the new daemon's mount, which
+lacks that bind mount. The control has no replacement."""
+import os
+import subprocess
+
+from operator_harness import read_file, run_test, write_file
+
+RESTRICT = "mount --bind -o ro mnt/pool/cache mnt/pool/cache"
+DROP_PRIVILEGES = "setpriv --reuid 4321 --regid 4321 --clear-groups"
+JOB = "echo; read line; umount -c -l mnt/pool; echo changed > mnt/pool/cache/file"
+
+
+def check_behaviour(fixture):
+    pool = fixture.create_pool("pool")
+    os.chdir(fixture.directory)
+    os.chmod(".", 0o755)
+    os.makedirs("mnt/pool")
+    subprocess.run(["mount", "--bind", "--make-shared", "mnt", "mnt"], check=True)
+    path = fixture.mount_pool(pool, "--allow-other", mount_point=fixture.get_path("mnt/pool"))
+    os.mkdir(path + "/cache")
+    write_file(path + "/cache/file", b"original")
+    os.chown(path + "/cache/file", 4321, 4321)
+    sandbox = f"unshare --map-root-user --mount --propagation slave sh -c '{JOB}'"
+    script = f"{RESTRICT} && exec {DROP_PRIVILEGES} {sandbox}"
+    job = fixture.start_process(
+        ["unshare", "--mount", "--propagation", "slave", "sh", "-c", script],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    assert job.stdout.readline()
+    if not fixture.is_control:
+        try:
+            options = ("--allow-other", "--replace", "--replace-timeout=10s")
+            fixture.mount_pool(pool, *options, mount_point=path)
+        except RuntimeError as error:
+            print(f"the replacement was refused: {error}")
+    job.communicate(b"\n", timeout=20)
+    if read_file(path + "/cache/file") != b"original":
+        return "the job of the read-only sandbox has overwritten a file of the pool"
+
+
+run_test(check_behaviour)
