@@ -45,14 +45,13 @@ POOLFS_INSTANTIATE_MOUNT_TEST_ON(PruneRaceTest, get_pool_transports());
 TEST_P(PruneRaceTest, FindsEntriesRenamedAfterTheirListing) {
   start_cache();
   run_shell_checked(R"(cd "$1" && touch $(seq 513))", {get_cache()});
-  const auto rename_entries = [&] {
-    for (int index = 1; index <= 513; ++index)
-      fs::rename(get_cache() / std::to_string(index), get_cache() / fmt::format("new{}", index));
-  };
+  fs::path last_path;
+  for (const fs::directory_entry& entry : fs::directory_iterator(get_cache())) last_path = entry;
+  const auto rename_entry = [&] { fs::rename(last_path, get_cache() / "renamed"); };
   prune::PruneOptions options;
   options.origin_filter.uid = geteuid();
   options.thread_count = 1;
-  EXPECT_EQ(prune_with_interference(options, 512, rename_entries).unmet_target, "");
+  EXPECT_EQ(prune_with_interference(options, 512, rename_entry).unmet_target, "");
   EXPECT_TRUE(fs::is_empty(get_cache()));
 }
 
