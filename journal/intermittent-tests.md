@@ -14,7 +14,10 @@ socket calls, as in [descheduled-threads.md](descheduled-threads.md), on a machi
 | `BatchCoalescerTest.UrgentBatch...` | By reading: it needed real threads to overlap before the window adopted the delay as its base | A manual clock and nested requests. It checks the exact content of each request |
 | `TruncationTest` | Not load: 8 runs with stalls took 39 to 77 round trips. The backoff is random. Of about 230 simulated runs the median took about 60, one 160 and one 211, with a limit of 160 | It runs in the simulator, with 32 seeds and the same sizes and limit. The run of 211 was [a bug](bug-helper-takes-a-round-trip-for-each-intent.md). Trimming one leaf at a time fails it with 274 |
 | P3 in `random-faults` and `full-pool-faults` | By reading: the wait for the survivors ended after 30 s of wall clock. No run failed at the lowest priority on two shared cores | None. Counting only the sleeps of the wait [weakened P3](review-of-changed-tests.md), and was reverted |
-| `WriteThatFailsWithEnospcTruncatesNothing` | Not established. Once, with a remote daemon under ThreadSanitizer, writes succeeded after `fill_pool()`. A reservation may have been returned afterwards | None |
+| `WriteThatFailsWithEnospcTruncatesNothing` | Once, with a remote daemon under ThreadSanitizer, writes succeeded after `fill_pool()`. ENOSPC skips the reservation of a worker that the maintenance thread is using. With a sleep there, 88 KiB remained in 1 of 120 runs | `fill_pool()` repeats until no host can append. Nobody else has checked that change |
+| `history/mapped`: a stall of `close` or of a save | [A bug](bug-page-eviction-delays-saving.md), on an overloaded machine | None. CTest runs the histories alone |
+| `history/*`: a paused daemon unmounts | The shell that had started the run in the background exited. A probe showed that the kernel then sends SIGHUP and SIGCONT to a stopped process | None. Start such a run with `setsid` |
+| `SlowNetworkTest`: locks after a close | They depend on the 2 s for which a request waits for a closing lock. The longest of 116 waits took 575 ms, in a release build at a load of about 120 | None |
 | `OutageOfTheMemoryServer...`, `HeartbeatContinuesAfter...`, `SilentListenerLeaves...`, `UnfinishedHandshakeTimesOut` | None. Each short timeout runs only against a peer that never answers | None |
 
 ## The regression scripts

@@ -105,4 +105,24 @@ These verdicts come from reading the diffs only.
 | `TruncationTest`, the model's link count, the replication sweep, `reservation_is_lost_with_killed_writer`, `io_uring_truncation_is_ignored` | Stricter |
 | Three defect patches | Only a new context |
 
-In 2 of 22 histories at a load of about 150, the saving of mapped stores took 3 to 4 s on a host without a fault. Whether only the load caused that is unknown, and the checker does not excuse it.
+## The third review
+
+A third reader, who wrote none of them, checked the changes of existing tests from 0e80aec to 066177c, except the defect patches. Nobody else has checked that reader's repairs.
+
+| Test | Verdict |
+|---|---|
+| `rename_onto_moved_directory_gives_estale` (cff6973) | **Weaker.** A new case replaced a valid one. That is back as `rename_across_parents_onto_moved_directory_gives_estale`. It fails on aa3cbb3, and the new case also on 0e80aec |
+| `abandoned_request_overwrites_later_put` | **Weaker.** The old script was right, and had shown a bug. `unread_request_overwrites_later_put` now shows that as an expected failure |
+| `prune_removes_entry_after_hit` | The old limit of 4 s was wrong. **Weaker**, since a `prune` that removed nothing passed. It must now remove a quarter. It fails on version 1.1.0 |
+| `rename_among_moved_directories_gives_estale` | **Weaker:** it passed if every rename gave EINVAL. It now allows 5, and 1 for each 100 successes. None occurred in 20 runs of at least 17,000 renames |
+| The checker's exemption for ESTALE | **Wider** than its bug. It now covers at most 3 calls of a history, and none over HTTP. Each of the 3 known records has one. It still does not check for a concurrent move |
+| The checker's errors among nested directories | **Wider.** A listing may now give only ENOENT. A move may still give EINVAL at any time, so [that open bug](bug-rename-beside-path-repair-gives-einval.md) cannot fail a history |
+| The other changes of the checker and the recorder | Stricter, except for two documented kinds of `PUT` |
+| `rename_succeeds_twice_after_partition` | As strict for its bug: 13 jobs were claimed twice on 0e80aec. With `--reconnect-timeout never`, it does not check that a stall of 12 s fails no call by default. The original once failed there, with an unknown errno |
+| `MappingLockTest`, `SqliteTest` | Corrected behaviour, with stricter results. The unchanged `DescriptorWithoutAMappingKeepsNoMappingLock` **would now also pass by a handover** |
+| `reservation_is_lost_with_killed_writer` (0b60534) | It kills at the right instant, but then waits for the recovery. `paused_writer_holds_reserved_blocks` is the expected failure for the time before that |
+| `io_uring_truncation_is_ignored` | The same assertions, but only for ambiguous submissions |
+| `followed_symlink_counts_as_unused`, `refusal_without_token_ends_mount`, `open_directory_on_paused_host_blocks_flock`, `pause_host`, `StreamProxy` | As strict. The old ones depended on a duration or a port |
+| `BrokenCommitTest`, `HeartbeatContinuesAfterAnAbandonedWrite`, `FileThatDoesNotFitIntoTmpdirOmitsOnlyItself` | Corrected behaviour, and as strict |
+| `ShortReconnectTimeout...`, `RecordCorrectsOneFlippedBit...`, `unreserved_overwrites_consume_reservation`, `TruncationTest`, the model (b666e94), the replication sweep, `MountMetricsTest` | Stricter |
+| c4c9c83 | Changes no existing test |

@@ -34,6 +34,12 @@ void SmallPoolTest::fill_pool() {
     }
     EXPECT_EQ(code, ENOSPC);
   }
+  // ENOSPC leaves the reservation of a worker that the maintenance thread is using at that moment.
+  for (off_t previous_size = -1, size = 0; size != previous_size;) {
+    previous_size = get_status(second_ / "filler").st_size;
+    fill_data_heap();
+    size = get_status(second_ / "filler").st_size;
+  }
 }
 
 void SmallPoolTest::fill_pool_except(off_t free_size) {

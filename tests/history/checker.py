@@ -251,9 +251,11 @@ def step_lock(state, call, is_unknown):
 
 
 def step_nest(state, call, is_unknown):
-    # The paths may be outdated, and resolve one component at a time.
+    # The paths may be outdated, and resolve one component at a time. The record cannot distinguish
+    # their EINVAL from that of the open bug mount/rename_beside_path_repair_gives_einval.
     if call.error and not is_unknown:
-        return state if call.error in ("ENOENT", "EINVAL", "ENOTEMPTY") else None
+        errors = ("ENOENT", "EINVAL", "ENOTEMPTY") if call.operation == "move" else ("ENOENT",)
+        return state if call.error in errors else None
     if call.operation == "children":
         return (
             state
@@ -562,6 +564,7 @@ def check_results(calls, events, config):
             ):
                 yield f"two holders of a {kind} lock", f"{other}\n    {call}"
         holders.append(call)
+    stale_rename_count = 0
     for call in calls:
         operation, error = call.operation, call.error
         if (
@@ -631,11 +634,20 @@ def check_results(calls, events, config):
             and operation in ("write", "private_store", "slot_store", "swap")
         ):
             continue
-        # The open bug journal/bug-concurrent-directory-renames-give-estale.md.
-        if error == "ESTALE" and (
-            (operation in ("move", "rename") and call.target.startswith(("nest", "dirs", "swap")))
-            or (operation in ("put", "rename") and call.target.startswith("mixed"))
+        # The open bug journal/bug-concurrent-directory-renames-give-estale.md, a rare race.
+        if (
+            error == "ESTALE"
+            and call.via != "http"
+            and stale_rename_count < 3
+            and (
+                (
+                    operation in ("move", "rename")
+                    and call.target.startswith(("nest", "dirs", "swap"))
+                )
+                or (operation in ("put", "rename") and call.target.startswith("mixed"))
+            )
         ):
+            stale_rename_count += 1
             continue
         if error == "ENOSPC":
             if not config["fill"] or (
