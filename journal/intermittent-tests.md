@@ -16,6 +16,7 @@ socket calls, as in [descheduled-threads.md](descheduled-threads.md), on a machi
 | P3 in `random-faults` and `full-pool-faults` | By reading: the wait for the survivors ended after 30 s of wall clock. No run failed at the lowest priority on two shared cores | None. Counting only the sleeps of the wait [weakened P3](review-of-changed-tests.md), and was reverted |
 | `WriteThatFailsWithEnospcTruncatesNothing` | Once, with a remote daemon under ThreadSanitizer, writes succeeded after `fill_pool()`. ENOSPC skips the reservation of a worker that the maintenance thread is using. With a sleep there, 88 KiB remained in 1 of 120 runs | `fill_pool()` repeats until no host can append. Nobody else has checked that change |
 | `history/mapped`: a stall of `close` or of a save | [A bug](bug-page-eviction-delays-saving.md), on an overloaded machine | None. CTest runs the histories alone |
+| `history/replicated`: wrong private content | A fence between a store and its saving discards the store. The test expected it after a `stat` or another file's unlock, which report no failure | A missing store is accepted only if the next `msync` gives EIO, and the host may have expired since the `mmap`. Nobody else has checked that change |
 | `history/*`: a paused daemon unmounts | The shell that had started the run in the background exited. A probe showed that the kernel then sends SIGHUP and SIGCONT to a stopped process | None. Start such a run with `setsid` |
 | `SlowNetworkTest`: locks after a close | They depend on the 2 s for which a request waits for a closing lock. The longest of 116 waits took 575 ms, in a release build at a load of about 120 | None |
 | `OutageOfTheMemoryServer...`, `HeartbeatContinuesAfter...`, `SilentListenerLeaves...`, `UnfinishedHandshakeTimesOut` | None. Each short timeout runs only against a peer that never answers | None |

@@ -487,6 +487,33 @@ def check_results(calls, events, config):
             > 0.5
         )
 
+    def reports_lost_mapping_lock(call):
+        """True for the EIO of an msync after a failed verification, if its host may have expired
+        since the mmap.
+        """
+        if (call.operation, call.error) != ("private_save", "EIO"):
+            return False
+        mapping_time = max(
+            other.start
+            for other in calls
+            if (other.client, other.host, other.operation)
+            == (call.client, call.host, "private_mmap")
+            and other.start < call.start
+        )
+        return "error_check" in call.arguments and may_have_expired(call, mapping_time)
+
+    def is_reported_loss(verification):
+        later_saves = [
+            call
+            for call in calls
+            if (call.client, call.operation) == (verification.client, "private_save")
+            and call.start > verification.start
+            and call.arguments[-1] == verification.arguments[-1]
+        ]
+        return later_saves and reports_lost_mapping_lock(
+            min(later_saves, key=lambda call: call.start)
+        )
+
     def overlaps_change(call):
         return any(
             other.target == call.target
@@ -579,7 +606,12 @@ def check_results(calls, events, config):
             and call.result != call.arguments[0]
         ):
             yield "changed content", call
-        if operation == "private_verify" and not error and call.result != call.arguments[2]:
+        if (
+            operation == "private_verify"
+            and not error
+            and call.result != call.arguments[2]
+            and not is_reported_loss(call)
+        ):
             trail = [
                 other
                 for other in calls
@@ -619,6 +651,8 @@ def check_results(calls, events, config):
             ("prune_parents", "ENOENT"),
             ("prune_parents", "ENOTEMPTY"),
         ):
+            continue
+        if reports_lost_mapping_lock(call):
             continue
         # Only the lock of a register, which has two arguments, records whether it may wait.
         if (operation, error) == ("lock", "EAGAIN") and (

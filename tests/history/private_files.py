@@ -275,6 +275,12 @@ class PrivateFile:
                 self.client.choose_host()
                 try:
                     self.verify_content(self.random.choice(["pread", "GET"]))
+                except CallFailed:
+                    # These two saving points report no failure, but the next msync must.
+                    if method in ("stat", "unlock"):
+                        self.client.host = host
+                        self.call("save", ["error_check"], mapping.sync_pages)
+                    raise
                 finally:
                     self.client.host = host
             self.call("save", ["msync"], mapping.sync_pages)
