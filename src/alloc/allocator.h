@@ -51,7 +51,9 @@ class Allocator {
     while (true) {
       auto result = run_with_reservation(body);
       if (get_retry_reason(result) != RetryReason::kReservationEmpty) return result;
+      const ConflictHistory history = txn_.get_history();
       TRY(refill(exhausted_heap_, missing_unit_count_));
+      txn_.resume_history(history);
     }
   }
 

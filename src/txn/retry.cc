@@ -47,12 +47,14 @@ Result<void> Transaction::back_off() {
   if (connection_.is_stop_requested()) return make_error(EINTR);
   const BackoffPolicy& policy = metadata_cache_ != nullptr ? kRemoteBackoff : kMappedBackoff;
   Environment& environment = connection_.get_pool_context().environment;
-  if (++conflict_count_ == 1) first_conflict_time_ = environment.get_monotonic_time();
-  if (conflict_count_ >= policy.max_conflict_count || priority_request_.is_published() ||
-      (conflict_count_ >= policy.min_conflict_count &&
+  ++conflict_count_;
+  if (++history_.conflict_count == 1)
+    history_.first_conflict_time = environment.get_monotonic_time();
+  if (history_.conflict_count >= policy.max_conflict_count || priority_request_.is_published() ||
+      (history_.conflict_count >= policy.min_conflict_count &&
        connection_.generate_random() % policy.max_conflict_count == 0)) {
-    auto result = request_priority(kTimeoutPerElapsedTime *
-                                   (environment.get_monotonic_time() - first_conflict_time_));
+    auto result = request_priority(
+        kTimeoutPerElapsedTime * (environment.get_monotonic_time() - history_.first_conflict_time));
     if (priority_request_.is_published() || (!result && !is_retryable(result.error())))
       return result;
   }

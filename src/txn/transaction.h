@@ -23,6 +23,12 @@
 
 namespace poolfs {
 
+// Decides when an operation requests priority, and for how long.
+struct ConflictHistory {
+  uint32_t conflict_count = 0;
+  std::chrono::nanoseconds first_conflict_time{};
+};
+
 class Transaction {
  public:
   // Without a `worker`, the transaction is read-only: its write set must stay empty.
@@ -196,6 +202,7 @@ class Transaction {
   Result<void> back_off();
   void begin_operation() {
     conflict_count_ = 0;
+    history_ = std::exchange(resumed_history_, {});
     has_failed_comparisons_ = false;
     stored_hazard_ = {};
     data_writes_.forget_sent_writes();
@@ -203,6 +210,9 @@ class Transaction {
   void end_operation() {
     if (priority_request_.is_published()) priority_request_.withdraw_words();
   }
+  ConflictHistory get_history() const { return history_; }
+  // Makes the next run_transaction continue an operation that has had these conflicts.
+  void resume_history(const ConflictHistory& history) { resumed_history_ = history; }
   // True if the previous attempt was rolled back. The words of its write set then have their old
   // values, but may have new transaction IDs.
   bool take_rollback() { return std::exchange(was_rolled_back_, false); }
@@ -306,7 +316,8 @@ class Transaction {
   std::optional<WorkerIndex> worker_;
   uint64_t sequence_ = 0;
   uint32_t conflict_count_ = 0;
-  std::chrono::nanoseconds first_conflict_time_{};
+  ConflictHistory history_;
+  ConflictHistory resumed_history_;
   PriorityRequest priority_request_{connection_};
   bool was_rolled_back_ = false;
   bool has_failed_comparisons_ = false;  // `batch_` is a commit that ended at them.
