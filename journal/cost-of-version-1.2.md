@@ -18,5 +18,17 @@ b65b642 and 6fb476b ran alternately, three times each, on an otherwise idle mach
 
 An earlier series against 0c57678 had overlapping ranges in each of the first six rows too.
 
+Later fixes made a removal write the change time, and added work to most requests of a mount. 0e80aec and 18e22a3 ran in the same way, with `--sizes small`.
+A race is `--mix race=1,hit=4` through the mounts. The ranges overlap in each row.
+
+| | 0e80aec | 18e22a3 |
+|---|---|---|
+| Mapped, mount | 22,380, 24,411, 22,840 | 22,962, 24,731, 22,378 |
+| Mapped, race | 16,646, 15,801, 15,712 | 13,523, 16,654, 15,311 |
+| Mapped, HTTP | 48,912, 49,588, 47,798 | 48,461, 48,431, 48,740 |
+| One server, mount | 5,748, 5,899, 5,483 | 5,601, 5,580, 5,442 |
+| One server, race | 3,999, 4,192, 3,875 | 4,075, 4,012, 3,835 |
+| One server, HTTP | 24,976, 26,663, 23,990 | 24,855, 25,347, 24,034 |
+
 **Not measured.** Runs of 3 s understate the commit that an HTTP hit now waits for, once a second for each object. Nor do they cover compiles under `poolfs run`,
 whose reads now use the mount; sealed files, which have one more request for each close and a checksum for each read; eviction's second commit; `export`; or a replica's start.

@@ -30,7 +30,13 @@ The page of each bug has the details.
 - During `mount --replace`, a lookup that is preempted between two mounts may [give ENOENT](bug-replace-propagates-into-sandboxes.md#limits). `prune` may [miss an entry](bug-prune-misses-entry-renamed-during-scan.md) that is renamed during each of two scans.
 - Callers outside the daemon's PID namespace share one `ThreadRecord`, so another one's lookup can erase a deferred error or a refused move, or skip `check_sticky_protection`.
 - One file's failed refresh fails every lock request of the mount, and a fault that waits for the mapping lock may delay them. `flock` on a directory that a mount covers excludes no other host.
-- A later step of a punch can grow the inode's record with emergency priority.
+- A later step of a punch can grow the inode's record with emergency priority. On a full pool, a page fault in blocks that another write has borrowed may raise SIGBUS.
+- A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
+- A tree's reported size was up to 7.5% of its budget too low, 6 s after the last write (run). `setxattr` stalled for 2 s with `--allow-other` across PID namespaces (run).
+- `mkfs --seal lib` leaves the target of a symbolic link writable, and `--seal lib/..` seals the whole pool (run once). Exporting a sparse file may briefly fill a `$TMPDIR` on disk.
+- A process with a mapping and a write lease gets SIGIO when another host faults, and a load through an `O_RDWR` mapping of a program causes ETXTBSY on other hosts (run).
+- A tree whose budget record has several damaged bits evicts nothing. `export` omits a directory whose own name, inode or shard table is damaged.
+- The first join does not notice a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. It did not recur on 300 new mounts. A failed connection is not repeated before the next mount event.
 - Three pruners once left 498 hard-linked entries instead of 500 (run); 18 rounds with four pruners were exact. One pruner's removal of a link can make another take the entry for changed, and evict a further one.
@@ -39,4 +45,4 @@ The page of each bug has the details.
 ## Not tested
 
 DAX devices and their write-back order, `check-fabric`, the systemd units, a power loss with files on disk, and `mount --replace` on an id-mapped mount.
-The regression scripts have run only on Linux 7.3; the guests with 6.1 and 6.12 run the other suites.
+CI runs nearly all regression scripts only on the machine's own kernel. 82 of them ran once in guests with Linux 6.1 and 6.12.
