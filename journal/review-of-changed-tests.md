@@ -126,3 +126,15 @@ A third reader, who wrote none of them, checked the changes of existing tests fr
 | `BrokenCommitTest`, `HeartbeatContinuesAfterAnAbandonedWrite`, `FileThatDoesNotFitIntoTmpdirOmitsOnlyItself` | Corrected behaviour, and as strict |
 | `ShortReconnectTimeout...`, `RecordCorrectsOneFlippedBit...`, `unreserved_overwrites_consume_reservation`, `TruncationTest`, the model (b666e94), the replication sweep, `MountMetricsTest` | Stricter |
 | c4c9c83 | Changes no existing test |
+
+## The last changes
+
+One more independent reading gave these verdicts. The gaps in the last column are open.
+
+| Change | Verdict | It can miss |
+|---|---|---|
+| The expired guest of `run-main-job` | The old test was wrong. The first replacement also accepted a timeout and a hung client, and was corrected | A second error of another kind, and ESTALE for an object that nobody replaced |
+| A history's missing store after a fence | The old test was wrong, but the new one is too lax | Any wrong content of that file, once `msync` has given EIO after a possible expiry |
+| The repairs of four weakened tests | Stricter than before | Three ESTALEs of renames in a history, and EINVAL of a nested move |
+| `prune` beside a rename | The old test passed without its fix | The rename of an entry between the scan and the removal |
+| A refused `mount --replace` | The documented behaviour changed with it | |
