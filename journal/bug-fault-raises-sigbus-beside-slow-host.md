@@ -20,4 +20,4 @@ The first version seemed to deadlock with nine processes on three hosts: seven h
 
 **Test.** `SlowNetworkTest.FaultWaitsForTheMappingLockOfASlowHost`, and in `MappingLockTest`, `AtomicIncrementsOfTwoHostsAreAllCounted` and `HostsThatWaitForEachOthersFilesDoNotDeadlock`. The tests that expected SIGBUS now expect each host to load the other's store.
 
-**Cost.** A fault waits up to a lease for a paused holder, with its page locked, and 10 s for a paused waiter. A handover also drops [pinned pages](pinned-pages.md), as a local `mmap` does. The kernel skips asynchronous readahead from 12 background requests on, not 16. One more thread.
+**Cost.** A fault waits up to a lease for a [paused holder](bug-paused-holder-blocks-page-fault.md), with its page locked. A handover also drops [pinned pages](pinned-pages.md), as a local `mmap` does. The kernel skips asynchronous readahead from 12 background requests on, not 16. One more thread.

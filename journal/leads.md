@@ -8,6 +8,7 @@ The page of each bug has the details.
 
 - A positioned AIO write can be appended if its thread next appends the same bytes, or over 256 pages. An asynchronous or untraceable append beside `O_TRUNC` can wait for 5 s.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
+- Readaheads can [deadlock a handover](bug-readahead-deadlocks-handover.md) if neither daemon can open the FUSE control file system. A fault that begins to wait during its file's update still [delays other files' updates](bug-waiting-fault-stops-updates.md).
 - A directory's descriptor from before a pause beyond the lease can get its `flock` until the next poll.
 - A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
@@ -29,7 +30,7 @@ The page of each bug has the details.
 
 - During `mount --replace`, a lookup that is preempted between two mounts may [give ENOENT](bug-replace-propagates-into-sandboxes.md#limits). `prune` may [miss an entry](bug-prune-misses-entry-renamed-during-scan.md) that is renamed during each of two scans.
 - Callers outside the daemon's PID namespace share one `ThreadRecord`, so another one's lookup can erase a deferred error or a refused move, or skip `check_sticky_protection`.
-- One file's failed refresh fails every lock request of the mount, and a fault that waits for the mapping lock may delay them. `flock` on a directory that a mount covers excludes no other host.
+- One file's failed refresh fails every lock request of the mount. `flock` on a directory that a mount covers excludes no other host.
 - A later step of a punch can grow the inode's record with emergency priority. On a full pool, a page fault in blocks that another write has borrowed may raise SIGBUS.
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
 - A tree's reported size was up to 7.5% of its budget too low, 6 s after the last write (run). `setxattr` stalled for 2 s with `--allow-other` across PID namespaces (run).

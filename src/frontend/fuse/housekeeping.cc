@@ -1,4 +1,8 @@
 // The mount's periodic work. What waits for the pool or the kernel has a thread of its own.
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "common/thread/interruptible_sleep.h"
@@ -11,6 +15,33 @@ namespace {
 constexpr std::chrono::milliseconds kTickInterval{250};
 // Most files are closed before their first update.
 constexpr uint64_t kTicksPerUpdate = 2;
+
+// Runs the periodic updates, one at a time for each file. An update can wait for the page of a READ
+// that waits for another host, so that of such a file gets its own thread.
+class FileUpdateRunner {
+ public:
+  void run_update(const FileNode& file, const std::function<void()>& update) {
+    if (updates_.contains(&file)) return;
+    if (file.waiting_read_count == 0) {
+      update();
+      return;
+    }
+    try {
+      updates_.emplace(&file, std::async(std::launch::async, update));
+    } catch (const std::system_error& error) {
+      spdlog::debug("the update of node {} is postponed: {}", file.node_id, error.what());
+    }
+  }
+
+  void remove_finished_updates() {
+    std::erase_if(updates_, [](const auto& entry) {
+      return entry.second.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    });
+  }
+
+ private:
+  std::unordered_map<const FileNode*, std::future<void>> updates_;
+};
 
 }  // namespace
 
@@ -63,6 +94,7 @@ void PoolHandler::run_mapping_updates(const std::stop_token& stop_token) {
 // For the programs that use the kernel's cached state without sending a request.
 void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-update");
+  FileUpdateRunner runner;
   auto interval = CachedSize::Clock::duration(kTickInterval);
   while (sleep_unless_stopped(interval, stop_token)) {
     const auto start_time = CachedSize::Clock::now();
@@ -72,8 +104,11 @@ void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
          })) {
       files.insert(handle->node);
     }
-    // A request that depends on the same state reports the error.
-    for (const auto& file : files) std::ignore = update_open_file(*file, stop_token);
+    runner.remove_finished_updates();
+    for (const auto& file : files) {
+      // A request that depends on the same state reports the error.
+      runner.run_update(*file, [&, file] { std::ignore = update_open_file(*file, stop_token); });
+    }
     std::ignore = paths_.repair_some_nodes(stop_token);
     // With many open files, this takes at most a tenth of the time.
     interval = std::clamp<CachedSize::Clock::duration>(9 * (CachedSize::Clock::now() - start_time),

@@ -73,10 +73,9 @@ class GrantAttempt {
         waiter.status = TRY(find_live_conflict(context_, locks_, entry))
                             ? WaiterStatus::kBehindBlockedWaiter
                             : WaiterStatus::kBehindReadyWaiter;
-        const auto ready_timeout =
-            entry.kind == LockKind::kMapping ? kMappingHandoffTimeout : kHandoffTimeout;
         const auto timeout =
-            ready_timeout * (1 << std::min(entry.close_sequence, kMaxDoublingCount));
+            kHandoffTimeout * (1 << std::min(entry.close_sequence, kMaxDoublingCount));
+        const auto ready_timeout = entry.kind == LockKind::kMapping ? timeout : kHandoffTimeout;
         has_timed_out = waiter.ready_delay >= ready_timeout || waiter.delay >= timeout;
         if (!has_timed_out) return false;
       }
@@ -91,7 +90,8 @@ class GrantAttempt {
     if (entry == locks_.end() || entry->state != LockState::kOvertaken) return;
     entry->state = LockState::kWaiting;
     const std::optional<LockEntry> previous = std::exchange(waiter.holder_when_overtaken, holder);
-    if (holder && previous && !is_held_by_requester(*holder, *previous) &&
+    const bool has_new_holder = holder && previous && !is_held_by_requester(*holder, *previous);
+    if ((has_new_holder || entry->kind == LockKind::kMapping) &&
         entry->close_sequence < kMaxDoublingCount) {
       ++entry->close_sequence;
     }

@@ -13,6 +13,10 @@
 // 3. Shared holders that overlap for longer than kHandoffTimeout would overtake for ever. So an
 //    entry doubles its timeout whenever it is overtaken behind another holder than the previous
 //    time. The doubled timeout applies only while a held lock blocks the entry.
+// 4. A host that hands over a mapping lock requests it again at once, and would overtake a slow
+// host
+//    for ever. So such an entry doubles its timeout at each reset, which a paused host does not
+//    make, and the doubled timeout also applies while the lock is free.
 #pragma once
 
 #include <chrono>
@@ -27,9 +31,6 @@ struct Context;
 struct OpenFile;
 
 inline constexpr std::chrono::milliseconds kHandoffTimeout{250};
-// A host that hands over a mapping lock requests it again at once, and must not overtake a slow
-// one.
-inline constexpr std::chrono::milliseconds kMappingHandoffTimeout{10'000};
 
 enum class WaiterStatus {
   kNew,

@@ -57,9 +57,10 @@ class LockQueueTest : public ManualClockTest {
   }
 
   // Waits on the first host. Returns the number of handoff timeouts until it had the lock.
-  int64_t count_timeouts_for_lock(const FileLock& lock, int max_count = 100) {
+  int64_t count_timeouts_for_lock(const FileLock& lock, int max_count = 100,
+                                  std::optional<LockKind> kind = {}) {
     LockQueue queue(*first_file_);
-    queue.add_waiter(0, *first_file_, lock);
+    queue.add_waiter(0, *first_file_, lock, kind);
     std::chrono::nanoseconds duration{};
     while (advance_queue(queue).empty() && duration < max_count * kHandoffTimeout) {
       duration += queue.get_poll_interval();
@@ -118,6 +119,21 @@ TEST_P(LockQueueTest, PausedWaiterCostsOneTimeoutAndKeepsItsPosition) {
   set_lock(1, kUnlock);
   EXPECT_THAT(advance_queue(later), IsEmpty());
   EXPECT_THAT(advance_queue(paused), ElementsAre(10));
+}
+
+TEST_P(LockQueueTest, MappingWaiterCostsOneTimeoutThatDoublesAtEachReset) {
+  ASSERT_OK(first_file_->claim_mapping({}));
+  LockQueue slow_queue(*second_file_);
+  slow_queue.add_waiter(10, *second_file_, {.type = kExclusive, .owner = 10}, LockKind::kMapping);
+  for (const int expected_count : {1, 2, 4}) {
+    EXPECT_THAT(advance_queue(slow_queue), IsEmpty());
+    first_file_.reset();
+    first_file_ = REQUIRE(first_.open("file", O_RDWR));
+    EXPECT_EQ(count_timeouts_for_lock({.type = kExclusive, .owner = 1}, 100, LockKind::kMapping),
+              expected_count);
+  }
+  first_file_.reset();
+  EXPECT_THAT(advance_queue(slow_queue), ElementsAre(10));
 }
 
 TEST_P(LockQueueTest, ExpiredWaiterCostsNoTimeout) {

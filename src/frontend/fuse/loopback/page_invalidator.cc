@@ -1,31 +1,16 @@
 #include "frontend/fuse/loopback/page_invalidator.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
-#include <sys/mount.h>
-#include <sys/sysmacros.h>
 #include <sys/wait.h>
 
 #include "common/os/child_process.h"
 #include "frontend/fuse/loopback/timed_task.h"
 #include "frontend/fuse/protocol/notification.h"
+#include "frontend/fuse/session/connection_control.h"
 
 namespace poolfs::fuse {
-namespace {
-
-// Root gets a private instance of the control file system, which need not be mounted anywhere.
-FileDescriptor open_control_directory() {
-  const FileDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
-  if (context.is_valid() &&
-      fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0) {
-    return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
-  }
-  return FileDescriptor(open("/sys/fs/fuse/connections", O_PATH | O_DIRECTORY | O_CLOEXEC));
-}
-
-}  // namespace
 
 PageInvalidator::PageInvalidator(const KernelMount& mount)
     : device_(mount.get_device()),
@@ -84,13 +69,9 @@ Result<void> PageInvalidator::invalidate_for_handover(uint64_t node_id, uint64_t
 }
 
 Result<void> PageInvalidator::start_watchdog() {
-  const std::string abort_path = fmt::format("{}/abort", minor(device_number_));
-  const FileDescriptor abort_file(
-      openat(open_control_directory().get(), abort_path.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!abort_file.is_valid()) return make_system_error("/sys/fs/fuse/connections/" + abort_path);
-  // Once this connection has ended, its device number and so `abort_file` may be another mount's.
-  pollfd connection{.fd = device_, .events = 0, .revents = 0};
-  if (poll(&connection, 1, 0) > 0 && (connection.revents & POLLERR) != 0) return {};
+  const Result<FileDescriptor> abort_file = open_control_file(device_, device_number_, "abort");
+  if (!abort_file && abort_file.error().code == ENOTCONN) return {};
+  if (!abort_file) return tl::make_unexpected(abort_file.error());
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error("pipe");
   const FileDescriptor read_end(pipe_ends[0]);
@@ -99,7 +80,7 @@ Result<void> PageInvalidator::start_watchdog() {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, read_end.get(), STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, abort_file.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, abort_file->get(), STDOUT_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO);
   // A signal to the daemon's process group must not end the watchdog.
   posix_spawnattr_t attributes;

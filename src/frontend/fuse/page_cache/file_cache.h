@@ -7,6 +7,7 @@
 #include "frontend/fuse/loopback/page_invalidator.h"
 #include "frontend/fuse/page_cache/dropped_page_detector.h"
 #include "frontend/fuse/protocol/request.h"
+#include "frontend/fuse/session/connection_control.h"
 #include "frontend/fuse/tables/handle_table.h"
 
 namespace poolfs::fuse {
@@ -26,7 +27,8 @@ class FileCache {
       : file_system_(file_system),
         device_(mount.get_device()),
         client_(client),
-        invalidator_(mount) {}
+        invalidator_(mount),
+        background_limit_(mount) {}
 
   PageInvalidator& get_invalidator() { return invalidator_; }
 
@@ -141,8 +143,8 @@ class FileCache {
 
   // These release `lock`, which has the file's `mapping_mutex`, while they wait. `range` is that of
   // a READ, which fails with EBUSY if it must not wait.
-  static Result<void> wait_for_stable_mapping_lock(FileNode& file, ByteRange range, MutexLock& lock,
-                                                   const std::stop_token& stop_token);
+  Result<void> wait_for_stable_mapping_lock(FileNode& file, ByteRange range, MutexLock& lock,
+                                            const std::stop_token& stop_token);
   // Returns false if the file's pages can no longer take stores.
   Result<bool> take_mapping_lock(FileNode& file, ByteRange range, MutexLock& lock,
                                  const Caller& caller);
@@ -178,6 +180,7 @@ class FileCache {
   const int device_;
   LoopbackClient& client_;
   PageInvalidator invalidator_;
+  BackgroundLimit background_limit_;
   DroppedPageDetector dropped_pages_{client_};
   std::atomic<uint32_t> mapped_file_count_ = 0;
   std::atomic<uint64_t> fault_count_ = 0;

@@ -22,9 +22,28 @@ constexpr std::chrono::milliseconds kMinHandoverTimeout{200};
 constexpr uint32_t kMaxDoublingCount = 8;
 
 // A READ of several pages is a readahead. It occupies one of the slots that WRITEs need, and after
-// its failure the kernel reads the needed page without a slot. The congestion threshold limits the
-// slots of the readaheads of one page.
+// its failure the kernel reads the needed page without a slot. A readahead of one page cannot
+// be distinguished from that READ.
 bool may_wait(ByteRange range) { return range.size <= kBlockSize; }
+
+// The scope of a READ's wait for the mapping lock of `file`.
+class WaitingRead {
+ public:
+  WaitingRead(FileNode& file, BackgroundLimit& limit) : file_(file), limit_(limit) {
+    ++file_.waiting_read_count;
+    limit_.add_waiter();
+  }
+  WaitingRead(const WaitingRead&) = delete;
+  WaitingRead& operator=(const WaitingRead&) = delete;
+  ~WaitingRead() {
+    limit_.remove_waiter();
+    --file_.waiting_read_count;
+  }
+
+ private:
+  FileNode& file_;
+  BackgroundLimit& limit_;
+};
 
 auto run_unlocked(std::unique_lock<std::timed_mutex>& lock, const auto& action) {
   lock.unlock();
@@ -43,10 +62,12 @@ Result<void> sleep_until_next_poll(DeadlockTimer& timer) {
 Result<void> FileCache::wait_for_stable_mapping_lock(FileNode& file, ByteRange range,
                                                      MutexLock& lock,
                                                      const std::stop_token& stop_token) {
+  std::optional<WaitingRead> waiting_read;
   while (file.is_mapping_lock_changing) {
     file.forget_absent_pages(range);
     if (!may_wait(range)) return make_error(EBUSY);
     if (is_stopped_or_aborted(stop_token)) return make_error(EINTR);
+    if (!waiting_read) waiting_read.emplace(file, background_limit_);
     lock.unlock();
     std::this_thread::sleep_for(kPollInterval);
     lock = TRY(lock_unless_aborted(file.mapping_mutex));
@@ -62,6 +83,7 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
   if (!writer) return tl::make_unexpected(writer.error());
   Result<void> claim = writer->claim_mapping(caller);
   if (!claim && claim.error().code == EBUSY && may_wait(range)) {
+    const WaitingRead waiting_read(file, background_limit_);
     file.forget_absent_pages(range);
     file.is_mapping_lock_changing = true;
     claim = run_unlocked(lock, [&] { return writer->claim_mapping(caller, true); });

@@ -192,7 +192,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // Counts the decreases of the size, at which the kernel drops dirty pages without a WRITE.
   std::atomic<uint64_t> shrink_count = 0;
 
-  // Only the update thread uses these: the version that it saw last, and how often in a row.
+  // Only the periodic update uses these: the version that it saw last, and how often in a row.
   uint64_t polled_version = 0;
   uint64_t polled_version_count = 0;
 
@@ -235,6 +235,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // A READ is taking the mapping lock, or it is being handed over. No other READ is served
   // meanwhile.
   bool is_mapping_lock_changing = false;
+  // The READs that wait for the mapping lock. The kernel keeps their pages locked.
+  std::atomic<uint32_t> waiting_read_count = 0;
   // The content version at which no other host had requested the mapping lock.
   std::atomic<uint64_t> unrequested_version = 0;
   uint32_t failed_handover_count = 0;  // In a row.

@@ -25,22 +25,10 @@ Reply Dispatcher::dispatch_request(Request& request, const std::function<void()>
   }
   if (header.opcode == FUSE_NOTIFY_REPLY) return make_error(ENOSYS);
   request.session_stop_source = &stop_source_;
-  if (!handler_.can_block(header.opcode)) {
-    const std::function<void()>* pending_call = &add_thread;
-    request.prepare_wait = [this, &pending_call] {
-      if (pending_call != nullptr) (*std::exchange(pending_call, nullptr))();
-      return stop_source_.get_token();
-    };
-    return handler_.handle_request(request);
-  }
+  if (!handler_.can_block(header.opcode)) return run_nonblocking_request(request, add_thread);
 
   std::unique_lock lock(mutex_);
-  const auto position = blocking_requests_.insert(
-      blocking_requests_.end(),
-      {.unique = header.unique, .opcode = header.opcode, .thread_id = header.pid});
-  if (unmatched_interrupts_[header.unique % unmatched_interrupts_.size()] == header.unique) {
-    interrupt_request(*position);
-  }
+  const auto position = track_request(header);
   request.stop_token = position->stop_source.get_token();
   request.prepare_wait = [&request] { return request.stop_token; };
   const AbortScope abort_scope(position->abort_source.get_token());
@@ -53,6 +41,44 @@ Reply Dispatcher::dispatch_request(Request& request, const std::function<void()>
     blocking_requests_.erase(position);
   }
   return translate_reply(std::move(reply));
+}
+
+// A READ can wait for another host's mapping lock, so it is tracked from its first wait on.
+Reply Dispatcher::run_nonblocking_request(Request& request,
+                                          const std::function<void()>& add_thread) {
+  // With one reference to this, `prepare_wait` needs no allocation.
+  struct {
+    const fuse_in_header& header;
+    const std::function<void()>* pending_call;
+    std::optional<std::list<BlockingRequest>::iterator> position;
+  } state{request.header, &add_thread, std::nullopt};
+  request.prepare_wait = [this, &state] {
+    if (state.pending_call != nullptr) (*std::exchange(state.pending_call, nullptr))();
+    if (state.header.opcode != FUSE_READ) return stop_source_.get_token();
+    if (!state.position) {
+      const std::scoped_lock lock(mutex_);
+      if (stop_source_.stop_requested()) return stop_source_.get_token();
+      state.position = track_request(state.header);
+    }
+    return (*state.position)->stop_source.get_token();
+  };
+  Reply reply = handler_.handle_request(request);
+  if (state.position) {
+    const std::scoped_lock lock(mutex_);
+    blocking_requests_.erase(*state.position);
+  }
+  return reply;
+}
+
+std::list<Dispatcher::BlockingRequest>::iterator Dispatcher::track_request(
+    const fuse_in_header& header) {
+  const auto position = blocking_requests_.insert(
+      blocking_requests_.end(),
+      {.unique = header.unique, .opcode = header.opcode, .thread_id = header.pid});
+  if (unmatched_interrupts_[header.unique % unmatched_interrupts_.size()] == header.unique) {
+    interrupt_request(*position);
+  }
+  return position;
 }
 
 void Dispatcher::track_deferred_request(Request& request,

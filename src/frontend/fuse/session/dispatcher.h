@@ -56,6 +56,9 @@ class Dispatcher {
     std::optional<Inspection<ExitCause>> exit_inspection{};
   };
 
+  Reply run_nonblocking_request(Request& request, const std::function<void()>& add_thread);
+  // Needs `mutex_`.
+  std::list<BlockingRequest>::iterator track_request(const fuse_in_header& header);
   void track_deferred_request(Request& request, std::list<BlockingRequest>::iterator position);
   Reply translate_reply(Reply reply) const;
   void record_interrupt(uint64_t unique);

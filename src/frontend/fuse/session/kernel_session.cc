@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include "common/thread/interruptible_sleep.h"
+#include "frontend/fuse/session/connection_control.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -13,10 +14,8 @@ namespace {
 constexpr uint32_t kOldestMinorVersion = 33;
 constexpr const char* kUringParameterPath = "/sys/module/fuse/parameters/enable_uring";
 constexpr std::chrono::milliseconds kTickInterval{250};
-// Read-ahead, write-back, asynchronous I/O and RELEASE. On a remote host, each takes a thread.
-constexpr uint16_t kMaxBackgroundRequestCount = 16;
-// From this many on, the kernel reads a single page synchronously (fuse_readahead). So the READs
-// that wait for a mapping lock leave slots for WRITEs.
+// From this many background requests on, a page fault reads a single page synchronously
+// (fuse_readahead), and so takes no slot while it waits for a mapping lock.
 constexpr uint16_t kCongestionThreshold = 12;
 
 // Symbolic links can be cached because an inode's target never changes. Nothing here lets the
