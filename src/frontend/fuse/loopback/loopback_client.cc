@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
@@ -44,7 +45,9 @@ bool may_copy_written_pages() {
 
 Result<std::array<FileDescriptor, 2>> create_page_pipe() {
   std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_NONBLOCK) != 0) return make_error(errno);
+  // ThreadSanitizer assumes one descriptor table. Its pipe2() would attach an object to the number
+  // of another table's descriptor, and close() would free it while other threads use that.
+  if (syscall(SYS_pipe2, ends.data(), O_NONBLOCK) != 0) return make_error(errno);
   return std::array{FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
