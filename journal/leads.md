@@ -6,6 +6,7 @@ Nothing here has a script. Unless a line says that it was run, it comes from rea
 
 The page of each bug has the details.
 
+- While a mapped file grows, a few races can still [confuse a stored zero with the kernel's padding](bug-write-back-zeroes-appended-records.md).
 - A positioned AIO write can be appended if its thread next appends the same bytes, or over 256 pages. An asynchronous or untraceable append beside `O_TRUNC` can wait for 5 s.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
 - Readaheads can [deadlock a handover](bug-readahead-deadlocks-handover.md) if neither daemon can open the FUSE control file system. A fault that begins to wait during its file's update still [delays other files' updates](bug-waiting-fault-stops-updates.md).

@@ -289,6 +289,12 @@ std::future<Result<void>> LoopbackClient::start_locking_inode(uint64_t node_id) 
   });
 }
 
+// FUSE uses iomap from Linux 6.17 on.
+bool LoopbackClient::may_zero_written_pages() {
+  static const bool kMayZeroPages = !may_copy_written_pages();
+  return kMayZeroPages;
+}
+
 Result<uint64_t> LoopbackClient::cache_node_name(uint64_t node_id,
                                                  const std::stop_token& stop_token) {
   const auto size = std::make_shared<uint64_t>();

@@ -117,6 +117,8 @@ class LoopbackClient {
   Result<std::vector<std::byte>> read_cached_pages(uint64_t node_id, uint64_t offset, size_t size,
                                                    bool should_evict,
                                                    const std::stop_token& stop_token);
+  // True if the kernel may write pages back through iomap, which zeroes them beyond its size.
+  static bool may_zero_written_pages();
   // Returns the size that the kernel caches.
   Result<uint64_t> cache_node_name(uint64_t node_id, const std::stop_token& stop_token);
   // Does not wait.

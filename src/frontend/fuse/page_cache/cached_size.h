@@ -47,6 +47,10 @@ class CachedSize {
   uint64_t get_change_count() const { return change_count_; }
   // True while the kernel may not have applied the latest extend_to().
   bool has_pending_extension() const { return has_pending_extension_; }
+  // Like get_current_lower_bound(), without a pending extension.
+  uint64_t get_applied_lower_bound() const {
+    return has_pending_extension_ ? std::min(size_before_extension_, current_.low) : current_.low;
+  }
   void confirm_extension() { has_pending_extension_ = false; }
 
   // For the attributes in the reply to a request that began at `start_time`.
@@ -65,6 +69,7 @@ class CachedSize {
 
   // For a write or fallocate up to the offset `end`, which is 0 if it failed.
   void extend_to(uint64_t end) {
+    size_before_extension_ = get_applied_lower_bound();
     has_pending_extension_ |= end > current_.low;
     latest_ = std::max(latest_, end);
     current_ = {std::max(current_.low, end), std::max(current_.high, end),
@@ -129,6 +134,7 @@ class CachedSize {
   Clock::time_point extension_time_{};
   Clock::time_point truncation_time_{};
   uint64_t change_count_ = 0;
+  uint64_t size_before_extension_ = 0;
   bool has_pending_extension_ = false;
 };
 

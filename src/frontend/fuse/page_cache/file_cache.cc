@@ -91,6 +91,8 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
     add_paged_file(file);
   }
   const Caller caller{.stop_token = prepare_wait()};
+  const InitialSize initial_size =
+      read_initial_size(file, {offset, buffer.size()}, caller.stop_token);
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
   dropped_pages_.record_read(file, {offset, buffer.size()});
   const ByteRange range{offset, buffer.size()};
@@ -99,11 +101,11 @@ Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offs
   bool is_writable = file.read_write_handle_count > 0;
   if (is_writable && is_first_read) is_writable = TRY(take_mapping_lock(file, range, lock, caller));
   if (is_writable) {
-    Result<size_t> size = read_mapped_pages(file, source, caller, offset, buffer);
+    Result<size_t> size = read_mapped_pages(file, source, caller, offset, buffer, initial_size);
     if (!size && size.error().code == EIO && !size.error().is_outage &&
         TRY(file.mapping->has_lost_mapping_lock(caller))) {
       is_writable = TRY(take_mapping_lock(file, range, lock, caller));
-      if (is_writable) size = read_mapped_pages(file, source, caller, offset, buffer);
+      if (is_writable) size = read_mapped_pages(file, source, caller, offset, buffer, initial_size);
     }
     if (is_writable) {
       lock.unlock();
@@ -128,13 +130,24 @@ Result<void> FileCache::reset_content_version(FileNode& file, const Caller& call
 }
 
 Result<size_t> FileCache::read_mapped_pages(FileNode& file, File& source, const Caller& caller,
-                                            uint64_t offset, std::span<std::byte> buffer) {
+                                            uint64_t offset, std::span<std::byte> buffer,
+                                            const InitialSize& initial_size) {
   file.fault_index = ++fault_count_;
-  const uint64_t visible_size = file.copy_size().get_upper_bound();
+  const uint64_t visible_size = std::min(std::max(initial_size.applied, initial_size.lower_bound),
+                                         file.min_refresh_size.load());
   TRY(write_retained_pages(file, caller));
   const size_t size = TRY(file.mapping->read_pages(caller, offset, buffer, visible_size, &source));
-  if (offset + size > visible_size) file.content_version = kUnknownVersion;
+  const uint64_t end = offset + size;
+  if (end > std::min(visible_size, initial_size.applied)) file.content_version = kUnknownVersion;
+  if (std::min(end, visible_size) > initial_size.applied)
+    file.mapping->mark_old_size(initial_size.applied);
+  if (end > initial_size.upper_bound) invalidate_extension(file, initial_size.upper_bound);
   return size;
+}
+
+void FileCache::invalidate_extension(FileNode& file, uint64_t old_size) {
+  const uint64_t size = file.copy_size().get_upper_bound();
+  if (size > old_size) start_invalidation(file, {old_size, size - old_size});
 }
 
 void FileCache::start_invalidation(FileNode& file, ByteRange range) {

@@ -118,6 +118,9 @@ class FileCache {
   // For a direct READ that has found data up to `end`. The program may then store there, and the
   // kernel writes a page back only up to its cached size.
   void extend_mapped_size(FileNode& file, uint64_t end, const PrepareWait& prepare_wait);
+  // Precedes the reply to a change up to the offset `end`. Waits, with a timeout, for a refresh
+  // that may truncate the pages before `end`.
+  void wait_for_smaller_refresh(FileNode& file, uint64_t end, const PrepareWait& prepare_wait);
   // Answers the request of LoopbackClient::start_locking_inode(), once the refresh has ended.
   static Reply hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait);
 
@@ -133,8 +136,18 @@ class FileCache {
   void end_mapping(FileNode& file);
   // So do these. The first has an effect if the file has no O_RDWR handle and no retained page.
   void end_closed_mapping(FileNode& file);
+  // The kernel's size at the arrival of a READ. It can zero the pages from any later size on.
+  struct InitialSize {
+    uint64_t lower_bound = 0;
+    uint64_t upper_bound = 0;
+    // Below `upper_bound` if a write-back can zero data before the kernel has applied a reply.
+    uint64_t applied = 0;
+  };
+
+  InitialSize read_initial_size(FileNode& file, ByteRange range, const std::stop_token& stop_token);
   Result<size_t> read_mapped_pages(FileNode& file, File& source, const Caller& caller,
-                                   uint64_t offset, std::span<std::byte> buffer);
+                                   uint64_t offset, std::span<std::byte> buffer,
+                                   const InitialSize& initial_size);
   // Precedes the first page of a file that has none.
   Result<void> reset_content_version(FileNode& file, const Caller& caller);
   Result<void> write_retained_pages(FileNode& file, const Caller& caller);
@@ -163,6 +176,8 @@ class FileCache {
   void close_if_unmapped(FileNode& file);
   // Needs the file's `mapping_mutex`, and does not wait.
   void start_invalidation(FileNode& file, ByteRange range);
+  // Likewise, for the pages from `old_size` up to the kernel's size.
+  void invalidate_extension(FileNode& file, uint64_t old_size);
   // Does nothing if the kernel turns out to have `expected`.
   Result<bool> run_refresh(FileNode& file, const std::optional<Attributes>& expected,
                            const std::stop_token& stop_token, std::chrono::milliseconds timeout);

@@ -1,4 +1,5 @@
 // Saving the stores through writable mappings.
+#include "common/bits.h"
 #include "common/exponential_backoff.h"
 #include "common/thread/interruptible_sleep.h"
 #include "frontend/fuse/page_cache/file_cache.h"
@@ -26,8 +27,18 @@ void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std
     return record_loss(file, {EPERM, "the file was immutable at the fault of a dirty page"});
   }
   const size_t index = file.mapping->find_unchanged_page(offset, data).value_or(0);
+  for (const ByteRange range : file.mapping->find_zeroable_ranges({offset, data.size()})) {
+    start_invalidation(file, range);
+  }
   std::ignore = file.mapping->write_pages(caller, offset, data, lock_holders);
   record_saving_outcome(file);
+  // A write-back through iomap zeroes the page beyond the kernel's size, where the WRITE ends.
+  const uint64_t end = offset + data.size();
+  if (const ByteRange tail{end, round_up(end, kBlockSize) - end};
+      LoopbackClient::may_zero_written_pages() && file.mapping &&
+      file.mapping->mark_zeroable(tail) && end < file.copy_size().get_upper_bound()) {
+    start_invalidation(file, tail);
+  }
   lock.unlock();
   dropped_pages_.add_sample(file, offset + index,
                             data.subspan(index, std::min<size_t>(data.size() - index, kBlockSize)),

@@ -6,6 +6,8 @@
 // 3. With FUSE_EXPLICIT_INVAL_DATA, a new size drops only the pages beyond it. The page at the old
 //    or new end of the file then has zeros in place of data, so while an open file has pages, only
 //    a refresh or a truncation changes its size.
+// 4. It truncates the pages at any new size, also a larger one, and does so after it has set that
+//    size, without the inode's lock. So a local extension waits for the lookup of a refresh.
 #include "common/bits.h"
 #include "common/exponential_backoff.h"
 #include "common/thread/interruptible_sleep.h"
@@ -20,8 +22,14 @@ using namespace std::chrono_literals;
 
 // A refresh waits for the request that holds the inode's lock, which can be a long copy.
 constexpr std::chrono::seconds kRefreshTimeout{60};
+// Asynchronous WRITEs that wait for a lookup can occupy every slot that its truncation needs.
+constexpr std::chrono::seconds kExtensionTimeout{1};
 
-bool has_open_pages(const FileNode& file) { return file.handle_count > 0 && file.has_pages(); }
+// The page of a READ that waits for the mapping lock counts too, even before that READ has arrived.
+bool has_open_pages(const FileNode& file) {
+  return (file.handle_count > 0 && file.has_pages()) ||
+         (file.read_write_handle_count > 0 && file.was_paged);
+}
 
 // The other errors say that no path leads to the mount, or that the file has been freed.
 bool is_wait_error(const Error& error) {
@@ -120,6 +128,16 @@ void FileCache::extend_mapped_size(FileNode& file, uint64_t end, const PrepareWa
   std::ignore = wait_for_invalidations(file, prepare_wait, LoopbackClient::kTimeout);
 }
 
+void FileCache::wait_for_smaller_refresh(FileNode& file, uint64_t end,
+                                         const PrepareWait& prepare_wait) {
+  if (end <= file.min_refresh_size) return;
+  DeadlockTimer timer = client_.start_timer(prepare_wait(), kExtensionTimeout);
+  for (ExponentialBackoff<std::chrono::microseconds> backoff(20us, 1ms);
+       end > file.min_refresh_size && timer.check_expiry();) {
+    sleep_unless_stopped(backoff.take_delay(), timer.get_stop_token());
+  }
+}
+
 Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait) {
   file.confirm_all_replies();
   TRY(lock_mutex(file.refresh_mutex, prepare_wait));
@@ -203,9 +221,23 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
   }
   const uint64_t change_count = file.copy_size().get_change_count();
   const bool may_be_truncated = file.may_have_truncating_open();
+  uint64_t min_size = 0;
+  file.update_size([&](const CachedSize& size) {
+    min_size = std::max(file.max_refresh_size.load(), size.get_current_lower_bound());
+    file.min_refresh_size = min_size;
+  });
   file.refresh_thread_id = directory.get_thread_id();
   const Result<CachedStatus> lookup = directory.look_up_node(file.node_id, timer);
   file.refresh_thread_id = std::nullopt;
+  {
+    // The truncation may have zeroed the data of a local extension.
+    Result<MutexLock> lock;
+    if (file.has_pages() && file.copy_size().get_upper_bound() > min_size) {
+      lock = lock_unless_aborted(file.mapping_mutex);
+      if (lock) invalidate_extension(file, min_size);
+    }
+    file.min_refresh_size = UINT64_MAX;
+  }
   const CachedStatus cached = TRY(lookup);
   const Attributes reported = file.copy_attributes();
   const struct stat expected = make_file_status(reported);
@@ -236,6 +268,32 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
     if (size.get_change_count() == change_count + 1) size.supersede(cached.size);
   });
   return true;
+}
+
+// This does not use cache_node_name(), whose thread may be waiting for a page of this READ.
+FileCache::InitialSize FileCache::read_initial_size(FileNode& file, ByteRange range,
+                                                    const std::stop_token& stop_token) {
+  const CachedSize size = file.copy_size();
+  InitialSize initial{size.get_current_lower_bound(), size.get_upper_bound(),
+                      size.get_upper_bound()};
+  if (file.read_write_handle_count == 0 || !LoopbackClient::may_zero_written_pages() ||
+      std::max(range.offset, size.get_applied_lower_bound()) >=
+          std::min(range.get_end(), initial.upper_bound)) {
+    return initial;
+  }
+  DeadlockTimer timer = client_.start_timer(stop_token);
+  const Result<CachedStatus> status =
+      client_.open_node_directory(stop_token).and_then([&](const auto& directory) {
+        return directory->look_up_node(file.node_id, timer);
+      });
+  if (!status) return initial;
+  initial.applied = std::min(status->size, initial.upper_bound);
+  file.update_size([&](CachedSize& current) {
+    if (current.get_change_count() == size.get_change_count() && current.is_exactly(status->size)) {
+      current.confirm_extension();
+    }
+  });
+  return initial;
 }
 
 // An exact size lets refresh_size() invalidate a single page.

@@ -212,6 +212,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<std::optional<uint32_t>> refresh_thread_id{};
   // The reply to that lookup must not extend the file beyond this.
   std::atomic<uint64_t> max_refresh_size = UINT64_MAX;
+  // While that lookup runs, the smallest size at which it may truncate the pages.
+  std::atomic<uint64_t> min_refresh_size = UINT64_MAX;
   // The COPY_FILE_RANGE that holds the inode's lock may be refreshing its source.
   std::atomic<bool> is_waiting_copy_target = false;
 

@@ -61,6 +61,28 @@ bool WritableMapping::Page::has_content(std::span<const std::byte> data) const {
          std::memcmp(data.data(), copy->bytes.data(), data.size()) == 0;
 }
 
+bool WritableMapping::Page::has_zeroable_bytes() const {
+  const Copy* copy = find_copy();
+  return copy != nullptr && (!copy->is_zeroable.empty() || copy->old_size_index);
+}
+
+void WritableMapping::Page::copy_zeroed_bytes(std::span<const std::byte> data) {
+  if (!has_zeroable_bytes()) return;
+  Copy& copy = *std::get<CopyIterator>(content);
+  if (const size_t start = copy.old_size_index.value_or(data.size()); start < data.size()) {
+    const auto tail = data.subspan(start);
+    if (std::ranges::all_of(tail, [](std::byte byte) { return byte == std::byte{0}; })) {
+      copy_bytes(tail, std::span(copy.bytes).subspan(start));
+    }
+    copy.old_size_index.reset();
+  }
+  for (size_t index = 0; index < std::min(data.size(), copy.is_zeroable.size()); ++index) {
+    if (!copy.is_zeroable[index] || data[index] == copy.bytes[index]) continue;
+    copy.is_zeroable[index] = false;
+    if (data[index] == std::byte{0}) copy.bytes[index] = std::byte{0};
+  }
+}
+
 WritableMapping::Copy& WritableMapping::get_or_add_copy(uint64_t offset, Page& page) {
   if (!std::holds_alternative<CopyIterator>(page.content)) {
     page.content = copies_.insert(copies_.end(), Copy{offset});
@@ -80,7 +102,8 @@ void WritableMapping::store_copy(uint64_t offset, Page& page, std::span<const st
 void WritableMapping::limit_copies() {
   for (size_t count = copies_.size(); count > kMinCopiesPerMapping && copy_count_ > max_copy_count_;
        --count) {
-    if (!copies_.front().attempted_bytes.empty()) {
+    if (!copies_.front().attempted_bytes.empty() ||
+        pages_.at(copies_.front().offset).has_zeroable_bytes()) {
       copies_.splice(copies_.end(), copies_, copies_.begin());
       continue;
     }
@@ -104,13 +127,14 @@ Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset
   file_.set_no_access_time(false);
   const auto content =
       buffer.first(TRY(file_.read_mapped_range(caller, offset, buffer, lock_holder)));
-  zero_bytes(
-      content.subspan(std::min(content.size(), visible_size - std::min(visible_size, offset))));
   forget_pages({offset, buffer.size()});
   const uint64_t update_index = ++update_count_;
   for (size_t start = 0; start < buffer.size(); start += kBlockSize) {
     Page& page = pages_[offset + start] = {update_index};
     if (start < content.size()) store_copy(offset + start, page, select_page(content, start));
+  }
+  if (const uint64_t start = std::max(offset, visible_size); start < offset + content.size()) {
+    mark_zeroable({start, offset + content.size() - start});
   }
   limit_copies();
   return content.size();
@@ -141,6 +165,7 @@ Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offse
     if (const auto* copy = std::get_if<CopyIterator>(&page->second.content)) {
       resolve_attempt(**copy, current);
     }
+    page->second.copy_zeroed_bytes(select_page(data, start));
     if (page->second.has_content(current)) {
       store_copy(page->first, page->second, current);
       copy_bytes(current.first(select_page(data, start).size()), original.subspan(start));
@@ -281,11 +306,11 @@ Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offs
                                              std::span<const std::byte> data, uint64_t update_count,
                                              LockHolders lock_holders) {
   std::vector<ByteRange> changed_ranges;
-  for (const auto& [page_offset, page] : select_pages(pages_, {offset, data.size()})) {
-    if (page.update_index <= update_count && !page.is_discarded &&
-        !page.has_content(select_page(data, page_offset - offset))) {
-      append_page(changed_ranges, page_offset);
-    }
+  for (auto& [page_offset, page] : select_pages(pages_, {offset, data.size()})) {
+    if (page.update_index > update_count || page.is_discarded) continue;
+    const auto cached = select_page(data, page_offset - offset);
+    page.copy_zeroed_bytes(cached);
+    if (!page.has_content(cached)) append_page(changed_ranges, page_offset);
   }
   for (const ByteRange range : changed_ranges) {
     Result<void> result =
@@ -340,9 +365,10 @@ Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Calle
     // A repeated attempt of the read may have left bytes there.
     zero_bytes(std::span(content).subspan(size.value_or(0)));
     for (size_t start = 0; start < range.size; start += kBlockSize) {
+      const Page& page = pages_.at(range.offset + start);
       // After a failure, the next fault on the page reports it.
-      if (!size ||
-          !pages_.at(range.offset + start).has_content(select_page(std::span(content), start))) {
+      if (!size || page.has_zeroable_bytes() ||
+          !page.has_content(select_page(std::span(content), start))) {
         append_page(outdated_ranges, range.offset + start);
       }
     }
@@ -364,6 +390,38 @@ void WritableMapping::mark_overwritten(ByteRange range) {
                 std::min(range.get_end(), offset + kBlockSize) - start, true);
     limit_copies();
   }
+}
+
+bool WritableMapping::mark_zeroable(ByteRange range) {
+  bool has_data = false;
+  for (auto& [offset, page] : select_pages(pages_, range)) {
+    if (!std::holds_alternative<CopyIterator>(page.content)) continue;
+    Copy& copy = *std::get<CopyIterator>(page.content);
+    const size_t end = std::min<uint64_t>(range.get_end() - offset, kBlockSize);
+    for (size_t index = std::max(range.offset, offset) - offset; index < end; ++index) {
+      if (copy.bytes[index] == std::byte{0}) continue;
+      copy.is_zeroable.resize(kBlockSize);
+      copy.is_zeroable[index] = true;
+      has_data = true;
+    }
+  }
+  return has_data;
+}
+
+void WritableMapping::mark_old_size(uint64_t size) {
+  for (auto& [offset, page] : select_pages(pages_, {size, 0})) {
+    if (const auto* copy = std::get_if<CopyIterator>(&page.content)) {
+      (*copy)->old_size_index = size - offset;
+    }
+  }
+}
+
+std::vector<ByteRange> WritableMapping::find_zeroable_ranges(ByteRange range) const {
+  std::vector<ByteRange> ranges;
+  for (const auto& [offset, page] : select_pages(pages_, range)) {
+    if (page.has_zeroable_bytes()) append_page(ranges, offset);
+  }
+  return ranges;
 }
 
 void WritableMapping::mark_local_changes() {

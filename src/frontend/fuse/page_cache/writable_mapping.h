@@ -63,8 +63,7 @@ class WritableMapping {
   WritableMapping& operator=(const WritableMapping&) = delete;
   ~WritableMapping();
 
-  // Bytes from `visible_size` on are served as zeros, as the kernel may zero them itself, which
-  // must not look like a store. No page may be retained.
+  // Calls mark_zeroable() for the bytes from `visible_size` on. No page may be retained.
   Result<size_t> read_pages(const Caller& caller, uint64_t offset, std::span<std::byte> buffer,
                             uint64_t visible_size, const File* lock_holder = nullptr);
   // Retains the pages after EINTR or an outage. Any other error is also a Loss.
@@ -98,13 +97,22 @@ class WritableMapping {
   // These return ranges of whole pages, each of at most kMaxAtomicWriteSize bytes.
   // The first pages from `offset` on.
   std::optional<ByteRange> find_next_range(uint64_t offset) const;
-  // The pages that differ from the pool or have lost their reservation, unless already invalidated.
+  // The pages that differ from the pool, have zeroable bytes or have lost their reservation, unless
+  // already invalidated.
   Result<std::vector<ByteRange>> find_outdated_ranges(const Caller& caller);
 
   // The copies stay, since a write-back may arrive after the invalidation.
   void mark_invalidated(ByteRange range);
   // For a change of `range` that is ordered after every store into the pages that are now cached.
   void mark_overwritten(ByteRange range);
+  // The kernel may zero the bytes of `range`, which are beyond a size that it has or had. So a zero
+  // there counts as the cached value, not as a store. Returns false if all of them are zero.
+  bool mark_zeroable(ByteRange range);
+  // The kernel still had `size` during the READ of the page there. A write-back that overlaps the
+  // extension zeroes all of the page from `size` on, and only that pattern counts as no store.
+  void mark_old_size(uint64_t size);
+  // Returns the pages of `range` that have either mark.
+  std::vector<ByteRange> find_zeroable_ranges(ByteRange range) const;
   // Calls mark_overwritten() for each change of this host that is in progress.
   void mark_local_changes();
   // The kernel must have neither these pages nor a WRITE of them in progress.
@@ -121,6 +129,8 @@ class WritableMapping {
     PageBytes bytes{};
     std::vector<std::byte> attempted_bytes{};  // Those of a saving with an unknown outcome.
     std::vector<bool> is_overwritten{};
+    std::vector<bool> is_zeroable{};
+    std::optional<size_t> old_size_index{};
   };
   using CopyIterator = std::list<Copy>::iterator;
 
@@ -128,6 +138,9 @@ class WritableMapping {
     // Returns null if only the hash is known.
     const Copy* find_copy() const;
     bool has_content(std::span<const std::byte> data) const;
+    bool has_zeroable_bytes() const;
+    // Zeroes each zeroable byte of the copy that is zero in `data`, the kernel's page.
+    void copy_zeroed_bytes(std::span<const std::byte> data);
 
     uint64_t update_index = 0;  // The `update_count` after the page's latest READ or WRITE.
     std::variant<std::monostate, CopyIterator, PageHash> content{};  // The first means zeros.

@@ -254,6 +254,8 @@ Reply PoolHandler::allocate_range(const RequestContext& context) {
                            arguments.length));
   if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
     extend_cached_size(*handle.node, arguments.offset, arguments.length);
+    file_cache_.wait_for_smaller_refresh(*handle.node, arguments.offset + arguments.length,
+                                         context.request.prepare_wait);
   }
   invalidate_changed_pages(context, *handle.node, arguments.offset, hole_size);
   return 0;
@@ -311,9 +313,10 @@ Reply PoolHandler::copy_range(const RequestContext& context) {
 // A mapping may have read a page again since the kernel dropped it for this change.
 void PoolHandler::invalidate_changed_pages(const RequestContext& context, FileNode& file,
                                            uint64_t offset, uint64_t size) {
+  if (size == 0) return;
+  file_cache_.wait_for_smaller_refresh(file, offset + size, context.request.prepare_wait);
   // The change has committed, so its reply must say so. A dropped wait leaves the task queued.
-  if (size > 0)
-    std::ignore = file_cache_.invalidate_pages(file, {offset, size}, context.request.prepare_wait);
+  std::ignore = file_cache_.invalidate_pages(file, {offset, size}, context.request.prepare_wait);
 }
 
 }  // namespace poolfs::fuse
