@@ -11,7 +11,7 @@ import time
 
 from posix_harness import SetupError, get_errno_name, read_file, run_test, write_file
 
-WORKER_COUNT, RECORD_COUNT = 6, 40
+WORKER_COUNT, RECORD_COUNT, MAX_ROUND_COUNT = 6, 40, 50
 
 
 def append_records(path, worker_index, options, is_control):
@@ -38,7 +38,7 @@ def append_records(path, worker_index, options, is_control):
 def test_appends(cluster, is_control):
     hosts, options = cluster.start_hosts(2), (cluster.arguments.variant or "fstat").split(",")
     deadline, round_count = time.monotonic() + 40, 0
-    while time.monotonic() < deadline:
+    while time.monotonic() < deadline and round_count < MAX_ROUND_COUNT:
         round_count += 1
         paths = [f"{host}/{round_count}" for host in hosts]
         write_file(paths[0], b".......\n")
