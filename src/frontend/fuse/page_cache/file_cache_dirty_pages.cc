@@ -26,7 +26,7 @@ void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std
     start_invalidation(file, {offset, data.size()});
     return record_loss(file, {EPERM, "the file was immutable at the fault of a dirty page"});
   }
-  const size_t index = file.mapping->find_unchanged_page(offset, data).value_or(0);
+  const std::optional<size_t> index = file.mapping->find_unchanged_page(offset, data);
   for (const ByteRange range : file.mapping->find_zeroable_ranges({offset, data.size()})) {
     start_invalidation(file, range);
   }
@@ -40,9 +40,10 @@ void FileCache::write_pages(FileNode& file, uint64_t offset, std::span<const std
     start_invalidation(file, tail);
   }
   lock.unlock();
-  dropped_pages_.add_sample(file, offset + index,
-                            data.subspan(index, std::min<size_t>(data.size() - index, kBlockSize)),
-                            caller.stop_token);
+  if (!index) return;
+  dropped_pages_.add_sample(
+      file, offset + *index,
+      data.subspan(*index, std::min<size_t>(data.size() - *index, kBlockSize)), caller.stop_token);
   close_if_unmapped(file);
 }
 
