@@ -11,4 +11,4 @@ Adding the slot to the touch's write set was rejected: each hit would change the
 
 **Cost.** A removal writes one more word, and the replacement of a popular file conflicts with its hits.
 
-**Test.** `RaceTest.UtimensAndLastUnlink`.
+**Test.** `RaceTest.UtimensAndLastUnlink`. The injected defect of the conditional unlink must now undo this fix too.

@@ -121,6 +121,11 @@ class ContentionTest : public RaceFixture {
     explore_change([=](ContendedScenario& scenario) {
       scenario.execute_checked(scenario.survivor, make_update(scenario.file, {.size = size}));
     });
+    // Whether reuse_memory() reaches the freed blocks depends on the survivor's reservation.
+    explore_read(2, make_read(2), [=](ContendedScenario& scenario) {
+      scenario.execute_checked(scenario.survivor, make_update(scenario.file, {.size = size}));
+      fill_data_heap(scenario.survivor);
+    });
   }
 };
 
