@@ -8,6 +8,7 @@ socket calls, as in [descheduled-threads.md](descheduled-threads.md), on a machi
 | Test | Cause | Change |
 |---|---|---|
 | `tests/guest/run-main-job` | The guest that is paused beyond its lease had a shared object open, which another replaced. Its read gave ESTALE, as documented | That guest may report up to two errors, one for each client, if the first is ESTALE on an open shared object |
+| `HttpTest.RoundTrips` | Under AddressSanitizer its entries became a second old, so a hit also committed their last use | Each entry is published just before its hit. The limits are the same |
 | `ProtectionTest` | It left `fs.protected_*` changed, so other tests saw values that depended on the order | It restores them under a lock, and CTest runs it alone |
 | `StoreThatUndoesATimedOutWriteBack...` | [The first connection's timeout](bug-short-reconnect-timeout-fails-mount.md). By reading, also a write-back of the kernel before the fault is armed, or in the outage | The fault is armed before the store. The test runs with and without a write-back in the outage, and takes its error before `msync` |
 | `ToolOutageTest` | By reading, the same first connection | None. Both tests still fail if the server is not scheduled for 3 s, which is an outage |

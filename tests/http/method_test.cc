@@ -37,14 +37,24 @@ TEST_F(HttpTest, StoresAndServesObjectsOfEachSizeOnOneConnection) {
 TEST_F(HttpTest, RoundTrips) {
   constexpr size_t kSampleCount = 64;
   const std::string content = generate_content(1, 30'000);
+  const auto publish_entry = [&](size_t index, const char* name) {
+    const InodeNumber parent = REQUIRE(other_.find_inode(fmt::format("cache/{}", index)));
+    REQUIRE(other_->publish_file({}, parent, name, 0644, std::as_bytes(std::span(content))));
+  };
   for (size_t index = 0; index < kSampleCount; ++index) {
-    const InodeNumber parent = REQUIRE(other_.make_directory(fmt::format("cache/{}", index))).inode;
-    REQUIRE(other_->publish_file({}, parent, "hit", 0644, std::as_bytes(std::span(content))));
+    REQUIRE(other_.make_directory(fmt::format("cache/{}", index)));
+    publish_entry(index, "existing");
   }
-  const auto measure_median = [&](std::string_view method, const char* name, int status) {
+  const auto measure_median = [&](std::string_view method, const char* name, int status,
+                                  int earlier_hit_count = 0) {
     std::vector<uint64_t> counts;
     while (counts.size() < kSampleCount) {
-      const auto request = fmt::format("{} /cache/{}/{}", method, counts.size(), name);
+      const auto path = fmt::format("/cache/{}/{}", counts.size(), name);
+      // A hit commits the last use once that is a second old, so each entry is new.
+      if (status == 200) publish_entry(counts.size(), name);
+      for (int count = 0; count < earlier_hit_count; ++count)
+        EXPECT_EQ(send_request("GET " + path).status, 200);
+      const auto request = fmt::format("{} {}", method, path);
       counts.push_back(count_round_trips([&] {
         EXPECT_EQ(send_request(request, method == "PUT" ? content : "").status, status);
       }));
@@ -55,8 +65,9 @@ TEST_F(HttpTest, RoundTrips) {
     return counts[kSampleCount / 2];
   };
   EXPECT_LE(measure_median("GET", "miss", 404), 2) << "the host has not seen the directory";
-  for (int count = 0; count < 2; ++count) EXPECT_EQ(measure_median("GET", "hit", 200), 1);
-  EXPECT_EQ(measure_median("HEAD", "hit", 200), 1);
+  EXPECT_EQ(measure_median("GET", "hit", 200), 1);
+  EXPECT_EQ(measure_median("GET", "second-hit", 200, 1), 1);
+  EXPECT_EQ(measure_median("HEAD", "third-hit", 200, 2), 1);
   EXPECT_EQ(measure_median("GET", "new", 404), 1);
   EXPECT_LE(measure_median("PUT", "first", 201), 5) << "the host has not seen the shard";
   EXPECT_LE(measure_median("PUT", "second", 201), 2);
