@@ -12,5 +12,4 @@
 
 **Rejected.** Cancelling on a hang-up would fail half-closed clients, which look the same, and a commit may be in the network already. Running all changes of a path in order would serialize the races for one name.
 
-**Limit.** Calls on the mount are not ordered after such a request, and neither is anything after a request that the listener has not read yet.
-`unread_request_overwrites_later_put.py` is the expected failure for the latter, and showed it in 20 of 20 runs. Its first version missed the bug, with a connection that the listener had not accepted yet. No fix was tried.
+**Limit.** Calls on the mount are not ordered after such a request. A request that the listener has not read yet was [another bug](bug-unread-request-overwrites-later-put.md).

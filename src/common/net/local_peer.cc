@@ -168,6 +168,16 @@ Result<bool> is_local_address(const SocketAddress& address) {
   return has_local_route(AF_INET6, words, ipv6.sin6_scope_id);
 }
 
+Result<ConnectionAddresses> get_connection_addresses(int socket) {
+  SocketAddress peer;
+  SocketAddress local;
+  if (getpeername(socket, peer.get_pointer(), &peer.size) != 0 ||
+      getsockname(socket, local.get_pointer(), &local.size) != 0) {
+    return make_system_error("cannot identify the peer");
+  }
+  return ConnectionAddresses{peer, local, local.is_loopback() || TRY(is_local_address(peer))};
+}
+
 Result<uid_t> query_socket_owner(const SocketAddress& peer, const SocketAddress& local) {
   Result<uid_t> owner = query_interface(peer, local, 0);
   if (owner) return owner;

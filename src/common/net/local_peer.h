@@ -9,6 +9,13 @@ namespace poolfs {
 // True if the kernel routes packets for `address` to this network namespace.
 Result<bool> is_local_address(const SocketAddress& address);
 
+struct ConnectionAddresses {
+  SocketAddress peer;
+  SocketAddress local;
+  bool is_peer_local = false;  // The peer's socket is in this network namespace.
+};
+Result<ConnectionAddresses> get_connection_addresses(int socket);
+
 // Both return the user who created the socket that is connected from `peer` to `local`. They accept
 // only a connected socket that a process has open: the kernel reports root for a closed one.
 Result<uid_t> query_socket_owner(const SocketAddress& peer, const SocketAddress& local);

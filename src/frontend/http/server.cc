@@ -115,7 +115,7 @@ MHD_Result Server::handle_request(void* server, MHD_Connection* connection, cons
     exchange->receive_data(std::as_bytes(std::span(data, std::exchange(*data_size, 0))));
     return MHD_YES;
   }
-  const Response response = exchange->make_response();
+  const Response response = exchange->make_response(version);
   self.statistics_.record_response(exchange->get_method(), response,
                                    std::chrono::steady_clock::now() - exchange->get_start_time());
   if (!self.is_accepting_)

@@ -58,9 +58,10 @@ def find_go():
 
 
 class Host:
-    def __init__(self, path, port, options):
+    def __init__(self, path, port, options, address="127.0.0.1"):
         self.path, self.port, self.options, self.process = path, port, options, None
-        self.url = f"http://127.0.0.1:{port}"
+        self.address = f"{address}:{port}"
+        self.url = f"http://{self.address}"
 
 
 class Client:
@@ -174,8 +175,8 @@ class Cluster:
             self.server.kill()
             self.server.wait()
 
-    def add_host(self, *options):
-        host = Host(f"{self.directory}/host{len(self.hosts)}", find_free_port(), options)
+    def add_host(self, *options, address="127.0.0.1"):
+        host = Host(f"{self.directory}/host{len(self.hosts)}", find_free_port(), options, address)
         os.mkdir(host.path)
         self.hosts.append(host)
         return self.start_host(host)
@@ -191,7 +192,7 @@ class Cluster:
             "--fuse-transport",
             transport,
             "--http-listen",
-            f"127.0.0.1:{host.port}",
+            host.address,
             *host.options,
         )
         wait_until(lambda: is_mounted(host.path) or host.process.poll() is not None, 20)

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "common/timestamp.h"
+#include "frontend/http/closed_client.h"
 #include "frontend/http/methods/download.h"
 #include "frontend/http/methods/object_reader.h"
 
@@ -58,11 +59,12 @@ Exchange::Exchange(MHD_Connection* connection, Method method, Result<Request> re
                    ChangeTable& changes)
     : connection_(connection), method_(method), request_(std::move(request)) {
   if (!request_) return;
-  change_entry_.emplace(
-      changes, request_->path.format_text(),
-      MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd,
-      is_change(method));
+  change_entry_.emplace(changes, request_->path.format_text(), get_socket(), is_change(method));
   if (method_ == Method::kPut) record_upload_result(start_upload());
+}
+
+int Exchange::get_socket() const {
+  return MHD_get_connection_info(connection_, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
 }
 
 Result<void> Exchange::start_upload() {
@@ -85,15 +87,18 @@ void Exchange::receive_data(std::span<const std::byte> data) {
   if (upload_) record_upload_result(upload_->append_data(data));
 }
 
-Response Exchange::make_response() {
+Response Exchange::make_response(std::string_view http_version) {
   if (request_ && change_entry_) change_entry_->wait_for_abandoned_changes();
-  Result<Response> response = execute_request();
+  Result<Response> response = execute_request(http_version);
   change_entry_.reset();
   return response ? std::move(*response) : make_error_response(method_, response.error());
 }
 
-Result<Response> Exchange::execute_request() {
+Result<Response> Exchange::execute_request(std::string_view http_version) {
   const Request request = TRY(std::move(request_));
+  // A request that follows the client's close may have overtaken this one. If the client closes
+  // after this check, such a request waits for `change_entry_`.
+  if (is_change(method_)) TRY(check_client_is_open(get_socket(), http_version));
   if (upload_) {
     TRY(upload_->publish_object());
     return make_text_response(MHD_HTTP_CREATED);

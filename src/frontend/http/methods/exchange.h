@@ -20,12 +20,13 @@ class Exchange {
   // end of the body is unknown.
   bool should_refuse_body() const;
   void receive_data(std::span<const std::byte> data);
-  Response make_response();
+  Response make_response(std::string_view http_version);
 
  private:
+  int get_socket() const;
   Result<void> start_upload();
   void record_upload_result(Result<void> result);
-  Result<Response> execute_request();
+  Result<Response> execute_request(std::string_view http_version);
 
   MHD_Connection* const connection_;
   const Method method_;
