@@ -30,7 +30,6 @@ The page of each bug has the details.
 ## Leads
 
 - During `mount --replace`, a lookup that is preempted between two mounts may [give ENOENT](bug-replace-propagates-into-sandboxes.md#limits). `prune` may [miss an entry](bug-prune-misses-entry-renamed-during-scan.md) that is renamed during each of two scans.
-- Callers outside the daemon's PID namespace share one `ThreadRecord`, so another one's lookup can erase a deferred error or a refused move, or skip `check_sticky_protection`.
 - One file's failed refresh fails every lock request of the mount. `flock` on a directory that a mount covers excludes no other host.
 - A later step of a punch can grow the inode's record with emergency priority. On a full pool, a page fault in blocks that another write has borrowed may raise SIGBUS.
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.

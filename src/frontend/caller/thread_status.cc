@@ -46,6 +46,12 @@ class ThreadStatus {
   std::string text_;
 };
 
+char read_thread_state(uint32_t thread_id) {
+  char state = 0;
+  ThreadStatus(thread_id).read_field("State") >> state;
+  return state;
+}
+
 // `field_number` is that of /proc/PID/stat in proc(5), and above 2, which is the thread's name.
 std::optional<uint64_t> read_stat_field(uint32_t thread_id, int field_number) {
   std::string text;
@@ -92,10 +98,10 @@ bool is_proc_of_own_namespace() {
   return !(ThreadStatus(getpid()).read_field("NSpid") >> ids[0] >> ids[1]);
 }
 
-bool is_thread_runnable(uint32_t thread_id) {
-  char state = 0;
-  ThreadStatus(thread_id).read_field("State") >> state;
-  return state == 'R';
+bool is_thread_runnable(uint32_t thread_id) { return read_thread_state(thread_id) == 'R'; }
+
+bool is_thread_sleeping_uninterruptibly(uint32_t thread_id) {
+  return read_thread_state(thread_id) == 'D';
 }
 
 bool is_io_uring_worker(uint32_t thread_id) {

@@ -18,6 +18,8 @@ namespace poolfs {
 bool is_proc_of_own_namespace();
 
 bool is_thread_runnable(uint32_t thread_id);
+// As in the wait for an inode's lock. That for a FUSE reply is interruptible at first.
+bool is_thread_sleeping_uninterruptibly(uint32_t thread_id);
 bool is_io_uring_worker(uint32_t thread_id);
 
 // The thread waits for its reply, so its groups cannot change while they are read.

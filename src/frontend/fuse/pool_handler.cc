@@ -190,12 +190,10 @@ Reply PoolHandler::handle_request(Request& request) {
 void PoolHandler::continue_system_call(RequestContext& context) {
   const fuse_in_header& header = context.request.header;
   if (is_handle_request(header.opcode)) return;
-  // The lookup that gave the kernel an alias held the directory's lock, so the rename has ended.
-  // Only a regular file's alias can be refused, so any use of another node has to count as that
-  // end.
-  if (header.pid == kAnonymousThreadId) {
-    const auto file = nodes_.find_file(header.nodeid);
-    if (!file || file->is_unused_rename_alias) anonymous_lookups_.remove_inode(context.node.inode);
+  if (holds_directory_lock(header.opcode)) anonymous_lookups_.record_directory_lock(header.nodeid);
+  if (header.pid == kAnonymousThreadId &&
+      anonymous_lookups_.record_use(header.nodeid, context.node.inode)) {
+    directories_.confirm_move(header.nodeid);
   }
   bool is_move_confirmed = false;
   threads_.access_record(header.pid, [&](ThreadRecord& record) {
@@ -334,7 +332,7 @@ void PoolHandler::forget_nodes(Request& request) {
                            ? std::nullopt
                            : std::optional(nodes_.get_info(node_id).inode);
     directories_.forget_node(node_id, lookup_count);
-    if (inode) anonymous_lookups_.remove_if_forgotten(*inode, nodes_);
+    if (inode) anonymous_lookups_.remove_if_forgotten(node_id, *inode, nodes_);
   };
   if (request.header.opcode == FUSE_FORGET) {
     forget_node(request.header.nodeid, request.take_arguments<fuse_forget_in>().nlookup);

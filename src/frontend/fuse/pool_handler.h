@@ -91,8 +91,18 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                 std::optional<Attributes>& parent);
   Result<bool> is_name_cacheable(const RequestContext& context, const Attributes& child,
                                  std::optional<Attributes> parent);
+  Result<bool> is_anonymous_source_moved(const RequestContext& context, const BindingKey& key,
+                                         const Attributes& child);
   bool is_rename_source_moved(const RequestContext& context, const BindingKey& key,
                               const Attributes& child);
+  bool is_name_gone(const RequestContext& context, const FoundName& name);
+  Result<void> probe_parent_lock(const RequestContext& context);
+  uint64_t find_refused_node(const RequestContext& context, const BindingKey& key,
+                             InodeNumber directory);
+  Result<std::optional<int>> find_sticky_level(const RequestContext& context, uint64_t parent_id,
+                                               uint32_t owner);
+  void record_sticky_level(const RequestContext& context, const BindingKey& key, InodeNumber inode,
+                           std::optional<int> min_level);
   Result<void> refuse_rename_alias(const RequestContext& context, FileNode* file);
   Attributes add_pending_link(const RequestContext& context, uint64_t node_id,
                               Attributes attributes);

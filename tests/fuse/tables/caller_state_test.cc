@@ -58,19 +58,42 @@ TEST(CallerStateTest, KeepsMoveAndRetryWhileRequestRuns) {
   }
 }
 
-TEST(CallerStateTest, KeepsAnonymousSourceUntilItsNameIsRemoved) {
+TEST(CallerStateTest, KeepsAnonymousSourceUntilEitherParentIsLocked) {
+  constexpr auto kNodeId = static_cast<uint64_t>(kInode);
+  constexpr BindingKey kOtherTarget{7, "target"};
   AnonymousLookups lookups;
-  lookups.record_name(kSource, kInode);
-  lookups.record_name({1, "unrelated"}, InodeNumber{101});
-  lookups.record_name(kSource, InodeNumber{102});
-  EXPECT_TRUE(lookups.find_other_name(kTarget, kInode));
-  EXPECT_FALSE(lookups.find_other_name(kSource, kInode));
-  lookups.remove_name(kSource);
-  EXPECT_FALSE(lookups.find_other_name(kTarget, kInode));
-  EXPECT_FALSE(lookups.is_empty());
+  lookups.record_name(kSource, kInode, kNodeId);
+  lookups.record_name({kSource.parent_id, "unrelated"}, InodeNumber{101}, 101);
+  lookups.record_name(kSource, InodeNumber{102}, 102);
+  lookups.record_use(kNodeId, kInode);
+  EXPECT_EQ(lookups.find_rename_sources(kTarget, kInode).size(), 1U);
+  EXPECT_TRUE(lookups.find_rename_sources(kSource, kInode).empty());
+  lookups.record_name({kSource.parent_id, "link"}, kInode, kNodeId);
+  EXPECT_EQ(lookups.find_rename_sources(kOtherTarget, kInode).size(), 2U);
+  lookups.record_directory_lock(kOtherTarget.parent_id);
+  EXPECT_TRUE(lookups.find_rename_sources(kOtherTarget, kInode).empty());
+  EXPECT_EQ(lookups.find_rename_sources(kTarget, kInode).size(), 2U);
+  lookups.record_directory_lock(kSource.parent_id);
+  EXPECT_TRUE(lookups.find_rename_sources({8, "target"}, kInode).empty());
   NodeTable nodes(Attributes{});
-  lookups.remove_if_forgotten(InodeNumber{101}, nodes);
+  for (const uint64_t node_id : {kNodeId, uint64_t{101}, uint64_t{102}}) {
+    EXPECT_FALSE(lookups.is_empty());
+    lookups.remove_if_forgotten(node_id, InodeNumber{node_id}, nodes);
+  }
   EXPECT_TRUE(lookups.is_empty());
+}
+
+TEST(CallerStateTest, UseOfAliasEndsOnlyEarlierAnonymousSources) {
+  constexpr auto kNodeId = static_cast<uint64_t>(kInode);
+  constexpr uint64_t kAliasId = kAliasBit | 5;
+  AnonymousLookups lookups;
+  lookups.record_name(kSource, kInode, kNodeId);
+  lookups.record_alias(kTarget.parent_id, kInode, kAliasId);
+  lookups.record_name({kSource.parent_id, "later"}, kInode, kNodeId);
+  lookups.record_use(kAliasId, kInode);
+  const std::vector<FoundName> sources = lookups.find_rename_sources(kTarget, kInode);
+  ASSERT_EQ(sources.size(), 1U);
+  EXPECT_EQ(sources[0].name, "later");
 }
 
 TEST(CallerStateTest, RepairDetectsAliasOfOtherThread) {

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "common/os/child_process.h"
+#include "frontend/caller/thread_status.h"
 #include "frontend/fuse/loopback/timed_task.h"
 
 namespace poolfs::fuse {
@@ -313,6 +314,33 @@ uint64_t LoopbackClient::parse_node_name(std::string_view name) {
     std::from_chars(name.begin() + kNodeNamePrefix.size(), name.end(), node_id);
   }
   return node_id;
+}
+
+Result<void> LoopbackClient::probe_directory_lock(const DirectoryPath& path, uint64_t node_id,
+                                                  const std::stop_token& stop_token) {
+  constexpr std::chrono::microseconds kPollInterval{500};
+  constexpr int kMaxSleepingPollCount = 4;
+  NodeThread* thread = take_node_thread();
+  if (thread == nullptr) return make_error(EWOULDBLOCK);
+  const uint32_t thread_id = thread->thread.get_thread_id();
+  // The kernel would make a second lookup of one name wait for the first.
+  const std::string name = fmt::format("{}-{}", make_node_name(node_id), thread_id);
+  auto result = start_task(thread->thread, [state = thread->state, path, name] {
+    Result<void> outcome =
+        state->mount.open_path(path).and_then([&](const FileDescriptor& directory) -> Result<void> {
+          const auto status = get_cached_status(directory.get(), name);
+          return !status && status.error().code == ENOENT ? Result<void>() : make_error(ESTALE);
+        });
+    state->is_busy = false;
+    return outcome;
+  });
+  DeadlockTimer timer = start_timer(stop_token);
+  for (int poll_count = 0; result.wait_for(kPollInterval) != std::future_status::ready;) {
+    poll_count = is_thread_sleeping_uninterruptibly(thread_id) ? poll_count + 1 : 0;
+    if (poll_count == kMaxSleepingPollCount) return make_error(EWOULDBLOCK);
+    TRY(timer.check_expiry());
+  }
+  return result.get();
 }
 
 Result<void> LoopbackClient::resolve_path(const DirectoryPath& path,

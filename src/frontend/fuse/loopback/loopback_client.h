@@ -94,6 +94,12 @@ class LoopbackClient {
   // Returns the node that a name in the hidden directory stands for, or 0.
   static uint64_t parse_node_name(std::string_view name);
 
+  // Takes and releases the kernel's shared lock of `node_id`, by a LOOKUP of that node's own name
+  // in the directory at `path`. The handler must answer it with ENOENT only if it is in `node_id`.
+  // Fails with EWOULDBLOCK once the call sleeps on a lock, and the call then goes on.
+  Result<void> probe_directory_lock(const DirectoryPath& path, uint64_t node_id,
+                                    const std::stop_token& stop_token);
+
   // Has the kernel look up each name, which moves its directory entries to where they are now.
   Result<void> resolve_path(const DirectoryPath& path, const std::stop_token& stop_token);
 

@@ -1,5 +1,8 @@
 // LOOKUP, and the choice of the node that stands for a file in the kernel.
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 
 #include "common/sticky_directory.h"
 #include "frontend/caller/syscall_inspection.h"
@@ -17,11 +20,8 @@ bool is_lookup_result(const Error& error) {
          error.code == ENAMETOOLONG || error.code == ENOTDIR;
 }
 
-// The use of a FIFO, socket or device sends no request, so nothing would remove its name from
-// AnonymousLookups.
 bool uses_anonymous_lookups(uint32_t thread_id, const Attributes& child) {
-  return thread_id == kAnonymousThreadId && !child.is_sealed &&
-         (S_ISREG(child.mode) || S_ISDIR(child.mode) || S_ISLNK(child.mode));
+  return thread_id == kAnonymousThreadId && !child.is_sealed;
 }
 
 }  // namespace
@@ -46,16 +46,25 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   if (!child) return reply_to_failed_lookup(context, key, child.error());
   TRY(shortcuts_.check_found_child(thread_id, key, *child));
   const bool is_cacheable = TRY(is_name_cacheable(context, *child, parent));
+  const bool is_anonymous = uses_anonymous_lookups(thread_id, *child);
+  const bool has_sticky_check =
+      is_anonymous && !has_kernel_permissions_ && (S_ISREG(child->mode) || S_ISLNK(child->mode));
+  std::optional<int> sticky_level;
+  if (has_sticky_check) sticky_level = TRY(find_sticky_level(context, key.parent_id, child->uid));
+  const bool is_source_moved = is_anonymous ? TRY(is_anonymous_source_moved(context, key, *child))
+                                            : is_rename_source_moved(context, key, *child);
   // The kernel can refuse to move a directory, and does not repeat a call that creates a name.
-  if (is_rename_source_moved(context, key, *child) ||
-      (S_ISDIR(child->mode) && directories_.is_move(key, child->inode) &&
-       is_thread_creating_name(thread_id, key.name))) {
+  if (is_source_moved || (S_ISDIR(child->mode) && directories_.is_move(key, child->inode) &&
+                          is_thread_creating_name(thread_id, key.name))) {
     const uint64_t alias_id = nodes_.generate_alias_id();
     if (const auto file = add_lookup(context, alias_id, *child))
       file->is_unused_rename_alias = true;
+    if (is_anonymous) anonymous_lookups_.record_alias(key.parent_id, child->inode, alias_id);
+    if (has_sticky_check) record_sticky_level(context, key, child->inode, sticky_level);
     return context.request.write_reply(encode_entry(alias_id, *child));
   }
   const DentryMirror::Binding binding = bind_node(context, key, *child);
+  if (has_sticky_check) record_sticky_level(context, key, child->inode, sticky_level);
   const auto timeout =
       is_cacheable && (binding.is_pinned || child->is_sealed || context.node.is_sealed)
           ? kUnlimitedNameTimeout
@@ -125,6 +134,11 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
     return context.request.write_reply(
         encode_entry(node_id, {.mode = S_IFDIR | 0111, .link_count = 1, .is_sealed = true}));
   }
+  // LoopbackClient::probe_directory_lock(). An absent name is never revalidated without the lock.
+  if (!is_handle && key.parent_id != LoopbackClient::kNodeDirectoryId) {
+    anonymous_lookups_.record_directory_lock(key.parent_id);
+    return make_error(node_id == key.parent_id ? ENOENT : EXDEV);
+  }
   Attributes attributes = TRY(file_system_.get_attributes(root, nodes_.get_info(node_id).inode));
   if (const auto file = nodes_.find_file(node_id);
       file && file->refresh_thread_id.load() == context.request.header.pid) {
@@ -155,10 +169,14 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
   if (!link) return tl::make_unexpected(error);
   // Some calls send no next request. mkdir() would return EEXIST, which programs take for success.
   // ENOMEM is the one error that removes no name and that programs do not retry.
-  if (error.is_outage &&
-      is_call_decided_by_lookup(context.request.header.pid, key.name).value_or(true)) {
+  // The next request of a caller with kAnonymousThreadId cannot be told from that of another.
+  if (context.request.header.pid == kAnonymousThreadId ||
+      (error.is_outage &&
+       is_call_decided_by_lookup(context.request.header.pid, key.name).value_or(true))) {
     directories_.forget_node(link->node_id, 1);
-    return tl::make_unexpected(Error{ENOMEM, error.message, true});
+    if (error.code == EIO && !error.is_outage)
+      spdlog::error("FUSE request {} failed: {}", int{FUSE_LOOKUP}, describe_error(error));
+    return tl::make_unexpected(Error{ENOMEM, error.message, error.is_outage});
   }
   threads_.access_record(context.request.header.pid, [&](ThreadRecord& record) {
     record.record_lookup(key, link->inode, link->node_id);
@@ -177,15 +195,47 @@ bool PoolHandler::is_rename_source_moved(const RequestContext& context, const Bi
     const FoundName* name = record.find_previous_name(key);
     return name != nullptr && name->inode == child.inode ? std::optional(*name) : std::nullopt;
   };
-  const auto source = uses_anonymous_lookups(thread_id, child)
-                          ? anonymous_lookups_.find_other_name(key, child.inode)
-                          : threads_.access_record(thread_id, find_source);
+  const auto source = threads_.access_record(thread_id, find_source);
   if (!source || child.is_sealed || !is_thread_renaming(thread_id).value_or(true)) return false;
-  if (S_ISDIR(child.mode) || child.link_count == 1) return true;
-  const Result<Attributes> current =
-      file_system_.lookup({.stop_token = context.caller.stop_token},
-                          nodes_.get_info(source->parent_id).inode, source->name);
-  return !current || current->inode != child.inode;
+  return S_ISDIR(child.mode) || child.link_count == 1 || is_name_gone(context, *source);
+}
+
+// Likewise for kAnonymousThreadId. If the daemon can take the parent's lock, the call is no rename.
+Result<bool> PoolHandler::is_anonymous_source_moved(const RequestContext& context,
+                                                    const BindingKey& key,
+                                                    const Attributes& child) {
+  // Above this, a probe is cheaper than the lookups, and it ends the records of those names.
+  constexpr size_t kMaxCheckedLinkCount = 4;
+  const std::vector<FoundName> sources = anonymous_lookups_.find_rename_sources(key, child.inode);
+  if (sources.empty()) return false;
+  const auto is_any_source_gone = [&] {
+    return S_ISDIR(child.mode) || child.link_count == 1 ||
+           std::ranges::any_of(sources,
+                               [&](const FoundName& name) { return is_name_gone(context, name); });
+  };
+  const bool should_check_first = sources.size() <= kMaxCheckedLinkCount;
+  if (should_check_first && !is_any_source_gone()) return false;
+  const Result<void> probe = probe_parent_lock(context);
+  if (probe || (!should_check_first && !is_any_source_gone())) return false;
+  if (S_ISREG(child.mode) || S_ISDIR(child.mode) || S_ISLNK(child.mode)) return true;
+  // The alias of a FIFO or socket would be another pipe or address, and its use sends no request.
+  // The probe gets the lock before the kernel's repetition of the call does.
+  if (probe.error().code == EWOULDBLOCK) return make_error(ESTALE);
+  return false;
+}
+
+bool PoolHandler::is_name_gone(const RequestContext& context, const FoundName& name) {
+  const Result<Attributes> current = file_system_.lookup(
+      {.stop_token = context.caller.stop_token}, nodes_.get_info(name.parent_id).inode, name.name);
+  return !current || current->inode != name.inode;
+}
+
+// Succeeds only if the LOOKUP's call does not hold the exclusive lock of the parent.
+Result<void> PoolHandler::probe_parent_lock(const RequestContext& context) {
+  const std::stop_token stop_token = context.request.prepare_wait();
+  const uint64_t parent_id = context.request.header.nodeid;
+  const DirectoryPath path = TRY(paths_.find_path({.stop_token = stop_token}, parent_id));
+  return client_.probe_directory_lock(path, parent_id, stop_token);
 }
 
 // Any call of a thread that cannot be inspected may get that alias, which has pages and a size of
@@ -197,35 +247,50 @@ Result<void> PoolHandler::refuse_rename_alias(const RequestContext& context, Fil
   return make_error(ESTALE);
 }
 
+// Returns the `refused_id` of DentryMirror::bind_directory(). The kernel repeats a system call
+// whose lookup could not move the directory, but only once.
+uint64_t PoolHandler::find_refused_node(const RequestContext& context, const BindingKey& key,
+                                        InodeNumber directory) {
+  const uint32_t thread_id = context.request.header.pid;
+  if (is_own_request(context)) return 0;
+  if (thread_id == kAnonymousThreadId) {
+    if (!directories_.is_move(key, directory)) return 0;
+    if (const uint64_t node_id = anonymous_lookups_.find_unconfirmed_move(directory))
+      return node_id;
+    // A call that holds the parent's lock may be a rename, or one that is not repeated.
+    const Result<void> probe = probe_parent_lock(context);
+    return !probe && probe.error().code == EWOULDBLOCK ? DentryMirror::kAnyNodeId : 0;
+  }
+  const auto [refused_id, had_refused_move, had_several_moves] =
+      threads_.access_record(thread_id, [&](const ThreadRecord& record) {
+        return std::tuple(record.moved_node_id, record.had_refused_move, record.had_several_moves);
+      });
+  const bool may_be_last_attempt =
+      had_several_moves || retry_inode_references_.is_retrying(thread_id);
+  // A rename's own lock refuses each move, so its repetition must attempt none.
+  const bool is_any_move_refused = (had_refused_move || may_be_last_attempt) &&
+                                   directories_.is_move(key, directory) &&
+                                   is_thread_renaming(thread_id).value_or(true) &&
+                                   (had_refused_move || !is_thread_resolving_path(thread_id));
+  return is_any_move_refused ? DentryMirror::kAnyNodeId : refused_id;
+}
+
 DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, const BindingKey& key,
                                              const Attributes& attributes) {
   const uint32_t thread_id = context.request.header.pid;
   DentryMirror::Binding binding{nodes_.choose_file_id(attributes)};
   if (S_ISDIR(attributes.mode) && !attributes.is_sealed) {
-    // The kernel repeats a system call whose lookup could not move the directory, but only once.
-    const auto [refused_id, had_refused_move, had_several_moves] =
-        threads_.access_record(thread_id, [&](const ThreadRecord& record) {
-          return std::tuple(is_own_request(context) ? 0 : record.moved_node_id,
-                            record.had_refused_move, record.had_several_moves);
-        });
-    const bool may_be_last_attempt =
-        !is_own_request(context) &&
-        (had_several_moves || retry_inode_references_.is_retrying(thread_id));
-    // A rename's own lock refuses each move, so its repetition must attempt none.
-    const bool is_any_move_refused = (had_refused_move || may_be_last_attempt) &&
-                                     directories_.is_move(key, attributes.inode) &&
-                                     is_thread_renaming(thread_id).value_or(true) &&
-                                     (had_refused_move || !is_thread_resolving_path(thread_id));
     binding =
         directories_.bind_directory(key, attributes, context.rename_version, context.start_time,
-                                    is_any_move_refused ? DentryMirror::kAnyNodeId : refused_id);
+                                    find_refused_node(context, key, attributes.inode));
   } else {
     directories_.unbind_name(key);
     add_lookup(context, binding.node_id, attributes);
   }
   if (context.request.header.opcode == FUSE_LOOKUP &&
       uses_anonymous_lookups(thread_id, attributes)) {
-    anonymous_lookups_.record_name(key, attributes.inode);
+    anonymous_lookups_.record_name(key, attributes.inode, binding.node_id);
+    if (binding.is_move) anonymous_lookups_.record_move(attributes.inode, binding.node_id);
   }
   threads_.access_record(thread_id, [&](ThreadRecord& record) {
     record.record_lookup(key, attributes.inode, binding.node_id);
@@ -259,16 +324,40 @@ std::shared_ptr<FileNode> PoolHandler::add_lookup(const RequestContext& context,
 // requests do not show O_CREAT or whether a link is followed, so this refuses a little more.
 Result<void> PoolHandler::check_sticky_protection(const RequestContext& context,
                                                   const char* protection_name) {
-  if (has_kernel_permissions_ || !context.follows_lookup) return {};
-  const auto [parent_id, owner] = threads_.access_record(
-      context.request.header.pid,
-      [](const ThreadRecord& record) { return std::pair(record.latest.parent_id, record.owner); });
-  if (owner == context.caller.uid) return {};
-  const Attributes parent =
-      TRY(file_system_.get_attributes(context.caller, nodes_.get_info(parent_id).inode));
-  const auto min_level = find_sticky_protection_level(parent, owner, context.caller.uid);
+  if (has_kernel_permissions_) return {};
+  const uint32_t thread_id = context.request.header.pid;
+  std::optional<int> min_level;
+  if (thread_id == kAnonymousThreadId) {
+    for (const auto& sticky : anonymous_lookups_.copy_sticky_names(context.node.inode))
+      min_level = std::min(sticky.min_level, min_level.value_or(sticky.min_level));
+  } else if (context.follows_lookup) {
+    const auto [parent_id, owner] =
+        threads_.access_record(thread_id, [](const ThreadRecord& record) {
+          return std::pair(record.latest.parent_id, record.owner);
+        });
+    min_level = TRY(find_sticky_level(context, parent_id, owner));
+  }
   if (min_level && read_protection_level(protection_name) >= *min_level) return make_error(EACCES);
   return {};
+}
+
+Result<std::optional<int>> PoolHandler::find_sticky_level(const RequestContext& context,
+                                                          uint64_t parent_id, uint32_t owner) {
+  if (owner == context.caller.uid) return std::nullopt;
+  const Attributes parent =
+      TRY(file_system_.get_attributes(context.caller, nodes_.get_info(parent_id).inode));
+  return find_sticky_protection_level(parent, owner, context.caller.uid);
+}
+
+// A request with kAnonymousThreadId may follow the LOOKUP of any name that the file still has.
+void PoolHandler::record_sticky_level(const RequestContext& context, const BindingKey& key,
+                                      InodeNumber inode, std::optional<int> min_level) {
+  anonymous_lookups_.set_sticky_level(key, inode, min_level);
+  if (min_level) return;
+  for (const auto& sticky : anonymous_lookups_.copy_sticky_names(inode)) {
+    if (!is_name_gone(context, sticky.name)) break;
+    anonymous_lookups_.set_sticky_level(sticky.name.get_key(), inode, std::nullopt);
+  }
 }
 
 }  // namespace poolfs::fuse

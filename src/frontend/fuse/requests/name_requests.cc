@@ -61,6 +61,7 @@ Reply PoolHandler::link_inode(const RequestContext& context) {
   const uint64_t source_id = context.request.take_arguments<fuse_link_in>().oldnodeid;
   const BindingKey key = context.take_name();
   const auto file = nodes_.find_file(source_id);
+  if (file) anonymous_lookups_.record_use(source_id, file->inode);
   TRY(refuse_rename_alias(context, file.get()));
   TRY(save_published_file(context, nodes_.get_info(source_id).inode, file.get()));
   const auto link = [&] {
@@ -76,7 +77,6 @@ Reply PoolHandler::link_inode(const RequestContext& context) {
 // count meanwhile, and it refuses to link a file whose count is 0.
 void PoolHandler::record_link_removal(const RequestContext& context, const BindingKey& key) {
   const uint32_t thread_id = context.request.header.pid;
-  anonymous_lookups_.remove_name(key);
   const uint64_t node_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
     return record.latest.get_key() == key ? record.node_id : 0;
   });
@@ -125,7 +125,7 @@ Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_p
   const BindingKey target{target_parent_id, context.request.take_name()};
   record_link_removal(context, target);
   threads_.access_record(context.request.header.pid, std::mem_fn(&ThreadRecord::end_system_call));
-  anonymous_lookups_.remove_name(source);
+  anonymous_lookups_.record_directory_lock(target_parent_id);
   TRY(save_named_file(context, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(context, target));
   TRY(file_system_.rename(context.caller, context.node.inode, source.name,

@@ -3,68 +3,81 @@
 #include <atomic>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <unordered_map>
+#include <vector>
 
 #include "frontend/fuse/tables/node_table.h"
 #include "frontend/fuse/tables/thread_table.h"
 
 namespace poolfs::fuse {
 
-// The name under which a LOOKUP with kAnonymousThreadId last found each inode, while that name may
-// be the source of a running rename. Those callers overwrite each other's ThreadRecord.
-// Thread-safe.
+// What a ThreadRecord would hold for the callers with kAnonymousThreadId, which cannot be told
+// apart. It is kept by inode, so that no caller's request erases that of another. Thread-safe.
+//
+// A rename holds the kernel's exclusive locks of both parents from before its first LOOKUP until
+// after its second. So a name can be the source of a running rename into a directory only if no
+// other call has taken the lock of that directory, or of the name's parent, since its LOOKUP.
 class AnonymousLookups {
  public:
+  // A name to which fs.protected_regular or fs.protected_symlinks applies from `min_level` on.
+  struct StickyName {
+    FoundName name;
+    int min_level = 0;
+  };
+
   bool is_empty() const { return is_empty_; }
 
-  // The node must have been added to the NodeTable.
-  void record_name(const BindingKey& key, InodeNumber inode) {
-    const std::scoped_lock lock(mutex_);
-    erase_inode(inode);
-    const FoundName& name = names_[inode] = {key.parent_id, std::string(key.name), inode};
-    inodes_.emplace(name.get_key(), inode);
-    is_empty_ = false;
-  }
+  // `node_id` must have been added to the NodeTable.
+  void record_name(const BindingKey& key, InodeNumber inode, uint64_t node_id);
+  // Returns the names of `inode` that may be the source of a running rename to `target`.
+  std::vector<FoundName> find_rename_sources(const BindingKey& target, InodeNumber inode);
+  // For a request other than a rename's LOOKUP that holds the kernel's lock of `directory_id`.
+  void record_directory_lock(uint64_t directory_id);
+  // For a LOOKUP in `parent_id` that returns a new alias. The kernel adopts that only under the
+  // lock of the parent, which a request on the alias therefore proves.
+  void record_alias(uint64_t parent_id, InodeNumber inode, uint64_t alias_id);
 
-  std::optional<FoundName> find_other_name(const BindingKey& key, InodeNumber inode) {
-    const std::scoped_lock lock(mutex_);
-    const auto position = names_.find(inode);
-    if (position == names_.end() || position->second.get_key() == key) return std::nullopt;
-    return position->second;
-  }
+  // Follows record_name() or record_alias(). An empty `min_level` removes the name.
+  void set_sticky_level(const BindingKey& key, InodeNumber inode, std::optional<int> min_level);
+  std::vector<StickyName> copy_sticky_names(InodeNumber inode);
 
-  // For a request that holds the kernel's lock of the parent, which excludes any other rename.
-  void remove_name(const BindingKey& key) {
-    if (is_empty_) return;
-    const std::scoped_lock lock(mutex_);
-    auto position = inodes_.lower_bound({key, InodeNumber{}});
-    while (position != inodes_.end() && position->first == key) erase_inode((position++)->second);
-  }
+  // For a LOOKUP whose reply makes the kernel move `node_id`, which it may refuse.
+  void record_move(InodeNumber directory, uint64_t node_id);
+  // Returns the node of record_move() if no request has used it since, or 0.
+  uint64_t find_unconfirmed_move(InodeNumber directory);
 
-  void remove_inode(InodeNumber inode) {
-    const std::scoped_lock lock(mutex_);
-    erase_inode(inode);
-  }
-
-  void remove_if_forgotten(InodeNumber inode, NodeTable& nodes) {
-    const std::scoped_lock lock(mutex_);
-    if (!nodes.has_inode(inode)) erase_inode(inode);
-  }
+  // For any request on the node. Returns true if that confirms a move.
+  bool record_use(uint64_t node_id, InodeNumber inode);
+  // Follows each FORGET, once `nodes` has counted it.
+  void remove_if_forgotten(uint64_t node_id, InodeNumber inode, NodeTable& nodes);
 
  private:
-  void erase_inode(InodeNumber inode) {
-    const auto position = names_.find(inode);
-    if (position == names_.end()) return;
-    inodes_.erase({position->second.get_key(), inode});
-    names_.erase(position);
-    is_empty_ = names_.empty();
-  }
+  struct Lookup {
+    FoundName name;
+    uint64_t sequence_number = 0;
+  };
+  struct InodeRecord {
+    std::vector<uint64_t> node_ids;  // The record ends when the kernel has forgotten them all.
+    std::vector<Lookup> lookups;
+    std::vector<StickyName> sticky_names;
+    uint64_t moved_node_id = 0;
+  };
+  struct Alias {
+    uint64_t parent_id = 0;
+    uint64_t sequence_number = 0;
+  };
+
+  InodeRecord& add_node(InodeNumber inode, uint64_t node_id);
+  InodeRecord* find_record(InodeNumber inode);
+  bool precedes_lock(const Lookup& lookup, uint64_t directory_id) const;
 
   std::atomic<bool> is_empty_ = true;
   std::mutex mutex_;
-  std::unordered_map<InodeNumber, FoundName> names_;
-  std::set<std::pair<BindingKey, InodeNumber>> inodes_;  // Each key views a name of `names_`.
+  uint64_t sequence_number_ = 0;  // Of the latest Lookup.
+  std::unordered_map<InodeNumber, InodeRecord> records_;
+  // For each directory node, `sequence_number_` at the latest known acquisition of its lock.
+  std::unordered_map<uint64_t, uint64_t> lock_sequence_numbers_;
+  std::unordered_map<uint64_t, Alias> unused_aliases_;
 };
 
 }  // namespace poolfs::fuse

@@ -53,12 +53,13 @@ bool NodeTable::add_second_lookup(uint64_t node_id) {
   return true;
 }
 
+bool NodeTable::has_node(uint64_t node_id) {
+  Shard& shard = get_shard(node_id);
+  const std::scoped_lock lock(shard.mutex);
+  return shard.nodes.contains(node_id);
+}
+
 bool NodeTable::has_inode(InodeNumber inode) {
-  const auto has_node = [this](uint64_t node_id) {
-    Shard& shard = get_shard(node_id);
-    const std::scoped_lock lock(shard.mutex);
-    return shard.nodes.contains(node_id);
-  };
   return has_node(static_cast<uint64_t>(inode)) || has_node(get_reader_alias_id(inode));
 }
 

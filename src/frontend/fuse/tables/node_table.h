@@ -35,6 +35,7 @@ class NodeTable {
   std::shared_ptr<FileNode> add_lookup(uint64_t node_id, const Attributes& attributes);
   // Counts one lookup and returns true, if the node has had exactly one.
   bool add_second_lookup(uint64_t node_id);
+  bool has_node(uint64_t node_id);
   // Whether a node of choose_file_id() exists for `inode`.
   bool has_inode(InodeNumber inode);
   // Returns null unless the node is a regular file in this table.

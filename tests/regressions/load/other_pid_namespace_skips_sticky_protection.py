@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""fs.protected_regular refuses another user's file in a shared sticky directory, also for a caller
+outside the daemon's PID namespace while another process looks up an unrelated name.
+
+The daemon reads the level from a file of this test, which covers the sysctl in its mount namespace.
+"""
+import os
+import subprocess
+import time
+
+from pid_namespace_harness import start_hosts
+from record_harness import run_test, write_file
+
+
+def can_create(path):
+    try:
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT))
+        return True
+    except PermissionError:
+        return False
+
+
+def test(cluster, is_control):
+    first, second = start_hosts(cluster, is_control)
+    level_path = f"{cluster.directory}/level"
+    write_file(level_path, b"1\n")
+    subprocess.run(
+        ["nsenter", "--mount", "--pid", "--target", str(cluster.daemons[first].pid)]
+        + ["mount", "--bind", level_path, "/proc/sys/fs/protected_regular"],
+        check=True,
+    )
+    os.mkdir(f"{second}/shared")
+    os.chmod(f"{second}/shared", 0o1777)
+    write_file(f"{second}/unrelated")
+    write_file(f"{second}/shared/file")
+    os.chown(f"{second}/shared/file", 1234, 1234)
+
+    def poll_status():
+        while True:
+            os.stat(f"{first}/unrelated")
+
+    cluster.start_child(poll_status)
+    deadline = time.monotonic() + 2
+    while time.monotonic() < deadline:
+        if can_create(f"{first}/shared/file"):
+            return "open() with O_CREAT succeeded on another user's file"
+    os.rename(f"{second}/shared/file", f"{second}/file")
+    if not can_create(f"{first}/file"):
+        return "open() gave EACCES after the file had left the sticky directory"
+    return None
+
+
+run_test(test)
