@@ -9,7 +9,8 @@ The page of each bug has the details.
 - While a mapped file grows, a few races can still [confuse a stored zero with the kernel's padding](bug-write-back-zeroes-appended-records.md).
 - A positioned AIO write can be appended if its thread next appends the same bytes, or over 256 pages. An asynchronous or untraceable append beside `O_TRUNC` can wait for 5 s.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
-- Readaheads can [deadlock a handover](bug-readahead-deadlocks-handover.md) if neither daemon can open the FUSE control file system. A fault that begins to wait during its file's update still [delays other files' updates](bug-waiting-fault-stops-updates.md).
+- Readaheads can [deadlock a handover](bug-readahead-deadlocks-handover.md) if neither daemon can open the FUSE control file system.
+- A fault that begins to wait for a paused host in the instant at which its file shrinks still [delays that file's `open` and the mount's lock requests](bug-waiting-fault-blocks-open-and-locks.md#limits).
 - A directory's descriptor from before a pause beyond the lease can get its `flock` until the next poll.
 - A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.

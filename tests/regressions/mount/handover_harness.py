@@ -1,9 +1,10 @@
 """Helpers on top of the unchanged posix_harness.py of tests/regressions/mount."""
 import mmap
 import os
+import re
 import time
 
-from posix_harness import wait_until
+from posix_harness import read_file, wait_until
 
 
 def wait_for_exit(cluster, pid, timeout):
@@ -14,6 +15,20 @@ def wait_for_exit(cluster, pid, timeout):
             return None
         time.sleep(0.01)
     return cluster.wait_for_child(pid)
+
+
+def wait_for_blocked_process(pid):
+    """Returns once `pid` has not run for a second."""
+    def read_state():
+        status = read_file(f"/proc/{pid}/status")
+        return re.findall(rb"State:\s+(\w)|ctxt_switches:\s+(\d+)", status)
+
+    def is_blocked():
+        state = read_state()
+        time.sleep(1)
+        return state[0][0] != b"R" and read_state() == state
+
+    wait_until(is_blocked, 30, f"the wait of process {pid}")
 
 
 def map_file(path):

@@ -241,14 +241,22 @@ Result<CachedStatus> LoopbackClient::NodeDirectory::look_up_node(uint64_t node_i
       status.stx_size, status.stx_mode, {status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec}};
 }
 
-Result<void> LoopbackClient::NodeDirectory::start_write_back(uint64_t node_id,
-                                                             DeadlockTimer& timer) {
+Result<void> LoopbackClient::NodeDirectory::open_file(uint64_t node_id, DeadlockTimer& timer) {
   auto result = start_task(thread_.thread, [state = thread_.state, node_id]() -> Result<void> {
     state->file.reset(
         openat(state->directory, make_node_name(node_id).c_str(), O_RDONLY | O_NONBLOCK));
-    if (!state->file.is_valid()) return make_error(errno);
-    return start_file_write_back(state->file.get());
+    return state->file.is_valid() ? Result<void>() : make_error(errno);
   });
+  return wait_for_result(result, timer);
+}
+
+Result<uint64_t> LoopbackClient::NodeDirectory::get_cached_size(DeadlockTimer& timer) {
+  return start_readahead({}, timer);
+}
+
+Result<void> LoopbackClient::NodeDirectory::start_write_back(DeadlockTimer& timer) {
+  auto result = start_task(
+      thread_.thread, [state = thread_.state] { return start_file_write_back(state->file.get()); });
   return wait_for_result(result, timer);
 }
 

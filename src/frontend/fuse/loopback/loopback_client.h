@@ -49,9 +49,11 @@ class LoopbackClient {
     uint32_t get_thread_id() const;
     // Has the kernel look up the node, and returns what the kernel then caches.
     Result<CachedStatus> look_up_node(uint64_t node_id, DeadlockTimer& timer);
-    // These three wait neither for the lock of the file nor for a page that is being read. The
-    // first opens the file that the others use.
-    Result<void> start_write_back(uint64_t node_id, DeadlockTimer& timer);
+    // These wait neither for the lock of the file nor for a page that is being read. The first
+    // opens the file that the others use.
+    Result<void> open_file(uint64_t node_id, DeadlockTimer& timer);
+    Result<uint64_t> get_cached_size(DeadlockTimer& timer);
+    Result<void> start_write_back(DeadlockTimer& timer);
     // Causes a READ of each absent page between each pair of offsets, up to the size that the
     // kernel caches. Returns that size.
     Result<uint64_t> start_readahead(const std::vector<std::pair<uint64_t, uint64_t>>& ranges,

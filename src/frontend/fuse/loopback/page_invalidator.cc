@@ -5,16 +5,107 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <condition_variable>
+#include <set>
+
+#include "common/bits.h"
 #include "common/os/child_process.h"
 #include "frontend/fuse/loopback/timed_task.h"
 #include "frontend/fuse/protocol/notification.h"
 #include "frontend/fuse/session/connection_control.h"
+#include "poolfs/types.h"
 
 namespace poolfs::fuse {
+
+// The kernel waits for each locked page of a range, and nothing ends that wait. So a worker sends
+// the notification, and is replaced if a READ of its range begins to wait. The tasks share this
+// object, since they can outlive the PageInvalidator.
+class PageInvalidator::RangeInvalidator : public std::enable_shared_from_this<RangeInvalidator> {
+ public:
+  explicit RangeInvalidator(int device) : device_(device), worker_(create_worker()) {}
+
+  void add_waiting_page(uint64_t node_id, uint64_t offset) {
+    const std::scoped_lock lock(mutex_);
+    waiting_pages_.emplace(node_id, offset);
+    state_changed_.notify_one();
+  }
+
+  void remove_waiting_page(uint64_t node_id, uint64_t offset) {
+    const std::scoped_lock lock(mutex_);
+    waiting_pages_.erase(waiting_pages_.find({node_id, offset}));
+  }
+
+  bool is_page_waiting(uint64_t node_id, uint64_t offset) {
+    const std::scoped_lock lock(mutex_);
+    return find_waiting_page(node_id, offset) <= offset;
+  }
+
+  // One thread calls this.
+  void invalidate_range(uint64_t node_id, uint64_t offset, uint64_t end) {
+    std::unique_lock lock(mutex_);
+    while (offset < end) {
+      const uint64_t part_end = std::min(end, find_waiting_page(node_id, offset));
+      if (part_end <= offset) {
+        offset = part_end + kBlockSize;
+      } else if (invalidate_part(node_id, offset, part_end, lock)) {
+        offset = part_end;
+      }
+    }
+  }
+
+ private:
+  // Returns null if no thread can be created.
+  std::unique_ptr<UnsharedFilesThread> try_create_worker() const try {
+    return create_worker();
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
+
+  std::unique_ptr<UnsharedFilesThread> create_worker() const {
+    return std::make_unique<UnsharedFilesThread>("fuse-drop", device_);
+  }
+
+  // Returns the offset of the first waiting page that ends after `offset`, or UINT64_MAX.
+  uint64_t find_waiting_page(uint64_t node_id, uint64_t offset) const {
+    const auto page = waiting_pages_.lower_bound({node_id, offset - offset % kBlockSize});
+    return page != waiting_pages_.end() && page->first == node_id ? page->second : UINT64_MAX;
+  }
+
+  // Returns false if the worker has been replaced.
+  bool invalidate_part(uint64_t node_id, uint64_t offset, uint64_t end,
+                       std::unique_lock<std::mutex>& lock) {
+    const auto is_finished = std::make_shared<bool>(false);
+    worker_->start_task([=, self = shared_from_this()] {
+      // This fails only if the kernel has evicted the inode or ended the connection.
+      Result<void> result = invalidate_pages(self->device_, node_id, offset, end - offset);
+      const std::scoped_lock worker_lock(self->mutex_);
+      *is_finished = true;
+      self->state_changed_.notify_one();
+      return result;
+    });
+    while (true) {
+      state_changed_.wait(lock,
+                          [&] { return *is_finished || find_waiting_page(node_id, offset) < end; });
+      if (*is_finished) return true;
+      if (auto worker = try_create_worker()) {
+        worker_ = std::move(worker);
+        return false;
+      }
+      state_changed_.wait_for(lock, DeadlockTimer::kInterval);
+    }
+  }
+
+  const int device_;
+  std::unique_ptr<UnsharedFilesThread> worker_;
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  std::multiset<std::pair<uint64_t, uint64_t>> waiting_pages_;  // Node IDs and offsets.
+};
 
 PageInvalidator::PageInvalidator(const KernelMount& mount)
     : device_(mount.get_device()),
       device_number_(mount.get_device_number()),
+      range_invalidator_(std::make_shared<RangeInvalidator>(device_)),
       thread_("fuse-invalidate", device_),
       handover_thread_("fuse-handover", device_) {}
 
@@ -44,13 +135,41 @@ void PageInvalidator::start_invalidation(uint64_t node_id, uint64_t offset, uint
                                          const Counter& counter) {
   ensure_watchdog();
   ++*counter;
-  const auto task = [=, device = device_] {
-    // This fails only if the kernel has evicted the inode or ended the connection.
-    Result<void> result = invalidate_pages(device, node_id, offset, size);
+  thread_.start_task([=, invalidator = range_invalidator_] {
+    invalidator->invalidate_range(node_id, offset, offset + size);
     --*counter;
-    return result;
-  };
-  thread_.start_task(task);
+    return Result<void>();
+  });
+}
+
+void PageInvalidator::add_waiting_page(uint64_t node_id, uint64_t offset) {
+  range_invalidator_->add_waiting_page(node_id, offset);
+}
+
+void PageInvalidator::remove_waiting_page(uint64_t node_id, uint64_t offset) {
+  range_invalidator_->remove_waiting_page(node_id, offset);
+}
+
+uint64_t PageInvalidator::skip_waiting_pages(uint64_t node_id, uint64_t size) {
+  while (range_invalidator_->is_page_waiting(node_id, size - 1)) {
+    size = round_up(size, kBlockSize) + 1;
+  }
+  return size;
+}
+
+Result<void> PageInvalidator::extend_file(uint64_t node_id, uint64_t size,
+                                          DeadlockTimer& timer) try {
+  ensure_watchdog();
+  UnsharedFilesThread thread("fuse-extend", device_);
+  auto result = start_task(
+      thread, [=, device = device_] { return fuse::extend_file(device, node_id, size); });
+  while (result.wait_for(DeadlockTimer::kInterval) != std::future_status::ready) {
+    if (range_invalidator_->is_page_waiting(node_id, size - 1)) return make_error(EAGAIN);
+    TRY(timer.check_expiry());
+  }
+  return result.get();
+} catch (const std::system_error&) {
+  return make_error(ENOMEM, "cannot create a thread to extend node {}", node_id);
 }
 
 Result<void> PageInvalidator::wait_for_invalidations(

@@ -25,6 +25,14 @@ class PageInvalidator {
   ~PageInvalidator();
 
   void start_invalidation(uint64_t node_id, uint64_t offset, uint64_t size, const Counter& counter);
+  // For a READ that keeps the page at `offset` locked for an unbounded time, and reads its content
+  // after the second call. Meanwhile, start_invalidation() omits that page.
+  void add_waiting_page(uint64_t node_id, uint64_t offset);
+  void remove_waiting_page(uint64_t node_id, uint64_t offset);
+  // Returns the smallest size from `size` on whose last page does not wait.
+  uint64_t skip_waiting_pages(uint64_t node_id, uint64_t size);
+  // Raises the size that the kernel caches. Fails with EAGAIN if the last page begins to wait.
+  Result<void> extend_file(uint64_t node_id, uint64_t size, DeadlockTimer& timer);
   // Waits for the invalidations of all files that have been started.
   Result<void> wait_for_invalidations(const std::stop_token& stop_token,
                                       std::optional<std::chrono::milliseconds> timeout);
@@ -36,11 +44,14 @@ class PageInvalidator {
                                const std::stop_token& stop_token);
 
  private:
+  class RangeInvalidator;
+
   void ensure_watchdog();
   Result<void> start_watchdog();
 
   const int device_;
   const dev_t device_number_;
+  const std::shared_ptr<RangeInvalidator> range_invalidator_;
   UnsharedFilesThread thread_;
   UnsharedFilesThread handover_thread_;
   std::once_flag watchdog_start_;

@@ -81,8 +81,17 @@ bool FileCache::prepare_pages_for_open(const Handle& handle, const PrepareWait& 
   return synchronize_pages(file, handle.file.get_initial_attributes(), prepare_wait).has_value();
 }
 
-// mmap() drops the file's pages, so one that was read without an O_RDWR handle takes no store.
 Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offset,
+                                     std::span<std::byte> buffer, const PrepareWait& prepare_wait) {
+  const size_t size = TRY(fill_pages(file, source, offset, buffer, prepare_wait));
+  if (size < buffer.size() && file.has_deferred_shrink) {
+    TRY(start_deferred_shrink(file, prepare_wait()));
+  }
+  return size;
+}
+
+// mmap() drops the file's pages, so one that was read without an O_RDWR handle takes no store.
+Result<size_t> FileCache::fill_pages(FileNode& file, File& source, uint64_t offset,
                                      std::span<std::byte> buffer, const PrepareWait& prepare_wait) {
   {
     const std::scoped_lock lock(mutex_);

@@ -6,6 +6,7 @@
 // 3. A waiting READ keeps its pages locked. So a handover uses no thread that another file's page
 //    can block, and waits for no page of a READ that it delays, except until a timeout. After that
 //    the host serves its READs and tries again.
+// 4. The holder may be paused, so neither an invalidation nor a refresh waits for such a page.
 #include <fcntl.h>
 
 #include <thread>
@@ -26,25 +27,6 @@ constexpr uint32_t kMaxDoublingCount = 8;
 // be distinguished from that READ.
 bool may_wait(ByteRange range) { return range.size <= kBlockSize; }
 
-// The scope of a READ's wait for the mapping lock of `file`.
-class WaitingRead {
- public:
-  WaitingRead(FileNode& file, BackgroundLimit& limit) : file_(file), limit_(limit) {
-    ++file_.waiting_read_count;
-    limit_.add_waiter();
-  }
-  WaitingRead(const WaitingRead&) = delete;
-  WaitingRead& operator=(const WaitingRead&) = delete;
-  ~WaitingRead() {
-    limit_.remove_waiter();
-    --file_.waiting_read_count;
-  }
-
- private:
-  FileNode& file_;
-  BackgroundLimit& limit_;
-};
-
 auto run_unlocked(std::unique_lock<std::timed_mutex>& lock, const auto& action) {
   lock.unlock();
   auto result = action();
@@ -59,6 +41,29 @@ Result<void> sleep_until_next_poll(DeadlockTimer& timer) {
 
 }  // namespace
 
+// The scope of a READ's wait for the mapping lock of `file`.
+class FileCache::WaitingRead {
+ public:
+  WaitingRead(FileCache& cache, FileNode& file, ByteRange range)
+      : cache_(cache), file_(file), offset_(range.offset) {
+    ++file_.waiting_read_count;
+    cache_.background_limit_.add_waiter();
+    cache_.invalidator_.add_waiting_page(file_.node_id, offset_);
+  }
+  WaitingRead(const WaitingRead&) = delete;
+  WaitingRead& operator=(const WaitingRead&) = delete;
+  ~WaitingRead() {
+    cache_.invalidator_.remove_waiting_page(file_.node_id, offset_);
+    cache_.background_limit_.remove_waiter();
+    --file_.waiting_read_count;
+  }
+
+ private:
+  FileCache& cache_;
+  FileNode& file_;
+  const uint64_t offset_;
+};
+
 Result<void> FileCache::wait_for_stable_mapping_lock(FileNode& file, ByteRange range,
                                                      MutexLock& lock,
                                                      const std::stop_token& stop_token) {
@@ -67,7 +72,7 @@ Result<void> FileCache::wait_for_stable_mapping_lock(FileNode& file, ByteRange r
     file.forget_absent_pages(range);
     if (!may_wait(range)) return make_error(EBUSY);
     if (is_stopped_or_aborted(stop_token)) return make_error(EINTR);
-    if (!waiting_read) waiting_read.emplace(file, background_limit_);
+    if (!waiting_read) waiting_read.emplace(*this, file, range);
     lock.unlock();
     std::this_thread::sleep_for(kPollInterval);
     lock = TRY(lock_unless_aborted(file.mapping_mutex));
@@ -83,10 +88,12 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
   if (!writer) return tl::make_unexpected(writer.error());
   Result<void> claim = writer->claim_mapping(caller);
   if (!claim && claim.error().code == EBUSY && may_wait(range)) {
-    const WaitingRead waiting_read(file, background_limit_);
+    const WaitingRead waiting_read(*this, file, range);
     file.forget_absent_pages(range);
     file.is_mapping_lock_changing = true;
+    file.is_waiting_for_holder = true;
     claim = run_unlocked(lock, [&] { return writer->claim_mapping(caller, true); });
+    file.is_waiting_for_holder = false;
     file.is_mapping_lock_changing = false;
   }
   TRY(claim);
@@ -107,6 +114,14 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
   file.has_mapping = true;
   if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;
   return true;
+}
+
+Result<void> FileCache::wait_for_mapping_lock(FileNode& file, const PrepareWait& prepare_wait) {
+  while (file.is_waiting_for_holder) {
+    if (is_stopped_or_aborted(prepare_wait())) return make_error(EINTR);
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
 }
 
 Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
@@ -153,8 +168,9 @@ Result<void> FileCache::drop_mapped_pages(FileNode& file, MutexLock& lock,
   const auto directory =
       TRY(run_unlocked(lock, [&] { return client_.open_node_directory(stop_token); }));
   DeadlockTimer timer = client_.start_timer(stop_token, timeout);
+  TRY(run_unlocked(lock, [&] { return directory->open_file(file.node_id, timer); }));
   // The invalidation would write one page at a time.
-  TRY(run_unlocked(lock, [&] { return directory->start_write_back(file.node_id, timer); }));
+  TRY(run_unlocked(lock, [&] { return directory->start_write_back(timer); }));
   std::vector<std::pair<uint64_t, uint64_t>> ranges;
   for (uint64_t offset = 0; const auto range = file.find_mapped_range(offset);) {
     offset = range->get_end();

@@ -56,6 +56,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     uint32_t thread_id = 0;
     bool is_running = true;  // The daemon has not produced the reply yet.
     bool is_change = false;  // It may differ from what the kernel has.
+    bool is_truncation = false;
   };
 
   std::optional<ForcedReply> copy_forced_reply() {
@@ -129,6 +130,19 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     const uint64_t old_size = size_.get_latest();
     update(size_);
     if (size_.get_latest() < old_size) ++shrink_count;
+  }
+
+  // Returns the size for the reply to the lookup of a refresh, if the file has `size`.
+  uint64_t choose_refresh_size(uint64_t size) {
+    const CachedSize cached = copy_size();
+    size = std::min(size, std::max(max_refresh_size.load(), cached.get_current_lower_bound()));
+    const auto must_defer = [&] {
+      return size < cached.get_upper_bound() && waiting_read_count > 0;
+    };
+    // A READ that stops waiting after the second check sees the flag.
+    if (must_defer()) has_deferred_shrink = true;
+    has_lookup_deferred_shrink = has_deferred_shrink && must_defer();
+    return has_lookup_deferred_shrink ? cached.get_upper_bound() : size;
   }
 
   // False if the kernel has processed the reply to every OPEN with O_TRUNC. If it is true although
@@ -218,8 +232,14 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // attributes wait for it.
   std::timed_mutex reply_mutex;
   std::atomic<std::optional<uint32_t>> refresh_thread_id{};
+  // Held while a refresh raises the kernel's size by a notification.
+  std::timed_mutex extension_mutex;
   // The reply to that lookup must not extend the file beyond this.
   std::atomic<uint64_t> max_refresh_size = UINT64_MAX;
+  // A refresh has left the kernel a larger size than that of the file.
+  std::atomic<bool> has_deferred_shrink = false;
+  // So has the latest lookup, which the kernel may have dropped.
+  std::atomic<bool> has_lookup_deferred_shrink = false;
   // While that lookup runs, the smallest size at which it may truncate the pages.
   std::atomic<uint64_t> min_refresh_size = UINT64_MAX;
   // The COPY_FILE_RANGE that holds the inode's lock may be refreshing its source.
@@ -247,6 +267,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   bool is_mapping_lock_changing = false;
   // The READs that wait for the mapping lock. The kernel keeps their pages locked.
   std::atomic<uint32_t> waiting_read_count = 0;
+  // One of them is in the file's lock queue.
+  std::atomic<bool> is_waiting_for_holder = false;
   // The content version at which no other host had requested the mapping lock.
   std::atomic<uint64_t> unrequested_version = 0;
   uint32_t failed_handover_count = 0;  // In a row.

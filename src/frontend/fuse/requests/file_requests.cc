@@ -31,7 +31,11 @@ Reply PoolHandler::open_file(const RequestContext& context) {
   // Before Linux 6.16, the WRITE of an earlier store could follow the truncation.
   if (node && (flags & O_TRUNC) != 0)
     TRY(file_cache_.flush_dirty_pages(*node, context.request.prepare_wait));
+  if (node && (flags & O_TRUNC) != 0)
+    TRY(FileCache::wait_for_mapping_lock(*node, context.request.prepare_wait));
   const TruncatingOpen truncating_open((flags & O_TRUNC) != 0 ? node.get() : nullptr);
+  if (node && (flags & O_TRUNC) != 0)
+    TRY(FileCache::wait_for_extension(*node, context.request.prepare_wait));
   const auto open_flags = static_cast<int>(flags & kOpenFlagMask);
   // The mark precedes the open, whose attributes are then those after the last write.
   const bool needs_execution_mark =
