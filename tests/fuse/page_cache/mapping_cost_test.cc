@@ -105,7 +105,7 @@ TEST(WritableMappingTest, PagesBeyondTheCopyLimitAreSavedOrReported) {
   REQUIRE(write_string(writer, 0, cache));
   fuse::WritableMapping mapping(
       REQUIRE(host.open("file", O_RDWR)), [] { return std::vector<fuse::ByteRange>(); },
-      [] { return 0; }, kMaxCopyCount);
+      kMaxCopyCount);
   std::vector<std::byte> buffer(kMaxAtomicWriteSize);
   for (size_t offset = 0; offset < kSize; offset += buffer.size()) {
     REQUIRE(mapping.read_pages({}, offset, buffer, kSize));
@@ -132,8 +132,7 @@ TEST(WritableMappingTest, LocalChangesDuringAWriteBackAreNoConflict) {
     REQUIRE(write_string(writer, 2, "c"));
     return std::vector{fuse::ByteRange{1, 1}};
   };
-  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)), list_local_changes,
-                                [] { return 0; });
+  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)), list_local_changes);
   std::vector<std::byte> page(kBlockSize);
   page.resize(REQUIRE(mapping.read_pages({}, 0, page, 4)));
   page[0] = std::byte{'a'};
@@ -149,9 +148,8 @@ std::string write_back_page(std::string_view cache, uint64_t visible_size,
   const TestHost host = pool.join_host();
   File writer = REQUIRE(host.open("file", O_RDWR | O_CREAT));
   REQUIRE(write_string(writer, 0, "abcdef"));
-  fuse::WritableMapping mapping(
-      REQUIRE(host.open("file", O_RDWR)), [] { return std::vector<fuse::ByteRange>(); },
-      [] { return 0; });
+  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)),
+                                [] { return std::vector<fuse::ByteRange>(); });
   std::string page(kBlockSize, '\0');
   page.resize(
       REQUIRE(mapping.read_pages({}, 0, std::as_writable_bytes(std::span(page)), visible_size)));

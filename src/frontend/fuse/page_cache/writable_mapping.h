@@ -35,8 +35,6 @@ inline constexpr ByteRange kWholeFile{0, INT64_MAX};
 //
 // A store of a byte's cached value leaves no trace. So if another host has changed a byte of a
 // dirty page, the correct value is unknown: the write-back keeps that change, and fails with EIO.
-// So does one of a page that another host has extended, since the kernel discards the stores beyond
-// its cached size.
 //
 // The kernel takes a page for clean after any WRITE. So a page whose saving fails is either
 // *retained* here until the server is back, or *discarded*: its stores are lost, the kernel must
@@ -51,18 +49,15 @@ class WritableMapping {
   };
   // Returns the ranges that calls of this host are changing.
   using ListLocalChanges = std::function<std::vector<ByteRange>()>;
-  // Returns the largest size to which a call of this host has extended the file, or is doing so.
-  using GetLocalSize = std::function<uint64_t()>;
 
   // `file` has the mapping lock.
   // While all mappings together have more than `max_copy_count` copies, this one replaces its
   // oldest by hashes. The stores into such a page are not saved if another host changes it.
   // All mappings together also retain at most that many pages.
-  WritableMapping(File file, ListLocalChanges list_local_changes, GetLocalSize get_local_size,
+  WritableMapping(File file, ListLocalChanges list_local_changes,
                   size_t max_copy_count = (size_t{256} << 20) / kBlockSize)
       : file_(std::move(file)),
         list_local_changes_(std::move(list_local_changes)),
-        get_local_size_(std::move(get_local_size)),
         max_copy_count_(max_copy_count) {}
   WritableMapping(const WritableMapping&) = delete;
   WritableMapping& operator=(const WritableMapping&) = delete;
@@ -118,9 +113,8 @@ class WritableMapping {
   void mark_old_size(uint64_t size);
   // Returns the pages of `range` that have either mark.
   std::vector<ByteRange> find_zeroable_ranges(ByteRange range) const;
-  // Another host has extended the page that ends at `cached_size`. Saving it fails until its next
-  // READ.
-  void mark_remote_extension(uint64_t cached_size);
+  // Calls mark_overwritten() for each change of this host that is in progress.
+  void mark_local_changes();
   // The kernel must have neither these pages nor a WRITE of them in progress.
   void forget_pages(ByteRange range);
   static size_t get_copy_count() { return copy_count_; }
@@ -153,7 +147,6 @@ class WritableMapping {
     bool is_invalidated = false;
     bool is_discarded = false;
     bool is_write_pending = false;
-    bool has_remote_extension = false;
   };
 
   // Pads `data` with zeros.
@@ -180,7 +173,6 @@ class WritableMapping {
 
   File file_;
   const ListLocalChanges list_local_changes_;
-  const GetLocalSize get_local_size_;
   const size_t max_copy_count_;
   std::map<uint64_t, Page> pages_;                             // By offset.
   std::list<Copy> copies_;                                     // The oldest is the first.

@@ -249,14 +249,10 @@ Reply PoolHandler::allocate_range(const RequestContext& context) {
   Handle& handle = HandleTable::get_handle(arguments.fh);
   TRY(mark_writing(handle.writer_mark.get(), context.caller, context.request.prepare_wait));
   const uint64_t hole_size = (arguments.mode & FALLOC_FL_PUNCH_HOLE) != 0 ? arguments.length : 0;
-  const bool may_extend = (arguments.mode & FALLOC_FL_KEEP_SIZE) == 0;
-  if (may_extend)
-    TRY(file_cache_.check_remote_extension(*handle.node, context.request.prepare_wait));
-  const LocalChange change(*handle.node,
-                           {arguments.offset + (may_extend ? arguments.length : 0), hole_size});
+  const LocalChange change(*handle.node, {arguments.offset, hole_size});
   TRY(handle.file.allocate(context.caller, static_cast<int>(arguments.mode), arguments.offset,
                            arguments.length));
-  if (may_extend) {
+  if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
     extend_cached_size(*handle.node, arguments.offset, arguments.length);
     file_cache_.wait_for_smaller_refresh(*handle.node, arguments.offset + arguments.length,
                                          context.request.prepare_wait);
