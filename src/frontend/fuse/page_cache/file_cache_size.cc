@@ -81,12 +81,7 @@ Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& r
                                                 const std::function<Result<Attributes>()>& change) {
   file.confirm_all_replies();
   file.set_pending_unlink(std::nullopt);
-<<<<<<< HEAD
   if (is_truncation) TRY(wait_for_mapping_lock(file, request.prepare_wait));
-  if (is_truncation) TRY(check_remote_extension(file, request.prepare_wait));
-  const LocalChange local_change(file, {is_truncation ? kWholeFile.get_end() : 0, 0});
-=======
->>>>>>> parent of 25e99ef (Report the stores that another host's extension of their page can lose)
   if (const CachedSize size = file.copy_size();
       !is_truncation && has_open_pages(file) && !size.is_exactly(size.get_latest())) {
     TRY(run_refresh(file, std::nullopt, request.prepare_wait(), kRefreshTimeout));
