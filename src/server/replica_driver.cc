@@ -137,6 +137,7 @@ Result<ReplyPlan> ReplicaDriver::execute_batch(
   const Lock lock(*this);
   PrimaryRun* run = TRY(find_run(run_id));
   const ContentChecksum::Change change = replica_.begin_change(operations);
+  if (replica_.discard_unrepairable_file()) return make_error(ECANCELED);
   if (can_write) TRY(execute_operations());
   replica_.record_host_contact();
   return run->finish_batch(operations, route);

@@ -113,10 +113,10 @@ Result<int> accept_member(const FsckArguments& arguments, const std::shared_ptr<
   return kExitSuccess;
 }
 
-// Returns the messages of `operation`, or none for a pool without replicas.
+// Returns the messages of `operation`, or none for a mapped pool.
 Result<std::vector<std::string>> run_on_replicas(const PoolArguments& arguments, Pool& pool,
                                                  const auto& operation) {
-  if (!pool.is_remote() || !TRY(fetch_unchecked_superblock(pool)).is_replicated()) return {};
+  if (!pool.is_remote()) return {};
   return operation(TRY(parse_pool_url(arguments.location)),
                    TRY(load_token_key(arguments.options.token_file)));
 }

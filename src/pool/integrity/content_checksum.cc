@@ -84,16 +84,37 @@ bool ContentChecksum::repair_page(Region page, std::span<const std::byte> bytes)
     return false;
   }
   visit_covered_parts(page, [&](Region part) {
-    // A batch that only reads may load these words meanwhile.
-    for (PoolOffset offset = part.offset; offset < part.offset + part.size;
-         offset = offset + sizeof(Word)) {
-      Word word;
-      copy_bytes(bytes.subspan(to_integer(offset) % page_size_, sizeof(word)),
-                 get_writable_bytes(word));
-      BatchExecutor(memory_).push_back(PoolOperation::make_store(offset, word));
-    }
+    store_words(part.offset, bytes.subspan(to_integer(part.offset) % page_size_, part.size));
   });
   return true;
+}
+
+void ContentChecksum::accept_page(Region page) {
+  const uint64_t index = to_integer(page.offset) / page_size_;
+  add_to_sums(index, compute_page_sum(page, memory_.get_bytes(page)) - page_sums_[index]);
+  unrepairable_pages_.erase(index);
+  accept_content();
+}
+
+void ContentChecksum::set_mirrored_region(Region region) {
+  const std::span<const std::byte> bytes = memory_.get_bytes(region);
+  mirrored_region_ = region;
+  mirrored_bytes_.assign(bytes.begin(), bytes.end());
+}
+
+bool ContentChecksum::restore_mirrored_region() {
+  if (std::ranges::equal(memory_.get_bytes(mirrored_region_), mirrored_bytes_)) return false;
+  store_words(mirrored_region_.offset, mirrored_bytes_);
+  return true;
+}
+
+// A batch that only reads may load these words meanwhile.
+void ContentChecksum::store_words(PoolOffset offset, std::span<const std::byte> bytes) const {
+  for (size_t position = 0; position < bytes.size(); position += sizeof(Word)) {
+    Word word;
+    copy_bytes(bytes.subspan(position, sizeof(word)), get_writable_bytes(word));
+    BatchExecutor(memory_).push_back(PoolOperation::make_store(offset + position, word));
+  }
 }
 
 Region ContentChecksum::get_page(uint64_t page_index) const {
@@ -127,6 +148,12 @@ ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> r
     : checksum_(checksum) {
   const uint64_t page_size = checksum.page_size_;
   std::ranges::sort(regions, {}, &Region::offset);
+  const Region mirrored = checksum.mirrored_region_;
+  has_mirrored_region_ = std::ranges::any_of(regions, [mirrored](const Region& region) {
+    return region.offset < mirrored.offset + mirrored.size &&
+           mirrored.offset < region.offset + region.size;
+  });
+  if (has_mirrored_region_) checksum.restore_mirrored_region();
   regions_.reserve(regions.size());
   for (const Region& covered : checksum.covered_regions_) {
     uint64_t previous_end = to_integer(covered.offset);
@@ -163,6 +190,7 @@ ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> r
 }
 
 ContentChecksum::Change::~Change() {
+  if (has_mirrored_region_) checksum_.set_mirrored_region(checksum_.mirrored_region_);
   if (regions_.empty()) return;
   for (const Region& region : regions_) {
     checksum_.add_to_sums(to_integer(region.offset) / checksum_.page_size_,

@@ -10,6 +10,7 @@
 // 2. The stored checksum is marked as invalid during a Change. A killed process therefore leaves
 //    either a matching checksum or none.
 // 3. The sum of a page is that of its undamaged content, unless the page is unrepairable.
+// 4. The *mirrored region* is not covered. The process keeps a copy of it as of its latest Change.
 #pragma once
 
 #include <set>
@@ -42,12 +43,18 @@ class ContentChecksum {
    private:
     ContentChecksum& checksum_;
     std::vector<Region> regions_;  // Word-aligned, covered, disjoint, and each within one page.
+    bool has_mirrored_region_ = false;
   };
 
   // Reads all `covered_regions`, which are word-aligned and disjoint, and stores nothing. The word
   // at `address` is compared with the result only if `is_maintained`.
   ContentChecksum(const PoolMemory& memory, PoolOffset address, std::vector<Region> covered_regions,
                   bool is_maintained, uint64_t page_size = kDefaultPageSize);
+
+  // Takes the current content of `region` for undamaged.
+  void set_mirrored_region(Region region);
+  // Returns false if the mirrored region was undamaged.
+  bool restore_mirrored_region();
 
   ChecksumState get_state() const { return state_; }
   // Stores the checksum of the current content, which is kVerified from then on.
@@ -57,6 +64,9 @@ class ContentChecksum {
   std::vector<Region> list_damaged_pages(Region region) const;
   // Stores `bytes`, a copy of the whole page, and returns true, if that is its undamaged content.
   bool repair_page(Region page, std::span<const std::byte> bytes);
+  // Takes the current content of `page` for undamaged, since no better copy exists.
+  void accept_page(Region page);
+  bool has_unrepairable_page() const { return !unrepairable_pages_.empty(); }
   // Returns true if a page has become unrepairable since the previous call.
   bool take_damage_event() { return std::exchange(has_damage_event_, false); }
 
@@ -68,6 +78,7 @@ class ContentChecksum {
   bool has_expected_sum(uint64_t page_index) const;
   void add_to_sums(uint64_t page_index, uint64_t difference);
   void store_checksum(const Word& word) const;
+  void store_words(PoolOffset offset, std::span<const std::byte> bytes) const;
 
   const PoolMemory memory_;
   const PoolOffset address_;
@@ -77,6 +88,8 @@ class ContentChecksum {
   // Pages that were changed in part while they were damaged. Their sums include damaged words.
   std::set<uint64_t> unrepairable_pages_;
   bool has_damage_event_ = false;
+  Region mirrored_region_{};
+  std::vector<std::byte> mirrored_bytes_;
   uint64_t sum_ = 0;
   ChecksumState state_ = ChecksumState::kUnverified;
 };

@@ -74,11 +74,12 @@ void LogSender::append_end(const LogEnd& end) { append_record(FrameType::kLogEnd
 // The target may have the only intact copy of a page that is damaged here.
 void LogSender::append_chunk_or_repair_request() {
   const uint64_t chunk_index = requested_chunks_.front();
-  if (repair_state_ == RepairState::kNone &&
-      !checksum_.list_damaged_pages(chunks_.get_region(chunk_index)).empty()) {
+  const std::vector<Region> pages = checksum_.list_damaged_pages(chunks_.get_region(chunk_index));
+  if (repair_state_ != RepairState::kFailed && !pages.empty()) {
     repair_state_ = RepairState::kRequested;
     return append_record(FrameType::kLogRepairRequest, get_bytes(chunk_index));
   }
+  for (const Region& page : pages) checksum_.accept_page(page);
   repair_state_ = RepairState::kNone;
   requested_chunks_.pop_front();
   ++appended_.chunk_count;
@@ -90,7 +91,6 @@ Result<void> LogSender::repair_chunk(std::span<const std::byte> target_bytes) {
       target_bytes.size() != chunks_.get_region(requested_chunks_.front()).size) {
     return make_error(EPROTO, "a repair reply of {} bytes was not requested", target_bytes.size());
   }
-  repair_state_ = RepairState::kFinished;
   const Region chunk = chunks_.get_region(requested_chunks_.front());
   const std::vector<Region> pages = checksum_.list_damaged_pages(chunk);
   size_t repaired_count = 0;
@@ -99,6 +99,8 @@ Result<void> LogSender::repair_chunk(std::span<const std::byte> target_bytes) {
         target_bytes.subspan(to_integer(page.offset) % options_.chunk_size, page.size);
     if (checksum_.repair_page(page, bytes)) ++repaired_count;
   }
+  repair_state_ =
+      checksum_.list_damaged_pages(chunk).empty() ? RepairState::kNone : RepairState::kFailed;
   environment_.report_event(
       fmt::format("has repaired {} of {} damaged pages in the chunk at offset {} from its peer{}",
                   repaired_count, pages.size(), to_integer(chunk.offset),

@@ -37,6 +37,8 @@ class LogSender {
   uint64_t get_backlog_size() const { return appended_.size - acknowledged_.size; }
   // True once the target has acknowledged the whole copy.
   bool is_copy_complete() const;
+  // True if the next chunk has a damaged page that the target could not repair.
+  bool has_unrepaired_chunk() const { return repair_state_ == RepairState::kFailed; }
 
   void append_effects(std::span<const Effect> effects, const LogPoint& point,
                       uint64_t subscriber_id);
@@ -69,7 +71,7 @@ class LogSender {
   };
 
   // Of the first requested chunk.
-  enum class RepairState : uint8_t { kNone, kRequested, kFinished };
+  enum class RepairState : uint8_t { kNone, kRequested, kFailed };
 
   void begin_record(FrameType type, size_t body_size);
   void append_record(FrameType type, std::span<const std::byte> header,

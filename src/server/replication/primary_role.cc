@@ -90,7 +90,10 @@ std::unique_ptr<LogSender> Replica::open_log(const std::string& address,
                                      target.process_id);
 }
 
-bool Replica::continue_join() { return has_join() && run_->join_log_->continue_copy(); }
+bool Replica::continue_join() {
+  repair_superblock();
+  return has_join() && run_->join_log_->continue_copy();
+}
 
 Region Replica::get_next_join_region() const {
   return has_join() ? run_->join_log_->get_next_hashed_region() : Region();
@@ -146,6 +149,11 @@ Result<void> Replica::handle_acknowledgement(uint64_t log_id, const Frame& frame
   if (state_.ended_stream) return {};  // An error would close it before the handover has arrived.
   if (log == nullptr) return make_error(ECANCELED);
   TRY(log->handle_acknowledgement(frame));
+  // The move would retire the backup, which has the only intact copy of a page.
+  if (log->has_unrepaired_chunk() && run_->backup_log_) {
+    can_partner_continue() ? discard_file() : close_sent_log(log_id, "would copy a damaged page");
+    return make_error(ECANCELED);
+  }
   if (is_sole() && record_.partner_id != log->get_target_replica_id()) {
     record_.partner_id = log->get_target_replica_id();
     store_record(record_);

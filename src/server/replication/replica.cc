@@ -25,7 +25,9 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
       checksum_(file_.memory, file_.checksum_address,
                 file_.list_shared_regions(file_.checksummed_region),
                 record_.state != FileState::kUnreplicated,
-                std::min(ContentChecksum::kDefaultPageSize, options_.chunk_size)) {}
+                std::min(ContentChecksum::kDefaultPageSize, options_.chunk_size)) {
+  checksum_.set_mirrored_region(file_.superblock_region);
+}
 
 ContentChecksum::Change Replica::begin_change(std::span<const PoolOperation> operations) {
   std::vector<Region> regions;
@@ -72,6 +74,7 @@ void Replica::store_record(const ReplicaRecord& record) {
 
 Result<void> Replica::ensure_file_marked() {
   if (role_ != ReplicaRole::kUnassigned) return {};
+  const ContentChecksum::Change change(checksum_, {file_.superblock_region});
   return environment_.mark_file_replicated();
 }
 
@@ -121,20 +124,32 @@ void Replica::record_host_contact() {
   tickets_.resume_claims();
 }
 
-// Rule 15. The partner has the only intact copy of the page, which a later join would overwrite.
-void Replica::discard_unrepairable_file() {
-  if (!checksum_.take_damage_event()) return;
-  environment_.report_event("has found damage in a page that a batch changes");
+bool Replica::can_partner_continue() const {
   const LogSender* log = run_ ? run_->backup_log_.get() : nullptr;
-  const bool can_partner_continue =
-      tickets_.has_valid_ticket() &&
-      (role_ == ReplicaRole::kBackup ||
-       (log != nullptr && log->get_acknowledged_ticket() == tickets_.get_latest_ticket().id));
-  if (can_partner_continue) discard_file();
+  return tickets_.has_valid_ticket() &&
+         (role_ == ReplicaRole::kBackup ||
+          (log != nullptr && log->get_acknowledged_ticket() == tickets_.get_latest_ticket().id));
+}
+
+// Rule 15. The partner has the only intact copy of the page, which a later join would overwrite.
+bool Replica::discard_unrepairable_file() {
+  if (checksum_.take_damage_event()) {
+    environment_.report_event("has found damage in a page that a batch changes");
+  }
+  if (!checksum_.has_unrepairable_page() || !can_partner_continue()) return false;
+  discard_file();
+  return true;
+}
+
+void Replica::repair_superblock() {
+  if ((run_ || receiver_) && checksum_.restore_mirrored_region()) {
+    environment_.report_event("has repaired its damaged superblock");
+  }
 }
 
 void Replica::handle_tick() {
   discard_unrepairable_file();
+  repair_superblock();
   const bool was_claiming = tickets_.is_claiming();
   const bool should_poll = tick_count_++ % options_.poll_tick_count == 0;
   peers_.handle_tick(record_.partner_id);

@@ -38,6 +38,8 @@ class Replica {
 
   // For a primary. The result must exist while `operations` are executed.
   ContentChecksum::Change begin_change(std::span<const PoolOperation> operations);
+  // Gives up the role, and returns true, if a change has met damage that the partner lacks.
+  bool discard_unrepairable_file();
   // For a primary. Must precede the admission of each host.
   void ensure_run_stored();
 
@@ -79,7 +81,8 @@ class Replica {
   void become_sole(std::string_view cause, uint32_t min_term = 0);
   // Returns false if it has discarded the file.
   bool begin_run();
-  void discard_unrepairable_file();
+  bool can_partner_continue() const;
+  void repair_superblock();
   void poll_servers();
   Result<ByteBuffer> handle_scrub_request(const Frame& frame) const;
   Result<ByteBuffer> handle_status_request(const Frame& frame);

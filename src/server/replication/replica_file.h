@@ -17,6 +17,7 @@ struct ReplicaFile {
   // The word of the ContentChecksum, which is local too. It covers the shared bytes of the region.
   PoolOffset checksum_address{};
   Region checksummed_region{};
+  Region superblock_region{};  // It has a checksum of its own, which was valid at the start.
 
   // Returns the parts of `region` that are outside `local_regions`.
   std::vector<Region> list_shared_regions(Region region) const;

@@ -49,6 +49,7 @@ Result<MemberReport> wait_for_copies(const PoolUrl& url, size_t member_index, co
     MemberReport member = fetch_member_report(url.members[member_index], key, kReportOptions);
     if (member.get_copy_count() >= copy_count) return member;
     for (const auto& [address, status] : member.replicas) {
+      if (status && status->role == ReplicaRole::kUnreplicated) return member;
       if (status && status->role == ReplicaRole::kJoining &&
           status->synchronized_bytes > synchronized_bytes) {
         synchronized_bytes = status->synchronized_bytes;

@@ -49,11 +49,12 @@ void update_arbiters(std::span<const std::unique_ptr<ReplicaService>> services) 
   }
 }
 
-// True for an outdated copy of the primary's member to which bytes were appended.
+// True for a copy of the member of `peer` that has no role, and to which bytes were appended. The
+// size in an identity is never less than the superblock requires, so those bytes are unused.
 bool has_excess_bytes(const ReplicaStatusFields& status, const ReplicaStatusFields& peer) {
   MemberIdentity identity = status.identity;
   return std::exchange(identity.file_size, peer.identity.file_size) > peer.identity.file_size &&
-         identity == peer.identity && peer.is_serving() && status.record.term <= peer.record.term;
+         identity == peer.identity && status.role == ReplicaRole::kUnassigned;
 }
 
 }  // namespace
@@ -110,6 +111,7 @@ Result<void> ReplicaService::maintain_replica() {
   for (const Peer& peer : peers) {
     if (has_excess_bytes(status, *peer.status))
       return truncate_file(peer.status->identity.file_size);
+    if (has_excess_bytes(*peer.status, status)) return {};  // The peer truncates its file.
   }
   TRY(check_configured_peer(status, peers));
   if (status.record.state <= FileState::kSole) return {};

@@ -115,7 +115,7 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   const PoolOffset trailer_offset = TRY(get_trailer_offset(superblock));
   // No member has a high-water mark for itself.
   replica.file.checksum_address = get_high_water_mark_address(superblock.label.member_index);
-  // The superblock, which precedes the high-water marks, has a checksum of its own.
+  replica.file.superblock_region = {PoolOffset{}, sizeof(Superblock)};
   constexpr PoolOffset kStart = get_high_water_mark_address(0);
   replica.file.checksummed_region = {kStart, to_integer(trailer_offset) - to_integer(kStart)};
   replica.file.local_regions = {
