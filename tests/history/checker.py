@@ -510,8 +510,10 @@ def check_results(calls, events, config):
             and call.start > verification.start
             and call.arguments[-1] == verification.arguments[-1]
         ]
-        return later_saves and reports_lost_mapping_lock(
-            min(later_saves, key=lambda call: call.start)
+        return (
+            {"lacks_only_stores": True} in verification.result
+            and later_saves
+            and reports_lost_mapping_lock(min(later_saves, key=lambda call: call.start))
         )
 
     def overlaps_change(call):

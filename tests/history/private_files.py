@@ -84,6 +84,20 @@ def describe_difference(expected, actual):
     )
 
 
+def lacks_only_stores(expected, actual, earlier_versions):
+    """True if each byte of `actual` is that of `expected` or of one of `earlier_versions`."""
+    return len(actual) == len(expected) and all(
+        any(version[offset:offset + 1] == actual[offset:offset + 1] for version in earlier_versions)
+        for offset, pair in enumerate(zip(expected, actual))
+        if pair[0] != pair[1]
+    )
+
+
+def write_bytes(content, offset, data):
+    content += bytes(max(0, offset - len(content))) if data else b""
+    content[offset:offset + len(data)] = data
+
+
 class CallFailed(Exception):
     """The content of the file may be unknown from here on."""
 
@@ -96,6 +110,8 @@ class PrivateFile:
         )
         self.descriptors, self.mappings, self.creation_time = {}, {}, client.get_time()
         self.mount_generations = client.get_mount_generations()
+        # For each unsaved store: the content without that store and the later ones.
+        self.versions_before_stores = []
 
     def call(self, operation, arguments, function, via=None, tolerated=()):
         error, result = self.client.record_call(
@@ -156,8 +172,8 @@ class PrivateFile:
         return (offset - offset % PAGE_SIZE, size) if self.random.random() < 0.3 else (offset, size)
 
     def apply_write(self, offset, data):
-        self.content += bytes(max(0, offset - len(self.content))) if data else b""
-        self.content[offset:offset + len(data)] = data
+        for content in (self.content, *self.versions_before_stores):
+            write_bytes(content, offset, data)
 
     def change_content(self, method):
         """A refused change (ENOSPC) must leave the content as it is."""
@@ -210,9 +226,7 @@ class PrivateFile:
                 tolerated=refusal,
             ):
                 if method == "punch":
-                    self.content[offset:offset + size] = bytes(
-                        len(self.content[offset:offset + size])
-                    )
+                    self.apply_write(offset, bytes(len(self.content[offset:offset + size])))
                 self.content = self.content.ljust((offset + size) * (method == "allocate"), b"\0")
         elif method == "copy" and self.content:
             start, size = self.choose_range(len(self.content))
@@ -249,7 +263,8 @@ class PrivateFile:
                     offset, size = self.choose_range(mapping.size)
                     data = self.random.randbytes(size)
                     self.call("store", [offset, size], lambda: mapping.store_bytes(offset, data))
-                    self.apply_write(offset, data)
+                    self.versions_before_stores.append(self.content.copy())
+                    write_bytes(self.content, offset, data)
                     if self.random.random() < 0.2:
                         self.change_content(
                             self.random.choice(["pwrite", "append", "allocate", "punch"])
@@ -283,6 +298,7 @@ class PrivateFile:
                     raise
                 finally:
                     self.client.host = host
+                    self.versions_before_stores.clear()
             self.call("save", ["msync"], mapping.sync_pages)
         finally:
             if mapping:
@@ -336,9 +352,14 @@ class PrivateFile:
                     )
                 )
             )
-            return describe_bytes(actual) + (
-                [describe_difference(expected, actual)] if actual != expected else []
-            )
+            if actual == expected:
+                return describe_bytes(actual)
+            return describe_bytes(actual) + [
+                describe_difference(expected, actual),
+                {"lacks_only_stores": lacks_only_stores(
+                    expected, actual, self.versions_before_stores
+                )},
+            ]
 
         if self.call(
             "verify",
