@@ -9,4 +9,3 @@
 | EBUSY from `umount` without root | Not attempted. The detached copy of the mount that avoids it needs `CAP_SYS_ADMIN` |
 | Modes of FIFOs and sockets, without `--allow-other` | `fuse_permission` sends no request for an open. Only the mounting user has access, and `--default-permissions` checks them |
 | A security module after a presumed lookup | Not reproduced. `--presume-lookups=no` avoids it |
-| A remote write's old time after a machine's pause | Not attempted. It needs the clock word in each commit's read set; see [the pool time](pool-time.md#a-pause) |

@@ -53,8 +53,8 @@ would add 8.6 s a day, and `make` would warn everywhere.
 
 A paused virtual machine cannot tell from its own clocks that time has passed. So every timestamp
 first loads the clock word: a cached load on a mapped host, and 16 more bytes in each batch of a remote
-host. A remote write to an open file needs no batch before its commit, so it can still carry the old
-time. Closing that gap needs the read set option above.
+host. A remote write to an open file needs no batch before its commit, so
+[its time is corrected afterwards](bug-write-after-pause-carries-old-time.md).
 
 ## Stepping back
 

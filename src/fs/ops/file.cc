@@ -68,6 +68,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
   if (data.empty()) return 0;
   return transfer_in_parts(Access::kWrite, data.size(), [&](size_t start, size_t size) {
     VersionChange change;
+    Timestamp modify_time = 0;
     const auto write_part = [&](Context& context, BlockRange& blocks) -> Result<size_t> {
       Inode inode = TRY(load_mutable_file(context, file));
       if (context.worker.connection.is_remote()) prefetch_times(context, inode);
@@ -82,11 +83,14 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
       TRY(write_data(context, inode, position, part, DataLifetime::kOperation));
       TRY(extend_spare_blocks(context, inode, old_block_count));
       change = TRY(store_changed_inode(context, inode));
+      modify_time = context.get_time();
       return part.size();
     };
     file.volume.get_evictor().wait_while_throttled(caller.stop_token);
     Result<size_t> count = run_write(file, caller, write_part);
     if (count && (offset || required_size)) file.advance_version(change);
+    if (count)
+      renew_outdated_modify_time(file.volume, caller, file.get_inode_number(), modify_time);
     return count;
   });
 }
@@ -97,6 +101,7 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
   const uint64_t last_block_offset = end / kBlockSize * kBlockSize;
   for (bool is_first = true; is_first || offset < last_block_offset; is_first = false) {
     VersionChange change;
+    Timestamp modify_time = 0;
     offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
       if (!is_first) context.priority = Priority::kEmergency;
       Inode inode = TRY(load_mutable_file(context, file));
@@ -111,9 +116,11 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
         TRY(punch_hole(context, inode, last_block_offset, end, old_blocks));
       }
       change = TRY(store_changed_inode(context, inode));
+      modify_time = context.get_time();
       return next_offset;
     }));
     file.advance_version(change);
+    renew_outdated_modify_time(file.volume, caller, file.get_inode_number(), modify_time);
   }
   return {};
 }

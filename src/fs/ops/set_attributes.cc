@@ -141,6 +141,10 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
   // An error is ignored: the file then keeps its spare blocks until it is freed.
   if (should_trim_spare_blocks) std::ignore = trim_spare_blocks(volume, number);
   if (is_invalidating) TRY(complete_invalidation(volume, number));
+  if (!S_ISDIR(attributes.mode) && attributes.modify_time == attributes.change_time) {
+    attributes.modify_time = attributes.change_time =
+        renew_outdated_modify_time(volume, caller, number, attributes.modify_time);
+  }
   return attributes;
 }
 
@@ -196,6 +200,24 @@ Result<void> store_modified_inode(Context& context, Inode& inode) {
   if (!keeps_set_id_bits(context.caller)) clear_privilege_bits(context.caller, inode);
   TRY(store_inode(context, inode));
   return update_modify_time(context, inode);
+}
+
+Timestamp renew_outdated_modify_time(Volume& volume, const Caller& caller, InodeNumber number,
+                                     Timestamp time) {
+  if (!volume.is_remote()) return time;
+  const auto clock_word = volume.get_membership().get_pool_context().metadata_cache->words.find(
+      ClockWord::get_address(volume.get_layout()));
+  if (!clock_word || ClockWord::decode(clock_word->value).time <= time + kTickInterval.count()) {
+    return time;
+  }
+  const auto renew_time = [&](Context& context) -> Result<Timestamp> {
+    Inode inode = TRY(load_inode(context, number));
+    if (TRY(load_times(context, inode))[kModifyTimeWord] != time) return time;
+    TRY(update_modify_time(context, inode));
+    return context.get_time();
+  };
+  // An error is ignored, since the change itself has committed.
+  return volume.run(caller, Access::kWrite, renew_time).value_or(time);
 }
 
 Result<Attributes> FileSystem::set_attributes(const Caller& caller, InodeNumber inode,

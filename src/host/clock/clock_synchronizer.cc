@@ -8,7 +8,6 @@ namespace {
 using std::chrono::nanoseconds;
 using namespace std::chrono_literals;
 
-constexpr nanoseconds kTickInterval = 250ms;
 constexpr nanoseconds kMaxTickDelay = 2ms;
 // The most that the pool time is ahead of the clock word, unless all hosts have missed a tick.
 constexpr nanoseconds kMaxWordAge = 300ms;

@@ -16,6 +16,8 @@
 
 namespace poolfs {
 
+inline constexpr std::chrono::nanoseconds kTickInterval = std::chrono::milliseconds(250);
+
 // Thread-safe. Reading takes no lock.
 class PoolClock {
  public:

@@ -178,6 +178,32 @@ TEST_P(PoolTimeTest, FirstTimestampAfterClocksStoodStillIsCurrent) {
   EXPECT_LE(measure_error(running), kResolution);
 }
 
+// A remote host commits each of these changes with its first batch.
+TEST_P(PoolTimeTest, ChangeOfAnOpenFileAfterClocksStoodStillIsCurrent) {
+  const Machine& running = join_machine(0s);
+  Machine& paused = join_machine(0s);
+  REQUIRE(paused.host->write_file("source", "content"));
+  File file = REQUIRE(paused.host->open("source", O_RDWR));
+  const std::vector<std::function<void()>> changes = {
+      [&] { REQUIRE(write_string(file, 0, "new content")); },
+      [&] { REQUIRE(append_string(file, "more")); },
+      [&] { REQUIRE(file.allocate({}, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 1)); },
+      [&] { REQUIRE(file.set_attributes({}, {.size = 3})); },
+      [&] { REQUIRE(file.set_attributes({}, {.modify_time = kTimeNow})); }};
+  for (size_t index = 0; index < changes.size(); ++index) {
+    changes[index]();
+    run_for(500ms, &paused);
+    const Timestamp target_time = take_timestamp(running);
+    run_for(500ms, &paused);
+    paused.environment.lose_time(1s);
+    changes[index]();
+    const Attributes source = REQUIRE(running.host->get_attributes("source"));
+    EXPECT_GT(source.modify_time, target_time) << "change " << index;
+    EXPECT_GE(source.change_time, source.modify_time) << "change " << index;
+    run_for(500ms);
+  }
+}
+
 TEST_P(PoolTimeTest, HostStampsAfterEveryChangeTimeThatItHasSeen) {
   const Machine& leading = join_machine(0s);
   Machine& lagging = join_machine(0s);
