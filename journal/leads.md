@@ -32,7 +32,7 @@ The page of each bug has the details.
 
 - During `mount --replace`, a lookup that is preempted between two mounts may [give ENOENT](bug-replace-propagates-into-sandboxes.md#limits). `prune` may [miss an entry](bug-prune-misses-entry-renamed-during-scan.md) that is renamed during each of two scans.
 - One file's failed refresh fails every lock request of the mount. `flock` on a directory that a mount covers excludes no other host.
-- A later step of a punch can grow the inode's record with emergency priority. On a full pool, a page fault in blocks that another write has borrowed may raise SIGBUS.
+- A later step of a punch can grow the inode's record with emergency priority. A loan that ends beside a truncation may give its blocks to the pool.
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
 - A tree's reported size was up to 7.5% of its budget too low, 6 s after the last write (run). `setxattr` stalled for 2 s with `--allow-other` across PID namespaces (run).
 - `mkfs --seal lib` leaves the target of a symbolic link writable, and `--seal lib/..` seals the whole pool (run once). Exporting a sparse file may briefly fill a `$TMPDIR` on disk.

@@ -43,7 +43,9 @@ Result<void> flush_dirty_pages(OpenFile& file, const Caller& caller,
       bytes[index] = modified != stores.original[index] ? modified : bytes[index];
     }
     blocks = get_block_range(stores.offset, stores.offset + bytes.size());
+    const BlockUsage old_usage = get_block_usage(context, inode);
     TRY(write_data(context, inode, stores.offset, bytes));
+    TRY(extend_spare_blocks(context, inode, old_usage));
     TRY(store_inode(context, inode));
     TRY(update_modify_time(context, inode));
     change.to = inode.content_version;

@@ -12,9 +12,6 @@
 namespace poolfs {
 namespace {
 
-// A paused host may never return the spare blocks that it has borrowed.
-constexpr std::chrono::seconds kLoanTimeout{2};
-constexpr std::chrono::microseconds kMaxLoanPollInterval{16'000};
 constexpr std::chrono::microseconds kLockPollInterval{200};
 
 // A page fault accepts reserved blocks without a commit, so the mapping lock stands for it. Makes
@@ -53,6 +50,27 @@ Result<BlockCoverage> get_coverage(Context& context, const Inode& inode, BlockRa
     if (extent.is_unwritten()) unwritten_count += count;
   }
   return BlockCoverage{total_count == range.end - range.first, total_count, unwritten_count};
+}
+
+// The first and the last block are not borrowed: a concurrent write to their other bytes relies on
+// them too.
+BlockRange get_inner_blocks(BlockRange range) {
+  return range.end - range.first > 2 ? BlockRange{range.first + 1, range.end - 1} : BlockRange{};
+}
+
+// The blocks that a concurrent write has borrowed are holes meanwhile.
+Result<bool> has_borrowed_blocks(Context& context, const Inode& inode, BlockRange range) {
+  // The last block of that write would still exist.
+  const auto leaf = TRY(load_last_leaf(context, inode));
+  if (leaf.empty() || leaf.back().get_end_block() <= range.first) return false;
+  return std::ranges::any_of(TRY(find_loans(context, inode)), [&](const LoanRecord& loan) {
+    return loan.first_block < range.end && range.first < loan.end_block;
+  });
+}
+
+// Also if concurrent writes have borrowed them all.
+Result<bool> owns_spare_blocks(Context& context, const Inode& inode) {
+  return TRY(has_spare_blocks(context, inode)) || !TRY(find_loans(context, inode)).empty();
 }
 
 // Returns the spare blocks that no write needs.
@@ -111,9 +129,28 @@ Result<void> BlockReserver::reserve_range(BlockRange range) {
   // become the extent nodes that they were reserved for.
   const uint64_t required_count = has_added_blocks_ ? spare.end - spare.first : 1;
   if (file_.has_reserved_blocks && spare_count >= required_count) return {};
-  TRY(fill_holes(spare));
+  const auto check_ownership = [&](Context& context) -> Result<bool> {
+    return owns_spare_blocks(context, TRY(load_mutable_file(context, file_)));
+  };
+  // A handle's first call replaces them if the pool has the space.
+  const bool is_optional =
+      !has_added_blocks_ &&
+      (spare_count > 0 || TRY(file_.volume.run(caller_, Access::kRead, check_ownership)));
+  const Result<BlockCounts> result = fill_holes(spare);
+  if (!result &&
+      !(is_optional && (result.error().code == ENOSPC || result.error().code == EFBIG))) {
+    return tl::make_unexpected(result.error());
+  }
   file_.has_reserved_blocks = true;
   return {};
+}
+
+Result<bool> BlockReserver::is_still_reserved(Context& context, const Inode& inode,
+                                              BlockRange range) const {
+  if (!has_seen_other_change_ && inode.content_version == content_version_) return true;
+  return (TRY(get_coverage(context, inode, range)).is_complete ||
+          TRY(has_borrowed_blocks(context, inode, range))) &&
+         TRY(owns_spare_blocks(context, inode));
 }
 
 // Refuses a range that cannot fit, before it has filled the pool for everyone else.
@@ -170,9 +207,24 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
     end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
     return step.replaced;
   };
+  bool has_loan = false;
+  const auto reserve_or_find_loan = [&](Context& context) -> Result<Extent> {
+    Result<Extent> extent = reserve_next_hole(context);
+    has_loan = !extent && extent.error().code == ENOSPC && range.first < kSpareBlocks.first &&
+               TRY(has_borrowed_blocks(context, TRY(load_mutable_file(context, file_)), range));
+    return extent;
+  };
+  LoanWaiter waiter(file_, caller_);
   while (range.first < range.end) {
-    const Extent replaced = TRY(file_.volume.run(caller_, Access::kWrite, reserve_next_hole));
-    if (std::exchange(content_version_, inode.content_version) != old_version) keep_blocks();
+    Result<Extent> result = file_.volume.run(caller_, Access::kWrite, reserve_or_find_loan);
+    if (!result && has_loan && TRY(waiter.wait_for_retry())) continue;
+    const Extent replaced = TRY(std::move(result));
+    const uint64_t previous_version = std::exchange(content_version_, inode.content_version);
+    if (previous_version != old_version) {
+      keep_blocks();
+      has_seen_other_change_ = has_seen_other_change_ || has_started_;
+    }
+    has_started_ = true;
     if (replaced.block_count > 0) replaced_extents_.push_back(replaced);
     has_added_blocks_ = has_added_blocks_ || replaced.block_count > 0;
     range.first = replaced.get_end_block();
@@ -199,41 +251,27 @@ Result<bool> has_spare_blocks(Context& context, const Inode& inode) {
   return !leaf.empty() && leaf.back().get_end_block() > kSpareBlocks.first;
 }
 
-// The absence of spare blocks proves nothing, since concurrent writes may have borrowed them all.
-// So unwritten blocks and `file.has_reserved_blocks` count too.
-Result<bool> may_use_reserved_blocks(Context& context, OpenFile& file, BlockRange range) {
+Result<std::optional<WriteReservation>> find_write_reservation(Context& context, OpenFile& file,
+                                                               BlockRange range) {
   const Inode inode = TRY(load_inode(context, file.get_inode_number()));
-  const BlockCoverage coverage = TRY(get_coverage(context, inode, range));
-  if (coverage.is_complete) {
-    return coverage.unwritten_count > 0 || file.has_reserved_blocks ||
-           TRY(has_spare_blocks(context, inode));
-  }
-  if (range.first * kBlockSize >= inode.record.size && !TRY(has_spare_blocks(context, inode)))
-    return false;
-  // The blocks that a concurrent write has borrowed are holes meanwhile.
-  return std::ranges::any_of(TRY(load_loan_records(context.worker.connection)),
-                             [&](const LoanRecord& loan) {
-                               return loan.inode == inode.record.number &&
-                                      loan.first_block < range.end && range.first < loan.end_block;
-                             });
+  const bool is_complete = TRY(get_coverage(context, inode, range)).is_complete;
+  if (!is_complete && !TRY(has_borrowed_blocks(context, inode, range))) return std::nullopt;
+  const WriteReservation reservation{
+      range, TRY(get_coverage(context, inode, kSpareBlocks)).unwritten_count,
+      TRY(get_coverage(context, inode, get_inner_blocks(range))).unwritten_count,
+      !is_complete || !TRY(find_loans(context, inode)).empty()};
+  if (reservation.spare_count == 0 && !reservation.is_contended) return std::nullopt;
+  return reservation;
 }
 
-Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
-                                          const WriteBody& body) {
-  // The first and the last block are not borrowed: a concurrent write to their other bytes relies
-  // on them too.
-  const BlockRange inner_blocks =
-      blocks.end - blocks.first > 2 ? BlockRange{blocks.first + 1, blocks.end - 1} : BlockRange{};
+Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller,
+                                          WriteReservation& reservation, const WriteBody& body) {
+  const BlockRange blocks = reservation.range;
+  const BlockRange inner_blocks = get_inner_blocks(blocks);
   // The write needs new extent nodes, its own blocks, and one block for zeroing the old end of the
   // file if it grows.
   const uint64_t required_count = kNodeBlockCount + blocks.end - blocks.first + 1;
   const uint64_t min_spare_count = required_count - (inner_blocks.end - inner_blocks.first);
-  const uint64_t expected_spare_count =
-      TRY(file.volume.run(caller, Access::kRead, [&](Context& context) -> Result<uint64_t> {
-        const Inode inode = TRY(load_inode(context, file.get_inode_number()));
-        return inode.record.has_reserved_overwrites() ? required_count : kMinSpareBlockCount;
-      }));
-  bool lacks_spare_blocks = false;
   const auto borrow_and_write = [&](const WorkerLease& writer, BlockLoan& loan) -> Result<size_t> {
     // The spare blocks come first, since splitting an unwritten extent can take a new node.
     uint64_t spare_count = TRY(loan.borrow_blocks(kSpareBlocks, min_spare_count));
@@ -242,46 +280,29 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, 
                         : 0;
     spare_count +=
         TRY(loan.borrow_blocks(kSpareBlocks, required_count - inner_count - spare_count));
-    lacks_spare_blocks = spare_count < std::min(required_count - inner_count, expected_spare_count);
+    if (inner_count < reservation.inner_count ||
+        spare_count < std::min(required_count - inner_count, reservation.spare_count)) {
+      reservation.is_contended = true;
+    }
     if (spare_count == 0) return make_error(ENOSPC, "the pool has no space for the write");
-    return file.volume.run_reclamation(writer, caller, [&](Context& context) {
+    return file.volume.run_reclamation(writer, caller, [&](Context& context) -> Result<size_t> {
       context.priority = Priority::kNormal;
       BlockRange written_blocks;
-      return body(context, written_blocks);
+      Result<size_t> size = body(context, written_blocks);
+      // An append has moved.
+      if (written_blocks.first != blocks.first) reservation.is_contended = true;
+      return size;
     });
   };
-  const auto write_with_loan = [&]() -> Result<size_t> {
-    const SlotLock lock = TRY(acquire_loan_lock(file.volume, caller.stop_token));
-    return file.volume.run_with_worker(
-        WorkerKind::kWriter, {}, [&](const WorkerLease& writer) -> Result<size_t> {
-          BlockLoan loan(file.volume, writer, file.get_inode_number());
-          TRY(loan.begin_loan(inner_blocks, required_count));
-          Result<size_t> size = borrow_and_write(writer, loan);
-          if (!loan.complete_loan()) loan.defer_completion();
-          return size;
-        });
-  };
-  const auto load_change_time = [&](Context& context) -> Result<Timestamp> {
-    const Inode inode = TRY(load_inode(context, file.get_inode_number()));
-    return TRY(load_times(context, inode))[kChangeTimeWord];
-  };
-  // Other hosts may have borrowed the spare blocks. Retry while the change time shows that
-  // they make progress, and for kLoanTimeout afterwards.
-  Environment& environment = file.volume.get_environment();
-  std::optional<Timestamp> previous_change_time;
-  std::chrono::nanoseconds deadline{};
-  while (true) {
-    Result<size_t> size = write_with_loan();
-    if (size || size.error().code != ENOSPC || !lacks_spare_blocks) return size;
-    const Timestamp change_time = TRY(file.volume.run(caller, Access::kRead, load_change_time));
-    if (std::exchange(previous_change_time, change_time) != change_time) {
-      deadline = environment.get_monotonic_time() + kLoanTimeout;
-    }
-    if (environment.get_monotonic_time() > deadline) return size;
-    if (caller.stop_token.stop_requested()) return make_error(EINTR);
-    environment.sleep_for(
-        std::chrono::microseconds(environment.generate_random() % kMaxLoanPollInterval.count()));
-  }
+  const SlotLock lock = TRY(acquire_loan_lock(file.volume, caller.stop_token));
+  return file.volume.run_with_worker(WorkerKind::kWriter, {},
+                                     [&](const WorkerLease& writer) -> Result<size_t> {
+                                       BlockLoan loan(file.volume, writer, file.get_inode_number());
+                                       TRY(loan.begin_loan(inner_blocks, required_count));
+                                       Result<size_t> size = borrow_and_write(writer, loan);
+                                       if (!loan.complete_loan()) loan.defer_completion();
+                                       return size;
+                                     });
 }
 
 Result<void> trim_spare_blocks(Volume& volume, InodeNumber number) {

@@ -10,6 +10,7 @@
 #include <functional>
 #include <vector>
 
+#include "fs/data/loan_waiter.h"
 #include "fs/data/unwritten_extents.h"
 #include "fs/inode/open_file.h"
 
@@ -30,6 +31,8 @@ class BlockReserver {
 
   // Reserves the holes of `range` and the spare blocks, and copies its base image blocks.
   Result<void> reserve_range(BlockRange range);
+  // False if another call has freed a block of `range` of `inode` since reserve_range().
+  Result<bool> is_still_reserved(Context& context, const Inode& inode, BlockRange range) const;
   void keep_blocks() { replaced_extents_.clear(); }
 
  private:
@@ -50,6 +53,8 @@ class BlockReserver {
   std::vector<Extent> replaced_extents_;  // Of the base image, or holes with `target` 0.
   uint64_t content_version_ = 0;          // After this object's latest transaction.
   bool has_added_blocks_ = false;
+  bool has_started_ = false;
+  bool has_seen_other_change_ = false;  // Between two of this object's transactions.
 };
 
 // True if the write-back of `range` needs no BlockReserver.
@@ -60,27 +65,45 @@ Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Ino
 using WriteBody = std::function<Result<size_t>(Context&, BlockRange&)>;
 
 Result<bool> has_spare_blocks(Context& context, const Inode& inode);
-// False if a write to `range` would use up blocks that are reserved for other writes.
-Result<bool> may_use_reserved_blocks(Context& context, OpenFile& file, BlockRange range);
-// Repeats a write that has failed with ENOSPC, with the file's reserved blocks.
-Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller, BlockRange blocks,
-                                          const WriteBody& body);
+
+// The reserved blocks of a file, as a write to `range` has found them.
+struct WriteReservation {
+  BlockRange range;
+  uint64_t spare_count = 0;
+  uint64_t inner_count = 0;   // The unwritten blocks of `range`, except its first and last.
+  bool is_contended = false;  // Another write may have had some, so a retry can succeed.
+};
+
+// Returns nothing if a write to `range` would use up blocks that are reserved for other writes.
+Result<std::optional<WriteReservation>> find_write_reservation(Context& context, OpenFile& file,
+                                                               BlockRange range);
+// Repeats a write that has failed with ENOSPC, with the blocks of `reservation`. Sets its
+// `is_contended` if those have changed.
+Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller,
+                                          WriteReservation& reservation, const WriteBody& body);
 
 // Runs `body`, a WriteBody, as one transaction.
 template <typename Body>
 Result<size_t> run_write(OpenFile& file, const Caller& caller, const Body& body) {
+  const auto lacks_space = [](const Result<size_t>& size) {
+    return !size && size.error().code == ENOSPC;
+  };
+  LoanWaiter waiter(file, caller);
   while (true) {
-    BlockRange blocks;
-    bool has_reserve = false;
+    std::optional<WriteReservation> reservation;
     auto size = file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<size_t> {
+      BlockRange blocks;
       Result<size_t> result = body(context, blocks);
-      has_reserve = !result && result.error().code == ENOSPC &&
-                    TRY(may_use_reserved_blocks(context, file, blocks));
+      reservation.reset();
+      if (lacks_space(result)) reservation = TRY(find_write_reservation(context, file, blocks));
       return result;
     });
-    if (size || size.error().code != ENOSPC || !has_reserve) return size;
-    size = write_into_reserved_blocks(file, caller, blocks, body);
-    if (get_retry_reason(size) != RetryReason::kNeedsRetryAction) return size;
+    if (!lacks_space(size) || !reservation) return size;
+    size = write_into_reserved_blocks(file, caller, *reservation, body);
+    if (get_retry_reason(size) == RetryReason::kNeedsRetryAction) continue;
+    if (!lacks_space(size) || !reservation->is_contended || !TRY(waiter.wait_for_retry())) {
+      return size;
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/data/file_data.h"
+#include "fs/eviction/budget.h"
 
 namespace poolfs {
 namespace {
@@ -85,21 +86,33 @@ Result<BlockRange> free_unwritten_blocks(Context& context, Inode& inode, BlockRa
   return freed;
 }
 
-Result<void> extend_spare_blocks(Context& context, Inode& inode, uint64_t old_block_count) {
-  const uint64_t block_count = inode.record.block_count;
+BlockUsage get_block_usage(Context& context, const Inode& inode) {
+  const Allocator& allocator = context.get_allocator();
+  return {inode.record.block_count,
+          allocator.count_available_units(Heap::kData) + allocator.count_freed_units(Heap::kData)};
+}
+
+Result<void> extend_spare_blocks(Context& context, Inode& inode, const BlockUsage& old_usage) {
   // During a loan, the added blocks are those that the write has borrowed.
-  if (block_count / kBlocksPerSpareCheck <= old_block_count / kBlocksPerSpareCheck ||
-      context.get_allocator().keeps_surplus()) {
-    return {};
-  }
+  if (context.get_allocator().keeps_surplus()) return {};
+  const auto [block_count, worker_count] = get_block_usage(context, inode);
+  const bool has_grown =
+      block_count / kBlocksPerSpareCheck > old_usage.file_count / kBlocksPerSpareCheck;
+  const bool has_freed_nodes =
+      block_count + worker_count > old_usage.file_count + old_usage.worker_count;
+  if (!has_grown && !has_freed_nodes) return {};
   const uint64_t end_block = TRY(load_last_leaf(context, inode)).back().get_end_block();
   if (end_block <= kSpareBlocks.first) return {};
   const uint64_t data_count = block_count - std::min(block_count, end_block - kSpareBlocks.first);
   const BlockRange spare =
       get_spare_range(context.layout, data_count, inode.record.has_reserved_overwrites());
   if (spare.end <= end_block) return {};
-  return map_unwritten_blocks(context, inode,
-                              {end_block, std::min(spare.end, end_block + kMaxAddedSpareCount)});
+  const uint64_t added_count = std::min(spare.end - end_block, kMaxAddedSpareCount);
+  // A tree's limit must not refuse an overwrite.
+  Result<void> check = check_file_size(context, inode.record.cache_tree, block_count + added_count);
+  if (!check && check.error().code == EFBIG && !has_grown) return {};
+  TRY(std::move(check));
+  return map_unwritten_blocks(context, inode, {end_block, end_block + added_count});
 }
 
 }  // namespace poolfs

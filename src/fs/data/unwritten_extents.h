@@ -34,9 +34,16 @@ Result<ReservationStep> reserve_first_hole(Context& context, Inode& inode, Block
 // Frees up to `max_count` blocks of the last unwritten extent in `range`, and returns them.
 Result<BlockRange> free_unwritten_blocks(Context& context, Inode& inode, BlockRange range,
                                          uint64_t max_count);
-// For a write that has added blocks to a file with `old_block_count`. If the file has spare blocks,
-// adds those for the new blocks: an overwrite of any block can turn one into an extent node. The
-// caller stores the inode.
-Result<void> extend_spare_blocks(Context& context, Inode& inode, uint64_t old_block_count);
+
+struct BlockUsage {
+  uint64_t file_count = 0;
+  uint64_t worker_count = 0;  // The data blocks that the worker's reservation has after the commit.
+};
+
+BlockUsage get_block_usage(Context& context, const Inode& inode);
+// For a write that began with `old_usage`. If the file has spare blocks, adds those for its new
+// blocks, since an overwrite of any block can turn one into an extent node. Also replaces those
+// that had become nodes which the write has freed. The caller stores the inode.
+Result<void> extend_spare_blocks(Context& context, Inode& inode, const BlockUsage& old_usage);
 
 }  // namespace poolfs

@@ -71,7 +71,10 @@ Result<void> count_usage_change(Context& context, Inode& inode) {
       record.get_file_state().is_shared_by_trees != 0) {
     context.usage_changes.request_recount();
   }
-  if (!has_grown || is_base_inode(record.number)) return {};
+  // During a loan, the file only gets its own blocks back.
+  if (!has_grown || is_base_inode(record.number) || context.get_allocator().keeps_surplus()) {
+    return {};
+  }
   return check_file_size(context, record.cache_tree, record.block_count);
 }
 

@@ -11,6 +11,9 @@
 namespace poolfs {
 namespace {
 
+// A truncation or a hole punch can free the blocks that an unfinished fallocate has reserved.
+constexpr int kMaxAllocationAttempts = 64;
+
 // Calls `transfer` with each atomic part of `size` bytes, until one is short or fails. A read
 // never hides an error, since its short count means the end of the file.
 template <typename Transfer>
@@ -79,9 +82,9 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
       if (position >= kMaxFileSize) return make_error(EFBIG);
       const auto part = data.subspan(start, std::min<uint64_t>(size, kMaxFileSize - position));
       blocks = get_block_range(position, position + part.size());
-      const uint64_t old_block_count = inode.record.block_count;
+      const BlockUsage old_usage = get_block_usage(context, inode);
       TRY(write_data(context, inode, position, part, DataLifetime::kOperation));
-      TRY(extend_spare_blocks(context, inode, old_block_count));
+      TRY(extend_spare_blocks(context, inode, old_usage));
       change = TRY(store_changed_inode(context, inode));
       modify_time = context.get_time();
       return part.size();
@@ -182,18 +185,26 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   if (length > kMaxFileSize || offset > kMaxFileSize - length) return make_error(EFBIG);
   const uint64_t end = offset + length;
   if (is_punch) return punch_range(*state_, caller, offset, end);
-  BlockReserver reserver(*state_, caller, ReservationLifetime::kFile);
-  TRY(reserver.reserve_range(get_block_range(offset, end)));
-  VersionChange change;
-  TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
-    Inode inode = TRY(load_mutable_file(context, *state_));
-    if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
-    change = TRY(store_changed_inode(context, inode));
-    return 0;
-  }));
-  state_->advance_version(change);
-  reserver.keep_blocks();
-  return {};
+  const BlockRange range = get_block_range(offset, end);
+  for (int attempt = 0; attempt < kMaxAllocationAttempts; ++attempt) {
+    BlockReserver reserver(*state_, caller, ReservationLifetime::kFile);
+    TRY(reserver.reserve_range(range));
+    std::optional<VersionChange> change;
+    TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
+      Inode inode = TRY(load_mutable_file(context, *state_));
+      change.reset();
+      if (!TRY(reserver.is_still_reserved(context, inode, range))) return 0;
+      if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
+      change = TRY(store_changed_inode(context, inode));
+      return 0;
+    }));
+    if (!change) continue;
+    state_->advance_version(*change);
+    reserver.keep_blocks();
+    return {};
+  }
+  return make_error(EBUSY, "other calls have freed blocks of the range in each of {} attempts",
+                    kMaxAllocationAttempts);
 }
 
 Result<uint64_t> File::get_overwrite_version(const Caller& caller) {

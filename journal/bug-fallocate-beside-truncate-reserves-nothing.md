@@ -1,0 +1,13 @@
+# `fallocate` beside a truncation succeeded without its blocks
+
+**Who found it.** Independent testing of the core.
+
+**How it showed.** One host reserved 32 MiB while another opened the file with `O_TRUNC`. The size was 32 MiB, but only 20 to 29 MB were reserved.
+
+**Cause.** `fallocate` takes many transactions, and the last set the size without checking that the blocks of the first still existed.
+
+**Fix.** If another call has changed the file meanwhile, the last transaction checks the range, and the call starts again if blocks are missing. After 64 such attempts it gives EBUSY.
+
+**Rejected.** Ordering the call before the truncation, and keeping the size: a hole punch frees blocks too, and then the size must grow.
+
+**Test.** `tests/regressions/core/fallocate_beside_truncate_reserves_nothing.py`.
