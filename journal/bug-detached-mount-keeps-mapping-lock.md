@@ -6,11 +6,17 @@
 
 **Cause.** `drop_mapped_pages` opens the file through the mount, to which no path leads any more. Only root can make a private mount of the connection.
 
-**Open.** No fix was built. These were considered:
+**Fix.** From Linux 6.16 on, such a daemon only invalidates the pages, which needs no path. `invalidate_inode_pages2_range` unmaps each page under its lock, and there its write-back ends only with the reply to the WRITE.
+
+**Cost.** That handover writes one page at a time.
+
+**Open before Linux 6.16.** `fuse_writepages_fill` copies a page and ends its write-back before it queues the WRITE. So a store could arrive after the lock's release, and be lost. These were considered, and not built:
 
 | Option | Objection |
 |---|---|
-| Invalidate the pages without opening the file | Before Linux 6.16, that does not wait for every WRITE, so stores could arrive after the lock's release and be lost |
 | Keep a descriptor while the host has the lock | The RELEASE is asynchronous, so an `umount` right after the last `close` would give EBUSY |
+| Wait for the reply to a `FUSE_NOTIFY_RETRIEVE`, as a barrier | It overtakes a WRITE that the kernel has not queued yet |
+| Copy the mount into a user namespace | It must precede the unmount, keeps the daemon running, and is often disabled |
+| Open the file through `/proc` of the mapping process | That may have closed its descriptor, and `map_files` needs a capability |
 
-**Test.** `access/detached_mount_never_hands_over`, an expected failure.
+**Test.** `access/detached_mount_never_hands_over`. It is expected to fail before Linux 6.16.

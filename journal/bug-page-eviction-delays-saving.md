@@ -1,4 +1,4 @@
-# An eviction of pages delays every save on an overloaded machine (open)
+# An eviction of pages delayed every save on an overloaded machine
 
 **Who found it.** The recorded histories, several at a time, at a load of about 150 on 32 cores.
 
@@ -10,6 +10,8 @@ The failed records have many calls of 100 ms during the stall. No full stall occ
 
 **Wrong guess.** A handover of the mapping lock, since the delays were near multiples of a second.
 
-**Fix.** None was tried. A separate thread for the eviction should do. Omitting the reference would leave more lost stores undetected.
+**Fix.** Evictions have their own thread, `fuse-evict`. While one has exceeded its 2 s, later ones are skipped, and the handover ends the mapping lock in their place. Omitting the reference would have left more lost stores undetected.
 
-**Test.** None shows it dependably. The history's checker does not excuse it.
+**Cost.** One more thread. The unlock that evicts still waits for that, for up to 2 s.
+
+**Test.** `mount/slow_eviction_delays_saving` blocks the eviction with seccomp, and shows that a save no longer depends on it. The histories were not repeated at that load.

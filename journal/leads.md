@@ -9,7 +9,7 @@ The page of each bug has the details.
 - While a mapped file grows, a few races can still [confuse a stored zero with the kernel's padding](bug-write-back-zeroes-appended-records.md).
 - A positioned AIO write can be appended if its thread next appends the same bytes, or over 256 pages. An asynchronous or untraceable append beside `O_TRUNC` can wait for 5 s.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
-- Readaheads can [deadlock a handover](bug-readahead-deadlocks-handover.md) if neither daemon can open the FUSE control file system.
+- Readaheads of one page can [deadlock a handover](bug-readahead-deadlocks-handover.md) if both hosts have more of them than the kernel's limit, which is `fuse.max_user_bgreq` without root.
 - A fault that begins to wait for a paused host in the instant at which its file shrinks still [delays that file's `open` and the mount's lock requests](bug-waiting-fault-blocks-open-and-locks.md#limits).
 - A directory's descriptor from before a pause beyond the lease can get its `flock` until the next poll.
 - A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
@@ -31,7 +31,7 @@ The page of each bug has the details.
 ## Leads
 
 - During `mount --replace`, a lookup that is preempted between two mounts may [give ENOENT](bug-replace-propagates-into-sandboxes.md#limits). `prune` may [miss an entry](bug-prune-misses-entry-renamed-during-scan.md) that is renamed during each of two scans.
-- One file's failed refresh fails every lock request of the mount. `flock` on a directory that a mount covers excludes no other host.
+- `flock` on a directory that a mount covers excludes no other host.
 - A later step of a punch can grow the inode's record with emergency priority. A loan that ends beside a truncation may give its blocks to the pool.
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
 - A tree's reported size was up to 7.5% of its budget too low, 6 s after the last write (run). `setxattr` stalled for 2 s with `--allow-other` across PID namespaces (run).

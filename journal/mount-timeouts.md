@@ -15,11 +15,12 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 | Refresh after a read beyond a mapping's cached size | 2 s counted | The read returns, and the size stays old until the periodic refresh |
 | Handover of a mapping lock | 0.2 s counted, then doubled | It starts again |
 | The hidden name at a first fault (`kNodeNameTimeout`) | 100 ms | Later calls drop more pages |
-| Invalidation after a write (`kRangeTimeout`) | 1 s counted | **The write returns**, and a mapping has the old bytes until the queued invalidation runs |
+| Invalidation after a write, and an extension's wait for a refresh (`kExhaustionTimeout`) | [None](bug-write-returns-before-pages-are-dropped.md), but 1 s counted once slots or threads have run out | The write returns, and a mapping has the old bytes until the queued invalidation runs |
+| Eviction of unused pages | 2 s counted | The mapping lock stays until it is requested |
 | Inspection of a caller (`kInspectionTimeout`, `kAddressSpaceTimeout`) | 5 s, 30 s | EAGAIN for a transfer; otherwise the call counts as unknown, as does a thread that runs for 1 s without sleeping |
 | Repair of a path (`kMaxAttemptCount`) | 32 attempts | ESTALE |
 | A running program (`retry_while_running`) | 2 s | ETXTBSY |
 | `unpin` of a directory in use (`kUseTimeout`) | 2 s | An error |
 | A thread's records (`kLifetimeTickCount`) | 10 s; 2 s for a repeated call | The next request counts as a new call |
 
-The three rows in bold can still decide an answer. Each ends a wait that can otherwise be a deadlock.
+The two rows in bold can still decide an answer. Each ends a wait that can otherwise be a deadlock.

@@ -120,6 +120,7 @@ bool LoopbackClient::is_own_thread(uint32_t thread_id) const {
   const auto has_id = [=](const auto& entry) { return entry->thread.get_thread_id() == thread_id; };
   return thread_id == thread_.get_thread_id() || thread_id == write_back_thread_.get_thread_id() ||
          thread_id == page_thread_.get_thread_id() ||
+         thread_id == eviction_thread_.get_thread_id() ||
          std::ranges::any_of(std::span(node_threads_).first(node_thread_count_), has_id);
 }
 
@@ -441,13 +442,9 @@ Result<void> LoopbackClient::start_write_back(uint64_t node_id, const std::stop_
 }
 
 Result<std::vector<std::byte>> LoopbackClient::read_cached_pages(
-    uint64_t node_id, uint64_t offset, size_t size, bool should_evict,
-    const std::stop_token& stop_token) {
+    uint64_t node_id, uint64_t offset, size_t size, const std::stop_token& stop_token) {
   const auto content = std::make_shared<std::vector<std::byte>>(size);
   const auto read_file = [=](int file) -> Result<void> {
-    if (should_evict) {
-      posix_fadvise(file, static_cast<off_t>(offset), std::ssize(*content), POSIX_FADV_DONTNEED);
-    }
     const ssize_t count = pread(file, content->data(), content->size(), static_cast<off_t>(offset));
     // Depending on its version, the kernel reports a failed READ with its errno or with EIO.
     if (count < 0 && errno != ENODATA && errno != EIO) return make_error(errno);
@@ -460,6 +457,27 @@ Result<std::vector<std::byte>> LoopbackClient::read_cached_pages(
   return std::move(*content);
 }
 
+Result<void> LoopbackClient::evict_pages(uint64_t node_id, uint64_t offset, size_t size,
+                                         const std::stop_token& stop_token) {
+  if (*overdue_eviction_count_ > 0) return make_error(EBUSY);
+  const auto evict_range = [=](int file) {
+    posix_fadvise(file, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
+    return Result<void>();
+  };
+  Result<void> result = run_timed_task(
+      eviction_thread_,
+      [=, state = eviction_state_] { return state->use_file(node_id, evict_range); },
+      start_timer(stop_token));
+  if (!result && result.error().code == ETIMEDOUT) {
+    ++*overdue_eviction_count_;
+    eviction_thread_.start_task([count = overdue_eviction_count_] {
+      --*count;
+      return Result<void>();
+    });
+  }
+  return result;
+}
+
 void LoopbackClient::close_file(uint64_t node_id) {
   const auto close_descriptor = [node_id](const std::shared_ptr<State>& state) -> Result<void> {
     state->close_descriptor(node_id);
@@ -467,6 +485,7 @@ void LoopbackClient::close_file(uint64_t node_id) {
   };
   write_back_thread_.start_task(std::bind_front(close_descriptor, write_back_state_));
   page_thread_.start_task(std::bind_front(close_descriptor, page_state_));
+  eviction_thread_.start_task(std::bind_front(close_descriptor, eviction_state_));
 }
 
 Result<void> LoopbackClient::reference_page(uint64_t key, uint64_t node_id, uint64_t offset,

@@ -25,6 +25,12 @@ struct CachedStatus {
   timespec change_time{};
 };
 
+// The other errors of a LoopbackClient say that no path leads to the mount, or that the file has
+// been freed.
+inline bool is_wait_error(const Error& error) {
+  return error.code == ETIMEDOUT || error.code == EINTR || error.code == EIO;
+}
+
 // Makes system calls on the daemon's own mount, for the kernel state that no notification can
 // change. Except for root, a call fails if no path leads to the root of the mount. A call that
 // needs a kernel lock, which the waiting request may hold, fails with ETIMEDOUT once a
@@ -121,10 +127,12 @@ class LoopbackClient {
   Result<void> start_write_back(uint64_t node_id, const std::stop_token& stop_token);
   // Reads through the page cache, up to the first page whose READ fails. It may keep a descriptor
   // too. It needs no lock of the file, nor after cache_node_name() that of the root directory.
-  // `should_evict` first drops the pages that are neither mapped, pinned nor dirty.
   Result<std::vector<std::byte>> read_cached_pages(uint64_t node_id, uint64_t offset, size_t size,
-                                                   bool should_evict,
                                                    const std::stop_token& stop_token);
+  // Drops the pages that are neither mapped, pinned nor dirty. That can wait for every CPU, so it
+  // has its own thread, and fails with EBUSY while a call that has timed out is still running.
+  Result<void> evict_pages(uint64_t node_id, uint64_t offset, size_t size,
+                           const std::stop_token& stop_token);
   // True if the kernel may write pages back through iomap, which zeroes them beyond its size.
   static bool may_zero_written_pages();
   // Returns the size that the kernel caches.
@@ -177,10 +185,14 @@ class LoopbackClient {
   const std::shared_ptr<State> state_;
   const std::shared_ptr<State> write_back_state_ = std::make_shared<State>(*state_);
   const std::shared_ptr<State> page_state_ = std::make_shared<State>(*state_);
+  const std::shared_ptr<State> eviction_state_ = std::make_shared<State>(*state_);
+  const std::shared_ptr<std::atomic<uint32_t>> overdue_eviction_count_ =
+      std::make_shared<std::atomic<uint32_t>>();
   UnsharedFilesThread thread_{"fuse-client", -1};
   UnsharedFilesThread write_back_thread_{"fuse-writeback", -1};
   // `write_back_thread_` may be waiting for the lock of the request that needs this one.
   UnsharedFilesThread page_thread_{"fuse-pages", -1};
+  UnsharedFilesThread eviction_thread_{"fuse-evict", -1};
   std::optional<UnsharedFilesThread> shrinking_thread_;
   // Each runs the calls for one node at a time, so that a blocked call delays no other node.
   std::array<std::unique_ptr<NodeThread>, 64> node_threads_;

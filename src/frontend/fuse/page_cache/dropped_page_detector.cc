@@ -57,8 +57,7 @@ bool DroppedPageDetector::detect_loss(FileNode& file, const PrepareWait& prepare
     if (!content || !has_new_data(sample.content, *content)) continue;
     // This causes a READ unless the kernel has a page there.
     if (!sample.is_dropped) {
-      std::ignore =
-          client_.read_cached_pages(file.node_id, sample.offset, 1, false, prepare_wait());
+      std::ignore = client_.read_cached_pages(file.node_id, sample.offset, 1, prepare_wait());
     }
     has_loss |= remove_selected_samples([&](const Sample& current) {
       return current.key == sample.key && current.is_dropped &&

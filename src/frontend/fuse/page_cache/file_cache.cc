@@ -3,12 +3,13 @@
 
 #include <fcntl.h>
 
+#include "common/thread/thread_group.h"
+
 namespace poolfs::fuse {
 namespace {
 
-// Asynchronous WRITEs that wait for an invalidation can occupy every slot that its write-back
-// needs.
-constexpr std::chrono::milliseconds kRangeTimeout{1000};
+// Ends a wait that has no slot or thread left for the requests on which it depends.
+constexpr std::chrono::milliseconds kExhaustionTimeout{1000};
 // A RELEASE occupies one of the slots that the READs of an eviction need.
 constexpr uint32_t kMaxEvictingReleaseCount = 4;
 constexpr uint64_t kUnknownVersion = UINT64_MAX;
@@ -179,8 +180,22 @@ Result<void> FileCache::invalidate_pages(FileNode& file, ByteRange range,
   if (file.mapping) file.mapping->mark_overwritten(range);
   start_invalidation(file, range);
   lock.unlock();
-  DeadlockTimer timer = client_.start_timer(prepare_wait(), kRangeTimeout);
-  return wait_for_invalidations(file, timer);
+  return wait_for_background_requests(
+      prepare_wait(), [&](DeadlockTimer& timer) { return wait_for_invalidations(file, timer); });
+}
+
+// Asynchronous WRITEs that wait here occupy the slots that a write-back or a READ needs.
+Result<void> FileCache::wait_for_background_requests(
+    const std::stop_token& stop_token, const std::function<Result<void>(DeadlockTimer&)>& wait) {
+  const BackgroundLimit::Waiter waiter(background_limit_);
+  while (true) {
+    DeadlockTimer timer = client_.start_timer(stop_token, kExhaustionTimeout);
+    Result<void> result = wait(timer);
+    if (result || result.error().code != ETIMEDOUT || background_limit_.is_exhausted() ||
+        ThreadGroup::is_any_group_exhausted()) {
+      return result;
+    }
+  }
 }
 
 Result<void> FileCache::wait_for_invalidations(FileNode& file, DeadlockTimer& timer) {
@@ -217,7 +232,8 @@ Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attri
                                          const PrepareWait& prepare_wait) {
   const uint64_t old_size = file.copy_size().get_latest();
   if (!TRY(refresh_attributes(file, attributes, prepare_wait)) && old_size != attributes.size) {
-    return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
+    if (attributes.size < old_size) return make_error(ESTALE, kNoPathMessage);
+    TRY(extend_without_lookup(file, prepare_wait()));
   }
   return synchronize_pages(file, attributes, prepare_wait);
 }
@@ -246,8 +262,11 @@ Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
     const Result<Attributes> attributes = file_system_.get_attributes({}, file->inode);
     if (!attributes) continue;
     // A mapping that has had no fault yet depends on the size too.
-    TRY(file->has_pages() ? synchronize_file(*file, *attributes, prepare_wait)
-                          : refresh_attributes(*file, *attributes, prepare_wait).map([](bool) {}));
+    const bool is_refreshed = TRY(refresh_attributes(*file, *attributes, prepare_wait));
+    if (!file->has_pages()) continue;
+    // A size that stays too large gives no false end of the file, and loses no store.
+    if (!is_refreshed) TRY(extend_without_lookup(*file, prepare_wait()));
+    TRY(synchronize_pages(*file, *attributes, prepare_wait));
   }
   return {};
 }

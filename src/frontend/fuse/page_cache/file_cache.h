@@ -126,8 +126,8 @@ class FileCache {
   // For a direct READ that has found data up to `end`. The program may then store there, and the
   // kernel writes a page back only up to its cached size.
   void extend_mapped_size(FileNode& file, uint64_t end, const PrepareWait& prepare_wait);
-  // Precedes the reply to a change up to the offset `end`. Waits, with a timeout, for a refresh
-  // that may truncate the pages before `end`.
+  // Precedes the reply to a change up to the offset `end`. Waits for a refresh that may truncate
+  // the pages before `end`.
   void wait_for_smaller_refresh(FileNode& file, uint64_t end, const PrepareWait& prepare_wait);
   // Precedes a truncation that a ForcedReply or a TruncatingOpen has announced.
   static Result<void> wait_for_extension(FileNode& file, const PrepareWait& prepare_wait);
@@ -135,8 +135,12 @@ class FileCache {
   static Reply hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait);
 
  private:
+  static constexpr const char* kNoPathMessage =
+      "cannot give the kernel a file's new size: no path leads to it";
+
   class WaitingRead;
   using FileList = std::vector<std::shared_ptr<FileNode>>;
+  using OffsetRanges = std::vector<std::pair<uint64_t, uint64_t>>;
   using MutexLock = std::unique_lock<std::timed_mutex>;
 
   // Needs `mutex_`.
@@ -176,11 +180,16 @@ class FileCache {
   // Returns false if the file's pages can no longer take stores.
   Result<bool> take_mapping_lock(FileNode& file, ByteRange range, MutexLock& lock,
                                  const Caller& caller);
+  Result<OffsetRanges> invalidate_mapped_pages(FileNode& file, MutexLock& lock,
+                                               DeadlockTimer& timer);
   Result<void> drop_mapped_pages(FileNode& file, MutexLock& lock,
                                  const std::stop_token& stop_token);
 
   Result<void> yield_mapping_lock(FileNode& file, uint64_t content_version,
                                   const std::stop_token& stop_token);
+  // Repeats `wait` after ETIMEDOUT, unless the mount has run out of slots or threads.
+  Result<void> wait_for_background_requests(
+      const std::stop_token& stop_token, const std::function<Result<void>(DeadlockTimer&)>& wait);
   Result<void> wait_for_pending_writes(FileNode& file, const std::stop_token& stop_token);
   void record_loss(FileNode& file, const Error& error);
   FileList list_retaining_files(std::optional<InodeNumber> inode);
@@ -201,6 +210,8 @@ class FileCache {
                              const std::stop_token& stop_token, DeadlockTimer& timer);
   Result<void> wait_for_invalidations(FileNode& file, DeadlockTimer& timer);
   Result<uint64_t> drop_padded_pages(FileNode& file, ByteRange old_sizes, DeadlockTimer& timer);
+  // For a file that the LoopbackClient cannot reach. Takes its `refresh_mutex`.
+  Result<void> extend_without_lookup(FileNode& file, const std::stop_token& stop_token);
   Result<bool> extend_without_truncation(FileNode& file, uint64_t size, uint64_t change_count,
                                          DeadlockTimer& timer);
   Result<bool> attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,

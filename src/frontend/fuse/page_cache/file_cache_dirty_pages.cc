@@ -120,7 +120,11 @@ Result<std::vector<std::byte>> FileCache::read_cached_pages(FileNode& file, Byte
                                                             bool should_evict,
                                                             const std::stop_token& stop_token) {
   auto content =
-      client_.read_cached_pages(file.node_id, range.offset, range.size, should_evict, stop_token);
+      (should_evict ? client_.evict_pages(file.node_id, range.offset, range.size, stop_token)
+                    : Result<void>())
+          .and_then([&] {
+            return client_.read_cached_pages(file.node_id, range.offset, range.size, stop_token);
+          });
   close_if_unmapped(file);
   return content;
 }

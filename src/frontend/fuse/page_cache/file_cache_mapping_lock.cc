@@ -45,16 +45,14 @@ Result<void> sleep_until_next_poll(DeadlockTimer& timer) {
 class FileCache::WaitingRead {
  public:
   WaitingRead(FileCache& cache, FileNode& file, ByteRange range)
-      : cache_(cache), file_(file), offset_(range.offset) {
+      : cache_(cache), file_(file), offset_(range.offset), waiter_(cache.background_limit_) {
     ++file_.waiting_read_count;
-    cache_.background_limit_.add_waiter();
     cache_.invalidator_.add_waiting_page(file_.node_id, offset_);
   }
   WaitingRead(const WaitingRead&) = delete;
   WaitingRead& operator=(const WaitingRead&) = delete;
   ~WaitingRead() {
     cache_.invalidator_.remove_waiting_page(file_.node_id, offset_);
-    cache_.background_limit_.remove_waiter();
     --file_.waiting_read_count;
   }
 
@@ -62,6 +60,7 @@ class FileCache::WaitingRead {
   FileCache& cache_;
   FileNode& file_;
   const uint64_t offset_;
+  const BackgroundLimit::Waiter waiter_;
 };
 
 Result<void> FileCache::wait_for_stable_mapping_lock(FileNode& file, ByteRange range,
@@ -115,8 +114,10 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
   return true;
 }
 
+// A host that has lost the lock may have dirty pages. The kernel sends no WRITE during a
+// truncation, so their invalidation would delay that of every other file.
 Result<void> FileCache::wait_for_mapping_lock(FileNode& file, const PrepareWait& prepare_wait) {
-  while (file.is_waiting_for_holder) {
+  while (file.is_waiting_for_holder && !file.has_mapping) {
     if (is_stopped_or_aborted(prepare_wait())) return make_error(EINTR);
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -158,19 +159,9 @@ Result<void> FileCache::yield_mapping_lock(FileNode& file, uint64_t content_vers
   return {};
 }
 
-// An invalidation reports no failure, and before Linux 6.16 it does not wait for every WRITE. So a
-// page counts as dropped only once the kernel has sent another READ of it.
-Result<void> FileCache::drop_mapped_pages(FileNode& file, MutexLock& lock,
-                                          const std::stop_token& stop_token) {
-  const auto timeout =
-      kMinHandoverTimeout * (1 << std::min(file.failed_handover_count, kMaxDoublingCount));
-  const auto directory =
-      TRY(run_unlocked(lock, [&] { return client_.open_node_directory(stop_token); }));
-  DeadlockTimer timer = client_.start_timer(stop_token, timeout);
-  TRY(run_unlocked(lock, [&] { return directory->open_file(file.node_id, timer); }));
-  // The invalidation would write one page at a time.
-  TRY(run_unlocked(lock, [&] { return directory->start_write_back(timer); }));
-  std::vector<std::pair<uint64_t, uint64_t>> ranges;
+Result<FileCache::OffsetRanges> FileCache::invalidate_mapped_pages(FileNode& file, MutexLock& lock,
+                                                                   DeadlockTimer& timer) {
+  OffsetRanges ranges;
   for (uint64_t offset = 0; const auto range = file.find_mapped_range(offset);) {
     offset = range->get_end();
     ranges.emplace_back(range->offset, offset);
@@ -178,6 +169,28 @@ Result<void> FileCache::drop_mapped_pages(FileNode& file, MutexLock& lock,
       return invalidator_.invalidate_for_handover(file.node_id, range->offset, range->size, timer);
     }));
   }
+  return ranges;
+}
+
+// An invalidation reports no failure, and before Linux 6.16 it does not wait for every WRITE. So a
+// page counts as dropped only once the kernel has sent another READ of it.
+Result<void> FileCache::drop_mapped_pages(FileNode& file, MutexLock& lock,
+                                          const std::stop_token& stop_token) {
+  const auto timeout =
+      kMinHandoverTimeout * (1 << std::min(file.failed_handover_count, kMaxDoublingCount));
+  auto opened = run_unlocked(lock, [&] { return client_.open_node_directory(stop_token); });
+  DeadlockTimer timer = client_.start_timer(stop_token, timeout);
+  if (!opened && !is_wait_error(opened.error()) && LoopbackClient::may_zero_written_pages()) {
+    // No path leads to the mount. This kernel drops a page only after the reply to its WRITE.
+    TRY(invalidate_mapped_pages(file, lock, timer));
+    file.forget_absent_pages(kWholeFile);
+    return file.find_mapped_range(0) ? make_error(EAGAIN) : Result<void>();
+  }
+  const auto directory = TRY(std::move(opened));
+  TRY(run_unlocked(lock, [&] { return directory->open_file(file.node_id, timer); }));
+  // The invalidation would write one page at a time.
+  TRY(run_unlocked(lock, [&] { return directory->start_write_back(timer); }));
+  const OffsetRanges ranges = TRY(invalidate_mapped_pages(file, lock, timer));
   const uint64_t size =
       TRY(run_unlocked(lock, [&] { return directory->start_readahead(ranges, timer); }));
   const uint64_t end = round_up(size, kBlockSize);

@@ -25,19 +25,12 @@ using namespace std::chrono_literals;
 
 // A refresh waits for the request that holds the inode's lock, which can be a long copy.
 constexpr std::chrono::seconds kRefreshTimeout{60};
-// Asynchronous WRITEs that wait for a lookup can occupy every slot that its truncation needs.
-constexpr std::chrono::seconds kExtensionTimeout{1};
 constexpr std::chrono::milliseconds kShrinkPollInterval{1};
 
 // The page of a READ that waits for the mapping lock counts too, even before that READ has arrived.
 bool has_open_pages(const FileNode& file) {
   return (file.handle_count > 0 && file.has_pages()) ||
          (file.read_write_handle_count > 0 && file.was_paged) || file.waiting_read_count > 0;
-}
-
-// The other errors say that no path leads to the mount, or that the file has been freed.
-bool is_wait_error(const Error& error) {
-  return error.code == ETIMEDOUT || error.code == EINTR || error.code == EIO;
 }
 
 Result<std::unique_lock<std::timed_mutex>> lock_until_expiry(std::timed_mutex& mutex,
@@ -163,11 +156,34 @@ Result<void> FileCache::start_deferred_shrink(FileNode& file, const std::stop_to
   return {};
 }
 
+// The size stays inexact, since nothing shows whether the kernel has applied the earlier replies.
+Result<void> FileCache::extend_without_lookup(FileNode& file, const std::stop_token& stop_token) {
+  DeadlockTimer timer = client_.start_timer(stop_token, kRefreshTimeout);
+  const auto refresh_lock = TRY(lock_until_expiry(file.refresh_mutex, timer));
+  while (true) {
+    {
+      const auto reply_lock = TRY(lock_until_expiry(file.reply_mutex, timer));
+      const CachedSize old_size = file.copy_size();
+      const uint64_t old_end = old_size.get_current_lower_bound();
+      const ByteRange old_sizes{old_end, old_size.get_upper_bound() - old_end};
+      const uint64_t size = TRY(drop_padded_pages(file, old_sizes, timer));
+      if (size <= old_end || size == UINT64_MAX) return {};
+      if (file.may_have_truncating_open()) return make_error(ESTALE, kNoPathMessage);
+      if (TRY(extend_without_truncation(file, size, old_size.get_change_count(), timer))) {
+        // A fault may have read the last page meanwhile.
+        TRY(drop_padded_pages(file, old_sizes, timer));
+        return {};
+      }
+    }
+    TRY(timer.check_expiry());
+  }
+}
+
 // The lookup can wait for a READ, and asynchronous WRITEs can occupy every slot that a READ needs.
 Result<void> FileCache::refresh_size(FileNode& file, const PrepareWait& prepare_wait) {
   file.confirm_all_replies();
   if (TRY(run_refresh(file, std::nullopt, prepare_wait(), LoopbackClient::kTimeout))) return {};
-  return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
+  return make_error(ESTALE, kNoPathMessage);
 }
 
 // Asynchronous READs can occupy every slot that the refresh needs. Their data is right without it.
@@ -180,11 +196,15 @@ void FileCache::extend_mapped_size(FileNode& file, uint64_t end, const PrepareWa
 void FileCache::wait_for_smaller_refresh(FileNode& file, uint64_t end,
                                          const PrepareWait& prepare_wait) {
   if (end <= file.min_refresh_size) return;
-  DeadlockTimer timer = client_.start_timer(prepare_wait(), kExtensionTimeout);
-  for (ExponentialBackoff<std::chrono::microseconds> backoff(20us, 1ms);
-       end > file.min_refresh_size && timer.check_expiry();) {
-    sleep_unless_stopped(backoff.take_delay(), timer.get_stop_token());
-  }
+  std::ignore =
+      wait_for_background_requests(prepare_wait(), [&](DeadlockTimer& timer) -> Result<void> {
+        for (ExponentialBackoff<std::chrono::microseconds> backoff(20us, 1ms);
+             end > file.min_refresh_size;) {
+          TRY(timer.check_expiry());
+          sleep_unless_stopped(backoff.take_delay(), timer.get_stop_token());
+        }
+        return {};
+      });
 }
 
 Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait) {
@@ -264,7 +284,8 @@ Result<bool> FileCache::extend_without_truncation(FileNode& file, uint64_t size,
                                                   uint64_t change_count, DeadlockTimer& timer) {
   const auto lock = TRY(lock_until_expiry(file.extension_mutex, timer));
   if (file.may_have_truncating_open()) return true;
-  const bool has_forced_reply = file.copy_forced_reply().has_value();
+  const bool has_forced_reply =
+      file.copy_forced_reply().value_or(FileNode::ForcedReply{.is_running = false}).is_running;
   const CachedSize cached = file.copy_size();
   if (has_forced_reply || cached.get_change_count() != change_count) return false;
   if (file.waiting_read_count > 0) size = std::max(size, cached.get_upper_bound());
@@ -277,9 +298,8 @@ Result<bool> FileCache::extend_without_truncation(FileNode& file, uint64_t size,
   file.update_size(
       [&](CachedSize& current) { current.add_report(size, CachedSize::Clock::now()); });
   const Result<void> result = invalidator_.extend_file(file.node_id, size, timer);
-  if (!result && is_wait_error(result.error())) return tl::make_unexpected(result.error());
-  // After another failure, the lookup sets the size.
-  return result || result.error().code != EAGAIN;
+  if (!result && result.error().code == EAGAIN) return false;
+  return result.map([] { return true; });
 }
 
 Result<void> FileCache::wait_for_extension(FileNode& file, const PrepareWait& prepare_wait) {
@@ -297,9 +317,11 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
   file.max_refresh_size = TRY(drop_padded_pages(file, old_sizes, timer));
   const bool may_read_wait =
       file.waiting_read_count > 0 || (file.read_write_handle_count > 0 && !file.has_mapping);
-  if (may_read_wait && file.max_refresh_size != UINT64_MAX &&
-      !TRY(extend_without_truncation(file, file.max_refresh_size, initial_change_count, timer))) {
-    return false;
+  if (may_read_wait && file.max_refresh_size != UINT64_MAX) {
+    Result<bool> is_extended =
+        extend_without_truncation(file, file.max_refresh_size, initial_change_count, timer);
+    // After another failure, the lookup sets the size.
+    if (is_extended ? !*is_extended : is_wait_error(is_extended.error())) return is_extended;
   }
   // The replies that are on their way must not follow that of the lookup. Without a handle, the
   // kernel may evict the inode, and then takes any reply.

@@ -6,6 +6,8 @@
 #include <sys/mount.h>
 #include <sys/sysmacros.h>
 
+#include <fstream>
+
 namespace poolfs::fuse {
 namespace {
 
@@ -19,6 +21,13 @@ FileDescriptor open_control_directory() {
     return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
   }
   return FileDescriptor(open("/sys/fs/fuse/connections", O_PATH | O_DIRECTORY | O_CLOEXEC));
+}
+
+// The kernel lowers the limit in the reply to FUSE_INIT to this, unless the daemon is root.
+uint32_t read_user_background_limit() {
+  uint32_t limit = 0;
+  std::ifstream("/sys/module/fuse/parameters/max_user_bgreq") >> limit;
+  return limit > 0 ? limit : kMaxBackgroundRequestCount;
 }
 
 }  // namespace
@@ -35,6 +44,23 @@ Result<FileDescriptor> open_control_file(int device, dev_t device_number, std::s
   return file;
 }
 
+uint16_t choose_background_limit(const KernelMount& mount) {
+  return open_control_file(mount.get_device(), mount.get_device_number(), "max_background")
+             ? kMaxBackgroundRequestCount
+             : UINT16_MAX;
+}
+
+BackgroundLimit::BackgroundLimit(const KernelMount& mount)
+    : device_(mount.get_device()),
+      device_number_(mount.get_device_number()),
+      is_adjustable_(choose_background_limit(mount) == kMaxBackgroundRequestCount),
+      limit_(is_adjustable_ ? kMaxBackgroundRequestCount : read_user_background_limit()) {}
+
+bool BackgroundLimit::is_exhausted() {
+  const std::scoped_lock lock(mutex_);
+  return waiter_count_ >= limit_ / 2;
+}
+
 void BackgroundLimit::add_waiter() {
   const std::scoped_lock lock(mutex_);
   if (++waiter_count_ == kSuspensionWaiterCount) set_limit(UINT16_MAX);
@@ -48,13 +74,17 @@ void BackgroundLimit::remove_waiter() {
 // The kernel applies the limit to its queue at the next background request, at the latest at the
 // RELEASE of a handover that has timed out.
 void BackgroundLimit::set_limit(uint16_t request_count) {
+  if (!is_adjustable_) return;
   const Result<void> result = [&]() -> Result<void> {
     if (!limit_file_.is_valid()) {
       limit_file_ = TRY(open_control_file(device_, device_number_, "max_background"));
     }
     for (uint32_t limit = request_count; limit >= kMaxBackgroundRequestCount; limit /= 2) {
       const std::string text = std::to_string(limit);
-      if (write(limit_file_.get(), text.data(), text.size()) >= 0) return {};
+      if (write(limit_file_.get(), text.data(), text.size()) >= 0) {
+        limit_ = limit;
+        return {};
+      }
       // Without CAP_SYS_ADMIN, a value above fuse.max_user_bgreq gives EINVAL.
       if (errno != EINVAL) break;
     }

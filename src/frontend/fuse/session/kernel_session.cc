@@ -27,14 +27,15 @@ constexpr uint64_t kRequestedFlags =
     FUSE_DONT_MASK | FUSE_HAS_IOCTL_DIR | FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS |
     FUSE_HANDLE_KILLPRIV_V2 | FUSE_EXPLICIT_INVAL_DATA | kInitDirectIoAllowMmap;
 
-fuse_init_out make_init_reply(const fuse_init_in& offer, uint64_t flags) {
+fuse_init_out make_init_reply(const fuse_init_in& offer, uint64_t flags,
+                              uint16_t background_limit) {
   fuse_init_out reply{};
   reply.major = FUSE_KERNEL_VERSION;
   reply.minor = kProtocolMinorVersion;
   reply.max_readahead = offer.max_readahead;
   reply.flags = static_cast<uint32_t>(flags);
   reply.flags2 = static_cast<uint32_t>(flags >> 32);
-  reply.max_background = kMaxBackgroundRequestCount;
+  reply.max_background = background_limit;
   reply.congestion_threshold = kCongestionThreshold;
   reply.max_write = kMaxPayloadSize;
   reply.max_pages = kMaxPayloadSize / getpagesize();
@@ -107,9 +108,9 @@ Result<void> KernelSession::negotiate_features(TransportChoice choice) {
   TRY(select_transport(choice, kernel_flags));
   const uint64_t flags = kRequestedFlags | (uring_transport_ ? kInitOverIoUring : 0) |
                          (mount_.get_options().should_allow_idmap ? kInitAllowIdmap : 0);
-  const size_t reply_size =
-      request.write_reply(make_reply_header(request.header.unique, sizeof(fuse_init_out)),
-                          make_init_reply(offer, flags & kernel_flags));
+  const size_t reply_size = request.write_reply(
+      make_reply_header(request.header.unique, sizeof(fuse_init_out)),
+      make_init_reply(offer, flags & kernel_flags, choose_background_limit(mount_)));
   if (write(mount_.get_device(), buffer.data(), reply_size) < 0) {
     return make_system_error("cannot answer FUSE_INIT");
   }
