@@ -38,6 +38,8 @@ The page of each bug has the details.
 - `mkfs --seal lib` leaves the target of a symbolic link writable, and `--seal lib/..` seals the whole pool (run once). Exporting a sparse file may briefly fill a `$TMPDIR` on disk.
 - A process with a mapping and a write lease gets SIGIO when another host faults, and a load through an `O_RDWR` mapping of a program causes ETXTBSY on other hosts (run).
 - A tree whose budget record has several damaged bits evicts nothing. `export` omits a directory whose own name, inode or shard table is damaged.
+- `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member. One flipped bit in a stopped replica's format version makes its server exit (run).
+- A daemon that is killed during the switch of `mount --replace` leaves an empty tmpfs beneath the mount.
 - The first join does not notice a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. It did not recur on 300 new mounts. A failed connection is not repeated before the next mount event.

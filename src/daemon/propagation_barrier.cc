@@ -19,8 +19,13 @@ namespace {
 
 using Path = std::filesystem::path;
 
+struct Propagation {
+  bool is_shared = false;
+  bool has_shared_parent = false;
+};
+
 // Moves the calling thread to its namespace's root, since a chroot may hide the parent.
-Result<bool> has_shared_parent(long mount_id) {
+Result<Propagation> read_propagation(long mount_id) {
   const FileDescriptor thread_directory(open("/proc/thread-self", O_PATH | O_CLOEXEC));
   const FileDescriptor mount_namespace(open("/proc/thread-self/ns/mnt", O_RDONLY | O_CLOEXEC));
   if (unshare(CLONE_FS) != 0 || setns(mount_namespace.get(), CLONE_NEWNS) != 0 ||
@@ -36,7 +41,7 @@ Result<bool> has_shared_parent(long mount_id) {
     if (mount.peer_group != 0) shared_ids.insert(mount.id);
     if (mount.id == mount_id) parent_id = mount.parent_id;
   }
-  return shared_ids.contains(parent_id);
+  return Propagation{shared_ids.contains(mount_id), shared_ids.contains(parent_id)};
 }
 
 Result<FileDescriptor> insert_barrier(const Path& mount_point) {
@@ -77,13 +82,15 @@ Result<void> remove_barrier(const Path& mount_point, int barrier) {
 
 Result<void> run_without_propagation(const Path& mount_point, long mount_id,
                                      const std::function<Result<void>()>& replace_mount) {
-  if (!TRY(std::async(std::launch::async, has_shared_parent, mount_id).get()))
-    return replace_mount();
+  const Propagation propagation =
+      TRY(std::async(std::launch::async, read_propagation, mount_id).get());
+  if (!propagation.has_shared_parent) return replace_mount();
   const FileDescriptor barrier = TRY(insert_barrier(mount_point));
   Result<void> result = replace_mount();
   // Later errors are only logged, since a failure would end the only daemon of the mount point.
-  // Without the barrier, the kernel would have made the new mount shared like its parent.
-  if (result && mount(nullptr, mount_point.c_str(), nullptr, MS_SHARED, nullptr) != 0) {
+  // On the barrier, the new mount is private.
+  if (result && propagation.is_shared &&
+      mount(nullptr, mount_point.c_str(), nullptr, MS_SHARED, nullptr) != 0) {
     spdlog::error(describe_error(
         make_system_error("cannot set MS_SHARED on " + mount_point.native()).value()));
   }

@@ -6,7 +6,7 @@ namespace poolfs {
 void Replica::handle_status_as_target(const ReplicaStatusFields& peer) {
   if (is_receiving(peer.backup_log_id) || is_receiving(peer.join_log_id)) {
     state_.contact_tick = tick_count_;
-  } else if (role_ == ReplicaRole::kBackup && peer.is_newcomer()) {
+  } else if (role_ == ReplicaRole::kBackup && is_replacement(peer)) {
     // The newcomer names this replica as its peer, and therefore replaces the primary.
     if (!is_cut_off_from_hosts_) request_handover(HandoverReason::kMove);
   } else if (tickets_.is_claiming() && peer.is_claiming != 0 &&

@@ -49,7 +49,7 @@ void Replica::handle_status_as_primary(const std::string& address,
     return close_sent_log(peer.record.log_id, "has withdrawn");
   }
   const bool can_join =
-      is_sole() ? peer.can_accept_log() : run_->backup_log_ != nullptr && peer.is_newcomer();
+      is_sole() ? peer.can_accept_log() : run_->backup_log_ != nullptr && is_replacement(peer);
   // After a forced promotion of this replica, or if the peer's file was accepted and used alone.
   const bool has_later_history = peer.record.is_complete() && peer.record.term > record_.term;
   if (can_join && !has_later_history && !run_->join_log_) {
@@ -135,6 +135,10 @@ void Replica::continue_move() {
 
 // No other replica than the target may hold one of this replica's tickets.
 void Replica::adopt_join_target() {
+  if (run_->has_two_backups_) {
+    retired_id_ = run_->backup_log_->get_target_replica_id();
+    replacement_id_ = run_->join_log_->get_target_replica_id();
+  }
   run_->backup_log_ = std::move(run_->join_log_);
   run_->is_sole_ = run_->has_two_backups_ = state_.is_retiring_backup = false;
   store_record({FileState::kPaired, record_.term, run_->backup_log_->get_log_id(),

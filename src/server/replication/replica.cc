@@ -169,6 +169,13 @@ void Replica::handle_tick() {
   if (should_poll) poll_servers();
 }
 
+// A retired replica is a spare only until its replacement returns.
+bool Replica::is_replacement(const ReplicaStatusFields& peer) const {
+  return peer.is_newcomer() || (retired_id_ != 0 && record_.partner_id == retired_id_ &&
+                                peer.record.replica_id == replacement_id_ &&
+                                peer.role == ReplicaRole::kUnassigned && peer.can_accept_log());
+}
+
 void Replica::poll_servers() {
   for (const Peer& peer : peers_.get_peers()) {
     environment_.send_request(

@@ -83,6 +83,8 @@ class Replica {
   bool begin_run();
   bool can_partner_continue() const;
   void repair_superblock();
+  // True if `peer` is to take the place of this replica's partner.
+  bool is_replacement(const ReplicaStatusFields& peer) const;
   void poll_servers();
   Result<ByteBuffer> handle_scrub_request(const Frame& frame) const;
   Result<ByteBuffer> handle_status_request(const Frame& frame);
@@ -130,6 +132,9 @@ class Replica {
   uint16_t failover_count_ = 0;
   // It has handed over because no host reached it, and none has since. A move then waits (rule 17).
   bool is_cut_off_from_hosts_ = false;
+  // The replica IDs of the latest move that this process has completed as a primary.
+  uint64_t retired_id_ = 0;
+  uint64_t replacement_id_ = 0;
   std::unique_ptr<PrimaryRun> run_;
   std::unique_ptr<LogReceiver> receiver_;  // Of kJoining and kBackup.
 
