@@ -33,6 +33,8 @@ The page of each bug has the details.
 - During `mount --replace`, a lookup that is preempted between two mounts may [give ENOENT](bug-replace-propagates-into-sandboxes.md#limits). `prune` may [miss an entry](bug-prune-misses-entry-renamed-during-scan.md) that is renamed during each of two scans.
 - `flock` on a directory that a mount covers excludes no other host.
 - A later step of a punch can grow the inode's record with emergency priority. A loan that ends beside a truncation may give its blocks to the pool.
+- On a mapped pool, a loan that a killed caller has left waits for its worker's next use. A later loan of the host overwrites its record.
+- On a full pool, an `ftruncate` that extends a file within its reserved blocks gives ENOSPC. A file keeps its spare blocks if another handle writes the reserved ones (both run).
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
 - A tree's reported size was up to 7.5% of its budget too low, 6 s after the last write (run). `setxattr` stalled for 2 s with `--allow-other` across PID namespaces (run).
 - `mkfs --seal lib` leaves the target of a symbolic link writable, and `--seal lib/..` seals the whole pool (run once). Exporting a sparse file may briefly fill a `$TMPDIR` on disk.
