@@ -22,8 +22,8 @@
 
 **Cost.** Not measured. An extending write can wait for one lookup. From Linux 6.16 on, the first fault on just appended bytes makes one lookup.
 
-**What remains.** By reading:
+**That fix was incomplete.** A [lookup](bug-lookup-beside-first-fault-zeroes-appended-data.md) and a [resize](bug-resize-beside-fault-zeroes-appended-data.md) still zeroed unmarked bytes.
+And a store of zero into a marked byte was dropped without an error.
 
-- A store of zero into a marked byte is not saved. From Linux 6.16 on, that can follow a local append if another thread's fault overlapped it, and either a write-back did too, or the stores zero all that it added to the page.
-- A `stat` that gets a new size before the file's first READ, and is preempted before its truncation until the file has grown again, still zeroes unmarked bytes.
-- On Linux 7.3, so can an extending `fallocate` beside a fault, if another host has appended beyond its end within the page.
+**Second fix.** A marked byte that is zero in a dirty page now fails the saving with EIO. The byte is still not saved, since the kernel's zero and a store's arrive in the same WRITE.
+`WritableMappingTest` expects that error. It can be a false one, also on one host: six processes that stored and appended got none in 108 rounds of 480 appends.

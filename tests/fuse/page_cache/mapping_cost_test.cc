@@ -142,7 +142,7 @@ TEST(WritableMappingTest, LocalChangesDuringAWriteBackAreNoConflict) {
 }
 
 // Returns the content of the file "abcdef" after the write-back of `cache`.
-std::string write_back_page(std::string_view cache, uint64_t visible_size,
+std::string write_back_page(std::string_view cache, int expected_errno, uint64_t visible_size,
                             std::optional<uint64_t> old_size = std::nullopt) {
   const TestPool pool(Backend::kMapped, {});
   const TestHost host = pool.join_host();
@@ -156,18 +156,20 @@ std::string write_back_page(std::string_view cache, uint64_t visible_size,
   EXPECT_EQ(page, "abcdef");
   if (old_size) mapping.mark_old_size(*old_size);
   mapping.mark_overwritten({0, kBlockSize});
-  EXPECT_OK(mapping.write_pages({}, 0, std::as_bytes(std::span(cache))));
+  const Result<void> result = mapping.write_pages({}, 0, std::as_bytes(std::span(cache)));
+  EXPECT_EQ(result ? 0 : result.error().code, expected_errno);
   return REQUIRE(host.read_file("file"));
 }
 
 TEST(WritableMappingTest, ZerosBeyondTheVisibleSizeAreNoStores) {
-  EXPECT_EQ(write_back_page({"a\0\0\0E\0", 6}, 2), std::string("a\0cdEf", 6));
+  EXPECT_EQ(write_back_page({"a\0\0\0E\0", 6}, EIO, 2), std::string("a\0cdEf", 6));
+  EXPECT_EQ(write_back_page({"a\0cdEf", 6}, 0, 2), std::string("a\0cdEf", 6));
 }
 
 TEST(WritableMappingTest, OnlyAZeroedTailBeyondTheOldSizeIsNoStore) {
-  EXPECT_EQ(write_back_page({"Ab\0\0\0\0", 6}, 6, 2), "Abcdef");
-  EXPECT_EQ(write_back_page({"Ab\0\0e\0", 6}, 6, 2), std::string("Ab\0\0e\0", 6));
-  EXPECT_EQ(write_back_page({"Ab\0\0\0\0", 6}, 6), std::string("Ab\0\0\0\0", 6));
+  EXPECT_EQ(write_back_page({"Ab\0\0\0\0", 6}, EIO, 6, 2), "Abcdef");
+  EXPECT_EQ(write_back_page({"Ab\0\0e\0", 6}, 0, 6, 2), std::string("Ab\0\0e\0", 6));
+  EXPECT_EQ(write_back_page({"Ab\0\0\0\0", 6}, 0, 6), std::string("Ab\0\0\0\0", 6));
 }
 
 }  // namespace

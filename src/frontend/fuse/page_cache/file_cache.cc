@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include "common/thread/thread_group.h"
+#include "frontend/fuse/loopback/timed_task.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -13,6 +14,14 @@ constexpr std::chrono::milliseconds kExhaustionTimeout{1000};
 // A RELEASE occupies one of the slots that the READs of an eviction need.
 constexpr uint32_t kMaxEvictingReleaseCount = 4;
 constexpr uint64_t kUnknownVersion = UINT64_MAX;
+// The holder of the inode's lock may be waiting for the page of the READ.
+constexpr std::chrono::milliseconds kZeroingTimeout{200};
+
+// True if a byte of `range` is not zero. `content` starts at `offset`, and covers `range`.
+bool has_data(std::span<const std::byte> content, uint64_t offset, ByteRange range) {
+  return range.size > 0 && std::ranges::any_of(content.subspan(range.offset - offset, range.size),
+                                               [](std::byte byte) { return byte != std::byte{0}; });
+}
 
 }  // namespace
 
@@ -101,6 +110,7 @@ Result<size_t> FileCache::fill_pages(FileNode& file, File& source, uint64_t offs
     add_paged_file(file);
   }
   const Caller caller{.stop_token = prepare_wait()};
+  if (file.read_write_handle_count > 0) confirm_zeroing(file, source, caller, offset, buffer);
   const InitialSize initial_size =
       read_initial_size(file, {offset, buffer.size()}, caller.stop_token);
   auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
@@ -129,8 +139,22 @@ Result<size_t> FileCache::fill_pages(FileNode& file, File& source, uint64_t offs
   const uint64_t visible_size = file.copy_size().get_current_lower_bound();
   Result<size_t> size = source.read(caller, offset, buffer);
   // The kernel zeroes the bytes beyond its size when a local call extends the file.
-  if (size && offset + *size > visible_size) file.content_version = kUnknownVersion;
+  if (size && (offset + *size > visible_size ||
+               has_data(buffer, offset, file.find_zeroed_range({offset, *size})))) {
+    file.content_version = kUnknownVersion;
+  }
   return size;
+}
+
+void FileCache::confirm_zeroing(FileNode& file, File& source, const Caller& caller, uint64_t offset,
+                                std::span<std::byte> buffer) {
+  ByteRange range = file.find_zeroed_range({offset, buffer.size()});
+  if (range.size == 0) return;
+  range.size = source.read(caller, range.offset, buffer.first(range.size)).value_or(0);
+  if (!has_data(buffer, range.offset, range)) return;
+  DeadlockTimer timer = client_.start_timer(caller.stop_token, kZeroingTimeout);
+  auto inode_lock = client_.start_locking_inode(file.node_id);
+  if (inode_lock.valid()) std::ignore = wait_for_task(inode_lock, timer);
 }
 
 Result<void> FileCache::reset_content_version(FileNode& file, const Caller& caller) {
@@ -151,6 +175,11 @@ Result<size_t> FileCache::read_mapped_pages(FileNode& file, File& source, const 
   if (end > std::min(visible_size, initial_size.applied)) file.content_version = kUnknownVersion;
   if (std::min(end, visible_size) > initial_size.applied)
     file.mapping->mark_old_size(initial_size.applied);
+  if (const ByteRange zeroed = file.find_zeroed_range({offset, size});
+      has_data(buffer, offset, zeroed)) {
+    file.mapping->mark_zeroable(zeroed);
+    file.content_version = kUnknownVersion;
+  }
   if (end > initial_size.upper_bound) invalidate_extension(file, initial_size.upper_bound);
   return size;
 }

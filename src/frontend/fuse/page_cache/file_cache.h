@@ -121,6 +121,8 @@ class FileCache {
   // A refresh leaves the kernel a size that is too large while a READ waits for the mapping lock.
   // This waits until the kernel has the smaller one.
   Result<void> apply_deferred_shrink(FileNode& file, const PrepareWait& prepare_wait);
+  // False if the latest refresh has found no path to the mount.
+  bool can_refresh() const { return can_refresh_; }
   // Like refresh_attributes(), for a WRITE.
   Result<void> refresh_size(FileNode& file, const PrepareWait& prepare_wait);
   // For a direct READ that has found data up to `end`. The program may then store there, and the
@@ -167,6 +169,10 @@ class FileCache {
   Result<size_t> read_mapped_pages(FileNode& file, File& source, const Caller& caller,
                                    uint64_t offset, std::span<std::byte> buffer,
                                    const InitialSize& initial_size);
+  // Precedes a READ of data in FileNode::find_zeroed_range(), which it clears if that call has
+  // returned. Otherwise a store of zero there would fail. Overwrites `buffer`.
+  void confirm_zeroing(FileNode& file, File& source, const Caller& caller, uint64_t offset,
+                       std::span<std::byte> buffer);
   // Precedes the first page of a file that has none.
   Result<void> reset_content_version(FileNode& file, const Caller& caller);
   Result<void> write_retained_pages(FileNode& file, const Caller& caller);
@@ -225,6 +231,7 @@ class FileCache {
   PageInvalidator invalidator_;
   BackgroundLimit background_limit_;
   DroppedPageDetector dropped_pages_{client_};
+  std::atomic<bool> can_refresh_ = true;
   std::atomic<uint32_t> mapped_file_count_ = 0;
   std::atomic<uint64_t> fault_count_ = 0;
   std::atomic<uint32_t> evicting_release_count_ = 0;

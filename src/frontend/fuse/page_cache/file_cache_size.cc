@@ -4,8 +4,8 @@
 //    of its lookup back, and repeats it while the other replies and the inode's lock are held.
 // 2. It applies those of a SETATTR or LINK in any case. So a refresh first waits for that.
 // 3. With FUSE_EXPLICIT_INVAL_DATA, a new size drops only the pages beyond it. The page at the old
-//    or new end of the file then has zeros in place of data, so while an open file has pages, only
-//    a refresh or a truncation changes its size.
+//    or new end of the file then has zeros in place of data, so while a file is open for reading,
+//    only a refresh or a truncation changes its size.
 // 4. It truncates the pages at any new size, also a larger one, and does so after it has set that
 //    size, without the inode's lock. So a local extension waits for the lookup of a refresh.
 // 5. That truncation waits for the page of a READ, which may wait for a paused host. So a file that
@@ -54,8 +54,13 @@ void FileCache::report_attributes(FileNode& file, const Attributes& attributes, 
   // aborted, can only make it repeat its own.
   Result<std::unique_lock<std::timed_mutex>> lock;
   if (!client_.is_own_thread(thread_id)) lock = lock_mutex(file.reply_mutex, prepare_wait);
+  // The first READ may be on its way. Without a path to the mount, only replies can give a size.
+  // link() and unlink() check the permissions of a LOOKUP, so new ones must reach the kernel.
+  const bool may_have_pages =
+      has_open_pages(file) || (file.handle_count > 0 && file.was_opened_for_reading &&
+                               can_refresh_ && file.has_known_permissions(attributes));
   if (const CachedSize size = file.copy_size();
-      has_open_pages(file) && file.refresh_thread_id.load() != thread_id &&
+      may_have_pages && file.refresh_thread_id.load() != thread_id &&
       (!size.is_exactly(attributes.size) || size.has_pending_extension()) && discard_reply()) {
     return;
   }
@@ -91,6 +96,7 @@ Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& r
     file.confirm_all_replies();
     return attributes;
   }
+  if (is_truncation) file.set_zeroed_tail(attributes->size, request.header.pid);
   // No caller sees the size of this reply.
   if (const CachedSize size = file.copy_size(); !is_truncation && has_open_pages(file)) {
     attributes->size = size.is_exactly(size.get_latest())
@@ -209,6 +215,7 @@ void FileCache::wait_for_smaller_refresh(FileNode& file, uint64_t end,
 
 Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait) {
   file.confirm_all_replies();
+  file.set_zeroed_range({}, 0);
   TRY(lock_mutex(file.refresh_mutex, prepare_wait));
   return make_error(ENODATA);
 }
@@ -220,8 +227,10 @@ Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attribut
   const Result<void> result = [&]() -> Result<void> {
     const auto lock = TRY(lock_until_expiry(file.refresh_mutex, timer));
     if (expected && file.has_current_attributes(*expected)) return {};
-    const auto directory = TRY(client_.open_node_directory(stop_token));
-    return repeat_lookup(file, *directory, stop_token, timer);
+    const auto directory = client_.open_node_directory(stop_token);
+    can_refresh_ = directory || is_wait_error(directory.error());
+    if (!directory) return tl::make_unexpected(directory.error());
+    return repeat_lookup(file, **directory, stop_token, timer);
   }();
   if (result || !is_wait_error(result.error())) return result.has_value();
   if (result.error().code != ETIMEDOUT) return tl::make_unexpected(result.error());

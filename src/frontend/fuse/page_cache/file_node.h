@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 
+#include "common/bits.h"
 #include "common/thread/abortable_wait.h"
 #include "frontend/fuse/loopback/page_invalidator.h"
 #include "frontend/fuse/page_cache/cached_size.h"
@@ -43,7 +44,13 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
            get_permissions(attributes_) == get_permissions(attributes);
   }
 
-  // Likewise, with the size.
+  // Likewise, once it has applied the pending ForcedReply.
+  bool has_known_permissions(const Attributes& attributes) {
+    const std::scoped_lock lock(cache_mutex_);
+    return are_permissions_known_ && get_permissions(attributes_) == get_permissions(attributes);
+  }
+
+  // Like has_current_permissions(), with the size.
   bool has_current_attributes(const Attributes& attributes) {
     const CachedSize size = copy_size();
     return size.is_exactly(attributes.size) && !size.has_pending_extension() &&
@@ -69,6 +76,28 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     forced_reply_ = reply;
   }
 
+  // The kernel zeroes `range` in its pages after the reply to a request of `thread_id`, which holds
+  // the inode's lock until then.
+  void set_zeroed_range(ByteRange range, uint32_t thread_id) {
+    const std::scoped_lock lock(cache_mutex_);
+    zeroed_range_ = range;
+    zeroing_thread_id_ = thread_id;
+  }
+
+  // Likewise, for an extension to `size` that the cached size does not include yet.
+  void set_zeroed_tail(uint64_t size, uint32_t thread_id) {
+    const uint64_t old_size = copy_size().get_current_lower_bound();
+    set_zeroed_range({old_size, size > old_size ? round_up(old_size, kBlockSize) - old_size : 0},
+                     thread_id);
+  }
+
+  // Returns the part of `range` that the kernel may still zero for such a request.
+  ByteRange find_zeroed_range(ByteRange range) {
+    const std::scoped_lock lock(cache_mutex_);
+    const uint64_t start = std::max(range.offset, zeroed_range_.offset);
+    return {start, std::max(start, std::min(range.get_end(), zeroed_range_.get_end())) - start};
+  }
+
   // For a request that holds the inode's lock, and so proves that the kernel has applied the
   // replies to the earlier holders.
   void confirm_all_replies() {
@@ -84,6 +113,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     if (forced_reply_ && !forced_reply_->is_running && forced_reply_->thread_id == thread_id) {
       forced_reply_.reset();
     }
+    if (zeroing_thread_id_ == thread_id) zeroed_range_ = {};
     if (writer_id == thread_id) size_.confirm_extension();
   }
 
@@ -292,6 +322,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   bool had_several_links_ = false;
   std::optional<uint32_t> unlinking_thread_id_;
   std::optional<ForcedReply> forced_reply_;
+  ByteRange zeroed_range_;
+  uint32_t zeroing_thread_id_ = 0;
   ContentState content_state_{inode};
   std::vector<ByteRange> local_changes_;
   std::vector<std::weak_ptr<File>> lock_holders_;

@@ -63,7 +63,8 @@ bool WritableMapping::Page::has_content(std::span<const std::byte> data) const {
 
 bool WritableMapping::Page::has_zeroable_bytes() const {
   const Copy* copy = find_copy();
-  return copy != nullptr && (!copy->is_zeroable.empty() || copy->old_size_index);
+  return copy != nullptr &&
+         (!copy->is_zeroable.empty() || copy->old_size_index || copy->has_ambiguous_zero);
 }
 
 void WritableMapping::Page::copy_zeroed_bytes(std::span<const std::byte> data) {
@@ -72,14 +73,18 @@ void WritableMapping::Page::copy_zeroed_bytes(std::span<const std::byte> data) {
   if (const size_t start = copy.old_size_index.value_or(data.size()); start < data.size()) {
     const auto tail = data.subspan(start);
     if (std::ranges::all_of(tail, [](std::byte byte) { return byte == std::byte{0}; })) {
-      copy_bytes(tail, std::span(copy.bytes).subspan(start));
+      const auto old_tail = std::span(copy.bytes).subspan(start, tail.size());
+      copy.has_ambiguous_zero |= !std::ranges::equal(tail, old_tail);
+      copy_bytes(tail, old_tail);
     }
     copy.old_size_index.reset();
   }
   for (size_t index = 0; index < std::min(data.size(), copy.is_zeroable.size()); ++index) {
     if (!copy.is_zeroable[index] || data[index] == copy.bytes[index]) continue;
     copy.is_zeroable[index] = false;
-    if (data[index] == std::byte{0}) copy.bytes[index] = std::byte{0};
+    if (data[index] != std::byte{0}) continue;
+    copy.bytes[index] = std::byte{0};
+    copy.has_ambiguous_zero = true;
   }
 }
 
@@ -166,6 +171,8 @@ Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offse
       resolve_attempt(**copy, current);
     }
     page->second.copy_zeroed_bytes(select_page(data, start));
+    if (const Copy* copy = page->second.find_copy(); copy != nullptr && copy->has_ambiguous_zero)
+      is_complete = false;
     if (page->second.has_content(current)) {
       store_copy(page->first, page->second, current);
       copy_bytes(current.first(select_page(data, start).size()), original.subspan(start));

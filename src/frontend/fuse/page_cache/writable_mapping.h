@@ -106,7 +106,8 @@ class WritableMapping {
   // For a change of `range` that is ordered after every store into the pages that are now cached.
   void mark_overwritten(ByteRange range);
   // The kernel may zero the bytes of `range`, which are beyond a size that it has or had. So a zero
-  // there counts as the cached value, not as a store. Returns false if all of them are zero.
+  // there is not saved, and fails the saving, since it may be a store. Returns false if all of them
+  // are zero.
   bool mark_zeroable(ByteRange range);
   // The kernel still had `size` during the READ of the page there. A write-back that overlaps the
   // extension zeroes all of the page from `size` on, and only that pattern counts as no store.
@@ -131,6 +132,7 @@ class WritableMapping {
     std::vector<bool> is_overwritten{};
     std::vector<bool> is_zeroable{};
     std::optional<size_t> old_size_index{};
+    bool has_ambiguous_zero = false;  // The kernel or a store has zeroed a marked byte.
   };
   using CopyIterator = std::list<Copy>::iterator;
 

@@ -64,10 +64,11 @@ Reply PoolHandler::open_file(const RequestContext& context) {
   // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size,
   // and the kernel may have dropped that of a LOOKUP.
   if (node && (flags & O_TRUNC) == 0) {
+    const bool has_lookup_size =
+        context.follows_lookup && (node->handle_count == 0 || !file_cache_.can_refresh());
     if (!TRY(file_cache_.refresh_attributes(*node, file.get_initial_attributes(),
                                             context.request.prepare_wait)) &&
-        !context.follows_lookup &&
-        !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
+        !has_lookup_size && !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
       return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
     }
   }

@@ -252,7 +252,10 @@ Reply PoolHandler::allocate_range(const RequestContext& context) {
   const LocalChange change(*handle.node, {arguments.offset, hole_size});
   TRY(handle.file.allocate(context.caller, static_cast<int>(arguments.mode), arguments.offset,
                            arguments.length));
+  const uint32_t thread_id = context.request.header.pid;
+  if (hole_size > 0) handle.node->set_zeroed_range({arguments.offset, hole_size}, thread_id);
   if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
+    handle.node->set_zeroed_tail(arguments.offset + arguments.length, thread_id);
     extend_cached_size(*handle.node, arguments.offset, arguments.length);
     file_cache_.wait_for_smaller_refresh(*handle.node, arguments.offset + arguments.length,
                                          context.request.prepare_wait);
