@@ -11,3 +11,5 @@
 **Rejected.** Accepting the superseded size as a first part would reorder a large append whose second part happens to start there.
 
 **Test.** `tests/regressions/mount/append_stalls_beside_truncating_open.py`. The checker of the histories no longer excuses it.
+
+**Later.** The truncation now [holds the inode's lock](bug-append-beside-truncating-open-overwrites-data.md), which ends the wait for every caller.

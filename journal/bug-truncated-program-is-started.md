@@ -13,3 +13,5 @@
 **Cost.** One more open for overwriting an executable file.
 
 **Open.** A CREATE that finds a program which another host has just created still truncates it first.
+
+**Superseded.** The truncation is now [a request of its own](bug-append-beside-truncating-open-overwrites-data.md), which sets the mark first.

@@ -11,3 +11,5 @@
 **Test.** `tests/regressions/access/truncated_stores_reappear.py`, which shows the bug only before Linux 6.16: `tests/guest/run 6.12 -- python3 SCRIPT BINARY`. A GoogleTest version, which kept the mapped descriptors open, passed without the fix and was dropped.
 
 **Cost.** The open saves data that it then discards.
+
+**Superseded.** The kernel now [truncates by a SETATTR](bug-append-beside-truncating-open-overwrites-data.md), before which it waits for those WRITEs itself.

@@ -29,7 +29,7 @@ never failed (0 of 224). A `stat` that overlaps an `open` with `O_TRUNC` can be 
 thread then truncates the page cache while the opener already fills it. The daemon now makes the kernel discard such a reply: 0 of 336.
 
 That guard first lasted 2 s, in which `fstat` did not pass on another host's size 0. It now applies only during the OPEN, and
-while the kernel's size is 0 anyway: 0 of 360.
+while the kernel's size is 0 anyway: 0 of 360. It was deleted when the truncation [moved into a SETATTR](bug-append-beside-truncating-open-overwrites-data.md), during which the kernel drops such replies.
 
 The other calls that dropped pages are in [a direct read into a mapping](pinned-pages.md).
 

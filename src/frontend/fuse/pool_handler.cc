@@ -60,8 +60,6 @@ bool should_clear_set_id_bits(Request request) {
   switch (request.header.opcode) {
     case FUSE_WRITE:
       return (request.take_arguments<fuse_write_in>().write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
-    case FUSE_OPEN:
-      return (request.take_arguments<fuse_open_in>().open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
     case FUSE_CREATE:
       return (request.take_arguments<fuse_create_in>().open_flags & FUSE_OPEN_KILL_SUIDGID) != 0;
     case FUSE_SETATTR: {

@@ -133,6 +133,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                     const Attributes& attributes, bool has_handle);
   Result<void> repair_path(const RequestContext& context, DentryMirror::Version version = {});
   Reply set_attributes(const RequestContext& context);
+  Result<Attributes> truncate_to_zero(const RequestContext& context, FileNode& file,
+                                      AttributeUpdate update);
   Result<Attributes> truncate_handle(const RequestContext& context, Handle& handle,
                                      AttributeUpdate update);
   Reply check_access(const RequestContext& context);

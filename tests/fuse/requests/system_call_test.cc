@@ -50,6 +50,14 @@ TEST_P(SystemCallTest, WritebackThroughAnAppendingDescriptorKeepsItsOffset) {
   EXPECT_EQ(read_file(second_ / "file"), "Xbc");
 }
 
+TEST_P(SystemCallTest, TruncatingOpenSetsTheModificationTimeOfAnEmptyFile) {
+  write_file(first_ / "stamp", "");
+  const std::array<timespec, 2> times{{{1, 0}, {1, 0}}};
+  ASSERT_EQ(utimensat(AT_FDCWD, (first_ / "stamp").c_str(), times.data(), 0), 0);
+  open_file(first_ / "stamp", O_WRONLY | O_TRUNC);
+  EXPECT_GT(get_status(second_ / "stamp").st_mtime, 1);
+}
+
 TEST_P(SystemCallTest, HolesArePunchedAndFound) {
   const FileDescriptor writer = open_file(first_ / "file", O_WRONLY | O_CREAT);
   write_all(writer, generate_content(0, 3 * kMebibyte));

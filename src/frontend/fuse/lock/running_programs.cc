@@ -32,13 +32,13 @@ Result<std::shared_ptr<File>> mark_running(FileSystem& file_system, FileNode& fi
   return mark;
 }
 
-std::unique_ptr<WriterMark> WriterMark::create(FileSystem& file_system, const File& file,
+std::shared_ptr<WriterMark> WriterMark::create(FileSystem& file_system, const File& file,
                                                uint32_t flags) {
   const Attributes& attributes = file.get_initial_attributes();
   if ((flags & O_ACCMODE) == O_RDONLY || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) {
     return nullptr;
   }
-  return std::make_unique<WriterMark>(file_system, attributes.inode);
+  return std::make_shared<WriterMark>(file_system, attributes.inode);
 }
 
 Result<void> WriterMark::set_mark(const Caller& caller) {

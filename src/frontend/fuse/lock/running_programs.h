@@ -19,7 +19,7 @@ Result<std::shared_ptr<File>> mark_running(FileSystem& file_system, FileNode& fi
 class WriterMark {
  public:
   // Returns null if an open of `file` with `flags` needs none.
-  static std::unique_ptr<WriterMark> create(FileSystem& file_system, const File& file,
+  static std::shared_ptr<WriterMark> create(FileSystem& file_system, const File& file,
                                             uint32_t flags);
   WriterMark(FileSystem& file_system, InodeNumber inode)
       : file_system_(file_system), inode_(inode) {}

@@ -131,7 +131,7 @@ class FileCache {
   // Precedes the reply to a change up to the offset `end`. Waits for a refresh that may truncate
   // the pages before `end`.
   void wait_for_smaller_refresh(FileNode& file, uint64_t end, const PrepareWait& prepare_wait);
-  // Precedes a truncation that a ForcedReply or a TruncatingOpen has announced.
+  // Precedes a truncation that a ForcedReply has announced.
   static Result<void> wait_for_extension(FileNode& file, const PrepareWait& prepare_wait);
   // Answers the request of LoopbackClient::start_locking_inode(), once the refresh has ended.
   static Reply hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait);

@@ -64,12 +64,6 @@ void FileCache::report_attributes(FileNode& file, const Attributes& attributes, 
       (!size.is_exactly(attributes.size) || size.has_pending_extension()) && discard_reply()) {
     return;
   }
-  // A reply that shrinks the file makes its receiver drop pages, possibly after the program that
-  // opened with O_TRUNC has stored into new ones. So the kernel must learn that size from the OPEN.
-  if (attributes.size == 0 && file.may_have_truncating_open() &&
-      file.has_current_permissions(attributes)) {
-    discard_reply();
-  }
   file.set_attributes(attributes);
   file.update_size([&](CachedSize& size) { size.add_report(attributes.size, start_time); });
 }
@@ -174,7 +168,6 @@ Result<void> FileCache::extend_without_lookup(FileNode& file, const std::stop_to
       const ByteRange old_sizes{old_end, old_size.get_upper_bound() - old_end};
       const uint64_t size = TRY(drop_padded_pages(file, old_sizes, timer));
       if (size <= old_end || size == UINT64_MAX) return {};
-      if (file.may_have_truncating_open()) return make_error(ESTALE, kNoPathMessage);
       if (TRY(extend_without_truncation(file, size, old_size.get_change_count(), timer))) {
         // A fault may have read the last page meanwhile.
         TRY(drop_padded_pages(file, old_sizes, timer));
@@ -292,7 +285,6 @@ Result<uint64_t> FileCache::drop_padded_pages(FileNode& file, ByteRange old_size
 Result<bool> FileCache::extend_without_truncation(FileNode& file, uint64_t size,
                                                   uint64_t change_count, DeadlockTimer& timer) {
   const auto lock = TRY(lock_until_expiry(file.extension_mutex, timer));
-  if (file.may_have_truncating_open()) return true;
   const bool has_forced_reply =
       file.copy_forced_reply().value_or(FileNode::ForcedReply{.is_running = false}).is_running;
   const CachedSize cached = file.copy_size();
@@ -339,7 +331,6 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
     file.update_size([&](CachedSize& size) { size.ignore_reports_before(start_time); });
   }
   const uint64_t change_count = file.copy_size().get_change_count();
-  const bool may_be_truncated = file.may_have_truncating_open();
   uint64_t min_size = 0;
   file.update_size([&](const CachedSize& size) {
     min_size = std::max(file.max_refresh_size.load(), size.get_current_lower_bound());
@@ -360,11 +351,6 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
   const CachedStatus cached = TRY(lookup);
   const Attributes reported = file.copy_attributes();
   const struct stat expected = make_file_status(reported);
-  // The kernel has discarded the size 0, and takes it from the reply to the OPEN.
-  if (may_be_truncated && reported.size == 0 && file.copy_size().is_exactly(0) &&
-      file.has_current_permissions(reported)) {
-    return true;
-  }
   const bool was_resized = old_sizes != ByteRange{cached.size, 0};
   const uint64_t start = std::min(old_sizes.offset, cached.size);
   // The kernel drops every lookup while a truncation is in wait_for_mapping_lock().

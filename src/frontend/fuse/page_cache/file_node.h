@@ -13,6 +13,8 @@
 
 namespace poolfs::fuse {
 
+class WriterMark;
+
 // What the kernel caches of a mutable regular file. FileCache keeps it in step with the pool.
 struct FileNode : std::enable_shared_from_this<FileNode> {
   FileNode(uint64_t id, const Attributes& attributes)
@@ -175,12 +177,6 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     return has_lookup_deferred_shrink ? cached.get_upper_bound() : size;
   }
 
-  // False if the kernel has processed the reply to every OPEN with O_TRUNC. If it is true although
-  // no such call is in progress, the kernel's size is 0.
-  bool may_have_truncating_open() {
-    return truncating_open_count > 0 || (had_truncating_open && copy_size().is_exactly(0));
-  }
-
   bool has_invalidations() const { return was_paged && *invalidation_count > 0; }
   // Each change sets a later condition before it clears an earlier one.
   bool has_pages() const { return has_mapping || has_uncopied_pages || has_invalidations(); }
@@ -214,6 +210,22 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     return holders;
   }
 
+  // For the mark of a handle that `thread_id` has opened.
+  void add_writer_mark(uint32_t thread_id, const std::shared_ptr<WriterMark>& mark) {
+    const std::scoped_lock lock(cache_mutex_);
+    std::erase_if(writer_marks_, [](const auto& element) { return element.second.expired(); });
+    writer_marks_.emplace_back(thread_id, mark);
+  }
+
+  std::vector<std::shared_ptr<WriterMark>> copy_writer_marks(uint32_t thread_id) {
+    std::vector<std::shared_ptr<WriterMark>> marks;
+    const std::scoped_lock lock(cache_mutex_);
+    for (const auto& [opener_id, mark] : writer_marks_) {
+      if (opener_id == thread_id && !mark.expired()) marks.push_back(mark.lock());
+    }
+    return marks;
+  }
+
   const uint64_t node_id;
   const InodeNumber inode;
   std::atomic<uint32_t> handle_count = 0;
@@ -240,9 +252,6 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   uint64_t polled_version = 0;
   uint64_t polled_version_count = 0;
 
-  // The OPENs with O_TRUNC that are in progress, and whether there has been any.
-  std::atomic<uint32_t> truncating_open_count = 0;
-  std::atomic<bool> had_truncating_open = false;
   // The kernel has evicted the inode. A later lookup creates another FileNode.
   std::atomic<bool> is_forgotten = false;
   // A second node of the file, for a presumed rename. No other call has tried to use it yet.
@@ -327,6 +336,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   ContentState content_state_{inode};
   std::vector<ByteRange> local_changes_;
   std::vector<std::weak_ptr<File>> lock_holders_;
+  std::vector<std::pair<uint32_t, std::weak_ptr<WriterMark>>> writer_marks_;
 };
 
 // The scope of a call of this host that changes `range`, and then drops its pages. A store into one
@@ -347,24 +357,6 @@ class LocalChange {
  private:
   FileNode& file_;
   const ByteRange range_;
-};
-
-// Counts as an OPEN with O_TRUNC of `file`, which may be null, until it is destroyed.
-class TruncatingOpen {
- public:
-  explicit TruncatingOpen(FileNode* file) : file_(file) {
-    if (file_ == nullptr) return;
-    ++file_->truncating_open_count;
-    file_->had_truncating_open = true;
-  }
-  TruncatingOpen(const TruncatingOpen&) = delete;
-  TruncatingOpen& operator=(const TruncatingOpen&) = delete;
-  ~TruncatingOpen() {
-    if (file_ != nullptr) --file_->truncating_open_count;
-  }
-
- private:
-  FileNode* file_;
 };
 
 }  // namespace poolfs::fuse

@@ -23,39 +23,22 @@ bool enable_immutable_pages(FileNode& node, const File& file) {
 
 }  // namespace
 
+// The flags never have O_TRUNC: the kernel applies it by a SETATTR that follows.
 Reply PoolHandler::open_file(const RequestContext& context) {
   const uint32_t flags = context.request.take_arguments<fuse_open_in>().flags;
   if ((flags & O_ACCMODE) != O_RDONLY) TRY(check_sticky_protection(context, "regular"));
   const std::shared_ptr<FileNode> node = nodes_.find_file(context.request.header.nodeid);
   TRY(refuse_rename_alias(context, node.get()));
-  // Before Linux 6.16, the WRITE of an earlier store could follow the truncation.
-  if (node && (flags & O_TRUNC) != 0)
-    TRY(file_cache_.flush_dirty_pages(*node, context.request.prepare_wait));
-  if (node && (flags & O_TRUNC) != 0)
-    TRY(FileCache::wait_for_mapping_lock(*node, context.request.prepare_wait));
-  const TruncatingOpen truncating_open((flags & O_TRUNC) != 0 ? node.get() : nullptr);
-  if (node && (flags & O_TRUNC) != 0)
-    TRY(FileCache::wait_for_extension(*node, context.request.prepare_wait));
   const auto open_flags = static_cast<int>(flags & kOpenFlagMask);
   // The mark precedes the open, whose attributes are then those after the last write.
   const bool needs_execution_mark =
       node && (flags & FileSystem::kOpenForExecution) != 0 && !node->copy_attributes().is_immutable;
-  const bool is_truncating_program =
-      node && (flags & O_TRUNC) != 0 &&
-      (node->copy_attributes().mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   std::shared_ptr<File> mark;
-  const auto open_inode = [&](int inode_flags) {
-    return retry_while_running(context.request.prepare_wait, [&]() -> Result<File> {
-      if (needs_execution_mark) mark = TRY(mark_running(file_system_, *node, context.caller));
-      return file_system_.open(context.caller, context.node.inode, inode_flags);
-    });
-  };
-  File file = TRY(open_inode(is_truncating_program ? open_flags & ~O_TRUNC : open_flags));
+  File file = TRY(retry_while_running(context.request.prepare_wait, [&]() -> Result<File> {
+    if (needs_execution_mark) mark = TRY(mark_running(file_system_, *node, context.caller));
+    return file_system_.open(context.caller, context.node.inode, open_flags);
+  }));
   auto writer_mark = WriterMark::create(file_system_, file, flags);
-  // No other host may start the program between its truncation and the mark.
-  if ((flags & O_TRUNC) != 0)
-    TRY(mark_writing(writer_mark.get(), context.caller, context.request.prepare_wait));
-  if (is_truncating_program) file = TRY(open_inode(open_flags));
   if (is_own_request(context)) {
     fuse_open_out reply = TRY(add_file_handle(std::move(file), nullptr, flags));
     reply.open_flags = client_.get_open_flags(context.request.header.pid);
@@ -63,7 +46,7 @@ Reply PoolHandler::open_file(const RequestContext& context) {
   }
   // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size,
   // and the kernel may have dropped that of a LOOKUP.
-  if (node && (flags & O_TRUNC) == 0) {
+  if (node) {
     const bool has_lookup_size =
         context.follows_lookup && (node->handle_count == 0 || !file_cache_.can_refresh());
     if (!TRY(file_cache_.refresh_attributes(*node, file.get_initial_attributes(),
@@ -83,6 +66,7 @@ Reply PoolHandler::open_file(const RequestContext& context) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   }
   HandleTable::get_handle(reply.fh).program_mark = std::move(mark);
+  if (node && writer_mark) node->add_writer_mark(context.request.header.pid, writer_mark);
   HandleTable::get_handle(reply.fh).writer_mark = std::move(writer_mark);
   return context.request.write_reply(reply);
 }
@@ -154,7 +138,8 @@ Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<Fi
     handle->file.track_content_version(node->content_version);
     if ((flags & O_TRUNC) != 0) {
       std::ignore = file_cache_.take_lost_store_error(node->inode);
-      node->update_size([](CachedSize& size) { size.truncate_to(0, true); });
+      const bool is_write_possible = node->handle_count > 1;
+      node->update_size([&](CachedSize& size) { size.truncate_to(0, is_write_possible); });
     }
   }
   handle->node = std::move(node);

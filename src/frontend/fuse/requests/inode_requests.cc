@@ -109,7 +109,10 @@ Result<void> PoolHandler::repair_path(const RequestContext& context,
 Reply PoolHandler::set_attributes(const RequestContext& context) {
   const auto arguments = context.request.take_arguments<fuse_setattr_in>();
   const AttributeUpdate update = decode_attribute_update(arguments);
+  const auto file = nodes_.find_file(context.request.header.nodeid);
   const auto apply_update = [&]() -> Result<Attributes> {
+    if ((arguments.valid & FATTR_FH) == 0 && file && update.size == 0)
+      return truncate_to_zero(context, *file, update);
     if ((arguments.valid & FATTR_FH) == 0) {
       return retry_while_running(context.request.prepare_wait, [&] {
         return file_system_.set_attributes(context.caller, context.node.inode, update);
@@ -119,16 +122,34 @@ Reply PoolHandler::set_attributes(const RequestContext& context) {
     return update.size && handle.node ? truncate_handle(context, handle, update)
                                       : handle.file.set_attributes(context.caller, update);
   };
-  const auto file = nodes_.find_file(context.request.header.nodeid);
   TRY(refuse_rename_alias(context, file.get()));
   // The write-back of an earlier store would overwrite the time.
   if (file && update.modify_time)
     TRY(file_cache_.flush_dirty_pages(*file, context.request.prepare_wait));
+  if (file && update.size)
+    TRY(file_cache_.save_retained_stores(file->inode, context.request.prepare_wait));
   const Attributes attributes =
       TRY(file ? file_cache_.run_forced_change(*file, context.request, update.size.has_value(),
                                                apply_update)
                : apply_update());
   return context.request.write_reply(encode_attributes(attributes));
+}
+
+// An open with O_TRUNC sends the request of truncate(path, 0), without its new handle. Unlike that
+// call, it must set the modification time of an empty file too.
+Result<Attributes> PoolHandler::truncate_to_zero(const RequestContext& context, FileNode& file,
+                                                 AttributeUpdate update) {
+  const PrepareWait& prepare_wait = context.request.prepare_wait;
+  // No other host may start the program between its truncation and the mark.
+  const auto marks = file.copy_writer_marks(context.request.header.pid);
+  if (!marks.empty()) TRY(file_system_.check_access(context.caller, file.inode, W_OK));
+  for (const auto& mark : marks) TRY(mark_writing(mark.get(), context.caller, prepare_wait));
+  update.modify_time = update.modify_time.value_or(kTimeNow);
+  Result<Attributes> attributes = retry_while_running(prepare_wait, [&] {
+    return file_system_.set_attributes(context.caller, file.inode, update);
+  });
+  if (attributes) std::ignore = file_cache_.take_lost_store_error(file.inode);
+  return attributes;
 }
 
 // After a failed asynchronous write, the kernel truncates the file to the size that it has cached,

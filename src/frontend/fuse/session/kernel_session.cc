@@ -20,12 +20,13 @@ constexpr uint16_t kCongestionThreshold = 12;
 
 // Symbolic links can be cached because an inode's target never changes. Nothing here lets the
 // kernel cache mutable state (R12). Without FUSE_ASYNC_DIO, io_uring continues a short read at its
-// old offset, and returns the same bytes again.
+// old offset, and returns the same bytes again. With FUSE_ATOMIC_O_TRUNC, an OPEN would truncate
+// without the inode's lock, and the size that the kernel has after a concurrent write is unknown.
 constexpr uint64_t kRequestedFlags =
     FUSE_INIT_EXT | FUSE_ASYNC_READ | FUSE_ASYNC_DIO | FUSE_BIG_WRITES | FUSE_MAX_PAGES |
-    FUSE_ATOMIC_O_TRUNC | FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS |
-    FUSE_DONT_MASK | FUSE_HAS_IOCTL_DIR | FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS |
-    FUSE_HANDLE_KILLPRIV_V2 | FUSE_EXPLICIT_INVAL_DATA | kInitDirectIoAllowMmap;
+    FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_FLOCK_LOCKS | FUSE_DONT_MASK |
+    FUSE_HAS_IOCTL_DIR | FUSE_EXPORT_SUPPORT | FUSE_CACHE_SYMLINKS | FUSE_HANDLE_KILLPRIV_V2 |
+    FUSE_EXPLICIT_INVAL_DATA | kInitDirectIoAllowMmap;
 
 fuse_init_out make_init_reply(const fuse_init_in& offer, uint64_t flags,
                               uint16_t background_limit) {

@@ -29,7 +29,7 @@ struct Handle : std::enable_shared_from_this<Handle> {
   bool is_read_write = false;
   std::atomic<uint32_t> synced_error_count = 0;
   std::shared_ptr<File> program_mark{};  // From mark_running().
-  std::unique_ptr<WriterMark> writer_mark{};
+  std::shared_ptr<WriterMark> writer_mark{};
   FilePositionCheck file_position_check{};
   bool has_directory_lock = false;
   // For a directory: the snapshot that READDIR serves. The kernel serializes those requests.
