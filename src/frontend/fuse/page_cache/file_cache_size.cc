@@ -359,7 +359,7 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
        cached.change_time.tv_nsec == expected.st_ctim.tv_nsec) ||
       (file.is_waiting_for_holder && file.has_current_permissions(reported));
   if (cached.size != reported.size || cached.mode != expected.st_mode || !has_permissions ||
-      file.copy_forced_reply()) {
+      file.copy_forced_reply() || file.has_lookup_outdated_size) {
     old_sizes = {start, std::max(old_sizes.get_end(), cached.size) - start};
     return false;
   }

@@ -167,7 +167,9 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // Returns the size for the reply to the lookup of a refresh, if the file has `size`.
   uint64_t choose_refresh_size(uint64_t size) {
     const CachedSize cached = copy_size();
-    size = std::min(size, std::max(max_refresh_size.load(), cached.get_current_lower_bound()));
+    const uint64_t limit = std::max(max_refresh_size.load(), cached.get_current_lower_bound());
+    has_lookup_outdated_size = max_refresh_size < limit && limit < size;
+    size = std::min(size, limit);
     const auto must_defer = [&] {
       return size < cached.get_upper_bound() && waiting_read_count > 0;
     };
@@ -271,6 +273,9 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<bool> has_deferred_shrink = false;
   // So has the latest lookup, which the kernel may have dropped.
   std::atomic<bool> has_lookup_deferred_shrink = false;
+  // The latest lookup has repeated the cached size, which the file may not have had since before
+  // the refresh.
+  std::atomic<bool> has_lookup_outdated_size = false;
   // While that lookup runs, the smallest size at which it may truncate the pages.
   std::atomic<uint64_t> min_refresh_size = UINT64_MAX;
   // The COPY_FILE_RANGE that holds the inode's lock may be refreshing its source.
