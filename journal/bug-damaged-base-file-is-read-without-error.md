@@ -12,6 +12,4 @@
 
 **Cost.** 0.1% of the image. Each read copies and hashes whole blocks once more. A remote host takes a further round trip for the first read in each 64 MiB. Files are not padded, so a damaged block fails each file that has a part of it.
 
-**Open: older pools.** `poolfs upgrade` cannot append the checksums. The record heap follows the image within 4 KiB, which is room for those of at most 4 MiB, and every region's offset is computed from the image's size.
-They could go into blocks of the data heap, with an index that readers, `fsck` and striping would have to know. That was not built. `export` and `import` into a new pool add them.
-Test, expected to fail: `regressions/operations/damaged_base_file_of_older_pool_is_read`.
+Older pools get their checksums [from `poolfs upgrade`](bug-damaged-base-file-of-older-pool-is-read.md).

@@ -114,4 +114,9 @@ struct UpgradeReport {
 // record while it runs.
 Result<UpgradeReport> upgrade_pool(const std::string& location, const UpgradeOptions& options = {});
 
+// Computes checksums for a base image that has none, and stores them in the data heap. Returns
+// false if there was nothing to do. It takes a host record. Hosts that join afterwards verify their
+// reads.
+Result<bool> add_image_checksums(const std::shared_ptr<Pool>& pool);
+
 }  // namespace poolfs

@@ -86,6 +86,7 @@ constexpr PoolOffset get_word_address(PoolOffset first_word, uint64_t word_index
 struct LayoutFeatures {
   bool is_striped = false;
   bool has_checksums = false;
+  bool may_have_image_checksum_file = false;
 };
 
 class Layout {
@@ -108,6 +109,7 @@ class Layout {
   PoolOffset get_end() const { return end_; }
   bool is_striped() const { return features_.is_striped; }
   bool has_checksums() const { return features_.has_checksums; }
+  bool may_have_image_checksum_file() const { return features_.may_have_image_checksum_file; }
   bool is_word_address(PoolOffset address) const {
     return address >= global_words_ && address < words_end_ && to_integer(address) % kWordSize == 0;
   }
@@ -140,6 +142,8 @@ class Layout {
   PoolOffset get_pin_word() const { return get_global_word(10); }
   // The cache tree index that was tried last. Creating or removing a tree writes it.
   PoolOffset get_cache_tree_word() const { return get_global_word(6); }
+  // An inode number, or 0. See fs/data/image_checksum_file.h.
+  PoolOffset get_image_checksum_word() const { return get_global_word(8); }
 
   // Two words per host: its record, then the count of hazard slots that may be in use.
   PoolOffset get_host_word(HostIndex host) const {

@@ -27,9 +27,10 @@ uint64_t compute_superblock_checksum(Superblock superblock) {
 }
 
 bool has_valid_checksum(Superblock superblock) {
-  for (const uint64_t feature : {kPathGuardFeature, kExtendedRecordsFeature}) {
+  for (const uint64_t feature :
+       {kImageChecksumFileFeature, kPathGuardFeature, kExtendedRecordsFeature}) {
     if (superblock.checksum == compute_superblock_checksum(superblock)) return true;
-    superblock.features &= ~feature;
+    if ((superblock.features & feature) == feature) superblock.features &= ~feature;
   }
   return superblock.checksum == compute_superblock_checksum(superblock);
 }

@@ -22,11 +22,15 @@ inline constexpr uint64_t kChecksumFeature = 16;  // See format/checksums.h.
 inline constexpr uint64_t kPathGuardFeature = 32;
 // The replica record has a check code, which version 1.1 would take for damage.
 inline constexpr uint64_t kCheckedReplicaFeature = 64;
+// The pool may have a file without a name, which an older `fsck --repair` would free. See
+// fs/data/image_checksum_file.h. It has two bits, so that has_valid_checksum() detects a flipped
+// one.
+inline constexpr uint64_t kImageChecksumFileFeature = 128 | 256;
 inline constexpr uint64_t kHostFeatures = kExtendedRecordsFeature | kPathGuardFeature;
 // The bits of Superblock::features that this program implements.
-inline constexpr uint64_t kSupportedFeatures = kStripingFeature | kReplicationFeature |
-                                               kCheckedReplicaFeature | kMetadataMemberFeature |
-                                               kHostFeatures | kChecksumFeature;
+inline constexpr uint64_t kSupportedFeatures =
+    kStripingFeature | kReplicationFeature | kCheckedReplicaFeature | kMetadataMemberFeature |
+    kHostFeatures | kChecksumFeature | kImageChecksumFileFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
@@ -54,7 +58,8 @@ struct Superblock {
     return is_striped() ? label.geometry.get_member_size(label.member_index) : geometry.pool_size;
   }
   Result<Layout> compute_layout() const {
-    return Layout::compute(geometry, {is_striped(), (features & kChecksumFeature) != 0});
+    return Layout::compute(geometry, {is_striped(), (features & kChecksumFeature) != 0,
+                                      (features & kImageChecksumFileFeature) != 0});
   }
   bool needs_upgrade() const {
     return format_version < kFormatVersion || upgrade_state != UpgradeState::kComplete;
@@ -66,7 +71,8 @@ static_assert(sizeof(Superblock) == 512 && offsetof(Superblock, format_version) 
               kSuperblockSize == kMemberHeaderSize);
 
 uint64_t compute_superblock_checksum(Superblock superblock);
-// Also accepts the checksum from before kHostFeatures, which a host sets first.
+// Also accepts the checksum from before the feature bits that a host sets, since it sets them
+// first.
 bool has_valid_checksum(Superblock superblock);
 Superblock encode_superblock(const Geometry& geometry);
 // Returns the superblock of a new pool, or of its member 0.

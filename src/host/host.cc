@@ -127,7 +127,7 @@ Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
     // CAS in claim() cannot succeed in another pool.
     TRY(connection.verify_pool_identity());
     TRY(check_host_versions(connection, hosts));
-    if (TRY(enable_extended_records(connection))) continue;
+    if (TRY(enable_features(connection, kHostFeatures))) continue;
     for (uint32_t index = 0; index < hosts.size(); ++index) {
       if (hosts[index].get_record().state != kInvalidHostState || is_damaged[index]) continue;
       is_damaged[index] = true;

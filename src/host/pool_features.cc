@@ -23,7 +23,7 @@ Result<bool> has_host_features(ReconnectingConnection& connection) {
 
 // The feature bits and the checksum are in different words, and take one CAS each, in that order.
 // If this host dies in between, the next one executes the second.
-Result<bool> enable_extended_records(ReconnectingConnection& connection) {
+Result<bool> enable_features(ReconnectingConnection& connection, uint64_t features) {
   const auto& hash_seed = connection.get_pool_context().identity->get_hash_seed();
   if (!hash_seed) return false;  // mkfs and upgrade write the superblock themselves.
   Superblock superblock;
@@ -33,7 +33,7 @@ Result<bool> enable_extended_records(ReconnectingConnection& connection) {
     TRY(check_server_version(*connection.get_pool_context().pool));
   using Words = std::array<Word, sizeof(Superblock) / kWordSize>;
   const auto old_words = std::bit_cast<Words>(superblock);
-  superblock.features |= kHostFeatures;
+  superblock.features |= features;
   superblock.checksum = compute_superblock_checksum(superblock);
   const auto new_words = std::bit_cast<Words>(superblock);
   for (size_t index = 0; index < old_words.size(); ++index) {

@@ -5,8 +5,8 @@
 namespace poolfs {
 
 Result<bool> has_host_features(ReconnectingConnection& connection);
-// Sets kHostFeatures, so that older versions refuse the pool. Returns false if the
+// Sets the bits `features`, so that older versions refuse the pool. Returns false if the
 // superblock needed no change. Fails with EBUSY while an older server on this machine has the pool.
-Result<bool> enable_extended_records(ReconnectingConnection& connection);
+Result<bool> enable_features(ReconnectingConnection& connection, uint64_t features);
 
 }  // namespace poolfs

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "common/bits.h"
@@ -111,6 +112,30 @@ Result<void> decode_bucket(const ImageHeader& header, const ImageInode& director
   return {};
 }
 
+// Reads a file without holes. It takes each PoolOffset for an offset in that file.
+class ExtentReader : public PoolReader {
+ public:
+  ExtentReader(PoolReader& reader, std::span<const Extent> extents)
+      : reader_(reader), extents_(extents) {}
+
+  Result<void> read_bytes(PoolOffset file_offset, std::span<std::byte> output) override {
+    for (uint64_t offset = to_integer(file_offset); !output.empty();) {
+      const Extent& extent =
+          *std::ranges::upper_bound(extents_, offset / kBlockSize, {}, &Extent::get_end_block);
+      const size_t size = std::min(output.size(), extent.get_end_block() * kBlockSize - offset);
+      TRY(reader_.read_bytes(PoolOffset{extent.target + offset - extent.first_block * kBlockSize},
+                             output.first(size)));
+      output = output.subspan(size);
+      offset += size;
+    }
+    return {};
+  }
+
+ private:
+  PoolReader& reader_;
+  const std::span<const Extent> extents_;
+};
+
 }  // namespace
 
 struct ImageReader::State {
@@ -119,7 +144,20 @@ struct ImageReader::State {
       : region(image_region),
         header(image_header),
         metadata_cache({region.offset, header.data_offset}, get_metadata_capacity(cache_size)),
-        data_cache(region, cache_size - get_metadata_capacity(cache_size)) {}
+        data_cache(region, cache_size - get_metadata_capacity(cache_size)),
+        checksum_file_cache({PoolOffset{0}, get_checksums_size()}, cache_size / 64) {}
+
+  uint64_t get_checksums_size() const {
+    return divide_up(header.get_data_end() - header.data_offset, kBlockSize) * sizeof(uint32_t);
+  }
+
+  // `offset` is relative to the first checksum.
+  Result<void> read_checksums(PoolReader& reader, uint64_t offset, std::span<std::byte> output) {
+    if (header.data_checksum_offset != 0)
+      return data_cache.read_bytes(reader, header.data_checksum_offset + offset, output);
+    ExtentReader file_reader(reader, checksum_extents);
+    return checksum_file_cache.read_bytes(file_reader, offset, output);
+  }
 
   size_t get_metadata_capacity(size_t cache_size) const {
     return std::min(cache_size / 2, header.data_offset + ChunkCache::kChunkSize);
@@ -159,8 +197,8 @@ struct ImageReader::State {
     const auto storage = std::make_unique_for_overwrite<std::byte[]>(size);
     const std::span blocks(storage.get(), size);
     TRY(data_cache.read_bytes(reader, begin, blocks));
-    TRY(data_cache.read_bytes(reader, header.data_checksum_offset + first_block * sizeof(uint32_t),
-                              std::as_writable_bytes(std::span(checksums))));
+    TRY(read_checksums(reader, first_block * sizeof(uint32_t),
+                       std::as_writable_bytes(std::span(checksums))));
     if (compute_image_data_checksums(blocks, first_block) != checksums) {
       return make_error(EIO, "a data block of the base image has a wrong checksum");
     }
@@ -172,6 +210,8 @@ struct ImageReader::State {
   const ImageHeader header;
   ChunkCache metadata_cache;
   ChunkCache data_cache;
+  ChunkCache checksum_file_cache;
+  std::vector<Extent> checksum_extents;
 };
 
 ImageReader::ImageReader(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -280,7 +320,26 @@ Result<std::vector<DirectoryEntry>> ImageReader::list_entries(PoolReader& reader
   return entries;
 }
 
-bool ImageReader::has_data_checksums() const { return state_->header.data_checksum_offset != 0; }
+Region ImageReader::get_data_region() const {
+  const ImageHeader& header = state_->header;
+  return {state_->region.offset + header.data_offset, header.get_data_end() - header.data_offset};
+}
+
+bool ImageReader::has_data_checksums() const {
+  return state_->header.data_checksum_offset != 0 || !state_->checksum_extents.empty();
+}
+
+Result<void> ImageReader::set_checksum_extents(std::vector<Extent> extents) {
+  uint64_t block_count = 0;
+  for (const Extent& extent : extents) {
+    if (extent.first_block != block_count || extent.is_unwritten()) break;
+    block_count = extent.get_end_block();
+  }
+  if (!extents.empty() && block_count * kBlockSize < state_->get_checksums_size())
+    return make_error(EIO, "the checksum file of the base image lacks block {}", block_count);
+  state_->checksum_extents = std::move(extents);
+  return {};
+}
 
 Result<void> ImageReader::read_data(PoolReader& reader, PoolOffset offset,
                                     std::span<std::byte> output) const {

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "format/records.h"
 #include "pool/pool.h"
 #include "poolfs/types.h"
 
@@ -44,7 +45,12 @@ class ImageReader {
                                                std::string_view name) const;
   Result<std::vector<DirectoryEntry>> list_entries(PoolReader& reader,
                                                    const ImageInode& directory) const;
+  // The contents of all files and symbolic links.
+  Region get_data_region() const;
   bool has_data_checksums() const;
+  // For an image without checksums: takes them from the file that has the leaves `extents`, if
+  // there are any. Not thread-safe.
+  Result<void> set_checksum_extents(std::vector<Extent> extents);
   // Copies a range that lies inside the image, and verifies its checksums, if any.
   Result<void> read_data(PoolReader& reader, PoolOffset offset, std::span<std::byte> output) const;
 

@@ -48,11 +48,13 @@ Result<void> CheckPass::check_blocks_leaked(std::span<const Extent> leaves) cons
 
 Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot, const Word& word) {
   const InodeRecord& record = inode.record;
+  // Its link is a global word, not a name.
+  const bool is_image_checksum_file = record.number == image_checksum_file_ && !record.is_orphan();
   if (has_inode_summary(record.number, record.mode)) {
     inodes_[record.number].record = record;
   } else {
     files_.push_back({record.number, uint32_t{record.mode} & S_IFMT, record.get_serial_number(),
-                      record.link_count});
+                      record.link_count - (is_image_checksum_file ? 1 : 0)});
   }
   const OwnerCounts::Category category =
       record.is_orphan() ? &HeapAccount::orphaned : &HeapAccount::live;
@@ -66,7 +68,7 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot,
   TRY(owner_counts_.claim_units(Heap::kLine, record.line, 1, category));
   if (S_ISDIR(record.mode)) TRY(account_shards(record, category));
 
-  BlockTotals totals;
+  BlockTotals totals{.leaves = is_image_checksum_file ? &image_checksum_extents_ : nullptr};
   if (should_check_data(slot) && !record.is_orphan())
     totals.verified_end_block = divide_up(record.size, kBlockSize);
   has_damaged_node_ = false;
@@ -120,6 +122,7 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
     } else {
       totals.maps_image = true;
     }
+    if (totals.leaves != nullptr) totals.leaves->push_back(extent);
     totals.block_count += extent.block_count;
     totals.end_block = extent.get_end_block();
     if (!extent.is_unwritten()) totals.written_end_block = totals.end_block;

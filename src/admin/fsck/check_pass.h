@@ -61,6 +61,8 @@ class CheckPass {
   // Returns an error for each of up to `max_error_count` base files whose content is damaged, and
   // still in use.
   Result<std::vector<std::string>> check_image_data(size_t max_error_count) const;
+  // See fs/data/image_checksum_file.h.
+  const std::vector<Extent>& get_image_checksum_extents() const { return image_checksum_extents_; }
   // The slots whose entries had any error, which a concurrent change may have caused.
   const std::vector<SlotIndex>& get_suspect_slots() const { return suspect_slots_; }
   // The files with a data block whose validated copy has a wrong checksum, and their content
@@ -118,6 +120,7 @@ class CheckPass {
     uint64_t verified_end_block = 0;  // The content of the blocks before it is verified.
     bool has_damaged_data = false;
     bool maps_image = false;
+    std::vector<Extent>* leaves = nullptr;  // Receives each leaf extent, unless it is null.
   };
   struct DamagedTree {
     InodeRecord record;
@@ -232,6 +235,8 @@ class CheckPass {
   std::set<SlotIndex> unverified_slots_;
   std::set<InodeNumber> unused_base_contents_;  // Base inodes that were removed or rewritten.
   std::vector<std::byte> data_buffer_;
+  InodeNumber image_checksum_file_{};
+  std::vector<Extent> image_checksum_extents_;
   std::map<SlotIndex, DamagedTree> damaged_trees_;
   // Only in the trial of confirm_node_corrections(): the counts of the whole pool.
   const OwnerCounts* pool_counts_ = nullptr;

@@ -66,6 +66,10 @@ Result<void> CheckPass::run() {
 
 Result<void> CheckPass::check_structures() {
   TRY(record_error(check_hosts(connection_), true, [] { return "host table"; }));
+  TRY(record_error(load_word(connection_, layout_.get_image_checksum_word()).map([&](Word word) {
+    image_checksum_file_ = InodeNumber{word.value};
+  }),
+                   true, [] { return "base image checksums"; }));
   for (uint32_t host = 0; host < layout_.get_geometry().max_hosts; ++host) {
     TRY(record_error(check_host_record(connection_, HostIndex{host}), false,
                      [&] { return fmt::format("host record {}", host); }));
@@ -132,7 +136,7 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
   Environment& environment = pool_context.environment;
   ReconnectingConnection connection(pool_context);
   const auto image = TRY(open_checked_image(connection));
-  const Result<void> image_result = image->validate(connection);
+  Result<void> image_result = image->validate(connection);
 
   const auto deadline = environment.get_monotonic_time() + kIdleTimeout;
   std::map<InodeNumber, uint64_t> damaged_files;
@@ -152,6 +156,8 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
     // transaction.
     if (report.is_exact || pass_count == kMaxPassCount ||
         (pass_count > 1 && environment.get_monotonic_time() >= deadline)) {
+      if (image_result)
+        image_result = image->set_checksum_extents(pass.get_image_checksum_extents());
       if (!image_result) {
         report.errors.push_back(describe_error(image_result.error()));
       } else if (checks_data) {

@@ -5,33 +5,57 @@ namespace poolfs {
 namespace {
 
 struct UpgradeArguments {
-  std::string location;
+  PoolArguments pool;
   UpgradeOptions options;
+  bool adds_only_checksums = false;
 };
 
+Result<int> add_base_checksums(const PoolArguments& pool) {
+  const bool is_added = TRY(add_image_checksums(TRY(open_pool_with_timeout(pool))));
+  fmt::print(
+      "{}: {}\n", pool.location,
+      is_added ? "added checksums to the base image" : "the base image needs no checksums added");
+  return kExitSuccess;
+}
+
 Result<int> run_upgrade(const UpgradeArguments& arguments) {
-  const UpgradeReport report = TRY(upgrade_pool(arguments.location, arguments.options));
+  if (arguments.adds_only_checksums) return add_base_checksums(arguments.pool);
+  const std::string& location = arguments.pool.location;
+  const UpgradeReport report = TRY(upgrade_pool(location, arguments.options));
   if (report.previous_version == report.format_version) {
-    fmt::print("{}: already has format version {}\n", arguments.location, report.format_version);
+    fmt::print("{}: already has format version {}\n", location, report.format_version);
   } else {
-    fmt::print("{}: upgraded from format version {} to {}, with {} names rewritten\n",
-               arguments.location, report.previous_version, report.format_version,
-               report.rewritten_name_count);
+    fmt::print("{}: upgraded from format version {} to {}, with {} names rewritten\n", location,
+               report.previous_version, report.format_version, report.rewritten_name_count);
+  }
+  // The conversion has succeeded, also for a pool that is full or cannot be joined through its
+  // file.
+  if (const Result<int> result = add_base_checksums(arguments.pool); !result) {
+    fmt::print(stderr,
+               "poolfs: the base image may lack checksums: {}; then run `poolfs upgrade "
+               "--base-checksums`\n",
+               describe_error(result.error()));
   }
   return kExitSuccess;
 }
 
 void define_upgrade(CLI::App& program) {
   auto arguments = std::make_shared<UpgradeArguments>();
-  CLI::App& command = add_command(
-      program, "upgrade",
-      "Convert a pool of an earlier format in place. Unmount it on every host and stop its server "
-      "first. After an interruption, run it again",
-      "poolfs upgrade /dev/dax0.0");
-  command.add_option("POOL", arguments->location, "Pool file or DAX device")->required();
+  CLI::App& command = add_command(program, "upgrade",
+                                  "Convert a pool of an earlier format in place, and add checksums "
+                                  "to its base image. Unmount it on every host and stop its server "
+                                  "first. After an interruption, run it again",
+                                  "poolfs upgrade /dev/dax0.0");
+  command
+      .add_option("POOL", arguments->pool.location,
+                  "Pool file or DAX device, or with --base-checksums also a URL")
+      ->required();
   command.add_flag("--fence-hosts", arguments->options.should_fence_hosts,
                    "Declare every host dead that has not left the pool. Power off those that map "
                    "it first: if one resumes, it corrupts the pool");
+  command.add_flag("--base-checksums", arguments->adds_only_checksums,
+                   "Only add the checksums. The pool may be in use, striped or replicated");
+  add_token_option(command, arguments->pool.options);
   set_action(command, [arguments] { return run_upgrade(*arguments); });
 }
 

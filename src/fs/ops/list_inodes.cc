@@ -43,6 +43,11 @@ Result<std::vector<LinkedInode>> FileSystem::list_inodes(const Caller& caller) {
                            if (const auto inode = decode_inode(layout, record))
                              counts[inode->record.number] = inode->record.link_count;
                          }));
+  const Word checksum_word =
+      TRY(volume_->run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
+        return load_word(connection, layout.get_image_checksum_word());
+      }));
+  counts.erase(InodeNumber{checksum_word.value});
   std::vector<LinkedInode> inodes;
   for (const auto& [inode, name_count] : counts) {
     if (name_count != 0) inodes.push_back({inode, name_count});

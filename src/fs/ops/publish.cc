@@ -46,6 +46,17 @@ Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& targ
   return inode.record.number;
 }
 
+// The file is an orphan from its creation. Its hazard slot is set before the commit, so any
+// reclaimer that can see the orphan also sees that it is open (R9).
+Result<void> store_unnamed_file(Context& context, Inode& inode, OpenFile& file) {
+  inode.record.link_count = 0;
+  inode.record.set_flag(kUnnamed);
+  TRY(store_inode(context, inode));
+  prefetch_next_inode(context);
+  file.attributes = TRY(load_attributes(context, inode));
+  return file.protect_inode(context, inode);
+}
+
 Result<void> add_first_link(Context& context, Inode& inode) {
   if (!inode.record.is_unnamed()) return make_error(EINVAL, "the file has had a name");
   prefetch_times(context, inode);
@@ -140,8 +151,6 @@ Result<InodeNumber> FileSystem::publish_entry(const Caller& caller, InodeNumber 
   return !result && result.error().code == EALREADY ? kNoInode : result;
 }
 
-// The file is an orphan from its creation. Its hazard slot is set before the commit, so any
-// reclaimer that can see the orphan also sees that it is open (R9).
 Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber directory,
                                              uint32_t mode) {
   auto file = std::make_unique<OpenFile>(*volume_, O_RDWR);
@@ -149,12 +158,7 @@ Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber d
   TRY(volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
     Inode inode = TRY(make_child_inode(context, TRY(load_directory(context, directory)),
                                        S_IFREG | (mode & ALLPERMS)));
-    inode.record.link_count = 0;
-    inode.record.set_flag(kUnnamed);
-    TRY(store_inode(context, inode));
-    prefetch_next_inode(context);
-    file->attributes = TRY(load_attributes(context, inode));
-    return file->protect_inode(context, inode);
+    return store_unnamed_file(context, inode, *file);
   }));
   return File(std::move(file));
 }

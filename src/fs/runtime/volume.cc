@@ -1,7 +1,10 @@
 #include "fs/runtime/volume.h"
 
+#include <spdlog/spdlog.h>
+
 #include "fs/data/block_loan.h"
 #include "fs/data/file_data.h"
+#include "fs/data/image_checksum_file.h"
 #include "fs/directory/shards.h"
 #include "fs/eviction/evictor.h"
 
@@ -27,7 +30,15 @@ Result<void> Volume::join_pool() {
                                  is_remote() ? options_.image_cache_size : 0));
   base_root_ = TRY(image_->read_inode(connection, kRootInode));
   TRY(membership_.get_pool_context().identity->acquire_dirty_flag());
-  return membership_.add_incarnation({});
+  TRY(membership_.add_incarnation({}));
+  if (!get_layout().may_have_image_checksum_file()) return {};
+  Result<void> result = load_image_checksum_extents(*this).and_then(
+      std::bind_front(&ImageReader::set_checksum_extents, image_.get()));
+  if (result || !is_damage(result.error())) return result;
+  // `fsck --repair` must be able to join.
+  spdlog::warn("reads of base files are not verified: {}; run `poolfs fsck`",
+               describe_error(result.error()));
+  return {};
 }
 
 Result<void> Volume::prepare(const Caller& caller, const RetryAction& retry_action,
