@@ -41,6 +41,12 @@ class NameCollector {
   }
 
  private:
+  struct ListedDirectory {
+    InodeNumber inode{};
+    InodeNumber parent{};
+    std::string name;
+  };
+
   Result<void> visit_in_parallel(auto& items, const auto& visit) {
     return run_parallel_tasks(items.size(), get_transfer_thread_count(file_system_.is_remote()),
                               [&](size_t index) { return visit(items[index]); });
@@ -48,13 +54,17 @@ class NameCollector {
 
   Result<void> walk_directories() {
     visited_directories_ = {kRootInode};
-    for (next_level_ = {kRootInode}; !next_level_.empty();) {
-      const std::vector<InodeNumber> level = std::exchange(next_level_, {});
-      TRY(visit_in_parallel(level, [&](InodeNumber inode) -> Result<void> {
-        Result<void> result = visit_directory(inode);
+    for (next_level_ = {{kRootInode, kRootInode, "."}}; !next_level_.empty();) {
+      const std::vector<ListedDirectory> level = std::exchange(next_level_, {});
+      TRY(visit_in_parallel(level, [&](const ListedDirectory& directory) -> Result<void> {
+        Result<void> result = visit_directory(directory.inode);
+        // An inode whose table slot is damaged seems to be freed, but its name gives EIO.
+        if (has_vanished(result))
+          result =
+              file_system_.lookup({}, directory.parent, directory.name).map([](const auto&) {});
         if (!is_damaged(result)) return has_vanished(result) ? Result<void>() : result;
         const std::lock_guard lock(mutex_);
-        errors_[inode] = describe_error(result.error());
+        errors_[directory.inode] = describe_error(result.error());
         return {};
       }));
     }
@@ -89,7 +99,7 @@ class NameCollector {
     const std::lock_guard lock(mutex_);
     for (const DirectoryEntry& child : children) {
       if (S_ISDIR(child.type) && visited_directories_.insert(child.inode).second)
-        next_level_.push_back(child.inode);
+        next_level_.push_back({child.inode, inode, child.name});
     }
     const auto [directory, is_new] = names_.directories.try_emplace(inode);
     if (is_new) {
@@ -173,9 +183,26 @@ class NameCollector {
     return root == names_.directory_order.end() ? InodeNumber{} : *root;
   }
 
+  // A record whose table slot is damaged seems to be absent. Only the removal of a tree's last
+  // directory removes the record.
+  Result<std::vector<CacheTreeStatus>> list_cache_trees() {
+    std::vector<CacheTreeStatus> trees = TRY(file_system_.get_cache_trees({}));
+    std::unordered_set<uint16_t> known_indices = {0};
+    for (const CacheTreeStatus& tree : trees) known_indices.insert(tree.index);
+    for (const InodeNumber inode : names_.directory_order) {
+      const uint16_t index = names_.directories.at(inode).entry.attributes.cache_tree;
+      if (!known_indices.insert(index).second) continue;
+      const Result<Attributes> current = file_system_.get_attributes({}, inode);
+      if (has_vanished(current) || TRY(current).link_count == 0) continue;
+      trees.emplace_back().index = index;
+      trees.back().is_damaged = true;
+    }
+    return trees;
+  }
+
   // The records decide, since directories that were read during `cache create` disagree.
   Result<void> assign_cache_trees() {
-    for (const CacheTreeStatus& tree : TRY(file_system_.get_cache_trees({}))) {
+    for (const CacheTreeStatus& tree : TRY(list_cache_trees())) {
       const auto root = names_.directories.find(
           tree.root != InodeNumber{} ? tree.root : find_tree_root(tree.index));
       if (root == names_.directories.end()) continue;
@@ -230,7 +257,7 @@ class NameCollector {
   SourceNames names_;
   std::unordered_set<InodeNumber> missing_inodes_;
   std::unordered_set<InodeNumber> visited_directories_;
-  std::vector<InodeNumber> next_level_;
+  std::vector<ListedDirectory> next_level_;
   std::unordered_map<InodeNumber, std::string> errors_;  // Of damaged directories.
   // Of directories that are exported without a part, by directory and part.
   std::map<std::pair<InodeNumber, std::string_view>, std::string> part_errors_;
