@@ -84,13 +84,17 @@ Result<void> ImagePlan::add_link(uint32_t parent, std::string name, uint32_t ino
 
 Result<std::vector<uint32_t>> ImagePlan::resolve_path(const std::filesystem::path& path) const {
   std::vector<uint32_t> chain = {1};
-  for (const auto& component : path.lexically_normal().relative_path()) {
+  for (const auto& component : path.relative_path()) {
     const PlannedInode& directory = get_inode(chain.back());
     if (!S_ISDIR(directory.record.mode)) {
       return make_error(ENOTDIR, "{}: {} is {}", path.string(), get_path(chain.back()),
                         S_ISLNK(directory.record.mode) ? "a symbolic link" : "not a directory");
     }
     if (component.empty() || component == ".") continue;
+    if (component == ".." && chain.size() > 1) {
+      chain.pop_back();
+      continue;
+    }
     const auto entry =
         std::ranges::find(directory.entries, component.native(), &PlannedEntry::name);
     if (entry == directory.entries.end()) {

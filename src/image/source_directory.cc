@@ -118,13 +118,34 @@ Result<void> scan_tree(ImagePlan& plan, const ScanOptions& options) {
   return {};
 }
 
+// Follows the symbolic links of `source_path`. Returns nothing unless it leads into the image.
+std::optional<uint32_t> find_source_inode(const ImagePlan& plan,
+                                          const std::filesystem::path& source_path) {
+  std::error_code error;
+  if (!exists(source_path, error)) return std::nullopt;
+  const auto image_path = relative(source_path, plan.get_source_directory(), error);
+  const auto chain = plan.resolve_path(image_path);
+  return error || !chain ? std::nullopt : std::optional(chain->back());
+}
+
 Result<void> seal_path(ImagePlan& plan, const std::string& path) {
   const Result<void> result = plan.seal_subtree(path);
   if (result) return {};
-  std::error_code error;
-  const auto image_path = std::filesystem::relative(path, plan.get_source_directory(), error);
-  if (!error && !image_path.empty() && plan.seal_subtree(image_path)) return {};
+  if (const auto inode = find_source_inode(plan, path))
+    return plan.seal_subtree(plan.get_path(*inode));
   return make_error(result.error().code, "cannot seal {}", result.error().message);
+}
+
+// The seal of a symbolic link does not protect what a program reaches through it.
+Result<void> check_link_target_is_sealed(const ImagePlan& plan, const std::string& path) {
+  const auto chain = plan.resolve_path(path);
+  if (!chain || !S_ISLNK(plan.get_inode(chain->back()).record.mode)) return {};
+  const auto target =
+      find_source_inode(plan, plan.get_source_directory() / plan.get_path(chain->back()));
+  if (!target || (plan.get_inode(*target).record.flags & kImageInodeSealed) != 0) return {};
+  return make_error(
+      EINVAL, "cannot seal {0}: it is a symbolic link, and {1} would stay writable; add --seal {1}",
+      path, plan.get_path(*target));
 }
 
 }  // namespace
@@ -138,6 +159,7 @@ Result<ImagePlan> scan_source_directory(const std::filesystem::path& source_dire
   ImagePlan plan(TRY(make_record(source_directory, status)), source_directory);
   TRY(scan_tree(plan, options));
   for (const std::string& path : options.sealed_paths) TRY(seal_path(plan, path));
+  for (const std::string& path : options.sealed_paths) TRY(check_link_target_is_sealed(plan, path));
   TRY(plan.assign_offsets());
   return plan;
 }
