@@ -12,4 +12,4 @@ Freeing the damaged record at once was rejected: if the damage is in the slot, t
 
 **Test.** `tests/regressions/operations/damaged_tree_record_stops_eviction_and_export.py`.
 
-**Cost.** A host replaces the record even if one bit could be corrected, which loses the label and the event counts. A budget with more than one damaged bit cannot be rebuilt.
+**Cost.** A host replaces the record even if one bit could be corrected, which loses the label and the event counts. A budget with more than one damaged bit must be [set again](bug-damaged-budget-cannot-be-set-again.md).
