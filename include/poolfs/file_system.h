@@ -312,7 +312,8 @@ class FileSystem {
   Result<void> unlink_inode(const Caller& caller, InodeNumber parent, std::string_view name,
                             InodeNumber inode);
   // Like unlink() with `condition`, or if `ignores_use`, like unlink_inode(). Also fails with
-  // ECANCELED unless the file is a cache entry below `scope.root`.
+  // ECANCELED unless the file is a cache entry below `scope.root`. With `ignores_use`, it may also
+  // be an empty directory.
   Result<void> unlink_cache_entry(const Caller& caller, InodeNumber parent, std::string_view name,
                                   const UnlinkCondition& condition, const EntryScope& scope,
                                   bool ignores_use);

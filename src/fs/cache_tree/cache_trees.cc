@@ -220,7 +220,7 @@ Result<bool> is_entry_in_scope(Context& context, const Inode& file, const Inode&
                                PathDirectories& path) {
   InodeRecord record = directory.record;
   const std::optional<uint32_t> scope_depth = TRY(load_scope_depth(context, record, scope, path));
-  if (!scope_depth) return false;
+  if (!scope_depth || file.is_directory()) return scope_depth.has_value();
   add_path_directory(&path, record.number);
   add_path_directory(&path, record.parent);
   const auto get_label = [](const InodeRecord& inode, const ShortName& scanned_name) {

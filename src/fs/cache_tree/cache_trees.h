@@ -29,8 +29,8 @@ CacheEntryKind get_cache_entry_kind(const InodeRecord& file, const InodeRecord& 
 Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
                                              const Inode& directory, std::string_view name,
                                              PathDirectories* path = nullptr);
-// True if `file` under `name` in `directory` is a cache entry below `scope.root`. That holds at the
-// commit only with require_unchanged_path() for `path`.
+// True if `file` under `name` in `directory` is a cache entry or a directory below `scope.root`.
+// That holds at the commit only with require_unchanged_path() for `path`.
 Result<bool> is_entry_in_scope(Context& context, const Inode& file, const Inode& directory,
                                std::string_view name, const EntryScope& scope,
                                PathDirectories& path);

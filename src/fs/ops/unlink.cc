@@ -140,10 +140,17 @@ Result<void> FileSystem::unlink_entry(const Caller& caller, InodeNumber start,
 Result<void> FileSystem::unlink_cache_entry(const Caller& caller, InodeNumber parent,
                                             std::string_view name, const UnlinkCondition& condition,
                                             const EntryScope& scope, bool ignores_use) {
-  return remove_child(*volume_, caller, parent, name, &scope, [&](Context& context, Inode& inode) {
-    return ignores_use ? check_same_inode(inode, condition.inode)
-                       : prepare_conditional_unlink(context, inode, condition);
-  });
+  return remove_child(*volume_, caller, parent, name, &scope,
+                      [&](Context& context, Inode& inode) -> Result<bool> {
+                        if (inode.is_directory()) {
+                          if (!ignores_use || inode.record.number != condition.inode)
+                            return make_error(ECANCELED);
+                          TRY(require_removable_directory(context, inode));
+                          return true;
+                        }
+                        return ignores_use ? check_same_inode(inode, condition.inode)
+                                           : prepare_conditional_unlink(context, inode, condition);
+                      });
 }
 
 Result<void> FileSystem::remove_directory(const Caller& caller, InodeNumber parent,

@@ -74,13 +74,16 @@ Result<bool> remove_directory(DirectoryCursor& cursor, const CacheDirectory& dir
         (!is_emptied && get_directory_time(state) != directory.change_time)) {
       return false;
     }
-    if (unlinkat(parent_fd, name.c_str(), AT_REMOVEDIR) != 0) return make_error(errno);
+    TRY(open_directory_at(parent_fd, name.c_str(), O_PATH));  // Refuses a mount point.
+    // Unlike rmdir(2), this fails if the name has another inode by now, or has left the scope.
+    TRY(fuse::DirectoryControl(parent_fd).unlink_cache_entry(
+        name, {.inode = directory.inode}, directory.scope, /*ignores_use=*/true));
     return true;
   }();
   if (result) return result;
   const int code = result.error().code;
   const bool is_kept = code == ENOENT || code == ESTALE || code == ENOTDIR || code == ENOTEMPTY ||
-                       code == EBUSY || is_local_error(result.error());
+                       code == EBUSY || code == ECANCELED || is_local_error(result.error());
   return is_kept ? false : result;
 }
 
