@@ -25,13 +25,21 @@ class NameRemover {
     directory_ = file.directory;
     if (directory_ != previous_directory) control_ = fuse::DirectoryControl(descriptor);
     UnlinkCondition condition = file.state;
-    // Removing one hard link sets the change time of the others. A use still shows in the other
-    // times.
-    if (file.link_count > 1 && !file.ignores_use) {
-      condition.change_time = TRY(read_entry_state(descriptor, file.name)).change_time;
+    const auto unlink_entry = [&] {
+      return control_.unlink_cache_entry(file.name, condition, file.directory->scope,
+                                         file.ignores_use);
+    };
+    if (file.link_count == 1 || file.ignores_use) return unlink_entry();
+    // Removing one hard link sets the change time of the others, and another pruner may do that at
+    // any time. A use still shows in the other times.
+    Result<void> result = make_error(ECANCELED);
+    for (uint32_t count = 0; count < file.link_count && !result && result.error().code == ECANCELED;
+         ++count) {
+      const Timestamp change_time = TRY(read_entry_state(descriptor, file.name)).change_time;
+      if (std::exchange(condition.change_time, change_time) == change_time && count > 0) break;
+      result = unlink_entry();
     }
-    return control_.unlink_cache_entry(file.name, condition, file.directory->scope,
-                                       file.ignores_use);
+    return result;
   }
 
   bool is_unused(const CacheFile& file) {
