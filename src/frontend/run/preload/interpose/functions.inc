@@ -163,6 +163,10 @@ PASS_THROUGH(aio_write, "!") PASS_THROUGH(aio_write64, "!") PASS_THROUGH(aio_fsy
 PASS_THROUGH(aio_fsync64, "!") PASS_THROUGH(lio_listio, "!") PASS_THROUGH(lio_listio64, "!")
 PASS_THROUGH(dlmopen, "!")
 
+// Version GLIBC_2.2.5 of these has another interface. See exports.map.
+PASS_THROUGH(oldest_realpath, "p") PASS_THROUGH(oldest_timer_create, "!")
+PASS_THROUGH(oldest_lio_listio, "!") PASS_THROUGH(oldest_lio_listio64, "!")
+
 // Signals.
 EMULATE(sigaction, "", emulate_sigaction(call))
 EMULATE(__sigaction, "", emulate_sigaction(call))

@@ -40,7 +40,10 @@ constinit std::atomic<uintptr_t> next_functions[std::size(kFunctions)];
 uintptr_t get_next_function(size_t index) {
   uintptr_t address = next_functions[index].load(std::memory_order_relaxed);
   if (address != 0) return address;
-  address = find_next_symbol(kFunctions[index].name);
+  const char* name = kFunctions[index].name;
+  address = index >= kIndexOf_oldest_realpath && index <= kIndexOf_oldest_lio_listio64
+                ? find_next_symbol(name + sizeof("oldest_") - 1, SymbolVersion::kOldest)
+                : find_next_symbol(name);
   next_functions[index].store(address, std::memory_order_relaxed);
   // Serving a call would bypass the other library that intercepts it.
   if (!find_segment(get_libc_base(), PT_LOAD, PF_X).contains_address(address)) disable_serving();
@@ -144,7 +147,23 @@ poolfs_enter:
 #define EMULATE(name, ...) "define_stub " #name "\n"
 #define PASS_THROUGH EMULATE
 #include "frontend/run/preload/interpose/functions.inc"  // NOLINT(readability-duplicate-include)
-    ".cfi_endproc\n.popsection");
+    R"(
+  .cfi_endproc
+  .irp name, realpath, timer_create, lio_listio, lio_listio64
+  .symver oldest_\name, \name@GLIBC_2.2.5, remove
+  .endr
+  .symver realpath, realpath@@GLIBC_2.3, remove
+  .macro define_versions name, previous_version
+  .globl previous_\name
+  .set previous_\name, \name
+  .symver previous_\name, \name@\previous_version, remove
+  .symver \name, \name@@GLIBC_2.34, remove
+  .endm
+  define_versions timer_create, GLIBC_2.3.3
+  define_versions lio_listio, GLIBC_2.4
+  define_versions lio_listio64, GLIBC_2.4
+  .popsection
+)");
 
 long InterceptedCall::call_next() const {
   return reinterpret_cast<long (*)(...)>(next_function)(arguments[0].bits, arguments[1].bits,

@@ -9,6 +9,8 @@ namespace poolfs::preload {
 namespace {
 
 constexpr uint16_t kHiddenVersionBit = 0x8000;
+// Index 1 names the library itself.
+constexpr uint16_t kOldestVersionIndex = 2;
 
 template <typename Element>
 const Element* find_table(const link_map& object, Elf64_Sxword tag) {
@@ -21,12 +23,16 @@ const Element* find_table(const link_map& object, Elf64_Sxword tag) {
   return nullptr;
 }
 
-// Returns 0 unless the symbol at `index` is the default definition of `name`.
-uintptr_t resolve_symbol(const link_map& object, uint32_t index, const char* name) {
+// Returns 0 unless the symbol at `index` is the definition of `name` with `version`.
+uintptr_t resolve_symbol(const link_map& object, uint32_t index, const char* name,
+                         SymbolVersion version) {
   const Elf64_Sym& symbol = find_table<Elf64_Sym>(object, DT_SYMTAB)[index];
   const auto* versions = find_table<uint16_t>(object, DT_VERSYM);
-  if (symbol.st_shndx == SHN_UNDEF ||
-      (versions != nullptr && (versions[index] & kHiddenVersionBit) != 0) ||
+  const uint16_t version_index = versions != nullptr ? versions[index] : 0;
+  const bool has_version = version == SymbolVersion::kOldest
+                               ? version_index == (kHiddenVersionBit | kOldestVersionIndex)
+                               : (version_index & kHiddenVersionBit) == 0;
+  if (symbol.st_shndx == SHN_UNDEF || !has_version ||
       !are_names_equal(find_table<char>(object, DT_STRTAB) + symbol.st_name, name)) {
     return 0;
   }
@@ -35,7 +41,7 @@ uintptr_t resolve_symbol(const link_map& object, uint32_t index, const char* nam
   return is_indirect ? reinterpret_cast<uintptr_t (*)()>(address)() : address;
 }
 
-uintptr_t find_sysv_symbol(const link_map& object, const char* name) {
+uintptr_t find_sysv_symbol(const link_map& object, const char* name, SymbolVersion version) {
   // header: the bucket count and the symbol count.
   const auto* header = find_table<uint32_t>(object, DT_HASH);
   if (header == nullptr || header[0] == 0) return 0;
@@ -47,14 +53,16 @@ uintptr_t find_sysv_symbol(const link_map& object, const char* name) {
   const uint32_t* buckets = header + 2;
   const uint32_t* chain = buckets + header[0];
   for (uint32_t index = buckets[hash % header[0]]; index != 0; index = chain[index]) {
-    if (const uintptr_t address = resolve_symbol(object, index, name); address != 0) return address;
+    if (const uintptr_t address = resolve_symbol(object, index, name, version); address != 0)
+      return address;
   }
   return 0;
 }
 
-uintptr_t find_symbol(const link_map& object, const char* name) {
+uintptr_t find_symbol(const link_map& object, const char* name,
+                      SymbolVersion version = SymbolVersion::kDefault) {
   const auto* header = find_table<uint32_t>(object, DT_GNU_HASH);
-  if (header == nullptr || header[0] == 0) return find_sysv_symbol(object, name);
+  if (header == nullptr || header[0] == 0) return find_sysv_symbol(object, name, version);
   uint32_t hash = 5381;
   for (const char* next = name; *next != '\0'; ++next) hash = hash * 33 + *next;
   // header: the bucket count, the first hashed symbol, and the 64-bit words of the Bloom filter.
@@ -62,7 +70,7 @@ uintptr_t find_symbol(const link_map& object, const char* name) {
   const uint32_t* chain = buckets + header[0] - header[1];
   for (uint32_t index = buckets[hash % header[0]]; index != 0; ++index) {
     if ((chain[index] | 1) == (hash | 1)) {
-      if (const uintptr_t address = resolve_symbol(object, index, name); address != 0)
+      if (const uintptr_t address = resolve_symbol(object, index, name, version); address != 0)
         return address;
     }
     if ((chain[index] & 1) != 0) break;
@@ -85,10 +93,10 @@ bool are_names_equal(const char* left, const char* right) {
   return *left == *right;
 }
 
-uintptr_t find_next_symbol(const char* name) {
+uintptr_t find_next_symbol(const char* name, SymbolVersion version) {
   for (const link_map* object = get_next_object(); object != nullptr; object = object->l_next) {
-    const uintptr_t address = find_symbol(*object, name);
-    if (address != 0 || is_libc(*object)) return address;
+    if (is_libc(*object)) return find_symbol(*object, name, version);
+    if (const uintptr_t address = find_symbol(*object, name); address != 0) return address;
   }
   return 0;
 }

@@ -16,8 +16,11 @@ struct AddressRange {
 // A sanitizer's strcmp() calls dlsym(), which is intercepted.
 bool are_names_equal(const char* left, const char* right);
 
+// kOldest is GLIBC_2.2.5 in libc, and the default in another library.
+enum class SymbolVersion { kDefault, kOldest };
+
 // Returns the definition of `name` that this library hides, or 0. Searches no further than libc.
-uintptr_t find_next_symbol(const char* name);
+uintptr_t find_next_symbol(const char* name, SymbolVersion version = SymbolVersion::kDefault);
 
 uintptr_t get_libc_base();
 // Returns the first segment with `type` and all of `flags` in the object that is loaded at `base`.
