@@ -14,7 +14,7 @@ The page of each bug has the details.
 - A directory's descriptor from before a pause beyond the lease can get its `flock` until the next poll.
 - A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
-- `prune` can remove an empty directory that was just moved. Its scan misses an entry that moves into a directory that it has already listed, or gets a new name there.
+- The scan of `prune` misses an entry that moves into a directory that it has already listed, or gets a new name there.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.
 - [Any user can restart listings](bug-any-user-restarts-listings.md) while over half of the records are used. A [moved entry stays immutable](bug-moved-entry-stays-immutable.md).
 - Under `poolfs run`, a program with both `__asan_default_options` and its own `ASAN_OPTIONS` must add `verify_asan_link_order=0`.
@@ -36,17 +36,14 @@ The page of each bug has the details.
 - On a mapped pool, a loan that a killed caller has left waits for its worker's next use. A later loan of the host overwrites its record.
 - On a full pool, an `ftruncate` that extends a file within its reserved blocks gives ENOSPC. A file keeps its spare blocks if another handle writes the reserved ones (both run).
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
-- A tree's reported size was up to 7.5% of its budget too low, 6 s after the last write (run). `setxattr` stalled for 2 s with `--allow-other` across PID namespaces (run).
-- `mkfs --seal lib` leaves the target of a symbolic link writable, and `--seal lib/..` seals the whole pool (run once). Exporting a sparse file may briefly fill a `$TMPDIR` on disk.
+- `setxattr` stalled for 2 s with `--allow-other` across PID namespaces (run).
+- Exporting a sparse file may briefly fill a `$TMPDIR` on disk.
 - A process with a mapping and a write lease gets SIGIO when another host faults, and a load through an `O_RDWR` mapping of a program causes ETXTBSY on other hosts (run).
-- A tree whose budget record has several damaged bits evicts nothing. `export` omits a directory whose own name, inode or shard table is damaged.
 - `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member. One flipped bit in a stopped replica's format version makes its server exit (run).
 - A daemon that is killed during the switch of `mount --replace` leaves an empty tmpfs beneath the mount.
 - The first join does not notice a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. It did not recur on 300 new mounts. A failed connection is not repeated before the next mount event.
-- Three pruners once left 498 hard-linked entries instead of 500 (run); 18 rounds with four pruners were exact. One pruner's removal of a link can make another take the entry for changed, and evict a further one.
-- The preloaded library gives a program that was linked against glibc 2.3 or older the current `realpath`, `timer_create` and `lio_listio`.
 
 ## Not tested
 

@@ -216,6 +216,28 @@ Result<TreeUsage> Evictor::update_pressure_limit(const std::stop_token& stop_tok
   return limit;
 }
 
+bool Evictor::advance_verification(const CacheTree& tree, bool may_start_recount) {
+  const auto position = verifications_.find(tree.get_index());
+  if (position == verifications_.end()) return false;
+  Verification& verification = position->second;
+  const nanoseconds now = volume_.get_environment().get_monotonic_time();
+  const TreeUsage usage = get_known_usage(tree);
+  const uint64_t eviction_count = tree.state.counts[kCacheEvictions];
+  if (usage != verification.usage || eviction_count != verification.eviction_count) {
+    verification = {usage, eviction_count, now};
+    return false;
+  }
+  // Every running host reports its changes within this time.
+  const nanoseconds idle_time = std::max(kRetryInterval, 2 * kRoundIntervalPerHost * host_count_);
+  if (!may_start_recount || now < verification.start_time + idle_time) return false;
+  if (verification.has_recounted || tree.damage == TreeDamage::kTreeRecord) {
+    verifications_.erase(position);
+    return false;
+  }
+  verification.has_recounted = is_recount_due(tree.state, volume_.get_clock().get_time());
+  return verification.has_recounted;
+}
+
 Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_scheduled) {
   const Layout& layout = volume_.get_layout();
   const nanoseconds now = volume_.get_environment().get_monotonic_time();
@@ -255,6 +277,10 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     const Report report = TRY(report_usage(stop_token, tree, limit, recount_start));
     if (report.awaits_recount && !retry_time) retry_time = later_time;
     if (report.starts_recount) recount_index = tree.get_index();
+    if (is_scheduled && advance_verification(tree, !recount_ && !recount_index))
+      recount_index = tree.get_index();
+    if (is_scheduled && verifications_.contains(tree.get_index()) && !retry_time)
+      retry_time = later_time;
     if (!report.debt.has_positive_count()) continue;
     const size_t thread_count = is_scheduled && volume_.is_remote() ? kRemoteThreadCount : 1;
     is_throttled_ =
@@ -310,7 +336,11 @@ Result<void> Evictor::continue_recount(const std::stop_token& stop_token) {
     volume_.get_tree_counters().get_entry(recount.index).needs_recount = true;
     volume_.get_tree_counters().mark_changed();
   }
-  if (!TRY(std::move(is_finished))) recount_ = std::move(recount);
+  if (TRY(std::move(is_finished))) {
+    verifications_[recount.index].start_time = environment.get_monotonic_time();
+  } else {
+    recount_ = std::move(recount);
+  }
   return {};
 }
 

@@ -14,6 +14,8 @@
 // 5. A debt is one kind of *claim*: usage that a host takes out of the record before it evicts that
 //    much. An operation that evicts from another tree takes one too. So the record has the size
 //    that the evictions in progress will leave, and no claim starts from within a protected share.
+// 6. A count beside changes leaves an error in the record. So the host that has stored one recounts
+//    once the tree is idle, until a recount changes nothing.
 #pragma once
 
 #include <map>
@@ -81,6 +83,13 @@ class Evictor {
     bool starts_recount = false;
     bool awaits_recount = false;
   };
+  // Invariant 6, for one tree. The record has had `usage` and `eviction_count` since `start_time`.
+  struct Verification {
+    TreeUsage usage{-1, -1};
+    uint64_t eviction_count = 0;
+    std::chrono::nanoseconds start_time{};
+    bool has_recounted = false;
+  };
   enum class RecountStart { kNever, kWhenDue, kAtOnce };
   // One call of evict_for_operation().
   struct OperationStep {
@@ -110,6 +119,8 @@ class Evictor {
   Result<void> schedule_next_round(const std::stop_token& stop_token, bool has_budgets);
   // Returns true if it has evicted an entry.
   Result<bool> run_round(const std::stop_token& stop_token, bool is_scheduled);
+  // Returns true if the caller must start a recount of `tree`.
+  bool advance_verification(const CacheTree& tree, bool may_start_recount);
   TreeUsage get_known_usage(const CacheTree& tree);
   Result<TreeUsage> update_pressure_limit(const std::stop_token& stop_token,
                                           std::span<const CacheTree> trees,
@@ -146,6 +157,7 @@ class Evictor {
   std::vector<std::pair<uint16_t, TreeUsage>> max_unreported_usages_;
   std::map<uint16_t, CacheCounts> reported_counts_;
   std::optional<Recount> recount_;
+  std::map<uint16_t, Verification> verifications_;
 };
 
 }  // namespace poolfs

@@ -141,6 +141,7 @@ Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheT
       if (!debt.has_positive_count()) {
         TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, /*recount=*/nullptr,
                                 {written_usage, report.stored_usage.value_or(tree.state.usage)}));
+        verifications_[tree.get_index()] = {};
         claim.take_usage();
         return false;
       }
