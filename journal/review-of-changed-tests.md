@@ -136,5 +136,5 @@ One more independent reading gave these verdicts. The gaps in the last column ar
 | The expired guest of `run-main-job` | The old test was wrong. The first replacement also accepted a timeout and a hung client, and was corrected | ESTALE for an object that nobody replaced. Each client now reports its own error, and may have only one |
 | A history's missing store after a fence | The old test was wrong, but the new one is too lax | Nothing known. It accepted any content after a reported failure, and now only bytes from before an unsaved store |
 | The repairs of four weakened tests | Stricter than before | Three ESTALEs of renames in a history, and EINVAL of a nested move |
-| `prune` beside a rename | The old test passed without its fix | The rename of an entry between the scan and the removal |
+| `prune` beside a rename | The old test passed without its fix | Nothing known: `FindsEntryRenamedBetweenTheScanAndItsRemoval` has the case that it dropped |
 | A refused `mount --replace` | The documented behaviour changed with it | |

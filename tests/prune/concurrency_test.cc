@@ -55,6 +55,21 @@ TEST_P(PruneRaceTest, FindsEntriesRenamedAfterTheirListing) {
   EXPECT_TRUE(fs::is_empty(get_cache()));
 }
 
+// The scan has seen every name, and there is no subdirectory, so only the failed removal shows the
+// rename.
+TEST_P(PruneRaceTest, FindsEntryRenamedBetweenTheScanAndItsRemoval) {
+  start_cache();
+  const std::vector<prune::PruneOptions> targets = {
+      {.directory = {}, .max_size = 0}, {.directory = {}, .origin_filter = {.uid = geteuid()}}};
+  for (const prune::PruneOptions& options : targets) {
+    create_file("entry", 1, 2h);
+    const auto report = prune_with_interference(
+        options, 1, [&] { fs::rename(get_cache() / "entry", get_cache() / "renamed"); });
+    EXPECT_EQ(report.unmet_target, "");
+    ASSERT_EQ(list_files(), Names{});
+  }
+}
+
 TEST_P(PruneRaceTest, OriginFilterFindsEntryMovedIntoListedDirectory) {
   start_cache();
   run_shell_checked(R"(cd "$1" && mkdir a b && touch a/1 b/2)", {get_cache()});

@@ -27,8 +27,8 @@ def test(binary, is_control):
         time.sleep(2 if is_control else 0)
         cluster.run_command("prune", tree, "--max-size", f"{4 * ENTRY_COUNT}k")
         removed_count = ENTRY_COUNT - sum(name.isdigit() for name in os.listdir(tree))
-        if len(os.listdir(tree)) > 3 * ENTRY_COUNT // 2:
-            return ["prune removed less than a quarter of the entries"]
+        if (kept_count := len(os.listdir(tree))) > ENTRY_COUNT:
+            return [f"prune kept {kept_count} entries instead of {ENTRY_COUNT}"]
         if removed_count == 0:
             return []
         return [f"prune removed {removed_count} of the {ENTRY_COUNT} most recently used entries"]
