@@ -8,4 +8,7 @@
 
 **Failed attempt.** A local append now waits for the truncation of a refresh, which [could zero its data](bug-write-back-zeroes-appended-records.md). The script failed in 2 of 5 runs before that, and in 1 of 4 after it, at copy 39,325.
 
+**What the daemon cannot do.** For a local append, `fuse_direct_io` itself drops the padded page, and `fuse_write_update_attr` raises the size. A `sendfile` that holds that page sends no request before it reads the size,
+and no notification reaches a page outside the cache. Linux 6.12.124 avoids this: its `fuse_splice_read` bypasses the page cache for a direct-I/O handle.
+
 **Test.** `tests/regressions/mount/sendfile_beside_local_append_returns_zeros.py`, which is expected to fail.

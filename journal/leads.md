@@ -7,7 +7,6 @@ Nothing here has a script. Unless a line says that it was run, it comes from rea
 The page of each bug has the details.
 
 - A fault on a file's last page beside a local append can [fail the page's saving](bug-write-back-zeroes-appended-records.md) with EIO.
-- A positioned AIO write can be appended if its thread next appends the same bytes, or over 256 pages.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
 - Readaheads of one page can [deadlock a handover](bug-readahead-deadlocks-handover.md) if both hosts have more of them than the kernel's limit, which is `fuse.max_user_bgreq` without root.
 - A fault that begins to wait for a paused host in the instant at which its file shrinks still [delays that file's `open` and the mount's lock requests](bug-waiting-fault-blocks-open-and-locks.md#limits).
