@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 
 #include <chrono>
+#include <utility>
 
 #include "common/net/local_peer.h"
 
@@ -23,7 +24,8 @@ tl::unexpected<Error> make_closed_client_error() {
 // A half-closed socket acknowledges data, and a closed one answers with a reset.
 Result<void> probe_remote_client(int socket) {
   std::string_view unsent = "HTTP/1.1 100 Continue\r\n\r\n";
-  const auto deadline = std::chrono::steady_clock::now() + kProbeTimeout;
+  auto deadline = std::chrono::steady_clock::now() + kProbeTimeout;
+  int previous_size = 0;
   for (bool is_expired = false; !is_expired;) {
     is_expired = std::chrono::steady_clock::now() > deadline;
     const ssize_t size = send(socket, unsent.data(), unsent.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -33,6 +35,11 @@ Result<void> probe_remote_client(int socket) {
     pollfd reset{.fd = socket, .events = 0, .revents = 0};
     if (ioctl(socket, SIOCOUTQ, &unacknowledged_size) != 0 || poll(&reset, 1, 1) > 0) break;
     if (unsent.empty() && unacknowledged_size == 0) return {};
+    // A client that pipelines may still be receiving an earlier response.
+    if (unacknowledged_size < std::exchange(previous_size, unacknowledged_size)) {
+      deadline = std::chrono::steady_clock::now() + kProbeTimeout;
+      is_expired = false;
+    }
   }
   // No response may follow a part of the probe.
   if (!unsent.empty()) shutdown(socket, SHUT_RDWR);
@@ -42,7 +49,8 @@ Result<void> probe_remote_client(int socket) {
 }  // namespace
 
 Result<void> check_client_is_open(int socket, std::string_view http_version) {
-  pollfd event{.fd = socket, .events = POLLRDHUP, .revents = 0};
+  // The FIN can be queued behind a further request.
+  pollfd event{.fd = socket, .events = POLLIN | POLLRDHUP, .revents = 0};
   if (poll(&event, 1, 0) == 0) return {};
   if ((event.revents & POLLHUP) != 0) return make_closed_client_error();
   const ConnectionAddresses addresses = TRY(get_connection_addresses(socket));
@@ -52,6 +60,7 @@ Result<void> check_client_is_open(int socket, std::string_view http_version) {
     return owner.map([](uid_t) {});
   }
   if (http_version != MHD_HTTP_VERSION_1_0) return probe_remote_client(socket);
+  if ((event.revents & POLLRDHUP) == 0) return {};
   return make_error(EINVAL, "a change from a half-closed remote connection needs HTTP/1.1");
 }
 

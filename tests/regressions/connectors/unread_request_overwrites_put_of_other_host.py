@@ -3,8 +3,10 @@
 
 While a daemon is paused, a client sends it a PUT or a DELETE, and closes or half-closes its socket.
 Then another host stores the same name, and the daemon resumes. The client is in the daemon's
-network namespace, or in another one. In the control, no client closes.
+network namespace, or in another one. Some clients pipeline a second PUT, which delays their FIN.
+In the control, no client closes.
 """
+import contextlib
 import ctypes
 import http.client
 import itertools
@@ -58,6 +60,19 @@ def send_request(connection, method, path, body=None):
     return read_response(connection)
 
 
+def send_partial_put(connection):
+    """Fills the socket's buffers."""
+    connection.sendall(
+        f"PUT /cache/large HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {TOKEN}\r\n"
+        f"Content-Length: {64 << 20}\r\n\r\n".encode()
+    )
+    connection.setblocking(False)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            connection.send(bytes(65536))
+    connection.settimeout(60)
+
+
 def put_through_other_host(binary, is_control):
     local, remote = create_namespaces()
     violations = []
@@ -69,8 +84,10 @@ def put_through_other_host(binary, is_control):
             "--http-token-file", f"{cluster.directory}/token", "--http-user", "0", address=ADDRESS
         )
         other_client = http.client.HTTPConnection("127.0.0.1", other_host.port, timeout=60)
-        cases = itertools.product((local, remote), ("PUT", "DELETE"), (not is_control, False))
-        for index, (namespace, method, is_closed) in enumerate(cases):
+        cases = itertools.product(
+            (local, remote), ("PUT", "DELETE"), (not is_control, False), (False, True)
+        )
+        for index, (namespace, method, is_closed, is_pipelined) in enumerate(cases):
             path = f"/cache/{index}"
             enter_namespace(namespace)
             client = http.client.HTTPConnection(ADDRESS, host.port, timeout=60)
@@ -79,6 +96,8 @@ def put_through_other_host(binary, is_control):
             host.process.send_signal(signal.SIGSTOP)
             os.waitid(os.P_PID, host.process.pid, os.WSTOPPED)
             client.request(method, path, b"old" if method == "PUT" else None, HEADERS)
+            if is_pipelined:
+                send_partial_put(client.sock)
             if is_closed:
                 client.close()
             else:
@@ -94,7 +113,7 @@ def put_through_other_host(binary, is_control):
                 actual = read_response(client)[0], send_request(other_client, "GET", path)[1]
                 expected = (201, b"old") if method == "PUT" else (204, actual[1])
             if actual != expected:
-                case = f"{method}, is_remote={namespace == remote}, is_closed={is_closed}"
+                case = f"{method}, is_remote={namespace == remote}, {is_closed=}, {is_pipelined=}"
                 violations.append(f"{case}: {actual} instead of {expected}")
     return violations
 
