@@ -24,7 +24,7 @@ The page of each bug has the details.
 - The [pool time](pool-time.md) can step back. Each reboot of a diskless host [leaks a host record](reboot-proof.md). [Memory grows](daemon-memory.md) with frequent fences.
 - Two failures in the last milliseconds of a move need `poolfs promote`.
 - Only a remote host or `poolfs fence` recovers a crashed remote host's record (run): a mapped host cannot revoke its connections.
-- After a daemon's crash, containers get ENOTCONN for good. An io_uring burst can strand a request, and two waits ignore SIGKILL in an outage.
+- After a daemon's crash, containers get ENOTCONN for good. Two waits ignore SIGKILL in an outage.
 - Stalls of 2 to 5 s, failovers without a fault, and ENOENT from `getcwd` were each seen a few times, and are unexplained.
 
 ## Leads

@@ -23,4 +23,7 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 | `unpin` of a directory in use (`kUseTimeout`) | 2 s | An error |
 | A thread's records (`kLifetimeTickCount`) | 10 s; 2 s for a repeated call | The next request counts as a new call |
 
-The two rows in bold can still decide an answer. Each ends a wait that can otherwise be a deadlock.
+The two rows in bold can still decide an answer. Each ends a wait that can otherwise be a deadlock, and no fix was built for either:
+
+- The inode's lock. The daemon cannot always tell whether a GETATTR holds that lock, and the kernel does not show who does. Reading the attributes back does not prove that the reply was applied, since a lookup can have set the same values.
+- Earlier parts. A WRITE does not say whether it is the first of its call. Waiting without a limit would hang a write that has no earlier part, and EAGAIN would fail it.

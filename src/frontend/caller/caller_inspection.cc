@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <thread>
 #include <vector>
 
 #include "common/thread/abortable_wait.h"
@@ -13,6 +14,7 @@ namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{10};
+constexpr std::chrono::milliseconds kInspectorPollInterval{1};
 constexpr size_t kMaxIdleInspectorCount = 16;
 
 // Each running inspection has a thread of its own, so that a blocked one delays no other.
@@ -76,8 +78,16 @@ Result<void> prepare_caller_inspection() {
   return {};
 }
 
-Result<InspectionTask> InspectionTask::start(std::function<void()> inspect) {
-  const InspectorPool::Inspector inspector = TRY(InspectorPool::get_instance().take_inspector());
+Result<InspectionTask> InspectionTask::start(std::function<void()> inspect,
+                                             std::chrono::milliseconds timeout,
+                                             const std::stop_token& stop_token) {
+  Result<InspectorPool::Inspector> idle_inspector = InspectorPool::get_instance().take_inspector();
+  for (; !idle_inspector && timeout.count() > 0; timeout -= kInspectorPollInterval) {
+    if (is_stopped_or_aborted(stop_token)) return make_error(EINTR);
+    std::this_thread::sleep_for(kInspectorPollInterval);
+    idle_inspector = InspectorPool::get_instance().take_inspector();
+  }
+  const InspectorPool::Inspector inspector = TRY(std::move(idle_inspector));
   const auto finished = std::make_shared<std::promise<void>>();
   InspectionTask task;
   task.inspector_id_ = inspector->get_thread_id();

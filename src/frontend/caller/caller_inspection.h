@@ -24,7 +24,10 @@ Result<void> prepare_caller_inspection();
 // run.
 class InspectionTask {
  public:
-  static Result<InspectionTask> start(std::function<void()> inspect);
+  // If no thread can be created, this waits up to `timeout` for an idle one.
+  static Result<InspectionTask> start(std::function<void()> inspect,
+                                      std::chrono::milliseconds timeout = {},
+                                      const std::stop_token& stop_token = {});
 
   bool is_finished() const { return wait_for({}); }
   // Fails with EAGAIN once the function has slept for `timeout`, and with EINTR after a stop
@@ -45,10 +48,12 @@ class InspectionTask {
 // An InspectionTask with a result.
 template <typename T>
 struct Inspection {
-  static Result<Inspection> start(std::function<T()> inspect) {
+  static Result<Inspection> start(std::function<T()> inspect,
+                                  std::chrono::milliseconds timeout = {},
+                                  const std::stop_token& stop_token = {}) {
     const auto result = std::make_shared<T>();
-    InspectionTask task =
-        TRY(InspectionTask::start([result, inspect = std::move(inspect)] { *result = inspect(); }));
+    InspectionTask task = TRY(InspectionTask::start(
+        [result, inspect = std::move(inspect)] { *result = inspect(); }, timeout, stop_token));
     return Inspection{std::move(task), result};
   }
 
@@ -65,7 +70,8 @@ struct Inspection {
 template <typename Function, typename T = std::invoke_result_t<Function>>
 Result<T> run_inspection(std::chrono::milliseconds timeout, Function inspect,
                          const std::stop_token& stop_token = {}) {
-  return TRY(Inspection<T>::start(std::move(inspect))).wait_for_result(timeout, stop_token);
+  return TRY(Inspection<T>::start(std::move(inspect), timeout, stop_token))
+      .wait_for_result(timeout, stop_token);
 }
 
 }  // namespace poolfs

@@ -178,16 +178,19 @@ Result<void> FileCache::drop_mapped_pages(FileNode& file, MutexLock& lock,
                                           const std::stop_token& stop_token) {
   const auto timeout =
       kMinHandoverTimeout * (1 << std::min(file.failed_handover_count, kMaxDoublingCount));
-  auto opened = run_unlocked(lock, [&] { return client_.open_node_directory(stop_token); });
+  const auto opened = run_unlocked(lock, [&] { return client_.open_node_directory(stop_token); });
   DeadlockTimer timer = client_.start_timer(stop_token, timeout);
-  if (!opened && !is_wait_error(opened.error()) && LoopbackClient::may_zero_written_pages()) {
-    // No path leads to the mount. This kernel drops a page only after the reply to its WRITE.
+  const Result<void> opening = opened.and_then([&](const auto& directory) {
+    return run_unlocked(lock, [&] { return directory->open_file(file.node_id, timer); });
+  });
+  if (!opening && !is_wait_error(opening.error()) && LoopbackClient::may_zero_written_pages()) {
+    // The daemon has no path or no permission. This kernel drops a page only after its WRITE.
     TRY(invalidate_mapped_pages(file, lock, timer));
     file.forget_absent_pages(kWholeFile);
     return file.find_mapped_range(0) ? make_error(EAGAIN) : Result<void>();
   }
-  const auto directory = TRY(std::move(opened));
-  TRY(run_unlocked(lock, [&] { return directory->open_file(file.node_id, timer); }));
+  TRY(opening);
+  const auto& directory = *opened;
   // The invalidation would write one page at a time.
   TRY(run_unlocked(lock, [&] { return directory->start_write_back(timer); }));
   const OffsetRanges ranges = TRY(invalidate_mapped_pages(file, lock, timer));

@@ -123,7 +123,7 @@ Result<void> KernelSession::select_transport(TransportChoice choice, uint64_t ke
   if (choice == TransportChoice::kDevice) return {};
   Result<std::unique_ptr<Transport>> transport =
       (kernel_flags & kInitOverIoUring) != 0
-          ? create_uring_transport(mount_.get_device(), dispatcher_)
+          ? create_uring_transport(mount_, dispatcher_)
           : make_error(EOPNOTSUPP, "{}", describe_uring_requirement(kUringParameterPath));
   if (transport) {
     uring_transport_ = std::move(*transport);

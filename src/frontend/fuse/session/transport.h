@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "frontend/fuse/session/dispatcher.h"
+#include "frontend/fuse/session/kernel_mount.h"
 
 namespace poolfs::fuse {
 
@@ -33,6 +34,7 @@ std::unique_ptr<Transport> create_device_transport(int device, DeviceRole role,
 
 // Fails if this process may not use io_uring. That must be known before INIT is answered: once the
 // kernel expects the queues, it holds back every request until all are registered.
-Result<std::unique_ptr<Transport>> create_uring_transport(int device, Dispatcher& dispatcher);
+Result<std::unique_ptr<Transport>> create_uring_transport(const KernelMount& mount,
+                                                          Dispatcher& dispatcher);
 
 }  // namespace poolfs::fuse

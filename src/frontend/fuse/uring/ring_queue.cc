@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/xattr.h>
 
 #include <future>
 
+#include "common/thread/unshared_files_thread.h"
 #include "frontend/fuse/protocol/notification.h"
+#include "frontend/fuse/session/kernel_mount.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -15,6 +18,16 @@ constexpr uint64_t kNotificationIdBit = uint64_t{1} << 62;
 constexpr int kRelayedRequestsBeforeThread = 16;
 // The entry of each granted waiter receives the next requests, and would otherwise get a thread.
 constexpr int kMaxThreadCountWithWaiters = 4;
+// The kernel checks no permission for a name in the system namespace.
+constexpr const char* kEmptyRequestName = "system.poolfs.commit";
+// The request stays in effect after this. The wait only keeps it from making an `umount` fail.
+constexpr std::chrono::seconds kEmptyRequestTimeout{1};
+
+bool is_empty_request(Request request) {
+  if (request.header.opcode != FUSE_GETXATTR) return false;
+  request.take_arguments<fuse_getxattr_in>();
+  return request.take_name() == kEmptyRequestName;
+}
 
 // A CPU that is offline or outside the cpuset is refused. Its queue is then served from any CPU.
 void bind_to_cpu(uint16_t cpu_index) {
@@ -99,6 +112,10 @@ void RingQueue::serve_relayed_request(RingEntry& entry) {
 
 bool RingQueue::run_request(RingEntry& entry) {
   Request request = entry.get_request();
+  if (is_empty_request(request)) {
+    entry.set_reply(request.header, make_error(EOPNOTSUPP));
+    return true;
+  }
   const uint32_t opcode = request.header.opcode;
   Dispatcher& dispatcher = services_.dispatcher;
   // The callback captures no more than std::function stores without an allocation.
@@ -143,11 +160,35 @@ bool RingQueue::begin_blocking(const fuse_in_header& header) {
   if (!has_added_entries) log_ring_failure(tl::make_unexpected(has_added_entries.error()));
   // A request that found every entry occupied is fetched only by a commit, never by a registration,
   // and may be the unlock that this request is about to wait for. So cause a commit. The kernel
-  // refuses unless the node is a regular file; the next request on this CPU then does it.
-  if (header.opcode == FUSE_SETLKW || has_added_entries.value_or(false)) {
-    request_empty_reply(services_.device, header.nodeid, header.unique | kNotificationIdBit);
+  // refuses the notification unless the node is a regular file.
+  if ((header.opcode == FUSE_SETLKW || has_added_entries.value_or(false)) &&
+      !request_empty_reply(services_.device, header.nodeid, header.unique | kNotificationIdBit)) {
+    send_empty_request();
   }
   return has_added_entries.has_value();
+}
+
+// The thread inherits the CPU. Without a thread or a path, the next request there causes the
+// commit.
+void RingQueue::send_empty_request() try {
+  UnsharedFilesThread thread("fuse-commit", -1);
+  auto start = std::make_shared<std::promise<void>>();
+  const auto end = std::make_shared<std::promise<void>>();
+  std::future<void> has_started = start->get_future();
+  std::future<void> has_ended = end->get_future();
+  thread.start_task([start = std::move(start), end, mount_point = services_.mount_point,
+                     device_number = services_.device_number] {
+    start->set_value();
+    Result<void> result = find_mount_point(mount_point, device_number).map([](const auto& path) {
+      getxattr(path.c_str(), kEmptyRequestName, nullptr, 0);
+    });
+    end->set_value();
+    return result;
+  });
+  has_started.wait();
+  has_ended.wait_for(kEmptyRequestTimeout);
+} catch (const std::system_error&) {
+  return;
 }
 
 }  // namespace poolfs::fuse

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "common/thread/task_runner.h"
 #include "frontend/fuse/session/dispatcher.h"
 #include "frontend/fuse/uring/ring_relay.h"
@@ -19,6 +21,8 @@ class RingQueue {
   // What all queues of a mount share.
   struct Services {
     const int device;
+    const std::filesystem::path mount_point;
+    const dev_t device_number;
     Dispatcher& dispatcher;
     BufferBudget buffer_budget{};
     std::unique_ptr<RingRelay> relay{};
@@ -47,6 +51,8 @@ class RingQueue {
   void defer_request(RingEntry& entry, const Request& request);
   // Counts an entry as blocked. Returns false if the queue lacks its spare entries.
   bool begin_blocking(const fuse_in_header& header);
+  // Causes a request on this queue that is answered at once.
+  void send_empty_request();
 
   const uint16_t cpu_index_;
   Services& services_;

@@ -24,7 +24,9 @@ Result<int> count_possible_cpus() {
 
 class UringTransport final : public Transport {
  public:
-  UringTransport(int device, Dispatcher& dispatcher) : services_{device, dispatcher} {}
+  UringTransport(const KernelMount& mount, Dispatcher& dispatcher)
+      : services_{mount.get_device(), mount.get_mount_point(), mount.get_device_number(),
+                  dispatcher} {}
 
   ~UringTransport() override {
     const auto stop_requests = [this] { services_.dispatcher.stop_all_requests(); };
@@ -70,8 +72,9 @@ class UringTransport final : public Transport {
 
 }  // namespace
 
-Result<std::unique_ptr<Transport>> create_uring_transport(int device, Dispatcher& dispatcher) {
-  auto transport = std::make_unique<UringTransport>(device, dispatcher);
+Result<std::unique_ptr<Transport>> create_uring_transport(const KernelMount& mount,
+                                                          Dispatcher& dispatcher) {
+  auto transport = std::make_unique<UringTransport>(mount, dispatcher);
   TRY(transport->create_queues());
   return transport;
 }
