@@ -93,7 +93,12 @@ bool FileCache::prepare_pages_for_open(const Handle& handle, const PrepareWait& 
 
 Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offset,
                                      std::span<std::byte> buffer, const PrepareWait& prepare_wait) {
-  const size_t size = TRY(fill_pages(file, source, offset, buffer, prepare_wait));
+  // Its page is locked already, and it takes several round trips to find the mapping lock taken.
+  const bool may_wait = buffer.size() <= kBlockSize && file.may_lack_mapping_lock();
+  if (may_wait) ++file.waiting_read_count;
+  const Result<size_t> result = fill_pages(file, source, offset, buffer, prepare_wait);
+  if (may_wait) --file.waiting_read_count;
+  const size_t size = TRY(result);
   if (size < buffer.size() && file.has_deferred_shrink) {
     TRY(start_deferred_shrink(file, prepare_wait()));
   }

@@ -316,8 +316,7 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
   if (file.copy_forced_reply()) return false;
   const uint64_t initial_change_count = file.copy_size().get_change_count();
   file.max_refresh_size = TRY(drop_padded_pages(file, old_sizes, timer));
-  const bool may_read_wait =
-      file.waiting_read_count > 0 || (file.read_write_handle_count > 0 && !file.has_mapping);
+  const bool may_read_wait = file.waiting_read_count > 0 || file.may_lack_mapping_lock();
   if (may_read_wait && file.max_refresh_size != UINT64_MAX) {
     Result<bool> is_extended =
         extend_without_truncation(file, file.max_refresh_size, initial_change_count, timer);

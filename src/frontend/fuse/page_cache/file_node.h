@@ -182,6 +182,10 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   bool has_invalidations() const { return was_paged && *invalidation_count > 0; }
   // Each change sets a later condition before it clears an earlier one.
   bool has_pages() const { return has_mapping || has_uncopied_pages || has_invalidations(); }
+  // True if a READ that arrives now may have to wait for another host.
+  bool may_lack_mapping_lock() const {
+    return read_write_handle_count > 0 && (is_mapping_lock_changing || !has_mapping);
+  }
   // Needs `mapping_mutex`.
   std::optional<ByteRange> find_mapped_range(uint64_t offset) const {
     return mapping ? mapping->find_next_range(offset) : std::nullopt;
@@ -300,8 +304,9 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<uint64_t> unlock_count = 0;
   // A READ is taking the mapping lock, or it is being handed over. No other READ is served
   // meanwhile.
-  bool is_mapping_lock_changing = false;
-  // The READs that wait for the mapping lock. The kernel keeps their pages locked.
+  std::atomic<bool> is_mapping_lock_changing = false;
+  // Not 0 while a READ waits for the mapping lock, or may begin to. The kernel keeps its page
+  // locked.
   std::atomic<uint32_t> waiting_read_count = 0;
   // One of them is in the file's lock queue.
   std::atomic<bool> is_waiting_for_holder = false;
