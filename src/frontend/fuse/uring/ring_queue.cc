@@ -78,14 +78,14 @@ Result<void> RingQueue::add_thread(RingEntry& entry) {
   return outcome.get();
 }
 
-Result<bool> RingQueue::add_spare_entries() {
+Result<void> RingQueue::add_spare_entries() {
   const std::scoped_lock lock(growth_mutex_);
   bool has_added = false;
   for (; unblocked_entry_count_ < kSpareEntryCount; has_added = true) {
     services_.relay->post_entry(*TRY(create_entry()));
   }
   if (has_added) services_.relay->wait_for_submission();
-  return has_added;
+  return {};
 }
 
 Result<void> RingQueue::serve_requests(Ring& ring, RingEntry& entry) {
@@ -155,17 +155,18 @@ void RingQueue::defer_request(RingEntry& entry, const Request& request) {
 }
 
 bool RingQueue::begin_blocking(const fuse_in_header& header) {
-  --unblocked_entry_count_;
-  const Result<bool> has_added_entries = add_spare_entries();
-  if (!has_added_entries) log_ring_failure(tl::make_unexpected(has_added_entries.error()));
+  // Another thread may add the entries, as start_threads() does.
+  const bool lacks_entries = --unblocked_entry_count_ < kSpareEntryCount;
+  const Result<void> growth = add_spare_entries();
+  if (!growth) log_ring_failure(growth);
   // A request that found every entry occupied is fetched only by a commit, never by a registration,
   // and may be the unlock that this request is about to wait for. So cause a commit. The kernel
   // refuses the notification unless the node is a regular file.
-  if ((header.opcode == FUSE_SETLKW || has_added_entries.value_or(false)) &&
+  if ((header.opcode == FUSE_SETLKW || (lacks_entries && growth)) &&
       !request_empty_reply(services_.device, header.nodeid, header.unique | kNotificationIdBit)) {
     send_empty_request();
   }
-  return has_added_entries.has_value();
+  return growth.has_value();
 }
 
 // The thread inherits the CPU. Without a thread or a path, the next request there causes the

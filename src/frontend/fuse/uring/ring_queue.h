@@ -43,8 +43,7 @@ class RingQueue {
   Result<RingEntry*> create_entry();
   // The new thread submits `entry`. After a failure, the caller still owns it.
   Result<void> add_thread(RingEntry& entry);
-  // Returns true if it added any.
-  Result<bool> add_spare_entries();
+  Result<void> add_spare_entries();
   Result<void> serve_requests(Ring& ring, RingEntry& entry);
   // Sets the reply of `entry`, or returns false if the request is deferred and keeps the entry.
   bool run_request(RingEntry& entry);
