@@ -32,4 +32,14 @@ lock requests on every file waited until the holder resumed.
 ## Limits
 
 Only a reply can lower the size. If the READ of a page at or beyond the new end arrives between that reply and the kernel's truncation, the old behaviour remains until the holder resumes or expires.
-The same holds for a local truncation that has just passed its check. Neither was seen.
+The same holds for a local truncation that has just passed its check.
+
+In a stress test of 40 s, two hosts stored into one page every 2 ms, a third resized the file every 10 ms, and one holder was paused for 2.5 s about 13 times. No store was lost. Lock requests and opens stalled for over 1.5 s:
+
+| Version | Mapped pool | Memory server |
+|---|---|---|
+| Before the fix | 8 times in 1 run | Not run |
+| A READ counts from its failed claim | 0 in 3 runs | 6 in 7 runs; the sampled stacks showed a blocked truncation |
+| A READ counts from its arrival | Not run | 5 in 6 runs, at a higher load, so no gain was shown |
+
+Shrinking only while the host has the mapping lock would close the gap. It was not built, since the offset after an append would then be wrong without a bound.

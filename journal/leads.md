@@ -9,7 +9,6 @@ The page of each bug has the details.
 - A fault on a file's last page beside a local append can [fail the page's saving](bug-write-back-zeroes-appended-records.md) with EIO.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
 - Readaheads of one page can [deadlock a handover](bug-readahead-deadlocks-handover.md) if both hosts have more of them than the kernel's limit, which is `fuse.max_user_bgreq` without root.
-- A fault that begins to wait for a paused host in the instant at which its file shrinks still [delays that file's `open` and the mount's lock requests](bug-waiting-fault-blocks-open-and-locks.md#limits).
 - A directory's descriptor from before a pause beyond the lease can get its `flock` until the next poll.
 - A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
