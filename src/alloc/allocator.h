@@ -68,6 +68,9 @@ class Allocator {
   uint32_t count_available_units(Heap heap) const {
     return held_counts_[heap] - std::min(held_counts_[heap], kEmergencyUnitCounts[heap]);
   }
+  uint32_t count_missing_emergency_units(Heap heap) const {
+    return kEmergencyUnitCounts[heap] - std::min(held_counts_[heap], kEmergencyUnitCounts[heap]);
+  }
 
   // Makes sure that take_range() can supply `count` units. If the reservation is too small, fails
   // with kReservationEmpty, so that run() refills it and repeats the body. Fails with ENOSPC if

@@ -90,6 +90,12 @@ Result<void> BlockLoan::return_all_blocks() {
     }
   }
   TRY(return_blocks(kSpareBlocks, spare_count));
+  // The returned extents may have taken new nodes from the emergency reserve. This file pays for
+  // them, or else the file of the writer's next loan would.
+  if (spare_count > 0) {
+    std::ignore = borrow_blocks(
+        kSpareBlocks, writer_.worker.allocator->count_missing_emergency_units(Heap::kData));
+  }
   writer_.worker.allocator->set_keeps_surplus(false);
   return {};
 }

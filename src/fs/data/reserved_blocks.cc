@@ -127,7 +127,12 @@ Result<void> BlockReserver::reserve_range(BlockRange range) {
       get_spare_range(file_.volume.get_layout(), total_count - spare_count, covers_overwrites);
   // If this call has reserved no block, any remaining spare block suffices: the missing ones have
   // become the extent nodes that they were reserved for.
-  const uint64_t required_count = has_added_blocks_ ? spare.end - spare.first : 1;
+  uint64_t required_count = has_added_blocks_ ? spare.end - spare.first : 1;
+  if (has_written_blocks_) {
+    required_count =
+        std::max(required_count,
+                 kMinSpareBlockCount + std::min(total_count - spare_count, kBlocksPerTransaction));
+  }
   if (file_.has_reserved_blocks && spare_count >= required_count) return {};
   const auto check_ownership = [&](Context& context) -> Result<bool> {
     return owns_spare_blocks(context, TRY(load_mutable_file(context, file_)));
@@ -135,7 +140,8 @@ Result<void> BlockReserver::reserve_range(BlockRange range) {
   // A handle's first call replaces them if the pool has the space.
   const bool is_optional =
       !has_added_blocks_ &&
-      (spare_count > 0 || TRY(file_.volume.run(caller_, Access::kRead, check_ownership)));
+      (spare_count >= required_count ||
+       (!has_written_blocks_ && TRY(file_.volume.run(caller_, Access::kRead, check_ownership))));
   const Result<BlockCounts> result = fill_holes(spare);
   if (!result &&
       !(is_optional && (result.error().code == ENOSPC || result.error().code == EFBIG))) {
@@ -195,8 +201,9 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
     const bool reserves_overwrites =
         lifetime_ == ReservationLifetime::kFile && step.has_written_blocks;
     if (reserves_overwrites) {
+      has_added_blocks_ = has_added_blocks_ || !inode.record.has_reserved_overwrites();
+      has_written_blocks_ = true;
       inode.record.set_reserved_overwrites(true);
-      has_added_blocks_ = true;
     }
     // Skipped blocks may be those of a call that has yet to fail. The new content version keeps it
     // from freeing them.

@@ -53,6 +53,7 @@ class BlockReserver {
   std::vector<Extent> replaced_extents_;  // Of the base image, or holes with `target` 0.
   uint64_t content_version_ = 0;          // After this object's latest transaction.
   bool has_added_blocks_ = false;
+  bool has_written_blocks_ = false;  // Whose overwrites it has reserved.
   bool has_started_ = false;
   bool has_seen_other_change_ = false;  // Between two of this object's transactions.
 };
