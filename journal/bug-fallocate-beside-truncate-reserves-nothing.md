@@ -6,8 +6,10 @@
 
 **Cause.** `fallocate` takes many transactions, and the last set the size without checking that the blocks of the first still existed.
 
-**Fix.** If another call has changed the file meanwhile, the last transaction checks the range, and the call starts again if blocks are missing. After 64 such attempts it gives EBUSY.
+**Fix.** If another call has changed the file meanwhile, the last transaction checks the range, and the call then reserves the missing blocks once more. Whatever frees blocks after that transaction is ordered after the call.
+
+**Failed first.** Starting the whole call again until the range was complete. Beside a hole punch in each millisecond, 36 of 126 calls used up their 64 attempts, and gave EBUSY.
 
 **Rejected.** Ordering the call before the truncation, and keeping the size: a hole punch frees blocks too, and then the size must grow.
 
-**Test.** `tests/regressions/core/fallocate_beside_truncate_reserves_nothing.py`.
+**Test.** `tests/regressions/core/fallocate_beside_truncate_reserves_nothing.py` and `fallocate_beside_hole_punch_gives_ebusy.py`.

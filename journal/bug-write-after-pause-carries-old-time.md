@@ -6,15 +6,16 @@
 
 **Cause.** Only the clock word shows such a pause, and a remote host loads it with each batch. These calls commit with their first batch, so they took their time before that.
 
-**Fix.** The commit's reply has the clock word. If that is more than a tick later than the stored time, a second commit stores the current time before the call returns, unless the file has another time by then.
+**Fix.** The commit's reply has the clock word. If that is later than the stored time by more than a tick and the call's duration, a second commit stores the current time before the call returns, unless the file has another time by then.
 
 | Rejected | Why |
 |---|---|
+| Ignoring the call's duration. This was built first | Over a link with a delay of 0.6 s, each write changed the time twice, so an input became newer than its output |
 | The clock word in the read set of a first attempt | It changes at each tick, so calls would fail their first commit at random |
 | A comparison with an upper bound | The protocol has none. Scans can express it, but need up to 35 operations for each commit |
 
-**Cost.** One more commit for a change that took over 250 ms, or follows such a pause. Others can see the old time between the two.
+**Cost.** One more commit for a change that follows such a pause. Others can see the old time between the two.
 
 **What remains.** A change of a name, mode or owner that commits with the host's first batch keeps the time of the pause.
 
-**Test.** `PoolTimeTest.ChangeOfAnOpenFileAfterClocksStoodStillIsCurrent`. Without the fix, four of its five changes failed over TCP.
+**Test.** `PoolTimeTest.ChangeOfAnOpenFileAfterClocksStoodStillIsCurrent`. Without the fix, four of its five changes failed over TCP. `tests/regressions/core/write_changes_modification_time_twice.py` has the slow link.

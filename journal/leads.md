@@ -39,6 +39,7 @@ The page of each bug has the details.
 - A process with a mapping and a write lease gets SIGIO when another host faults, and a load through an `O_RDWR` mapping of a program causes ETXTBSY on other hosts (run).
 - `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member. One flipped bit in a stopped replica's format version makes its server exit (run).
 - A daemon that is killed during the switch of `mount --replace` leaves an empty tmpfs beneath the mount.
+- If another pool's file is copied over that of a running replica, new mounts fail although its partner serves. Three pipelined empty PUTs with `Expect: 100-continue` get no final response (both run).
 - The first join does not notice a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. It did not recur on 300 new mounts. A failed connection is not repeated before the next mount event.

@@ -5,14 +5,12 @@
 #include "fs/data/reserved_blocks.h"
 #include "fs/eviction/evictor.h"
 #include "fs/inode/last_use.h"
+#include "fs/inode/modify_time_check.h"
 #include "fs/lock/locks.h"
 #include "fs/ops/set_attributes.h"
 
 namespace poolfs {
 namespace {
-
-// A truncation or a hole punch can free the blocks that an unfinished fallocate has reserved.
-constexpr int kMaxAllocationAttempts = 64;
 
 // Calls `transfer` with each atomic part of `size` bytes, until one is short or fails. A read
 // never hides an error, since its short count means the end of the file.
@@ -71,6 +69,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
   if (data.empty()) return 0;
   return transfer_in_parts(Access::kWrite, data.size(), [&](size_t start, size_t size) {
     VersionChange change;
+    const ModifyTimeCheck time_check(file.volume);
     Timestamp modify_time = 0;
     const auto write_part = [&](Context& context, BlockRange& blocks) -> Result<size_t> {
       Inode inode = TRY(load_mutable_file(context, file));
@@ -92,8 +91,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
     file.volume.get_evictor().wait_while_throttled(caller.stop_token);
     Result<size_t> count = run_write(file, caller, write_part);
     if (count && (offset || required_size)) file.advance_version(change);
-    if (count)
-      renew_outdated_modify_time(file.volume, caller, file.get_inode_number(), modify_time);
+    if (count) time_check.renew_outdated_time(caller, file.get_inode_number(), modify_time);
     return count;
   });
 }
@@ -104,6 +102,7 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
   const uint64_t last_block_offset = end / kBlockSize * kBlockSize;
   for (bool is_first = true; is_first || offset < last_block_offset; is_first = false) {
     VersionChange change;
+    const ModifyTimeCheck time_check(file.volume);
     Timestamp modify_time = 0;
     offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
       if (!is_first) context.priority = Priority::kEmergency;
@@ -123,7 +122,7 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
       return next_offset;
     }));
     file.advance_version(change);
-    renew_outdated_modify_time(file.volume, caller, file.get_inode_number(), modify_time);
+    time_check.renew_outdated_time(caller, file.get_inode_number(), modify_time);
   }
   return {};
 }
@@ -186,25 +185,26 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   const uint64_t end = offset + length;
   if (is_punch) return punch_range(*state_, caller, offset, end);
   const BlockRange range = get_block_range(offset, end);
-  for (int attempt = 0; attempt < kMaxAllocationAttempts; ++attempt) {
-    BlockReserver reserver(*state_, caller, ReservationLifetime::kFile);
-    TRY(reserver.reserve_range(range));
-    std::optional<VersionChange> change;
-    TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
-      Inode inode = TRY(load_mutable_file(context, *state_));
-      change.reset();
-      if (!TRY(reserver.is_still_reserved(context, inode, range))) return 0;
-      if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
-      change = TRY(store_changed_inode(context, inode));
-      return 0;
-    }));
-    if (!change) continue;
-    state_->advance_version(*change);
-    reserver.keep_blocks();
-    return {};
-  }
-  return make_error(EBUSY, "other calls have freed blocks of the range in each of {} attempts",
-                    kMaxAllocationAttempts);
+  BlockReserver reserver(*state_, caller, ReservationLifetime::kFile);
+  TRY(reserver.reserve_range(range));
+  VersionChange change;
+  bool is_reserved = false;
+  TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
+    Inode inode = TRY(load_mutable_file(context, *state_));
+    is_reserved = TRY(reserver.is_still_reserved(context, inode, range));
+    if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
+    change = TRY(store_changed_inode(context, inode));
+    return 0;
+  }));
+  state_->advance_version(change);
+  reserver.keep_blocks();
+  if (is_reserved) return {};
+  // The call took effect at that commit. This replaces the blocks that a truncation or a hole punch
+  // had freed before it.
+  BlockReserver second_reserver(*state_, caller, ReservationLifetime::kFile);
+  TRY(second_reserver.reserve_range(range));
+  second_reserver.keep_blocks();
+  return {};
 }
 
 Result<uint64_t> File::get_overwrite_version(const Caller& caller) {

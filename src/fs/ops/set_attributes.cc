@@ -7,6 +7,7 @@
 #include "fs/data/reserved_blocks.h"
 #include "fs/directory/shards.h"
 #include "fs/inode/last_use.h"
+#include "fs/inode/modify_time_check.h"
 #include "fs/inode/permissions.h"
 #include "fs/lock/locks.h"
 
@@ -108,6 +109,7 @@ class TouchMerger {
 
 Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, InodeNumber number,
                                         const AttributeUpdate& update, OpenFile* file) {
+  const ModifyTimeCheck time_check(volume);
   TouchMerger merger;
   bool is_invalidating = false;
   uint64_t old_version = 0;
@@ -143,7 +145,7 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
   if (is_invalidating) TRY(complete_invalidation(volume, number));
   if (!S_ISDIR(attributes.mode) && attributes.modify_time == attributes.change_time) {
     attributes.modify_time = attributes.change_time =
-        renew_outdated_modify_time(volume, caller, number, attributes.modify_time);
+        time_check.renew_outdated_time(caller, number, attributes.modify_time);
   }
   return attributes;
 }
@@ -200,24 +202,6 @@ Result<void> store_modified_inode(Context& context, Inode& inode) {
   if (!keeps_set_id_bits(context.caller)) clear_privilege_bits(context.caller, inode);
   TRY(store_inode(context, inode));
   return update_modify_time(context, inode);
-}
-
-Timestamp renew_outdated_modify_time(Volume& volume, const Caller& caller, InodeNumber number,
-                                     Timestamp time) {
-  if (!volume.is_remote()) return time;
-  const auto clock_word = volume.get_membership().get_pool_context().metadata_cache->words.find(
-      ClockWord::get_address(volume.get_layout()));
-  if (!clock_word || ClockWord::decode(clock_word->value).time <= time + kTickInterval.count()) {
-    return time;
-  }
-  const auto renew_time = [&](Context& context) -> Result<Timestamp> {
-    Inode inode = TRY(load_inode(context, number));
-    if (TRY(load_times(context, inode))[kModifyTimeWord] != time) return time;
-    TRY(update_modify_time(context, inode));
-    return context.get_time();
-  };
-  // An error is ignored, since the change itself has committed.
-  return volume.run(caller, Access::kWrite, renew_time).value_or(time);
 }
 
 Result<Attributes> FileSystem::set_attributes(const Caller& caller, InodeNumber inode,
