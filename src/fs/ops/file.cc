@@ -127,6 +127,37 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
   return {};
 }
 
+// A truncation or a hole punch can free reserved blocks before the commit that sets the size. The
+// call then starts again. Its last attempt commits anyway, and replaces those blocks afterwards.
+Result<void> allocate_range(OpenFile& file, const Caller& caller, BlockRange range,
+                            uint64_t min_size) {
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt_count = 1; attempt_count <= kMaxAttemptCount; ++attempt_count) {
+    BlockReserver reserver(file, caller, ReservationLifetime::kFile);
+    TRY(reserver.reserve_range(range));
+    VersionChange change;
+    bool is_reserved = false;
+    const auto should_commit = [&] { return is_reserved || attempt_count == kMaxAttemptCount; };
+    TRY(run_write(file, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
+      Inode inode = TRY(load_mutable_file(context, file));
+      is_reserved = TRY(reserver.is_still_reserved(context, inode, range));
+      if (!should_commit()) return 0;
+      if (min_size > inode.record.size) TRY(resize_data(context, inode, min_size));
+      change = TRY(store_changed_inode(context, inode));
+      return 0;
+    }));
+    if (!should_commit()) continue;
+    file.advance_version(change);
+    reserver.keep_blocks();
+    if (is_reserved) return {};
+  }
+  // An error is ignored, since the call has taken effect.
+  BlockReserver reserver(file, caller, ReservationLifetime::kFile);
+  std::ignore = reserver.reserve_range(range);
+  reserver.keep_blocks();
+  return {};
+}
+
 }  // namespace
 
 Result<size_t> read_open_file(Context& context, const OpenFile& file, const Inode& inode,
@@ -184,27 +215,7 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   if (length > kMaxFileSize || offset > kMaxFileSize - length) return make_error(EFBIG);
   const uint64_t end = offset + length;
   if (is_punch) return punch_range(*state_, caller, offset, end);
-  const BlockRange range = get_block_range(offset, end);
-  BlockReserver reserver(*state_, caller, ReservationLifetime::kFile);
-  TRY(reserver.reserve_range(range));
-  VersionChange change;
-  bool is_reserved = false;
-  TRY(run_write(*state_, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
-    Inode inode = TRY(load_mutable_file(context, *state_));
-    is_reserved = TRY(reserver.is_still_reserved(context, inode, range));
-    if (mode == 0 && end > inode.record.size) TRY(resize_data(context, inode, end));
-    change = TRY(store_changed_inode(context, inode));
-    return 0;
-  }));
-  state_->advance_version(change);
-  reserver.keep_blocks();
-  if (is_reserved) return {};
-  // The call took effect at that commit. This replaces the blocks that a truncation or a hole punch
-  // had freed before it.
-  BlockReserver second_reserver(*state_, caller, ReservationLifetime::kFile);
-  TRY(second_reserver.reserve_range(range));
-  second_reserver.keep_blocks();
-  return {};
+  return allocate_range(*state_, caller, get_block_range(offset, end), mode == 0 ? end : 0);
 }
 
 Result<uint64_t> File::get_overwrite_version(const Caller& caller) {
