@@ -91,6 +91,7 @@ Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& r
     return attributes;
   }
   if (is_truncation) file.set_zeroed_tail(attributes->size, request.header.pid);
+  if (is_truncation) file.record_size_source(*attributes);
   // No caller sees the size of this reply.
   if (const CachedSize size = file.copy_size(); !is_truncation && has_open_pages(file)) {
     attributes->size = size.is_exactly(size.get_latest())
@@ -266,8 +267,10 @@ Result<uint64_t> FileCache::drop_padded_pages(FileNode& file, ByteRange old_size
                                               DeadlockTimer& timer) {
   if (!file.was_opened_for_reading) return UINT64_MAX;
   const std::stop_token& stop_token = timer.get_stop_token();
-  const uint64_t size =
-      TRY(file_system_.get_attributes({.stop_token = stop_token}, file.inode)).size;
+  const Attributes attributes =
+      TRY(file_system_.get_attributes({.stop_token = stop_token}, file.inode));
+  file.record_size_source(attributes);
+  const uint64_t size = attributes.size;
   const uint64_t start = old_sizes.offset - old_sizes.offset % kBlockSize;
   const uint64_t end = std::max(old_sizes.get_end(), file.copy_size().get_upper_bound());
   if (size <= old_sizes.offset || start == end || !file.has_pages()) return size;

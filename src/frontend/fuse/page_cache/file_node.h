@@ -137,6 +137,20 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     return attributes_;
   }
 
+  // For unaltered attributes from the pool, whose size the kernel is about to get.
+  void record_size_source(const Attributes& attributes) {
+    const std::scoped_lock lock(cache_mutex_);
+    size_source_ = std::make_unique<Attributes>(attributes);
+  }
+
+  // Returns `attributes`, or a later version of them if the kernel has that one's size.
+  Attributes choose_status(const Attributes& attributes) {
+    const std::scoped_lock lock(cache_mutex_);
+    const bool is_outdated = size_source_ && size_source_->change_time > attributes.change_time &&
+                             size_.get_latest() == size_source_->size;
+    return is_outdated ? *size_source_ : attributes;
+  }
+
   ContentState copy_content_state() {
     const std::scoped_lock lock(cache_mutex_);
     return content_state_;
@@ -337,6 +351,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::mutex cache_mutex_;
   CachedSize size_;
   Attributes attributes_;
+  std::unique_ptr<Attributes> size_source_;  // Most nodes have none.
   bool are_permissions_known_ = true;
   bool had_several_links_ = false;
   std::optional<uint32_t> unlinking_thread_id_;

@@ -52,9 +52,10 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
     TRY(repair_path(context, state.rename_version));
     return write_attributes(context.request, state.attributes);
   }
-  const Attributes attributes =
-      TRY(file_system_.get_attributes(context.caller, context.node.inode));
+  Attributes attributes = TRY(file_system_.get_attributes(context.caller, context.node.inode));
   if (!is_own_request(context)) TRY(prepare_status_reply(context, *file, attributes, has_handle));
+  // During a local truncation or extension, Linux 7.3 replaces the reply's size with its own.
+  attributes = file->choose_status(attributes);
   file_cache_.report_attributes(*file, attributes, context.request.header.pid, context.start_time,
                                 context.request.prepare_wait);
   // The caller gets the true link count, but the kernel must not cache it before its decrement.
