@@ -16,6 +16,7 @@ The page of each bug has the details.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.
 - [Any user can restart listings](bug-any-user-restarts-listings.md) while over half of the records are used. A [moved entry stays immutable](bug-moved-entry-stays-immutable.md).
 - Under `poolfs run`, a program with both `__asan_default_options` and its own `ASAN_OPTIONS` must add `verify_asan_link_order=0`.
+- `getcwd` can [give ENOENT](bug-claimed-directory-gives-enoent.md) for about a second after a lookup of a moved directory's old name.
 
 ## Admitted earlier, and not attempted
 
@@ -24,7 +25,7 @@ The page of each bug has the details.
 - Two failures in the last milliseconds of a move need `poolfs promote`.
 - Only a remote host or `poolfs fence` recovers a crashed remote host's record (run): a mapped host cannot revoke its connections.
 - After a daemon's crash, containers get ENOTCONN for good. Two waits ignore SIGKILL in an outage.
-- Stalls of 2 to 5 s, failovers without a fault, and ENOENT from `getcwd` were each seen a few times, and are unexplained.
+- Stalls of 2 to 5 s and failovers without a fault were each seen a few times, and are unexplained.
 
 ## Leads
 
@@ -34,7 +35,6 @@ The page of each bug has the details.
 - On a mapped pool, a loan that a killed caller has left waits for its worker's next use. A later loan of the host overwrites its record.
 - On a full pool, an `ftruncate` that extends a file within its reserved blocks gives ENOSPC. A file keeps its spare blocks if another handle writes the reserved ones (both run).
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
-- `setxattr` stalled for 2 s with `--allow-other` across PID namespaces (run).
 - Exporting a sparse file may briefly fill a `$TMPDIR` on disk.
 - A process with a mapping and a write lease gets SIGIO when another host faults, and a load through an `O_RDWR` mapping of a program causes ETXTBSY on other hosts (run).
 - `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member. One flipped bit in a stopped replica's format version makes its server exit (run).
@@ -43,6 +43,7 @@ The page of each bug has the details.
 - The first join does not notice a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. It did not recur on 300 new mounts. A failed connection is not repeated before the next mount event.
+- By reading: if another host makes the same rename between the two lookups of one with `RENAME_NOREPLACE`, the kernel returns EEXIST instead of ENOENT.
 
 ## Not tested
 

@@ -251,8 +251,7 @@ def step_lock(state, call, is_unknown):
 
 
 def step_nest(state, call, is_unknown):
-    # The paths may be outdated, and resolve one component at a time. The record cannot distinguish
-    # their EINVAL from that of the open bug mount/rename_beside_path_repair_gives_einval.
+    # The paths may be outdated, and resolve one component at a time.
     if call.error and not is_unknown:
         errors = ("ENOENT", "EINVAL", "ENOTEMPTY") if call.operation == "move" else ("ENOENT",)
         return state if call.error in errors else None

@@ -425,6 +425,15 @@ bool is_thread_creating_name(uint32_t thread_id, std::string_view name) {
   return classify_system_call(thread_id, is_creating).value_or(false);
 }
 
+std::optional<bool> is_thread_revalidating(uint32_t thread_id) {
+  if (!can_read_kernel_stacks()) return std::nullopt;
+  return classify_system_call(thread_id, [=](const SystemCall&) -> std::optional<bool> {
+    const std::string stack = read_kernel_stack(thread_id);
+    if (stack.empty()) return std::nullopt;
+    return stack.find(" fuse_dentry_revalidate") != std::string::npos;
+  });
+}
+
 bool is_thread_resolving_path(uint32_t thread_id) {
   const auto is_resolving_path = [=](const SystemCall&) {
     return read_kernel_stack(thread_id).find(" link_path_walk") != std::string::npos;

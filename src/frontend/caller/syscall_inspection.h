@@ -64,6 +64,8 @@ std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_vi
 // True if mkdir(), mknod(), symlink() or link() is to create `name`, and is not known to revalidate
 // an entry of the kernel. False if the daemon cannot tell.
 bool is_thread_creating_name(uint32_t thread_id, std::string_view name);
+// True for a LOOKUP that revalidates an entry of the kernel. Empty without its kernel stack.
+std::optional<bool> is_thread_revalidating(uint32_t thread_id);
 // True for the LOOKUP of a name that is not the last of its path. False if the daemon cannot tell.
 bool is_thread_resolving_path(uint32_t thread_id);
 // True if the thread is in a rename, and is not known to be still resolving its paths.

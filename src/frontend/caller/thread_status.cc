@@ -108,6 +108,21 @@ bool is_io_uring_worker(uint32_t thread_id) {
   return read_thread_file(thread_id, "comm").starts_with("iou-");
 }
 
+void wait_for_reply_application(uint32_t thread_id, const std::function<bool()>& is_pending) {
+  constexpr int kMaxPollCount = 250;
+  constexpr std::chrono::milliseconds kPollInterval{1};
+  constexpr std::chrono::milliseconds kSufficientRunTime{2};
+  const std::chrono::nanoseconds initial_run_time = read_run_time(thread_id);
+  for (int count = 0; count < kMaxPollCount && is_pending(); ++count) {
+    const bool is_in_request =
+        read_thread_file(thread_id, "wchan").starts_with("request_wait_answer");
+    const char state = read_thread_state(thread_id);
+    if (!is_in_request && state != 'R' && state != 'D') return;
+    if (read_run_time(thread_id) - initial_run_time >= kSufficientRunTime) return;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 bool has_supplementary_group(uint32_t thread_id, uint32_t gid) {
   std::istringstream groups = ThreadStatus(thread_id).read_field("Groups");
   for (uint32_t group = 0; groups >> group;) {

@@ -22,6 +22,10 @@ bool is_thread_runnable(uint32_t thread_id);
 bool is_thread_sleeping_uninterruptibly(uint32_t thread_id);
 bool is_io_uring_worker(uint32_t thread_id);
 
+// Returns once the thread has left the request that the daemon is answering or has answered: it
+// sleeps elsewhere, has run for a while, or `is_pending` returns false. Gives up after 250 polls.
+void wait_for_reply_application(uint32_t thread_id, const std::function<bool()>& is_pending);
+
 // The thread waits for its reply, so its groups cannot change while they are read.
 bool has_supplementary_group(uint32_t thread_id, uint32_t gid);
 

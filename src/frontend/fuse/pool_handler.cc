@@ -23,6 +23,12 @@ bool retains_thread_record(uint32_t opcode) {
   return !is_handle_request(opcode) && opcode != FUSE_SETLKW;
 }
 
+// The kernel sends the others between the lookups of one call.
+bool ends_path_resolution(uint32_t opcode, bool has_kernel_permissions) {
+  return opcode != FUSE_LOOKUP && opcode != FUSE_READLINK && opcode != FUSE_GETXATTR &&
+         (opcode != FUSE_GETATTR || !has_kernel_permissions);
+}
+
 // A WRITE and a FLUSH save retained stores too, but not in every case.
 bool depends_on_content(uint32_t opcode) {
   return opcode == FUSE_OPEN || opcode == FUSE_READ || opcode == FUSE_GETATTR ||
@@ -193,17 +199,23 @@ void PoolHandler::continue_system_call(RequestContext& context) {
       anonymous_lookups_.record_use(header.nodeid, context.node.inode)) {
     directories_.confirm_move(header.nodeid);
   }
-  bool is_move_confirmed = false;
+  uint64_t directory_id = 0;
   threads_.access_record(header.pid, [&](ThreadRecord& record) {
     if (retains_thread_record(header.opcode)) ++record.running_request_count;
     if (header.opcode == FUSE_LOOKUP) record.lookup_parent_id = header.nodeid;
-    is_move_confirmed = record.moved_node_id == header.nodeid;
-    if (is_move_confirmed) record.moved_node_id = 0;
+    directory_id = std::exchange(record.replied_directory_id, 0);
+    if (std::exchange(record.is_reply_move, false) && directory_id != header.nodeid)
+      record.had_refused_move = true;
+    if (ends_path_resolution(header.opcode, has_kernel_permissions_))
+      record.had_move = record.had_refused_move = false;
     if (record.node_id != header.nodeid) return;
     context.follows_lookup = std::exchange(record.is_node_unused, false);
     context.deferred_error = std::exchange(record.deferred_error, std::nullopt);
   });
-  if (is_move_confirmed) directories_.confirm_move(header.nodeid);
+  if (directory_id == 0) return;
+  const bool is_node_used = directory_id == header.nodeid;
+  context.follows_directory_reply =
+      directories_.end_reply(directory_id, header.pid, is_node_used) && is_node_used;
 }
 
 // Saves a refresh in the calls that follow their own thread's change of a file.

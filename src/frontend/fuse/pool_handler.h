@@ -57,6 +57,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
     DentryMirror::Version rename_version;
     std::optional<Error> deferred_error{};  // Of the LOOKUP that returned the node.
     bool follows_lookup = false;  // The thread's previous request on the node was its LOOKUP.
+    // Likewise for a directory, and no lookup has given the kernel another parent for it since.
+    bool follows_directory_reply = false;
 
     BindingKey take_name() const { return {request.header.nodeid, request.take_name()}; }
     Caller make_creator(uint32_t umask) const {
@@ -89,6 +91,10 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                const Error& error);
   Result<Attributes> find_child(const RequestContext& context, const BindingKey& key,
                                 std::optional<Attributes>& parent);
+  Result<Attributes> find_child_in_order(const RequestContext& context, const BindingKey& key,
+                                         std::optional<Attributes>& parent,
+                                         DentryMirror::Clock::time_point& load_time);
+  void wait_for_replies(const RequestContext& context, const DentryMirror::Overlap& overlap);
   Result<bool> is_name_cacheable(const RequestContext& context, const Attributes& child,
                                  std::optional<Attributes> parent);
   Result<bool> is_anonymous_source_moved(const RequestContext& context, const BindingKey& key,
@@ -108,7 +114,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                               Attributes attributes);
   // These count one lookup.
   DentryMirror::Binding bind_node(const RequestContext& context, const BindingKey& key,
-                                  const Attributes& attributes);
+                                  const Attributes& attributes,
+                                  DentryMirror::Clock::time_point load_time);
   std::shared_ptr<FileNode> add_lookup(const RequestContext& context, uint64_t node_id,
                                        const Attributes& attributes);
   Result<void> check_sticky_protection(const RequestContext& context, const char* protection_name);

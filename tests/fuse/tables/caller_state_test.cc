@@ -43,7 +43,7 @@ TEST(CallerStateTest, KeepsMoveAndRetryWhileRequestRuns) {
   ThreadTable threads;
   RetryInodeReferences references;
   const auto thread_id = static_cast<uint32_t>(gettid());
-  threads.access_record(thread_id, [](ThreadRecord& record) { record.moved_node_id = 100; });
+  threads.access_record(thread_id, [](ThreadRecord& record) { record.is_reply_move = true; });
   references.begin_retry(thread_id);
   for (const bool is_running : {true, false}) {
     threads.access_record(thread_id, [&](ThreadRecord& record) {
@@ -54,7 +54,7 @@ TEST(CallerStateTest, KeepsMoveAndRetryWhileRequestRuns) {
       threads.advance_tick();
     }
     EXPECT_EQ(references.is_retrying(thread_id), is_running);
-    EXPECT_EQ(copy_record(threads, thread_id).moved_node_id != 0, is_running);
+    EXPECT_EQ(copy_record(threads, thread_id).is_reply_move, is_running);
   }
 }
 
@@ -94,6 +94,43 @@ TEST(CallerStateTest, UseOfAliasEndsOnlyEarlierAnonymousSources) {
   const std::vector<FoundName> sources = lookups.find_rename_sources(kTarget, kInode);
   ASSERT_EQ(sources.size(), 1U);
   EXPECT_EQ(sources[0].name, "later");
+}
+
+TEST(CallerStateTest, DirectoryHasOnePendingParent) {
+  using Clock = DentryMirror::Clock;
+  constexpr BindingKey kOtherKey{7, "moved"};
+  NodeTable nodes(Attributes{});
+  DentryMirror mirror(nodes);
+  const auto bind_directory = [&](const BindingKey& key, uint32_t thread_id) {
+    return mirror.bind_directory(key, {.inode = kInode, .mode = S_IFDIR}, 1, Clock::now(), 0,
+                                 {thread_id, Clock::now(), false});
+  };
+  const uint64_t node_id = bind_directory(kSource, 11).node_id;
+  const auto overlap = mirror.find_overlap(kOtherKey, kInode, Clock::now());
+  EXPECT_EQ(overlap.value_or(DentryMirror::Overlap{}).thread_ids, std::vector<uint32_t>{11});
+  EXPECT_TRUE(mirror.end_reply(node_id, 11, true));
+  EXPECT_EQ(bind_directory(kOtherKey, 12).node_id, node_id);
+  EXPECT_FALSE(mirror.end_reply(node_id, 11, true));
+  EXPECT_TRUE(mirror.is_move(kOtherKey, kInode));
+  // The reply to thread 12 is pending, so the kernel could apply it after this one.
+  const uint64_t alias_id = bind_directory(kSource, 11).node_id;
+  EXPECT_NE(alias_id, node_id);
+  EXPECT_EQ(bind_directory(kSource, 13).node_id, alias_id);
+}
+
+TEST(CallerStateTest, FailedLookupOfFormerNameSchedulesRepair) {
+  NodeTable nodes(Attributes{});
+  DentryMirror mirror(nodes);
+  const uint64_t node_id = mirror
+                               .bind_directory(kSource, {.inode = kInode, .mode = S_IFDIR}, 1,
+                                               DentryMirror::Clock::now(), 0)
+                               .node_id;
+  mirror.move_name(kSource, kTarget, RenameMode::kReplace, node_id);
+  mirror.mark_checked(node_id, 2);
+  EXPECT_FALSE(mirror.needs_check(node_id, 2));
+  mirror.unbind_name(kSource);
+  EXPECT_TRUE(mirror.needs_check(node_id, 2));
+  EXPECT_FALSE(mirror.copy_chain(node_id).at(0).is_attached);
 }
 
 TEST(CallerStateTest, RepairDetectsAliasOfOtherThread) {

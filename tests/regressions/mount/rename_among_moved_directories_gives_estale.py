@@ -20,7 +20,7 @@ def test(cluster, is_control):
         return f"{get_path(parents[name])}/{name}" if name else ""
 
     generator, deadline = random.Random(1), time.monotonic() + 10
-    success_count = einval_count = 0
+    success_count = 0
     while time.monotonic() < deadline:
         host, name = generator.choice(hosts), generator.choice(list(parents))
         parent = generator.choice([None, *parents])
@@ -28,16 +28,10 @@ def test(cluster, is_control):
             continue
         source, target = get_path(name), f"{get_path(parent)}/{name}"
         if error := get_errno_name(os.rename, host + source, host + target):
-            # The open bug mount/rename_beside_path_repair_gives_einval.
-            if error == "EINVAL" and cluster.arguments.variant != "einval":
-                einval_count += 1
-                continue
             return f"the rename of {source} to {target} gave {error}"
         parents[name] = parent
         success_count += 1
-    print(f"{success_count} renames succeeded, and {einval_count} gave EINVAL")
-    if einval_count > 5 + success_count // 100:
-        return "more renames gave EINVAL than the open race explains"
+    print(f"{success_count} renames succeeded")
     return None
 
 

@@ -1,30 +1,37 @@
 #include "frontend/fuse/dentry_cache/dentry_mirror.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 namespace poolfs::fuse {
 
 DentryMirror::Binding DentryMirror::bind_directory(const BindingKey& key,
                                                    const Attributes& directory, Version version,
                                                    Clock::time_point start_time,
-                                                   uint64_t refused_id) {
+                                                   uint64_t refused_id, Requester requester) {
   const std::scoped_lock lock(mutex_);
-  uint64_t node_id = get_preferred_id(directory.inode);
-  const bool was_refused = node_id == refused_id || refused_id == kAnyNodeId;
+  const uint64_t preferred_id = get_preferred_id(directory.inode);
+  uint64_t node_id = choose_node(key, directory.inode);
+  if (node_id != preferred_id) set_preferred_id(directory.inode, node_id);
+  const bool was_refused = preferred_id == refused_id || refused_id == kAnyNodeId;
   const auto has_other_name = [&](const Node* node) {
     return node != nullptr && (node->link.name != key.name ||
                                (node->link.parent_id != key.parent_id &&
                                 node->parent_inode != nodes_.get_info(key.parent_id).inode));
   };
-  if (const Node* known = find_node(node_id); has_other_name(known) && known->link.is_pinned) {
+  if (Node* known = find_node(node_id); has_other_name(known) && known->link.is_pinned) {
     node_id = nodes_.generate_alias_id();  // This lookup has preceded a rename and the pin.
   } else if (was_refused || (known != nullptr && known->is_removed) ||
              (is_move(known, key) && is_ancestor(node_id, key.parent_id))) {
     node_id = nodes_.generate_alias_id();
     set_preferred_id(directory.inode, node_id);
+  } else if (has_overlap(known, key, start_time) && start_time >= known->rename_time) {
+    // If this lookup revalidates the entry of `known`, the kernel drops that.
+    node_id = nodes_.generate_alias_id();
+    known->replacement_time = Clock::now();
+    known->is_move_confirmed = false;
   }
-  Binding binding{
-      .node_id = node_id, .is_move = is_move(find_node(node_id), key), .was_refused = was_refused};
+  Binding binding{.node_id = node_id, .is_move = is_move(find_node(node_id), key)};
   const bool is_renamed = has_other_name(find_node(node_id));
   Node& node = directories_[node_id];
   node.has_several_names |= is_renamed;
@@ -33,12 +40,33 @@ DentryMirror::Binding DentryMirror::bind_directory(const BindingKey& key,
     node.is_move_confirmed = false;
     node.link.checked_version.reset();
     nodes_.add_lookup(node_id, directory);
-    return {node_id, false};
+    return {node_id, true};
   }
+  // A LOOKUP may revalidate an entry that a later reply has moved away, and the thread then uses
+  // the node without moving it back. That LOOKUP may also have been queued in the kernel meanwhile.
+  bool proves_position = requester.arrival_time >= node.move_time;
   if (find_node(key) != &node) {
     node.link.node_id = node_id;
     node.link.inode = directory.inode;
+    if (node.link.parent_id != 0 && node.link.parent_id != key.parent_id) {
+      if (std::ranges::count(node.former_parent_ids, node.link.parent_id) == 0)
+        node.former_parent_ids.push_back(node.link.parent_id);
+      node.move_time = Clock::now();
+      proves_position &=
+          std::exchange(node.previous_parent_id, node.link.parent_id) != key.parent_id;
+    }
     attach_node(node, key);
+    node.was_used = false;
+  }
+  node.is_requested = false;
+  node.may_be_dropped = false;
+  node.has_proving_reply = proves_position && requester.is_loopback;
+  if (requester.thread_id != kAnonymousThreadId) {
+    // A thread that sends no further request leaves its entry.
+    constexpr size_t kMaxReplyCount = 64;
+    if (node.pending_replies.size() == kMaxReplyCount)
+      node.pending_replies.erase(node.pending_replies.begin());
+    node.pending_replies.push_back({requester.thread_id, proves_position});
   }
   binding.is_pinned = is_still_pinned(directory, start_time) && !node.has_several_names;
   node.link.is_pinned |= binding.is_pinned;
@@ -70,16 +98,97 @@ bool DentryMirror::has_entry_named(std::string_view name) {
 
 bool DentryMirror::is_move(const BindingKey& key, InodeNumber directory) {
   const std::scoped_lock lock(mutex_);
-  return is_move(find_node(get_preferred_id(directory)), key);
+  return is_move(find_node(choose_node(key, directory)), key);
+}
+
+bool DentryMirror::was_used_under(const BindingKey& key, InodeNumber directory) {
+  const std::scoped_lock lock(mutex_);
+  const Node* node = find_node(key);
+  return node != nullptr && node->link.node_id == choose_node(key, directory) && node->was_used;
+}
+
+bool DentryMirror::may_be_ancestor(const BindingKey& key, InodeNumber directory,
+                                   uint64_t descendant_id) {
+  const std::scoped_lock lock(mutex_);
+  return is_ancestor(choose_node(key, directory), descendant_id);
+}
+
+// Another node than the attached one makes the kernel drop the entry, which ends getcwd() below it.
+uint64_t DentryMirror::choose_node(const BindingKey& key, InodeNumber directory) {
+  const uint64_t preferred_id = get_preferred_id(directory);
+  const Node* attached = find_node(key);
+  if (attached == nullptr || attached->link.inode != directory || attached->is_removed)
+    return preferred_id;
+  const Node* preferred = find_node(preferred_id);
+  return preferred != nullptr && preferred->is_requested ? preferred_id : attached->link.node_id;
 }
 
 bool DentryMirror::is_move(const Node* node, const BindingKey& key) {
   return node != nullptr && (node->link.parent_id != key.parent_id || !node->is_move_confirmed);
 }
 
+bool DentryMirror::has_overlap(const Node* node, const BindingKey& key,
+                               Clock::time_point start_time) {
+  return node != nullptr && node->link.parent_id != key.parent_id &&
+         (!node->pending_replies.empty() || start_time < node->move_time);
+}
+
+std::optional<DentryMirror::Overlap> DentryMirror::find_overlap(const BindingKey& key,
+                                                                InodeNumber directory,
+                                                                Clock::time_point start_time) {
+  const std::scoped_lock lock(mutex_);
+  Node* node = find_node(choose_node(key, directory));
+  if (!has_overlap(node, key, start_time) || start_time < node->rename_time) return std::nullopt;
+  // The repeated lookup may fail. If it revalidates the moved entry, the kernel then drops that.
+  if (start_time < node->move_time) node->is_move_confirmed = false;
+  return describe_replies(*node);
+}
+
+std::vector<DentryMirror::Overlap> DentryMirror::find_pending_moves(uint64_t node_id) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Overlap> moves;
+  for (const Node* node : collect_ancestors(node_id)) {
+    if (!node->is_move_confirmed) moves.push_back(describe_replies(*node));
+  }
+  return moves;
+}
+
+DentryMirror::Overlap DentryMirror::describe_replies(const Node& node) {
+  Overlap overlap{node.link.node_id, {}};
+  for (const PendingReply& reply : node.pending_replies)
+    overlap.thread_ids.push_back(reply.thread_id);
+  return overlap;
+}
+
+bool DentryMirror::has_reply(uint64_t node_id, uint32_t thread_id) {
+  const std::scoped_lock lock(mutex_);
+  const Node* node = find_node(node_id);
+  return node != nullptr &&
+         std::ranges::count(node->pending_replies, thread_id, &PendingReply::thread_id) != 0;
+}
+
+bool DentryMirror::end_reply(uint64_t node_id, uint32_t thread_id, bool is_node_used) {
+  const std::scoped_lock lock(mutex_);
+  Node* node = find_node(node_id);
+  if (node == nullptr) return false;
+  const auto reply = std::ranges::find(node->pending_replies, thread_id, &PendingReply::thread_id);
+  if (reply == node->pending_replies.end()) return false;
+  if (is_node_used && node->link.is_attached) {
+    node->was_used = true;
+    if (reply->proves_position) confirm_position(*node);
+  }
+  node->pending_replies.erase(reply);
+  return true;
+}
+
 void DentryMirror::confirm_move(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
-  if (Node* node = find_node(node_id)) node->is_move_confirmed = true;
+  if (Node* node = find_node(node_id)) confirm_position(*node);
+}
+
+void DentryMirror::confirm_position(Node& node) {
+  node.is_move_confirmed = true;
+  node.former_parent_ids.clear();
 }
 
 void DentryMirror::unbind_name(const BindingKey& key) {
@@ -88,6 +197,9 @@ void DentryMirror::unbind_name(const BindingKey& key) {
   // A rename by this host may have removed the name, and then the kernel moves the node.
   if (node != nullptr) node->is_move_confirmed = false;
   detach_node(node);
+  // The LOOKUP may have begun before the node left that name, and the kernel then drops its entry.
+  if (const auto former = former_names_.find(key); former != former_names_.end())
+    former->second->may_be_dropped = true;
 }
 
 void DentryMirror::remove_name(const BindingKey& key) {
@@ -97,20 +209,37 @@ void DentryMirror::remove_name(const BindingKey& key) {
   detach_node(node);
 }
 
-void DentryMirror::move_name(const BindingKey& source, const BindingKey& target, RenameMode mode) {
+void DentryMirror::move_name(const BindingKey& source, const BindingKey& target, RenameMode mode,
+                             uint64_t source_id, uint64_t target_id) {
   const std::scoped_lock lock(mutex_);
   Node* moved = find_node(source);
   Node* replaced = find_node(target);
   detach_node(replaced);
   if (moved != nullptr) {
     attach_node(*moved, target);
-    moved->is_move_confirmed = true;
+    confirm_position(*moved);
+    if (source.parent_id != target.parent_id) moved->previous_parent_id = source.parent_id;
     moved->rename_time = Clock::now();
   }
+  unconfirm_rename(moved, source_id, source.parent_id, target.parent_id);
+  if (mode == RenameMode::kExchange)
+    unconfirm_rename(replaced, target_id, target.parent_id, source.parent_id);
   if (replaced == nullptr || replaced == moved) return;
   // Without `moved`, a lookup since the commit may have attached the source under `target`.
   replaced->is_removed = mode != RenameMode::kExchange && moved != nullptr;
   if (mode == RenameMode::kExchange) attach_node(*replaced, source);
+}
+
+// If `attached` is not the node `node_id`, the kernel may have either of them in either parent.
+void DentryMirror::unconfirm_rename(Node* attached, uint64_t node_id, uint64_t old_parent_id,
+                                    uint64_t new_parent_id) {
+  Node* renamed = find_node(node_id);
+  if (renamed == attached || old_parent_id == new_parent_id) return;
+  for (Node* node : {attached, renamed}) {
+    if (node == nullptr) continue;
+    node->is_move_confirmed = false;
+    node->former_parent_ids.insert(node->former_parent_ids.end(), {old_parent_id, new_parent_id});
+  }
 }
 
 void DentryMirror::forget_node(uint64_t node_id, uint64_t lookup_count) {
@@ -121,6 +250,7 @@ void DentryMirror::forget_node(uint64_t node_id, uint64_t lookup_count) {
   if (node == nullptr) return;
   detach_node(node);
   if (get_preferred_id(node->link.inode) == node_id) preferred_aliases_.erase(node->link.inode);
+  erase_former_name(*node);
   directories_.erase(node_id);
 }
 
@@ -130,7 +260,8 @@ std::vector<DentryMirror::Link> DentryMirror::copy_chain(uint64_t node_id) {
   for (const Node* node = find_node(node_id); node != nullptr && chain.size() < directories_.size();
        node = find_node(node->link.parent_id)) {
     chain.push_back(node->link);
-    chain.back().is_attached = node->link.is_attached && node->is_move_confirmed;
+    chain.back().is_attached =
+        node->link.is_attached && node->is_move_confirmed && !node->may_be_dropped;
   }
   return chain;
 }
@@ -163,18 +294,26 @@ bool DentryMirror::has_movable_directory() {
       directories_, [](const auto& element) { return needs_check(element.second, std::nullopt); });
 }
 
+void DentryMirror::mark_repaired(uint64_t node_id, Version version,
+                                 std::optional<InodeNumber> parent) {
+  const std::scoped_lock lock(mutex_);
+  Node* node = find_node(node_id);
+  if (node == nullptr || (parent && node->parent_inode != parent)) return;
+  node->link.checked_version = version;
+  if (!parent) node->may_be_dropped = false;
+  if (!parent || node->has_proving_reply) confirm_position(*node);
+}
+
 void DentryMirror::mark_checked(uint64_t node_id, Version version) {
   const std::scoped_lock lock(mutex_);
-  if (Node* node = find_node(node_id)) {
-    node->link.checked_version = version;
-    node->is_move_confirmed = true;
-  }
+  if (Node* node = find_node(node_id)) node->link.checked_version = version;
 }
 
 bool DentryMirror::prefer_node(uint64_t node_id) {
   const std::scoped_lock lock(mutex_);
-  const Node* node = find_node(node_id);
+  Node* node = find_node(node_id);
   if (node == nullptr || node->is_removed) return false;
+  node->is_requested = true;
   if (get_preferred_id(node->link.inode) != node_id) set_preferred_id(node->link.inode, node_id);
   return true;
 }
@@ -257,16 +396,37 @@ void DentryMirror::set_preferred_id(InodeNumber inode, uint64_t node_id) {
   preferred_aliases_[inode] = node_id;
 }
 
-bool DentryMirror::is_ancestor(uint64_t node_id, uint64_t descendant_id) {
-  const Node* node = find_node(descendant_id);
-  for (size_t depth = 0; node != nullptr && depth < directories_.size(); ++depth) {
-    if (node->link.node_id == node_id) return true;
-    node = find_node(node->link.parent_id);
+std::vector<const DentryMirror::Node*> DentryMirror::collect_ancestors(uint64_t node_id) {
+  std::vector<const Node*> ancestors;
+  std::unordered_set<uint64_t> visited_ids;
+  for (std::vector<uint64_t> pending_ids{node_id}; !pending_ids.empty();) {
+    const Node* node = find_node(pending_ids.back());
+    pending_ids.pop_back();
+    if (node == nullptr || !visited_ids.insert(node->link.node_id).second) continue;
+    ancestors.push_back(node);
+    pending_ids.push_back(node->link.parent_id);
+    std::ranges::copy(node->former_parent_ids, std::back_inserter(pending_ids));
   }
-  return false;
+  return ancestors;
+}
+
+bool DentryMirror::is_ancestor(uint64_t node_id, uint64_t descendant_id) {
+  return std::ranges::count(collect_ancestors(descendant_id), find_node(node_id)) != 0;
+}
+
+void DentryMirror::erase_former_name(const Node& node) {
+  const auto position = former_names_.find(node.former_name.get_key());
+  if (position != former_names_.end() && position->second == &node) former_names_.erase(position);
 }
 
 void DentryMirror::attach_node(Node& node, const BindingKey& key) {
+  if (const BindingKey old_key{node.link.parent_id, node.link.name};
+      old_key.parent_id != 0 && old_key != key) {
+    erase_former_name(node);
+    former_names_.erase(old_key);
+    node.former_name = {old_key.parent_id, node.link.name};
+    former_names_[node.former_name.get_key()] = &node;
+  }
   detach_node(&node);
   detach_node(find_node(key));
   node.link.parent_id = key.parent_id;
@@ -288,7 +448,7 @@ void DentryMirror::detach_node(Node* node) {
 
 bool DentryMirror::needs_check(const Node& node, Version version) {
   if (node.is_removed) return false;
-  if (!node.is_move_confirmed) return true;
+  if (!node.is_move_confirmed || node.may_be_dropped) return true;
   if (node.link.is_pinned && node.link.is_attached) return false;
   return !version || node.link.checked_version != version;
 }

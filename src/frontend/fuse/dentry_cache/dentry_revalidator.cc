@@ -29,13 +29,13 @@ Result<uint64_t> DentryRevalidator::load_version(const Caller& caller) {
   return version;
 }
 
-Result<void> DentryRevalidator::repair_node(const Caller& caller, uint32_t thread_id,
+Result<void> DentryRevalidator::repair_node(const Caller& caller, Requester requester,
                                             uint64_t node_id, const PrepareWait& prepare_wait,
                                             DentryMirror::Version version) {
   if (!tree_.needs_check(node_id, version)) return {};
   const Caller root{.stop_token = caller.stop_token};
   if (version) known_version_ = *version;
-  return repair_at_version(root, node_id, version ? *version : TRY(load_version(root)), thread_id,
+  return repair_at_version(root, node_id, version ? *version : TRY(load_version(root)), requester,
                            prepare_wait);
 }
 
@@ -55,24 +55,27 @@ Result<void> DentryRevalidator::repair_some_nodes(const std::stop_token& stop_to
 
 Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t node_id,
                                                   uint64_t version,
-                                                  std::optional<uint32_t> thread_id,
+                                                  std::optional<Requester> requester,
                                                   const PrepareWait& prepare_wait) {
   if (!tree_.needs_check(node_id, version)) return {};
   if (TRY(is_chain_current(caller, node_id, version))) {
     tree_.mark_checked(node_id, version);
     return {};
   }
-  if (thread_id && may_hold_rename_locks(*thread_id)) return {};
+  if (requester && may_hold_rename_locks(requester->thread_id)) return {};
   ++running_repair_count_;
   const auto end_repair = [](std::atomic<int>* count) { --*count; };
   const std::unique_ptr<std::atomic<int>, decltype(end_repair)> scope(&running_repair_count_);
   Result<void> result;
+  std::optional<InodeNumber> parent_inode;
   for (int count = 0; count < kMaxAttemptCount; ++count) {
     // A removed directory has no path, and the kernel keeps its last parent, as a local one does.
     const auto parent = file_system_.lookup(caller, nodes_.get_info(node_id).inode, "..");
+    parent_inode = parent ? std::optional(parent->inode) : std::nullopt;
     if (!parent && is_missing(parent.error())) break;
     const auto start_time = DentryMirror::Clock::now();
-    if (!(thread_id ? tree_.prefer_node(node_id) : tree_.is_preferred(node_id))) return {};
+    const bool may_replace_alias = requester && requester->may_replace_alias;
+    if (!(may_replace_alias ? tree_.prefer_node(node_id) : tree_.is_preferred(node_id))) return {};
     const std::stop_token stop_token = prepare_wait();
     result = find_path(caller, node_id).and_then([&](const DirectoryPath& path) {
       return client_.resolve_path(path, stop_token);
@@ -86,7 +89,7 @@ Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t
     return make_error(ESTALE, "cannot follow a renamed directory: {}",
                       describe_error(result.error()));
   }
-  tree_.mark_checked(node_id, version);
+  tree_.mark_repaired(node_id, version, parent_inode);
   return {};
 }
 

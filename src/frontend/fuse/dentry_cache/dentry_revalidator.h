@@ -10,6 +10,11 @@ namespace poolfs::fuse {
 // paths through the mount. Thread-safe.
 class DentryRevalidator {
  public:
+  struct Requester {
+    uint32_t thread_id = 0;
+    bool may_replace_alias = false;  // That ends getcwd() for the programs below the alias.
+  };
+
   DentryRevalidator(FileSystem& file_system, NodeTable& nodes, DentryMirror& tree,
                     LoopbackClient& client)
       : file_system_(file_system), nodes_(nodes), tree_(tree), client_(client) {}
@@ -17,9 +22,9 @@ class DentryRevalidator {
   // The version that was read last.
   DentryMirror::Version get_known_version() const;
   // Returns once the kernel has the node at its current path, or fails with ESTALE. `version` saves
-  // a round trip, and must have been loaded for the same request. Does nothing if `thread_id` holds
+  // a round trip, and must have been loaded for the same request. Does nothing if `requester` holds
   // the locks of a rename, which the repair would need.
-  Result<void> repair_node(const Caller& caller, uint32_t thread_id, uint64_t node_id,
+  Result<void> repair_node(const Caller& caller, Requester requester, uint64_t node_id,
                            const PrepareWait& prepare_wait, DentryMirror::Version version = {});
   // Repairs a bounded number of nodes, for the programs that send no request.
   Result<void> repair_some_nodes(const std::stop_token& stop_token);
@@ -30,9 +35,9 @@ class DentryRevalidator {
   static constexpr uint64_t kUnknownVersion = UINT64_MAX;
 
   Result<uint64_t> load_version(const Caller& caller);
-  // `thread_id` is that of the request, if there is one. Only then may an alias be replaced.
+  // `requester` is empty for a repair in the background.
   Result<void> repair_at_version(const Caller& caller, uint64_t node_id, uint64_t version,
-                                 std::optional<uint32_t> thread_id,
+                                 std::optional<Requester> requester,
                                  const PrepareWait& prepare_wait);
   Result<bool> has_name(const Caller& caller, InodeNumber parent, const std::string& name,
                         InodeNumber directory);

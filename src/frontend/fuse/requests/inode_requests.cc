@@ -103,7 +103,9 @@ Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
 Result<void> PoolHandler::repair_path(const RequestContext& context,
                                       DentryMirror::Version version) {
   if (is_own_request(context)) return {};
-  return paths_.repair_node(context.caller, context.request.header.pid,
+  // If the node is replaced during the call that has looked it up, programs may enter the new one.
+  return paths_.repair_node(context.caller,
+                            {context.request.header.pid, !context.follows_directory_reply},
                             context.request.header.nodeid, context.request.prepare_wait, version);
 }
 

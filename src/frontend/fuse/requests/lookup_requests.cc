@@ -6,6 +6,7 @@
 
 #include "common/sticky_directory.h"
 #include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/thread_status.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/protocol/notification.h"
 #include "frontend/fuse/requests/protections.h"
@@ -42,7 +43,8 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
     return context.request.write_reply(encode_entry(*presumed_id, {.mode = S_IFREG}));
   if (context.deferred_error) return reply_to_failed_lookup(context, key, *context.deferred_error);
   std::optional<Attributes> parent;
-  const Result<Attributes> child = find_child(context, key, parent);
+  DentryMirror::Clock::time_point load_time = context.start_time;
+  const Result<Attributes> child = find_child_in_order(context, key, parent, load_time);
   if (!child) return reply_to_failed_lookup(context, key, child.error());
   TRY(shortcuts_.check_found_child(thread_id, key, *child));
   const bool is_cacheable = TRY(is_name_cacheable(context, *child, parent));
@@ -63,7 +65,7 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
     if (has_sticky_check) record_sticky_level(context, key, child->inode, sticky_level);
     return context.request.write_reply(encode_entry(alias_id, *child));
   }
-  const DentryMirror::Binding binding = bind_node(context, key, *child);
+  const DentryMirror::Binding binding = bind_node(context, key, *child, load_time);
   if (has_sticky_check) record_sticky_level(context, key, child->inode, sticky_level);
   const auto timeout =
       is_cacheable && (binding.is_pinned || child->is_sealed || context.node.is_sealed)
@@ -261,28 +263,63 @@ uint64_t PoolHandler::find_refused_node(const RequestContext& context, const Bin
     const Result<void> probe = probe_parent_lock(context);
     return !probe && probe.error().code == EWOULDBLOCK ? DentryMirror::kAnyNodeId : 0;
   }
-  const auto [refused_id, had_refused_move, had_several_moves] =
-      threads_.access_record(thread_id, [&](const ThreadRecord& record) {
-        return std::tuple(record.moved_node_id, record.had_refused_move, record.had_several_moves);
+  const auto [had_refused_move, target_parent_id] =
+      threads_.access_record(thread_id, [](const ThreadRecord& record) {
+        return std::pair(record.had_refused_move, record.had_move ? record.node_id : 0);
       });
-  const bool may_be_last_attempt =
-      had_several_moves || retry_inode_references_.is_retrying(thread_id);
-  // A rename's own lock refuses each move, so its repetition must attempt none.
-  const bool is_any_move_refused = (had_refused_move || may_be_last_attempt) &&
-                                   directories_.is_move(key, directory) &&
-                                   is_thread_renaming(thread_id).value_or(true) &&
-                                   (had_refused_move || !is_thread_resolving_path(thread_id));
-  return is_any_move_refused ? DentryMirror::kAnyNodeId : refused_id;
+  // If a move of this call was a late revalidation, the kernel still has the target's parent below
+  // the source, and would refuse the rename with EINVAL.
+  if (target_parent_id != 0 && target_parent_id != key.parent_id &&
+      directories_.may_be_ancestor(key, directory, target_parent_id) &&
+      may_hold_rename_locks(thread_id)) {
+    return DentryMirror::kAnyNodeId;
+  }
+  if (!directories_.is_move(key, directory) ||
+      (!had_refused_move && !retry_inode_references_.is_retrying(thread_id))) {
+    return 0;
+  }
+  // A revalidation moves nothing, and an alias would make the kernel drop its entry.
+  const bool is_revalidation =
+      is_thread_revalidating(thread_id).value_or(directories_.was_used_under(key, directory));
+  return is_revalidation ? 0 : DentryMirror::kAnyNodeId;
+}
+
+void PoolHandler::wait_for_replies(const RequestContext& context,
+                                   const DentryMirror::Overlap& overlap) {
+  for (const uint32_t thread_id : overlap.thread_ids) {
+    context.request.prepare_wait();
+    wait_for_reply_application(thread_id,
+                               [&] { return directories_.has_reply(overlap.node_id, thread_id); });
+    directories_.end_reply(overlap.node_id, thread_id, false);
+  }
+}
+
+// Like find_child(), but avoids the alias that a directory gets for a result that overlaps another
+// thread's lookup of it in another parent. `load_time` precedes the result's load.
+Result<Attributes> PoolHandler::find_child_in_order(const RequestContext& context,
+                                                    const BindingKey& key,
+                                                    std::optional<Attributes>& parent,
+                                                    DentryMirror::Clock::time_point& load_time) {
+  constexpr int kMaxAttemptCount = 8;
+  for (int count = 1;; ++count) {
+    const Attributes child = TRY(find_child(context, key, parent));
+    if (!S_ISDIR(child.mode) || count == kMaxAttemptCount) return child;
+    const auto overlap = directories_.find_overlap(key, child.inode, load_time);
+    if (!overlap) return child;
+    wait_for_replies(context, *overlap);
+    load_time = DentryMirror::Clock::now();
+  }
 }
 
 DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, const BindingKey& key,
-                                             const Attributes& attributes) {
+                                             const Attributes& attributes,
+                                             DentryMirror::Clock::time_point load_time) {
   const uint32_t thread_id = context.request.header.pid;
   DentryMirror::Binding binding{nodes_.choose_file_id(attributes)};
   if (S_ISDIR(attributes.mode) && !attributes.is_sealed) {
-    binding =
-        directories_.bind_directory(key, attributes, context.rename_version, context.start_time,
-                                    find_refused_node(context, key, attributes.inode));
+    binding = directories_.bind_directory(key, attributes, context.rename_version, load_time,
+                                          find_refused_node(context, key, attributes.inode),
+                                          {thread_id, context.start_time, is_own_request(context)});
   } else {
     directories_.unbind_name(key);
     add_lookup(context, binding.node_id, attributes);
@@ -295,9 +332,11 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
   threads_.access_record(thread_id, [&](ThreadRecord& record) {
     record.record_lookup(key, attributes.inode, binding.node_id);
     record.owner = attributes.uid;
-    record.had_refused_move |= binding.was_refused;
-    if (binding.is_move)
-      record.had_several_moves |= std::exchange(record.moved_node_id, binding.node_id) != 0;
+    if (S_ISDIR(attributes.mode) && !attributes.is_sealed && thread_id != kAnonymousThreadId) {
+      record.replied_directory_id = binding.node_id;
+      record.is_reply_move = binding.is_move;
+      record.had_move |= binding.is_move;
+    }
   });
   return binding;
 }

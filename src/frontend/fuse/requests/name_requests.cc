@@ -28,7 +28,7 @@ Result<RenameMode> decode_rename_mode(uint32_t flags) {
 Reply PoolHandler::reply_with_entry(const RequestContext& context, const BindingKey& key,
                                     const Attributes& attributes) {
   return context.request.write_reply(
-      encode_entry(bind_node(context, key, attributes).node_id, attributes));
+      encode_entry(bind_node(context, key, attributes, context.start_time).node_id, attributes));
 }
 
 Reply PoolHandler::make_directory(const RequestContext& context) {
@@ -124,13 +124,24 @@ Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_p
   const BindingKey source = context.take_name();
   const BindingKey target{target_parent_id, context.request.take_name()};
   record_link_removal(context, target);
-  threads_.access_record(context.request.header.pid, std::mem_fn(&ThreadRecord::end_system_call));
+  const auto [source_id, target_id] =
+      threads_.access_record(context.request.header.pid, [&](ThreadRecord& record) {
+        const std::pair node_ids(record.find_node_id(source), record.find_node_id(target));
+        record.end_system_call();
+        return node_ids;
+      });
   anonymous_lookups_.record_directory_lock(target_parent_id);
   TRY(save_named_file(context, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(context, target));
   TRY(file_system_.rename(context.caller, context.node.inode, source.name,
                           nodes_.get_info(target_parent_id).inode, target.name, mode, condition));
-  directories_.move_name(source, target, mode);
+  directories_.move_name(source, target, mode, source_id, target_id);
+  // A reply that moves a new ancestor below the renamed directory would now end in ELOOP. Until
+  // this request ends, the kernel refuses that move with ESTALE instead, and repeats the call.
+  if (source.parent_id != target.parent_id && directories_.has_entry(target)) {
+    for (const auto& move : directories_.find_pending_moves(target.parent_id))
+      wait_for_replies(context, move);
+  }
   return 0;
 }
 

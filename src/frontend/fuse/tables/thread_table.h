@@ -20,6 +20,7 @@ struct FoundName {
   uint64_t parent_id = 0;
   std::string name;
   InodeNumber inode{};
+  uint64_t node_id = 0;
 
   BindingKey get_key() const { return {parent_id, name}; }
 };
@@ -48,9 +49,16 @@ struct ThreadRecord {
     latest.parent_id = key.parent_id;
     latest.name = key.name;
     latest.inode = inode;
+    latest.node_id = found_id;
     node_id = found_id;
     is_node_unused = true;
     deferred_error.reset();
+  }
+
+  // Returns 0 unless one of the latest two names is `key`.
+  uint64_t find_node_id(const BindingKey& key) const {
+    if (latest.get_key() == key) return latest.node_id;
+    return previous.get_key() == key ? previous.node_id : 0;
   }
 
   void end_system_call() {
@@ -67,10 +75,12 @@ struct ThreadRecord {
   bool is_node_unused = false;    // The thread has sent no request on the node since.
   // The LOOKUP failed with this, but was answered with the node that the kernel had.
   std::optional<Error> deferred_error;
-  // A directory that a LOOKUP found under a new parent, and that the thread has not used since.
-  uint64_t moved_node_id = 0;
-  bool had_refused_move = false;   // Since the latest RENAME of the thread.
-  bool had_several_moves = false;  // Likewise: a move that may have been refused was overwritten.
+  // The directory in the reply to the thread's latest request, and whether the kernel must move it.
+  uint64_t replied_directory_id = 0;
+  bool is_reply_move = false;
+  bool had_move = false;  // In any reply of the current path resolution.
+  // The kernel may have refused a move, and may be repeating the call for the last time.
+  bool had_refused_move = false;
   std::optional<PresumedRename> presumed_rename;
   int idle_tick_count = 0;
   int running_request_count = 0;
@@ -110,8 +120,7 @@ class ThreadTable {
           continue;
         record.idle_tick_count = 0;
         record.deferred_error.reset();
-        record.moved_node_id = 0;
-        record.had_refused_move = record.had_several_moves = false;
+        record.is_reply_move = record.had_refused_move = false;
         if (!is_thread_alive(current->first)) shard.records.erase(current);
       }
     }
