@@ -6,10 +6,10 @@
 
 **Cause.** A retired replica is a spare, and rejoins when its partner is alone. Only an incomplete file displaces a working replica, and the new machine's was complete by then.
 
-**Fix.** The surviving replica remembers which replica has replaced which. If its partner is the retired one again, it repeats the move when the replacement returns.
+**Fix.** A retired replica says so in its status. While it is a partner again, any other unassigned replica replaces it. The status has 8 more bytes.
 
 **Rejected.** Letting any complete file displace a working replica: a machine that was replaced as lost would then take its roles back on its return.
 
-**What remains.** A restart of the survivor forgets the move. Stopping the old machine while every member is redundant still completes it.
+**Failed first.** The surviving replica remembered the move, and forgot it in a rolling restart. Now only a restart of the retired server does, which the operator was to stop anyway.
 
-**Test.** `tests/regressions/servers/restart_of_new_machine_reverts_move.py`.
+**Test.** `tests/regressions/servers/restart_of_new_machine_reverts_move.py` and `rolling_restart_reverts_move.py`.

@@ -20,7 +20,7 @@ namespace {
 using Path = std::filesystem::path;
 
 struct Propagation {
-  bool is_shared = false;
+  unsigned long mount_flag = 0;  // MS_SHARED, MS_UNBINDABLE or 0.
   bool has_shared_parent = false;
 };
 
@@ -36,12 +36,16 @@ Result<Propagation> read_propagation(long mount_id) {
   if (!lines) return make_system_error(kMountInfoPath);
   std::set<long> shared_ids;
   long parent_id = -1;
+  unsigned long mount_flag = 0;
   for (std::string line; std::getline(lines, line);) {
     const MountInfo mount(line);
     if (mount.peer_group != 0) shared_ids.insert(mount.id);
-    if (mount.id == mount_id) parent_id = mount.parent_id;
+    if (mount.id != mount_id) continue;
+    parent_id = mount.parent_id;
+    if (mount.peer_group != 0) mount_flag = MS_SHARED;
+    if (mount.is_unbindable) mount_flag = MS_UNBINDABLE;
   }
-  return Propagation{shared_ids.contains(mount_id), shared_ids.contains(parent_id)};
+  return Propagation{mount_flag, shared_ids.contains(parent_id)};
 }
 
 Result<FileDescriptor> insert_barrier(const Path& mount_point) {
@@ -84,16 +88,17 @@ Result<void> run_without_propagation(const Path& mount_point, long mount_id,
                                      const std::function<Result<void>()>& replace_mount) {
   const Propagation propagation =
       TRY(std::async(std::launch::async, read_propagation, mount_id).get());
-  if (!propagation.has_shared_parent) return replace_mount();
-  const FileDescriptor barrier = TRY(insert_barrier(mount_point));
+  const FileDescriptor barrier =
+      propagation.has_shared_parent ? TRY(insert_barrier(mount_point)) : FileDescriptor();
   Result<void> result = replace_mount();
   // Later errors are only logged, since a failure would end the only daemon of the mount point.
-  // On the barrier, the new mount is private.
-  if (result && propagation.is_shared &&
-      mount(nullptr, mount_point.c_str(), nullptr, MS_SHARED, nullptr) != 0) {
+  // The new mount is private, since its parent is.
+  if (result && propagation.mount_flag != 0 &&
+      mount(nullptr, mount_point.c_str(), nullptr, propagation.mount_flag, nullptr) != 0) {
     spdlog::error(describe_error(
-        make_system_error("cannot set MS_SHARED on " + mount_point.native()).value()));
+        make_system_error("cannot set the propagation of " + mount_point.native()).value()));
   }
+  if (!barrier.is_valid()) return result;
   const Result<void> removal =
       std::async(std::launch::async, remove_barrier, mount_point, barrier.get()).get();
   if (!removal) spdlog::error(describe_error(removal.error()));

@@ -22,6 +22,7 @@ struct MountInfo {
       std::string_view field = take_field(line, ' ');
       tag = take_field(field, ':');
       if (tag == "shared") peer_group = parse_integer(field);
+      if (tag == "unbindable") is_unbindable = true;
     }
     is_poolfs = take_field(line, ' ') == "fuse.poolfs";
     take_field(line, ' ');
@@ -42,6 +43,7 @@ struct MountInfo {
   std::string_view escaped_mount_point;
   std::string_view options;
   long peer_group = 0;  // 0 unless the mount is shared.
+  bool is_unbindable = false;
   bool is_poolfs;
   bool is_superblock_read_only;
   bool is_read_only;  // The mount or its superblock.

@@ -61,6 +61,7 @@ Result<void> Replica::apply_record(const Frame& record) {
   if (record.type != FrameType::kLogEnd) return receiver_->apply_record(record);
   const auto end = TRY(decode_message<LogEnd>(record.type, record));
   if (end.suspended_state_id == 0) {
+    is_retired_ = true;
     set_role(ReplicaRole::kUnassigned, "a new replica has replaced it, and it can be stopped");
   } else {
     accept_handover(end.suspended_state_id);

@@ -135,10 +135,6 @@ void Replica::continue_move() {
 
 // No other replica than the target may hold one of this replica's tickets.
 void Replica::adopt_join_target() {
-  if (run_->has_two_backups_) {
-    retired_id_ = run_->backup_log_->get_target_replica_id();
-    replacement_id_ = run_->join_log_->get_target_replica_id();
-  }
   run_->backup_log_ = std::move(run_->join_log_);
   run_->is_sole_ = run_->has_two_backups_ = state_.is_retiring_backup = false;
   store_record({FileState::kPaired, record_.term, run_->backup_log_->get_log_id(),

@@ -48,7 +48,8 @@ ReplicaStatus Replica::get_status() const {
                         .has_valid_ticket = (run_ || receiver_) && tickets_.has_valid_ticket(),
                         .failover_count = failover_count_,
                         .checksum_state = checksum_.get_state(),
-                        .file_index = options_.file_index}};
+                        .file_index = options_.file_index,
+                        .is_retired = is_retired_}};
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
@@ -171,9 +172,14 @@ void Replica::handle_tick() {
 
 // A retired replica is a spare only until its replacement returns.
 bool Replica::is_replacement(const ReplicaStatusFields& peer) const {
-  return peer.is_newcomer() || (retired_id_ != 0 && record_.partner_id == retired_id_ &&
-                                peer.record.replica_id == replacement_id_ &&
-                                peer.role == ReplicaRole::kUnassigned && peer.can_accept_log());
+  const auto is_retired_partner = [this](const Peer& other) {
+    return other.status && other.status->record.replica_id == record_.partner_id &&
+           other.status->is_retired != 0;
+  };
+  return peer.is_newcomer() ||
+         (peer.role == ReplicaRole::kUnassigned && peer.can_accept_log() && peer.is_retired == 0 &&
+          peer.record.replica_id != record_.partner_id &&
+          std::ranges::any_of(peers_.get_peers(), is_retired_partner));
 }
 
 void Replica::poll_servers() {

@@ -132,9 +132,7 @@ class Replica {
   uint16_t failover_count_ = 0;
   // It has handed over because no host reached it, and none has since. A move then waits (rule 17).
   bool is_cut_off_from_hosts_ = false;
-  // The replica IDs of the latest move that this process has completed as a primary.
-  uint64_t retired_id_ = 0;
-  uint64_t replacement_id_ = 0;
+  bool is_retired_ = false;
   std::unique_ptr<PrimaryRun> run_;
   std::unique_ptr<LogReceiver> receiver_;  // Of kJoining and kBackup.
 
