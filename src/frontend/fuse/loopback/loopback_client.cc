@@ -251,10 +251,6 @@ Result<void> LoopbackClient::NodeDirectory::open_file(uint64_t node_id, Deadlock
   return wait_for_result(result, timer);
 }
 
-Result<uint64_t> LoopbackClient::NodeDirectory::get_cached_size(DeadlockTimer& timer) {
-  return start_readahead({}, timer);
-}
-
 Result<void> LoopbackClient::NodeDirectory::start_write_back(DeadlockTimer& timer) {
   auto result = start_task(
       thread_.thread, [state = thread_.state] { return start_file_write_back(state->file.get()); });

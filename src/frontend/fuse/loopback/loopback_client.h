@@ -58,7 +58,6 @@ class LoopbackClient {
     // These wait neither for the lock of the file nor for a page that is being read. The first
     // opens the file that the others use.
     Result<void> open_file(uint64_t node_id, DeadlockTimer& timer);
-    Result<uint64_t> get_cached_size(DeadlockTimer& timer);
     Result<void> start_write_back(DeadlockTimer& timer);
     // Causes a READ of each absent page between each pair of offsets, up to the size that the
     // kernel caches. Returns that size.

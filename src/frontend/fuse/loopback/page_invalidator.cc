@@ -8,7 +8,6 @@
 #include <condition_variable>
 #include <set>
 
-#include "common/bits.h"
 #include "common/os/child_process.h"
 #include "frontend/fuse/loopback/timed_task.h"
 #include "frontend/fuse/protocol/notification.h"
@@ -33,11 +32,6 @@ class PageInvalidator::RangeInvalidator : public std::enable_shared_from_this<Ra
   void remove_waiting_page(uint64_t node_id, uint64_t offset) {
     const std::scoped_lock lock(mutex_);
     waiting_pages_.erase(waiting_pages_.find({node_id, offset}));
-  }
-
-  bool is_page_waiting(uint64_t node_id, uint64_t offset) {
-    const std::scoped_lock lock(mutex_);
-    return find_waiting_page(node_id, offset) <= offset;
   }
 
   // One thread calls this.
@@ -148,28 +142,6 @@ void PageInvalidator::add_waiting_page(uint64_t node_id, uint64_t offset) {
 
 void PageInvalidator::remove_waiting_page(uint64_t node_id, uint64_t offset) {
   range_invalidator_->remove_waiting_page(node_id, offset);
-}
-
-uint64_t PageInvalidator::skip_waiting_pages(uint64_t node_id, uint64_t size) {
-  while (range_invalidator_->is_page_waiting(node_id, size - 1)) {
-    size = round_up(size, kBlockSize) + 1;
-  }
-  return size;
-}
-
-Result<void> PageInvalidator::extend_file(uint64_t node_id, uint64_t size,
-                                          DeadlockTimer& timer) try {
-  ensure_watchdog();
-  UnsharedFilesThread thread("fuse-extend", device_);
-  auto result = start_task(
-      thread, [=, device = device_] { return fuse::extend_file(device, node_id, size); });
-  while (result.wait_for(DeadlockTimer::kInterval) != std::future_status::ready) {
-    if (range_invalidator_->is_page_waiting(node_id, size - 1)) return make_error(EAGAIN);
-    TRY(timer.check_expiry());
-  }
-  return result.get();
-} catch (const std::system_error&) {
-  return make_error(ENOMEM, "cannot create a thread to extend node {}", node_id);
 }
 
 Result<void> PageInvalidator::wait_for_invalidations(

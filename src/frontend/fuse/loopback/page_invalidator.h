@@ -29,10 +29,6 @@ class PageInvalidator {
   // after the second call. Meanwhile, start_invalidation() omits that page.
   void add_waiting_page(uint64_t node_id, uint64_t offset);
   void remove_waiting_page(uint64_t node_id, uint64_t offset);
-  // Returns the smallest size from `size` on whose last page does not wait.
-  uint64_t skip_waiting_pages(uint64_t node_id, uint64_t size);
-  // Raises the size that the kernel caches. Fails with EAGAIN if the last page begins to wait.
-  Result<void> extend_file(uint64_t node_id, uint64_t size, DeadlockTimer& timer);
   // Waits for the invalidations of all files that have been started.
   Result<void> wait_for_invalidations(const std::stop_token& stop_token,
                                       std::optional<std::chrono::milliseconds> timeout);

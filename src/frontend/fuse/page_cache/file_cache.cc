@@ -91,22 +91,8 @@ bool FileCache::prepare_pages_for_open(const Handle& handle, const PrepareWait& 
   return synchronize_pages(file, handle.file.get_initial_attributes(), prepare_wait).has_value();
 }
 
-Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offset,
-                                     std::span<std::byte> buffer, const PrepareWait& prepare_wait) {
-  // Its page is locked already, and it takes several round trips to find the mapping lock taken.
-  const bool may_wait = buffer.size() <= kBlockSize && file.may_lack_mapping_lock();
-  if (may_wait) ++file.waiting_read_count;
-  const Result<size_t> result = fill_pages(file, source, offset, buffer, prepare_wait);
-  if (may_wait) --file.waiting_read_count;
-  const size_t size = TRY(result);
-  if (size < buffer.size() && file.has_deferred_shrink) {
-    TRY(start_deferred_shrink(file, prepare_wait()));
-  }
-  return size;
-}
-
 // mmap() drops the file's pages, so one that was read without an O_RDWR handle takes no store.
-Result<size_t> FileCache::fill_pages(FileNode& file, File& source, uint64_t offset,
+Result<size_t> FileCache::read_pages(FileNode& file, File& source, uint64_t offset,
                                      std::span<std::byte> buffer, const PrepareWait& prepare_wait) {
   {
     const std::scoped_lock lock(mutex_);
@@ -266,8 +252,7 @@ Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attri
                                          const PrepareWait& prepare_wait) {
   const uint64_t old_size = file.copy_size().get_latest();
   if (!TRY(refresh_attributes(file, attributes, prepare_wait)) && old_size != attributes.size) {
-    if (attributes.size < old_size) return make_error(ESTALE, kNoPathMessage);
-    TRY(extend_without_lookup(file, prepare_wait()));
+    return make_error(ESTALE, kNoPathMessage);
   }
   return synchronize_pages(file, attributes, prepare_wait);
 }
@@ -296,11 +281,8 @@ Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
     const Result<Attributes> attributes = file_system_.get_attributes({}, file->inode);
     if (!attributes) continue;
     // A mapping that has had no fault yet depends on the size too.
-    const bool is_refreshed = TRY(refresh_attributes(*file, *attributes, prepare_wait));
-    if (!file->has_pages()) continue;
-    // A size that stays too large gives no false end of the file, and loses no store.
-    if (!is_refreshed) TRY(extend_without_lookup(*file, prepare_wait()));
-    TRY(synchronize_pages(*file, *attributes, prepare_wait));
+    TRY(file->has_pages() ? synchronize_file(*file, *attributes, prepare_wait)
+                          : refresh_attributes(*file, *attributes, prepare_wait).map([](bool) {}));
   }
   return {};
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <list>
-#include <thread>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -83,9 +81,6 @@ class FileCache {
   Result<size_t> refuse_own_read(FileNode& file, ByteRange range, const PrepareWait& prepare_wait);
 
   // file_cache_mapping_lock.cc
-  // Waits while a READ waits for another host. Precedes a truncation, after which the kernel would
-  // wait for that READ's page, and the file's size could not be refreshed.
-  static Result<void> wait_for_mapping_lock(FileNode& file, const PrepareWait& prepare_wait);
   // Hands over each mapping lock that another host has requested. One thread calls this.
   Result<void> yield_mapping_locks(const PrepareWait& prepare_wait);
 
@@ -118,9 +113,6 @@ class FileCache {
   // later ones. Returns false if the LoopbackClient cannot reach the file.
   Result<bool> refresh_attributes(FileNode& file, const Attributes& attributes,
                                   const PrepareWait& prepare_wait);
-  // A refresh leaves the kernel a size that is too large while a READ waits for the mapping lock.
-  // This waits until the kernel has the smaller one.
-  Result<void> apply_deferred_shrink(FileNode& file, const PrepareWait& prepare_wait);
   // False if the latest refresh has found no path to the mount.
   bool can_refresh() const { return can_refresh_; }
   // Like refresh_attributes(), for a WRITE.
@@ -131,8 +123,6 @@ class FileCache {
   // Precedes the reply to a change up to the offset `end`. Waits for a refresh that may truncate
   // the pages before `end`.
   void wait_for_smaller_refresh(FileNode& file, uint64_t end, const PrepareWait& prepare_wait);
-  // Precedes a truncation that a ForcedReply has announced.
-  static Result<void> wait_for_extension(FileNode& file, const PrepareWait& prepare_wait);
   // Answers the request of LoopbackClient::start_locking_inode(), once the refresh has ended.
   static Reply hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait);
 
@@ -161,10 +151,6 @@ class FileCache {
     uint64_t applied = 0;
   };
 
-  Result<size_t> fill_pages(FileNode& file, File& source, uint64_t offset,
-                            std::span<std::byte> buffer, const PrepareWait& prepare_wait);
-  // Precedes the reply to a READ, whose zeros beyond the end of the file must not count as data.
-  Result<void> start_deferred_shrink(FileNode& file, const std::stop_token& stop_token);
   InitialSize read_initial_size(FileNode& file, ByteRange range, const std::stop_token& stop_token);
   Result<size_t> read_mapped_pages(FileNode& file, File& source, const Caller& caller,
                                    uint64_t offset, std::span<std::byte> buffer,
@@ -216,10 +202,6 @@ class FileCache {
                              const std::stop_token& stop_token, DeadlockTimer& timer);
   Result<void> wait_for_invalidations(FileNode& file, DeadlockTimer& timer);
   Result<uint64_t> drop_padded_pages(FileNode& file, ByteRange old_sizes, DeadlockTimer& timer);
-  // For a file that the LoopbackClient cannot reach. Takes its `refresh_mutex`.
-  Result<void> extend_without_lookup(FileNode& file, const std::stop_token& stop_token);
-  Result<bool> extend_without_truncation(FileNode& file, uint64_t size, uint64_t change_count,
-                                         DeadlockTimer& timer);
   Result<bool> attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
                               DeadlockTimer& timer, ByteRange& old_sizes);
   // For a new WritableMapping. After a failure, later calls may have to drop more pages.
@@ -243,11 +225,6 @@ class FileCache {
   std::unordered_map<InodeNumber, int> lost_store_errnos_;
   std::atomic<size_t> retaining_file_count_ = 0;
   std::atomic<size_t> lossy_inode_count_ = 0;
-  struct ShrinkTask {
-    std::shared_future<void> end;
-    std::jthread thread;
-  };
-  std::list<ShrinkTask> shrink_tasks_;  // Needs `mutex_`. The threads use the other members.
 };
 
 }  // namespace poolfs::fuse

@@ -6,7 +6,7 @@
 // 3. A waiting READ keeps its pages locked. So a handover uses no thread that another file's page
 //    can block, and waits for no page of a READ that it delays, except until a timeout. After that
 //    the host serves its READs and tries again.
-// 4. The holder may be paused, so neither an invalidation nor a refresh waits for such a page.
+// 4. The holder may be paused, so no invalidation waits for such a page.
 #include <fcntl.h>
 
 #include <thread>
@@ -90,9 +90,7 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
     const WaitingRead waiting_read(*this, file, range);
     file.forget_absent_pages(range);
     file.is_mapping_lock_changing = true;
-    file.is_waiting_for_holder = true;
     claim = run_unlocked(lock, [&] { return writer->claim_mapping(caller, true); });
-    file.is_waiting_for_holder = false;
     file.is_mapping_lock_changing = false;
   }
   TRY(claim);
@@ -112,16 +110,6 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
   file.has_mapping = true;
   if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;
   return true;
-}
-
-// A host that has lost the lock may have dirty pages. The kernel sends no WRITE during a
-// truncation, so their invalidation would delay that of every other file.
-Result<void> FileCache::wait_for_mapping_lock(FileNode& file, const PrepareWait& prepare_wait) {
-  while (file.is_waiting_for_holder && !file.has_mapping) {
-    if (is_stopped_or_aborted(prepare_wait())) return make_error(EINTR);
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return {};
 }
 
 Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {

@@ -8,9 +8,6 @@
 //    only a refresh or a truncation changes its size.
 // 4. It truncates the pages at any new size, also a larger one, and does so after it has set that
 //    size, without the inode's lock. So a local extension waits for the lookup of a refresh.
-// 5. That truncation waits for the page of a READ, which may wait for a paused host. So a file that
-//    may get such a READ grows by a notification, and does not shrink while one waits. If that is
-//    the READ of the last page, the notification has a larger size than the file.
 #include "common/bits.h"
 #include "common/exponential_backoff.h"
 #include "common/thread/interruptible_sleep.h"
@@ -25,7 +22,6 @@ using namespace std::chrono_literals;
 
 // A refresh waits for the request that holds the inode's lock, which can be a long copy.
 constexpr std::chrono::seconds kRefreshTimeout{60};
-constexpr std::chrono::milliseconds kShrinkPollInterval{1};
 
 // The page of a READ that waits for the mapping lock counts too, even before that READ has arrived.
 bool has_open_pages(const FileNode& file) {
@@ -73,7 +69,6 @@ Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& r
                                                 const std::function<Result<Attributes>()>& change) {
   file.confirm_all_replies();
   file.set_pending_unlink(std::nullopt);
-  if (is_truncation) TRY(wait_for_mapping_lock(file, request.prepare_wait));
   if (const CachedSize size = file.copy_size();
       !is_truncation && has_open_pages(file) && !size.is_exactly(size.get_latest())) {
     TRY(run_refresh(file, std::nullopt, request.prepare_wait(), kRefreshTimeout));
@@ -84,7 +79,7 @@ Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& r
     if (!is_truncation) lock = TRY(lock_mutex(file.reply_mutex, request.prepare_wait));
     file.set_forced_reply({request.header.pid});
   }
-  Result<Attributes> attributes = wait_for_extension(file, request.prepare_wait).and_then(change);
+  Result<Attributes> attributes = change();
   if (!attributes) {
     file.set_forced_reply({.is_running = false});
     file.confirm_all_replies();
@@ -103,7 +98,7 @@ Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& r
   file.set_attributes(*attributes);
   file.confirm_permissions(*attributes);
   file.update_size([&](CachedSize& size) { size.truncate_to(attributes->size, false); });
-  file.set_forced_reply({request.header.pid, false, is_change, is_truncation});
+  file.set_forced_reply({request.header.pid, false, is_change});
   return attributes;
 }
 
@@ -111,72 +106,6 @@ Result<bool> FileCache::refresh_attributes(FileNode& file, const Attributes& att
                                            const PrepareWait& prepare_wait) {
   if (file.has_current_attributes(attributes)) return true;
   return run_refresh(file, attributes, prepare_wait(), kRefreshTimeout);
-}
-
-Result<void> FileCache::apply_deferred_shrink(FileNode& file, const PrepareWait& prepare_wait) {
-  while (file.has_deferred_shrink) {
-    const std::stop_token stop_token = prepare_wait();
-    if (is_stopped_or_aborted(stop_token)) return make_error(EINTR);
-    if (file.waiting_read_count > 0) {
-      sleep_unless_stopped(kShrinkPollInterval, stop_token);
-    } else if (!TRY(run_refresh(file, std::nullopt, stop_token, kRefreshTimeout)) ||
-               file.is_forgotten) {
-      break;
-    }
-  }
-  return {};
-}
-
-// The refresh ends only after the reply to this READ, but the kernel sets the size before it waits.
-Result<void> FileCache::start_deferred_shrink(FileNode& file, const std::stop_token& stop_token) {
-  const auto has_ended = [](const std::shared_future<void>& end) {
-    return end.wait_for(0s) == std::future_status::ready;
-  };
-  std::packaged_task<void(std::stop_token)> task(
-      [this, node = file.shared_from_this()](const std::stop_token& token) {
-        std::ignore = apply_deferred_shrink(*node, [&] { return token; });
-      });
-  const std::shared_future<void> end = task.get_future().share();
-  try {
-    const std::scoped_lock lock(mutex_);
-    shrink_tasks_.remove_if([&](const ShrinkTask& entry) { return has_ended(entry.end); });
-    shrink_tasks_.push_back({end, std::jthread(std::move(task))});
-  } catch (const std::system_error&) {
-    return make_error(ENOMEM, "cannot create a thread to shrink node {}", file.node_id);
-  }
-  // Without a path to the mount, the refresh has no effect either.
-  const auto directory = client_.open_node_directory(stop_token);
-  DeadlockTimer timer = client_.start_timer(stop_token, kRefreshTimeout);
-  if (!directory || !(*directory)->open_file(file.node_id, timer)) return {};
-  while (!has_ended(end) &&
-         TRY((*directory)->get_cached_size(timer)) >
-             TRY(file_system_.get_attributes({.stop_token = stop_token}, file.inode)).size) {
-    sleep_unless_stopped(kShrinkPollInterval, stop_token);
-    TRY(timer.check_expiry());
-  }
-  return {};
-}
-
-// The size stays inexact, since nothing shows whether the kernel has applied the earlier replies.
-Result<void> FileCache::extend_without_lookup(FileNode& file, const std::stop_token& stop_token) {
-  DeadlockTimer timer = client_.start_timer(stop_token, kRefreshTimeout);
-  const auto refresh_lock = TRY(lock_until_expiry(file.refresh_mutex, timer));
-  while (true) {
-    {
-      const auto reply_lock = TRY(lock_until_expiry(file.reply_mutex, timer));
-      const CachedSize old_size = file.copy_size();
-      const uint64_t old_end = old_size.get_current_lower_bound();
-      const ByteRange old_sizes{old_end, old_size.get_upper_bound() - old_end};
-      const uint64_t size = TRY(drop_padded_pages(file, old_sizes, timer));
-      if (size <= old_end || size == UINT64_MAX) return {};
-      if (TRY(extend_without_truncation(file, size, old_size.get_change_count(), timer))) {
-        // A fault may have read the last page meanwhile.
-        TRY(drop_padded_pages(file, old_sizes, timer));
-        return {};
-      }
-    }
-    TRY(timer.check_expiry());
-  }
 }
 
 // The lookup can wait for a READ, and asynchronous WRITEs can occupy every slot that a READ needs.
@@ -249,11 +178,8 @@ Result<void> FileCache::repeat_lookup(FileNode& file, LoopbackClient::NodeDirect
     sleep_unless_stopped(backoff.take_delay(), stop_token);
     TRY(timer.check_expiry());
     // If that call has ended or stays blocked, another than the forced reply's has had the lock.
-    const bool may_be_truncating =
-        file.is_waiting_for_holder &&
-        file.copy_forced_reply().value_or(FileNode::ForcedReply{}).is_truncation;
     if (const Result<void> wait = lock_timer.check_expiry();
-        (!wait && wait.error().code == ETIMEDOUT && !may_be_truncating) ||
+        (!wait && wait.error().code == ETIMEDOUT) ||
         (inode_lock.valid() && inode_lock.wait_for(0s) == std::future_status::ready)) {
       file.confirm_all_replies();
     }
@@ -283,49 +209,13 @@ Result<uint64_t> FileCache::drop_padded_pages(FileNode& file, ByteRange old_size
   return size;
 }
 
-// Rule 5. The file had `size` after the CachedSize had `change_count`. Returns false if the caller
-// must try again. The kernel would not drop a notification that a truncation has outdated.
-Result<bool> FileCache::extend_without_truncation(FileNode& file, uint64_t size,
-                                                  uint64_t change_count, DeadlockTimer& timer) {
-  const auto lock = TRY(lock_until_expiry(file.extension_mutex, timer));
-  const bool has_forced_reply =
-      file.copy_forced_reply().value_or(FileNode::ForcedReply{.is_running = false}).is_running;
-  const CachedSize cached = file.copy_size();
-  if (has_forced_reply || cached.get_change_count() != change_count) return false;
-  if (file.waiting_read_count > 0) size = std::max(size, cached.get_upper_bound());
-  if (size <= cached.get_current_lower_bound()) return true;
-  // A READ that stops waiting after the second call sees the flag.
-  if (invalidator_.skip_waiting_pages(file.node_id, size) > size) file.has_deferred_shrink = true;
-  if (file.has_deferred_shrink) {
-    size = invalidator_.skip_waiting_pages(file.node_id, size);
-  }
-  file.update_size(
-      [&](CachedSize& current) { current.add_report(size, CachedSize::Clock::now()); });
-  const Result<void> result = invalidator_.extend_file(file.node_id, size, timer);
-  if (!result && result.error().code == EAGAIN) return false;
-  return result.map([] { return true; });
-}
-
-Result<void> FileCache::wait_for_extension(FileNode& file, const PrepareWait& prepare_wait) {
-  TRY(lock_mutex(file.extension_mutex, prepare_wait));
-  return {};
-}
-
 // Returns true if the kernel has the attributes of this lookup, or of a later reply.
 Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
                                        DeadlockTimer& timer, ByteRange& old_sizes) {
   if (file.is_forgotten) return true;
   const auto reply_lock = TRY(lock_until_expiry(file.reply_mutex, timer));
   if (file.copy_forced_reply()) return false;
-  const uint64_t initial_change_count = file.copy_size().get_change_count();
   file.max_refresh_size = TRY(drop_padded_pages(file, old_sizes, timer));
-  const bool may_read_wait = file.waiting_read_count > 0 || file.may_lack_mapping_lock();
-  if (may_read_wait && file.max_refresh_size != UINT64_MAX) {
-    Result<bool> is_extended =
-        extend_without_truncation(file, file.max_refresh_size, initial_change_count, timer);
-    // After another failure, the lookup sets the size.
-    if (is_extended ? !*is_extended : is_wait_error(is_extended.error())) return is_extended;
-  }
   // The replies that are on their way must not follow that of the lookup. Without a handle, the
   // kernel may evict the inode, and then takes any reply.
   const TimePoint start_time = CachedSize::Clock::now();
@@ -355,13 +245,10 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
   const struct stat expected = make_file_status(reported);
   const bool was_resized = old_sizes != ByteRange{cached.size, 0};
   const uint64_t start = std::min(old_sizes.offset, cached.size);
-  // The kernel drops every lookup while a truncation is in wait_for_mapping_lock().
-  const bool has_permissions =
-      (cached.change_time.tv_sec == expected.st_ctim.tv_sec &&
-       cached.change_time.tv_nsec == expected.st_ctim.tv_nsec) ||
-      (file.is_waiting_for_holder && file.has_current_permissions(reported));
-  if (cached.size != reported.size || cached.mode != expected.st_mode || !has_permissions ||
-      file.copy_forced_reply() || file.has_lookup_outdated_size) {
+  if (cached.size != reported.size || cached.mode != expected.st_mode ||
+      cached.change_time.tv_sec != expected.st_ctim.tv_sec ||
+      cached.change_time.tv_nsec != expected.st_ctim.tv_nsec || file.copy_forced_reply() ||
+      file.has_lookup_outdated_size) {
     old_sizes = {start, std::max(old_sizes.get_end(), cached.size) - start};
     return false;
   }
@@ -374,7 +261,6 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
     if (page_start < end) start_invalidation(file, {page_start, end - page_start});
   }
   file.confirm_permissions(reported);
-  if (!file.has_lookup_deferred_shrink) file.has_deferred_shrink = false;
   file.update_size([&](CachedSize& size) {
     // The lookup of the refresh is one change.
     if (size.get_change_count() == change_count + 1) size.supersede(cached.size);

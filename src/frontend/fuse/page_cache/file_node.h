@@ -65,7 +65,6 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     uint32_t thread_id = 0;
     bool is_running = true;  // The daemon has not produced the reply yet.
     bool is_change = false;  // It may differ from what the kernel has.
-    bool is_truncation = false;
   };
 
   std::optional<ForcedReply> copy_forced_reply() {
@@ -184,22 +183,12 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     const uint64_t limit = std::max(max_refresh_size.load(), cached.get_current_lower_bound());
     has_lookup_outdated_size = max_refresh_size < limit && limit < size;
     size = std::min(size, limit);
-    const auto must_defer = [&] {
-      return size < cached.get_upper_bound() && waiting_read_count > 0;
-    };
-    // A READ that stops waiting after the second check sees the flag.
-    if (must_defer()) has_deferred_shrink = true;
-    has_lookup_deferred_shrink = has_deferred_shrink && must_defer();
-    return has_lookup_deferred_shrink ? cached.get_upper_bound() : size;
+    return size;
   }
 
   bool has_invalidations() const { return was_paged && *invalidation_count > 0; }
   // Each change sets a later condition before it clears an earlier one.
   bool has_pages() const { return has_mapping || has_uncopied_pages || has_invalidations(); }
-  // True if a READ that arrives now may have to wait for another host.
-  bool may_lack_mapping_lock() const {
-    return read_write_handle_count > 0 && (is_mapping_lock_changing || !has_mapping);
-  }
   // Needs `mapping_mutex`.
   std::optional<ByteRange> find_mapped_range(uint64_t offset) const {
     return mapping ? mapping->find_next_range(offset) : std::nullopt;
@@ -283,14 +272,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // attributes wait for it.
   std::timed_mutex reply_mutex;
   std::atomic<std::optional<uint32_t>> refresh_thread_id{};
-  // Held while a refresh raises the kernel's size by a notification.
-  std::timed_mutex extension_mutex;
   // The reply to that lookup must not extend the file beyond this.
   std::atomic<uint64_t> max_refresh_size = UINT64_MAX;
-  // A refresh has left the kernel a larger size than that of the file.
-  std::atomic<bool> has_deferred_shrink = false;
-  // So has the latest lookup, which the kernel may have dropped.
-  std::atomic<bool> has_lookup_deferred_shrink = false;
   // The latest lookup has repeated the cached size, which the file may not have had since before
   // the refresh.
   std::atomic<bool> has_lookup_outdated_size = false;
@@ -318,12 +301,9 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<uint64_t> unlock_count = 0;
   // A READ is taking the mapping lock, or it is being handed over. No other READ is served
   // meanwhile.
-  std::atomic<bool> is_mapping_lock_changing = false;
-  // Not 0 while a READ waits for the mapping lock, or may begin to. The kernel keeps its page
-  // locked.
+  bool is_mapping_lock_changing = false;
+  // The READs that wait for the mapping lock. The kernel keeps their pages locked.
   std::atomic<uint32_t> waiting_read_count = 0;
-  // One of them is in the file's lock queue.
-  std::atomic<bool> is_waiting_for_holder = false;
   // The content version at which no other host had requested the mapping lock.
   std::atomic<uint64_t> unrequested_version = 0;
   uint32_t failed_handover_count = 0;  // In a row.

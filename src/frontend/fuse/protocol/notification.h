@@ -20,10 +20,6 @@ Result<void> invalidate_pages(int device, uint64_t node_id, uint64_t offset, uin
 Result<void> invalidate_entry(int device, uint64_t parent_id, const std::string& name);
 // Makes the kernel ignore the node's attributes in the replies that it is waiting for.
 Result<void> invalidate_attributes(int device, uint64_t node_id);
-// Likewise, and raises the size that the kernel caches to `size`, unless that is larger already.
-// Unlike the size in a reply, this truncates no page. It waits for the lock of the last one, so
-// only PageInvalidator may call this.
-Result<void> extend_file(int device, uint64_t node_id, uint64_t size);
 
 // Has the kernel queue a NOTIFY_REPLY request without data, on the calling thread's CPU.
 // `node_id` is a regular file, and `unique` an even number that no other request has.

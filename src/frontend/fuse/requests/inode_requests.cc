@@ -92,7 +92,6 @@ Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
       file.handle_count > 0 && file.has_pages()
           ? file_cache_.synchronize_file(file, attributes, prepare_wait)
           : file_cache_.refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
-  if (result && has_handle) return file_cache_.apply_deferred_shrink(file, prepare_wait);
   // Likewise if link() has locked the root, and the hidden directory's FORGET was still queued.
   if (!result && result.error().code == ESTALE && held_lock == HeldLock::kDirectory) return {};
   return result;
