@@ -12,4 +12,4 @@
 
 **Cost.** An open and two commits more for writing an executable file. A writer's host that pauses before its RELEASE keeps the program from starting, for up to a lease.
 
-**Open.** A writer has no mark if it opened the file before `chmod +x`, without the kernel, or on a full pool.
+**Open.** [Some writers have no mark](bug-program-of-earlier-writer-is-unprotected.md).

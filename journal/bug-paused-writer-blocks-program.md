@@ -20,5 +20,5 @@ incomplete. No call waits for it, and other hosts can remove or replace the file
 ## CREATE
 
 By reading, a CREATE that found another host's new file truncated it before the mark and before the check that returns ESTALE, and did not
-wait for a program's exit. It now truncates last, and retries ETXTBSY as OPEN does. No test forces another host's creation between the
-kernel's LOOKUP and CREATE.
+wait for a program's exit. It now truncates last, and retries ETXTBSY as OPEN does. `KernelRaceTest.CreateThatLosesDoesNotTruncateARunningProgram` and
+`CreateThatLosesWaitsForTheReportOfAProgramsExit` force another host's creation between the kernel's LOOKUP and CREATE.

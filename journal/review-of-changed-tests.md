@@ -119,7 +119,7 @@ A third reader, who wrote none of them, checked the changes of existing tests fr
 | The checker's errors among nested directories | **Wider.** A listing may now give only ENOENT. A move may still give EINVAL at any time, so [that open bug](bug-rename-beside-path-repair-gives-einval.md) cannot fail a history |
 | The other changes of the checker and the recorder | Stricter, except for two documented kinds of `PUT` |
 | `rename_succeeds_twice_after_partition` | As strict for its bug: 13 jobs were claimed twice on 0e80aec. With `--reconnect-timeout never`, it does not check that a stall of 12 s fails no call by default. The original once failed there, with an unknown errno |
-| `MappingLockTest`, `SqliteTest` | Corrected behaviour, with stricter results. The unchanged `DescriptorWithoutAMappingKeepsNoMappingLock` **would now also pass by a handover** |
+| `MappingLockTest`, `SqliteTest` | Corrected behaviour, with stricter results. `DescriptorWithoutAMappingKeepsNoMappingLock` would also have passed by a handover, so it now claims the lock without requesting it |
 | `reservation_is_lost_with_killed_writer` (0b60534) | It kills at the right instant, but then waits for the recovery. `paused_writer_holds_reserved_blocks` is the expected failure for the time before that |
 | `io_uring_truncation_is_ignored` | The same assertions, but only for ambiguous submissions |
 | `followed_symlink_counts_as_unused`, `refusal_without_token_ends_mount`, `open_directory_on_paused_host_blocks_flock`, `pause_host`, `StreamProxy` | As strict. The old ones depended on a duration or a port |

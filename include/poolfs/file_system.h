@@ -118,8 +118,9 @@ class File {
   // into a hole.
   Result<uint64_t> get_overwrite_version(const Caller& caller);
 
-  // Until the handle closes, and while the file has an execute bit, other hosts get ETXTBSY from
-  // opening it for writing and from truncating it without a handle.
+  // Until the handle closes, other hosts get ETXTBSY from opening the file for writing and from
+  // truncating it without a handle. While it has an execute bit, the same holds for a write,
+  // allocation or truncation through an earlier handle.
   Result<void> mark_running(const Caller& caller);
   // Until the handle closes, mark_running() of other hosts fails with ETXTBSY, and vice versa.
   Result<void> mark_writing(const Caller& caller);

@@ -105,13 +105,20 @@ fuse::Reply ObservedMount::handle_request(fuse::Request& request) {
       opcode == hook_opcode_ &&
       (opcode != FUSE_LOOKUP || fuse::Request(request).take_name() == hook_name_);
   const std::function<void()> hook = is_selected ? hook_ : nullptr;
-  const auto run_hook = [&, hook_time = hook_time_](HookTime time) {
+  const HookTime hook_time = hook_time_;
+  const auto run_hook = [&](HookTime time) {
     if (!hook || time != hook_time) return;
     // Lets other requests overtake this reply.
     if (time == HookTime::kBeforeReply) request.prepare_wait();
     EXPECT_NO_THROW(hook());
   };
   lock.unlock();
+  if (hook && hook_time == HookTime::kBeforeWait) {
+    request.prepare_wait = [hook, prepare_wait = request.prepare_wait] {
+      hook();
+      return prepare_wait();
+    };
+  }
   run_hook(HookTime::kBeforeRequest);
   fuse::Reply reply = handler_->handle_request(request);
   run_hook(HookTime::kBeforeReply);

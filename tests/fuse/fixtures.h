@@ -49,7 +49,8 @@ class MultiUserTest : public TwoMountTest {
 class ObservedMount final : private fuse::RequestHandler {
  public:
   using RequestCounts = std::map<std::string, int>;
-  enum class HookTime { kBeforeRequest, kBeforeReply };
+  // kBeforeWait is each call of Request::prepare_wait.
+  enum class HookTime { kBeforeRequest, kBeforeWait, kBeforeReply };
 
   ObservedMount(const TestCluster& cluster, const MountTransports& transports,
                 bool should_allow_other);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/file_mode.h"
 #include "fs/lock/lock_queue.h"
 #include "fs/lock/lock_set.h"
 
@@ -201,6 +202,14 @@ Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber
 Result<void> check_not_running(Context& context, const Inode& inode) {
   return check_no_foreign_mark(context, TRY(load_locks(context, inode.record.number)),
                                LockKind::kExecution);
+}
+
+Result<void> check_program_change(Context& context, const Inode& inode) {
+  if (!has_execute_bit(inode.record.mode)) return {};
+  const LockSet set = TRY(load_locks(context, inode.record.number));
+  TRY(check_no_foreign_mark(context, set, LockKind::kExecution));
+  // R2: the change must conflict with the setting of a mark.
+  return add_entry_to_write_set(context.txn, set.entries.front());
 }
 
 Result<void> File::set_lock(const Caller& caller, const FileLock& lock, bool should_wait) {

@@ -15,8 +15,11 @@ Result<void> check_handle_locks(Context& context, OpenFile& file);
 Result<void> release_handle_locks(OpenFile& file);
 // Returns the host that has locked `inode` for a writable mapping.
 Result<std::optional<HostIndex>> find_mapping_host(Context& context, InodeNumber inode);
-// Fails with ETXTBSY if `inode` is executable and another live host has marked it as running.
+// Fails with ETXTBSY if another live host has marked `inode` as running.
 Result<void> check_not_running(Context& context, const Inode& inode);
+// The same for a change through a handle, whose open may precede the mark. Checks only an inode
+// with an execute bit.
+Result<void> check_program_change(Context& context, const Inode& inode);
 // Removes the locks on `inode` of incarnations that have ended.
 Result<void> remove_abandoned_locks(Context& context, InodeNumber inode);
 

@@ -74,6 +74,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
     const auto write_part = [&](Context& context, BlockRange& blocks) -> Result<size_t> {
       Inode inode = TRY(load_mutable_file(context, file));
       if (context.worker.connection.is_remote()) prefetch_times(context, inode);
+      TRY(check_program_change(context, inode));
       if (required_size && *required_size + start != inode.record.size) {
         return make_error(ECANCELED);
       }
@@ -107,6 +108,7 @@ Result<void> punch_range(OpenFile& file, const Caller& caller, uint64_t offset, 
     offset = TRY(file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<uint64_t> {
       if (!is_first) context.priority = Priority::kEmergency;
       Inode inode = TRY(load_mutable_file(context, file));
+      TRY(check_program_change(context, inode));
       // If another host has the file mapped for writing, it may have pages of this range whose
       // write-back relies on their blocks. So the blocks stay reserved.
       const auto claimer = TRY(find_mapping_host(context, file.get_inode_number()));
@@ -140,6 +142,7 @@ Result<void> allocate_range(OpenFile& file, const Caller& caller, BlockRange ran
     const auto should_commit = [&] { return is_reserved || attempt_count == kMaxAttemptCount; };
     TRY(run_write(file, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
       Inode inode = TRY(load_mutable_file(context, file));
+      TRY(check_program_change(context, inode));
       is_reserved = TRY(reserver.is_still_reserved(context, inode, range));
       if (!should_commit()) return 0;
       if (min_size > inode.record.size) TRY(resize_data(context, inode, min_size));

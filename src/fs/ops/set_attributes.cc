@@ -67,7 +67,8 @@ Result<void> change_size(Context& context, Inode& inode, uint64_t size, bool is_
   if (!S_ISREG(inode.record.mode)) return make_error(EINVAL);
   if (!is_open_for_writing) TRY(check_permission(context.caller, inode, W_OK));
   TRY(check_mutable(inode));
-  if (!is_open_for_writing) TRY(check_not_running(context, inode));
+  TRY(is_open_for_writing ? check_program_change(context, inode)
+                          : check_not_running(context, inode));
   if (!keeps_set_id_bits(context.caller)) clear_privilege_bits(context.caller, inode);
   return resize_data(context, inode, size);
 }

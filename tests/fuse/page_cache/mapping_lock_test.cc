@@ -8,6 +8,7 @@
 #include <list>
 
 #include "fuse/fixtures.h"
+#include "support/result_assertions.h"
 #include "support/shared_mapping.h"
 
 namespace poolfs::test {
@@ -194,6 +195,12 @@ TEST_P(MappingLockTest, DescriptorWithoutAMappingKeepsNoMappingLock) {
   if (!check_shared_mapping_support(first_)) return;
   const FileDescriptor idle_file = open_file(first_ / "file", O_RDWR);
   EXPECT_EQ(try_mapped_store(first_ / "file", 0, 'a'), 0);
+  {
+    // Unlike a page fault, a claim that does not wait requests no handover.
+    const auto host = REQUIRE(FileSystem::join(REQUIRE(open_pool(cluster_->get_pool_location()))));
+    File file = REQUIRE(host->open_at({}, kRootInode, "file", O_RDWR));
+    EXPECT_TRUE(wait_until([&] { return file.claim_mapping({}).has_value(); }));
+  }
   EXPECT_EQ(try_mapped_store(second_ / "file", 1, 'b'), 0);
 }
 

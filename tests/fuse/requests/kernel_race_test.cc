@@ -4,6 +4,7 @@
 #include <future>
 
 #include "fuse/fixtures.h"
+#include "support/result_assertions.h"
 
 namespace poolfs::test {
 namespace {
@@ -27,6 +28,31 @@ class KernelRaceTest : public ObservedMountTest {
   int open_after_remote_create(int flags) {
     run_before_first(FUSE_CREATE, "", [this] { write_file(remote_ / "file", "remote"); });
     return run_in_process([&] { return try_open(local_ / "file", O_WRONLY | O_CREAT | flags); });
+  }
+
+  // Opens "file" with O_TRUNC. Another host creates it and marks it as running after the kernel has
+  // found no such name. With `should_exit`, the mark ends when the CREATE first waits.
+  int truncate_after_remote_start(bool should_exit) {
+    using enum ObservedMount::HookTime;
+    const auto host = REQUIRE(FileSystem::join(REQUIRE(open_pool(pool_location_))));
+    std::optional<File> program;
+    const auto start_program = [&] {
+      program = REQUIRE(host->open_at({}, kRootInode, "file", O_WRONLY | O_CREAT, 0755));
+      REQUIRE(program->write({}, 0, std::as_bytes(std::span(std::string_view("remote")))));
+      REQUIRE(program->mark_running({}));
+      observed_->set_hook(
+          FUSE_CREATE, "",
+          [&] {
+            if (should_exit) program.reset();
+          },
+          kBeforeWait);
+    };
+    observed_->set_hook(FUSE_LOOKUP, "file", start_program, kBeforeReply);
+    const int error =
+        run_in_process([&] { return try_open(local_ / "file", O_WRONLY | O_CREAT | O_TRUNC); });
+    observed_->set_hook(0, "", nullptr);
+    EXPECT_EQ(observed_->take_request_counts()["create"], 1);
+    return error;
   }
 
   // Before every request with `opcode`, the other host replaces "file" and frees the old inode.
@@ -62,6 +88,16 @@ TEST_P(KernelRaceTest, CreateThatLosesOpensTheExistingFile) {
 
 TEST_P(KernelRaceTest, CreateThatLosesAppliesTruncation) {
   EXPECT_EQ(open_after_remote_create(O_TRUNC), 0);
+  EXPECT_EQ(read_file(remote_ / "file"), "");
+}
+
+TEST_P(KernelRaceTest, CreateThatLosesDoesNotTruncateARunningProgram) {
+  EXPECT_EQ(truncate_after_remote_start(false), ETXTBSY);
+  EXPECT_EQ(read_file(remote_ / "file"), "remote");
+}
+
+TEST_P(KernelRaceTest, CreateThatLosesWaitsForTheReportOfAProgramsExit) {
+  EXPECT_EQ(truncate_after_remote_start(true), 0);
   EXPECT_EQ(read_file(remote_ / "file"), "");
 }
 

@@ -230,6 +230,21 @@ TEST_P(LockTest, UncontestedLockSurvivesExpiry) {
   EXPECT_ERRNO(try_lock(other, make_lock(kShared)), EAGAIN);
 }
 
+TEST_P(LockTest, EarlierHandleCannotChangeAProgramThatAnotherHostRuns) {
+  File writer = REQUIRE(first_->open_at({}, kRootInode, "program", O_RDWR | O_CREAT, 0755));
+  std::optional<File> program = REQUIRE(second_.open("program", O_RDONLY));
+  const std::array<std::byte, 1> data{};
+  ASSERT_OK(writer.write({}, 0, data));
+  ASSERT_OK(program->mark_running({}));
+  EXPECT_ERRNO(writer.write({}, 0, data), ETXTBSY);
+  EXPECT_ERRNO(writer.append({}, data), ETXTBSY);
+  EXPECT_ERRNO(writer.set_attributes({}, {.size = 0}), ETXTBSY);
+  EXPECT_ERRNO(writer.allocate({}, 0, 0, 2), ETXTBSY);
+  EXPECT_ERRNO(writer.allocate({}, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 1), ETXTBSY);
+  program.reset();
+  EXPECT_OK(writer.write({}, 0, data));
+}
+
 TEST_P(LockTest, ExclusiveLockSerializesIncrements) {
   ASSERT_OK(first_.write_file("file", "0"));
   run_threads(4, [&](int index) {

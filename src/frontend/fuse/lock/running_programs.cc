@@ -1,7 +1,8 @@
 #include "frontend/fuse/lock/running_programs.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
+
+#include "common/file_mode.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -34,18 +35,40 @@ Result<std::shared_ptr<File>> mark_running(FileSystem& file_system, FileNode& fi
 
 std::shared_ptr<WriterMark> WriterMark::create(FileSystem& file_system, const File& file,
                                                uint32_t flags) {
+  if ((flags & O_ACCMODE) == O_RDONLY) return nullptr;
   const Attributes& attributes = file.get_initial_attributes();
-  if ((flags & O_ACCMODE) == O_RDONLY || (attributes.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) {
-    return nullptr;
-  }
-  return std::make_shared<WriterMark>(file_system, attributes.inode);
+  return std::make_shared<WriterMark>(file_system, attributes.inode,
+                                      has_execute_bit(attributes.mode));
 }
 
 Result<void> WriterMark::set_mark(const Caller& caller) {
-  if (is_set_) return {};
+  has_changed_content_ = true;
+  if (is_set_ || !is_program_) return {};
   auto mark = TRY(create_mark(file_system_, inode_, caller, &File::mark_writing));
-  if (!is_set_.exchange(true)) mark_ = std::move(mark);
+  // If the pool has no space for the mark, the next change tries again.
+  if (mark && !is_set_.exchange(true)) mark_ = std::move(mark);
   return {};
+}
+
+Result<void> WriterMark::record_execute_bit(const Caller& caller) {
+  is_program_ = true;
+  return has_changed_content_ ? set_mark(caller) : Result<void>();
+}
+
+void register_writer(FileNode& file, uint32_t thread_id, const std::shared_ptr<WriterMark>& mark,
+                     const Caller& caller) {
+  if (!mark) return;
+  file.add_writer_mark(thread_id, mark);
+  // The handle's next change reports the error.
+  if (file.was_made_executable) std::ignore = mark->record_execute_bit(caller);
+}
+
+void mark_open_writers(FileNode& file, const Caller& caller) {
+  file.was_made_executable = true;
+  for (const auto& mark : file.copy_writer_marks(std::nullopt)) {
+    // The handle's next change reports the error.
+    std::ignore = mark->record_execute_bit(caller);
+  }
 }
 
 Result<void> mark_writing(WriterMark* mark, const Caller& caller, const PrepareWait& prepare_wait) {

@@ -13,26 +13,37 @@ namespace poolfs::fuse {
 Result<std::shared_ptr<File>> mark_running(FileSystem& file_system, FileNode& file,
                                            const Caller& caller);
 
-// The mark of a handle that can write a file with an execute bit. It lasts from the handle's first
-// change of the content, so that a paused host blocks no program that it has left intact.
-// Thread-safe.
+// The mark of a handle that can write. It lasts from the time when the handle has changed the
+// content and the file has an execute bit, so that a paused host blocks no program that it has left
+// intact. Thread-safe.
 class WriterMark {
  public:
   // Returns null if an open of `file` with `flags` needs none.
   static std::shared_ptr<WriterMark> create(FileSystem& file_system, const File& file,
                                             uint32_t flags);
-  WriterMark(FileSystem& file_system, InodeNumber inode)
-      : file_system_(file_system), inode_(inode) {}
+  WriterMark(FileSystem& file_system, InodeNumber inode, bool is_program)
+      : file_system_(file_system), inode_(inode), is_program_(is_program) {}
 
+  bool is_program() const { return is_program_; }
   // Precedes each change. Fails with ETXTBSY if another host runs the program.
   Result<void> set_mark(const Caller& caller);
+  // Precedes a chmod() that sets an execute bit.
+  Result<void> record_execute_bit(const Caller& caller);
 
  private:
   FileSystem& file_system_;
   const InodeNumber inode_;
+  // Each call sets one of these two and then loads the other, so at least one call sees both.
+  std::atomic<bool> is_program_;
+  std::atomic<bool> has_changed_content_ = false;
   std::atomic<bool> is_set_ = false;
   std::shared_ptr<File> mark_;  // Only the thread that sets `is_set_` writes it.
 };
+
+// Adds `mark`, which may be null, to those of `file`. `thread_id` has opened its handle.
+void register_writer(FileNode& file, uint32_t thread_id, const std::shared_ptr<WriterMark>& mark, const Caller& caller);
+// Calls record_execute_bit() for this host's present and future writers of `file`.
+void mark_open_writers(FileNode& file, const Caller& caller);
 
 // Sets `mark`, which may be null, with the retries of retry_while_running().
 Result<void> mark_writing(WriterMark* mark, const Caller& caller, const PrepareWait& prepare_wait);

@@ -226,11 +226,13 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     writer_marks_.emplace_back(thread_id, mark);
   }
 
-  std::vector<std::shared_ptr<WriterMark>> copy_writer_marks(uint32_t thread_id) {
+  // Without a `thread_id`, returns those of all threads.
+  std::vector<std::shared_ptr<WriterMark>> copy_writer_marks(std::optional<uint32_t> thread_id) {
     std::vector<std::shared_ptr<WriterMark>> marks;
     const std::scoped_lock lock(cache_mutex_);
     for (const auto& [opener_id, mark] : writer_marks_) {
-      if (opener_id == thread_id && !mark.expired()) marks.push_back(mark.lock());
+      if (thread_id.value_or(opener_id) != opener_id) continue;
+      if (auto live_mark = mark.lock()) marks.push_back(std::move(live_mark));
     }
     return marks;
   }
@@ -319,6 +321,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
 
   std::mutex execution_mutex;  // Never held during a pool operation.
   std::weak_ptr<File> execution_mark;
+  std::atomic<bool> was_made_executable = false;  // By a chmod() of this host.
 
  private:
   friend class LocalChange;

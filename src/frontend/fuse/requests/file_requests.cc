@@ -66,7 +66,7 @@ Reply PoolHandler::open_file(const RequestContext& context) {
     reply.open_flags |= FOPEN_KEEP_CACHE;
   }
   HandleTable::get_handle(reply.fh).program_mark = std::move(mark);
-  if (node && writer_mark) node->add_writer_mark(context.request.header.pid, writer_mark);
+  if (node) register_writer(*node, context.request.header.pid, writer_mark, context.caller);
   HandleTable::get_handle(reply.fh).writer_mark = std::move(writer_mark);
   return context.request.write_reply(reply);
 }
@@ -110,8 +110,9 @@ Reply PoolHandler::create_file(const RequestContext& context) {
     file = TRY(file_system_.open(context.caller, attributes.inode, flags));
     attributes = file->get_initial_attributes();
   }
-  const Result<fuse_open_out> handle =
-      add_file_handle(std::move(*file), add_lookup(context, node_id, attributes), arguments.flags);
+  const std::shared_ptr<FileNode> node = add_lookup(context, node_id, attributes);
+  if (node) register_writer(*node, context.request.header.pid, writer_mark, context.caller);
+  const Result<fuse_open_out> handle = add_file_handle(std::move(*file), node, arguments.flags);
   if (!handle) nodes_.forget_node(node_id, 1);
   if (handle) HandleTable::get_handle(handle->fh).writer_mark = std::move(writer_mark);
   if (handle && !is_unnamed) shortcuts_.record_creation(key, node_id);

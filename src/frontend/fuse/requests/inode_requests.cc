@@ -1,4 +1,5 @@
 // Requests on an inode as a whole.
+#include "common/file_mode.h"
 #include "frontend/caller/syscall_inspection.h"
 #include "frontend/fuse/lock/running_programs.h"
 #include "frontend/fuse/pool_handler.h"
@@ -125,6 +126,7 @@ Reply PoolHandler::set_attributes(const RequestContext& context) {
                                       : handle.file.set_attributes(context.caller, update);
   };
   TRY(refuse_rename_alias(context, file.get()));
+  if (file && has_execute_bit(update.mode.value_or(0))) mark_open_writers(*file, context.caller);
   // The write-back of an earlier store would overwrite the time.
   if (file && update.modify_time)
     TRY(file_cache_.flush_dirty_pages(*file, context.request.prepare_wait));
@@ -144,7 +146,7 @@ Result<Attributes> PoolHandler::truncate_to_zero(const RequestContext& context, 
   const PrepareWait& prepare_wait = context.request.prepare_wait;
   // No other host may start the program between its truncation and the mark.
   const auto marks = file.copy_writer_marks(context.request.header.pid);
-  if (!marks.empty()) TRY(file_system_.check_access(context.caller, file.inode, W_OK));
+  if (std::ranges::any_of(marks, &WriterMark::is_program)) TRY(file_system_.check_access(context.caller, file.inode, W_OK));
   for (const auto& mark : marks) TRY(mark_writing(mark.get(), context.caller, prepare_wait));
   update.modify_time = update.modify_time.value_or(kTimeNow);
   Result<Attributes> attributes = retry_while_running(prepare_wait, [&] {
