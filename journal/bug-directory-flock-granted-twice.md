@@ -12,4 +12,4 @@
 
 **Test.** `directory_flock_granted_twice.py` and `directory_flock_granted_twice_after_server_pause.py` in `tests/regressions/mount/`.
 
-**Open.** If the daemon can never open the directory, since it is removed or the daemon lacks the permission, the open still succeeds without the proxy lock.
+A directory to which [no path leads](bug-flock-of-covered-directory-is-granted-twice.md) needed a further fix.

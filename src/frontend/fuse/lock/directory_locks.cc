@@ -26,8 +26,8 @@ DirectoryLocks::DirectoryLocks(FileSystem& file_system, LoopbackClient& client,
       file_cache_(file_cache),
       polling_thread_([this](const std::stop_token& token) { run_polling(token); }) {}
 
-Result<void> DirectoryLocks::add_handle(uint64_t node_id, InodeNumber inode, const Caller& caller,
-                                        const PrepareWait& prepare_wait) {
+Result<void> DirectoryLocks::add_handle(uint64_t node_id, InodeNumber inode, uint32_t thread_id,
+                                        const Caller& caller, const PrepareWait& prepare_wait) {
   std::unique_lock table_lock(mutex_);
   std::shared_ptr<Directory>& element = directories_[node_id];
   if (!element) element.reset(new Directory{node_id});
@@ -36,6 +36,7 @@ Result<void> DirectoryLocks::add_handle(uint64_t node_id, InodeNumber inode, con
   table_lock.unlock();
 
   Result<void> result = lock_mutex(directory->mutex, prepare_wait).and_then([&](auto) {
+    directory->opener_thread_id = thread_id;
     return prepare_for_open(*directory, inode, {.stop_token = caller.stop_token}, prepare_wait);
   });
   if (!result) remove_handle(node_id, prepare_wait);
@@ -62,12 +63,15 @@ Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber 
   Result<void> result = take_proxy_lock(directory, {.stop_token = prepare_wait()});
   wake_polling_thread();
   if (result || is_transient(result.error())) return result;
-  // Listing a directory must not depend on a lock that few programs use.
-  if (result.error().code != ENOENT) {
-    spdlog::warn("flock() on a directory does not exclude other hosts: {}",
-                 describe_error(result.error()));
+  // With ENOENT the directory has been removed, and with EWOULDBLOCK a program has locked it.
+  if (directory.has_pool_lock || result.error().code == ENOENT ||
+      result.error().code == EWOULDBLOCK) {
+    return {};
   }
-  return {};
+  spdlog::warn(
+      "the open of directory {} fails, since its flock() would not exclude other hosts: {}",
+      to_integer(inode), describe_error(result.error()));
+  return make_error(ENOLCK);
 }
 
 void DirectoryLocks::wake_polling_thread() {
@@ -141,11 +145,14 @@ Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const C
     directory.has_descriptor = true;
     return client_.open_directory(directory.get_key(), path,
                                   directory.file->get_initial_attributes().serial_number,
-                                  directory.node_id, caller.stop_token);
+                                  directory.node_id, directory.opener_thread_id, caller.stop_token);
   };
   for (int attempt_count = 0; attempt_count < kMaxOpenAttemptCount; ++attempt_count) {
     const uint64_t version = TRY(file_system_.get_directory_rename_version(caller));
-    Result<void> result = paths_.find_path(caller, directory.node_id).and_then(open_path);
+    const Result<DirectoryPath> path = paths_.find_path(caller, directory.node_id);
+    // A removed directory can still be a working directory, or open.
+    if (!path && path.error().code == ENOENT && open_path({})) return {};
+    Result<void> result = path.and_then(open_path);
     if (result || result.error().is_outage || result.error().code == ETIMEDOUT) return result;
     if (result.error().code != ESTALE &&
         TRY(file_system_.get_directory_rename_version(caller)) == version) {

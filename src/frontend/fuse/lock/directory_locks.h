@@ -28,9 +28,9 @@ class DirectoryLocks {
   DirectoryLocks(FileSystem& file_system, LoopbackClient& client, DentryRevalidator& paths,
                  FileCache& file_cache);
 
-  // Never waits for another host.
-  Result<void> add_handle(uint64_t node_id, InodeNumber inode, const Caller& caller,
-                          const PrepareWait& prepare_wait);
+  // Never waits for another host. Fails with ENOLCK if this host can take neither lock.
+  Result<void> add_handle(uint64_t node_id, InodeNumber inode, uint32_t thread_id,
+                          const Caller& caller, const PrepareWait& prepare_wait);
   void remove_handle(uint64_t node_id, const PrepareWait& prepare_wait);
 
  private:
@@ -38,8 +38,9 @@ class DirectoryLocks {
 
   struct Directory {
     const uint64_t node_id;
-    uint32_t handle_count = 0;  // Guarded by DirectoryLocks::mutex_.
-    std::timed_mutex mutex{};   // Guards the rest.
+    uint32_t handle_count = 0;      // Guarded by DirectoryLocks::mutex_.
+    std::timed_mutex mutex{};       // Guards the rest.
+    uint32_t opener_thread_id = 0;  // That of the latest open.
     std::optional<File> file{};
     std::optional<LockQueue> queue{};  // While this host waits for the lock in the pool.
     bool has_pool_lock = false;

@@ -12,10 +12,12 @@
 #include <algorithm>
 #include <charconv>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "common/os/child_process.h"
 #include "frontend/caller/thread_status.h"
+#include "frontend/caller/thread_directories.h"
 #include "frontend/fuse/loopback/timed_task.h"
 
 namespace poolfs::fuse {
@@ -143,9 +145,9 @@ LoopbackClient::NodeThread* LoopbackClient::take_node_thread() try {
   return nullptr;
 }
 
-Result<FileDescriptor> LoopbackClient::State::open_child(int directory,
-                                                         const std::string& name) const {
-  FileDescriptor child(openat(directory, name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW));
+Result<FileDescriptor> LoopbackClient::State::open_child(int directory, const std::string& name,
+                                                         int flags) const {
+  FileDescriptor child(openat(directory, name.c_str(), O_PATH | O_DIRECTORY | flags));
   if (!child.is_valid()) return make_error(errno);
   const struct statx status = TRY(get_cached_status(child.get(), ""));
   if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_number) return child;
@@ -168,6 +170,27 @@ Result<FileDescriptor> LoopbackClient::State::open_path(const DirectoryPath& pat
   FileDescriptor directory = TRY(open_root());
   for (const std::string& name : path) directory = TRY(open_child(directory.get(), name));
   return directory;
+}
+
+std::optional<FileDescriptor> LoopbackClient::State::search_directories(
+    const std::vector<std::string>& links, std::span<const std::string> path,
+    const std::function<Result<FileDescriptor>(const FileDescriptor&)>& open_target) const {
+  std::set<std::pair<uint64_t, uint64_t>> visited_ids;
+  for (const std::string& link : links) {
+    for (auto start = open_child(AT_FDCWD, link, 0); start;
+         start = open_child(start->get(), "..")) {
+      const auto status = get_cached_status(start->get(), "");
+      if (!status || !visited_ids.emplace(status->stx_mnt_id, status->stx_ino).second) break;
+      for (size_t name_count = 0; name_count <= path.size(); ++name_count) {
+        Result<FileDescriptor> directory = FileDescriptor(dup(start->get()));
+        for (const std::string& name : path.last(name_count)) {
+          if (directory) directory = open_child(directory->get(), name);
+        }
+        if (auto target = directory.and_then(open_target)) return std::move(*target);
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 void LoopbackClient::State::clone_mount() {
@@ -357,16 +380,29 @@ Result<void> LoopbackClient::resolve_path(const DirectoryPath& path,
 
 Result<void> LoopbackClient::open_directory(uint64_t key, const DirectoryPath& path,
                                             uint32_t serial_number, uint64_t node_id,
-                                            const std::stop_token& stop_token) {
-  return run_task(stop_token, [=](State& state) -> Result<void> {
-    if (state.descriptors.contains(key)) return {};
-    state.clone_mount();
-    const FileDescriptor target = TRY(state.open_path(path));
+                                            uint32_t thread_id, const std::stop_token& stop_token) {
+  const auto open_target = [=](const FileDescriptor& target) -> Result<FileDescriptor> {
     if (TRY(get_cached_status(target.get(), "")).stx_ino != serial_number)
       return make_error(ESTALE);
     FileDescriptor directory(openat(target.get(), ".", O_RDONLY));
     if (!directory.is_valid()) return make_error(errno);
-    state.descriptors[key] = TRY(select_node(std::move(directory), node_id)).release();
+    return select_node(std::move(directory), node_id);
+  };
+  Result<void> result = run_task(stop_token, [=](State& state) -> Result<void> {
+    if (state.descriptors.contains(key)) return {};
+    state.clone_mount();
+    state.descriptors[key] = TRY(state.open_path(path).and_then(open_target)).release();
+    return {};
+  });
+  if (result || result.error().is_outage || result.error().code == ETIMEDOUT ||
+      result.error().code == EINTR) {
+    return result;
+  }
+  const auto directories = TRY(ThreadDirectories::open(thread_id, state_->device_number));
+  return run_task(stop_token, [=, links = directories.get_links()](State& state) -> Result<void> {
+    std::optional<FileDescriptor> directory = state.search_directories(links, path, open_target);
+    if (!directory) return result;
+    state.descriptors[key] = directory->release();
     return {};
   });
 }

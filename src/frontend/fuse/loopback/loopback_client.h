@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <array>
 #include <atomic>
 #include <boost/container/flat_map.hpp>
@@ -113,8 +115,10 @@ class LoopbackClient {
   // These keep one descriptor for each `key`. `operation` is that of flock(2), and never waits.
   // open_directory() fails with ESTALE if `path` leads to another st_ino than `serial_number`.
   // If it leads to another node of that directory than `node_id`, only root can open the latter.
+  // After a failure, it tries the ends of `path` from the directories that `thread_id` uses.
   Result<void> open_directory(uint64_t key, const DirectoryPath& path, uint32_t serial_number,
-                              uint64_t node_id, const std::stop_token& stop_token);
+                              uint64_t node_id, uint32_t thread_id,
+                              const std::stop_token& stop_token);
   Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
   Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);
 
@@ -156,7 +160,13 @@ class LoopbackClient {
   // Only the tasks of one thread use it. The descriptors are in that thread's table, and end with
   // it.
   struct State {
-    Result<FileDescriptor> open_child(int directory, const std::string& name) const;
+    Result<FileDescriptor> open_child(int directory, const std::string& name,
+                                      int flags = O_NOFOLLOW) const;
+    // Returns the first result of `open_target` for a directory that an end of `path` leads to,
+    // from the target of one of `links` or an ancestor of that.
+    std::optional<FileDescriptor> search_directories(
+        const std::vector<std::string>& links, std::span<const std::string> path,
+        const std::function<Result<FileDescriptor>(const FileDescriptor&)>& open_target) const;
     Result<FileDescriptor> open_root() const;
     Result<FileDescriptor> open_path(const DirectoryPath& path) const;
     // Sets `private_root` if the daemon may, which only root does.

@@ -34,7 +34,8 @@ Reply PoolHandler::open_directory(const RequestContext& context) {
   if (!context.node.is_sealed && !is_own_request(context)) {
     TRY(repair_path(context));
     TRY(directory_locks_.add_handle(context.request.header.nodeid, context.node.inode,
-                                    context.caller, context.request.prepare_wait));
+                                    context.request.header.pid, context.caller,
+                                    context.request.prepare_wait));
     handle->has_directory_lock = true;
   }
   reply.fh = handles_.add_handle(std::move(handle));
