@@ -12,4 +12,6 @@
 
 **Cost.** One more read for each poll, and for the open of a directory that is open already.
 
-**Open.** During the pause and until the next poll, the kernel grants the lock to an older descriptor [without a request](node-identity.md#flock-on-a-directory).
+**Open.** During the pause and until the next poll, the kernel grants the lock to an older descriptor. The daemon
+[cannot prevent that](bug-open-directory-on-paused-host-blocks-flock.md#why-the-kernel-rules-a-fix-out). The outcome is that of a lock which was taken
+just before the pause, and then broken. A host that is only cut off [takes its proxy lock in time](bug-cut-off-host-grants-directory-flock.md).

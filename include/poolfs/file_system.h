@@ -388,6 +388,8 @@ class FileSystem {
   uint32_t get_host_index() const;
   // A random number that mkfs has chosen. Copies of a pool share it.
   uint64_t get_pool_id() const;
+  // The time without a heartbeat after which a host expires, and others can break its locks.
+  std::chrono::milliseconds get_lease() const;
   // Changes FileSystemOptions::is_read_only for later calls.
   void set_read_only(bool is_read_only);
   // Returns the name for an Origin::host_id, or "" once other hosts have taken all its records.

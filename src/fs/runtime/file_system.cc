@@ -43,6 +43,10 @@ uint32_t FileSystem::get_host_index() const {
 
 uint64_t FileSystem::get_pool_id() const { return volume_->get_layout().get_geometry().hash_seed; }
 
+std::chrono::milliseconds FileSystem::get_lease() const {
+  return std::chrono::milliseconds(volume_->get_layout().get_geometry().lease_milliseconds);
+}
+
 void FileSystem::set_read_only(bool is_read_only) { volume_->set_read_only(is_read_only); }
 
 Result<std::string> FileSystem::find_host_name(const Caller& caller, uint32_t host_id) {

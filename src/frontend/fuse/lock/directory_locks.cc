@@ -4,12 +4,16 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include "common/thread/interruptible_sleep.h"
+
 namespace poolfs::fuse {
 namespace {
 
 constexpr std::chrono::milliseconds kWaitingPollInterval{10};
 // A host keeps a lock that it has taken, and stays away from one that it has yielded, this long.
 constexpr std::chrono::milliseconds kHoldTime{100};
+// A listing ends sooner, and so causes no open by the daemon.
+constexpr std::chrono::seconds kDescriptorOpenDelay{1};
 constexpr int kMaxOpenAttemptCount = 64;
 
 bool is_transient(const Error& error) {
@@ -24,7 +28,12 @@ DirectoryLocks::DirectoryLocks(FileSystem& file_system, LoopbackClient& client,
       client_(client),
       paths_(paths),
       file_cache_(file_cache),
-      polling_thread_([this](const std::stop_token& token) { run_polling(token); }) {}
+      polling_thread_([this](const std::stop_token& token) { run_polling(token); }) {
+  if (file_system_.is_remote()) {
+    outage_thread_ =
+        std::jthread([this](const std::stop_token& token) { run_outage_locking(token); });
+  }
+}
 
 Result<void> DirectoryLocks::add_handle(uint64_t node_id, InodeNumber inode, uint32_t thread_id,
                                         const Caller& caller, const PrepareWait& prepare_wait) {
@@ -205,23 +214,34 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
     // This fails only without a descriptor, or after a wait that the call outlasts.
     std::ignore = client_.lock_directory(directory.get_key(), LOCK_UN, caller.stop_token);
   };
+  const Clock::time_point start_time = Clock::now();
   if (!directory.queue) {
     const Result<void> result = reopen_if_broken(directory, caller);
     // The directory was freed while this host was fenced, so no other host has it open.
-    if (!result && result.error().code == ESTALE) release_proxy_lock();
+    if (!result && result.error().code == ESTALE) {
+      directory.confirmation_time = start_time;
+      release_proxy_lock();
+    }
     TRY(result);
+    directory.confirmation_time = start_time;
   }
   if (!directory.has_pool_lock) {
     // Without it, the lock in the pool is needed all the more.
     std::ignore = take_proxy_lock(directory, caller);
     TRY(poll_pool_lock(directory, caller));
+    directory.confirmation_time = start_time;
     if (!directory.has_pool_lock) return {};
   } else if (TRY(LockQueue::has_queued_waiter(*directory.file, caller.stop_token)) &&
              take_proxy_lock(directory, caller)) {
     directory.is_releasing = true;
     return {};
   }
-  if (directory.is_lockable) return {};
+  if (directory.may_have_outage_lock.exchange(false)) directory.is_lockable = false;
+  if (directory.is_lockable) {
+    const bool needs_descriptor = file_system_.is_remote() && !directory.has_descriptor &&
+                                  start_time >= directory.open_time + kDescriptorOpenDelay;
+    return needs_descriptor ? open_proxy_descriptor(directory, caller) : Result<void>();
+  }
   TRY(file_cache_.synchronize_all_pages(prepare_wait));
   release_proxy_lock();
   directory.is_lockable = true;
@@ -238,6 +258,26 @@ void DirectoryLocks::finish_release(Directory& directory, const Caller& caller) 
   std::ignore = directory.file->set_lock(caller, directory.make_lock(LockType::kUnlock), false);
 }
 
+std::vector<std::shared_ptr<DirectoryLocks::Directory>> DirectoryLocks::copy_directories() {
+  std::vector<std::shared_ptr<Directory>> directories;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [node_id, directory] : directories_) directories.push_back(directory);
+  return directories;
+}
+
+void DirectoryLocks::run_outage_locking(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "fuse-outage");
+  const auto max_age = file_system_.get_lease() / 2;
+  while (sleep_unless_stopped(kHoldTime, stop_token)) {
+    for (const auto& directory : copy_directories()) {
+      if (Clock::now() < directory->confirmation_time.load() + max_age) continue;
+      // A call whose wait has ended still takes effect, and precedes the poll's unlock.
+      std::ignore = client_.lock_directory_in_outage(directory->get_key(), stop_token);
+      directory->may_have_outage_lock = true;
+    }
+  }
+}
+
 void DirectoryLocks::run_polling(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-flock");
   const Caller caller{.stop_token = stop_token};
@@ -245,12 +285,11 @@ void DirectoryLocks::run_polling(const std::stop_token& stop_token) {
     std::unique_lock table_lock(mutex_);
     poll_requested_.wait_for(table_lock, stop_token, is_waiting ? kWaitingPollInterval : kHoldTime,
                              [this] { return std::exchange(is_poll_requested_, false); });
-    const std::vector<std::pair<uint64_t, std::shared_ptr<Directory>>> directories(
-        directories_.begin(), directories_.end());
     table_lock.unlock();
+    const std::vector<std::shared_ptr<Directory>> directories = copy_directories();
     is_waiting = false;
     std::vector<Directory*> releasing_directories;
-    for (const auto& [node_id, directory] : directories) {
+    for (const auto& directory : directories) {
       const std::scoped_lock lock(directory->mutex);
       // After a failure, the next poll tries again.
       std::ignore = poll_directory(*directory, caller);

@@ -23,6 +23,8 @@ namespace poolfs::fuse {
 // 4. A host saves the stores of its mappings before it releases the lock in the pool, and refreshes
 //    its pages before it lets its programs lock.
 // 5. A host whose lock in the pool was broken takes its proxy lock at the next open or poll.
+// 6. A remote host also takes it once no poll has confirmed its lock for half a lease. Opening a
+//    descriptor needs the pool, so it opens one in advance for a directory that stays open.
 class DirectoryLocks {
  public:
   DirectoryLocks(FileSystem& file_system, LoopbackClient& client, DentryRevalidator& paths,
@@ -38,6 +40,11 @@ class DirectoryLocks {
 
   struct Directory {
     const uint64_t node_id;
+    const Clock::time_point open_time = Clock::now();
+    // The start of the latest poll that the pool has answered.
+    std::atomic<Clock::time_point> confirmation_time = open_time;
+    // The outage thread may have taken the proxy lock, which `has_proxy_lock` does not show.
+    std::atomic<bool> may_have_outage_lock = false;
     uint32_t handle_count = 0;      // Guarded by DirectoryLocks::mutex_.
     std::timed_mutex mutex{};       // Guards the rest.
     uint32_t opener_thread_id = 0;  // That of the latest open.
@@ -73,7 +80,10 @@ class DirectoryLocks {
   void finish_release(Directory& directory, const Caller& caller);
 
   void wake_polling_thread();
+  std::vector<std::shared_ptr<Directory>> copy_directories();
   void run_polling(const std::stop_token& stop_token);
+  // Has a thread of its own, since a poll waits in an outage.
+  void run_outage_locking(const std::stop_token& stop_token);
 
   FileSystem& file_system_;
   LoopbackClient& client_;
@@ -84,6 +94,7 @@ class DirectoryLocks {
   bool is_poll_requested_ = false;
   std::unordered_map<uint64_t, std::shared_ptr<Directory>> directories_;
   std::jthread polling_thread_;
+  std::jthread outage_thread_;
 };
 
 }  // namespace poolfs::fuse

@@ -407,14 +407,22 @@ Result<void> LoopbackClient::open_directory(uint64_t key, const DirectoryPath& p
   });
 }
 
+Result<void> LoopbackClient::State::lock_descriptor(uint64_t key, int operation) const {
+  const auto directory = descriptors.find(key);
+  if (directory == descriptors.end()) return make_error(EBADF);
+  if (flock(directory->second, operation | LOCK_NB) != 0) return make_error(errno);
+  return {};
+}
+
 Result<void> LoopbackClient::lock_directory(uint64_t key, int operation,
                                             const std::stop_token& stop_token) {
-  return run_task(stop_token, [key, operation](State& state) -> Result<void> {
-    const auto directory = state.descriptors.find(key);
-    if (directory == state.descriptors.end()) return make_error(EBADF);
-    if (flock(directory->second, operation | LOCK_NB) != 0) return make_error(errno);
-    return {};
-  });
+  return run_task(stop_token, [=](State& state) { return state.lock_descriptor(key, operation); });
+}
+
+Result<void> LoopbackClient::lock_directory_in_outage(uint64_t key,
+                                                      const std::stop_token& stop_token) {
+  return thread_.run_task([key, state = state_] { return state->lock_descriptor(key, LOCK_EX); },
+                          stop_token);
 }
 
 Result<void> LoopbackClient::close_directory(uint64_t key, const std::stop_token& stop_token) {

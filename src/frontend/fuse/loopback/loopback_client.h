@@ -120,6 +120,8 @@ class LoopbackClient {
                               uint64_t node_id, uint32_t thread_id,
                               const std::stop_token& stop_token);
   Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
+  // Like lock_directory() with LOCK_EX, but has no timeout and so needs no answer of the pool.
+  Result<void> lock_directory_in_outage(uint64_t key, const std::stop_token& stop_token);
   Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);
 
   // Writes back the dirty pages of regular files, and drops none. Before Linux 6.16, it needs the
@@ -172,6 +174,7 @@ class LoopbackClient {
     // Sets `private_root` if the daemon may, which only root does.
     void clone_mount();
     void close_descriptor(uint64_t key);
+    Result<void> lock_descriptor(uint64_t key, int operation) const;
     // Runs `action` with a descriptor of a regular file.
     Result<void> use_file(uint64_t node_id, const std::function<Result<void>(int)>& action);
 

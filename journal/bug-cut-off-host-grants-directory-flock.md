@@ -1,0 +1,20 @@
+# A host that was cut off granted a directory's `flock`
+
+**Who found it.** Reproducing the limit of [an earlier fix](bug-directory-flock-after-pause.md) with an outage in place of a pause.
+
+**How it showed.** A host had a directory open and lost its server. After its lease another host took the lock, and the first host granted it to
+its old descriptor for as long as the outage lasted.
+
+**Cause.** A host took its [proxy lock](node-identity.md#flock-on-a-directory) only after a poll had found its lock in the pool broken. In an outage
+no poll ends, and the daemon cannot open the directory either.
+
+**Fix.** A remote host opens a directory that has been open for a second. A thread that never waits for the pool takes the proxy lock once no poll
+has been answered for half a lease. The next successful poll releases it.
+
+**Test.** `tests/regressions/mount/cut_off_host_grants_directory_flock.py`.
+
+**Cost.** One thread for each remote mount, and a path lookup and a descriptor for each directory that stays open. After half a lease of outage,
+`flock` waits and `LOCK_NB` fails. If the daemon is not root, its descriptor keeps the mount busy until it has handled the last RELEASEDIR.
+
+**What remains.** The daemon has no descriptor if the outage begins within a second of the open. It cannot take the proxy lock while a program
+holds the lock, and tries every 100 ms, so that program's successor can get it too.
