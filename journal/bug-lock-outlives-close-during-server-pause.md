@@ -8,4 +8,8 @@
 
 **Rejected.** Waiting in the FLUSH: it does not say whether it is the last close, and every `execve` sends one, so a holder of a lock file could start no program in an outage. That also helps only until `--reconnect-timeout`. Nothing was built.
 
+Waiting only in a `close` of the process that has set the lock would let it start programs. But a holder's `close` is documented to return in an
+outage, which `OutageTest.LockHolderStartsPrograms` checks. It would not be enough either: a host that pauses as soon as `close` has returned may not
+have [handled the RELEASE](mount-timeouts.md#the-waits-for-a-release).
+
 **Test.** `tests/regressions/mount/lock_outlives_close_during_server_pause.py`, which is expected to fail.

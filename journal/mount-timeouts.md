@@ -19,7 +19,8 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 | Eviction of unused pages | 2 s counted | The mapping lock stays until it is requested |
 | Inspection of a caller (`kInspectionTimeout`, `kAddressSpaceTimeout`) | 5 s, 30 s | EAGAIN for a transfer; otherwise the call counts as unknown, as does a thread that runs for 1 s without sleeping |
 | Repair of a path (`kMaxAttemptCount`) | 32 attempts | ESTALE |
-| A running program (`retry_while_running`) | 2 s | ETXTBSY |
+| A running program or its writer (`retry_while_running`) | 2 s of sleeps | ETXTBSY; [see below](#the-waits-for-a-release) |
+| A lock whose handle is closing (`kReleaseTimeout`, `kClosingTickCount`) | 2 s of sleeps | EAGAIN; [see below](#the-waits-for-a-release) |
 | `unpin` of a directory in use (`kUseTimeout`) | 2 s | An error |
 | A thread's records (`kLifetimeTickCount`) | 10 s; 2 s for a repeated call | The next request counts as a new call |
 
@@ -27,3 +28,17 @@ The two rows in bold can still decide an answer. Each ends a wait that can other
 
 - The inode's lock. The daemon cannot always tell whether a GETATTR holds that lock, and the kernel does not show who does. Reading the attributes back does not prove that the reply was applied, since a lookup can have set the same values.
 - Earlier parts. A WRITE does not say whether it is the first of its call. Waiting without a limit would hang a write that has no earlier part, and EAGAIN would fail it.
+
+## The waits for a RELEASE
+
+Both waits end in a refusal and never in a grant. The refusal is wrong if the holder's daemon has not handled a RELEASE 2 s after the `close` or exit.
+
+The kernel offers nothing to wait for instead. `fuse_flush` in `fs/fuse/file.c` sends only the handle and the lock owner, so no request says that a
+`close` is the last, and a program's exit sends no FLUSH for its executable. `fuse_file_put` sends the RELEASE in the background, except for `fuseblk`
+and similar mounts. A daemon that is paused just after such a call has returned leaves the same pool as one whose program goes on.
+
+| Option, by reasoning | Outcome |
+|---|---|
+| Wait until the holder's host answers | A paused host stalls a non-blocking call for a lease |
+| Another errno at the timeout | A lock that is really held gives an error that programs do not expect |
+| Release at the FLUSH if `/proc` shows no other descriptor | It misses descriptors in sockets, in rings and in other PID namespaces, which gives two holders |

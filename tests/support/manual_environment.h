@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 
 #include "common/os/environment.h"
 #include "common/timestamp.h"
@@ -17,6 +18,8 @@ class ManualEnvironment final : public Environment {
   void advance_time(std::chrono::nanoseconds duration) { elapsed_ += duration.count(); }
   // Makes every other host look like a process on another machine.
   void hide_liveness() { is_liveness_hidden_ = true; }
+  // `hook` replaces each sleep. Set it while no other thread uses the environment.
+  void set_sleep_hook(std::function<void()> hook) { sleep_hook_ = std::move(hook); }
   void skip_sleeps() { should_skip_sleeps_ = true; }
 
   Timestamp get_wall_time() override { return start_time_ + elapsed_; }
@@ -25,6 +28,7 @@ class ManualEnvironment final : public Environment {
   }
   uint64_t generate_random() override { return system_.generate_random(); }
   void sleep_for(std::chrono::nanoseconds duration) override {
+    if (sleep_hook_) return sleep_hook_();
     if (!should_skip_sleeps_) system_.sleep_for(duration);
   }
   Result<std::unique_ptr<LivenessLock>> acquire_liveness_lock(uint64_t incarnation) override {
@@ -44,6 +48,7 @@ class ManualEnvironment final : public Environment {
   std::atomic<int64_t> elapsed_ = 0;
   std::atomic<bool> is_liveness_hidden_ = false;
   std::atomic<bool> should_skip_sleeps_ = false;
+  std::function<void()> sleep_hook_;
 };
 
 }  // namespace poolfs::test

@@ -116,20 +116,22 @@ Result<void> request_mapping_lock(Context& context, InodeNumber inode) {
   return store_locks(context, set, locks);
 }
 
-// Repeats `find_conflict` while `should_retry` accepts the conflict and the time that has passed.
+// Repeats `find_conflict` while `should_retry` accepts the conflict and the sum of the sleeps. A
+// wait for the server may delay the holder as well, so neither it nor a pause of this host counts.
 template <typename Finder, typename Predicate>
 Result<std::optional<LockEntry>> wait_for_no_conflict(OpenFile& file, const Caller& caller,
                                                       const Finder& find_conflict,
                                                       const Predicate& should_retry) {
   Environment& environment = file.volume.get_environment();
-  const auto start_time = environment.get_monotonic_time();
+  std::chrono::nanoseconds sleep_time{};
   for (auto wait = kMinLockPollInterval;; wait = std::min(2 * wait, kMaxLockPollInterval)) {
     const std::optional<LockEntry> conflict = TRY(find_conflict());
-    if (!conflict || !should_retry(*conflict, environment.get_monotonic_time() - start_time)) {
+    if (!conflict || !should_retry(*conflict, sleep_time)) {
       return conflict;
     }
     if (caller.stop_token.stop_requested()) return make_error(EINTR);
     environment.sleep_for(wait);
+    sleep_time += wait;
   }
 }
 

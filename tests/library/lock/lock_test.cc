@@ -230,6 +230,20 @@ TEST_P(LockTest, UncontestedLockSurvivesExpiry) {
   EXPECT_ERRNO(try_lock(other, make_lock(kShared)), EAGAIN);
 }
 
+TEST_P(LockTest, PauseOfARequestDoesNotEndItsWaitForAClosingHandle) {
+  std::optional<File> holder = open_file(first_);
+  File contender = open_file(second_);
+  ASSERT_OK(try_lock(*holder, make_lock(kExclusive)));
+  ASSERT_OK(holder->set_closing({}, true));
+  int sleep_count = 0;
+  environment_.set_sleep_hook([&] {
+    if (++sleep_count == 1) environment_.advance_time(3s);
+    if (sleep_count == 2) holder.reset();
+  });
+  EXPECT_OK(try_lock(contender, make_lock(kExclusive)));
+  environment_.set_sleep_hook(nullptr);
+}
+
 TEST_P(LockTest, EarlierHandleCannotChangeAProgramThatAnotherHostRuns) {
   File writer = REQUIRE(first_->open_at({}, kRootInode, "program", O_RDWR | O_CREAT, 0755));
   std::optional<File> program = REQUIRE(second_.open("program", O_RDONLY));
