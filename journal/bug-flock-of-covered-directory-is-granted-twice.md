@@ -13,6 +13,8 @@ leads beneath a covering mount. If that fails too, and the host cannot take the 
 
 **Rejected.** Waiting in the open for the lock in the pool: a paused host would then stall a listing.
 
+The first version followed those links on the loopback thread. The lock of a process in `execve` would have blocked that thread, so an inspection opens them.
+
 **Test.** `tests/regressions/access/flock_of_covered_directory_is_granted_twice.py`, in which 8 of 14 cases had two holders before.
 
 **Cost.** Such an open by a process that the daemon may not trace fails, also for a listing, while another host has the directory open or the pool

@@ -15,4 +15,12 @@ and so took its proxy lock on the alias.
 
 **Test.** `tests/regressions/mount/flock_of_moved_directory_is_granted_twice.py`, which failed 4 of 4 runs before. There is no deterministic test.
 
-**Cost.** That call needs root. By reading, another daemon keeps the lock in the pool instead, so other hosts wait while no path leads to the old descriptor's node.
+## Without root
+
+`open_by_handle_at` needs root. Independent testing of the transports showed that another daemon then granted the lock beside another host, or never
+yielded it. That daemon now [starts from the opener's descriptors](bug-flock-of-covered-directory-is-granted-twice.md). If an open has found a node to
+which its path no longer leads, it gets ESTALE, and the kernel repeats the lookup.
+
+**Test.** `tests/regressions/access/unprivileged_daemon_keeps_lock_of_moved_directory.py`, which depends on the same race.
+
+**What remains.** If the thread of the latest open has ended and another still has the old node open, other hosts wait until that one is closed.

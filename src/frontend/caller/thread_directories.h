@@ -14,7 +14,8 @@ namespace poolfs {
 // them open, so that using them waits for no lock of that thread's process.
 class ThreadDirectories {
  public:
-  // Finds none if the daemon may not trace the thread. Fails with ETIMEDOUT if its process is locked.
+  // Finds none if the daemon may not trace the thread. Fails with ETIMEDOUT if its process is
+  // locked.
   static Result<ThreadDirectories> open(uint32_t thread_id, dev_t device_number);
 
   // Links in /proc that last as long as this object. Unlike a name, such a link leads to its

@@ -77,6 +77,8 @@ Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber 
       result.error().code == EWOULDBLOCK) {
     return {};
   }
+  // The path leads to another node by now, which the kernel's repeated lookup finds.
+  if (result.error().code == EPERM) return make_error(ESTALE);
   spdlog::warn(
       "the open of directory {} fails, since its flock() would not exclude other hosts: {}",
       to_integer(inode), describe_error(result.error()));

@@ -16,8 +16,8 @@
 #include <thread>
 
 #include "common/os/child_process.h"
-#include "frontend/caller/thread_status.h"
 #include "frontend/caller/thread_directories.h"
+#include "frontend/caller/thread_status.h"
 #include "frontend/fuse/loopback/timed_task.h"
 
 namespace poolfs::fuse {
@@ -179,8 +179,6 @@ std::optional<FileDescriptor> LoopbackClient::State::search_directories(
   for (const std::string& link : links) {
     for (auto start = open_child(AT_FDCWD, link, 0); start;
          start = open_child(start->get(), "..")) {
-      const auto status = get_cached_status(start->get(), "");
-      if (!status || !visited_ids.emplace(status->stx_mnt_id, status->stx_ino).second) break;
       for (size_t name_count = 0; name_count <= path.size(); ++name_count) {
         Result<FileDescriptor> directory = FileDescriptor(dup(start->get()));
         for (const std::string& name : path.last(name_count)) {
@@ -188,6 +186,9 @@ std::optional<FileDescriptor> LoopbackClient::State::search_directories(
         }
         if (auto target = directory.and_then(open_target)) return std::move(*target);
       }
+      // This follows the attempts, since two nodes of a directory have the same st_ino.
+      const auto status = get_cached_status(start->get(), "");
+      if (!status || !visited_ids.emplace(status->stx_mnt_id, status->stx_ino).second) break;
     }
   }
   return std::nullopt;
