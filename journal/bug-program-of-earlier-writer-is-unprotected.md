@@ -20,8 +20,8 @@ A mark for which there was no space is tried again at each change.
 written takes an open and two commits more. Neither was measured.
 
 **What remains.** A program starts beside a writer without a mark, whose next change then fails: a handle of the library that has not called
-`mark_writing()`, a writer on a full pool, or one whose file another host has made executable. The pool shows which hosts have a file open,
-but not for what, and a mark for every writer would take a record for each object file. On a full pool, a program runs without its mark, and
+`mark_writing()`, a writer on a pool with neither a free record nor a free block, or one whose file another host has made executable. The pool shows which hosts have a file open,
+but not for what, and a mark for every writer would take a record for each object file. On such a pool, a program runs without its mark, and
 so without protection.
 
 **No bug.** A load through an `O_RDWR` mapping sets the writer's mark. A local file system gives ETXTBSY for that descriptor too, and the kernel

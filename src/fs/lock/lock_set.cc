@@ -74,12 +74,20 @@ LockVector apply_request(const LockVector& locks, const LockEntry& request) {
   return result;
 }
 
+// A small lock record takes a block if no record is free, since a page fault and a directory's
+// flock() cannot report ENOLCK. R8: one that replaces a block must not take an emergency record.
+Result<Heap> choose_heap(Context& context, size_t lock_count, bool is_record_replaced) {
+  const Heap heap = Allocator::get_record_heap(sizeof(LockRecord) + lock_count * sizeof(LockEntry));
+  if (heap != Heap::kRecord || is_record_replaced) return heap;
+  return TRY(context.get_allocator().try_require(Heap::kRecord, 1)) ? heap : Heap::kData;
+}
+
 Result<bool> has_space_for(Context& context, size_t lock_count) {
   if (lock_count > kMaxLockRecords * kLocksPerRecord) return false;
   PerHeap<uint32_t> unit_counts;
   for (size_t start = 0; start < lock_count; start += kLocksPerRecord) {
     const size_t count = std::min(lock_count - start, kLocksPerRecord);
-    ++unit_counts[Allocator::get_record_heap(sizeof(LockRecord) + count * sizeof(LockEntry))];
+    ++unit_counts[TRY(choose_heap(context, count, false))];
   }
   for (const Heap heap : kHeaps) {
     if (unit_counts[heap] > 0 && !TRY(context.get_allocator().try_require(heap, unit_counts[heap])))
@@ -170,7 +178,10 @@ Result<void> store_locks(Context& context, LockSet& set, LockVector& locks) {
       const auto bytes = txn.build_table_record({get_bytes(header), std::as_bytes(part)});
       const Priority priority =
           locks.size() <= set.locks.size() ? Priority::kEmergency : Priority::kNormal;
-      TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, priority)),
+      const bool is_record_replaced = priority == Priority::kEmergency && was_present &&
+                                      entry.reference.get_heap() == Heap::kRecord;
+      const Heap heap = TRY(choose_heap(context, part.size(), is_record_replaced));
+      TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, priority, heap)),
                       bytes));
     } else if (was_present) {
       TRY(remove_entry(txn, entry));
