@@ -9,8 +9,9 @@ The page of each bug has the details.
 - A fault on a file's last page beside a local append can [fail the page's saving](bug-write-back-zeroes-appended-records.md) with EIO.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
 - Readaheads of one page can [deadlock a handover](bug-readahead-deadlocks-handover.md) if both hosts have more of them than the kernel's limit, which is `fuse.max_user_bgreq` without root.
-- A directory's descriptor from before a pause beyond the lease can get its `flock` until the next poll.
-- A writer causes no ETXTBSY if it opened the file before `chmod +x`, through the library, or on a full pool. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
+- A directory's descriptor from before a [pause](bug-directory-flock-after-pause.md) beyond the lease can get its `flock` until the next poll, and rarely [in such an outage](bug-cut-off-host-grants-directory-flock.md).
+- With neither a free record nor a free block, a file's first fault [raises SIGBUS](bug-fault-raises-sigbus-without-free-record.md) even in a range of `fallocate`.
+- [Some writers](bug-program-of-earlier-writer-is-unprotected.md) do not keep a program from starting. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
 - The scan of `prune` misses an entry that moves into a directory that it has already listed, or gets a new name there.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.
@@ -30,13 +31,12 @@ The page of each bug has the details.
 ## Leads
 
 - During `mount --replace`, a lookup that is preempted between two mounts may [give ENOENT](bug-replace-propagates-into-sandboxes.md#limits). `prune` may [miss an entry](bug-prune-misses-entry-renamed-during-scan.md) that is renamed during each of two scans.
-- `flock` on a directory that a mount covers excludes no other host.
 - A later step of a punch can grow the inode's record with emergency priority. A loan that ends beside a truncation may give its blocks to the pool.
 - On a mapped pool, a loan that a killed caller has left waits for its worker's next use. A later loan of the host overwrites its record.
 - On a full pool, an `ftruncate` that extends a file within its reserved blocks gives ENOSPC. A file keeps its spare blocks if another handle writes the reserved ones (both run).
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
 - Exporting a sparse file may briefly fill a `$TMPDIR` on disk.
-- A process with a mapping and a write lease gets SIGIO when another host faults, and a load through an `O_RDWR` mapping of a program causes ETXTBSY on other hosts (run).
+- A process with a mapping and a write lease gets SIGIO when another host faults (run).
 - `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member. One flipped bit in a stopped replica's format version makes its server exit (run).
 - A daemon that is killed during the switch of `mount --replace` leaves an empty tmpfs beneath the mount.
 - If another pool's file is copied over that of a running replica, new mounts fail although its partner serves. Three pipelined empty PUTs with `Expect: 100-continue` get no final response (both run).

@@ -41,7 +41,8 @@ class WriterMark {
 };
 
 // Adds `mark`, which may be null, to those of `file`. `thread_id` has opened its handle.
-void register_writer(FileNode& file, uint32_t thread_id, const std::shared_ptr<WriterMark>& mark, const Caller& caller);
+void register_writer(FileNode& file, uint32_t thread_id, const std::shared_ptr<WriterMark>& mark,
+                     const Caller& caller);
 // Calls record_execute_bit() for this host's present and future writers of `file`.
 void mark_open_writers(FileNode& file, const Caller& caller);
 

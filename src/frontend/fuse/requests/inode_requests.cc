@@ -146,7 +146,8 @@ Result<Attributes> PoolHandler::truncate_to_zero(const RequestContext& context, 
   const PrepareWait& prepare_wait = context.request.prepare_wait;
   // No other host may start the program between its truncation and the mark.
   const auto marks = file.copy_writer_marks(context.request.header.pid);
-  if (std::ranges::any_of(marks, &WriterMark::is_program)) TRY(file_system_.check_access(context.caller, file.inode, W_OK));
+  if (std::ranges::any_of(marks, &WriterMark::is_program))
+    TRY(file_system_.check_access(context.caller, file.inode, W_OK));
   for (const auto& mark : marks) TRY(mark_writing(mark.get(), context.caller, prepare_wait));
   update.modify_time = update.modify_time.value_or(kTimeNow);
   Result<Attributes> attributes = retry_while_running(prepare_wait, [&] {
