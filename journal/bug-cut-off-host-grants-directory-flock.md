@@ -11,7 +11,8 @@ no poll ends, and the daemon cannot open the directory either.
 **Fix.** A remote host opens a directory that has been open for a second. A thread that never waits for the pool takes the proxy lock once no poll
 has been answered for half a lease. The next successful poll releases it.
 
-**Test.** `tests/regressions/mount/cut_off_host_grants_directory_flock.py`.
+**Test.** `tests/regressions/mount/cut_off_host_grants_directory_flock.py`. Its first version failed in 1 of 20 runs. By reading, it took the daemon's
+`O_PATH` descriptor for the open one, and a failed open was not repeated. Both are corrected.
 
 **Cost.** One thread for each remote mount, and a path lookup and a descriptor for each directory that stays open. After half a lease of outage,
 `flock` waits and `LOCK_NB` fails. If the daemon is not root, its descriptor keeps the mount busy until it has handled the last RELEASEDIR.

@@ -8,14 +8,17 @@ import fcntl
 import glob
 import os
 import signal
+import stat
 
 from posix_harness import SetupError, run_test, try_flock, wait_until
 
 
 def has_descriptor(pid, name):
-    with contextlib.suppress(OSError):
-        links = glob.glob(f"/proc/{pid}/task/*/fd/*")
-        return any(os.readlink(link).endswith(f"/{name}") for link in links)
+    """A descriptor with O_PATH only precedes the one that can take a lock."""
+    for link in glob.glob(f"/proc/{pid}/task/*/fd/*"):
+        with contextlib.suppress(OSError):
+            if os.readlink(link).endswith(f"/{name}") and os.lstat(link).st_mode & stat.S_IRUSR:
+                return True
 
 
 def is_lock_refused(descriptor):

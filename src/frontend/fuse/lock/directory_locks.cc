@@ -118,7 +118,7 @@ void DirectoryLocks::release_if_unused(Directory& directory, const PrepareWait& 
   if (std::exchange(directory.has_descriptor, false)) {
     std::ignore = client_.close_directory(directory.get_key(), prepare_wait());
   }
-  directory.has_proxy_lock = false;
+  directory.has_proxy_lock = directory.is_prepared_for_outage = false;
   directory.close_file();
   const std::scoped_lock table_lock(mutex_);
   if (const auto current = directories_.find(directory.node_id);
@@ -240,9 +240,13 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
   }
   if (directory.may_have_outage_lock.exchange(false)) directory.is_lockable = false;
   if (directory.is_lockable) {
-    const bool needs_descriptor = file_system_.is_remote() && !directory.has_descriptor &&
-                                  start_time >= directory.open_time + kDescriptorOpenDelay;
-    return needs_descriptor ? open_proxy_descriptor(directory, caller) : Result<void>();
+    if (!file_system_.is_remote() || directory.is_prepared_for_outage ||
+        start_time < directory.open_time + kDescriptorOpenDelay) {
+      return {};
+    }
+    Result<void> result = open_proxy_descriptor(directory, caller);
+    directory.is_prepared_for_outage = result || !is_transient(result.error());
+    return result;
   }
   TRY(file_cache_.synchronize_all_pages(prepare_wait));
   release_proxy_lock();

@@ -57,6 +57,7 @@ class DirectoryLocks {
     // No program can have had a lock since the polling thread set this.
     bool is_releasing = false;
     bool has_descriptor = false;  // In the LoopbackClient, under the address of this object.
+    bool is_prepared_for_outage = false;  // That descriptor is open, or cannot be opened.
     Clock::time_point next_change_time{};
 
     uint64_t get_key() const { return reinterpret_cast<uintptr_t>(this); }
