@@ -12,9 +12,9 @@
 
 **Test.** `tests/regressions/limits/direct_read_into_mapping_is_lost.py`, and `PinnedPageTest.StoreIntoAPageThatWasSavedUnchangedIsNotReportedAsLost` against false alarms.
 
-**Second attempt, undone.** Sampling every WRITE made `direct_read_into_changed_page_is_lost.py` report its loss. But on Linux 6.12, each dirty page that the kernel drops then waited 100 ms.
-In a guest, `AsynchronousReadsDoNotWaitForMunmap` took 554 s on a loaded machine instead of about a minute. That stall of ordinary mappings was worse than the rare silent loss.
+**Second attempt, kept from Linux 6.16 on.** Sampling every WRITE made `direct_read_into_changed_page_is_lost.py` report its loss. But on Linux 6.12, each dirty page that the kernel drops then waited 100 ms.
+In a guest, `AsynchronousReadsDoNotWaitForMunmap` took 554 s on a loaded machine instead of about a minute. That stall of ordinary mappings was worse than the rare silent loss, so older kernels sample only unchanged pages.
 
-**Cost.** A pipe and a `splice` for each WRITE that has an unchanged page, and up to 64 pipes. Before Linux 6.16, such a WRITE waits 100 ms if its page is gone already.
+**Cost.** A pipe and a `splice` for each sampled WRITE, and up to 64 pipes. Before Linux 6.16, such a WRITE waits 100 ms if its page is gone already.
 
-**Open.** The data is still lost. That stays silent if each page had an unsaved store before the read, if the data is all zeros, or if the sample has ended: after 64 newer ones (`direct_read_among_many_changed_pages_is_lost.py`), an attempt to end the mapping lock, or a repaired read.
+**Open.** The data is still lost. That stays silent before Linux 6.16 if each page had an unsaved store before the read, and on any kernel if the data is all zeros, or if the sample has ended: after 64 newer ones (`direct_read_among_many_changed_pages_is_lost.py`), an attempt to end the mapping lock, or a repaired read.

@@ -319,10 +319,9 @@ std::future<Result<void>> LoopbackClient::start_locking_inode(uint64_t node_id) 
   });
 }
 
-// FUSE uses iomap from Linux 6.17 on.
-bool LoopbackClient::may_zero_written_pages() {
-  static const bool kMayZeroPages = !may_copy_written_pages();
-  return kMayZeroPages;
+bool LoopbackClient::keeps_pages_during_write() {
+  static const bool kKeepsPages = !may_copy_written_pages();
+  return kKeepsPages;
 }
 
 Result<uint64_t> LoopbackClient::cache_node_name(uint64_t node_id,

@@ -138,8 +138,11 @@ class LoopbackClient {
   // has its own thread, and fails with EBUSY while a call that has timed out is still running.
   Result<void> evict_pages(uint64_t node_id, uint64_t offset, size_t size,
                            const std::stop_token& stop_token);
-  // True if the kernel may write pages back through iomap, which zeroes them beyond its size.
-  static bool may_zero_written_pages();
+  // True if the kernel may write pages back through iomap, which zeroes them beyond its size. FUSE
+  // uses that from Linux 6.17 on.
+  static bool may_zero_written_pages() { return keeps_pages_during_write(); }
+  // True if the kernel drops no page before the reply to its WRITE.
+  static bool keeps_pages_during_write();
   // Returns the size that the kernel caches.
   Result<uint64_t> cache_node_name(uint64_t node_id, const std::stop_token& stop_token);
   // Does not wait.

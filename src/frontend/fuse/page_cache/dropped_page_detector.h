@@ -10,15 +10,15 @@ namespace poolfs::fuse {
 
 // Detects a direct read that has filled a page after the kernel dropped it. Thread-safe.
 //
-// Pinning a page makes it dirty, so a WRITE without any change precedes its removal. This keeps a
-// reference to a sample of such pages. A store is followed by another WRITE before the page is
-// dropped, unless the file shrinks. So a dropped page that differs from its latest WRITE has lost
-// data. Other losses stay undetected.
+// Pinning a page makes it dirty, so a WRITE precedes its removal. This keeps a reference to a
+// sample of written pages, preferably unchanged ones. A store is followed by another WRITE before
+// the page is dropped, unless the file shrinks. So a dropped page that differs from its latest
+// WRITE has lost data. Other losses stay undetected.
 class DroppedPageDetector {
  public:
   explicit DroppedPageDetector(LoopbackClient& client) : client_(client) {}
 
-  // These two must precede the reply to a WRITE. `content` is that of an unchanged page in it.
+  // These two must precede the reply to a WRITE. `content` is that of a page in it.
   void record_write(const FileNode& file, ByteRange range);
   void add_sample(FileNode& file, uint64_t offset, std::span<const std::byte> content,
                   const std::stop_token& stop_token);
