@@ -15,7 +15,7 @@ placed before that and end after it, or the reverse. The daemon assumed one orde
 That SETATTR has no handle and no time (`fuse_do_setattr`, `update_mtime`), and so equals that of `truncate(path, 0)`. Both now:
 
 - set the [writer's mark](bug-truncated-program-is-started.md) of the handles that their thread has opened, before the truncation;
-- set the modification time, even if the file is empty;
+- set the modification time of an empty file, unless the thread has sent a LOOKUP since its latest OPEN, which proves a `truncate`. The first version always set it, and failed the comparison with tmpfs;
 - clear the record of lost mapped stores, which would fail a later `rename` or `link`.
 
 Each truncation also saves the stores retained from an outage first, as only the OPEN did.
@@ -26,7 +26,7 @@ Each truncation also saves the stores retained from an outage first, as only the
 Each failed in 3 of 3 runs without the fix.
 
 **Cost.** Overwriting an existing file takes one more request and transaction, and a size refresh if another host has resized it. This was not timed. `truncate(path, 0)` of an empty file
-sets its modification time, which tmpfs does not.
+sets its modification time, unlike on tmpfs, if its caller is outside the daemon's PID namespace or its path needs no lookup.
 
 **Limit.** A CREATE that finds an existing file still truncates it without the inode's lock, since the kernel sends no SETATTR after it. If the file is open on this host, the CREATE
 [gives ESTALE](bug-append-after-link-overwrites-data.md), and the repetition is an OPEN, unless another host removes and restores the name once more.

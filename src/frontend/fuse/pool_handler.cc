@@ -203,6 +203,8 @@ void PoolHandler::continue_system_call(RequestContext& context) {
   threads_.access_record(header.pid, [&](ThreadRecord& record) {
     if (retains_thread_record(header.opcode)) ++record.running_request_count;
     if (header.opcode == FUSE_LOOKUP) record.lookup_parent_id = header.nodeid;
+    if (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_OPEN)
+      record.has_lookup_since_open = header.opcode == FUSE_LOOKUP;
     directory_id = std::exchange(record.replied_directory_id, 0);
     if (std::exchange(record.is_reply_move, false) && directory_id != header.nodeid)
       record.had_refused_move = true;

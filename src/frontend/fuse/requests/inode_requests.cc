@@ -144,12 +144,16 @@ Reply PoolHandler::set_attributes(const RequestContext& context) {
 Result<Attributes> PoolHandler::truncate_to_zero(const RequestContext& context, FileNode& file,
                                                  AttributeUpdate update) {
   const PrepareWait& prepare_wait = context.request.prepare_wait;
+  const uint32_t thread_id = context.request.header.pid;
   // No other host may start the program between its truncation and the mark.
-  const auto marks = file.copy_writer_marks(context.request.header.pid);
+  const auto marks = file.copy_writer_marks(thread_id);
   if (std::ranges::any_of(marks, &WriterMark::is_program))
     TRY(file_system_.check_access(context.caller, file.inode, W_OK));
   for (const auto& mark : marks) TRY(mark_writing(mark.get(), context.caller, prepare_wait));
-  update.modify_time = update.modify_time.value_or(kTimeNow);
+  const bool may_be_opening =
+      thread_id == kAnonymousThreadId ||
+      !threads_.access_record(thread_id, std::mem_fn(&ThreadRecord::has_lookup_since_open));
+  if (may_be_opening) update.modify_time = update.modify_time.value_or(kTimeNow);
   Result<Attributes> attributes = retry_while_running(prepare_wait, [&] {
     return file_system_.set_attributes(context.caller, file.inode, update);
   });

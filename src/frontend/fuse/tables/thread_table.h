@@ -72,7 +72,8 @@ struct ThreadRecord {
   uint64_t node_id = 0;
   uint32_t owner = 0;
   uint64_t lookup_parent_id = 0;  // Of the latest LOOKUP, even if that failed.
-  bool is_node_unused = false;    // The thread has sent no request on the node since.
+  bool has_lookup_since_open = false;
+  bool is_node_unused = false;  // The thread has sent no request on the node since.
   // The LOOKUP failed with this, but was answered with the node that the kernel had.
   std::optional<Error> deferred_error;
   // The directory in the reply to the thread's latest request, and whether the kernel must move it.
