@@ -55,4 +55,4 @@ Of 120 searches of 60 sequences, 100 passed, 15 ended at the first row and 5 at 
 | A store just after another host's `utimensat` leaves the mtime unchanged | The daemon cannot tell whether a store into a cached page preceded that call | [Write-back advances it](mappings.md#write-back) |
 | `futimens` gives the new owner EPERM after another host's `chown` | The kernel checks its cached owner, and sends no request | Right after `open` or `fstat`, and refreshed in the background |
 | So do `chmod` and `link` of a file that has pages | The lookup's invalidation made the kernel drop the attributes in its reply | A lookup no longer invalidates |
-| `rename(x, x)` gives a user without write permission EACCES once, after another host has moved the directory | Probably the second lookup of `x` gets an alias, so the kernel sees two inodes | It changes nothing, and the daemon cannot tell that lookup from the kernel's retry |
+| `rename(x, x)` gives a user without write permission EACCES once, after another host has moved the directory | Probably the second lookup of `x` gets an alias, so the kernel sees two inodes | [Fixed since](bug-rename-to-same-name-after-move-gives-eacces.md) |

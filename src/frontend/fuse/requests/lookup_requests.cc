@@ -249,6 +249,19 @@ Result<void> PoolHandler::refuse_rename_alias(const RequestContext& context, Fil
   return make_error(ESTALE);
 }
 
+// True if the pool has the directory of `node_id` at or below `directory`. False after an error.
+bool PoolHandler::is_in_subtree(const RequestContext& context, uint64_t node_id,
+                                InodeNumber directory) {
+  const Caller root{.stop_token = context.caller.stop_token};
+  InodeNumber inode = nodes_.get_info(node_id).inode;
+  while (inode != directory && inode != kRootInode) {
+    const Result<Attributes> parent = file_system_.lookup(root, inode, "..");
+    if (!parent) return false;
+    inode = parent->inode;
+  }
+  return inode == directory;
+}
+
 // Returns the `refused_id` of DentryMirror::bind_directory(). The kernel repeats a system call
 // whose lookup could not move the directory, but only once.
 uint64_t PoolHandler::find_refused_node(const RequestContext& context, const BindingKey& key,
@@ -271,7 +284,7 @@ uint64_t PoolHandler::find_refused_node(const RequestContext& context, const Bin
   // the source, and would refuse the rename with EINVAL.
   if (target_parent_id != 0 && target_parent_id != key.parent_id &&
       directories_.may_be_ancestor(key, directory, target_parent_id) &&
-      may_hold_rename_locks(thread_id)) {
+      may_hold_rename_locks(thread_id) && !is_in_subtree(context, target_parent_id, directory)) {
     return DentryMirror::kAnyNodeId;
   }
   if (!directories_.is_move(key, directory) ||
