@@ -138,3 +138,13 @@ One more independent reading gave these verdicts. The gaps in the last column ar
 | The repairs of four weakened tests | Stricter than before | Three ESTALEs of renames in a history, and EINVAL of a nested move |
 | `prune` beside a rename | The old test passed without its fix | Nothing known: `FindsEntryRenamedBetweenTheScanAndItsRemoval` has the case that it dropped |
 | A refused `mount --replace` | The documented behaviour changed with it | |
+
+## Changes after ad55577
+
+The independent testers of each fix also read its changes of existing tests.
+
+| Change | Verdict |
+|---|---|
+| The expired guest, and a history's missing store (bde8898) | At least as strict |
+| The defect patch `replication01-write-is-outside-mutex` | As strict: only its context changed |
+| `CallerStateTest` (f21ae31), and the tests of aeb4bac, bd6fcca and de34310 | At least as strict |
