@@ -17,4 +17,4 @@ By reading, a lookup's deferred error and the record of a refused move were lost
 
 **Test.** `tests/regressions/load/other_pid_namespace_skips_sticky_protection.py`. The deferred error has none.
 
-**Cost.** One more read of the parent for such a lookup of another user's file. A file with a protected name is refused under its other links too.
+**Cost.** One more read of the parent for such a lookup of another user's file. A file with a protected name is [refused under its other links too](bug-other-pid-namespace-refuses-hard-link.md).

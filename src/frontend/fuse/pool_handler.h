@@ -108,15 +108,16 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                              InodeNumber directory);
   Result<std::optional<int>> find_sticky_level(const RequestContext& context, uint64_t parent_id,
                                                uint32_t owner);
-  void record_sticky_level(const RequestContext& context, const BindingKey& key, InodeNumber inode,
-                           std::optional<int> min_level);
+  void record_sticky_level(const RequestContext& context, const BindingKey& key,
+                           const Attributes& child, std::optional<int> min_level);
   Result<void> refuse_rename_alias(const RequestContext& context, FileNode* file);
   Attributes add_pending_link(const RequestContext& context, uint64_t node_id,
                               Attributes attributes);
-  // These count one lookup.
+  // These count one lookup. With `needs_alias`, a directory gets a new preferred node.
   DentryMirror::Binding bind_node(const RequestContext& context, const BindingKey& key,
                                   const Attributes& attributes,
-                                  DentryMirror::Clock::time_point load_time);
+                                  DentryMirror::Clock::time_point load_time,
+                                  bool needs_alias = false);
   std::shared_ptr<FileNode> add_lookup(const RequestContext& context, uint64_t node_id,
                                        const Attributes& attributes);
   Result<void> check_sticky_protection(const RequestContext& context, const char* protection_name);

@@ -5,11 +5,11 @@ outside the daemon's PID namespace while another process looks up an unrelated n
 The daemon reads the level from a file of this test, which covers the sysctl in its mount namespace.
 """
 import os
-import subprocess
 import time
 
 from pid_namespace_harness import start_hosts
 from record_harness import run_test, write_file
+from sticky_harness import enable_regular_protection
 
 
 def can_create(path):
@@ -22,13 +22,7 @@ def can_create(path):
 
 def test(cluster, is_control):
     first, second = start_hosts(cluster, is_control)
-    level_path = f"{cluster.directory}/level"
-    write_file(level_path, b"1\n")
-    subprocess.run(
-        ["nsenter", "--mount", "--pid", "--target", str(cluster.daemons[first].pid)]
-        + ["mount", "--bind", level_path, "/proc/sys/fs/protected_regular"],
-        check=True,
-    )
+    enable_regular_protection(cluster, first)
     os.mkdir(f"{second}/shared")
     os.chmod(f"{second}/shared", 0o1777)
     write_file(f"{second}/unrelated")

@@ -25,6 +25,11 @@ bool uses_anonymous_lookups(uint32_t thread_id, const Attributes& child) {
   return thread_id == kAnonymousThreadId && !child.is_sealed;
 }
 
+// The alias of a FIFO or socket would be another pipe or address, and its use sends no request.
+bool supports_alias(const Attributes& child) {
+  return S_ISREG(child.mode) || S_ISDIR(child.mode) || S_ISLNK(child.mode);
+}
+
 }  // namespace
 
 Reply PoolHandler::look_up_name(const RequestContext& context) {
@@ -55,18 +60,25 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   if (has_sticky_check) sticky_level = TRY(find_sticky_level(context, key.parent_id, child->uid));
   const bool is_source_moved = is_anonymous ? TRY(is_anonymous_source_moved(context, key, *child))
                                             : is_rename_source_moved(context, key, *child);
+  // Any call may get this alias and enter it, so later lookups must return the same node.
+  const bool needs_bound_alias = is_source_moved && is_anonymous && S_ISDIR(child->mode);
   // The kernel can refuse to move a directory, and does not repeat a call that creates a name.
-  if (is_source_moved || (S_ISDIR(child->mode) && directories_.is_move(key, child->inode) &&
-                          is_thread_creating_name(thread_id, key.name))) {
+  if ((is_source_moved && !needs_bound_alias) ||
+      (S_ISDIR(child->mode) && directories_.is_move(key, child->inode) &&
+       is_thread_creating_name(thread_id, key.name))) {
     const uint64_t alias_id = nodes_.generate_alias_id();
     if (const auto file = add_lookup(context, alias_id, *child))
       file->is_unused_rename_alias = true;
     if (is_anonymous) anonymous_lookups_.record_alias(key.parent_id, child->inode, alias_id);
-    if (has_sticky_check) record_sticky_level(context, key, child->inode, sticky_level);
+    if (has_sticky_check) record_sticky_level(context, key, *child, sticky_level);
     return context.request.write_reply(encode_entry(alias_id, *child));
   }
-  const DentryMirror::Binding binding = bind_node(context, key, *child, load_time);
-  if (has_sticky_check) record_sticky_level(context, key, child->inode, sticky_level);
+  const DentryMirror::Binding binding =
+      bind_node(context, key, *child, load_time, needs_bound_alias);
+  if (has_sticky_check) record_sticky_level(context, key, *child, sticky_level);
+  // The probe removes the name from the rename sources once this call has released the parent's
+  // lock. A later mkdir() holds that lock as a rename does, and is not repeated after ESTALE.
+  if (is_anonymous && !supports_alias(*child)) std::ignore = probe_parent_lock(context);
   const auto timeout =
       is_cacheable && (binding.is_pinned || child->is_sealed || context.node.is_sealed)
           ? kUnlimitedNameTimeout
@@ -219,8 +231,7 @@ Result<bool> PoolHandler::is_anonymous_source_moved(const RequestContext& contex
   if (should_check_first && !is_any_source_gone()) return false;
   const Result<void> probe = probe_parent_lock(context);
   if (probe || (!should_check_first && !is_any_source_gone())) return false;
-  if (S_ISREG(child.mode) || S_ISDIR(child.mode) || S_ISLNK(child.mode)) return true;
-  // The alias of a FIFO or socket would be another pipe or address, and its use sends no request.
+  if (supports_alias(child)) return true;
   // The probe gets the lock before the kernel's repetition of the call does.
   if (probe.error().code == EWOULDBLOCK) return make_error(ESTALE);
   return false;
@@ -326,13 +337,19 @@ Result<Attributes> PoolHandler::find_child_in_order(const RequestContext& contex
 
 DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, const BindingKey& key,
                                              const Attributes& attributes,
-                                             DentryMirror::Clock::time_point load_time) {
+                                             DentryMirror::Clock::time_point load_time,
+                                             bool needs_alias) {
   const uint32_t thread_id = context.request.header.pid;
   DentryMirror::Binding binding{nodes_.choose_file_id(attributes)};
   if (S_ISDIR(attributes.mode) && !attributes.is_sealed) {
-    binding = directories_.bind_directory(key, attributes, context.rename_version, load_time,
-                                          find_refused_node(context, key, attributes.inode),
-                                          {thread_id, context.start_time, is_own_request(context)});
+    const uint64_t refused_id =
+        needs_alias ? DentryMirror::kAnyNodeId : find_refused_node(context, key, attributes.inode);
+    binding =
+        directories_.bind_directory(key, attributes, context.rename_version, load_time, refused_id,
+                                    {thread_id, context.start_time, is_own_request(context)});
+    // This precedes record_name(): `key` may be a rename's source while the alias is in use.
+    if (needs_alias)
+      anonymous_lookups_.record_alias(key.parent_id, attributes.inode, binding.node_id);
   } else {
     directories_.unbind_name(key);
     add_lookup(context, binding.node_id, attributes);
@@ -403,12 +420,17 @@ Result<std::optional<int>> PoolHandler::find_sticky_level(const RequestContext& 
 
 // A request with kAnonymousThreadId may follow the LOOKUP of any name that the file still has.
 void PoolHandler::record_sticky_level(const RequestContext& context, const BindingKey& key,
-                                      InodeNumber inode, std::optional<int> min_level) {
-  anonymous_lookups_.set_sticky_level(key, inode, min_level);
+                                      const Attributes& child, std::optional<int> min_level) {
+  anonymous_lookups_.set_sticky_level(key, child.inode, min_level);
   if (min_level) return;
-  for (const auto& sticky : anonymous_lookups_.copy_sticky_names(inode)) {
-    if (!is_name_gone(context, sticky.name)) break;
-    anonymous_lookups_.set_sticky_level(sticky.name.get_key(), inode, std::nullopt);
+  for (const auto& sticky : anonymous_lookups_.copy_sticky_names(child.inode)) {
+    std::optional<int> level;
+    if (!is_name_gone(context, sticky.name))
+      level =
+          find_sticky_level(context, sticky.name.parent_id, child.uid).value_or(sticky.min_level);
+    if (level != sticky.min_level)
+      anonymous_lookups_.set_sticky_level(sticky.name.get_key(), child.inode, level);
+    if (level == 1) break;  // No other name can lower the minimum.
   }
 }
 
