@@ -9,4 +9,4 @@ So its refresh waits for that lock, until the timeout in `FileCache::repeat_look
 
 **Fix.** None was tried. If the pool still has the attributes of that reply, a lookup could give them to the kernel without the lock.
 
-**Test.** `tests/regressions/load/other_pid_namespace_setxattr_stalls.py`, an expected failure.
+**Test.** `tests/regressions/load/other_pid_namespace_setxattr_stalls.py`, an expected failure. It missed the stall in 5 of 7 later runs, for an unknown reason, so it is listed as a race.

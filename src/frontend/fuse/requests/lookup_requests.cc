@@ -341,21 +341,29 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
                                              bool needs_alias) {
   const uint32_t thread_id = context.request.header.pid;
   DentryMirror::Binding binding{nodes_.choose_file_id(attributes)};
+  const bool is_anonymous =
+      context.request.header.opcode == FUSE_LOOKUP && uses_anonymous_lookups(thread_id, attributes);
+  // The kernel repeats a call only once, so the rest of its path must attempt no move.
+  const bool is_retry =
+      is_anonymous && anonymous_lookups_.take_retry(context.node.inode, key.parent_id);
   if (S_ISDIR(attributes.mode) && !attributes.is_sealed) {
     const uint64_t refused_id =
-        needs_alias ? DentryMirror::kAnyNodeId : find_refused_node(context, key, attributes.inode);
+        needs_alias || (is_retry && directories_.is_move(key, attributes.inode))
+            ? DentryMirror::kAnyNodeId
+            : find_refused_node(context, key, attributes.inode);
     binding =
         directories_.bind_directory(key, attributes, context.rename_version, load_time, refused_id,
                                     {thread_id, context.start_time, is_own_request(context)});
     // This precedes record_name(): `key` may be a rename's source while the alias is in use.
     if (needs_alias)
       anonymous_lookups_.record_alias(key.parent_id, attributes.inode, binding.node_id);
+    if (is_retry || (is_anonymous && refused_id != 0))
+      anonymous_lookups_.record_retry(attributes.inode, binding.node_id);
   } else {
     directories_.unbind_name(key);
     add_lookup(context, binding.node_id, attributes);
   }
-  if (context.request.header.opcode == FUSE_LOOKUP &&
-      uses_anonymous_lookups(thread_id, attributes)) {
+  if (is_anonymous) {
     anonymous_lookups_.record_name(key, attributes.inode, binding.node_id);
     if (binding.is_move) anonymous_lookups_.record_move(attributes.inode, binding.node_id);
   }

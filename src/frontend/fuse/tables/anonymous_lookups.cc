@@ -68,6 +68,19 @@ uint64_t AnonymousLookups::find_unconfirmed_move(InodeNumber directory) {
   return record != nullptr ? record->moved_node_id : 0;
 }
 
+void AnonymousLookups::record_retry(InodeNumber directory, uint64_t node_id) {
+  const std::scoped_lock lock(mutex_);
+  add_node(directory, node_id).retry_node_id = node_id;
+}
+
+bool AnonymousLookups::take_retry(InodeNumber directory, uint64_t node_id) {
+  const std::scoped_lock lock(mutex_);
+  InodeRecord* record = find_record(directory);
+  if (record == nullptr || record->retry_node_id != node_id) return false;
+  record->retry_node_id = 0;
+  return true;
+}
+
 bool AnonymousLookups::record_use(uint64_t node_id, InodeNumber inode) {
   const std::scoped_lock lock(mutex_);
   if (const auto alias = unused_aliases_.extract(node_id)) {

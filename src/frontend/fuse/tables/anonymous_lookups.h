@@ -45,6 +45,10 @@ class AnonymousLookups {
   void record_move(InodeNumber directory, uint64_t node_id);
   // Returns the node of record_move() if no request has used it since, or 0.
   uint64_t find_unconfirmed_move(InodeNumber directory);
+  // For a LOOKUP that returns the directory `node_id` to a call that the kernel may be repeating.
+  void record_retry(InodeNumber directory, uint64_t node_id);
+  // Returns true for the first LOOKUP in `node_id` since record_retry(), which continues that call.
+  bool take_retry(InodeNumber directory, uint64_t node_id);
 
   // For any request on the node. Returns true if that confirms a move.
   bool record_use(uint64_t node_id, InodeNumber inode);
@@ -61,6 +65,7 @@ class AnonymousLookups {
     std::vector<Lookup> lookups;
     std::vector<StickyName> sticky_names;
     uint64_t moved_node_id = 0;
+    uint64_t retry_node_id = 0;
   };
   struct Alias {
     uint64_t parent_id = 0;
