@@ -8,6 +8,6 @@
 
 **Fix.** If the file's overwrites are already reserved, only the spare blocks for the copy of one write are required.
 
-**Rejected.** Trusting the inode's mark alone: a refused `fallocate` leaves it set.
+**Rejected.** Trusting the inode's mark alone: a refused `fallocate` leaves it set. The first fix also required the 8 blocks for extent nodes, and still failed for files of 5 to 29 blocks.
 
-**Test.** `tests/regressions/core/repeated_fallocate_gives_enospc.py`.
+**Test.** `tests/regressions/core/repeated_fallocate_gives_enospc.py`, and `operations/repeated_fallocate_after_overwrite_gives_enospc.py`.

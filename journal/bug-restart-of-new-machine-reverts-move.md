@@ -10,6 +10,8 @@
 
 **Rejected.** Letting any complete file displace a working replica: a machine that was replaced as lost would then take its roles back on its return.
 
-**Failed first.** The surviving replica remembered the move, and forgot it in a rolling restart. Now only a restart of the retired server does, which the operator was to stop anyway.
+**Failed first.** The surviving replica remembered the move, and forgot it in a rolling restart.
+
+**Open.** A restart of the retired server still forgets it. The replica record would have to store that. `restart_of_retired_machine_reverts_move.py` is the expected failure.
 
 **Test.** `tests/regressions/servers/restart_of_new_machine_reverts_move.py` and `rolling_restart_reverts_move.py`.

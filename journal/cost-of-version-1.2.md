@@ -1,6 +1,6 @@
 # What the fixes of version 1.2 cost
 
-The main job shows no cost above the noise. A warm Go build through go-cache takes about a fifth longer, since each output is hashed and each entry is requested.
+The main job is about a tenth slower, which is near the noise, and overwriting a file through a server takes twice as long. A warm Go build through go-cache takes about a fifth longer, since each output is hashed and each entry is requested.
 
 b65b642 and 6fb476b ran alternately, three times each, on an otherwise idle machine with 32 cores. The first rows are operations per second of
 `poolfs bench --duration 3s` on the 8 hosts of `poolfs cluster up`, over `/dev/fuse`. The last are `bench/go-build.sh`, relative to tmpfs.
@@ -29,6 +29,25 @@ A race is `--mix race=1,hit=4` through the mounts. The ranges overlap in each ro
 | One server, mount | 5,748, 5,899, 5,483 | 5,601, 5,580, 5,442 |
 | One server, race | 3,999, 4,192, 3,875 | 4,075, 4,012, 3,835 |
 | One server, HTTP | 24,976, 26,663, 23,990 | 24,855, 25,347, 24,034 |
+
+b65b642 and 6aac1e6 ran in the same way. The machine slowed down during the third pair. An overwrite is `open(O_TRUNC)`, a write of 3 kB and `close`, 1,000 times by one process. The mapping stores 64 MiB and syncs them.
+
+| | 1.1.0 | 6aac1e6 |
+|---|---|---|
+| Mapped, mount | 24,014, 25,593, 20,682 | 22,585, 22,844, 17,485 |
+| Mapped, HTTP | 48,134, 51,051, 47,365 | 49,785, 47,212, 41,387 |
+| One server, mount | 5,722, 6,216, 5,233 | 5,768, 5,505, 4,686 |
+| One server, HTTP | 24,699, 26,040, 23,633 | 24,522, 22,240, 20,351 |
+| Three replicated members, mount | 3,577, 3,553, 3,445 | 3,579, 3,336, 2,554 |
+| Three replicated members, HTTP | 14,048, 14,212, 12,530 | 13,233, 11,947, 9,274 |
+| An overwrite in µs: mapped | 172, 174, 181 | 233, 196, 287 |
+| One server | 427, 436, 544 | 805, 876, 1,174 |
+| Replicated | 1,073, 1,040, 1,596 | 2,217, 2,614, 4,369 |
+| The mapping in ms: mapped | 376, 338, 390 | 368, 387, 490 |
+| One server | 459, 453, 542 | 478, 487, 648 |
+| Replicated | 913, 799, 1,220 | 902, 1,042, 1,543 |
+
+The ranges of the main job overlap, but the later commit was slower in 15 of its 18 pairs, by 11% at the median. Overwriting an existing file through a server takes twice as long, probably since the truncation is a request of its own.
 
 **Not measured.** Runs of 3 s understate the commit that an HTTP hit now waits for, once a second for each object. Nor do they cover compiles under `poolfs run`,
 whose reads now use the mount; sealed files, which have one more request for each close and a checksum for each read; eviction's second commit; `export`; or a replica's start.

@@ -148,3 +148,6 @@ The independent testers of each fix also read its changes of existing tests.
 | The expired guest, and a history's missing store (bde8898) | At least as strict |
 | The defect patch `replication01-write-is-outside-mutex` | As strict: only its context changed |
 | `CallerStateTest` (f21ae31), and the tests of aeb4bac, bd6fcca and de34310 | At least as strict |
+| The HTTP, `export` and `prune` scripts (a90864f, 878dda6, 514e56d) | As strict or stricter. `prune` has its test of a rename after the scan again |
+| The renames among moved directories (f33fe67) | Stricter: EINVAL is no longer excused |
+| Two cases of `WritableMappingTest` (04158f6) | The same content, but an ambiguous zero now gives EIO. That accepts a weaker behaviour, which the tester reached in plain use |

@@ -131,7 +131,7 @@ Result<void> BlockReserver::reserve_range(BlockRange range) {
   if (has_written_blocks_) {
     required_count =
         std::max(required_count,
-                 kMinSpareBlockCount + std::min(total_count - spare_count, kBlocksPerTransaction));
+                 kOverwriteBlockCount + std::min(total_count - spare_count, kBlocksPerTransaction));
   }
   if (file_.has_reserved_blocks && spare_count >= required_count) return {};
   const auto check_ownership = [&](Context& context) -> Result<bool> {
