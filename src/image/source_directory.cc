@@ -119,20 +119,18 @@ Result<void> scan_tree(ImagePlan& plan, const ScanOptions& options) {
 }
 
 // Follows the symbolic links of `source_path`. Returns nothing unless it leads into the image.
-std::optional<uint32_t> find_source_inode(const ImagePlan& plan,
-                                          const std::filesystem::path& source_path) {
+std::optional<std::filesystem::path> find_image_path(const ImagePlan& plan,
+                                                     const std::filesystem::path& source_path) {
   std::error_code error;
   if (!exists(source_path, error)) return std::nullopt;
   const auto image_path = relative(source_path, plan.get_source_directory(), error);
-  const auto chain = plan.resolve_path(image_path);
-  return error || !chain ? std::nullopt : std::optional(chain->back());
+  return error || !plan.resolve_path(image_path) ? std::nullopt : std::optional(image_path);
 }
 
 Result<void> seal_path(ImagePlan& plan, const std::string& path) {
   const Result<void> result = plan.seal_subtree(path);
   if (result) return {};
-  if (const auto inode = find_source_inode(plan, path))
-    return plan.seal_subtree(plan.get_path(*inode));
+  if (const auto image_path = find_image_path(plan, path)) return plan.seal_subtree(*image_path);
   return make_error(result.error().code, "cannot seal {}", result.error().message);
 }
 
@@ -141,11 +139,13 @@ Result<void> check_link_target_is_sealed(const ImagePlan& plan, const std::strin
   const auto chain = plan.resolve_path(path);
   if (!chain || !S_ISLNK(plan.get_inode(chain->back()).record.mode)) return {};
   const auto target =
-      find_source_inode(plan, plan.get_source_directory() / plan.get_path(chain->back()));
-  if (!target || (plan.get_inode(*target).record.flags & kImageInodeSealed) != 0) return {};
+      find_image_path(plan, plan.get_source_directory() / plan.get_path(chain->back()));
+  if (!target) return {};
+  const uint32_t target_inode = TRY(plan.resolve_path(*target)).back();
+  if ((plan.get_inode(target_inode).record.flags & kImageInodeSealed) != 0) return {};
   return make_error(
       EINVAL, "cannot seal {0}: it is a symbolic link, and {1} would stay writable; add --seal {1}",
-      path, plan.get_path(*target));
+      path, target->native());
 }
 
 }  // namespace
