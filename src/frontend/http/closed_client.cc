@@ -1,11 +1,14 @@
 #include "frontend/http/closed_client.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <microhttpd.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 
 #include <chrono>
+#include <cstddef>
 #include <utility>
 
 #include "common/net/local_peer.h"
@@ -13,37 +16,54 @@
 namespace poolfs::http {
 namespace {
 
-// Later requests for the same path wait for the probe. A timeout only refuses the change.
+// Later requests for the same path wait for the probe. A timeout gives status 503.
 constexpr std::chrono::seconds kProbeTimeout{5};
 
 // EINVAL gives status 400, so a killed client does not count as an error of the server.
 tl::unexpected<Error> make_closed_client_error() {
-  return make_error(EINVAL, "the client has closed the connection, or is unreachable");
+  return make_error(EINVAL, "the client has closed the connection");
+}
+
+// A socket that is closed with unread data sends a reset, so a zero window shows an open client.
+bool has_zero_window(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         size > offsetof(tcp_info, tcpi_snd_wnd) && info.tcpi_snd_wnd == 0;
 }
 
 // A half-closed socket acknowledges data, and a closed one answers with a reset.
 Result<void> probe_remote_client(int socket) {
-  std::string_view unsent = "HTTP/1.1 100 Continue\r\n\r\n";
+  constexpr std::string_view kProbe = "HTTP/1.1 100 Continue\r\n\r\n";
+  std::string_view unsent = kProbe;
+  const auto is_probe_partial = [&] { return !unsent.empty() && unsent != kProbe; };
   auto deadline = std::chrono::steady_clock::now() + kProbeTimeout;
   int previous_size = 0;
-  for (bool is_expired = false; !is_expired;) {
-    is_expired = std::chrono::steady_clock::now() > deadline;
-    const ssize_t size = send(socket, unsent.data(), unsent.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (size < 0 && errno != EAGAIN) break;
-    unsent.remove_prefix(std::max<ssize_t>(size, 0));
+  bool is_expired = false;
+  while (!is_expired) {
+    const bool is_late = std::chrono::steady_clock::now() > deadline;
     int unacknowledged_size = 0;
     pollfd reset{.fd = socket, .events = 0, .revents = 0};
     if (ioctl(socket, SIOCOUTQ, &unacknowledged_size) != 0 || poll(&reset, 1, 1) > 0) break;
     if (unsent.empty() && unacknowledged_size == 0) return {};
+    if (!is_probe_partial() && has_zero_window(socket)) return {};
     // A client that pipelines may still be receiving an earlier response.
-    if (unacknowledged_size < std::exchange(previous_size, unacknowledged_size)) {
-      deadline = std::chrono::steady_clock::now() + kProbeTimeout;
-      is_expired = false;
+    bool has_progress = unacknowledged_size < std::exchange(previous_size, unacknowledged_size);
+    // An empty send queue has room for the whole probe.
+    if (unacknowledged_size == 0) {
+      const ssize_t size = send(socket, unsent.data(), unsent.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+      if (size < 0 && errno != EAGAIN) break;
+      unsent.remove_prefix(std::max<ssize_t>(size, 0));
+      has_progress |= size > 0;
     }
+    if (has_progress) deadline = std::chrono::steady_clock::now() + kProbeTimeout;
+    is_expired = is_late && !has_progress;
   }
   // No response may follow a part of the probe.
-  if (!unsent.empty()) shutdown(socket, SHUT_RDWR);
-  return make_closed_client_error();
+  if (is_probe_partial()) shutdown(socket, SHUT_RDWR);
+  if (!is_expired) return make_closed_client_error();
+  return make_error(EAGAIN, "the client has acknowledged nothing for {} s; repeat the request",
+                    kProbeTimeout.count());
 }
 
 }  // namespace
