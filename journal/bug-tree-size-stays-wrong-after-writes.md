@@ -12,4 +12,4 @@
 
 **Cost.** One or two more walks after each automatic count, within the existing limit of 100 s apart for each million files. Until then, that host loads the tree's records every 2 s.
 
-**Limit.** The size is still an estimate while hosts write, and after a `cache create` beside writers.
+**Limit.** The size is still an estimate while hosts write. [`cache create`](bug-cache-create-beside-writers-leaves-wrong-size.md) needed the same fix.

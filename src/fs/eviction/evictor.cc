@@ -216,6 +216,11 @@ Result<TreeUsage> Evictor::update_pressure_limit(const std::stop_token& stop_tok
   return limit;
 }
 
+void Evictor::start_requested_verifications() {
+  const std::lock_guard lock(mutex_);
+  for (const uint16_t index : std::exchange(unverified_trees_, {})) verifications_[index] = {};
+}
+
 bool Evictor::advance_verification(const CacheTree& tree, bool may_start_recount) {
   const auto position = verifications_.find(tree.get_index());
   if (position == verifications_.end()) return false;
@@ -244,6 +249,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   const bool has_changes = volume_.get_tree_counters().has_changes();
   volume_.get_tree_counters().clear_changed();
   retry_time_ = now + kRetryInterval;
+  start_requested_verifications();
   const auto trees = TRY(load_trees(stop_token));
   distribute_recount_request(trees);
   const bool can_evict =

@@ -119,6 +119,7 @@ class Evictor {
   Result<void> schedule_next_round(const std::stop_token& stop_token, bool has_budgets);
   // Returns true if it has evicted an entry.
   Result<bool> run_round(const std::stop_token& stop_token, bool is_scheduled);
+  void start_requested_verifications();
   // Returns true if the caller must start a recount of `tree`.
   bool advance_verification(const CacheTree& tree, bool may_start_recount);
   TreeUsage get_known_usage(const CacheTree& tree);
@@ -143,9 +144,10 @@ class Evictor {
   std::atomic<int64_t> max_block_count_ = kUnlimitedUsage.block_count;
   std::atomic<bool> is_throttled_ = false;
 
-  std::mutex mutex_;  // Guards the next two members, and is never held during a batch.
+  std::mutex mutex_;  // Guards the next three members, and is never held during a batch.
   TreeIndexCache index_cache_;
   std::map<InodeNumber, TreeWalker> idle_walkers_;  // By root.
+  std::vector<uint16_t> unverified_trees_;  // Counted by recount_tree() since the latest round.
 
   std::atomic<bool> is_running_ = false;  // Guards the remaining members.
   std::chrono::nanoseconds next_round_time_{};

@@ -89,6 +89,10 @@ Result<void> Evictor::recount_tree(const std::stop_token& stop_token, uint16_t i
   for (bool is_finished = false; !is_finished;) {
     is_finished = TRY(advance_recount(stop_token, recount));
   }
+  std::unique_lock lock(mutex_);
+  unverified_trees_.push_back(index);
+  lock.unlock();
+  volume_.get_tree_counters().mark_changed();
   return {};
 }
 
