@@ -182,9 +182,30 @@ struct ImageReader::State {
     return metadata_cache.read_bytes(reader, offset, std::as_writable_bytes(buckets));
   }
 
-  // `offset` is relative to the image.
-  Result<void> read_verified_data(PoolReader& reader, uint64_t offset,
-                                  std::span<std::byte> output) {
+  Result<void> check_checksum_extents(std::span<const Extent> extents) const {
+    uint64_t block_count = 0;
+    for (const Extent& extent : extents) {
+      if (extent.first_block != block_count || extent.is_unwritten()) break;
+      block_count = extent.get_end_block();
+    }
+    if (!extents.empty() && block_count * kBlockSize < get_checksums_size())
+      return make_error(EIO, "the checksum file of the base image lacks block {}", block_count);
+    return {};
+  }
+
+  // Returns the image offset of `size` bytes at `offset`.
+  Result<uint64_t> locate_data(PoolOffset offset, size_t size) const {
+    const uint64_t begin = to_integer(region.offset);
+    if (!is_range_inside(to_integer(offset), size, begin, begin + region.size)) {
+      return make_error(EIO, "{} bytes at pool offset {} are outside the base image", size,
+                        to_integer(offset));
+    }
+    return to_integer(offset) - begin;
+  }
+
+  // `offset` is relative to the image. Unless `extents` is empty, it locates the checksums.
+  Result<void> read_verified_data(PoolReader& reader, uint64_t offset, std::span<std::byte> output,
+                                  std::span<const Extent> extents = {}) {
     if (output.empty()) return {};
     if (!is_range_inside(offset, output.size(), header.data_offset, header.get_data_end())) {
       return make_error(EIO, "{} bytes at offset {} are outside the data of the base image",
@@ -197,8 +218,13 @@ struct ImageReader::State {
     const auto storage = std::make_unique_for_overwrite<std::byte[]>(size);
     const std::span blocks(storage.get(), size);
     TRY(data_cache.read_bytes(reader, begin, blocks));
-    TRY(read_checksums(reader, first_block * sizeof(uint32_t),
-                       std::as_writable_bytes(std::span(checksums))));
+    const uint64_t checksum_offset = first_block * sizeof(uint32_t);
+    const auto checksum_bytes = std::as_writable_bytes(std::span(checksums));
+    if (extents.empty()) {
+      TRY(read_checksums(reader, checksum_offset, checksum_bytes));
+    } else {
+      TRY(ExtentReader(reader, extents).read_bytes(PoolOffset{checksum_offset}, checksum_bytes));
+    }
     if (compute_image_data_checksums(blocks, first_block) != checksums) {
       return make_error(EIO, "a data block of the base image has a wrong checksum");
     }
@@ -326,31 +352,31 @@ Region ImageReader::get_data_region() const {
 }
 
 bool ImageReader::has_data_checksums() const {
-  return state_->header.data_checksum_offset != 0 || !state_->checksum_extents.empty();
+  return state_->header.data_checksum_offset != 0 || uses_checksum_file();
 }
 
+bool ImageReader::uses_checksum_file() const { return !state_->checksum_extents.empty(); }
+
 Result<void> ImageReader::set_checksum_extents(std::vector<Extent> extents) {
-  uint64_t block_count = 0;
-  for (const Extent& extent : extents) {
-    if (extent.first_block != block_count || extent.is_unwritten()) break;
-    block_count = extent.get_end_block();
-  }
-  if (!extents.empty() && block_count * kBlockSize < state_->get_checksums_size())
-    return make_error(EIO, "the checksum file of the base image lacks block {}", block_count);
+  TRY(state_->check_checksum_extents(extents));
   state_->checksum_extents = std::move(extents);
   return {};
 }
 
 Result<void> ImageReader::read_data(PoolReader& reader, PoolOffset offset,
                                     std::span<std::byte> output) const {
-  const uint64_t begin = to_integer(state_->region.offset);
-  if (!is_range_inside(to_integer(offset), output.size(), begin, begin + state_->region.size)) {
-    return make_error(EIO, "{} bytes at pool offset {} are outside the base image", output.size(),
-                      to_integer(offset));
-  }
-  if (has_data_checksums())
-    return state_->read_verified_data(reader, to_integer(offset) - begin, output);
-  return state_->data_cache.read_bytes(reader, to_integer(offset) - begin, output);
+  const uint64_t image_offset = TRY(state_->locate_data(offset, output.size()));
+  if (has_data_checksums()) return state_->read_verified_data(reader, image_offset, output);
+  return state_->data_cache.read_bytes(reader, image_offset, output);
+}
+
+Result<void> ImageReader::read_data_with_extents(PoolReader& reader, PoolOffset offset,
+                                                 std::span<std::byte> output,
+                                                 std::span<const Extent> extents) const {
+  const uint64_t image_offset = TRY(state_->locate_data(offset, output.size()));
+  if (extents.empty()) return state_->data_cache.read_bytes(reader, image_offset, output);
+  TRY(state_->check_checksum_extents(extents));
+  return state_->read_verified_data(reader, image_offset, output, extents);
 }
 
 Result<void> ImageReader::validate(PoolReader& reader) const {

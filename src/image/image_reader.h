@@ -48,11 +48,17 @@ class ImageReader {
   // The contents of all files and symbolic links.
   Region get_data_region() const;
   bool has_data_checksums() const;
+  bool uses_checksum_file() const;
   // For an image without checksums: takes them from the file that has the leaves `extents`, if
   // there are any. Not thread-safe.
   Result<void> set_checksum_extents(std::vector<Extent> extents);
   // Copies a range that lies inside the image, and verifies its checksums, if any.
   Result<void> read_data(PoolReader& reader, PoolOffset offset, std::span<std::byte> output) const;
+  // Like read_data(), but takes the checksums from the file that has the leaves `extents`, without
+  // a cache. With no extents, it verifies nothing.
+  Result<void> read_data_with_extents(PoolReader& reader, PoolOffset offset,
+                                      std::span<std::byte> output,
+                                      std::span<const Extent> extents) const;
 
   // Checks all metadata in one bounded pass. The error names the damaged object.
   Result<void> validate(PoolReader& reader) const;

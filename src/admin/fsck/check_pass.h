@@ -62,6 +62,7 @@ class CheckPass {
   // still in use.
   Result<std::vector<std::string>> check_image_data(size_t max_error_count) const;
   // See fs/data/image_checksum_file.h.
+  InodeNumber get_image_checksum_file() const { return image_checksum_file_; }
   const std::vector<Extent>& get_image_checksum_extents() const { return image_checksum_extents_; }
   // The slots whose entries had any error, which a concurrent change may have caused.
   const std::vector<SlotIndex>& get_suspect_slots() const { return suspect_slots_; }

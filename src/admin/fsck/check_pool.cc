@@ -149,8 +149,11 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
     damaged_files.insert(pass.get_damaged_files().begin(), pass.get_damaged_files().end());
     CheckReport report = pass.make_report();
     for (const auto& [inode, version] : damaged_files) {
-      report.errors.push_back(
-          fmt::format("inode {}: a data block has a wrong checksum", to_integer(inode)));
+      report.errors.push_back(fmt::format(
+          "inode {}: a data block has a wrong checksum{}", to_integer(inode),
+          inode == pass.get_image_checksum_file() ? "; it is the checksum file of the base image, "
+                                                    "so intact base files may be reported too"
+                                                  : ""));
     }
     // Always allow a second pass: the first is inexact if it has itself completed a dead host's
     // transaction.

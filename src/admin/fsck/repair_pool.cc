@@ -4,6 +4,7 @@
 #include "admin/admin.h"
 #include "admin/fsck/check_pass.h"
 #include "admin/fsck/correct_records.h"
+#include "fs/data/image_checksum_file.h"
 #include "fs/directory/names.h"
 #include "fs/eviction/budget.h"
 #include "fs/eviction/tree_records.h"
@@ -140,6 +141,26 @@ class PoolRepair {
       changes_.push_back(
           result ? "removed " + entry
                  : fmt::format("did not remove {}: {}", entry, describe_error(result.error())));
+    }
+    if (const Result<void> result = repair_image_checksums(pass); !result) {
+      changes_.push_back(fmt::format("did not repair the checksum file of the base image: {}",
+                                     describe_error(result.error())));
+    }
+    return {};
+  }
+
+  Result<void> repair_image_checksums(const CheckPass& pass) {
+    const InodeNumber file = pass.get_image_checksum_file();
+    if (file == kNoInode || !pool_context_.layout.may_have_image_checksum_file()) return {};
+    if (pass.get_damaged_files().contains(file)) {
+      const uint64_t count = TRY(restore_image_checksum_blocks(*TRY(join_volume())));
+      if (count > 0) {
+        changes_.push_back(
+            fmt::format("restored {} of the blocks of the base image's checksum file", count));
+      }
+    } else if (pass.get_image_checksum_extents().empty() &&
+               TRY(create_image_checksum_file(*TRY(join_volume())))) {
+      changes_.emplace_back("computed new checksums from the current content of the base image");
     }
     return {};
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/data/block_checksums.h"
+#include "fs/data/image_checksum_file.h"
 
 namespace poolfs {
 namespace {
@@ -21,7 +22,7 @@ Result<void> read_block_prefix(Context& context, const Inode& inode, uint64_t bl
     if (extent.is_unwritten()) continue;
     const PoolOffset source{extent.target + (block - extent.first_block) * kBlockSize};
     if (!find_data_unit(context.layout, extent)) {
-      return context.get_image().read_data(context.worker.connection, source, output);
+      return read_image_data(context, source, output);
     }
     const PoolOffset slot = get_inode_slot(context.layout, inode);
     const auto known_bytes = context.txn.find_known_bytes(
@@ -190,7 +191,7 @@ Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
     if (find_data_unit(context.layout, extent)) {
       reads.push_back(PoolOperation::make_read(source, part));
     } else {
-      TRY(context.get_image().read_data(context.worker.connection, source, part));
+      TRY(read_image_data(context, source, part));
     }
   }
   fill_hole(end);

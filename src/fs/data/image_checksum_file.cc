@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 
+#include "format/checksums.h"
 #include "fs/data/extent_tree.h"
 #include "fs/data/file_data.h"
+#include "fs/eviction/tree_walker.h"
 #include "fs/inode/open_file.h"
 #include "fs/ops/publish.h"
 #include "host/pool_features.h"
@@ -21,6 +23,56 @@ Result<std::optional<Inode>> load_checksum_file(Context& context) {
   return *inode;
 }
 
+Result<std::vector<Extent>> find_checksum_extents(Context& context) {
+  const std::optional<Inode> inode = TRY(load_checksum_file(context));
+  if (!inode) return {};
+  const auto extents = TRY(find_extents(context, *inode, get_block_range(0, inode->record.size)));
+  return std::vector(extents.begin(), extents.end());
+}
+
+// Returns the content that block `index` of the file has for the current image data.
+Result<std::vector<std::byte>> compute_checksum_block(Context& context, uint64_t index) {
+  constexpr uint64_t kCoveredSize = kBlockSize / sizeof(uint32_t) * kBlockSize;
+  const Region region = context.get_image().get_data_region();
+  const uint64_t offset = std::min(index * kCoveredSize, region.size);
+  std::vector<std::byte> data(std::min(kCoveredSize, region.size - offset));
+  TRY(context.get_image().read_data_with_extents(context.worker.connection, region.offset + offset,
+                                                 data, {}));
+  const auto checksums = compute_image_data_checksums(data, offset / kBlockSize);
+  std::vector<std::byte> block(kBlockSize);
+  std::ranges::copy(std::as_bytes(std::span(checksums)), block.begin());
+  return block;
+}
+
+// Returns true if it has rewritten block `index` of the file.
+Result<bool> restore_checksum_block(Context& context, uint64_t index) {
+  std::optional<Inode> inode = TRY(load_checksum_file(context));
+  if (!inode) return false;
+  const auto extents =
+      TRY(find_extents(context, *inode, get_block_range(index * kBlockSize, kBlockSize)));
+  if (extents.empty()) return false;
+  const std::optional<uint64_t> first_unit = find_data_unit(context.layout, extents.front());
+  if (!first_unit) return false;
+  const uint64_t unit = *first_unit + index - extents.front().first_block;
+  std::vector<std::byte> stored(kBlockSize);
+  BlockChecksum checksum{};
+  ReconnectingConnection& connection = context.worker.connection;
+  TRY(connection.read_bytes(context.layout.get_unit(Heap::kData, unit), stored));
+  TRY(connection.read_bytes(context.layout.get_block_checksum(unit),
+                            std::as_writable_bytes(std::span(&checksum, 1))));
+  if (matches_checksum(stored, checksum)) return false;
+  const std::vector<std::byte> computed = TRY(compute_checksum_block(context, index));
+  const size_t size = std::min(kBlockSize, inode->record.size - index * kBlockSize);
+  if (!matches_checksum(computed, checksum) &&
+      !std::ranges::equal(std::span(computed).first(size), std::span(stored).first(size))) {
+    return false;
+  }
+  // A write of a part of the block would read the damaged content.
+  TRY(write_data(context, *inode, index * kBlockSize, computed));
+  TRY(store_inode(context, *inode));
+  return true;
+}
+
 Result<void> append_checksums(OpenFile& file) {
   constexpr size_t kWriteSize = 16 * kBlockSize;
   Volume& volume = file.volume;
@@ -31,7 +83,7 @@ Result<void> append_checksums(OpenFile& file) {
   for (uint64_t offset = 0; offset < data.size;) {
     buffer.resize(std::min(buffer.size(), data.size - offset));
     TRY(volume.run_with_connection({}, [&](ReconnectingConnection& connection) {
-      return image.read_data(connection, data.offset + offset, buffer);
+      return image.read_data_with_extents(connection, data.offset + offset, buffer, {});
     }));
     std::ranges::copy(compute_image_data_checksums(buffer, offset / kBlockSize),
                       std::back_inserter(checksums));
@@ -51,12 +103,29 @@ Result<void> append_checksums(OpenFile& file) {
 }  // namespace
 
 Result<std::vector<Extent>> load_image_checksum_extents(Volume& volume) {
-  return volume.run({}, Access::kRead, [&](Context& context) -> Result<std::vector<Extent>> {
-    const std::optional<Inode> inode = TRY(load_checksum_file(context));
-    if (!inode) return {};
-    const auto extents = TRY(find_extents(context, *inode, get_block_range(0, inode->record.size)));
-    return std::vector(extents.begin(), extents.end());
-  });
+  return volume.run({}, Access::kRead,
+                    [](Context& context) { return find_checksum_extents(context); });
+}
+
+Result<void> read_image_data(Context& context, PoolOffset offset, std::span<std::byte> output) {
+  const ImageReader& image = context.get_image();
+  Result<void> result = image.read_data(context.worker.connection, offset, output);
+  if (result || !is_damage(result.error()) || !image.uses_checksum_file()) return result;
+  const std::vector<Extent> extents = TRY(find_checksum_extents(context));
+  return image.read_data_with_extents(context.worker.connection, offset, output, extents);
+}
+
+Result<uint64_t> restore_image_checksum_blocks(Volume& volume) {
+  const std::vector<Extent> extents = TRY(load_image_checksum_extents(volume));
+  uint64_t restored_count = 0;
+  for (uint64_t index = 0; !extents.empty() && index < extents.back().get_end_block(); ++index) {
+    const bool is_restored = TRY(volume.run({}, Access::kWrite, [&](Context& context) {
+      context.priority = Priority::kEmergency;
+      return restore_checksum_block(context, index);
+    }));
+    restored_count += is_restored ? 1 : 0;
+  }
+  return restored_count;
 }
 
 Result<bool> create_image_checksum_file(Volume& volume) {
