@@ -384,6 +384,19 @@ bool is_thread_writing_synchronously(uint32_t thread_id, uint32_t open_flags,
   return run_inspection(timeout, inspect).value_or(false);
 }
 
+bool is_thread_waiting_for_event(uint32_t thread_id, std::chrono::milliseconds timeout) {
+  const auto inspect = [=] {
+    constexpr std::array kWaitCalls = {
+        SYS_read,        SYS_recvfrom, SYS_recvmsg,       SYS_accept,          SYS_accept4,
+        SYS_poll,        SYS_ppoll,    SYS_select,        SYS_pselect6,        SYS_epoll_wait,
+        SYS_epoll_pwait, SYS_futex,    SYS_nanosleep,     SYS_clock_nanosleep, SYS_wait4,
+        SYS_waitid,      SYS_pause,    SYS_rt_sigsuspend, SYS_rt_sigtimedwait};
+    const std::optional<SystemCall> call = read_system_call(thread_id, [](auto) { return false; });
+    return call && !call->may_be_32_bit && std::ranges::count(kWaitCalls, call->number) != 0;
+  };
+  return run_inspection(timeout, inspect).value_or(false);
+}
+
 Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size) {
   if (!is_io_uring_worker(thread_id)) return false;
   return run_inspection(kInspectionTimeout, [=] {

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include "common/thread/thread_group.h"
+#include "frontend/caller/syscall_inspection.h"
 #include "frontend/fuse/loopback/timed_task.h"
 
 namespace poolfs::fuse {
@@ -143,6 +144,12 @@ void FileCache::confirm_zeroing(FileNode& file, File& source, const Caller& call
   if (range.size == 0) return;
   range.size = source.read(caller, range.offset, buffer.first(range.size)).value_or(0);
   if (!has_data(buffer, range.offset, range)) return;
+  // The fault may be part of a write that holds the inode's lock.
+  if (file.clear_zeroed_range_if([](uint32_t thread_id) {
+        return is_thread_waiting_for_event(thread_id, kInspectionTimeout);
+      })) {
+    return;
+  }
   DeadlockTimer timer = client_.start_timer(caller.stop_token, kZeroingTimeout);
   auto inode_lock = client_.start_locking_inode(file.node_id);
   if (inode_lock.valid()) std::ignore = wait_for_task(inode_lock, timer);

@@ -115,6 +115,10 @@ class FileCache {
                                   const PrepareWait& prepare_wait);
   // False if the latest refresh has found no path to the mount.
   bool can_refresh() const { return can_refresh_; }
+  // True if the pending ForcedReply of a caller without a thread ID has `attributes`, and the
+  // kernel caches them already. Unlike a refresh, this does not wait for the inode's lock.
+  bool has_applied_anonymous_reply(FileNode& file, const Attributes& attributes,
+                                   const PrepareWait& prepare_wait);
   // Like refresh_attributes(), for a WRITE.
   Result<void> refresh_size(FileNode& file, const PrepareWait& prepare_wait);
   // For a direct READ that has found data up to `end`. The program may then store there, and the

@@ -38,6 +38,13 @@ Result<std::unique_lock<std::timed_mutex>> lock_until_expiry(std::timed_mutex& m
   return lock;
 }
 
+bool is_status_equal(const CachedStatus& cached, const Attributes& attributes) {
+  const struct stat expected = make_file_status(attributes);
+  return cached.size == attributes.size && cached.mode == expected.st_mode &&
+         cached.change_time.tv_sec == expected.st_ctim.tv_sec &&
+         cached.change_time.tv_nsec == expected.st_ctim.tv_nsec;
+}
+
 }  // namespace
 
 void FileCache::report_attributes(FileNode& file, const Attributes& attributes, uint32_t thread_id,
@@ -106,6 +113,25 @@ Result<bool> FileCache::refresh_attributes(FileNode& file, const Attributes& att
                                            const PrepareWait& prepare_wait) {
   if (file.has_current_attributes(attributes)) return true;
   return run_refresh(file, attributes, prepare_wait(), kRefreshTimeout);
+}
+
+bool FileCache::has_applied_anonymous_reply(FileNode& file, const Attributes& attributes,
+                                            const PrepareWait& prepare_wait) {
+  const auto is_reply_current = [&] {
+    const std::optional<FileNode::ForcedReply> reply = file.copy_forced_reply();
+    const CachedSize size = file.copy_size();
+    return reply && reply->thread_id == 0 && !reply->is_running && !file.has_pages() &&
+           size.is_exactly(attributes.size) && !size.has_pending_extension() &&
+           file.has_known_permissions(attributes);
+  };
+  if (!is_reply_current()) return false;
+  const std::stop_token stop_token = prepare_wait();
+  DeadlockTimer timer = client_.start_timer(stop_token);
+  const Result<CachedStatus> cached =
+      client_.open_node_directory(stop_token).and_then([&](const auto& directory) {
+        return directory->look_up_node(file.node_id, timer);
+      });
+  return cached && is_status_equal(*cached, attributes) && is_reply_current();
 }
 
 // The lookup can wait for a READ, and asynchronous WRITEs can occupy every slot that a READ needs.
@@ -242,12 +268,9 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
   }
   const CachedStatus cached = TRY(lookup);
   const Attributes reported = file.copy_attributes();
-  const struct stat expected = make_file_status(reported);
   const bool was_resized = old_sizes != ByteRange{cached.size, 0};
   const uint64_t start = std::min(old_sizes.offset, cached.size);
-  if (cached.size != reported.size || cached.mode != expected.st_mode ||
-      cached.change_time.tv_sec != expected.st_ctim.tv_sec ||
-      cached.change_time.tv_nsec != expected.st_ctim.tv_nsec || file.copy_forced_reply() ||
+  if (!is_status_equal(cached, reported) || file.copy_forced_reply() ||
       file.has_lookup_outdated_size) {
     old_sizes = {start, std::max(old_sizes.get_end(), cached.size) - start};
     return false;

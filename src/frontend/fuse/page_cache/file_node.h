@@ -83,6 +83,21 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     const std::scoped_lock lock(cache_mutex_);
     zeroed_range_ = range;
     zeroing_thread_id_ = thread_id;
+    ++zeroing_count_;
+  }
+
+  // Clears that range and returns true if `has_returned` is true for its thread's ID.
+  template <typename Predicate>
+  bool clear_zeroed_range_if(const Predicate& has_returned) {
+    std::unique_lock lock(cache_mutex_);
+    const uint32_t thread_id = zeroing_thread_id_;
+    const uint64_t zeroing_count = zeroing_count_;
+    lock.unlock();
+    if (thread_id == 0 || !has_returned(thread_id)) return false;
+    lock.lock();
+    if (zeroing_count != zeroing_count_) return false;
+    zeroed_range_ = {};
+    return true;
   }
 
   // Likewise, for an extension to `size` that the cached size does not include yet.
@@ -340,6 +355,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::optional<uint32_t> unlinking_thread_id_;
   std::optional<ForcedReply> forced_reply_;
   ByteRange zeroed_range_;
+  uint64_t zeroing_count_ = 0;
   uint32_t zeroing_thread_id_ = 0;
   ContentState content_state_{inode};
   std::vector<ByteRange> local_changes_;

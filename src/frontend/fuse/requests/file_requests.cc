@@ -49,9 +49,11 @@ Reply PoolHandler::open_file(const RequestContext& context) {
   if (node) {
     const bool has_lookup_size =
         context.follows_lookup && (node->handle_count == 0 || !file_cache_.can_refresh());
+    // No transfer of an O_WRONLY handle is limited by the kernel's size, and O_TRUNC may follow.
+    const bool needs_size = !has_lookup_size && (flags & O_ACCMODE) != O_WRONLY;
     if (!TRY(file_cache_.refresh_attributes(*node, file.get_initial_attributes(),
                                             context.request.prepare_wait)) &&
-        !has_lookup_size && !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
+        needs_size && !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
       return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
     }
   }

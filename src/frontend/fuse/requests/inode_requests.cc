@@ -80,6 +80,11 @@ Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
     if (!has_handle && has_kernel_permissions_)
       held_lock = find_lock_of_permission_check(thread_id);
     if (held_lock == HeldLock::kFile) file.confirm_all_replies();
+    // Such a caller may hold the inode's lock too.
+    if (thread_id == kAnonymousThreadId && has_kernel_permissions_ &&
+        file_cache_.has_applied_anonymous_reply(file, attributes, prepare_wait)) {
+      return {};
+    }
     if (held_lock == HeldLock::kDirectory && file.has_current_permissions(attributes)) return {};
     // A refresh would wait for the root's lock, to look up its hidden directory.
     if (held_lock == HeldLock::kDirectory && node_directory_lookup_count_ == 0 &&
@@ -170,7 +175,7 @@ Result<Attributes> PoolHandler::truncate_handle(const RequestContext& context, H
       handle.node->failed_writer_id.exchange(std::nullopt);
   TRY(mark_writing(handle.writer_mark.get(), context.caller, context.request.prepare_wait));
   const uint64_t new_size = update.size.value_or(0);
-  const bool is_cached_size = handle.node->copy_size().is_possible(new_size);
+  const bool is_cached_size = handle.node->copy_size().may_have_cached(new_size);
   if (failed_writer_id || is_cached_size) update.required_size = update.size;
   Result<Attributes> attributes = handle.file.set_attributes(context.caller, update);
   if (attributes || attributes.error().code != ECANCELED) return attributes;

@@ -90,6 +90,8 @@ Reply PoolHandler::write_file(const RequestContext& context) {
     return reply_with_size(context.request, arguments.size);
   }
   FileNode& file = *handle.node;
+  // A synchronous WRITE holds the inode's lock, so an earlier hole punch or extension has returned.
+  if (!has_asynchronous_requests(arguments.flags)) file.set_zeroed_range({}, 0);
   TRY(file_cache_.save_retained_stores(file.inode, context.request.prepare_wait));
   const LocalChange change(file, {arguments.offset, arguments.size});
   const bool may_extend = may_have_later_parts(arguments) ||

@@ -1,0 +1,15 @@
+# A detached mount refused a truncating open (partly open)
+
+**Who found it.** Independent testing of truncations.
+
+**How it showed.** A daemon that is not root was unmounted lazily, and another host appended to an open file. Each `> /dev/stdout` on that file then gave ESTALE.
+
+**Cause.** An OPEN without a lookup fails if it cannot give the kernel the file's size. A truncating one was exempt, but the OPEN [no longer has that flag](bug-append-beside-truncating-open-overwrites-data.md).
+
+**Fix.** An open with `O_WRONLY` succeeds without the size, since the daemon places its appends.
+
+**Cost.** Such an open leaves the old size to the file's other descriptors.
+
+**Open.** `O_RDWR | O_TRUNC` still fails. Its OPEN equals that of `O_RDWR`, whose mappings would miss the new bytes.
+
+**Test.** In `tests/regressions/access/`: `detached_mount_refuses_truncating_open.py`. `detached_mount_refuses_read_write_truncating_open.py` is an expected failure.
