@@ -151,3 +151,5 @@ The independent testers of each fix also read its changes of existing tests.
 | The HTTP, `export` and `prune` scripts (a90864f, 878dda6, 514e56d) | As strict or stricter. `prune` has its test of a rename after the scan again |
 | The renames among moved directories (f33fe67) | Stricter: EINVAL is no longer excused |
 | Two cases of `WritableMappingTest` (04158f6) | The same content, but an ambiguous zero now gives EIO. That accepts a weaker behaviour, which the tester reached in plain use |
+
+Nobody else has checked these: the new context of `replication09-restart-keeps-role`, an added assertion in `DescriptorWithoutAMappingKeepsNoMappingLock`, and two set-ups that moved into harness modules.
