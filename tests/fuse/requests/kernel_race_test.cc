@@ -55,6 +55,27 @@ class KernelRaceTest : public ObservedMountTest {
     return error;
   }
 
+  // Calls `change` with a descriptor of a file that another host makes executable and marks as
+  // running after the open. The mark ends when a request with `opcode` first waits.
+  int change_after_remote_exit(uint32_t opcode, const std::function<int(int)>& change) {
+    using enum ObservedMount::HookTime;
+    const std::string name = std::to_string(opcode);
+    write_file(remote_ / name, "remote");
+    const auto host = REQUIRE(FileSystem::join(REQUIRE(open_pool(pool_location_))));
+    std::optional<File> program = REQUIRE(host->open_at({}, kRootInode, name, O_RDONLY));
+    const auto start_program = [&] {
+      EXPECT_EQ(chmod((remote_ / name).c_str(), 0755), 0);
+      REQUIRE(program->mark_running({}));
+      observed_->set_hook(
+          opcode, "", [&] { program.reset(); }, kBeforeWait);
+    };
+    observed_->set_hook(FUSE_OPEN, "", start_program, kBeforeReply);
+    const int error =
+        run_in_process([&] { return change(open_file(local_ / name, O_WRONLY).get()); });
+    observed_->set_hook(0, "", nullptr);
+    return error;
+  }
+
   // Before every request with `opcode`, the other host replaces "file" and frees the old inode.
   // `call` must succeed nevertheless.
   int count_stale_replies(uint32_t opcode, const std::function<int()>& call) {
@@ -99,6 +120,15 @@ TEST_P(KernelRaceTest, CreateThatLosesDoesNotTruncateARunningProgram) {
 TEST_P(KernelRaceTest, CreateThatLosesWaitsForTheReportOfAProgramsExit) {
   EXPECT_EQ(truncate_after_remote_start(true), 0);
   EXPECT_EQ(read_file(remote_ / "file"), "");
+}
+
+TEST_P(KernelRaceTest, EarlierDescriptorWaitsForTheReportOfAProgramsExit) {
+  const auto write_byte = [](int file) { return write(file, "x", 1) == 1 ? 0 : errno; };
+  const auto truncate_file = [](int file) { return get_call_errno(ftruncate(file, 1)); };
+  const auto extend_file = [](int file) { return get_call_errno(fallocate(file, 0, 0, 100)); };
+  EXPECT_EQ(change_after_remote_exit(FUSE_WRITE, write_byte), 0);
+  EXPECT_EQ(change_after_remote_exit(FUSE_SETATTR, truncate_file), 0);
+  EXPECT_EQ(change_after_remote_exit(FUSE_FALLOCATE, extend_file), 0);
 }
 
 TEST_P(KernelRaceTest, ExclusiveCreateThatLosesFails) {

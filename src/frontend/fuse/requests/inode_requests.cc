@@ -177,7 +177,11 @@ Result<Attributes> PoolHandler::truncate_handle(const RequestContext& context, H
   const uint64_t new_size = update.size.value_or(0);
   const bool is_cached_size = handle.node->copy_size().may_have_cached(new_size);
   if (failed_writer_id || is_cached_size) update.required_size = update.size;
-  Result<Attributes> attributes = handle.file.set_attributes(context.caller, update);
+  const auto apply_update = [&] {
+    return retry_while_running(context.request.prepare_wait,
+                               [&] { return handle.file.set_attributes(context.caller, update); });
+  };
+  Result<Attributes> attributes = apply_update();
   if (attributes || attributes.error().code != ECANCELED) return attributes;
   context.request.prepare_wait();
   // A worker of io_uring runs both writes and truncations, and a submission can be an old one.
@@ -193,7 +197,7 @@ Result<Attributes> PoolHandler::truncate_handle(const RequestContext& context, H
     return make_error(EAGAIN);
   }
   update.required_size.reset();
-  return *is_truncating ? handle.file.set_attributes(context.caller, update)
+  return *is_truncating ? apply_update()
                         : file_system_.get_attributes(context.caller, context.node.inode);
 }
 

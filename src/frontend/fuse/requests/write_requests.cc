@@ -130,7 +130,10 @@ Result<size_t> PoolHandler::write_in_order(const RequestContext& context, Handle
     lock = TRY(lock_mutex(file.append_mutex, context.request.prepare_wait));
   }
   bool is_appended = false;
-  Result<size_t> size = write_or_append(context, handle, arguments, lock, is_appended);
+  Result<size_t> size = retry_while_running(context.request.prepare_wait, [&] {
+    is_appended = false;
+    return write_or_append(context, handle, arguments, lock, is_appended);
+  });
   // Such a write may hold no lock of the kernel, so an append can be in progress.
   if (size && !is_appended && has_asynchronous_requests(arguments.flags) &&
       offset + *size <= cached_size.get_lower_bound()) {
@@ -252,8 +255,10 @@ Reply PoolHandler::allocate_range(const RequestContext& context) {
   TRY(mark_writing(handle.writer_mark.get(), context.caller, context.request.prepare_wait));
   const uint64_t hole_size = (arguments.mode & FALLOC_FL_PUNCH_HOLE) != 0 ? arguments.length : 0;
   const LocalChange change(*handle.node, {arguments.offset, hole_size});
-  TRY(handle.file.allocate(context.caller, static_cast<int>(arguments.mode), arguments.offset,
-                           arguments.length));
+  TRY(retry_while_running(context.request.prepare_wait, [&] {
+    return handle.file.allocate(context.caller, static_cast<int>(arguments.mode), arguments.offset,
+                                arguments.length);
+  }));
   const uint32_t thread_id = context.request.header.pid;
   if (hole_size > 0) handle.node->set_zeroed_range({arguments.offset, hole_size}, thread_id);
   if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
@@ -287,7 +292,8 @@ Reply PoolHandler::copy_range(const RequestContext& context) {
   const bool must_splice = may_share_page_with_store(*target.node, {arguments.off_out, total_size});
   uint64_t copied_size = 0;
   while (copied_size < total_size && !must_splice) {
-    Result<size_t> size = copy_part(copied_size);
+    Result<size_t> size =
+        retry_while_running(context.request.prepare_wait, [&] { return copy_part(copied_size); });
     if (!size && copied_size == 0) return size;
     copied_size += size.value_or(0);
     if (size.value_or(0) < kMaxPayloadSize) break;

@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""A remote host's daemon is not root. A program keeps a directory open for 2 s and closes it. An
+unmount must then succeed. With --control, the directory is closed at once.
+"""
+import os
+import socket
+import time
+
+from access_harness import Cluster, check_call_result, get_outcome, libc, run_as_user, run_test
+
+DAEMON_ID, ROUND_COUNT = 65534, 10
+
+
+def open_directory(path):
+    """Only DAEMON_ID can open `path`, and only root can call umount()."""
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        run_as_user(
+            DAEMON_ID, lambda: socket.send_fds(sender, [b"x"], [os.open(path, os.O_RDONLY)])
+        )
+        return socket.recv_fds(receiver, 1, 1)[1][0]
+
+
+def test_unmount(binary, is_control):
+    with Cluster(binary, is_remote=True) as cluster:
+        cluster.use_daemon_user(DAEMON_ID)
+        errors = []
+        for _ in range(ROUND_COUNT):
+            host = cluster.start_host(has_listener=False)
+            descriptor = open_directory(host.path)
+            if not is_control:
+                time.sleep(2)
+            os.close(descriptor)
+            if error := get_outcome(lambda: check_call_result(libc.umount(host.path.encode()))):
+                errors.append(error)
+            cluster.stop_host(host)
+        return [f"of {ROUND_COUNT} unmounts, these failed: {errors}"] if errors else []
+
+
+run_test(test_unmount)
