@@ -1,4 +1,4 @@
-# A rename on the same host unmounts what is mounted below the directory (narrowed)
+# A rename on the same host unmounts what is mounted below the directory (open)
 
 **Who found it.** Independent testing of the mount.
 
@@ -7,9 +7,9 @@
 **Cause.** By reading: a revalidation of the old name overlaps the rename and gets ENOENT. The kernel then invalidates the renamed entry, which detaches the mounts below it.
 The daemon can restore the entry, but not the mounts.
 
-**Fix.** The daemon confirms the entry instead: the kernel found it under the old name before the rename returned, so the lookup may be ordered first. A LOOKUP that meets a running rename of its name waits for the result,
-since a rename that fails would make that confirmation wrong. A new lookup of the old name must still get ENOENT, and only the caller's kernel stack tells the two apart.
+**Attempt, undone (ad9ced5).** The daemon confirmed the entry if the caller's kernel stack showed a revalidation. The reasoning was that the kernel had found the old name before the rename returned, so the lookup could be ordered first.
+The script passed 150 of 150 runs. But other hosts see a rename from its commit on. Independent testing read the new name on another host, and then used the old one here, in 458 of 74,130 renames. That wrong answer is worse.
 
-**Open.** The daemon cannot read that stack without root, or for a caller outside its PID namespace. By reading, the mounts also go if the old name has another directory by then, as after an exchange, or after two further renames.
+**Left to try.** Confirming only where a mount exists below the directory, or failing the thread's next request with ENOENT, as after a failed lookup in an outage.
 
-**Test.** `tests/regressions/mount/local_rename_detaches_submount.py` passed 150 of 150 runs. `load/other_pid_namespace_rename_detaches_submount.py` is the expected failure.
+**Test.** `tests/regressions/mount/local_rename_detaches_submount.py`, an expected failure. `old_directory_name_outlives_rename.py` guards against the attempt's mistake.

@@ -152,4 +152,4 @@ The independent testers of each fix also read its changes of existing tests.
 | The renames among moved directories (f33fe67) | Stricter: EINVAL is no longer excused |
 | Two cases of `WritableMappingTest` (04158f6) | The same content, but an ambiguous zero now gives EIO. That accepts a weaker behaviour, which the tester reached in plain use |
 
-Nobody else has checked these: the new context of `replication09-restart-keeps-role`, an added assertion in `DescriptorWithoutAMappingKeepsNoMappingLock`, and two set-ups that moved into harness modules.
+The changes of f93bc50, e32c99b, 1fc444a and 74ab003 are at least as strict too. Nobody else has checked the new context of the defect patch `replication09-restart-keeps-role`.

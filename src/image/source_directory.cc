@@ -138,8 +138,8 @@ Result<void> seal_path(ImagePlan& plan, const std::string& path) {
 Result<void> check_link_target_is_sealed(const ImagePlan& plan, const std::string& path) {
   const auto chain = plan.resolve_path(path);
   if (!chain || !S_ISLNK(plan.get_inode(chain->back()).record.mode)) return {};
-  const auto target =
-      find_image_path(plan, plan.get_source_directory() / plan.get_path(chain->back()));
+  const auto target = find_image_path(
+      plan, plan.get_source_directory() / std::filesystem::path(path).relative_path());
   if (!target) return {};
   const uint32_t target_inode = TRY(plan.resolve_path(*target)).back();
   if ((plan.get_inode(target_inode).record.flags & kImageInodeSealed) != 0) return {};

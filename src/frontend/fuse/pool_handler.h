@@ -103,8 +103,6 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                               const Attributes& child);
   bool is_name_gone(const RequestContext& context, const FoundName& name);
   Result<void> probe_parent_lock(const RequestContext& context);
-  std::optional<fuse_entry_out> confirm_renamed_directory(const RequestContext& context,
-                                                          const BindingKey& key);
   bool is_in_subtree(const RequestContext& context, uint64_t node_id, InodeNumber directory);
   uint64_t find_refused_node(const RequestContext& context, const BindingKey& key,
                              InodeNumber directory);

@@ -48,8 +48,7 @@ Result<std::vector<std::byte>> compute_checksum_block(Context& context, uint64_t
 Result<bool> restore_checksum_block(Context& context, uint64_t index) {
   std::optional<Inode> inode = TRY(load_checksum_file(context));
   if (!inode) return false;
-  const auto extents =
-      TRY(find_extents(context, *inode, get_block_range(index * kBlockSize, kBlockSize)));
+  const auto extents = TRY(find_extents(context, *inode, {index, index + 1}));
   if (extents.empty()) return false;
   const std::optional<uint64_t> first_unit = find_data_unit(context.layout, extents.front());
   if (!first_unit) return false;

@@ -53,8 +53,13 @@ class NameCollector {
   }
 
   Result<void> walk_directories() {
-    visited_directories_ = {kRootInode};
-    for (next_level_ = {{kRootInode, kRootInode, "."}}; !next_level_.empty();) {
+    // A walk from the root alone would lose the whole subtree of each directory that it misses.
+    visited_directories_ = missing_directories_;
+    visited_directories_.insert(kRootInode);
+    visited_directories_.insert(names_.directory_order.begin(), names_.directory_order.end());
+    for (const InodeNumber inode : visited_directories_)
+      next_level_.push_back({inode, kRootInode, "."});
+    while (!next_level_.empty()) {
       const std::vector<ListedDirectory> level = std::exchange(next_level_, {});
       TRY(visit_in_parallel(level, [&](const ListedDirectory& directory) -> Result<void> {
         Result<void> result = visit_directory(directory.inode);
@@ -162,6 +167,7 @@ class NameCollector {
 
   Result<void> find_missing_inodes() {
     missing_inodes_.clear();
+    missing_directories_.clear();
     return visit_in_parallel(required_inodes_, [&](LinkedInode& required) -> Result<void> {
       const uint32_t name_count = get_name_count(required.inode);
       if (name_count >= required.name_count) return {};
@@ -171,7 +177,9 @@ class NameCollector {
             has_vanished(current) ? 0 : std::min(required.name_count, TRY(current).link_count);
       }
       const std::lock_guard lock(mutex_);
-      if (name_count < required.name_count) missing_inodes_.insert(required.inode);
+      if (name_count >= required.name_count) return {};
+      missing_inodes_.insert(required.inode);
+      if (current && S_ISDIR(current->mode)) missing_directories_.insert(required.inode);
       return {};
     });
   }
@@ -256,6 +264,7 @@ class NameCollector {
   std::mutex mutex_;  // Guards the members below during a parallel step.
   SourceNames names_;
   std::unordered_set<InodeNumber> missing_inodes_;
+  std::unordered_set<InodeNumber> missing_directories_;
   std::unordered_set<InodeNumber> visited_directories_;
   std::vector<ListedDirectory> next_level_;
   std::unordered_map<InodeNumber, std::string> errors_;  // Of damaged directories.

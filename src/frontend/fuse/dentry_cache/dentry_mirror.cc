@@ -209,32 +209,6 @@ void DentryMirror::remove_name(const BindingKey& key) {
   detach_node(node);
 }
 
-void DentryMirror::begin_rename(const BindingKey& source) {
-  const std::scoped_lock lock(mutex_);
-  if (attached_.contains(source)) rename_sources_.insert(source);
-}
-
-void DentryMirror::end_rename(const BindingKey& source) {
-  const std::scoped_lock lock(mutex_);
-  rename_sources_.erase(source);
-}
-
-bool DentryMirror::is_renaming(const BindingKey& source) {
-  const std::scoped_lock lock(mutex_);
-  return rename_sources_.contains(source);
-}
-
-std::optional<DentryMirror::Link> DentryMirror::find_renamed_directory(
-    const BindingKey& key, Clock::time_point start_time) {
-  const std::scoped_lock lock(mutex_);
-  if (const Node* node = find_node(key)) {
-    return node->rename_time >= start_time ? std::optional(node->link) : std::nullopt;
-  }
-  const auto former = former_names_.find(key);
-  if (former == former_names_.end() || !former->second->was_renamed_locally) return std::nullopt;
-  return former->second->link;
-}
-
 void DentryMirror::move_name(const BindingKey& source, const BindingKey& target, RenameMode mode,
                              uint64_t source_id, uint64_t target_id) {
   const std::scoped_lock lock(mutex_);
@@ -246,7 +220,6 @@ void DentryMirror::move_name(const BindingKey& source, const BindingKey& target,
     confirm_position(*moved);
     if (source.parent_id != target.parent_id) moved->previous_parent_id = source.parent_id;
     moved->rename_time = Clock::now();
-    moved->was_renamed_locally = moved->link.node_id == source_id;
   }
   unconfirm_rename(moved, source_id, source.parent_id, target.parent_id);
   if (mode == RenameMode::kExchange)
@@ -453,7 +426,6 @@ void DentryMirror::attach_node(Node& node, const BindingKey& key) {
     former_names_.erase(old_key);
     node.former_name = {old_key.parent_id, node.link.name};
     former_names_[node.former_name.get_key()] = &node;
-    node.was_renamed_locally = false;
   }
   detach_node(&node);
   detach_node(find_node(key));

@@ -4,7 +4,6 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -95,13 +94,6 @@ class DentryMirror {
   // For a LOOKUP that found no directory.
   void unbind_name(const BindingKey& key);
   void remove_name(const BindingKey& key);
-  // Surround a RENAME of `source`, from before its commit until after move_name().
-  void begin_rename(const BindingKey& source);
-  void end_rename(const BindingKey& source);
-  bool is_renaming(const BindingKey& source);
-  // Returns the directory that a rename by this host has moved to `key` since `start_time`, or else
-  // the one whose latest move was such a rename from `key`.
-  std::optional<Link> find_renamed_directory(const BindingKey& key, Clock::time_point start_time);
   // The kernel moves the nodes of the rename's own lookups, `source_id` and `target_id`, even if
   // another thread's lookup has attached others to those names since. They are 0 if unknown.
   void move_name(const BindingKey& source, const BindingKey& target, RenameMode mode,
@@ -150,7 +142,6 @@ class DentryMirror {
     bool is_requested = false;       // By prefer_node(), since the latest reply.
     bool may_be_dropped = false;     // A LOOKUP of `former_name` has failed since the latest reply.
     FoundName former_name;
-    bool was_renamed_locally = false;  // From `former_name`.
     bool is_removed = false;
     bool has_several_names = false;
     InodeNumber parent_inode{};
@@ -188,7 +179,6 @@ class DentryMirror {
   std::map<uint64_t, Node> directories_;
   std::map<BindingKey, Node*> attached_;      // Each name views that of its node.
   std::map<BindingKey, Node*> former_names_;  // Likewise.
-  std::set<BindingKey> rename_sources_;       // Each name views that of its request.
   std::unordered_map<InodeNumber, uint64_t> preferred_aliases_;
   uint64_t last_collected_id_ = 0;
   std::unordered_map<uint64_t, Attributes> pinned_attributes_;

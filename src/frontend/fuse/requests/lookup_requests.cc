@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/sticky_directory.h"
-#include "common/thread/interruptible_sleep.h"
 #include "frontend/caller/syscall_inspection.h"
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/pool_handler.h"
@@ -51,11 +50,6 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   std::optional<Attributes> parent;
   DentryMirror::Clock::time_point load_time = context.start_time;
   const Result<Attributes> child = find_child_in_order(context, key, parent, load_time);
-  if (!child && child.error().code == ENOENT) {
-    if (const auto entry = confirm_renamed_directory(context, key)) {
-      return context.request.write_reply(*entry);
-    }
-  }
   if (!child) return reply_to_failed_lookup(context, key, child.error());
   TRY(shortcuts_.check_found_child(thread_id, key, *child));
   const bool is_cacheable = TRY(is_name_cacheable(context, *child, parent));
@@ -171,25 +165,6 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
   add_lookup(context, node_id, attributes);
   return context.request.write_reply(
       encode_entry(node_id, add_pending_link(context, node_id, attributes)));
-}
-
-// ENOENT for a revalidation would detach the mounts below an entry that this host has renamed. The
-// kernel found the entry under `key` before that rename returned, so the lookup may precede it.
-std::optional<fuse_entry_out> PoolHandler::confirm_renamed_directory(const RequestContext& context,
-                                                                     const BindingKey& key) {
-  constexpr std::chrono::microseconds kPollInterval{100};
-  while (directories_.is_renaming(key)) {
-    if (!sleep_unless_stopped(kPollInterval, context.request.prepare_wait())) return std::nullopt;
-  }
-  const auto link = directories_.find_renamed_directory(key, context.start_time);
-  if (!link || !is_thread_revalidating(context.request.header.pid).value_or(false)) {
-    return std::nullopt;
-  }
-  const Result<Attributes> attributes =
-      file_system_.get_attributes({.stop_token = context.caller.stop_token}, link->inode);
-  if (!attributes || attributes->link_count == 0) return std::nullopt;
-  add_lookup(context, link->node_id, *attributes);
-  return encode_entry(link->node_id, *attributes);
 }
 
 // The kernel takes any error for the removal of the name: it ends getcwd() below it, and detaches

@@ -133,14 +133,9 @@ Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_p
   anonymous_lookups_.record_directory_lock(target_parent_id);
   TRY(save_named_file(context, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(context, target));
-  {
-    const auto end_rename = [&](DentryMirror* mirror) { mirror->end_rename(source); };
-    const std::unique_ptr<DentryMirror, decltype(end_rename)> scope(&directories_, end_rename);
-    directories_.begin_rename(source);
-    TRY(file_system_.rename(context.caller, context.node.inode, source.name,
-                            nodes_.get_info(target_parent_id).inode, target.name, mode, condition));
-    directories_.move_name(source, target, mode, source_id, target_id);
-  }
+  TRY(file_system_.rename(context.caller, context.node.inode, source.name,
+                          nodes_.get_info(target_parent_id).inode, target.name, mode, condition));
+  directories_.move_name(source, target, mode, source_id, target_id);
   // A reply that moves a new ancestor below the renamed directory would now end in ELOOP. Until
   // this request ends, the kernel refuses that move with ESTALE instead, and repeats the call.
   if (source.parent_id != target.parent_id && directories_.has_entry(target)) {
