@@ -118,6 +118,8 @@ Operation make_path_operation(OperationKind kind, std::vector<std::string> path)
 Operation make_create(InodeNumber parent, std::string name) {
   Operation operation = make_operation(kOpenAt, parent, std::move(name));
   operation.flags |= O_CREAT | O_EXCL;
+  // The change of an executable writes one more word, which would hide a missing guard.
+  operation.mode = DEFFILEMODE;
   return operation;
 }
 

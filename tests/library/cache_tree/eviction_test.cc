@@ -365,10 +365,15 @@ TEST_P(EvictionTest, SampleDoesNotFavorSmallDirectories) {
     }
   }
   // A small excess takes one small sample, which the new entries alone could fill.
-  create_tree("cache",
-              (kOldEntryCount + kDirectoryCount * kNewEntryCount - kExcessCount) * kBlockSize);
-  run_maintenance();
-  EXPECT_EQ(count_names("cache/0"), kOldEntryCount - kExcessCount);
+  // One in 20 biased samples also finds the old entries, so several hosts each take one.
+  for (size_t round = 1; round <= 4; ++round) {
+    const size_t old_entry_count = kOldEntryCount - round * kExcessCount;
+    const uint64_t max_size = (old_entry_count + kDirectoryCount * kNewEntryCount) * kBlockSize;
+    const TestHost evictor = pool_->join_host({.has_maintenance_thread = false});
+    REQUIRE(evictor.create_cache_tree("cache", {true, max_size}));
+    REQUIRE(evictor->run_maintenance());
+    ASSERT_EQ(count_names("cache/0"), old_entry_count) << round;
+  }
 }
 
 TEST_P(EvictionTest, OversizedFileTakesAtMostHalfOfTheTree) {
