@@ -14,8 +14,7 @@ has been answered for half a lease. The next successful poll releases it.
 **Test.** `tests/regressions/mount/cut_off_host_grants_directory_flock.py`. Its first version failed in 1 of 20 runs. By reading, it took the daemon's
 `O_PATH` descriptor for the open one, and a failed open was not repeated. Both are corrected.
 
-**Cost.** One thread for each remote mount, and a path lookup and a descriptor for each directory that stays open. After half a lease of outage,
-`flock` waits and `LOCK_NB` fails. If the daemon is not root, its descriptor [keeps the mount busy](bug-unmount-after-directory-close-gives-ebusy.md) until it has handled the last RELEASEDIR.
+**Cost.** One thread for each remote mount. After half a lease of outage, `flock` waits and `LOCK_NB` fails.
 
-**What remains.** The daemon has no descriptor if the outage begins [within a second of the open](bug-newly-opened-directory-grants-flock-in-outage.md). It cannot take the proxy lock while a program
-holds the lock, and tries every 100 ms, so that program's successor can get it too.
+The open in advance [made unmounts fail](bug-unmount-after-directory-close-gives-ebusy.md), and missed an outage within a second of the open.
+[An open during the outage](bug-newly-opened-directory-grants-flock-in-outage.md) has replaced it.

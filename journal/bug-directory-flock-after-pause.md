@@ -14,4 +14,5 @@
 
 **Open.** During the pause and until the next poll, the kernel grants the lock to an older descriptor. The daemon
 [cannot prevent that](bug-open-directory-on-paused-host-blocks-flock.md#why-the-kernel-rules-a-fix-out). The outcome is that of a lock which was taken
-just before the pause, and then broken. A host that is only cut off [takes its proxy lock in time](bug-cut-off-host-grants-directory-flock.md).
+just before the pause, and then broken. `paused_daemon_grants_directory_flock.py` is expected to fail. A second process could take the lock for a
+daemon that is stopped alone, but it would need a descriptor before each OPENDIR is answered, and it pauses with the machine or the cgroup. A host that is only cut off [takes its proxy lock in time](bug-cut-off-host-grants-directory-flock.md).

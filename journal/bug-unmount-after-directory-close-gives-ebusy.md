@@ -1,16 +1,16 @@
-# An unmount just after closing a directory gives EBUSY (open)
+# An unmount just after closing a directory gave EBUSY
 
-**Who found it.** Independent testing of the mount. It is a regression of [the proxy lock in an outage](bug-cut-off-host-grants-directory-flock.md).
+**Who found it.** Independent testing of the mount. It was a regression of [the proxy lock in an outage](bug-cut-off-host-grants-directory-flock.md).
 
-**How it shows.** The pool is remote, the daemon is not root, and a directory has been open for over a second. `umount` right after the `close`
+**How it showed.** The pool is remote, the daemon is not root, and a directory has been open for over a second. `umount` right after the `close`
 failed in 14 of 20 rounds, and `fusermount3 -u` in 1 of 10.
 
-**Cause.** By reading: the daemon opens the directory in advance, to lock it in an outage. Only root can clone the mount, so this descriptor is on the
-real one. The daemon closes it at the RELEASEDIR, for which `close` does not wait.
+**Cause.** The daemon opened the directory in advance, to lock it in an outage. Only root can clone the mount, so this descriptor was on the
+real one. The daemon closed it at the RELEASEDIR, for which `close` does not wait.
 
-**Rejected.** Without that descriptor, such a host would grant an exclusive `flock` that another host holds, in every outage beyond its lease.
-That is worse than an error that a repeated call avoids.
+**Fix.** It [opens the directory during the outage](bug-newly-opened-directory-grants-flock-in-outage.md) instead.
 
-**Not tried.** A child process in its own user and mount namespaces could clone the mount, where the system permits those.
+**Test.** `tests/regressions/access/unmount_after_directory_close_gives_ebusy.py`.
 
-**Test.** `tests/regressions/access/unmount_after_directory_close_gives_ebusy.py`, which is expected to fail.
+**What remains,** by reading. Such a daemon still has a descriptor of a directory that another host has had open at the same time, as it has in version 1.1.
+Closing it after each time slice would not help during the other host's slices, and the next handover would then depend on a new open.

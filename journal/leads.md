@@ -10,7 +10,7 @@ The page of each bug has the details.
 - A write from a mapping of its own file can [fail a later store of zero](bug-zero-store-after-hole-punch-is-lost.md) into a refilled hole with EIO, if the daemon cannot see the punching thread wait.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
 - Readaheads of one page can [deadlock a handover](bug-readahead-deadlocks-handover.md) if both hosts have more of them than the kernel's limit, which is `fuse.max_user_bgreq` without root.
-- A directory's descriptor from before a [pause](bug-directory-flock-after-pause.md) beyond the lease can get its `flock` until the next poll, and rarely [in such an outage](bug-cut-off-host-grants-directory-flock.md).
+- A daemon that is not root should make an [immediate unmount fail](bug-unmount-after-directory-close-gives-ebusy.md) after the close of a directory that another host had open too, and in rare cases [cannot lock a directory in an outage](bug-newly-opened-directory-grants-flock-in-outage.md).
 - With neither a free record nor a free block, a file's first fault [raises SIGBUS](bug-fault-raises-sigbus-without-free-record.md) even in a range of `fallocate`.
 - [Some writers](bug-program-of-earlier-writer-is-unprotected.md) do not keep a program from starting. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.

@@ -153,6 +153,7 @@ Reply PoolHandler::handle_request(Request& request) {
   // consume the state that the call's LOOKUP has left for the next one.
   if (header.opcode == FUSE_GETXATTR && is_unsupported_attribute_query(request))
     return make_error(EOPNOTSUPP);
+  if (client_.is_outage_thread(header.pid)) return answer_outage_thread(request);
   const UrgentScope urgent_scope(holds_directory_lock(header.opcode));
   RequestContext context{request, make_caller(request), nodes_.get_info(header.nodeid),
                          CachedSize::Clock::now(), paths_.get_known_version()};

@@ -189,6 +189,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // directory_requests.cc
   Reply open_directory(const RequestContext& context);
+  Reply answer_outage_thread(Request& request);
   Reply read_directory(const RequestContext& context);
 
   // lock_requests.cc
@@ -219,7 +220,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   FileCache file_cache_;
   MappedReads mapped_reads_;
   DentryRevalidator paths_{file_system_, nodes_, directories_, client_};
-  DirectoryLocks directory_locks_{file_system_, client_, paths_, file_cache_};
+  DirectoryLocks directory_locks_{file_system_, client_, directories_, paths_, file_cache_};
   HandleTable handles_;
   LockOwners lock_owners_;
   ConfirmedLocks confirmed_locks_;

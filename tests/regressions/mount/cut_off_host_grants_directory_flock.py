@@ -3,22 +3,11 @@
 host that maps the pool takes the directory's flock. The first host must refuse it to its old
 descriptor (LCK7), and grant it after the outage and the unlock. With --control, there is no outage.
 """
-import contextlib
 import fcntl
-import glob
 import os
 import signal
-import stat
 
 from posix_harness import SetupError, run_test, try_flock, wait_until
-
-
-def has_descriptor(pid, name):
-    """A descriptor with O_PATH only precedes the one that can take a lock."""
-    for link in glob.glob(f"/proc/{pid}/task/*/fd/*"):
-        with contextlib.suppress(OSError):
-            if os.readlink(link).endswith(f"/{name}") and os.lstat(link).st_mode & stat.S_IRUSR:
-                return True
 
 
 def is_lock_refused(descriptor):
@@ -34,8 +23,6 @@ def test_directory_lock(cluster, is_control):
     os.mkdir(f"{first}/directory")
     contender = os.open(f"{first}/directory", os.O_RDONLY)
     if not is_control:
-        with contextlib.suppress(SetupError):
-            wait_until(lambda: has_descriptor(cluster.daemons[0].pid, "directory"), 20, "its open")
         cluster.server.send_signal(signal.SIGSTOP)
     holder = os.open(f"{second}/directory", os.O_RDONLY)
     fcntl.flock(holder, fcntl.LOCK_EX)

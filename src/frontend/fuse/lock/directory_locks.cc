@@ -12,8 +12,6 @@ namespace {
 constexpr std::chrono::milliseconds kWaitingPollInterval{10};
 // A host keeps a lock that it has taken, and stays away from one that it has yielded, this long.
 constexpr std::chrono::milliseconds kHoldTime{100};
-// A listing ends sooner, and so causes no open by the daemon.
-constexpr std::chrono::seconds kDescriptorOpenDelay{1};
 constexpr int kMaxOpenAttemptCount = 64;
 
 bool is_transient(const Error& error) {
@@ -23,9 +21,11 @@ bool is_transient(const Error& error) {
 }  // namespace
 
 DirectoryLocks::DirectoryLocks(FileSystem& file_system, LoopbackClient& client,
-                               DentryRevalidator& paths, FileCache& file_cache)
+                               DentryMirror& mirror, DentryRevalidator& paths,
+                               FileCache& file_cache)
     : file_system_(file_system),
       client_(client),
+      mirror_(mirror),
       paths_(paths),
       file_cache_(file_cache),
       polling_thread_([this](const std::stop_token& token) { run_polling(token); }) {
@@ -57,6 +57,7 @@ Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber 
                                               const PrepareWait& prepare_wait) {
   if (!directory.has_proxy_lock) directory.is_releasing = false;
   if (!directory.file) directory.file = TRY(file_system_.open(caller, inode, O_PATH));
+  directory.serial_number = directory.file->get_initial_attributes().serial_number;
   if (directory.has_proxy_lock) return {};
   TRY(reopen_if_broken(directory, caller));
   if (!directory.has_pool_lock && !directory.has_descriptor && !directory.queue) {
@@ -72,7 +73,8 @@ Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber 
   Result<void> result = take_proxy_lock(directory, {.stop_token = prepare_wait()});
   wake_polling_thread();
   if (result || is_transient(result.error())) return result;
-  // With ENOENT the directory has been removed, and with EWOULDBLOCK a program has locked it.
+  // With ENOENT the directory has been removed. With EWOULDBLOCK a program has locked it, or the
+  // outage lock is held.
   if (directory.has_pool_lock || result.error().code == ENOENT ||
       result.error().code == EWOULDBLOCK) {
     return {};
@@ -114,11 +116,11 @@ bool DirectoryLocks::is_unused(const Directory& directory) {
 
 // The entry stays until its locks are gone, so that a new handle does not conflict with them.
 void DirectoryLocks::release_if_unused(Directory& directory, const PrepareWait& prepare_wait) {
-  if (!is_unused(directory)) return;
+  if (!is_unused(directory) || !release_outage_lock(directory, prepare_wait)) return;
   if (std::exchange(directory.has_descriptor, false)) {
     std::ignore = client_.close_directory(directory.get_key(), prepare_wait());
   }
-  directory.has_proxy_lock = directory.is_prepared_for_outage = false;
+  directory.has_proxy_lock = false;
   directory.close_file();
   const std::scoped_lock table_lock(mutex_);
   if (const auto current = directories_.find(directory.node_id);
@@ -154,8 +156,7 @@ Result<void> DirectoryLocks::reopen_if_broken(Directory& directory, const Caller
 Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const Caller& caller) {
   const auto open_path = [&](const DirectoryPath& path) {
     directory.has_descriptor = true;
-    return client_.open_directory(directory.get_key(), path,
-                                  directory.file->get_initial_attributes().serial_number,
+    return client_.open_directory(directory.get_key(), path, directory.serial_number,
                                   directory.node_id, directory.opener_thread_id, caller.stop_token);
   };
   for (int attempt_count = 0; attempt_count < kMaxOpenAttemptCount; ++attempt_count) {
@@ -189,6 +190,16 @@ Result<void> DirectoryLocks::take_proxy_lock(Directory& directory, const Caller&
   return result;
 }
 
+Result<void> DirectoryLocks::release_outage_lock(Directory& directory,
+                                                 const PrepareWait& prepare_wait) {
+  const auto lock = TRY(lock_mutex(directory.outage_mutex, prepare_wait));
+  if (!directory.may_have_outage_lock) return {};
+  directory.is_outage_lock_requested = false;
+  TRY(client_.close_outage_directory(directory.get_key(), prepare_wait()));
+  directory.may_have_outage_lock = false;
+  return {};
+}
+
 Result<void> DirectoryLocks::poll_pool_lock(Directory& directory, const Caller& caller) {
   if (directory.queue) {
     LockQueue::poll_queues(std::array{&*directory.queue}, caller.stop_token);
@@ -215,6 +226,8 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
     directory.has_proxy_lock = false;
     // This fails only without a descriptor, or after a wait that the call outlasts.
     std::ignore = client_.lock_directory(directory.get_key(), LOCK_UN, caller.stop_token);
+    // After a failure, the next poll tries again.
+    std::ignore = release_outage_lock(directory, prepare_wait);
   };
   const Clock::time_point start_time = Clock::now();
   if (!directory.queue) {
@@ -238,16 +251,8 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
     directory.is_releasing = true;
     return {};
   }
-  if (directory.may_have_outage_lock.exchange(false)) directory.is_lockable = false;
-  if (directory.is_lockable) {
-    if (!file_system_.is_remote() || directory.is_prepared_for_outage ||
-        start_time < directory.open_time + kDescriptorOpenDelay) {
-      return {};
-    }
-    Result<void> result = open_proxy_descriptor(directory, caller);
-    directory.is_prepared_for_outage = result || !is_transient(result.error());
-    return result;
-  }
+  if (directory.may_have_outage_lock) directory.is_lockable = false;
+  if (directory.is_lockable) return {};
   TRY(file_cache_.synchronize_all_pages(prepare_wait));
   release_proxy_lock();
   directory.is_lockable = true;
@@ -271,15 +276,30 @@ std::vector<std::shared_ptr<DirectoryLocks::Directory>> DirectoryLocks::copy_dir
   return directories;
 }
 
+void DirectoryLocks::take_outage_lock(Directory& directory, const std::stop_token& stop_token) {
+  const std::scoped_lock lock(directory.outage_mutex);
+  if (directory.is_outage_lock_requested || directory.has_proxy_lock || is_unused(directory))
+    return;
+  DirectoryPath path;
+  for (const DentryMirror::Link& link : mirror_.copy_chain(directory.node_id)) {
+    if (link.node_id != FUSE_ROOT_ID) path.insert(path.begin(), link.name);
+  }
+  directory.may_have_outage_lock = true;
+  // After a failure, the next round tries again.
+  directory.is_outage_lock_requested =
+      client_
+          .lock_directory_in_outage(directory.get_key(), path, directory.serial_number,
+                                    directory.node_id, directory.opener_thread_id, stop_token)
+          .has_value();
+}
+
 void DirectoryLocks::run_outage_locking(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-outage");
   const auto max_age = file_system_.get_lease() / 2;
   while (sleep_unless_stopped(kHoldTime, stop_token)) {
     for (const auto& directory : copy_directories()) {
-      if (Clock::now() < directory->confirmation_time.load() + max_age) continue;
-      // A call whose wait has ended still takes effect, and precedes the poll's unlock.
-      std::ignore = client_.lock_directory_in_outage(directory->get_key(), stop_token);
-      directory->may_have_outage_lock = true;
+      if (Clock::now() >= directory->confirmation_time.load() + max_age)
+        take_outage_lock(*directory, stop_token);
     }
   }
 }

@@ -23,12 +23,13 @@ namespace poolfs::fuse {
 // 4. A host saves the stores of its mappings before it releases the lock in the pool, and refreshes
 //    its pages before it lets its programs lock.
 // 5. A host whose lock in the pool was broken takes its proxy lock at the next open or poll.
-// 6. A remote host also takes it once no poll has confirmed its lock for half a lease. Opening a
-//    descriptor needs the pool, so it opens one in advance for a directory that stays open.
+// 6. Once no poll has confirmed its lock for half a lease, a remote host takes the outage lock: the
+//    same flock, through a descriptor whose open needs no answer of the pool. It keeps that until
+//    it has the lock in the pool and current pages.
 class DirectoryLocks {
  public:
-  DirectoryLocks(FileSystem& file_system, LoopbackClient& client, DentryRevalidator& paths,
-                 FileCache& file_cache);
+  DirectoryLocks(FileSystem& file_system, LoopbackClient& client, DentryMirror& mirror,
+                 DentryRevalidator& paths, FileCache& file_cache);
 
   // Never waits for another host. Fails with ENOLCK if this host can take neither lock.
   Result<void> add_handle(uint64_t node_id, InodeNumber inode, uint32_t thread_id,
@@ -40,24 +41,24 @@ class DirectoryLocks {
 
   struct Directory {
     const uint64_t node_id;
-    const Clock::time_point open_time = Clock::now();
     // The start of the latest poll that the pool has answered.
-    std::atomic<Clock::time_point> confirmation_time = open_time;
-    // The outage thread may have taken the proxy lock, which `has_proxy_lock` does not show.
+    std::atomic<Clock::time_point> confirmation_time = Clock::now();
+    std::timed_mutex outage_mutex{};  // Guards the changes of the next two. Follows `mutex`.
     std::atomic<bool> may_have_outage_lock = false;
-    uint32_t handle_count = 0;      // Guarded by DirectoryLocks::mutex_.
-    std::timed_mutex mutex{};       // Guards the rest.
-    uint32_t opener_thread_id = 0;  // That of the latest open.
+    bool is_outage_lock_requested = false;  // It is held, or in the kernel's queue.
+    uint32_t handle_count = 0;              // Guarded by DirectoryLocks::mutex_.
+    std::timed_mutex mutex{};  // Guards the rest. The outage thread reads the atomics without it.
+    std::atomic<uint32_t> opener_thread_id = 0;  // That of the latest open.
+    std::atomic<uint32_t> serial_number = 0;
     std::optional<File> file{};
     std::optional<LockQueue> queue{};  // While this host waits for the lock in the pool.
     bool has_pool_lock = false;
-    bool has_proxy_lock = false;
+    std::atomic<bool> has_proxy_lock = false;
     // It has the lock in the pool and current pages, and no proxy lock is held or in progress.
     bool is_lockable = false;
     // No program can have had a lock since the polling thread set this.
     bool is_releasing = false;
     bool has_descriptor = false;  // In the LoopbackClient, under the address of this object.
-    bool is_prepared_for_outage = false;  // That descriptor is open, or cannot be opened.
     Clock::time_point next_change_time{};
 
     uint64_t get_key() const { return reinterpret_cast<uintptr_t>(this); }
@@ -76,6 +77,7 @@ class DirectoryLocks {
   Result<void> reopen_if_broken(Directory& directory, const Caller& caller);
   Result<void> open_proxy_descriptor(Directory& directory, const Caller& caller);
   Result<void> take_proxy_lock(Directory& directory, const Caller& caller);
+  Result<void> release_outage_lock(Directory& directory, const PrepareWait& prepare_wait);
   static Result<void> poll_pool_lock(Directory& directory, const Caller& caller);
   Result<void> poll_directory(Directory& directory, const Caller& caller);
   void finish_release(Directory& directory, const Caller& caller);
@@ -83,11 +85,13 @@ class DirectoryLocks {
   void wake_polling_thread();
   std::vector<std::shared_ptr<Directory>> copy_directories();
   void run_polling(const std::stop_token& stop_token);
+  void take_outage_lock(Directory& directory, const std::stop_token& stop_token);
   // Has a thread of its own, since a poll waits in an outage.
   void run_outage_locking(const std::stop_token& stop_token);
 
   FileSystem& file_system_;
   LoopbackClient& client_;
+  DentryMirror& mirror_;
   DentryRevalidator& paths_;
   FileCache& file_cache_;
   std::mutex mutex_;

@@ -60,7 +60,10 @@ Result<void> start_file_write_back(int file) {
 }
 
 // A directory that the kernel could not move has several nodes, each with its own flock state.
-Result<FileDescriptor> select_node(FileDescriptor directory, uint64_t node_id) {
+// If `start` is not `node_id`, this needs CAP_DAC_READ_SEARCH.
+Result<FileDescriptor> open_directory_node(const FileDescriptor& start, uint64_t node_id) {
+  FileDescriptor directory(openat(start.get(), ".", O_RDONLY));
+  if (!directory.is_valid()) return make_error(errno);
   FuseFileHandle handle;
   auto* header = reinterpret_cast<file_handle*>(&handle);
   int mount_id = 0;
@@ -72,6 +75,19 @@ Result<FileDescriptor> select_node(FileDescriptor directory, uint64_t node_id) {
   FileDescriptor node(open_by_handle_at(directory.get(), header, O_RDONLY));
   if (!node.is_valid()) return make_error(errno);
   return node;
+}
+
+// The lock belongs to the open file description, so it ends at once if `directory` is closed by
+// then.
+Result<void> start_lock_wait(int directory) try {
+  FileDescriptor copy(dup(directory));
+  if (!copy.is_valid()) return make_error(errno);
+  std::thread([copy = std::move(copy)] {
+    while (flock(copy.get(), LOCK_EX) != 0 && errno == EINTR) continue;
+  }).detach();
+  return {};
+} catch (const std::system_error& error) {
+  return make_error(error.code().value());
 }
 
 // Sends no GETATTR, and so shows what the kernel caches.
@@ -209,8 +225,12 @@ void LoopbackClient::State::close_descriptor(uint64_t key) {
   if (descriptors.empty() && private_root >= 0) close(std::exchange(private_root, -1));
 }
 
-Result<void> LoopbackClient::run_task(const std::stop_token& stop_token,
-                                      std::function<Result<void>(State&)> task) {
+Result<void> LoopbackClient::run_outage_task(const std::stop_token& stop_token, StateTask task) {
+  return outage_thread_.run_task(
+      [state = outage_state_, task = std::move(task)] { return task(*state); }, stop_token);
+}
+
+Result<void> LoopbackClient::run_task(const std::stop_token& stop_token, StateTask task) {
   return run_timed_task(
       thread_, [state = state_, task = std::move(task)] { return task(*state); },
       start_timer(stop_token));
@@ -381,14 +401,19 @@ Result<void> LoopbackClient::resolve_path(const DirectoryPath& path,
 Result<void> LoopbackClient::open_directory(uint64_t key, const DirectoryPath& path,
                                             uint32_t serial_number, uint64_t node_id,
                                             uint32_t thread_id, const std::stop_token& stop_token) {
+  return open_descriptor(std::bind_front(&LoopbackClient::run_task, this, stop_token), key, path,
+                         serial_number, node_id, thread_id);
+}
+
+Result<void> LoopbackClient::open_descriptor(
+    const std::function<Result<void>(StateTask)>& run_state_task, uint64_t key,
+    const DirectoryPath& path, uint32_t serial_number, uint64_t node_id, uint32_t thread_id) const {
   const auto open_target = [=](const FileDescriptor& target) -> Result<FileDescriptor> {
     if (TRY(get_cached_status(target.get(), "")).stx_ino != serial_number)
       return make_error(ESTALE);
-    FileDescriptor directory(openat(target.get(), ".", O_RDONLY));
-    if (!directory.is_valid()) return make_error(errno);
-    return select_node(std::move(directory), node_id);
+    return open_directory_node(target, node_id);
   };
-  Result<void> result = run_task(stop_token, [=](State& state) -> Result<void> {
+  Result<void> result = run_state_task([=](State& state) -> Result<void> {
     if (state.descriptors.contains(key)) return {};
     state.clone_mount();
     state.descriptors[key] = TRY(state.open_path(path).and_then(open_target)).release();
@@ -399,7 +424,7 @@ Result<void> LoopbackClient::open_directory(uint64_t key, const DirectoryPath& p
     return result;
   }
   const auto directories = TRY(ThreadDirectories::open(thread_id, state_->device_number));
-  return run_task(stop_token, [=, links = directories.get_links()](State& state) -> Result<void> {
+  return run_state_task([=, links = directories.get_links()](State& state) -> Result<void> {
     std::optional<FileDescriptor> directory = state.search_directories(links, path, open_target);
     if (!directory) return result;
     state.descriptors[key] = directory->release();
@@ -419,10 +444,33 @@ Result<void> LoopbackClient::lock_directory(uint64_t key, int operation,
   return run_task(stop_token, [=](State& state) { return state.lock_descriptor(key, operation); });
 }
 
-Result<void> LoopbackClient::lock_directory_in_outage(uint64_t key,
+Result<void> LoopbackClient::lock_directory_in_outage(uint64_t key, const DirectoryPath& path,
+                                                      uint32_t serial_number, uint64_t node_id,
+                                                      uint32_t thread_id,
                                                       const std::stop_token& stop_token) {
-  return thread_.run_task([key, state = state_] { return state->lock_descriptor(key, LOCK_EX); },
-                          stop_token);
+  const auto run_state_task = std::bind_front(&LoopbackClient::run_outage_task, this, stop_token);
+  const auto open_by_handle = [=](State& state) -> Result<void> {
+    if (state.descriptors.contains(key)) return {};
+    state.clone_mount();
+    const FileDescriptor root = TRY(state.open_root());
+    state.descriptors[key] = TRY(open_directory_node(root, node_id)).release();
+    return {};
+  };
+  if (!run_state_task(open_by_handle))
+    TRY(open_descriptor(run_state_task, key, path, serial_number, node_id, thread_id));
+  return run_state_task([key](State& state) {
+    Result<void> result = state.lock_descriptor(key, LOCK_EX);
+    if (result || result.error().code != EWOULDBLOCK) return result;
+    return start_lock_wait(state.descriptors[key]);
+  });
+}
+
+Result<void> LoopbackClient::close_outage_directory(uint64_t key,
+                                                    const std::stop_token& stop_token) {
+  return run_outage_task(stop_token, [key](State& state) -> Result<void> {
+    state.close_descriptor(key);
+    return {};
+  });
 }
 
 Result<void> LoopbackClient::close_directory(uint64_t key, const std::stop_token& stop_token) {

@@ -89,6 +89,10 @@ class LoopbackClient {
 
   // `thread_id` is from the header of a request.
   bool is_own_thread(uint32_t thread_id) const;
+  // The handler must answer the requests of this thread without the pool.
+  bool is_outage_thread(uint32_t thread_id) const {
+    return thread_id == outage_thread_.get_thread_id();
+  }
   // The reply to an OPEN of one of the threads. It must drop no page.
   uint32_t get_open_flags(uint32_t thread_id) const {
     return FOPEN_KEEP_CACHE | FOPEN_NOFLUSH |
@@ -120,9 +124,14 @@ class LoopbackClient {
                               uint64_t node_id, uint32_t thread_id,
                               const std::stop_token& stop_token);
   Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
-  // Like lock_directory() with LOCK_EX, but has no timeout and so needs no answer of the pool.
-  Result<void> lock_directory_in_outage(uint64_t key, const std::stop_token& stop_token);
   Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);
+  // Like open_directory() and then LOCK_EX, with a second descriptor for `key` and without the
+  // pool. If the directory is locked, the request stays in the kernel's queue after this has
+  // returned. close_outage_directory() must follow a failure too.
+  Result<void> lock_directory_in_outage(uint64_t key, const DirectoryPath& path,
+                                        uint32_t serial_number, uint64_t node_id,
+                                        uint32_t thread_id, const std::stop_token& stop_token);
+  Result<void> close_outage_directory(uint64_t key, const std::stop_token& stop_token);
 
   // Writes back the dirty pages of regular files, and drops none. Before Linux 6.16, it needs the
   // kernel's lock of each dirty file. It may keep their descriptors until close_file().
@@ -191,8 +200,15 @@ class LoopbackClient {
     int private_root = -1;
   };
 
-  Result<void> run_task(const std::stop_token& stop_token,
-                        std::function<Result<void>(State&)> task);
+  using StateTask = std::function<Result<void>(State&)>;
+
+  Result<void> run_task(const std::stop_token& stop_token, StateTask task);
+  // Has no timeout, since a DeadlockTimer needs the pool.
+  Result<void> run_outage_task(const std::stop_token& stop_token, StateTask task);
+  // Implements open_directory() on the thread of `run_state_task`.
+  Result<void> open_descriptor(const std::function<Result<void>(StateTask)>& run_state_task,
+                               uint64_t key, const DirectoryPath& path, uint32_t serial_number,
+                               uint64_t node_id, uint32_t thread_id) const;
   // Returns null if all threads are busy, and no other can be created.
   NodeThread* take_node_thread();
 
@@ -201,6 +217,7 @@ class LoopbackClient {
   const std::shared_ptr<State> write_back_state_ = std::make_shared<State>(*state_);
   const std::shared_ptr<State> page_state_ = std::make_shared<State>(*state_);
   const std::shared_ptr<State> eviction_state_ = std::make_shared<State>(*state_);
+  const std::shared_ptr<State> outage_state_ = std::make_shared<State>(*state_);
   const std::shared_ptr<std::atomic<uint32_t>> overdue_eviction_count_ =
       std::make_shared<std::atomic<uint32_t>>();
   UnsharedFilesThread thread_{"fuse-client", -1};
@@ -208,6 +225,8 @@ class LoopbackClient {
   // `write_back_thread_` may be waiting for the lock of the request that needs this one.
   UnsharedFilesThread page_thread_{"fuse-pages", -1};
   UnsharedFilesThread eviction_thread_{"fuse-evict", -1};
+  // In an outage, each of the other threads may be waiting for the pool.
+  UnsharedFilesThread outage_thread_{"fuse-offline", -1};
   std::optional<UnsharedFilesThread> shrinking_thread_;
   // Each runs the calls for one node at a time, so that a blocked call delays no other node.
   std::array<std::unique_ptr<NodeThread>, 64> node_threads_;

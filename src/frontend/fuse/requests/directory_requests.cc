@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include "frontend/fuse/pool_handler.h"
+#include "frontend/fuse/protocol/notification.h"
+#include "frontend/fuse/requests/reply_encoding.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -40,6 +42,34 @@ Reply PoolHandler::open_directory(const RequestContext& context) {
   }
   reply.fh = handles_.add_handle(std::move(handle));
   return context.request.write_reply(reply);
+}
+
+// Lets LoopbackClient::lock_directory_in_outage() open a directory that the kernel knows. The
+// kernel drops the attributes of a reply that follows an invalidation, and checks its cached mode
+// instead.
+Reply PoolHandler::answer_outage_thread(Request& request) {
+  const uint64_t node_id = request.header.nodeid;
+  switch (request.header.opcode) {
+    case FUSE_LOOKUP: {
+      const auto link = directories_.rebind_name({node_id, request.take_name()});
+      // Any other error would remove the name from the kernel's cache.
+      if (!link) return make_error(ENOMEM);
+      std::ignore = invalidate_attributes(device_, link->node_id);
+      return request.write_reply(encode_entry(link->node_id, {.mode = S_IFDIR}));
+    }
+    case FUSE_GETATTR:
+      TRY(invalidate_attributes(device_, node_id));
+      return write_attributes(request, {.mode = S_IFDIR, .link_count = 1});
+    case FUSE_OPENDIR: {
+      fuse_open_out reply{};
+      reply.fh = HandleTable::kNoHandleId;
+      return request.write_reply(reply);
+    }
+    case FUSE_RELEASEDIR:
+      return 0;
+    default:
+      return make_error(EIO);
+  }
 }
 
 // An offset is an index into the snapshot, which is taken anew at offset 0.

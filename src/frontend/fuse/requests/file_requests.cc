@@ -209,6 +209,7 @@ Reply PoolHandler::seek_file(const RequestContext& context) {
 // RELEASE arrives after close() has returned, even after a later rename, so it publishes nothing.
 Reply PoolHandler::release_handle(const RequestContext& context) {
   const uint64_t handle_id = context.request.take_arguments<fuse_release_in>().fh;
+  if (handle_id == HandleTable::kNoHandleId) return 0;
   lock_owners_.remove_handle(context.node.inode, handle_id);
   const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
   handle->is_released = true;

@@ -49,6 +49,9 @@ struct Handle : std::enable_shared_from_this<Handle> {
 // address, so resolving an ID takes no lock. Thread-safe.
 class HandleTable {
  public:
+  // For an open file description of the daemon that gets no other request than its release.
+  static constexpr uint64_t kNoHandleId = 0;
+
   uint64_t add_handle(std::shared_ptr<Handle> owner) {
     const auto handle_id = reinterpret_cast<uint64_t>(owner.get());
     Shard& shard = get_shard(handle_id);
