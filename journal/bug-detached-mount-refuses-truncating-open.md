@@ -1,4 +1,4 @@
-# A detached mount refused a truncating open (partly open)
+# A detached mount refused a truncating open
 
 **Who found it.** Independent testing of truncations.
 
@@ -10,6 +10,9 @@
 
 **Cost.** Such an open leaves the old size to the file's other descriptors.
 
-**Open.** `O_RDWR | O_TRUNC` still fails. Its OPEN equals that of `O_RDWR`, whose mappings would miss the new bytes.
+**Second fix.** `O_RDWR | O_TRUNC` still failed. Its OPEN equals that of `O_RDWR`, whose mappings would miss the new bytes. So before it fails, the daemon reads the flags of the
+thread's `open` or `openat` from `/proc`. With `O_TRUNC` the OPEN succeeds: the reply to the following SETATTR sets the size, and if that fails, so does the call.
 
-**Test.** In `tests/regressions/access/`: `detached_mount_refuses_truncating_open.py`. `detached_mount_refuses_read_write_truncating_open.py` is an expected failure.
+**Limit.** ESTALE remains for `openat2`, io_uring, a 32-bit program, and a process that the daemon may not trace.
+
+**Test.** In `tests/regressions/access/`: `detached_mount_refuses_truncating_open.py` and `detached_mount_refuses_read_write_truncating_open.py`.

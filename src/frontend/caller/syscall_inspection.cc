@@ -480,6 +480,14 @@ HeldLock find_lock_of_permission_check(uint32_t thread_id) {
   return classify_system_call<HeldLock>(thread_id, find_lock).value_or(HeldLock::kNone);
 }
 
+bool is_thread_opening_with_truncation(uint32_t thread_id) {
+  const auto has_flag = [](const SystemCall& call) {
+    return !call.may_be_32_bit && (call.number == SYS_open || call.number == SYS_openat) &&
+           (call.arguments[call.number == SYS_open ? 1 : 2] & O_TRUNC) != 0;
+  };
+  return classify_system_call(thread_id, has_flag).value_or(false);
+}
+
 bool is_thread_creating_exclusively(uint32_t thread_id) {
   const auto is_in_create = [=](const SystemCall& call) {
     if (call.may_be_32_bit || (call.number != SYS_open && call.number != SYS_openat)) return false;

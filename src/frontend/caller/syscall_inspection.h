@@ -60,6 +60,8 @@ Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size);
 // After a failed asynchronous write, the kernel sends the SETATTR of ftruncate() to its cached
 // size. `has_write_failed` says that this thread has had such a write.
 std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_failed);
+// An OPEN lacks O_TRUNC, which a SETATTR applies after it. False if the daemon cannot tell.
+bool is_thread_opening_with_truncation(uint32_t thread_id);
 // A LOOKUP does not say which call it serves.
 std::optional<bool> is_thread_renaming(uint32_t thread_id);
 // True if `name` ends the path of a call that the kernel answers alone if that is a directory.

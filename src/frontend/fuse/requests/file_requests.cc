@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "frontend/caller/syscall_inspection.h"
 #include "frontend/fuse/lock/running_programs.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/requests/reply_encoding.h"
@@ -54,7 +55,10 @@ Reply PoolHandler::open_file(const RequestContext& context) {
     if (!TRY(file_cache_.refresh_attributes(*node, file.get_initial_attributes(),
                                             context.request.prepare_wait)) &&
         needs_size && !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
-      return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
+      context.request.prepare_wait();
+      // The reply to the truncation gives the kernel the size.
+      if (!is_thread_opening_with_truncation(context.request.header.pid))
+        return make_error(ESTALE, "cannot give the kernel a file's new size: no path leads to it");
     }
   }
   if (node && (flags & O_DIRECT) == 0 && enable_immutable_pages(*node, file)) {
