@@ -2,7 +2,7 @@
 
 **Who found it.** Independent testing of the [handover of the mapping lock](bug-fault-raises-sigbus-beside-slow-host.md), before its release.
 
-**How it shows.** A fault on another host waits until the holder resumes or its lease ends. If the file's size changes, that wait [spreads](bug-waiting-fault-blocks-open-and-locks.md) to `open` and to lock requests.
+**How it shows.** A fault on another host waits until the holder resumes or its lease ends. If the file shrinks, that wait [spreads](bug-waiting-fault-blocks-open-and-locks.md) to `open` and to lock requests.
 
 **Cause.** The latest content of a mapped page is only in the holder's memory, and only its daemon can save and drop that page.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The update of a file with a waiting READ runs on its own thread. Skipping that update was not built: a contended file has a waiting READ most of the time, so its size could stay stale without a bound.
 
-**Test.** `mount/waiting_fault_blocks_other_files`. The original script also read the first file, which [still waits](bug-waiting-fault-blocks-open-and-locks.md).
+**Test.** `mount/waiting_fault_blocks_other_files`. The original script also read the first file, which [waited too](bug-waiting-fault-blocks-open-and-locks.md).
 
 **Cost.** A thread for each such update. A READ that begins to wait between the check and the lookup of one update still blocks the update thread, for at most the 60 s of a refresh.

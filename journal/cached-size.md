@@ -28,7 +28,7 @@ and by the housekeeping within about a second. The others destroy data, so they 
 |---|---|
 | Report a huge size, so that every read is sent and every append has a recognizable offset | `stat` takes its size from the same reply, and a mapping needs the true one |
 | `FUSE_NOTIFY_INVAL_INODE` | Marks the attributes as old, but none of the calls above asks again |
-| `FUSE_NOTIFY_STORE` at the new end | Only grows the size, and locks a page. It was [tried and undone](bug-waiting-fault-blocks-open-and-locks.md) for a file whose fault waits |
+| `FUSE_NOTIFY_STORE` at the new end | Only grows the size, and locks a page. It is used only [for a file whose fault waits](bug-waiting-fault-blocks-open-and-locks.md) |
 | The daemon makes a lookup on its own mount (chosen) | Works on every kernel. It needs a thread outside the request threads, and [care at shutdown](daemon-self-waits.md) |
 
 The kernel drops the attributes of a reply that overlapped another request on the file, and does not say so. The first

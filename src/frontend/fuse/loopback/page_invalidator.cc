@@ -15,6 +15,13 @@
 #include "poolfs/types.h"
 
 namespace poolfs::fuse {
+namespace {
+
+// Each extension into a waiting page keeps its thread until that page's READ ends.
+constexpr uint32_t kMaxExtensionCount = 256;
+constexpr std::chrono::microseconds kExtensionPollInterval{200};
+
+}  // namespace
 
 // The kernel waits for each locked page of a range, and nothing ends that wait. So a worker sends
 // the notification, and is replaced if a READ of its range begins to wait. The tasks share this
@@ -32,6 +39,11 @@ class PageInvalidator::RangeInvalidator : public std::enable_shared_from_this<Ra
   void remove_waiting_page(uint64_t node_id, uint64_t offset) {
     const std::scoped_lock lock(mutex_);
     waiting_pages_.erase(waiting_pages_.find({node_id, offset}));
+  }
+
+  bool has_waiting_page(uint64_t node_id, uint64_t offset) {
+    const std::scoped_lock lock(mutex_);
+    return find_waiting_page(node_id, offset) != UINT64_MAX;
   }
 
   // One thread calls this.
@@ -142,6 +154,30 @@ void PageInvalidator::add_waiting_page(uint64_t node_id, uint64_t offset) {
 
 void PageInvalidator::remove_waiting_page(uint64_t node_id, uint64_t offset) {
   range_invalidator_->remove_waiting_page(node_id, offset);
+}
+
+bool PageInvalidator::has_waiting_page(uint64_t node_id, uint64_t size) const {
+  return range_invalidator_->has_waiting_page(node_id, size);
+}
+
+void PageInvalidator::extend_cached_size(uint64_t node_id, uint64_t size,
+                                         const std::function<bool()>& is_extended) {
+  if (*extension_count_ >= kMaxExtensionCount && has_waiting_page(node_id, size - 1)) return;
+  ensure_watchdog();
+  std::optional<UnsharedFilesThread> thread;
+  try {
+    thread.emplace("fuse-extend", device_);
+  } catch (const std::system_error&) {
+    return;
+  }
+  ++*extension_count_;
+  const auto result = start_task(*thread, [=, device = device_, count = extension_count_] {
+    Result<void> outcome = extend_file(device, node_id, size);
+    --*count;
+    return outcome;
+  });
+  while (result.wait_for(kExtensionPollInterval) != std::future_status::ready && !is_extended()) {
+  }
 }
 
 Result<void> PageInvalidator::wait_for_invalidations(

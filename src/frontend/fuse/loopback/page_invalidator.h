@@ -29,6 +29,13 @@ class PageInvalidator {
   // after the second call. Meanwhile, start_invalidation() omits that page.
   void add_waiting_page(uint64_t node_id, uint64_t offset);
   void remove_waiting_page(uint64_t node_id, uint64_t offset);
+  // True if a truncation of the pages at `size` would wait for such a READ.
+  bool has_waiting_page(uint64_t node_id, uint64_t size) const;
+  // Raises the size that the kernel caches to `size`. Returns once `is_extended` is true, or the
+  // notification has ended. Nothing else ends the wait, since a late extension could undo a
+  // truncation. Has no effect if no thread is available.
+  void extend_cached_size(uint64_t node_id, uint64_t size,
+                          const std::function<bool()>& is_extended);
   // Waits for the invalidations of all files that have been started.
   Result<void> wait_for_invalidations(const std::stop_token& stop_token,
                                       std::optional<std::chrono::milliseconds> timeout);
@@ -50,6 +57,7 @@ class PageInvalidator {
   const std::shared_ptr<RangeInvalidator> range_invalidator_;
   UnsharedFilesThread thread_;
   UnsharedFilesThread handover_thread_;
+  const Counter extension_count_ = std::make_shared<std::atomic<uint32_t>>();
   std::once_flag watchdog_start_;
   pid_t watchdog_pid_ = 0;
   FileDescriptor watchdog_input_;

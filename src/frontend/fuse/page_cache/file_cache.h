@@ -106,6 +106,10 @@ class FileCache {
   // a SETATTR or LINK. Waits for the lookup of a refresh.
   void report_attributes(FileNode& file, const Attributes& attributes, uint32_t thread_id,
                          TimePoint start_time, const PrepareWait& prepare_wait);
+  // Precedes a truncation to `size`. After its reply, the kernel would wait for the page of a READ
+  // that waits for another host, and accept no other size meanwhile.
+  static Result<void> wait_for_blocked_read(FileNode& file, uint64_t size,
+                                            const PrepareWait& prepare_wait);
   // Runs the `change` of a SETATTR or LINK, and returns the attributes for its reply.
   Result<Attributes> run_forced_change(FileNode& file, const Request& request, bool is_truncation,
                                        const std::function<Result<Attributes>()>& change);
@@ -208,6 +212,12 @@ class FileCache {
   Result<uint64_t> drop_padded_pages(FileNode& file, ByteRange old_sizes, DeadlockTimer& timer);
   Result<bool> attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
                               DeadlockTimer& timer, ByteRange& old_sizes);
+  // Raises the kernel's size to `max_refresh_size`, if there is an IdleInodeLock. Does nothing if
+  // the size has changed since `change_count`. The result is that of attempt_lookup().
+  Result<bool> attempt_extension(FileNode& file, LoopbackClient::NodeDirectory& directory,
+                                 DeadlockTimer& timer, ByteRange& old_sizes, uint64_t change_count);
+  // Drops the pages that may be padded with zeros, now that the kernel has `size`.
+  Result<void> invalidate_old_ends(FileNode& file, ByteRange old_sizes, uint64_t size);
   // For a new WritableMapping. After a failure, later calls may have to drop more pages.
   void prepare_client(FileNode& file, const std::stop_token& stop_token);
 

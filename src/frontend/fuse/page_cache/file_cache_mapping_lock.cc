@@ -90,7 +90,9 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
     const WaitingRead waiting_read(*this, file, range);
     file.forget_absent_pages(range);
     file.is_mapping_lock_changing = true;
+    file.is_awaiting_mapping_lock = !file.mapping;
     claim = run_unlocked(lock, [&] { return writer->claim_mapping(caller, true); });
+    file.is_awaiting_mapping_lock = false;
     file.is_mapping_lock_changing = false;
   }
   TRY(claim);

@@ -8,6 +8,8 @@
 //    only a refresh or a truncation changes its size.
 // 4. It truncates the pages at any new size, also a larger one, and does so after it has set that
 //    size, without the inode's lock. So a local extension waits for the lookup of a refresh.
+// 5. That truncation waits for the page of a READ, which may wait for a paused host. So such a file
+//    grows by a notification, which truncates nothing, and a local truncation waits for the READ.
 #include "common/bits.h"
 #include "common/exponential_backoff.h"
 #include "common/thread/interruptible_sleep.h"
@@ -45,6 +47,11 @@ bool is_status_equal(const CachedStatus& cached, const Attributes& attributes) {
          cached.change_time.tv_nsec == expected.st_ctim.tv_nsec;
 }
 
+ByteRange include_size(ByteRange sizes, uint64_t size) {
+  const uint64_t start = std::min(sizes.offset, size);
+  return {start, std::max(sizes.get_end(), size) - start};
+}
+
 }  // namespace
 
 void FileCache::report_attributes(FileNode& file, const Attributes& attributes, uint32_t thread_id,
@@ -69,6 +76,18 @@ void FileCache::report_attributes(FileNode& file, const Attributes& attributes, 
   }
   file.set_attributes(attributes);
   file.update_size([&](CachedSize& size) { size.add_report(attributes.size, start_time); });
+}
+
+Result<void> FileCache::wait_for_blocked_read(FileNode& file, uint64_t size,
+                                              const PrepareWait& prepare_wait) {
+  if (!file.is_awaiting_mapping_lock || file.copy_size().is_exactly(size)) return {};
+  const std::stop_token stop_token = prepare_wait();
+  const IdleInodeLock inode_lock(file);
+  while (file.is_awaiting_mapping_lock) {
+    if (is_stopped_or_aborted(stop_token)) return make_error(EINTR);
+    sleep_unless_stopped(1ms, stop_token);
+  }
+  return {};
 }
 
 Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& request,
@@ -163,7 +182,7 @@ void FileCache::wait_for_smaller_refresh(FileNode& file, uint64_t end,
 }
 
 Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait) {
-  file.confirm_all_replies();
+  const IdleInodeLock inode_lock(file);
   file.set_zeroed_range({}, 0);
   TRY(lock_mutex(file.refresh_mutex, prepare_wait));
   return make_error(ENODATA);
@@ -241,12 +260,18 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
   if (file.is_forgotten) return true;
   const auto reply_lock = TRY(lock_until_expiry(file.reply_mutex, timer));
   if (file.copy_forced_reply()) return false;
+  const CachedSize initial_size = file.copy_size();
   file.max_refresh_size = TRY(drop_padded_pages(file, old_sizes, timer));
   // The replies that are on their way must not follow that of the lookup. Without a handle, the
   // kernel may evict the inode, and then takes any reply.
   const TimePoint start_time = CachedSize::Clock::now();
   if (invalidate_attributes(device_, file.node_id) && file.handle_count > 0) {
     file.update_size([&](CachedSize& size) { size.ignore_reports_before(start_time); });
+  }
+  if (file.is_awaiting_mapping_lock && file.max_refresh_size > initial_size.get_upper_bound() &&
+      (file.idle_inode_lock_count > 0 ||
+       invalidator_.has_waiting_page(file.node_id, file.max_refresh_size))) {
+    return attempt_extension(file, directory, timer, old_sizes, initial_size.get_change_count());
   }
   const uint64_t change_count = file.copy_size().get_change_count();
   uint64_t min_size = 0;
@@ -268,27 +293,63 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirec
   }
   const CachedStatus cached = TRY(lookup);
   const Attributes reported = file.copy_attributes();
-  const bool was_resized = old_sizes != ByteRange{cached.size, 0};
-  const uint64_t start = std::min(old_sizes.offset, cached.size);
   if (!is_status_equal(cached, reported) || file.copy_forced_reply() ||
       file.has_lookup_outdated_size) {
-    old_sizes = {start, std::max(old_sizes.get_end(), cached.size) - start};
+    old_sizes = include_size(old_sizes, cached.size);
     return false;
   }
-  // This precedes supersede(), after which other requests take the size for current.
-  if (file.has_pages() && was_resized) {
-    const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-    if (file.mapping) file.mapping->mark_local_changes();
-    const uint64_t page_start = start - start % kBlockSize;
-    const uint64_t end = std::min(old_sizes.get_end(), cached.size);
-    if (page_start < end) start_invalidation(file, {page_start, end - page_start});
-  }
+  TRY(invalidate_old_ends(file, old_sizes, cached.size));
   file.confirm_permissions(reported);
   file.update_size([&](CachedSize& size) {
     // The lookup of the refresh is one change.
     if (size.get_change_count() == change_count + 1) size.supersede(cached.size);
   });
   return true;
+}
+
+// This precedes supersede(), after which other requests take the size for current.
+Result<void> FileCache::invalidate_old_ends(FileNode& file, ByteRange old_sizes, uint64_t size) {
+  if (!file.has_pages() || old_sizes == ByteRange{size, 0}) return {};
+  const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  if (file.mapping) file.mapping->mark_local_changes();
+  const uint64_t start = std::min(old_sizes.offset, size);
+  const uint64_t page_start = start - start % kBlockSize;
+  const uint64_t end = std::min(old_sizes.get_end(), size);
+  if (page_start < end) start_invalidation(file, {page_start, end - page_start});
+  return {};
+}
+
+Result<bool> FileCache::attempt_extension(FileNode& file, LoopbackClient::NodeDirectory& directory,
+                                          DeadlockTimer& timer, ByteRange& old_sizes,
+                                          uint64_t change_count) {
+  if (file.idle_inode_lock_count == 0) return false;
+  const uint64_t size = file.max_refresh_size;
+  const Attributes attributes =
+      TRY(file_system_.get_attributes({.stop_token = timer.get_stop_token()}, file.inode));
+  std::unique_lock lock(file.extension_mutex);
+  if (file.idle_inode_lock_count == 0 || !file.is_awaiting_mapping_lock || attributes.size < size ||
+      file.copy_size().get_change_count() != change_count) {
+    return false;
+  }
+  // While the size is not exact, report_attributes() has the kernel drop each reply.
+  file.update_size([&](CachedSize& cached) { cached.add_report(size, CachedSize::Clock::now()); });
+  bool is_extended = false;
+  const auto check_extension = [&] {
+    const Result<CachedStatus> cached = directory.look_up_node(file.node_id, timer);
+    return is_extended = cached && cached->size == size;
+  };
+  invalidator_.extend_cached_size(file.node_id, size, check_extension);
+  if (!is_extended && !check_extension()) return false;
+  const ByteRange padded_sizes = std::exchange(old_sizes, include_size(old_sizes, size));
+  lock.unlock();
+  TRY(invalidate_old_ends(file, padded_sizes, size));
+  bool is_exact = false;
+  file.update_size([&](CachedSize& cached) {
+    is_exact = cached.get_change_count() == change_count + 1;
+    if (is_exact) cached.supersede(size);
+  });
+  // Otherwise a lookup follows, which truncates no page if it repeats the size.
+  return is_exact && file.has_current_permissions(attributes);
 }
 
 // This does not use cache_node_name(), whose thread may be waiting for a page of this READ.

@@ -299,6 +299,11 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // The COPY_FILE_RANGE that holds the inode's lock may be refreshing its source.
   std::atomic<bool> is_waiting_copy_target = false;
 
+  // Counts each IdleInodeLock. A decrement needs `extension_mutex`.
+  std::atomic<uint32_t> idle_inode_lock_count = 0;
+  // Held while a notification raises the kernel's size.
+  std::mutex extension_mutex;
+
   // Held by a write that the kernel may have computed from its cached size.
   std::timed_mutex append_mutex;
   // The thread of the latest request that may extend the file.
@@ -321,6 +326,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   bool is_mapping_lock_changing = false;
   // The READs that wait for the mapping lock. The kernel keeps their pages locked.
   std::atomic<uint32_t> waiting_read_count = 0;
+  // One of them waits for another host, and this one has no `mapping`.
+  std::atomic<bool> is_awaiting_mapping_lock = false;
   // The content version at which no other host had requested the mapping lock.
   std::atomic<uint64_t> unrequested_version = 0;
   uint32_t failed_handover_count = 0;  // In a row.
@@ -361,6 +368,25 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::vector<ByteRange> local_changes_;
   std::vector<std::weak_ptr<File>> lock_holders_;
   std::vector<std::pair<uint32_t, std::weak_ptr<WriterMark>>> writer_marks_;
+};
+
+// The scope of a request that holds the inode's lock and only waits. No local call changes the size
+// meanwhile, so a refresh may raise it by a notification, which the kernel applies in any case.
+class IdleInodeLock {
+ public:
+  explicit IdleInodeLock(FileNode& file) : file_(file) {
+    file_.confirm_all_replies();
+    ++file_.idle_inode_lock_count;
+  }
+  IdleInodeLock(const IdleInodeLock&) = delete;
+  IdleInodeLock& operator=(const IdleInodeLock&) = delete;
+  ~IdleInodeLock() {
+    const std::scoped_lock lock(file_.extension_mutex);
+    --file_.idle_inode_lock_count;
+  }
+
+ private:
+  FileNode& file_;
 };
 
 // The scope of a call of this host that changes `range`, and then drops its pages. A store into one

@@ -1,5 +1,6 @@
 #include "frontend/fuse/protocol/notification.h"
 
+#include <sys/mman.h>
 #include <sys/uio.h>
 
 #include "frontend/fuse/protocol/protocol.h"
@@ -46,6 +47,17 @@ Result<void> invalidate_entry(int device, uint64_t parent_id, const std::string&
 Result<void> invalidate_attributes(int device, uint64_t node_id) {
   return send_notification(device, FUSE_NOTIFY_INVAL_INODE,
                            fuse_notify_inval_inode_out{.ino = node_id, .off = -1, .len = 0});
+}
+
+// The kernel sets the size before it copies the byte. That is unreadable, so no page changes.
+Result<void> extend_file(int device, uint64_t node_id, uint64_t size) {
+  static const void* const kUnreadablePage =
+      mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (kUnreadablePage == MAP_FAILED) return make_error(ENOMEM);
+  const fuse_notify_store_out arguments{node_id, size - 1, 1, 0};
+  const Result<void> result = send_notification(
+      device, FUSE_NOTIFY_STORE, arguments, {static_cast<const std::byte*>(kUnreadablePage), 1});
+  return !result && result.error().code == EFAULT ? Result<void>() : result;
 }
 
 Result<void> request_empty_reply(int device, uint64_t node_id, uint64_t unique) {

@@ -18,6 +18,9 @@ Result<void> invalidate_pages(int device, uint64_t node_id, uint64_t offset, uin
 // Has the kernel drop a directory entry with the unused ones below it, and detach the mounts there.
 // It waits for the parent's lock, so only PageInvalidator may call this.
 Result<void> invalidate_entry(int device, uint64_t parent_id, const std::string& name);
+// Raises the size that the kernel caches to `size`, and changes no page. After that it waits for
+// the lock of the last page, so only PageInvalidator may call this.
+Result<void> extend_file(int device, uint64_t node_id, uint64_t size);
 // Makes the kernel ignore the node's attributes in the replies that it is waiting for.
 Result<void> invalidate_attributes(int device, uint64_t node_id);
 

@@ -73,13 +73,14 @@ Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
   const uint32_t thread_id = context.request.header.pid;
   const PrepareWait& prepare_wait = context.request.prepare_wait;
   HeldLock held_lock = HeldLock::kNone;
+  std::optional<IdleInodeLock> inode_lock;
   if (!file.has_current_attributes(attributes)) {
     prepare_wait();
     // Only lseek() sends the handle of a file with direct I/O, and it holds the inode's lock.
     if (has_handle) held_lock = HeldLock::kFile;
     if (!has_handle && has_kernel_permissions_)
       held_lock = find_lock_of_permission_check(thread_id);
-    if (held_lock == HeldLock::kFile) file.confirm_all_replies();
+    if (held_lock == HeldLock::kFile) inode_lock.emplace(file);
     // Such a caller may hold the inode's lock too.
     if (thread_id == kAnonymousThreadId && has_kernel_permissions_ &&
         file_cache_.has_applied_anonymous_reply(file, attributes, prepare_wait)) {
@@ -135,8 +136,10 @@ Reply PoolHandler::set_attributes(const RequestContext& context) {
   // The write-back of an earlier store would overwrite the time.
   if (file && update.modify_time)
     TRY(file_cache_.flush_dirty_pages(*file, context.request.prepare_wait));
-  if (file && update.size)
+  if (file && update.size) {
+    TRY(FileCache::wait_for_blocked_read(*file, *update.size, context.request.prepare_wait));
     TRY(file_cache_.save_retained_stores(file->inode, context.request.prepare_wait));
+  }
   const Attributes attributes =
       TRY(file ? file_cache_.run_forced_change(*file, context.request, update.size.has_value(),
                                                apply_update)
