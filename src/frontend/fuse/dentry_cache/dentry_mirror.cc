@@ -90,6 +90,12 @@ bool DentryMirror::has_entry(const BindingKey& key) {
   return attached_.contains(key);
 }
 
+uint64_t DentryMirror::find_node_id(const BindingKey& key) {
+  const std::scoped_lock lock(mutex_);
+  const Node* node = find_node(key);
+  return node != nullptr ? node->link.node_id : 0;
+}
+
 bool DentryMirror::has_entry_named(std::string_view name) {
   const std::scoped_lock lock(mutex_);
   const auto position = attached_.lower_bound({0, name});

@@ -74,6 +74,8 @@ class DentryMirror {
   // Whether the kernel has a directory under `key`, or under `name` in any parent.
   bool has_entry(const BindingKey& key);
   bool has_entry_named(std::string_view name);
+  // Returns 0 unless has_entry() is true.
+  uint64_t find_node_id(const BindingKey& key);
   // Whether the kernel may have to move its entry for `directory`, if a LOOKUP of `key` returns it.
   bool is_move(const BindingKey& key, InodeNumber directory);
   // Whether the kernel probably has `directory` under `key`, even if is_move() is true.

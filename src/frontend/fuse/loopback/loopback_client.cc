@@ -164,7 +164,8 @@ LoopbackClient::NodeThread* LoopbackClient::take_node_thread() try {
 Result<FileDescriptor> LoopbackClient::State::open_child(int directory, const std::string& name,
                                                          int flags) const {
   FileDescriptor child(openat(directory, name.c_str(), O_PATH | O_DIRECTORY | flags));
-  if (!child.is_valid()) return make_error(errno);
+  // EINTR is the reply for the old name of a directory with a mount below it.
+  if (!child.is_valid()) return make_error(errno == EINTR ? ENOENT : errno);
   const struct statx status = TRY(get_cached_status(child.get(), ""));
   if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_number) return child;
   return make_error(EXDEV, "{} no longer leads to this mount", name);
@@ -366,14 +367,31 @@ uint64_t LoopbackClient::parse_node_name(std::string_view name) {
 
 Result<void> LoopbackClient::probe_directory_lock(const DirectoryPath& path, uint64_t node_id,
                                                   const std::stop_token& stop_token) {
-  constexpr std::chrono::microseconds kPollInterval{500};
-  constexpr int kMaxSleepingPollCount = 4;
   NodeThread* thread = take_node_thread();
   if (thread == nullptr) return make_error(EWOULDBLOCK);
-  const uint32_t thread_id = thread->thread.get_thread_id();
   // The kernel would make a second lookup of one name wait for the first.
-  const std::string name = fmt::format("{}-{}", make_node_name(node_id), thread_id);
-  auto result = start_task(thread->thread, [state = thread->state, path, name] {
+  const std::string name =
+      fmt::format("{}-{}", make_node_name(node_id), thread->thread.get_thread_id());
+  return run_probe(*thread, path, name, {}, stop_token);
+}
+
+void LoopbackClient::probe_name(const DirectoryPath& path, const std::string& name,
+                                const std::stop_token& stop_token) {
+  // The rename's caller holds the directory's lock until it is scheduled again.
+  constexpr std::chrono::milliseconds kMinDuration{20};
+  if (NodeThread* thread = take_node_thread())
+    std::ignore = run_probe(*thread, path, name, kMinDuration, stop_token);
+}
+
+Result<void> LoopbackClient::run_probe(NodeThread& thread, const DirectoryPath& path,
+                                       const std::string& name,
+                                       std::chrono::milliseconds min_duration,
+                                       const std::stop_token& stop_token) {
+  constexpr std::chrono::microseconds kPollInterval{500};
+  constexpr int kMaxSleepingPollCount = 4;
+  const auto min_end_time = std::chrono::steady_clock::now() + min_duration;
+  const uint32_t thread_id = thread.thread.get_thread_id();
+  auto result = start_task(thread.thread, [state = thread.state, path, name] {
     Result<void> outcome =
         state->mount.open_path(path).and_then([&](const FileDescriptor& directory) -> Result<void> {
           const auto status = get_cached_status(directory.get(), name);
@@ -385,7 +403,8 @@ Result<void> LoopbackClient::probe_directory_lock(const DirectoryPath& path, uin
   DeadlockTimer timer = start_timer(stop_token);
   for (int poll_count = 0; result.wait_for(kPollInterval) != std::future_status::ready;) {
     poll_count = is_thread_sleeping_uninterruptibly(thread_id) ? poll_count + 1 : 0;
-    if (poll_count == kMaxSleepingPollCount) return make_error(EWOULDBLOCK);
+    if (poll_count >= kMaxSleepingPollCount && std::chrono::steady_clock::now() >= min_end_time)
+      return make_error(EWOULDBLOCK);
     TRY(timer.check_expiry());
   }
   return result.get();

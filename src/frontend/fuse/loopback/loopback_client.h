@@ -112,6 +112,10 @@ class LoopbackClient {
   // Fails with EWOULDBLOCK once the call sleeps on a lock, and the call then goes on.
   Result<void> probe_directory_lock(const DirectoryPath& path, uint64_t node_id,
                                     const std::stop_token& stop_token);
+  // Looks up `name` in the directory at `path`. Returns early if the call sleeps on a lock after
+  // 20 ms, and the call then goes on.
+  void probe_name(const DirectoryPath& path, const std::string& name,
+                  const std::stop_token& stop_token);
 
   // Has the kernel look up each name, which moves its directory entries to where they are now.
   Result<void> resolve_path(const DirectoryPath& path, const std::stop_token& stop_token);
@@ -209,6 +213,9 @@ class LoopbackClient {
   Result<void> open_descriptor(const std::function<Result<void>(StateTask)>& run_state_task,
                                uint64_t key, const DirectoryPath& path, uint32_t serial_number,
                                uint64_t node_id, uint32_t thread_id) const;
+  // Succeeds if the lookup of `name` gives ENOENT. Releases `thread`.
+  Result<void> run_probe(NodeThread& thread, const DirectoryPath& path, const std::string& name,
+                         std::chrono::milliseconds min_duration, const std::stop_token& stop_token);
   // Returns null if all threads are busy, and no other can be created.
   NodeThread* take_node_thread();
 

@@ -133,8 +133,15 @@ Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_p
   anonymous_lookups_.record_directory_lock(target_parent_id);
   TRY(save_named_file(context, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(context, target));
-  TRY(file_system_.rename(context.caller, context.node.inode, source.name,
-                          nodes_.get_info(target_parent_id).inode, target.name, mode, condition));
+  const uint64_t directory_id =
+      mode != RenameMode::kExchange ? directories_.find_node_id(source) : 0;
+  if (directory_id != 0) recent_renames_.begin_rename(source, target, directory_id);
+  const Result<void> result =
+      file_system_.rename(context.caller, context.node.inode, source.name,
+                          nodes_.get_info(target_parent_id).inode, target.name, mode, condition);
+  if (directory_id != 0) recent_renames_.end_rename(source, result.has_value());
+  TRY(result);
+  recent_renames_.record_binding(target, context.start_time);
   directories_.move_name(source, target, mode, source_id, target_id);
   // A reply that moves a new ancestor below the renamed directory would now end in ELOOP. Until
   // this request ends, the kernel refuses that move with ESTALE instead, and repeats the call.
