@@ -1,7 +1,6 @@
 #include "simulation/scenario.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include "simulation/cluster/final_check.h"
 
@@ -10,7 +9,8 @@ namespace poolfs::simulation {
 using enum OperationKind;
 
 Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
-                   uint32_t workers_per_host, uint32_t retained_name_count, uint32_t bucket_count)
+                   uint32_t workers_per_host, uint32_t retained_name_count, uint32_t bucket_count,
+                   mode_t file_mode)
     : cluster({.simulator = {.is_remote = is_remote, .is_clock_frozen = true},
                .format = {.max_hosts = max_hosts,
                           .lease = kLeaseTicks * kTickInterval,
@@ -29,10 +29,10 @@ Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
                .has_base_content = true}) {
   cluster.report_error(cluster.join_host(survivor_host));
   cluster.report_error(cluster.join_host(victim_host));
-  create_tree();
+  create_tree(file_mode);
 }
 
-void Scenario::create_tree() {
+void Scenario::create_tree(mode_t file_mode) {
   const auto create_directory = [&](InodeNumber parent, const char* name) {
     return execute_checked(victim, make_operation(kMakeDirectory, parent, name))
         .outcome.attributes.inode;
@@ -40,13 +40,17 @@ void Scenario::create_tree() {
   first_directory = create_directory(kRootInode, "n6");
   second_directory = create_directory(kRootInode, "n7");
   empty_directory = create_directory(first_directory, "n2");
-  for (const Operation& create :
-       {make_create(first_directory, "n1"), make_create(second_directory, "n0")}) {
-    const OperationId handle = execute_checked(victim, create).id;
+  const auto create_file = [&](InodeNumber parent, const char* name) -> const HistoryEntry& {
+    Operation create = make_create(parent, name);
+    create.mode = file_mode;
+    return execute_checked(victim, create);
+  };
+  for (const auto& [parent, name] : {std::pair(first_directory, "n1"), {second_directory, "n0"}}) {
+    const OperationId handle = create_file(parent, name).id;
     execute_checked(victim, make_transfer(kWrite, handle, 0, kSmallPayload));
     victim.close_handle(handle);
   }
-  const HistoryEntry& open = execute_checked(victim, make_create(first_directory, "n0"));
+  const HistoryEntry& open = create_file(first_directory, "n0");
   file = open.outcome.attributes.inode;
   file_handle = open.id;
   for (uint32_t offset = 0; offset < kFileSize; offset += 2 * kBlockSize) {
@@ -118,8 +122,6 @@ Operation make_path_operation(OperationKind kind, std::vector<std::string> path)
 Operation make_create(InodeNumber parent, std::string name) {
   Operation operation = make_operation(kOpenAt, parent, std::move(name));
   operation.flags |= O_CREAT | O_EXCL;
-  // The change of an executable writes one more word, which would hide a missing guard.
-  operation.mode = DEFFILEMODE;
   return operation;
 }
 

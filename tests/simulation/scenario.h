@@ -1,6 +1,8 @@
 // What the tests share that stop a host at every pool access of one scripted action.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <functional>
 
 #include "simulation/cluster/client.h"
@@ -30,7 +32,7 @@ class Scenario : public ScenarioTree {
   // The clock is frozen. The pool gets additional space for `retained_name_count` copies of names.
   explicit Scenario(bool is_remote, uint32_t member_count = 1, uint32_t max_hosts = 3,
                     uint32_t workers_per_host = 1, uint32_t retained_name_count = 0,
-                    uint32_t bucket_count = kDefaultBucketCount);
+                    uint32_t bucket_count = kDefaultBucketCount, mode_t file_mode = ACCESSPERMS);
 
   // Runs the action, and calls `stop` before its access with `access_index`. Returns false if the
   // action has no such access.
@@ -53,7 +55,7 @@ class Scenario : public ScenarioTree {
   size_t first_action_index = 0;  // In the history.
 
  private:
-  void create_tree();
+  void create_tree(mode_t file_mode);
 };
 
 Operation make_operation(OperationKind kind, InodeNumber inode, std::string name = "");

@@ -354,6 +354,7 @@ TEST_P(EvictionTest, SampleDoesNotFavorSmallDirectories) {
   constexpr size_t kDirectoryCount = 30;
   constexpr size_t kNewEntryCount = 200;
   constexpr size_t kExcessCount = 64;
+  constexpr size_t kRoundCount = 4;
   create_pool({.size = 400 * kMiB, .format = {.max_entries = 3 * kOldEntryCount}});
   create_tree("cache", std::nullopt);
   {
@@ -366,7 +367,7 @@ TEST_P(EvictionTest, SampleDoesNotFavorSmallDirectories) {
   }
   // A small excess takes one small sample, which the new entries alone could fill.
   // One in 20 biased samples also finds the old entries, so several hosts each take one.
-  for (size_t round = 1; round <= 4; ++round) {
+  for (size_t round = 1; round <= kRoundCount; ++round) {
     const size_t old_entry_count = kOldEntryCount - round * kExcessCount;
     const uint64_t max_size = (old_entry_count + kDirectoryCount * kNewEntryCount) * kBlockSize;
     const TestHost evictor = pool_->join_host({.has_maintenance_thread = false});
@@ -374,6 +375,8 @@ TEST_P(EvictionTest, SampleDoesNotFavorSmallDirectories) {
     REQUIRE(evictor->run_maintenance());
     ASSERT_EQ(count_names("cache/0"), old_entry_count) << round;
   }
+  run_maintenance();
+  EXPECT_EQ(count_names("cache/0"), kOldEntryCount - kRoundCount * kExcessCount);
 }
 
 TEST_P(EvictionTest, OversizedFileTakesAtMostHalfOfTheTree) {
