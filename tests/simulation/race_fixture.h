@@ -10,6 +10,9 @@ namespace poolfs::simulation {
 // The parameter selects a remote pool.
 class RaceFixture : public testing::TestWithParam<bool> {
  protected:
+  // The change of an executable writes one more word, which can hide a missing guard.
+  static constexpr std::array<mode_t, 2> kFileModes = {ACCESSPERMS, DEFFILEMODE};
+
   static InodeNumber look_up_name(Scenario& scenario, InodeNumber parent, const char* name) {
     return scenario
         .execute_checked(scenario.survivor, make_operation(OperationKind::kLookup, parent, name))
@@ -22,8 +25,7 @@ class RaceFixture : public testing::TestWithParam<bool> {
                            const std::function<void(Scenario&)>& interfere,
                            uint64_t sampling_period = 1,
                            uint32_t bucket_count = Scenario::kDefaultBucketCount) {
-    // The change of an executable writes one more word, which can hide a missing guard.
-    for (const mode_t file_mode : {ACCESSPERMS, DEFFILEMODE}) {
+    for (const mode_t file_mode : kFileModes) {
       uint64_t access_index = 0;
       for (bool is_stopped = true; is_stopped; access_index += sampling_period) {
         Scenario scenario(GetParam(), 1, 3, 1, 0, bucket_count, file_mode);

@@ -26,13 +26,14 @@ Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
                           .listing_page_count = 128 + retained_name_count / kNamesPerListingPage,
                           .data_block_count = 128,
                           .stripe_size = kBlockSize},
-               .has_base_content = true}) {
+               .has_base_content = true}),
+      file_mode(file_mode) {
   cluster.report_error(cluster.join_host(survivor_host));
   cluster.report_error(cluster.join_host(victim_host));
-  create_tree(file_mode);
+  create_tree();
 }
 
-void Scenario::create_tree(mode_t file_mode) {
+void Scenario::create_tree() {
   const auto create_directory = [&](InodeNumber parent, const char* name) {
     return execute_checked(victim, make_operation(kMakeDirectory, parent, name))
         .outcome.attributes.inode;
@@ -40,17 +41,13 @@ void Scenario::create_tree(mode_t file_mode) {
   first_directory = create_directory(kRootInode, "n6");
   second_directory = create_directory(kRootInode, "n7");
   empty_directory = create_directory(first_directory, "n2");
-  const auto create_file = [&](InodeNumber parent, const char* name) -> const HistoryEntry& {
-    Operation create = make_create(parent, name);
-    create.mode = file_mode;
-    return execute_checked(victim, create);
-  };
-  for (const auto& [parent, name] : {std::pair(first_directory, "n1"), {second_directory, "n0"}}) {
-    const OperationId handle = create_file(parent, name).id;
+  for (const Operation& create : {make_create(first_directory, "n1", file_mode),
+                                  make_create(second_directory, "n0", file_mode)}) {
+    const OperationId handle = execute_checked(victim, create).id;
     execute_checked(victim, make_transfer(kWrite, handle, 0, kSmallPayload));
     victim.close_handle(handle);
   }
-  const HistoryEntry& open = create_file(first_directory, "n0");
+  const HistoryEntry& open = execute_checked(victim, make_create(first_directory, "n0", file_mode));
   file = open.outcome.attributes.inode;
   file_handle = open.id;
   for (uint32_t offset = 0; offset < kFileSize; offset += 2 * kBlockSize) {
@@ -119,9 +116,10 @@ Operation make_path_operation(OperationKind kind, std::vector<std::string> path)
           .payload = {.length = Scenario::kFileSize}};
 }
 
-Operation make_create(InodeNumber parent, std::string name) {
+Operation make_create(InodeNumber parent, std::string name, mode_t mode) {
   Operation operation = make_operation(kOpenAt, parent, std::move(name));
   operation.flags |= O_CREAT | O_EXCL;
+  operation.mode = mode;
   return operation;
 }
 

@@ -48,6 +48,7 @@ class Scenario : public ScenarioTree {
   Action make_victim_action(Operation operation);
 
   Cluster cluster;
+  const mode_t file_mode;
   Host& survivor_host = cluster.add_host();
   Host& victim_host = cluster.add_host();
   Client survivor{cluster, survivor_host};
@@ -55,13 +56,13 @@ class Scenario : public ScenarioTree {
   size_t first_action_index = 0;  // In the history.
 
  private:
-  void create_tree(mode_t file_mode);
+  void create_tree();
 };
 
 Operation make_operation(OperationKind kind, InodeNumber inode, std::string name = "");
 // `path` starts at the root.
 Operation make_path_operation(OperationKind kind, std::vector<std::string> path);
-Operation make_create(InodeNumber parent, std::string name);
+Operation make_create(InodeNumber parent, std::string name, mode_t mode = ACCESSPERMS);
 Operation make_rename(InodeNumber source_parent, std::string source_name, InodeNumber target_parent,
                       std::string target_name, RenameMode mode = RenameMode::kReplace);
 // For /n6. Besides n2, it may get the directories n3 and n2/n3 meanwhile.
