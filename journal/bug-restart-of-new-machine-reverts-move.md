@@ -12,6 +12,6 @@
 
 **Failed first.** The surviving replica remembered the move, and forgot it in a rolling restart.
 
-**Open.** A restart of the retired server still forgets it. The replica record would have to store that. `restart_of_retired_machine_reverts_move.py` is the expected failure.
+**Failed second.** Only the retired server's memory had the flag, so its restart forgot it. One bit of the replica record's state now stores it, under the check code, until the file is removed or accepted.
 
-**Test.** `tests/regressions/servers/restart_of_new_machine_reverts_move.py` and `rolling_restart_reverts_move.py`.
+**Test.** `tests/regressions/servers/restart_of_new_machine_reverts_move.py` and `rolling_restart_reverts_move.py`. `restart_of_retired_machine_reverts_move.py` fails without the bit.

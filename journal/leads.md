@@ -39,7 +39,7 @@ The page of each bug has the details.
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
 - Exporting a sparse file may briefly fill a `$TMPDIR` on disk.
 - A process with a mapping and a write lease gets SIGIO when another host faults (run).
-- `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member. One flipped bit in a stopped replica's format version makes its server exit (run).
+- `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member.
 - `mount --replace` makes a slave mount private, and gives a shared one a new peer group (run). A delayed lookup may give `lseek` an old size if the file returns to exactly the cached one.
 - A daemon that is killed during the switch of `mount --replace` leaves an empty tmpfs beneath the mount.
 - If another pool's file is copied over that of a running replica, new mounts fail although its partner serves. Three pipelined empty PUTs with `Expect: 100-continue` get no final response (both run).

@@ -73,6 +73,20 @@ TEST_F(ReplicaFileTest, RecordCorrectsOneFlippedBitAndDetectsTwo) {
   }
 }
 
+TEST_F(ReplicaFileTest, RetirementLastsUntilAnAcceptance) {
+  const ReplicaRecord record{FileState::kBackup, 4, 77, 1, 2};
+  store_replica_record(memory_, record);
+  EXPECT_FALSE(is_replica_retired(memory_));
+  record_retirement(memory_, record);
+  EXPECT_EQ(load_replica_record(memory_).state, FileState::kBackup);
+  store_replica_record(memory_, {FileState::kSole, 6, 0, 1, 2});
+  EXPECT_EQ(load_replica_record(memory_).state, FileState::kSole);
+  EXPECT_TRUE(is_replica_retired(memory_));
+  record_acceptance(memory_, false);
+  EXPECT_TRUE(load_replica_record(memory_).is_accepted_and_unused());
+  EXPECT_FALSE(is_replica_retired(memory_));
+}
+
 TEST_F(ReplicaFileTest, RecordOfVersion11IsValid) {
   const ReplicaRecord record{FileState::kSole, 4, 0, 1, 2};
   std::memcpy(&bytes_[to_integer(kReplicaRecordOffset)], &record, sizeof(record));

@@ -49,6 +49,10 @@ ReplicaRecord load_replica_record(const PoolMemory& memory);
 // The first three fields change atomically, and last.
 void store_replica_record(const PoolMemory& memory, const ReplicaRecord& record);
 
+// True if a move has replaced the file's replica. Later records keep that, until an acceptance.
+bool is_replica_retired(const PoolMemory& memory);
+void record_retirement(const PoolMemory& memory, const ReplicaRecord& record);
+
 // Makes a replica's file a pool of its own. The term and the IDs stay, so that the file can still
 // be compared with its former partner. A file that `is_torn` may lack changes of its own term,
 // and forgets its partner, so that it supersedes none.

@@ -65,7 +65,7 @@ struct ReplicaStatusFields {
   // Of the target of the latest join: the bytes that equal the primary's, and those it received.
   uint64_t synchronized_bytes = 0;
   uint64_t copied_bytes = 0;
-  uint64_t is_retired = 0;  // A move has replaced this process's replica. It may be a spare since.
+  uint64_t is_retired = 0;  // A move has replaced this file's replica. It may be a spare since.
 
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
   bool can_accept_log() const {

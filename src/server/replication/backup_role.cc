@@ -62,6 +62,7 @@ Result<void> Replica::apply_record(const Frame& record) {
   const auto end = TRY(decode_message<LogEnd>(record.type, record));
   if (end.suspended_state_id == 0) {
     is_retired_ = true;
+    record_retirement(file_.memory, record_);
     set_role(ReplicaRole::kUnassigned, "a new replica has replaced it, and it can be stopped");
   } else {
     accept_handover(end.suspended_state_id);

@@ -26,6 +26,7 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
                 file_.list_shared_regions(file_.checksummed_region),
                 record_.state != FileState::kUnreplicated,
                 std::min(ContentChecksum::kDefaultPageSize, options_.chunk_size)) {
+  is_retired_ = is_replica_retired(file_.memory);
   checksum_.set_mirrored_region(file_.superblock_region);
 }
 

@@ -34,6 +34,13 @@ Superblock copy_superblock(const MappedPool& pool) {
   return superblock;
 }
 
+// False if only the field `format_version` is damaged.
+bool has_other_version(Superblock superblock) {
+  const uint32_t version = std::exchange(superblock.format_version, kFormatVersion);
+  return superblock.magic == kMagic && version != 0 && version != kFormatVersion &&
+         version <= kMaxPlausibleVersion && !has_valid_checksum(superblock);
+}
+
 // Ignores the words that a server may store between an overwrite and its detection: the content
 // checksum of member 0, and everything from the dirty flag on.
 bool has_zero_header(const MappedPool& pool) {
@@ -84,11 +91,9 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   if (!pool || has_zero_header(*pool)) return replica;
   const Superblock superblock = copy_superblock(*pool);
   const bool has_checksum = has_valid_checksum(superblock);
-  const bool has_other_version = superblock.magic == kMagic && superblock.format_version != 0 &&
-                                 superblock.format_version != kFormatVersion &&
-                                 superblock.format_version <= kMaxPlausibleVersion;
-  if (has_other_version || (has_checksum && (superblock.needs_upgrade() ||
-                                             (superblock.features & ~kSupportedFeatures) != 0))) {
+  if (has_other_version(superblock) ||
+      (has_checksum &&
+       (superblock.needs_upgrade() || (superblock.features & ~kSupportedFeatures) != 0))) {
     TRY(attach_pool(pool, get_system_environment()));  // Fails, and names the cause.
   }
   if (has_checksum) {
