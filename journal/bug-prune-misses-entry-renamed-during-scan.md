@@ -12,6 +12,4 @@
 
 **Cost.** That second scan.
 
-**Limit.** An entry that is renamed during both scans is still missed. Scanning until nothing changes would never end on a busy cache, and exit status 1 for any changed directory would fail every run there.
-Independent testing showed it in 25 of 70 runs beside a host that kept moving five entries. A complete answer needs the daemon to scan the table for the origin, as `export` does for inodes. That was not built.
-Test, expected to fail: `regressions/operations/prune_misses_repeatedly_moved_entry`.
+**Limit.** An entry that was moved during both scans was still missed, until [a table scan](bug-prune-misses-repeatedly-moved-entry.md) verified them.

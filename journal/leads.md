@@ -15,7 +15,7 @@ The page of each bug has the details.
 - [Some writers](bug-program-of-earlier-writer-is-unprotected.md) do not keep a program from starting. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
 - A tree that is counted beside writers by a process that then exits, such as `fsck --repair`, can keep [a slightly wrong size](bug-cache-create-beside-writers-leaves-wrong-size.md) until its next recount.
-- The scan of `prune` misses an entry that moves into a directory that it has already listed, or gets a new name there.
+- `prune --created-*` can [miss a continually moved entry](bug-prune-misses-repeatedly-moved-entry.md#limits) of another user unless root runs it. `--max-size` and `--max-age` can miss one that moves during their scan.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.
 - [Any user can restart listings](bug-any-user-restarts-listings.md) while over half of the records are used. A [moved entry stays immutable](bug-moved-entry-stays-immutable.md).
 - Under `poolfs run`, a program with both `__asan_default_options` and its own `ASAN_OPTIONS` must add `verify_asan_link_order=0`.
@@ -32,7 +32,7 @@ The page of each bug has the details.
 
 ## Leads
 
-- During `mount --replace`, a lookup that is preempted between two mounts may [give ENOENT](bug-replace-propagates-into-sandboxes.md#limits). `prune` may [miss an entry](bug-prune-misses-entry-renamed-during-scan.md) that is renamed during each of two scans.
+- During `mount --replace`, a lookup that is preempted between two mounts may [give ENOENT](bug-replace-propagates-into-sandboxes.md#limits).
 - A later step of a punch can grow the inode's record with emergency priority. A loan that ends beside a truncation may give its blocks to the pool.
 - On a mapped pool, a loan that a killed caller has left waits for its worker's next use. A later loan of the host overwrites its record.
 - On a full pool, an `ftruncate` that extends a file within its reserved blocks gives ENOSPC. A file keeps its spare blocks if another handle writes the reserved ones (both run).

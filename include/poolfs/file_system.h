@@ -342,6 +342,9 @@ class FileSystem {
   // Returns every unsealed inode that has a name throughout the call, wherever it moves, and some
   // that have one only for a part of it. Reads the whole table. Only for the superuser.
   Result<std::vector<LinkedInode>> list_inodes(const Caller& caller);
+  // Returns each selected inode that has a name throughout the call and is the caller's, which for
+  // the superuser any is. Fails with EOVERFLOW if the inodes or the buckets exceed one page.
+  Result<InodeVersionPage> list_inode_versions(const Caller& caller, const InodeQuery& query);
   // Reads the start of a regular file and all its attributes at one instant. It is no use of the
   // file. `buffer` has at most kMaxAtomicWriteSize bytes. Only for the superuser.
   Result<FileContent> read_file_version(const Caller& caller, InodeNumber file,

@@ -102,6 +102,39 @@ struct Origin {
 
 uint32_t compute_host_id(std::string_view host_name);
 
+// Selects the directories in some buckets of the table, and the regular files and symbolic links
+// whose Origin is known and has each field between those of `min_origin` and `max_origin`.
+struct InodeQuery {
+  uint64_t first_bucket = 0;
+  uint64_t bucket_count = 0;
+  Origin min_origin{};
+  Origin max_origin{};
+
+  bool matches_origin(const Origin& origin) const {
+    return origin.is_known() && min_origin.birth_time <= origin.birth_time &&
+           origin.birth_time <= max_origin.birth_time && min_origin.uid <= origin.uid &&
+           origin.uid <= max_origin.uid && min_origin.host_id <= origin.host_id &&
+           origin.host_id <= max_origin.host_id;
+  }
+};
+
+// Each rename of the inode changes `change_time`. A directory's times ignore its entries.
+struct InodeVersion {
+  InodeNumber inode{};
+  InodeNumber parent{};  // 0 unless it is a directory.
+  Timestamp modify_time = 0;
+  Timestamp change_time = 0;
+  uint64_t cache_tree = 0;
+};
+
+struct InodeVersionPage {
+  static constexpr uint64_t kMaxBucketCount = 4096;
+
+  uint64_t table_bucket_count = 0;
+  uint64_t count = 0;
+  std::array<InodeVersion, 400> versions{};
+};
+
 struct Attributes {
   InodeNumber inode{};
   uint32_t serial_number = 0;

@@ -1,4 +1,7 @@
 // Pruners that race with writers and with each other.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -86,6 +89,77 @@ TEST_P(PruneRaceTest, OriginFilterFindsEntryMovedIntoListedDirectory) {
   EXPECT_EQ(prune_with_interference(options, 1, exchange_entries).unmet_target, "");
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(get_cache()))
     EXPECT_TRUE(entry.is_directory()) << entry.path();
+}
+
+class PruneMoveTest : public PruneRaceTest {
+ protected:
+  // Prunes by origin, and calls `interfere` whenever a scan has listed a directory with files.
+  prune::PruneReport prune_by_origin(const std::function<void()>& interfere) {
+    prune::PruneObserver observer;
+    uint64_t scanned_count = 0;
+    observer.report_progress = [&](const prune::PruneReport& report) {
+      if (std::exchange(scanned_count, report.scanned_count) != report.scanned_count) interfere();
+    };
+    const prune::PruneOptions options{.directory = get_cache(1), .origin_filter = filter_};
+    return REQUIRE(prune::Pruner(options, observer).run_pass());
+  }
+
+  // `entry_script` creates the matching files, and `$1/a` and `$1/b` each get an older one.
+  void create_files(const std::string& entry_script) {
+    start_cache();
+    run_shell_checked(R"(cd "$1" && mkdir a b && touch a/old b/old)", {get_cache()});
+    const FileDescriptor directory(open((get_cache() / "b").c_str(), O_RDONLY | O_CLOEXEC));
+    filter_.start_time =
+        REQUIRE(fuse::get_entry_state(directory.get(), "old")).origin.birth_time + 1;
+    run_shell_checked(R"(cd "$1" && )" + entry_script, {get_cache()});
+  }
+
+  // Keeps `name` in the directory that is not listed next, during `scan_count` scans.
+  prune::PruneReport prune_beside_moves(const std::string& name, int scan_count,
+                                        bool sets_modify_time = false) {
+    // A scan begins with the last directory of the listing.
+    fs::rename(get_cache() / name, get_cache() / "a" / name);
+    fs::path source = fs::directory_iterator(get_cache())->path() / name;
+    fs::path target = get_cache() / (source.parent_path().filename() == "a" ? "b" : "a") / name;
+    fs::rename(get_cache() / "a" / name, source);
+    return prune_by_origin([&, move_count = 2 * scan_count]() mutable {
+      if (move_count-- <= 0) return;
+      fs::rename(source, target);
+      if (sets_modify_time) run_shell_checked(R"(touch "$1")", {target});
+      std::swap(source, target);
+    });
+  }
+
+  prune::OriginFilter filter_;
+};
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(PruneMoveTest, get_pool_transports());
+
+TEST_P(PruneMoveTest, RemovesEntryThatIsMovedDuringSeveralScans) {
+  create_files("touch entry");
+  EXPECT_EQ(prune_beside_moves("entry", 5, /*sets_modify_time=*/true).unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
+}
+
+TEST_P(PruneMoveTest, RemovesEntryWhoseDirectoryIsMovedDuringSeveralScans) {
+  create_files("mkdir a/moved && touch a/moved/entry && mv a/moved .");
+  EXPECT_EQ(prune_beside_moves("moved", 5).unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
+}
+
+TEST_P(PruneMoveTest, ReportsEntryThatIsMovedDuringEveryScan) {
+  create_files("touch entry");
+  EXPECT_THAT(prune_beside_moves("entry", 1000).unmet_target, testing::HasSubstr("may remain"));
+}
+
+// 1000 files exceed one reply of the table scan.
+TEST_P(PruneMoveTest, SucceedsBesideChangesOutsideItsDirectory) {
+  create_files("mkdir ../other && touch entry ../log $(seq -f ../other/%g 1000)");
+  const auto change_other_files = [&] {
+    run_shell_checked(R"(cd "$1/.." && echo line >> log && mv other moved && mv moved other)",
+                      {get_cache()});
+  };
+  EXPECT_EQ(prune_by_origin(change_other_files).unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
 }
 
 TEST_P(PruneRaceTest, KeepsFilesUsedSinceScanAndEvictsNextOnes) {

@@ -34,6 +34,12 @@ Result<DirectoryPosition> get_directory_position(int directory_fd) {
   return position;
 }
 
+Result<InodeVersionPage> list_inode_versions(int directory_fd, const InodeQuery& query) {
+  InodeVersionArguments arguments{query};
+  if (::ioctl(directory_fd, kInodeVersionsIoctl, &arguments) != 0) return make_error(errno);
+  return arguments.reply;
+}
+
 Result<std::string> find_host_name(int directory_fd, uint32_t host_id) {
   HostNameArguments arguments{host_id};
   if (::ioctl(directory_fd, kHostNameIoctl, &arguments) != 0) return make_error(errno);

@@ -62,6 +62,13 @@ union EntryStateArguments {
   EntryState reply;
 };
 
+union InodeVersionArguments {
+  InodeQuery query{};
+  InodeVersionPage reply;
+};
+static_assert(std::has_unique_object_representations_v<InodeVersionPage> &&
+              sizeof(InodeVersionArguments) <= _IOC_SIZEMASK);
+
 // What a daemon tells the one that replaces it, which may be of a later version.
 struct DaemonInfo {
   int32_t pid = 0;
@@ -85,6 +92,7 @@ inline constexpr unsigned kSpaceUsageIoctl = _IOR(kIoctlType, 3, SpaceUsage);
 inline constexpr unsigned kEntryStateIoctl = _IOWR(kIoctlType, 16, EntryStateArguments);
 inline constexpr unsigned kHostNameIoctl = _IOWR(kIoctlType, 40, HostNameArguments);
 inline constexpr unsigned kDirectoryPositionIoctl = _IOR(kIoctlType, 42, DirectoryPosition);
+inline constexpr unsigned kInodeVersionsIoctl = _IOWR(kIoctlType, 44, InodeVersionArguments);
 // Only for root. Fails with EALREADY while the process of an earlier call exists.
 inline constexpr unsigned kClaimMountIoctl = _IOR(kIoctlType, 64, DaemonInfo);
 // These fail with ENOKEY unless their write token is registered.
@@ -103,6 +111,7 @@ Result<SpaceUsage> get_space_usage(int directory_fd);
 // FileSystem::get_attributes() for `name`, which may be ".". It ignores anything mounted there.
 Result<EntryState> get_entry_state(int directory_fd, std::string_view name);
 Result<DirectoryPosition> get_directory_position(int directory_fd);
+Result<InodeVersionPage> list_inode_versions(int directory_fd, const InodeQuery& query);
 // FileSystem::find_host_name().
 Result<std::string> find_host_name(int directory_fd, uint32_t host_id);
 

@@ -11,12 +11,10 @@ constexpr uint64_t kBucketsPerScan = 4096;
 
 // Returns the slots that have changed during the scan, and whose records it has ignored (R3).
 Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
-                                            uint64_t first_bucket,
+                                            uint64_t first_bucket, uint64_t end_bucket,
                                             const RecordVisitor& visit_record) {
   const Layout& layout = connection.get_layout();
-  std::vector<Word> words(
-      std::min(kBucketsPerScan, layout.get_geometry().bucket_count - first_bucket) *
-      kWordsPerBucket);
+  std::vector<Word> words(std::min(kBucketsPerScan, end_bucket - first_bucket) * kWordsPerBucket);
   TRY(load_words(connection, layout.get_bucket(first_bucket), words));
   RecordBatch records;
   std::vector<SlotIndex> slots;
@@ -48,16 +46,22 @@ Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
 
 Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind kind,
                                 const RecordVisitor& visit_record) {
+  return scan_table_records(volume, caller, kind, 0,
+                            volume.get_layout().get_geometry().bucket_count, visit_record);
+}
+
+Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind kind,
+                                uint64_t first_bucket, uint64_t end_bucket,
+                                const RecordVisitor& visit_record) {
   const Layout& layout = volume.get_layout();
   const RecordVisitor filter_record = [&](std::span<const std::byte> record) {
     const Result<EntryKey> key = decode_key(record);
     if (key && key->kind == kind && verify_record(layout, record)) visit_record(record);
   };
-  for (uint64_t bucket = 0; bucket < layout.get_geometry().bucket_count;
-       bucket += kBucketsPerScan) {
+  for (uint64_t bucket = first_bucket; bucket < end_bucket; bucket += kBucketsPerScan) {
     const std::vector<SlotIndex> changed_slots =
         TRY(volume.run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
-          return scan_buckets(connection, bucket, filter_record);
+          return scan_buckets(connection, bucket, end_bucket, filter_record);
         }));
     for (const SlotIndex slot : changed_slots) {
       const std::vector<std::byte> record = TRY(volume.run(

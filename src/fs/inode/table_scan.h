@@ -10,5 +10,9 @@ using RecordVisitor = std::function<void(std::span<const std::byte>)>;
 // exists for a part of it. A damaged record is left to fsck.
 Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind kind,
                                 const RecordVisitor& visit_record);
+// The same for the buckets from `first_bucket` to before `end_bucket`, which are in the table.
+Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind kind,
+                                uint64_t first_bucket, uint64_t end_bucket,
+                                const RecordVisitor& visit_record);
 
 }  // namespace poolfs

@@ -84,6 +84,8 @@ void separate_other_files(CacheTree& tree) {
     const std::span<CacheFile> names = take_inode(files);
     const auto other = std::ranges::find_if(names, [](const auto& name) { return !name.is_entry; });
     if (other == names.end()) continue;
+    if (other->ignores_use && std::ranges::none_of(names, &CacheFile::is_entry))
+      tree.non_entry_inodes.push_back(other->state.inode);
     ++tree.other_files.count;
     tree.other_files.byte_count += other->block_count * kBlockSize;
     if (!largest_file || other->block_count > largest_file->block_count) largest_file = *other;

@@ -74,6 +74,8 @@ struct CacheTree {
   // of one inode are adjacent.
   std::vector<CacheFile> files;
   OtherFiles other_files;
+  // With an origin filter, the matching inodes that have no name that is a cache entry.
+  std::vector<InodeNumber> non_entry_inodes;
   bool has_missing_name = false;  // One was removed or renamed during the scan.
 };
 

@@ -20,12 +20,14 @@ std::optional<uint32_t> parse_number(std::string_view text, int base) {
 
 }  // namespace
 
+InodeQuery OriginFilter::make_query() const {
+  const Timestamp max_time = end_time ? std::max<Timestamp>(*end_time, 0) - 1 : INT64_MAX;
+  return {.min_origin = {start_time.value_or(INT64_MIN), uid.value_or(0), host_id.value_or(0)},
+          .max_origin = {max_time, uid.value_or(UINT32_MAX), host_id.value_or(UINT32_MAX)}};
+}
+
 bool OriginFilter::matches_origin(const Origin& origin) const {
-  if (!origin.is_known()) return is_empty();
-  return host_id.value_or(origin.host_id) == origin.host_id &&
-         uid.value_or(origin.uid) == origin.uid &&
-         (!start_time || origin.birth_time >= *start_time) &&
-         (!end_time || origin.birth_time < *end_time);
+  return is_empty() || make_query().matches_origin(origin);
 }
 
 Result<uint32_t> parse_host_id(const std::string& text) {

@@ -13,6 +13,8 @@ struct OriginFilter {
   std::optional<Timestamp> end_time{};  // Exclusive.
 
   bool is_empty() const { return !host_id && !uid && !start_time && !end_time; }
+  // Selects no bucket.
+  InodeQuery make_query() const;
   // An unknown origin matches only the empty filter.
   bool matches_origin(const Origin& origin) const;
 };

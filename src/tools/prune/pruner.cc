@@ -7,6 +7,7 @@
 
 #include "common/units.h"
 #include "frontend/mount_api/ioctl.h"
+#include "tools/prune/unverified_files.h"
 
 namespace poolfs::prune {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 constexpr int kScanPauseFactor = 9;
 // Ends a pass whose target stays unmet while other hosts keep publishing.
 constexpr int kMaxScansPerPass = 3;
+// Ends a pass while matching files keep changing where no scan finds them.
+constexpr int kMaxVerificationCount = 8;
 // Only in the first pass: a watching pruner must keep up with the writers, and will scan again.
 constexpr int kOpenFileRetryCount = 5;
 // An empty directory is removed at this age, or at the maximum age of files if that is lower.
@@ -51,8 +54,15 @@ Result<PruneReport> Pruner::run_pass() {
   std::string unmet_target = TRY(scan_and_evict(root.get()));
   // Free space is measured, and a watching pruner scans again by itself.
   if (unmet_target.empty() && is_first_pass_ && report_.failure_count == 0 &&
-      !options_.is_dry_run && options_.needs_scan())
-    unmet_target = TRY(evict_moved_entries(root.get()));
+      !options_.is_dry_run && options_.needs_scan()) {
+    // A move into a directory that is already listed gives no error, and an origin filter must not
+    // miss that entry.
+    const bool needs_verification =
+        !options_.origin_filter.is_empty() && scan_.tree.directories.size() > 1;
+    unmet_target =
+        TRY(needs_verification ? evict_unverified_entries(root.get())
+                               : evict_moved_entries(root.get(), scan_.tree.has_missing_name));
+  }
   is_first_pass_ = false;
   const std::lock_guard lock(mutex_);
   report_.other_files = scan_.tree.other_files;
@@ -93,11 +103,8 @@ Result<std::string> Pruner::scan_and_evict(int root_fd, bool has_new_scan) {
   }
 }
 
-Result<std::string> Pruner::evict_moved_entries(int root_fd) {
-  // Only once, since other programs may remove names during every scan. A move into a directory
-  // that is already listed gives no error, and an origin filter must not miss that entry.
-  bool may_lack_entries = scan_.tree.has_missing_name ||
-                          (!options_.origin_filter.is_empty() && scan_.tree.directories.size() > 1);
+Result<std::string> Pruner::evict_moved_entries(int root_fd, bool may_lack_entries) {
+  // `may_lack_entries` counts only once, since other programs may remove names during every scan.
   for (int scan_count = 1; may_lack_entries || !missed_inodes_.empty(); ++scan_count) {
     const std::unordered_set<InodeNumber> inodes = std::exchange(missed_inodes_, {});
     TRY(replace_scan());
@@ -112,6 +119,24 @@ Result<std::string> Pruner::evict_moved_entries(int root_fd) {
     if (!target.empty()) return target;
   }
   return "";
+}
+
+Result<std::string> Pruner::evict_unverified_entries(int root_fd) {
+  UnverifiedFiles files(root_fd, options_.origin_filter, options_.thread_count);
+  TRY(files.load_files());
+  for (int scan_count = 1;; ++scan_count) {
+    TRY(replace_scan());
+    std::string target = TRY(scan_and_evict(root_fd, /*has_new_scan=*/true));
+    if (!target.empty() || report_.failure_count > 0) return target;
+    TRY(files.remove_verified_files(scan_.tree));
+    // A user's table scan omits the files of others, so a failed removal must cause a scan too.
+    if (files.get_count() == 0) return evict_moved_entries(root_fd, /*may_lack_entries=*/false);
+    if (scan_count < kMaxVerificationCount) continue;
+    return fmt::format(
+        "{} matching files may remain, since they or directories were changed during "
+        "each of {} scans; repeat the command",
+        files.get_count(), scan_count);
+  }
 }
 
 Result<void> Pruner::prefetch_scan() {

@@ -81,7 +81,10 @@ class Pruner {
   // Returns the value for PruneReport::unmet_target.
   Result<std::string> scan_and_evict(int root_fd, bool has_new_scan = false);
   // After scan_and_evict() has met the targets: evicts what a rename has hidden from it.
-  Result<std::string> evict_moved_entries(int root_fd);
+  Result<std::string> evict_moved_entries(int root_fd, bool may_lack_entries);
+  // After scan_and_evict() with an origin filter: scans until no matching file can have been
+  // missed.
+  Result<std::string> evict_unverified_entries(int root_fd);
   // Works on the current scan, and returns a description of a target that it cannot meet.
   Result<std::string> evict_to_targets(int root_fd);
   Result<double> get_min_free_fraction(const SpaceUsage& usage) const;

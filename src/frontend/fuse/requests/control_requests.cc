@@ -85,6 +85,11 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
         .copy(reply.name.data(), kMaxNameLength);
     return context.request.write_reply(fuse_ioctl_out{}, reply);
   }
+  if (header.cmd == kInodeVersionsIoctl) {
+    const auto query = context.request.take_value<InodeQuery>();
+    return context.request.write_reply(
+        fuse_ioctl_out{}, TRY(file_system_.list_inode_versions(context.caller, query)));
+  }
   const InodeNumber directory = context.node.inode;
   const auto arguments = context.request.take_value<ControlArguments>();
   // The parent may be outside the caller's bind mount or root directory.

@@ -1,0 +1,117 @@
+#include "tools/prune/unverified_files.h"
+
+#include <bit>
+#include <unordered_set>
+
+#include "common/bits.h"
+#include "common/thread/parallel_tasks.h"
+
+namespace poolfs::prune {
+namespace {
+
+// A write changes the same times as a rename. So a file elsewhere that is written all the time, as
+// a log is, counts as verified once this many scans have not found it.
+constexpr int kMaxWriteCount = 3;
+
+Result<void> append_versions(int root_fd, InodeQuery query, std::vector<InodeVersion>& versions) {
+  const Result<InodeVersionPage> page = fuse::list_inode_versions(root_fd, query);
+  if (page) {
+    std::ranges::copy(std::span(page->versions).first(page->count), std::back_inserter(versions));
+    return {};
+  }
+  if (page.error().code != EOVERFLOW || query.bucket_count == 1)
+    return tl::make_unexpected(page.error());
+  query.bucket_count /= 2;
+  TRY(append_versions(root_fd, query, versions));
+  query.first_bucket += query.bucket_count;
+  return append_versions(root_fd, query, versions);
+}
+
+// Returns the cache trees whose root `tree` contains.
+std::unordered_set<uint64_t> find_contained_trees(const CacheTree& tree) {
+  std::unordered_set<uint64_t> indices;
+  for (const CacheDirectory& directory : tree.directories) {
+    const bool is_tree_root = directory.parent != nullptr
+                                  ? directory.parent->cache_tree != directory.cache_tree
+                                  : directory.layout_depth == 0;
+    if (is_tree_root && directory.cache_tree != 0) indices.insert(directory.cache_tree);
+  }
+  return indices;
+}
+
+}  // namespace
+
+Result<UnverifiedFiles::Versions> UnverifiedFiles::scan_table() const {
+  constexpr uint64_t kBucketsPerTask = InodeVersionPage::kMaxBucketCount;
+  static_assert(std::has_single_bit(kBucketsPerTask));
+  const uint64_t bucket_count = TRY(fuse::list_inode_versions(root_fd_, query_)).table_bucket_count;
+  std::mutex mutex;
+  Versions versions;
+  const auto scan_buckets = [&](size_t index) -> Result<void> {
+    InodeQuery query = query_;
+    query.first_bucket = index * kBucketsPerTask;
+    query.bucket_count = kBucketsPerTask;
+    std::vector<InodeVersion> additions;
+    TRY(append_versions(root_fd_, query, additions));
+    const std::scoped_lock lock(mutex);
+    for (const InodeVersion& version : additions) versions[version.inode] = version;
+    return {};
+  };
+  TRY(run_parallel_tasks(divide_up(bucket_count, kBucketsPerTask), thread_count_, scan_buckets));
+  return versions;
+}
+
+Result<void> UnverifiedFiles::load_files() {
+  versions_ = TRY(scan_table());
+  for (const auto& [inode, version] : versions_) {
+    if (version.parent == InodeNumber{}) write_counts_[inode] = 0;
+  }
+  return {};
+}
+
+// A new directory holds only what has moved there, or is new too. One of the base image enters the
+// table with its first change.
+bool UnverifiedFiles::has_changed_directory(const Versions& old_versions,
+                                            const CacheTree& tree) const {
+  std::unordered_set<InodeNumber> scanned_directories;
+  for (const CacheDirectory& directory : tree.directories) {
+    if (directory.inode != InodeNumber{}) scanned_directories.insert(directory.inode);
+  }
+  // Not being a snapshot, the parents can form a cycle.
+  std::unordered_set<InodeNumber> visited_directories;
+  for (const auto& [inode, version] : versions_) {
+    const auto old = old_versions.find(inode);
+    if (old == old_versions.end() ? !is_base_inode(inode)
+                                  : old->second.change_time == version.change_time) {
+      continue;
+    }
+    for (InodeNumber ancestor = version.parent; visited_directories.insert(ancestor).second;) {
+      if (scanned_directories.contains(ancestor)) return true;
+      if (versions_.contains(ancestor)) ancestor = versions_.at(ancestor).parent;
+    }
+  }
+  return false;
+}
+
+Result<void> UnverifiedFiles::remove_verified_files(const CacheTree& tree) {
+  for (const InodeNumber inode : tree.non_entry_inodes) write_counts_.erase(inode);
+  if (write_counts_.empty()) return {};
+  const Versions old_versions = std::exchange(versions_, TRY(scan_table()));
+  std::erase_if(write_counts_, [&](const auto& file) { return !versions_.contains(file.first); });
+  if (has_changed_directory(old_versions, tree)) return {};
+  const std::unordered_set<uint64_t> contained_trees = find_contained_trees(tree);
+  for (auto file = write_counts_.begin(); file != write_counts_.end();) {
+    const InodeVersion& old_version = old_versions.at(file->first);
+    const InodeVersion& version = versions_.at(file->first);
+    if (version.modify_time != old_version.modify_time &&
+        !contained_trees.contains(version.cache_tree)) {
+      ++file->second;
+    }
+    const bool is_verified =
+        version.change_time == old_version.change_time || file->second == kMaxWriteCount;
+    file = is_verified ? write_counts_.erase(file) : std::next(file);
+  }
+  return {};
+}
+
+}  // namespace poolfs::prune

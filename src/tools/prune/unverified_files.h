@@ -1,0 +1,40 @@
+// The files of an origin that the scans of a directory may have missed.
+//
+// A scan misses what moves from a directory that it has not listed into one that it has. An inode
+// never leaves its table slot, so a table scan finds each file, but not its path. If a file has the
+// same change time in the table scans before and after a directory scan, and so has each directory
+// that ends below the root, then that scan has seen the file, or it was not always below the root.
+#pragma once
+
+#include <unordered_map>
+
+#include "tools/prune/cache_tree.h"
+
+namespace poolfs::prune {
+
+class UnverifiedFiles {
+ public:
+  UnverifiedFiles(int root_fd, const OriginFilter& filter, size_t thread_count)
+      : root_fd_(root_fd), query_(filter.make_query()), thread_count_(thread_count) {}
+
+  // Adds every matching file of the pool. Files that are created later are never added.
+  Result<void> load_files();
+  // `tree` was scanned after the previous call, and its entries were evicted.
+  Result<void> remove_verified_files(const CacheTree& tree);
+  size_t get_count() const { return write_counts_.size(); }
+
+ private:
+  using Versions = std::unordered_map<InodeNumber, InodeVersion>;
+
+  Result<Versions> scan_table() const;
+  bool has_changed_directory(const Versions& old_versions, const CacheTree& tree) const;
+
+  int root_fd_;
+  InodeQuery query_;
+  size_t thread_count_;
+  Versions versions_;  // Of the latest table scan.
+  // For each unverified file, the number of scans during which it was written.
+  std::unordered_map<InodeNumber, int> write_counts_;
+};
+
+}  // namespace poolfs::prune
