@@ -8,6 +8,4 @@
 
 **Fix.** It searches for the block itself.
 
-**Open.** On a full pool the repair fails, since the new block needs space. Remove a file, and repeat it.
-
-**Test.** `tests/regressions/operations/second_damaged_checksum_block_is_not_repaired.py`. `checksum_file_is_not_repaired_on_full_pool.py` is an expected failure.
+**Test.** `tests/regressions/operations/second_damaged_checksum_block_is_not_repaired.py`.

@@ -57,7 +57,8 @@ Result<std::span<const std::byte>> merge_block(Context& context, const Inode& in
 // Replaces the blocks that `data` touches. inode.record.size still bounds their old content.
 Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uint64_t offset,
                           std::span<const std::byte> data,
-                          DataLifetime lifetime = DataLifetime::kAttempt) {
+                          DataLifetime lifetime = DataLifetime::kAttempt,
+                          Priority priority = Priority::kNormal) {
   Allocator& allocator = context.get_allocator();
   const auto stage_bytes = [&](uint64_t unit, std::span<const std::byte> bytes) {
     const PoolOffset target = context.layout.get_unit(Heap::kData, unit);
@@ -70,7 +71,7 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
   const uint64_t end = offset + data.size();
   const BlockRange range = get_block_range(offset, end);
   const BlockRange whole_blocks{divide_up(offset, kBlockSize), end / kBlockSize};
-  TRY(allocator.require(Heap::kData, range.end - range.first, Priority::kNormal));
+  TRY(allocator.require(Heap::kData, range.end - range.first, priority));
   if (context.volume.is_remote()) allocator.select_best_fit(Heap::kData, range.end - range.first);
 
   ExtentVector extents(context.txn.get_arena());
@@ -236,6 +237,12 @@ Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
   TRY(write_blocks(context, inode, new_size, offset, data, lifetime));
   inode.record.size = new_size;
   return {};
+}
+
+Result<void> replace_block(Context& context, Inode& inode, uint64_t block,
+                           std::span<const std::byte> data) {
+  return write_blocks(context, inode, inode.record.size, block * kBlockSize, data,
+                      DataLifetime::kAttempt, Priority::kEmergency);
 }
 
 Result<void> resize_data(Context& context, Inode& inode, uint64_t size) {

@@ -26,6 +26,10 @@ enum class DataLifetime { kAttempt, kOperation };
 Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
                         std::span<const std::byte> data,
                         DataLifetime lifetime = DataLifetime::kAttempt);
+// Replaces a written block with `data`, which has all its bytes below the size. It reads nothing of
+// the old block, and frees it, so it works on a full pool (R8).
+Result<void> replace_block(Context& context, Inode& inode, uint64_t block,
+                           std::span<const std::byte> data);
 Result<void> resize_data(Context& context, Inode& inode, uint64_t size);
 // Zeroes the bytes from `offset` up to `end`, as far as one transaction can. Returns where to
 // continue.

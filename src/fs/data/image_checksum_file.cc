@@ -66,8 +66,7 @@ Result<bool> restore_checksum_block(Context& context, uint64_t index) {
       !std::ranges::equal(std::span(computed).first(size), std::span(stored).first(size))) {
     return false;
   }
-  // A write of a part of the block would read the damaged content.
-  TRY(write_data(context, *inode, index * kBlockSize, computed));
+  TRY(replace_block(context, *inode, index, std::span(computed).first(size)));
   TRY(store_inode(context, *inode));
   return true;
 }
