@@ -42,7 +42,7 @@ The page of each bug has the details.
 - `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member.
 - `mount --replace` makes a slave mount private, and gives a shared one a new peer group (run). A delayed lookup may give `lseek` an old size if the file returns to exactly the cached one.
 - A daemon that is killed during the switch of `mount --replace` leaves an empty tmpfs beneath the mount.
-- If another pool's file is copied over that of a running replica, new mounts fail although its partner serves. Three pipelined empty PUTs with `Expect: 100-continue` get no final response (both run).
+- If another pool's file is copied over that of a running replica, new mounts fail although its partner serves (run).
 - Outside the daemon's PID namespace, calls on a FIFO are 28 times slower since its lookups probe the parent's lock (run once).
 - The first join does not notice a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites.

@@ -110,7 +110,8 @@ MHD_Result Server::handle_request(void* server, MHD_Connection* connection, cons
     *state = exchange = new Exchange(connection, parse_method(method_name),
                                      self.admit_request(connection, line, target), self.changes_);
     if (!exchange->should_refuse_body()) return MHD_YES;
-  } else if (*data_size > 0) {
+  } else if (data != nullptr) {
+    // libmicrohttpd 0.9.75 passes 0 bytes if a request follows "100 Continue" for an empty body.
     self.statistics_.received_bytes += *data_size;
     exchange->receive_data(std::as_bytes(std::span(data, std::exchange(*data_size, 0))));
     return MHD_YES;
