@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/statvfs.h>
 
 #include <cstdlib>
 #include <cstring>
@@ -10,6 +11,21 @@
 #include "common/os/file_descriptor.h"
 
 namespace poolfs {
+namespace {
+
+std::string get_temporary_directory() {
+  const char* variable = secure_getenv("TMPDIR");
+  return variable != nullptr && *variable != '\0' ? variable : "/tmp";
+}
+
+}  // namespace
+
+bool ContentBuffer::exceeds_space_share(uint64_t size) {
+  struct statvfs status {};
+  // A tmpfs without a limit reports no blocks.
+  return size > kMaxMemorySize && statvfs(get_temporary_directory().c_str(), &status) == 0 &&
+         status.f_blocks != 0 && size > status.f_bavail * status.f_frsize / 2;
+}
 
 Result<ContentBuffer> ContentBuffer::create(uint64_t size) {
   ContentBuffer buffer;
@@ -18,8 +34,7 @@ Result<ContentBuffer> ContentBuffer::create(uint64_t size) {
     buffer.bytes_ = buffer.memory_;
     return buffer;
   }
-  const char* variable = secure_getenv("TMPDIR");
-  const std::string directory = variable != nullptr && *variable != '\0' ? variable : "/tmp";
+  const std::string directory = get_temporary_directory();
   const std::string context = fmt::format("cannot buffer {} bytes in TMPDIR={}", size, directory);
   std::string path = directory + "/poolfs-XXXXXX";
   const FileDescriptor file(mkostemp(path.data(), O_CLOEXEC));

@@ -18,6 +18,8 @@ class ContentBuffer {
   static constexpr uint64_t kMaxMemorySize = uint64_t{16} << 20;
 
   static Result<ContentBuffer> create(uint64_t size);
+  // True if such a buffer would take more than half of the free space of $TMPDIR.
+  static bool exceeds_space_share(uint64_t size);
   std::span<std::byte> get_bytes() const { return bytes_; }
   void shrink_to(size_t size) { bytes_ = bytes_.first(size); }
 
