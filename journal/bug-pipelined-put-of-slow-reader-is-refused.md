@@ -10,7 +10,7 @@
 The probe is sent only into an empty send queue, so that it is not split. If the client acknowledges nothing for 5 s although its window is open, its state is unknown:
 the change is not executed, and the status is 503, which a client may repeat.
 
-**Test.** `regressions/connectors/pipelined_put_of_slow_reader_is_refused`. No test covers the 503.
+**Test.** `regressions/connectors/pipelined_put_of_slow_reader_is_refused`, and `unacknowledged_probe_gives_client_error` for the 503.
 
 **Limit.** As with a FIN, the check misses a close whose reset is still in the network, or was lost.
 

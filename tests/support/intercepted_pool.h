@@ -9,8 +9,13 @@ namespace poolfs::test {
 // Wraps a mapped pool, and calls `before_batch` in the thread that executes each batch.
 class InterceptedPool final : public Pool {
  public:
-  InterceptedPool(std::shared_ptr<Pool> pool, std::function<void()> before_batch)
+  using BatchObserver = std::function<void(std::span<const PoolOperation>)>;
+
+  InterceptedPool(std::shared_ptr<Pool> pool, BatchObserver before_batch)
       : pool_(std::move(pool)), before_batch_(std::move(before_batch)) {}
+  InterceptedPool(std::shared_ptr<Pool> pool, const std::function<void()>& before_batch)
+      : InterceptedPool(std::move(pool),
+                        [before_batch](std::span<const PoolOperation>) { before_batch(); }) {}
 
   const std::string& get_location() const override { return pool_->get_location(); }
   uint64_t get_size() const override { return pool_->get_size(); }
@@ -23,12 +28,12 @@ class InterceptedPool final : public Pool {
  private:
   class Connection final : public PoolConnection {
    public:
-    Connection(std::unique_ptr<PoolConnection> connection, std::function<void()> before_batch)
+    Connection(std::unique_ptr<PoolConnection> connection, BatchObserver before_batch)
         : connection_(std::move(connection)), before_batch_(std::move(before_batch)) {}
 
     Result<size_t> execute(std::span<PoolOperation> batch,
                            const std::stop_token& stop_token) override {
-      before_batch_();
+      before_batch_(batch);
       return connection_->execute(batch, stop_token);
     }
     Result<void> reconnect(const std::stop_token& stop_token) override {
@@ -37,11 +42,11 @@ class InterceptedPool final : public Pool {
 
    private:
     const std::unique_ptr<PoolConnection> connection_;
-    const std::function<void()> before_batch_;
+    const BatchObserver before_batch_;
   };
 
   const std::shared_ptr<Pool> pool_;
-  const std::function<void()> before_batch_;
+  const BatchObserver before_batch_;
 };
 
 }  // namespace poolfs::test
