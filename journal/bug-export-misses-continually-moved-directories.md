@@ -8,4 +8,4 @@
 
 **Fix.** A later walk lists every known directory and every missing one, by its inode number. An inode then only has to be in one listing.
 
-**Tests.** `ExportNamesTest.FindsFileInDirectoryThatLaterWalksMiss` moves a directory at fixed steps of each walk. The random test shows the bug only rarely. With a limit of 12 walks, it failed 16 of 16 runs before the fix, and none of 16 after it.
+**Tests.** `ExportRaceTest.FindsFileInDirectoryThatLaterWalksMiss` moves a directory at fixed steps of each walk. The random test shows the bug only rarely. With a limit of 12 walks, it failed 16 of 16 runs before the fix, and none of 16 after it.

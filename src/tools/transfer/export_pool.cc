@@ -222,11 +222,11 @@ class Exporter {
         attributes = version.attributes;
         entry.content.shrink_to(version.read_size);
         if (entry.content.get_bytes().size() < kMaxAtomicWriteSize) return true;
-      } else {
-        if (attempt > 0) overwrite_version = TRY(file.get_overwrite_version({}));
-        TRY(read_content(file, entry));
-        if (attributes.is_immutable || attributes.is_sealed) return true;
+        continue;
       }
+      if (attempt > 0) overwrite_version = TRY(file.get_overwrite_version({}));
+      TRY(read_content(file, entry));
+      if (attributes.is_immutable || attributes.is_sealed) return true;
       const Attributes current = TRY(file_system_.get_attributes({}, attributes.inode));
       if (current.content_version == attributes.content_version) return true;
       // A link or a chmod changes the version too.

@@ -1,20 +1,23 @@
-// The names of an export, with moves at fixed steps of its walks.
-#include "tools/transfer/export_names.h"
-
+// Exports beside changes at fixed steps.
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include "admin/pool_member.h"
+#include "common/os/file_descriptor.h"
 #include "format/words.h"
 #include "support/intercepted_pool.h"
 #include "support/result_assertions.h"
 #include "support/test_pool.h"
+#include "tools/transfer/archive_stream.h"
+#include "tools/transfer/export_names.h"
+#include "tools/transfer/export_pool.h"
 
 namespace poolfs::test {
 namespace {
 
 // A walk lists the root, then `upper`, then `upper/lower`. Only the first walk can find `moved` by
 // its name, and the file enters `moved` after that listing.
-TEST(ExportNamesTest, FindsFileInDirectoryThatLaterWalksMiss) {
+TEST(ExportRaceTest, FindsFileInDirectoryThatLaterWalksMiss) {
   const TestPool pool(Backend::kMapped, {});
   const TestHost host = pool.join_mapped_host();
   const Attributes upper = REQUIRE(host->make_directory({}, kRootInode, "upper", 0755));
@@ -48,6 +51,42 @@ TEST(ExportNamesTest, FindsFileInDirectoryThatLaterWalksMiss) {
   EXPECT_THAT(names.omissions, testing::IsEmpty());
   EXPECT_THAT(names.directories.at(moved).children,
               testing::ElementsAre(testing::Field(&DirectoryEntry::inode, file)));
+}
+
+// The first change causes a second attempt, and the second one outdates its choice of a buffer.
+TEST(ExportRaceTest, ExportsOneVersionOfFileThatGrowsAtAnyStep) {
+  constexpr uint64_t kLargeSize = kMaxAtomicWriteSize + kBlockSize;
+  constexpr int kMaxStepDistance = 16;
+  const TestPool pool(Backend::kMapped, {.size = uint64_t{32} << 20});
+  const TestHost host = pool.join_mapped_host();
+  const InodeNumber file = REQUIRE(host->publish_file({}, kRootInode, "file", 0644, {}));
+  std::atomic<int> step_count = 0;
+  std::map<int, uint64_t> sizes_by_step;
+  const auto resize_file = [&] {
+    if (const auto size = sizes_by_step.find(++step_count); size != sizes_by_step.end())
+      REQUIRE(host->set_attributes({}, file, {.size = size->second}));
+  };
+  const auto exporter =
+      REQUIRE(FileSystem::join(std::make_shared<InterceptedPool>(pool.open(), resize_file),
+                               {.has_maintenance_thread = false}));
+  const auto export_file_size = [&] {
+    REQUIRE(host->set_attributes({}, file, {.size = 1}));
+    const FileDescriptor stream(memfd_create("stream", MFD_CLOEXEC));
+    step_count = 0;
+    EXPECT_THAT(REQUIRE(export_pool(*exporter, stream.get(), false)).omissions, testing::IsEmpty());
+    lseek(stream.get(), 0, SEEK_SET);
+    ArchiveReader reader = REQUIRE(ArchiveReader::open(stream.get()));
+    REQUIRE(reader.read_entry());
+    return REQUIRE(reader.read_entry()).get_file_size();
+  };
+  ASSERT_EQ(export_file_size(), 1);
+  for (int step = step_count; step > 0; --step) {
+    for (int distance = 1; distance <= kMaxStepDistance; ++distance) {
+      sizes_by_step = {{step, 2}, {step + distance, kLargeSize}};
+      ASSERT_THAT(export_file_size(), testing::AnyOf(1, 2, kLargeSize)) << step << '+' << distance;
+    }
+  }
+  sizes_by_step.clear();
 }
 
 }  // namespace
