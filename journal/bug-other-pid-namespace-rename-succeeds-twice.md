@@ -15,7 +15,7 @@ While another host renamed a file back and forth, 0.35% of the calls gave ESTALE
 - `AnonymousLookups` keeps every name of an inode until another call is known to have held the lock of either parent.
 - If a lookup finds an inode of which such a name is gone, the daemon looks up a reserved name in the same directory, through its own mount. That needs the shared lock.
   If it returns while the first lookup waits, that one is no rename's, and gets the usual node.
-- Otherwise it gets an alias. A FIFO, socket or device gets ESTALE instead, since its alias would be another pipe. The kernel repeats the call.
+- Otherwise it gets an alias. A FIFO, socket or device gets [a node that gives ESTALE](bug-other-pid-namespace-create-gives-estale.md) instead, since its alias would be another pipe. The kernel repeats the call.
 
 The probe is given up once its thread has slept uninterruptibly at four polls in a row. That decides only between the usual node and the alias, which is safe for any call.
 

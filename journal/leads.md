@@ -19,6 +19,7 @@ The page of each bug has the details.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.
 - [Any user can restart listings](bug-any-user-restarts-listings.md) while over half of the records are used. A [moved entry stays immutable](bug-moved-entry-stays-immutable.md).
 - Under `poolfs run`, a program with both `__asan_default_options` and its own `ASAN_OPTIONS` must add `verify_asan_link_order=0`.
+- Outside the daemon's PID namespace, an `O_PATH` descriptor of a FIFO, socket or device can [give ESTALE](bug-other-pid-namespace-create-gives-estale.md) if another host renamed it during the `open` (run).
 - `getcwd` can [give ENOENT](bug-claimed-directory-gives-enoent.md) for about a second after a lookup of a moved directory's old name.
 
 ## Admitted earlier, and not attempted

@@ -98,8 +98,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   void wait_for_replies(const RequestContext& context, const DentryMirror::Overlap& overlap);
   Result<bool> is_name_cacheable(const RequestContext& context, const Attributes& child,
                                  std::optional<Attributes> parent);
-  Result<bool> is_anonymous_source_moved(const RequestContext& context, const BindingKey& key,
-                                         const Attributes& child);
+  bool is_anonymous_source_moved(const RequestContext& context, const BindingKey& key,
+                                 const Attributes& child);
   bool is_rename_source_moved(const RequestContext& context, const BindingKey& key,
                               const Attributes& child);
   bool is_name_gone(const RequestContext& context, const FoundName& name);

@@ -31,6 +31,13 @@ bool supports_alias(const Attributes& child) {
   return S_ISREG(child.mode) || S_ISDIR(child.mode) || S_ISLNK(child.mode);
 }
 
+// An entry that shows only that the name exists. The NodeTable lacks `alias_id`, so any request on
+// it gives ESTALE, and the kernel repeats the call. Its type makes open() or connect() send one.
+fuse_entry_out encode_stale_entry(uint64_t alias_id, Attributes child) {
+  child.mode = (child.mode & ~S_IFMT) | (S_ISSOCK(child.mode) ? S_IFLNK : S_IFREG);
+  return encode_entry(alias_id, child);
+}
+
 }  // namespace
 
 Reply PoolHandler::look_up_name(const RequestContext& context) {
@@ -67,8 +74,10 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
       is_anonymous && !has_kernel_permissions_ && (S_ISREG(child->mode) || S_ISLNK(child->mode));
   std::optional<int> sticky_level;
   if (has_sticky_check) sticky_level = TRY(find_sticky_level(context, key.parent_id, child->uid));
-  const bool is_source_moved = is_anonymous ? TRY(is_anonymous_source_moved(context, key, *child))
+  const bool is_source_moved = is_anonymous ? is_anonymous_source_moved(context, key, *child)
                                             : is_rename_source_moved(context, key, *child);
+  if (is_source_moved && is_anonymous && !supports_alias(*child))
+    return context.request.write_reply(encode_stale_entry(nodes_.generate_alias_id(), *child));
   // Any call may get this alias and enter it, so later lookups must return the same node.
   const bool needs_bound_alias = is_source_moved && is_anonymous && S_ISDIR(child->mode);
   // The kernel can refuse to move a directory, and does not repeat a call that creates a name.
@@ -278,9 +287,8 @@ bool PoolHandler::is_rename_source_moved(const RequestContext& context, const Bi
 }
 
 // Likewise for kAnonymousThreadId. If the daemon can take the parent's lock, the call is no rename.
-Result<bool> PoolHandler::is_anonymous_source_moved(const RequestContext& context,
-                                                    const BindingKey& key,
-                                                    const Attributes& child) {
+bool PoolHandler::is_anonymous_source_moved(const RequestContext& context, const BindingKey& key,
+                                            const Attributes& child) {
   // Above this, a probe is cheaper than the lookups, and it ends the records of those names.
   constexpr size_t kMaxCheckedLinkCount = 4;
   const std::vector<FoundName> sources = anonymous_lookups_.find_rename_sources(key, child.inode);
@@ -294,10 +302,8 @@ Result<bool> PoolHandler::is_anonymous_source_moved(const RequestContext& contex
   if (should_check_first && !is_any_source_gone()) return false;
   const Result<void> probe = probe_parent_lock(context);
   if (probe || (!should_check_first && !is_any_source_gone())) return false;
-  if (supports_alias(child)) return true;
-  // The probe gets the lock before the kernel's repetition of the call does.
-  if (probe.error().code == EWOULDBLOCK) return make_error(ESTALE);
-  return false;
+  // After a stale entry, such a probe gets the lock before the repetition of the call does.
+  return supports_alias(child) || probe.error().code == EWOULDBLOCK;
 }
 
 bool PoolHandler::is_name_gone(const RequestContext& context, const FoundName& name) {
