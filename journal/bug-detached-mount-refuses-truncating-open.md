@@ -13,6 +13,6 @@
 **Second fix.** `O_RDWR | O_TRUNC` still failed. Its OPEN equals that of `O_RDWR`, whose mappings would miss the new bytes. So before it fails, the daemon reads the flags of the
 thread's `open` or `openat` from `/proc`. With `O_TRUNC` the OPEN succeeds: the reply to the following SETATTR sets the size, and if that fails, so does the call.
 
-**Limit.** ESTALE remains for `openat2`, io_uring, a 32-bit program, and a process that the daemon may not trace.
+**Limit.** That does not cover `openat2`, io_uring, a 32-bit program, or a process that the daemon may not trace. The [refresh through a descriptor](bug-detached-mount-refuses-locks.md) covers most of those.
 
 **Test.** In `tests/regressions/access/`: `detached_mount_refuses_truncating_open.py` and `detached_mount_refuses_read_write_truncating_open.py`.

@@ -2,11 +2,10 @@
 
 #include <sys/types.h>
 
-#include <future>
 #include <string>
 #include <vector>
 
-#include "common/result.h"
+#include "frontend/caller/borrowed_descriptors.h"
 
 namespace poolfs {
 
@@ -20,11 +19,13 @@ class ThreadDirectories {
 
   // Links in /proc that last as long as this object. Unlike a name, such a link leads to its
   // directory even if that is removed or a mount covers it.
-  const std::vector<std::string>& get_links() const { return links_; }
+  const std::vector<std::string>& get_links() const { return descriptors_.get_links(); }
 
  private:
-  std::vector<std::string> links_;
-  std::promise<void> end_;  // Its destruction ends the inspection.
+  explicit ThreadDirectories(BorrowedDescriptors descriptors)
+      : descriptors_(std::move(descriptors)) {}
+
+  BorrowedDescriptors descriptors_;
 };
 
 }  // namespace poolfs

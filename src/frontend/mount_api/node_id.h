@@ -62,6 +62,8 @@ struct BindingKey {
 struct FuseFileHandle {
   static constexpr int kType = 0x81;  // FILEID_INO64_GEN
 
+  uint64_t get_node_id() const { return uint64_t{node_id_high} << 32 | node_id_low; }
+
   uint32_t size = 12;
   int type = 0;
   uint32_t node_id_high = 0;

@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "common/os/child_process.h"
+#include "frontend/caller/borrowed_descriptors.h"
 #include "frontend/caller/thread_directories.h"
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/loopback/timed_task.h"
@@ -59,17 +60,24 @@ Result<void> start_file_write_back(int file) {
   return {};
 }
 
+Result<FuseFileHandle> read_file_handle(int file) {
+  FuseFileHandle handle;
+  int mount_id = 0;
+  if (name_to_handle_at(file, "", reinterpret_cast<file_handle*>(&handle), &mount_id,
+                        AT_EMPTY_PATH) != 0) {
+    return make_error(errno);
+  }
+  return handle;
+}
+
 // A directory that the kernel could not move has several nodes, each with its own flock state.
 // If `start` is not `node_id`, this needs CAP_DAC_READ_SEARCH.
 Result<FileDescriptor> open_directory_node(const FileDescriptor& start, uint64_t node_id) {
   FileDescriptor directory(openat(start.get(), ".", O_RDONLY));
   if (!directory.is_valid()) return make_error(errno);
-  FuseFileHandle handle;
+  FuseFileHandle handle = TRY(read_file_handle(directory.get()));
   auto* header = reinterpret_cast<file_handle*>(&handle);
-  int mount_id = 0;
-  if (name_to_handle_at(directory.get(), "", header, &mount_id, AT_EMPTY_PATH) != 0)
-    return make_error(errno);
-  if ((uint64_t{handle.node_id_high} << 32 | handle.node_id_low) == node_id) return directory;
+  if (handle.get_node_id() == node_id) return directory;
   handle.node_id_high = static_cast<uint32_t>(node_id >> 32);
   handle.node_id_low = static_cast<uint32_t>(node_id);
   FileDescriptor node(open_by_handle_at(directory.get(), header, O_RDONLY));
@@ -98,6 +106,18 @@ Result<struct statx> get_cached_status(int directory, const std::string& name) {
     return make_error(errno);
   }
   return status;
+}
+
+// Opens a descriptor's link in /proc with O_PATH. Fails unless it leads to that node.
+Result<FileDescriptor> open_node_link(const std::string& link, dev_t device_number,
+                                      uint64_t node_id) {
+  FileDescriptor file(open(link.c_str(), O_PATH));
+  if (!file.is_valid()) return make_error(errno);
+  const struct statx status = TRY(get_cached_status(file.get(), ""));
+  if (makedev(status.stx_dev_major, status.stx_dev_minor) != device_number)
+    return make_error(EXDEV);
+  if (TRY(read_file_handle(file.get())).get_node_id() != node_id) return make_error(ESTALE);
+  return file;
 }
 
 Result<void> run_timed_task(UnsharedFilesThread& thread, UnsharedFilesThread::Task task,
@@ -237,16 +257,41 @@ Result<void> LoopbackClient::run_task(const std::stop_token& stop_token, StateTa
       start_timer(stop_token));
 }
 
-Result<std::unique_ptr<LoopbackClient::NodeDirectory>> LoopbackClient::open_node_directory(
-    const std::stop_token& stop_token) {
-  DeadlockTimer timer = start_timer(stop_token);
+Result<std::unique_ptr<LoopbackClient::NodeDirectory>> LoopbackClient::wait_for_node_thread(
+    DeadlockTimer& timer) {
   NodeThread* thread = nullptr;
   while ((thread = take_node_thread()) == nullptr) {
     TRY(timer.check_expiry());
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  auto directory = std::make_unique<NodeDirectory>(*thread);
-  auto result = start_task(thread->thread, [state = thread->state]() -> Result<void> {
+  return std::make_unique<NodeDirectory>(*thread);
+}
+
+Result<std::unique_ptr<LoopbackClient::NodeDirectory>> LoopbackClient::borrow_descriptor(
+    uint64_t node_id, uint32_t serial_number, const std::stop_token& stop_token) {
+  const auto open_link = [node_id, device_number = state_->device_number](const std::string& link) {
+    return open_node_link(link, device_number, node_id);
+  };
+  const auto borrowed = TRY(BorrowedDescriptors::search_processes(serial_number, open_link));
+  if (borrowed.get_links().empty()) return make_error(ENOENT);
+  const std::string link = borrowed.get_links().front();
+  DeadlockTimer timer = start_timer(stop_token);
+  auto directory = TRY(wait_for_node_thread(timer));
+  NodeThread& thread = directory->thread_;
+  auto result = start_task(thread.thread, [=, state = thread.state]() -> Result<std::string> {
+    state->file = TRY(open_link(link));
+    return fmt::format("/proc/self/task/{}/fd/{}", gettid(), state->file.get());
+  });
+  directory->file_link_ = TRY(directory->wait_for_result(result, timer));
+  return directory;
+}
+
+Result<std::unique_ptr<LoopbackClient::NodeDirectory>> LoopbackClient::open_node_directory(
+    const std::stop_token& stop_token) {
+  DeadlockTimer timer = start_timer(stop_token);
+  auto directory = TRY(wait_for_node_thread(timer));
+  NodeThread& thread = directory->thread_;
+  auto result = start_task(thread.thread, [state = thread.state]() -> Result<void> {
     const FileDescriptor root = TRY(state->mount.open_root());
     state->directory = openat(root.get(), make_node_name(kNodeDirectoryId).c_str(), O_PATH);
     return state->directory >= 0 ? Result<void>() : make_error(errno);
@@ -279,9 +324,17 @@ uint32_t LoopbackClient::NodeDirectory::get_thread_id() const {
 
 Result<CachedStatus> LoopbackClient::NodeDirectory::look_up_node(uint64_t node_id,
                                                                  DeadlockTimer& timer) {
-  auto result = start_task(thread_.thread, [state = thread_.state, node_id] {
-    return get_cached_status(state->directory, make_node_name(node_id));
-  });
+  auto result = start_task(
+      thread_.thread, [ state = thread_.state, node_id ]() -> Result<struct statx> {
+        if (state->directory >= 0)
+          return get_cached_status(state->directory, make_node_name(node_id));
+        // This returns the attributes of the reply, even if the kernel drops them.
+        struct statx reply {};
+        if (statx(state->file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &reply) !=
+            0)
+          return make_error(errno);
+        return get_cached_status(state->file.get(), "");
+      });
   const struct statx status = TRY(wait_for_result(result, timer));
   return CachedStatus{
       status.stx_size, status.stx_mode, {status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec}};
@@ -326,15 +379,20 @@ Result<void> LoopbackClient::NodeDirectory::evict_unused_pages(DeadlockTimer& ti
 }
 
 // The kernel checks no permission for a name in the system namespace.
-std::future<Result<void>> LoopbackClient::start_locking_inode(uint64_t node_id) {
+std::future<Result<void>> LoopbackClient::start_locking_inode(uint64_t node_id,
+                                                              const std::string& file_link) {
   NodeThread* thread = take_node_thread();
   if (thread == nullptr) return {};
-  return start_task(thread->thread, [state = thread->state, node_id] {
-    Result<void> result = state->mount.open_root().map([&](const FileDescriptor& root) {
-      const auto path =
-          fmt::format("/proc/thread-self/fd/{}/{}", root.get(), make_node_path(node_id));
+  return start_task(thread->thread, [state = thread->state, node_id, file_link] {
+    const auto lock_inode = [&](const FileDescriptor& start) {
+      auto path = fmt::format("/proc/thread-self/fd/{}", start.get());
+      if (file_link.empty()) path += "/" + make_node_path(node_id);
       removexattr(path.c_str(), "system.poolfs.lock");
-    });
+    };
+    Result<void> result =
+        file_link.empty()
+            ? state->mount.open_root().map(lock_inode)
+            : open_node_link(file_link, state->mount.device_number, node_id).map(lock_inode);
     state->is_busy = false;
     return result;
   });

@@ -55,6 +55,8 @@ class LoopbackClient {
     ~NodeDirectory();
 
     uint32_t get_thread_id() const;
+    // A link in /proc to the file of borrow_descriptor(), and otherwise empty.
+    const std::string& get_file_link() const { return file_link_; }
     // Has the kernel look up the node, and returns what the kernel then caches.
     Result<CachedStatus> look_up_node(uint64_t node_id, DeadlockTimer& timer);
     // These wait neither for the lock of the file nor for a page that is being read. The first
@@ -75,6 +77,7 @@ class LoopbackClient {
 
     NodeThread& thread_;
     bool is_task_running_ = false;
+    std::string file_link_;
   };
 
   LoopbackClient(const KernelMount& mount, ProbePool probe_pool);
@@ -101,9 +104,15 @@ class LoopbackClient {
 
   // Needs the lock of the root directory, unless the kernel has an entry for the hidden directory.
   Result<std::unique_ptr<NodeDirectory>> open_node_directory(const std::stop_token& stop_token);
+  // Needs no path, but a program that has the regular file open. The result supports only
+  // look_up_node() of that node, which then sends a GETATTR.
+  Result<std::unique_ptr<NodeDirectory>> borrow_descriptor(uint64_t node_id, uint32_t serial_number,
+                                                           const std::stop_token& stop_token);
   // Starts a call that takes the kernel's lock of a regular file, and holds it during a REMOVEXATTR
   // request. The result is ready once that call has ended, and invalid if no thread is available.
-  std::future<Result<void>> start_locking_inode(uint64_t node_id);
+  // `file_link` is that of a NodeDirectory.
+  std::future<Result<void>> start_locking_inode(uint64_t node_id,
+                                                const std::string& file_link = {});
   // Returns the node that a name in the hidden directory stands for, or 0.
   static uint64_t parse_node_name(std::string_view name);
 
@@ -218,6 +227,7 @@ class LoopbackClient {
                          std::chrono::milliseconds min_duration, const std::stop_token& stop_token);
   // Returns null if all threads are busy, and no other can be created.
   NodeThread* take_node_thread();
+  Result<std::unique_ptr<NodeDirectory>> wait_for_node_thread(DeadlockTimer& timer);
 
   const ProbePool probe_pool_;
   const std::shared_ptr<State> state_;

@@ -202,6 +202,9 @@ class FileCache {
   void start_invalidation(FileNode& file, ByteRange range);
   // Likewise, for the pages from `old_size` up to the kernel's size.
   void invalidate_extension(FileNode& file, uint64_t old_size);
+  // For lookups of `file`. If no path leads to the mount, this uses a program's descriptor.
+  Result<std::unique_ptr<LoopbackClient::NodeDirectory>> reach_file(
+      FileNode& file, const std::stop_token& stop_token);
   // Does nothing if the kernel turns out to have `expected`.
   Result<bool> run_refresh(FileNode& file, const std::optional<Attributes>& expected,
                            const std::stop_token& stop_token, std::chrono::milliseconds timeout);

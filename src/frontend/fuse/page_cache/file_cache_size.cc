@@ -188,6 +188,17 @@ Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait
   return make_error(ENODATA);
 }
 
+Result<std::unique_ptr<LoopbackClient::NodeDirectory>> FileCache::reach_file(
+    FileNode& file, const std::stop_token& stop_token) {
+  auto directory = client_.open_node_directory(stop_token);
+  const bool has_path = directory || is_wait_error(directory.error());
+  can_refresh_ = has_path;
+  if (has_path || file.handle_count == 0) return directory;
+  auto borrowed =
+      client_.borrow_descriptor(file.node_id, file.copy_attributes().serial_number, stop_token);
+  return borrowed || borrowed.error().code == EINTR ? std::move(borrowed) : std::move(directory);
+}
+
 Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attributes>& expected,
                                     const std::stop_token& stop_token,
                                     std::chrono::milliseconds timeout) {
@@ -195,8 +206,7 @@ Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attribut
   const Result<void> result = [&]() -> Result<void> {
     const auto lock = TRY(lock_until_expiry(file.refresh_mutex, timer));
     if (expected && file.has_current_attributes(*expected)) return {};
-    const auto directory = client_.open_node_directory(stop_token);
-    can_refresh_ = directory || is_wait_error(directory.error());
+    const auto directory = reach_file(file, stop_token);
     if (!directory) return tl::make_unexpected(directory.error());
     return repeat_lookup(file, **directory, stop_token, timer);
   }();
@@ -219,7 +229,8 @@ Result<void> FileCache::repeat_lookup(FileNode& file, LoopbackClient::NodeDirect
   DeadlockTimer lock_timer = client_.start_timer(stop_token);
   for (ExponentialBackoff<std::chrono::microseconds> backoff(50us, 10ms);
        !TRY(attempt_lookup(file, directory, timer, old_sizes));) {
-    if (!inode_lock.valid()) inode_lock = client_.start_locking_inode(file.node_id);
+    if (!inode_lock.valid())
+      inode_lock = client_.start_locking_inode(file.node_id, directory.get_file_link());
     sleep_unless_stopped(backoff.take_delay(), stop_token);
     TRY(timer.check_expiry());
     // If that call has ended or stays blocked, another than the forced reply's has had the lock.
@@ -365,7 +376,7 @@ FileCache::InitialSize FileCache::read_initial_size(FileNode& file, ByteRange ra
   }
   DeadlockTimer timer = client_.start_timer(stop_token);
   const Result<CachedStatus> status =
-      client_.open_node_directory(stop_token).and_then([&](const auto& directory) {
+      reach_file(file, stop_token).and_then([&](const auto& directory) {
         return directory->look_up_node(file.node_id, timer);
       });
   if (!status) return initial;

@@ -192,13 +192,13 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     if (size_.get_latest() < old_size) ++shrink_count;
   }
 
-  // Returns the size for the reply to the lookup of a refresh, if the file has `size`.
-  uint64_t choose_refresh_size(uint64_t size) {
+  // Turns the file's `attributes` into those for the reply to the lookup of a refresh.
+  void limit_refresh_size(Attributes& attributes) {
     const CachedSize cached = copy_size();
     const uint64_t limit = std::max(max_refresh_size.load(), cached.get_current_lower_bound());
-    has_lookup_outdated_size = max_refresh_size < limit && limit < size;
-    size = std::min(size, limit);
-    return size;
+    has_lookup_outdated_size = max_refresh_size < limit && limit < attributes.size;
+    if (attributes.size <= limit) record_size_source(attributes);
+    attributes.size = std::min(attributes.size, limit);
   }
 
   bool has_invalidations() const { return was_paged && *invalidation_count > 0; }

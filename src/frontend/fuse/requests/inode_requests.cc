@@ -17,6 +17,14 @@ constexpr std::chrono::seconds kStatTimeout{2};
 Reply PoolHandler::get_attributes(const RequestContext& context) {
   const uint64_t node_id = context.request.header.nodeid;
   const auto file = nodes_.find_file(node_id);
+  // The refresh of a detached mount sends this request in place of a LOOKUP.
+  if (file && file->refresh_thread_id.load() == context.request.header.pid) {
+    Attributes attributes = TRY(file_system_.get_attributes(context.caller, context.node.inode));
+    file->limit_refresh_size(attributes);
+    file_cache_.report_attributes(*file, attributes, context.request.header.pid, context.start_time,
+                                  context.request.prepare_wait);
+    return write_attributes(context.request, add_pending_link(context, node_id, attributes));
+  }
   // With a handle, the kernel wants only the size: for a read that reaches the end, or for lseek().
   const bool has_handle =
       (context.request.take_arguments<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0;

@@ -174,9 +174,7 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
   Attributes attributes = TRY(file_system_.get_attributes(root, nodes_.get_info(node_id).inode));
   if (const auto file = nodes_.find_file(node_id);
       file && file->refresh_thread_id.load() == context.request.header.pid) {
-    const uint64_t size = file->choose_refresh_size(attributes.size);
-    if (size == attributes.size) file->record_size_source(attributes);
-    attributes.size = size;
+    file->limit_refresh_size(attributes);
   }
   const bool is_valid_id = (node_id & kAliasBit) != 0 || node_id == get_primary_id(attributes);
   if (is_handle && (attributes.link_count == 0 || !is_valid_id)) return make_error(ESTALE);
