@@ -44,6 +44,7 @@ while lookups whose replies the kernel drops show when the size has arrived. Unl
 - The READ waits for nothing new, so the deadlocks of the first attempt cannot form.
 
 **Cost.** Each size within the waiting page keeps a thread until the READ ends, and a mount has at most 256 of them. A truncation beside a waiting fault takes effect after the wait instead of before.
+On a mapped pool SIGKILL does not end that wait, as it did not end the one in the kernel. With 100 notifications and a truncation waiting, SIGTERM and SIGKILL both ended the daemon, on both transports.
 
 **Measured.** Two hosts stored into one mapping for 35 s while a third appended under `flock`, beside `stat`, `lseek`, `chmod` and `fallocate`, and in some runs pauses and truncations. Five runs each, on both
 backends and transports, checked the size and the append position under each lock, and samples of the mapped content. Neither version gave a wrong one. A process of a faulting host took 1,374 to 1,898 locks with the fix, and 737 to 1,185 without.
