@@ -3,6 +3,7 @@
 **Who found it.** A review of the mount's code.
 
 **How it showed.** A daemon that is not root was unmounted lazily, and another host resized a file that it had mapped. Then each lock request on any file gave ESTALE.
+Independent testing of daemons without privileges found the same for the lock of a resized file that was only open, and with `--default-permissions` for its `open` by name.
 
 **Cause.** A lock first refreshes the size of every mapped file, by a lookup on the daemon's own mount. No path leads there any more.
 
@@ -21,4 +22,4 @@ A notification could extend such a file, but it is [safe only under the inode's 
 **Not reproduced.** A report said that `msync` gives EIO on such a mount beside another host's appends. Before the fix, four runs of 20 s with about 3,300 calls each gave none,
 with and without local appends and evictions of the page.
 
-**Test.** `access/detached_mount_refuses_locks`. `access/detached_mount_refuses_locks_after_close` is an expected failure.
+**Test.** `access/detached_mount_refuses_locks` and `access/detached_mount_refuses_open_by_name`. `access/detached_mount_refuses_locks_after_close` is an expected failure.
