@@ -15,5 +15,7 @@
 | Demand the capability, as `--allow-other` does | Mounts that work with version 1.1 would no longer start |
 | Ignore the option without the capability | It drops checks that the operator has asked for |
 | Report a readable mode to the daemon's own threads | The kernel caches it, and a concurrent check of a program could use it |
+| Open the directory at each OPENDIR, while it is readable | Every listing could [make an unmount fail](bug-unmount-after-directory-close-gives-ebusy.md) |
+| Open it just before a reply gives the kernel an unreadable mode | Each LOOKUP, GETATTR and SETATTR could then wait for the daemon's own open, and an OPENDIR in flight would be missed |
 
 **Test.** `access/unreadable_file_is_never_handed_over`, and `access/unreadable_directory_is_never_handed_over`, an expected failure.

@@ -15,4 +15,10 @@
 **Cost.** 4 KiB for each locked file or open directory while the records are used up, and a slot of the table beyond the number of records.
 
 **Open.** The call still waits if the blocks are used up too. That needs a lock that takes no space, and so a change of the format.
-`directory_flock_hangs_without_free_block.py` is expected to fail.
+`directory_flock_hangs_without_free_block.py` is expected to fail. These were considered, and not built:
+
+| Option | Objection |
+|---|---|
+| Use the emergency reserve only once `/proc/locks` shows a waiter | Locks that stay held would use it up, and `unlink` could then fail on a full pool |
+| A few spare records for each host | The call waits again beyond that number of directories |
+| One word in the pool as the lock of all directories without a record | Hosts of released versions would ignore it, which gives two holders |

@@ -13,3 +13,7 @@ outage, which `OutageTest.LockHolderStartsPrograms` checks. It would not be enou
 have [handled the RELEASE](mount-timeouts.md#the-waits-for-a-release).
 
 **Test.** `tests/regressions/mount/lock_outlives_close_during_server_pause.py`, which is expected to fail.
+
+**Why no fix is left.** Compare two runs in which the holder's host is cut off and then paused: in one the program closes its descriptor, and in the other it
+keeps it. No write of that host reaches the pool in either, so another host must give the same answer in both, and a grant would be wrong in the second.
+Only a `close` that does not return could tell them apart, which is the option above.

@@ -120,7 +120,7 @@ void DirectoryLocks::release_if_unused(Directory& directory, const PrepareWait& 
   if (std::exchange(directory.has_descriptor, false)) {
     std::ignore = client_.close_directory(directory.get_key(), prepare_wait());
   }
-  directory.has_proxy_lock = false;
+  directory.has_proxy_lock = directory.is_proxy_lock_queued = false;
   directory.close_file();
   const std::scoped_lock table_lock(mutex_);
   if (const auto current = directories_.find(directory.node_id);
@@ -185,6 +185,7 @@ Result<void> DirectoryLocks::take_proxy_lock(Directory& directory, const Caller&
     result = open_proxy_descriptor(directory, caller).and_then(lock_descriptor);
   }
   directory.has_proxy_lock = result.has_value();
+  directory.is_proxy_lock_queued = !result && result.error().code == EWOULDBLOCK;
   // A call whose wait has ended still takes effect.
   if (result || is_transient(result.error())) directory.is_lockable = false;
   return result;
@@ -194,7 +195,6 @@ Result<void> DirectoryLocks::release_outage_lock(Directory& directory,
                                                  const PrepareWait& prepare_wait) {
   const auto lock = TRY(lock_mutex(directory.outage_mutex, prepare_wait));
   if (!directory.may_have_outage_lock) return {};
-  directory.is_outage_lock_requested = false;
   TRY(client_.close_outage_directory(directory.get_key(), prepare_wait()));
   directory.may_have_outage_lock = false;
   return {};
@@ -223,11 +223,9 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
   if (directory.is_releasing || !directory.file || Clock::now() < directory.next_change_time)
     return {};
   const auto release_proxy_lock = [&] {
-    directory.has_proxy_lock = false;
+    directory.has_proxy_lock = directory.is_proxy_lock_queued = false;
     // This fails only without a descriptor, or after a wait that the call outlasts.
     std::ignore = client_.lock_directory(directory.get_key(), LOCK_UN, caller.stop_token);
-    // After a failure, the next poll tries again.
-    std::ignore = release_outage_lock(directory, prepare_wait);
   };
   const Clock::time_point start_time = Clock::now();
   if (!directory.queue) {
@@ -236,6 +234,7 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
     if (!result && result.error().code == ESTALE) {
       directory.confirmation_time = start_time;
       release_proxy_lock();
+      TRY(release_outage_lock(directory, prepare_wait));
     }
     TRY(result);
     directory.confirmation_time = start_time;
@@ -246,18 +245,26 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
     TRY(poll_pool_lock(directory, caller));
     directory.confirmation_time = start_time;
     if (!directory.has_pool_lock) return {};
-  } else if (TRY(LockQueue::has_queued_waiter(*directory.file, caller.stop_token)) &&
-             take_proxy_lock(directory, caller)) {
+  } else if (!TRY(LockQueue::has_queued_waiter(*directory.file, caller.stop_token))) {
+    if (directory.is_proxy_lock_queued && directory.is_lockable) release_proxy_lock();
+  } else if (take_proxy_lock(directory, caller)) {
     directory.is_releasing = true;
     return {};
   }
   if (directory.may_have_outage_lock) directory.is_lockable = false;
   if (directory.is_lockable) return {};
   TRY(file_cache_.synchronize_all_pages(prepare_wait));
+  // An outage or a pause during this poll may have outlasted the lease.
+  if (const Clock::time_point check_time = Clock::now();
+      check_time >= start_time + file_system_.get_lease() / 2) {
+    TRY(reopen_if_broken(directory, caller));
+    if (!directory.has_pool_lock) return {};
+    directory.confirmation_time = check_time;
+  }
   release_proxy_lock();
   directory.is_lockable = true;
   directory.record_pool_lock(true);
-  return {};
+  return release_outage_lock(directory, prepare_wait);
 }
 
 void DirectoryLocks::finish_release(Directory& directory, const Caller& caller) {
@@ -278,19 +285,16 @@ std::vector<std::shared_ptr<DirectoryLocks::Directory>> DirectoryLocks::copy_dir
 
 void DirectoryLocks::take_outage_lock(Directory& directory, const std::stop_token& stop_token) {
   const std::scoped_lock lock(directory.outage_mutex);
-  if (directory.is_outage_lock_requested || directory.has_proxy_lock || is_unused(directory))
-    return;
+  if (directory.has_proxy_lock || is_unused(directory)) return;
   DirectoryPath path;
   for (const DentryMirror::Link& link : mirror_.copy_chain(directory.node_id)) {
     if (link.node_id != FUSE_ROOT_ID) path.insert(path.begin(), link.name);
   }
   directory.may_have_outage_lock = true;
   // After a failure, the next round tries again.
-  directory.is_outage_lock_requested =
-      client_
-          .lock_directory_in_outage(directory.get_key(), path, directory.serial_number,
-                                    directory.node_id, directory.opener_thread_id, stop_token)
-          .has_value();
+  std::ignore =
+      client_.lock_directory_in_outage(directory.get_key(), path, directory.serial_number,
+                                       directory.node_id, directory.opener_thread_id, stop_token);
 }
 
 void DirectoryLocks::run_outage_locking(const std::stop_token& stop_token) {

@@ -19,7 +19,7 @@ namespace poolfs::fuse {
 // 2. A host with a proxy lock waits in the queue of the lock in the pool, which asks the owner to
 //    yield.
 // 3. The owner yields if it can take its proxy lock, which shows that none of its programs has a
-//    lock.
+//    lock. It waits for that in the kernel's queue, for as long as another host waits.
 // 4. A host saves the stores of its mappings before it releases the lock in the pool, and refreshes
 //    its pages before it lets its programs lock.
 // 5. A host whose lock in the pool was broken takes its proxy lock at the next open or poll.
@@ -43,18 +43,19 @@ class DirectoryLocks {
     const uint64_t node_id;
     // The start of the latest poll that the pool has answered.
     std::atomic<Clock::time_point> confirmation_time = Clock::now();
-    std::timed_mutex outage_mutex{};  // Guards the changes of the next two. Follows `mutex`.
+    std::timed_mutex outage_mutex{};  // Guards the outage lock. Is locked after `mutex`.
     std::atomic<bool> may_have_outage_lock = false;
-    bool is_outage_lock_requested = false;  // It is held, or in the kernel's queue.
-    uint32_t handle_count = 0;              // Guarded by DirectoryLocks::mutex_.
-    std::timed_mutex mutex{};  // Guards the rest. The outage thread reads the atomics without it.
+    uint32_t handle_count = 0;  // Guarded by DirectoryLocks::mutex_.
+    std::timed_mutex mutex{};   // Guards the rest. The outage thread reads the atomics without it.
     std::atomic<uint32_t> opener_thread_id = 0;  // That of the latest open.
     std::atomic<uint32_t> serial_number = 0;
     std::optional<File> file{};
     std::optional<LockQueue> queue{};  // While this host waits for the lock in the pool.
     bool has_pool_lock = false;
     std::atomic<bool> has_proxy_lock = false;
-    // It has the lock in the pool and current pages, and no proxy lock is held or in progress.
+    // The kernel may grant the proxy lock at any time, which `has_proxy_lock` does not show.
+    bool is_proxy_lock_queued = false;
+    // It has the lock in the pool and current pages, and no proxy lock but a queued one.
     bool is_lockable = false;
     // No program can have had a lock since the polling thread set this.
     bool is_releasing = false;

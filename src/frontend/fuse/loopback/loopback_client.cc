@@ -85,19 +85,6 @@ Result<FileDescriptor> open_directory_node(const FileDescriptor& start, uint64_t
   return node;
 }
 
-// The lock belongs to the open file description, so it ends at once if `directory` is closed by
-// then.
-Result<void> start_lock_wait(int directory) try {
-  FileDescriptor copy(dup(directory));
-  if (!copy.is_valid()) return make_error(errno);
-  std::thread([copy = std::move(copy)] {
-    while (flock(copy.get(), LOCK_EX) != 0 && errno == EINTR) continue;
-  }).detach();
-  return {};
-} catch (const std::system_error& error) {
-  return make_error(error.code().value());
-}
-
 // Sends no GETATTR, and so shows what the kernel caches.
 Result<struct statx> get_cached_status(int directory, const std::string& name) {
   struct statx status {};
@@ -241,6 +228,7 @@ void LoopbackClient::State::clone_mount() {
 }
 
 void LoopbackClient::State::close_descriptor(uint64_t key) {
+  flock_waiters.erase(key);
   if (descriptors.contains(key)) close(descriptors[key]);
   descriptors.erase(key);
   if (descriptors.empty() && private_root >= 0) close(std::exchange(private_root, -1));
@@ -509,11 +497,22 @@ Result<void> LoopbackClient::open_descriptor(
   });
 }
 
-Result<void> LoopbackClient::State::lock_descriptor(uint64_t key, int operation) const {
+Result<void> LoopbackClient::State::lock_descriptor(uint64_t key, int operation) {
   const auto directory = descriptors.find(key);
   if (directory == descriptors.end()) return make_error(EBADF);
-  if (flock(directory->second, operation | LOCK_NB) != 0) return make_error(errno);
-  return {};
+  if (const auto waiter = flock_waiters.find(key);
+      operation == LOCK_EX && waiter != flock_waiters.end() && !waiter->second->is_finished()) {
+    return make_error(EWOULDBLOCK);
+  }
+  flock_waiters.erase(key);
+  if (flock(directory->second, operation | LOCK_NB) == 0) return {};
+  if (errno != EWOULDBLOCK) return make_error(errno);
+  try {
+    flock_waiters.emplace(key, std::make_shared<FlockWaiter>(directory->second));
+  } catch (const std::system_error&) {
+    // The next call tries again.
+  }
+  return make_error(EWOULDBLOCK);
 }
 
 Result<void> LoopbackClient::lock_directory(uint64_t key, int operation,
@@ -535,11 +534,7 @@ Result<void> LoopbackClient::lock_directory_in_outage(uint64_t key, const Direct
   };
   if (!run_state_task(open_by_handle))
     TRY(open_descriptor(run_state_task, key, path, serial_number, node_id, thread_id));
-  return run_state_task([key](State& state) {
-    Result<void> result = state.lock_descriptor(key, LOCK_EX);
-    if (result || result.error().code != EWOULDBLOCK) return result;
-    return start_lock_wait(state.descriptors[key]);
-  });
+  return run_state_task([key](State& state) { return state.lock_descriptor(key, LOCK_EX); });
 }
 
 Result<void> LoopbackClient::close_outage_directory(uint64_t key,

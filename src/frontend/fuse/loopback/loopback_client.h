@@ -12,6 +12,7 @@
 
 #include "common/thread/unshared_files_thread.h"
 #include "frontend/fuse/loopback/deadlock_timer.h"
+#include "frontend/fuse/loopback/flock_waiter.h"
 #include "frontend/fuse/session/kernel_mount.h"
 #include "frontend/mount_api/node_id.h"
 
@@ -129,18 +130,18 @@ class LoopbackClient {
   // Has the kernel look up each name, which moves its directory entries to where they are now.
   Result<void> resolve_path(const DirectoryPath& path, const std::stop_token& stop_token);
 
-  // These keep one descriptor for each `key`. `operation` is that of flock(2), and never waits.
+  // These keep one descriptor for each `key`. `operation` is LOCK_EX or LOCK_UN, and never waits.
   // open_directory() fails with ESTALE if `path` leads to another st_ino than `serial_number`.
   // If it leads to another node of that directory than `node_id`, only root can open the latter.
   // After a failure, it tries the ends of `path` from the directories that `thread_id` uses.
   Result<void> open_directory(uint64_t key, const DirectoryPath& path, uint32_t serial_number,
                               uint64_t node_id, uint32_t thread_id,
                               const std::stop_token& stop_token);
+  // After EWOULDBLOCK, the request stays in the kernel's queue until its grant or a LOCK_UN.
   Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
   Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);
   // Like open_directory() and then LOCK_EX, with a second descriptor for `key` and without the
-  // pool. If the directory is locked, the request stays in the kernel's queue after this has
-  // returned. close_outage_directory() must follow a failure too.
+  // pool. close_outage_directory() must follow a failure too.
   Result<void> lock_directory_in_outage(uint64_t key, const DirectoryPath& path,
                                         uint32_t serial_number, uint64_t node_id,
                                         uint32_t thread_id, const std::stop_token& stop_token);
@@ -199,7 +200,7 @@ class LoopbackClient {
     // Sets `private_root` if the daemon may, which only root does.
     void clone_mount();
     void close_descriptor(uint64_t key);
-    Result<void> lock_descriptor(uint64_t key, int operation) const;
+    Result<void> lock_descriptor(uint64_t key, int operation);
     // Runs `action` with a descriptor of a regular file.
     Result<void> use_file(uint64_t node_id, const std::function<Result<void>(int)>& action);
 
@@ -207,6 +208,7 @@ class LoopbackClient {
     const dev_t device_number;
     const int device;  // In the descriptor table of the main thread.
     boost::container::flat_map<uint64_t, int> descriptors{};
+    boost::container::flat_map<uint64_t, std::shared_ptr<FlockWaiter>> flock_waiters{};
     boost::container::flat_map<uint64_t, int> page_pipes{};  // The read ends.
     // The root of a detached copy of the mount, or -1. A descriptor in it does not make `umount`
     // fail, but delays the daemon's end, so the copy ends with the last of `descriptors`.
