@@ -7,6 +7,7 @@
 #include "common/file_mode.h"
 #include "fs/lock/lock_queue.h"
 #include "fs/lock/lock_set.h"
+#include "fs/runtime/lease.h"
 
 namespace poolfs {
 namespace {
@@ -249,7 +250,10 @@ Result<bool> File::has_intact_locks(const Caller& caller) {
   if (state_->lock_incarnation == 0) return true;
   return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
     const LockSet set = TRY(load_locks(context, state_->get_inode_number()));
-    return check_not_broken(context, *state_, set).has_value();
+    if (!check_not_broken(context, *state_, set)) return false;
+    // Otherwise any host could break the locks until the next heartbeat.
+    TRY(renew_expired_lease(context));
+    return true;
   });
 }
 

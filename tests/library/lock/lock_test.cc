@@ -220,6 +220,15 @@ TEST_P(LockTest, LockThatPrecedesTheFirstHeartbeatAfterAnExpiryIsNotBroken) {
   }
 }
 
+TEST_P(LockTest, LockThatIsConfirmedAfterAnExpiryIsNotBroken) {
+  File resumed = open_file(second_);
+  File contender = open_file(first_);
+  ASSERT_OK(try_lock(resumed, make_lock(kExclusive)));
+  expire_second_host();
+  ASSERT_TRUE(REQUIRE(resumed.has_intact_locks({})));
+  EXPECT_ERRNO(try_lock(contender, make_lock(kExclusive)), EAGAIN);
+}
+
 TEST_P(LockTest, UncontestedLockSurvivesExpiry) {
   File expired = open_file(second_);
   ASSERT_OK(try_lock(expired, make_lock(kExclusive)));
