@@ -239,6 +239,22 @@ Result<void> LoopbackClient::run_outage_task(const std::stop_token& stop_token, 
       [state = outage_state_, task = std::move(task)] { return task(*state); }, stop_token);
 }
 
+Result<void> LoopbackClient::run_directory_task(const std::stop_token& stop_token, StateTask task) {
+  auto result =
+      start_task(thread_, [state = state_, count = directory_task_count_, task = std::move(task)] {
+        Result<void> outcome = task(*state);
+        ++*count;
+        return outcome;
+      });
+  while (true) {
+    const uint64_t task_count = *directory_task_count_;
+    DeadlockTimer timer = start_timer(stop_token);
+    Result<void> wait = wait_for_task(result, timer);
+    if (wait) return result.get();
+    if (wait.error().code != ETIMEDOUT || *directory_task_count_ == task_count) return wait;
+  }
+}
+
 Result<void> LoopbackClient::run_task(const std::stop_token& stop_token, StateTask task) {
   return run_timed_task(
       thread_, [state = state_, task = std::move(task)] { return task(*state); },
@@ -466,8 +482,8 @@ Result<void> LoopbackClient::resolve_path(const DirectoryPath& path,
 Result<void> LoopbackClient::open_directory(uint64_t key, const DirectoryPath& path,
                                             uint32_t serial_number, uint64_t node_id,
                                             uint32_t thread_id, const std::stop_token& stop_token) {
-  return open_descriptor(std::bind_front(&LoopbackClient::run_task, this, stop_token), key, path,
-                         serial_number, node_id, thread_id);
+  return open_descriptor(std::bind_front(&LoopbackClient::run_directory_task, this, stop_token),
+                         key, path, serial_number, node_id, thread_id);
 }
 
 Result<void> LoopbackClient::open_descriptor(
@@ -517,7 +533,8 @@ Result<void> LoopbackClient::State::lock_descriptor(uint64_t key, int operation)
 
 Result<void> LoopbackClient::lock_directory(uint64_t key, int operation,
                                             const std::stop_token& stop_token) {
-  return run_task(stop_token, [=](State& state) { return state.lock_descriptor(key, operation); });
+  return run_directory_task(stop_token,
+                            [=](State& state) { return state.lock_descriptor(key, operation); });
 }
 
 Result<void> LoopbackClient::lock_directory_in_outage(uint64_t key, const DirectoryPath& path,
@@ -546,7 +563,7 @@ Result<void> LoopbackClient::close_outage_directory(uint64_t key,
 }
 
 Result<void> LoopbackClient::close_directory(uint64_t key, const std::stop_token& stop_token) {
-  return run_task(stop_token, [key](State& state) -> Result<void> {
+  return run_directory_task(stop_token, [key](State& state) -> Result<void> {
     state.close_descriptor(key);
     return {};
   });

@@ -218,6 +218,8 @@ class LoopbackClient {
   using StateTask = std::function<Result<void>(State&)>;
 
   Result<void> run_task(const std::stop_token& stop_token, StateTask task);
+  // Like run_task(), but keeps waiting for as long as earlier tasks of this kind finish.
+  Result<void> run_directory_task(const std::stop_token& stop_token, StateTask task);
   // Has no timeout, since a DeadlockTimer needs the pool.
   Result<void> run_outage_task(const std::stop_token& stop_token, StateTask task);
   // Implements open_directory() on the thread of `run_state_task`.
@@ -237,6 +239,9 @@ class LoopbackClient {
   const std::shared_ptr<State> page_state_ = std::make_shared<State>(*state_);
   const std::shared_ptr<State> eviction_state_ = std::make_shared<State>(*state_);
   const std::shared_ptr<State> outage_state_ = std::make_shared<State>(*state_);
+  // Counts the finished tasks of run_directory_task().
+  const std::shared_ptr<std::atomic<uint64_t>> directory_task_count_ =
+      std::make_shared<std::atomic<uint64_t>>();
   const std::shared_ptr<std::atomic<uint32_t>> overdue_eviction_count_ =
       std::make_shared<std::atomic<uint32_t>>();
   UnsharedFilesThread thread_{"fuse-client", -1};
