@@ -21,3 +21,6 @@ These alternatives were rejected by reasoning, and not built:
 | The inode's latest lookup decides | A concurrent lookup of the other link would disable the protection |
 | ESTALE, and the repetition decides | The record must end first, while another caller's OPEN may still follow the protected name |
 | An alias for the protected name | Its readers would have pages and a size of their own |
+| A count of the protected name's lookups, which each GETATTR decrements | `fstat` of an `O_PATH` descriptor would decrement it too |
+| An alias for the protected name until it is opened | Only `stat` would leave no record. Any read of that name would still make the links give EACCES |
+| The record ends after a timeout | The protection would depend on timing: the kernel can wait for a lease between LOOKUP and OPEN |

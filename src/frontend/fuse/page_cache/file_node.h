@@ -117,9 +117,15 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   // For a request that holds the inode's lock, and so proves that the kernel has applied the
   // replies to the earlier holders.
   void confirm_all_replies() {
+    confirm_forced_reply();
+    const std::scoped_lock lock(cache_mutex_);
+    size_.confirm_extension();
+  }
+
+  // Likewise for a request that may continue an extension by its own call.
+  void confirm_forced_reply() {
     const std::scoped_lock lock(cache_mutex_);
     if (forced_reply_ && !forced_reply_->is_running) forced_reply_.reset();
-    size_.confirm_extension();
   }
 
   // Any request proves that for the earlier calls of its thread.

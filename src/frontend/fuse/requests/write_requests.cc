@@ -92,6 +92,9 @@ Reply PoolHandler::write_file(const RequestContext& context) {
   FileNode& file = *handle.node;
   // A synchronous WRITE holds the inode's lock, so an earlier hole punch or extension has returned.
   if (!has_asynchronous_requests(arguments.flags)) file.set_zeroed_range({}, 0);
+  // So does any WRITE that extends the file.
+  if (file.copy_size().get_gap_before(arguments.offset + arguments.size) > 0)
+    file.confirm_forced_reply();
   TRY(file_cache_.save_retained_stores(file.inode, context.request.prepare_wait));
   const LocalChange change(file, {arguments.offset, arguments.size});
   const bool may_extend = may_have_later_parts(arguments) ||
@@ -253,6 +256,8 @@ Reply PoolHandler::allocate_range(const RequestContext& context) {
   const auto arguments = context.request.take_arguments<fuse_fallocate_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
   TRY(mark_writing(handle.writer_mark.get(), context.caller, context.request.prepare_wait));
+  // With FALLOC_FL_KEEP_SIZE, older kernels do not take the inode's lock.
+  if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) handle.node->confirm_forced_reply();
   const uint64_t hole_size = (arguments.mode & FALLOC_FL_PUNCH_HOLE) != 0 ? arguments.length : 0;
   const LocalChange change(*handle.node, {arguments.offset, hole_size});
   TRY(retry_while_running(context.request.prepare_wait, [&] {
@@ -277,6 +282,7 @@ Reply PoolHandler::allocate_range(const RequestContext& context) {
 Reply PoolHandler::copy_range(const RequestContext& context) {
   const auto arguments = context.request.take_arguments<fuse_copy_file_range_in>();
   Handle& target = HandleTable::get_handle(arguments.fh_out);
+  target.node->confirm_forced_reply();  // This request holds the inode's lock.
   TRY(file_cache_.save_retained_stores(target.node->inode, context.request.prepare_wait));
   TRY(mark_writing(target.writer_mark.get(), context.caller, context.request.prepare_wait));
   const uint64_t total_size = std::min(arguments.len, kMaxCopySize);
