@@ -11,4 +11,4 @@ So that a later store of zero does not fail, a READ that finds data there first 
 
 **Test.** `tests/regressions/mount/resize_beside_fault_zeroes_appended_data.py`. `zero_store_after_resize_is_saved.py` checks the opposite mistake.
 
-**Cost.** One more read for a fault in such a range. If it has data and the call is still in progress, the fault waits for 200 ms.
+**Cost.** One more read for a fault in such a range. If it has data and the call is still in progress, the fault [can wait](bug-hole-punch-beside-stores-waits.md) for 0.3 s.

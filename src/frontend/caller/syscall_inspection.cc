@@ -397,6 +397,20 @@ bool is_thread_waiting_for_event(uint32_t thread_id, std::chrono::milliseconds t
   return run_inspection(timeout, inspect).value_or(false);
 }
 
+bool is_thread_blocked_in_resize(uint32_t thread_id, uint32_t stat_inode_number,
+                                 std::chrono::milliseconds timeout) {
+  const auto inspect = [=] {
+    const std::optional<SystemCall> call = read_system_call(thread_id, [](auto) { return false; });
+    if (!call || call->may_be_32_bit ||
+        (call->number != SYS_fallocate && call->number != SYS_ftruncate)) {
+      return false;
+    }
+    const auto status = read_descriptor_status(thread_id, static_cast<int>(call->arguments[0]));
+    return status && status->stat_inode_number == stat_inode_number;
+  };
+  return run_inspection(timeout, inspect).value_or(false);
+}
+
 Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size) {
   if (!is_io_uring_worker(thread_id)) return false;
   return run_inspection(kInspectionTimeout, [=] {

@@ -55,6 +55,10 @@ bool is_thread_writing_synchronously(uint32_t thread_id, uint32_t open_flags,
 // True if the thread is blocked in a call that resizes no file, such as poll() or futex(). False if
 // the daemon cannot tell.
 bool is_thread_waiting_for_event(uint32_t thread_id, std::chrono::milliseconds timeout);
+// True if the thread is blocked in fallocate() or ftruncate() of that file. False if the daemon
+// cannot tell.
+bool is_thread_blocked_in_resize(uint32_t thread_id, uint32_t stat_inode_number,
+                                 std::chrono::milliseconds timeout);
 // True if a recent io_uring submission truncates a file to `size`.
 Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size);
 // After a failed asynchronous write, the kernel sends the SETATTR of ftruncate() to its cached

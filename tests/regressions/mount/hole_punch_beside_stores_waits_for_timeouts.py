@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""A process keeps storing into a mapped page while another one punches that page. Expected: the
-punch waits for no timeout of the daemon. With --control, the stores go to another page."""
+"""A process keeps storing into a mapped page while another one punches that page, or half of it.
+Expected: the punch waits for no timeout of the daemon. With --control, the stores go to another
+page."""
 import ctypes
 import mmap
 import os
@@ -13,7 +14,7 @@ PUNCH_HOLE_KEEP_SIZE = 3
 PAGE_SIZE = 4096
 
 
-def measure_punch(cluster, path, store_offset):
+def measure_punch(cluster, path, store_offset, hole_size=PAGE_SIZE):
     """Returns the median duration of a punch of the third page."""
     write_file(path, b"a" * 4 * PAGE_SIZE)
     descriptor = os.open(path, os.O_RDWR)
@@ -24,7 +25,7 @@ def measure_punch(cluster, path, store_offset):
             mapping[store_offset:store_offset + 8] = os.urandom(8)
 
     pid = cluster.start_child(store_repeatedly)
-    hole = ctypes.c_long(2 * PAGE_SIZE), ctypes.c_long(PAGE_SIZE)
+    hole = ctypes.c_long(2 * PAGE_SIZE), ctypes.c_long(hole_size)
     durations = []
     for _ in range(41):
         time.sleep(0.005)
@@ -32,7 +33,9 @@ def measure_punch(cluster, path, store_offset):
         if ctypes.CDLL(None).fallocate(descriptor, PUNCH_HOLE_KEEP_SIZE, *hole):
             raise SetupError("fallocate() failed")
         durations.append(time.monotonic() - start_time)
-        mapping.flush()
+        # In a part of a page, the kernel's zeros look like stores, which can fail the saving.
+        if hole_size == PAGE_SIZE:
+            mapping.flush()
     cluster.kill_child(pid)
     return statistics.median(durations)
 
@@ -40,9 +43,14 @@ def measure_punch(cluster, path, store_offset):
 def test(cluster, is_control):
     (mount,) = cluster.start_hosts(1)
     baseline = measure_punch(cluster, f"{mount}/first", 0)
-    duration = measure_punch(cluster, f"{mount}/second", 0 if is_control else 2 * PAGE_SIZE)
-    if duration > 0.09 + 10 * baseline:
-        return f"the median punch takes {duration:.3f} s, and {baseline:.3f} s beside another page"
+    store_offset = 0 if is_control else 2 * PAGE_SIZE
+    for hole_size in PAGE_SIZE, PAGE_SIZE // 2:
+        duration = measure_punch(cluster, f"{mount}/{hole_size}", store_offset, hole_size)
+        if duration > 0.09 + 10 * baseline:
+            return (
+                f"the median punch of {hole_size} bytes takes {duration:.3f} s, and"
+                f" {baseline:.3f} s beside another page"
+            )
     return None
 
 

@@ -3,12 +3,14 @@
 
 #include <fcntl.h>
 
+#include "common/exponential_backoff.h"
 #include "common/thread/thread_group.h"
 #include "frontend/caller/syscall_inspection.h"
-#include "frontend/fuse/loopback/timed_task.h"
 
 namespace poolfs::fuse {
 namespace {
+
+using namespace std::chrono_literals;
 
 // Ends a wait that has no slot or thread left for the requests on which it depends.
 constexpr std::chrono::milliseconds kExhaustionTimeout{1000};
@@ -152,7 +154,15 @@ void FileCache::confirm_zeroing(FileNode& file, File& source, const Caller& call
   }
   DeadlockTimer timer = client_.start_timer(caller.stop_token, kZeroingTimeout);
   auto inode_lock = client_.start_locking_inode(file.node_id);
-  if (inode_lock.valid()) std::ignore = wait_for_task(inode_lock, timer);
+  const uint32_t serial_number = source.get_initial_attributes().serial_number;
+  for (ExponentialBackoff<std::chrono::microseconds> backoff(100us, 10ms);
+       inode_lock.valid() &&
+       inode_lock.wait_for(backoff.take_delay()) != std::future_status::ready &&
+       timer.check_expiry();) {
+    // Such a call keeps the inode's lock until this READ has unlocked its pages.
+    if (is_thread_blocked_in_resize(file.get_zeroing_thread_id(), serial_number, kZeroingTimeout))
+      return;
+  }
 }
 
 Result<void> FileCache::reset_content_version(FileNode& file, const Caller& caller) {

@@ -86,6 +86,11 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     ++zeroing_count_;
   }
 
+  uint32_t get_zeroing_thread_id() {
+    const std::scoped_lock lock(cache_mutex_);
+    return zeroing_thread_id_;
+  }
+
   // Clears that range and returns true if `has_returned` is true for its thread's ID.
   template <typename Predicate>
   bool clear_zeroed_range_if(const Predicate& has_returned) {
@@ -107,10 +112,13 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
                      thread_id);
   }
 
-  // Returns the part of `range` that the kernel may still zero for such a request.
+  // Returns the part of a READ's `range` that the kernel may still zero for such a request. It
+  // drops the pages that are entirely in a hole instead.
   ByteRange find_zeroed_range(ByteRange range) {
     const std::scoped_lock lock(cache_mutex_);
     const uint64_t start = std::max(range.offset, zeroed_range_.offset);
+    if (start == range.offset && round_up(range.get_end(), kBlockSize) <= zeroed_range_.get_end())
+      return {start, 0};
     return {start, std::max(start, std::min(range.get_end(), zeroed_range_.get_end())) - start};
   }
 
