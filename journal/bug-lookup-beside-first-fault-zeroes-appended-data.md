@@ -14,6 +14,26 @@
 
 **Cost.** Not measured. The first `open` that finds no path to the mount gets ESTALE if the file is open already and has a new size, and the kernel repeats it.
 
-**What remains.** By reading: a lookup of a closed file whose thread does not run between `i_size_write` and `truncate_pagecache`, in `fuse_change_attributes_i`, until the file has been opened, extended and mapped.
-Nothing blocks between these two, so no script reaches that. The daemon does not learn when a reply has been applied.
-A reply that also has a new mode or owner still gives its size. Replying to every LOOKUP with the kernel's own size would end both. It was not built: `statx` with `AT_STATX_DONT_SYNC` would keep the old size of a closed file for good.
+## That fix was incomplete
+
+**Who found it.** A reading of it.
+
+**How it showed.** Two kinds of reply still gave the kernel a size, and each zeroed a confirmed record in the first round of its script.
+
+- One with a new mode or owner.
+- One for a closed file. If that file has shrunk and has many cached pages, `truncate_pagecache` runs long enough for its thread to lose the CPU. The file was then extended, opened and mapped before the truncation zeroed its last page.
+
+**Wrong guess.** That no script could reach the second case, since nothing blocks between `i_size_write` and `truncate_pagecache`. The delay can be inside the truncation.
+
+**Fix.** The daemon does not learn when the kernel has applied a LOOKUP's reply. So that reply repeats the size that the kernel has, with all other attributes from the pool. `open` and `stat` give the new size by a refresh, which they needed before too, and which waits for its truncation.
+
+- If the kernel's size is not known exactly, the reply is discarded instead, unless the kernel needs its permissions or link count.
+- A permission check that skips the refresh is answered like a LOOKUP.
+- A CREATE that would resize a known file gives ESTALE, and the kernel repeats it as a LOOKUP and an OPEN.
+- An immutable file always gets its true size. It takes no store, and its reads through the page cache end at the kernel's size.
+
+**Tests.** `lookup_of_new_mode_zeroes_appended_data.py` and `lookup_of_closed_file_zeroes_appended_data.py`, in `tests/regressions/mount/`. No test covers the first three items of the list.
+
+**Cost.** `statx` with `AT_STATX_DONT_SYNC` gives a closed file's old size until a `stat` or `open` on that host. The first `open` of a resized file that finds no path to the mount gets ESTALE, and the kernel repeats it.
+
+**What remains.** By reading, a LOOKUP still gives a size if no path leads to the mount. It also does if the file has a new mode or owner or has had several links, and the kernel's size is not known exactly, as between the reply to a local extension and its application.

@@ -116,6 +116,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   void record_sticky_level(const RequestContext& context, const BindingKey& key,
                            const Attributes& child, std::optional<int> min_level);
   Result<void> refuse_rename_alias(const RequestContext& context, FileNode* file);
+  Attributes report_lookup(const RequestContext& context, uint64_t node_id, Attributes attributes);
   Attributes add_pending_link(const RequestContext& context, uint64_t node_id,
                               Attributes attributes);
   // These count one lookup. With `needs_alias`, a directory gets a new preferred node.
@@ -143,7 +144,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // inode_requests.cc
   Reply get_attributes(const RequestContext& context);
-  Result<void> prepare_status_reply(const RequestContext& context, FileNode& file,
+  Result<bool> prepare_status_reply(const RequestContext& context, FileNode& file,
                                     const Attributes& attributes, bool has_handle);
   Result<void> repair_path(const RequestContext& context, DentryMirror::Version version = {});
   Reply set_attributes(const RequestContext& context);

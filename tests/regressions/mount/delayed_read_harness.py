@@ -3,6 +3,7 @@ import ctypes
 import mmap
 import os
 
+from handover_harness import wait_for_exit
 from posix_harness import SetupError, get_errno_name, read_file, wait_until, write_file
 
 
@@ -45,3 +46,30 @@ class DelayedStore:
         if (status := self.cluster.wait_for_child(self.pid)) not in (0, 1):
             raise SetupError(f"the storing process ended with status {status}")
         return status == 0
+
+
+def look_up_path(path):
+    os.open(path, os.O_PATH)
+
+
+def find_zeroed_records(cluster, should_look_up_file, should_change_mode=False):
+    """Makes a lookup between two appends of another host, during the first fault on the file."""
+    first, second = cluster.start_hosts(2)
+    for index in range(10):
+        write_file(f"{second}/{index}", b"header..")
+        descriptor = os.open(f"{first}/{index}", os.O_WRONLY)
+        appender = os.open(f"{second}/{index}", os.O_WRONLY | os.O_APPEND)
+        store = DelayedStore(cluster, f"{first}/{index}")
+        os.write(appender, b"record-1")
+        if should_change_mode:
+            os.fchmod(appender, 0o600)
+        path = f"{first}/{index}" if should_look_up_file else first
+        pid = cluster.start_child(look_up_path, path)
+        status = wait_for_exit(cluster, pid, 0.1)
+        os.write(appender, b"record-2")
+        os.pwrite(descriptor, b"x", 8192)
+        store.finish_store()
+        if status is None:
+            cluster.wait_for_child(pid)
+        if (content := read_file(f"{second}/{index}")[:24]) != b"Header..record-1record-2":
+            return f"in round {index}, the file has {content}"

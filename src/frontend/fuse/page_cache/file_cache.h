@@ -103,9 +103,11 @@ class FileCache {
 
   // file_cache_size.cc
   // For the attributes in the reply to a request of `thread_id` that began at `start_time`, except
-  // a SETATTR or LINK. Waits for the lookup of a refresh.
-  void report_attributes(FileNode& file, const Attributes& attributes, uint32_t thread_id,
-                         TimePoint start_time, const PrepareWait& prepare_wait);
+  // a SETATTR or LINK. Waits for the lookup of a refresh. Returns the size for the reply, which is
+  // that of `attributes` unless `is_size_unused` says that the caller does not read it.
+  uint64_t report_attributes(FileNode& file, Attributes attributes, uint32_t thread_id,
+                             TimePoint start_time, const PrepareWait& prepare_wait,
+                             bool is_size_unused = false);
   // Precedes a truncation to `size`. After its reply, the kernel would wait for the page of a READ
   // that waits for another host, and accept no other size meanwhile.
   static Result<void> wait_for_blocked_read(FileNode& file, uint64_t size,

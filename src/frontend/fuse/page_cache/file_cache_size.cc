@@ -10,6 +10,8 @@
 //    size, without the inode's lock. So a local extension waits for the lookup of a refresh.
 // 5. That truncation waits for the page of a READ, which may wait for a paused host. So such a file
 //    grows by a notification, which truncates nothing, and a local truncation waits for the READ.
+// 6. The daemon does not learn when the truncation for another LOOKUP has ended, and even a closed
+//    file can be mapped by then. So such a reply repeats the kernel's size.
 #include "common/bits.h"
 #include "common/exponential_backoff.h"
 #include "common/thread/interruptible_sleep.h"
@@ -54,8 +56,9 @@ ByteRange include_size(ByteRange sizes, uint64_t size) {
 
 }  // namespace
 
-void FileCache::report_attributes(FileNode& file, const Attributes& attributes, uint32_t thread_id,
-                                  TimePoint start_time, const PrepareWait& prepare_wait) {
+uint64_t FileCache::report_attributes(FileNode& file, Attributes attributes, uint32_t thread_id,
+                                      TimePoint start_time, const PrepareWait& prepare_wait,
+                                      bool is_size_unused) {
   // This makes the kernel pass the reply to the caller without caching it.
   const auto discard_reply = [&] {
     return invalidate_attributes(device_, file.node_id).has_value();
@@ -69,13 +72,28 @@ void FileCache::report_attributes(FileNode& file, const Attributes& attributes, 
   const bool may_have_pages =
       has_open_pages(file) || (file.handle_count > 0 && file.was_opened_for_reading &&
                                can_refresh_ && file.has_known_permissions(attributes));
-  if (const CachedSize size = file.copy_size();
-      may_have_pages && file.refresh_thread_id.load() != thread_id &&
-      (!size.is_exactly(attributes.size) || size.has_pending_extension()) && discard_reply()) {
-    return;
+  const CachedSize cached = file.copy_size();
+  const bool may_resize = !cached.is_exactly(attributes.size) || cached.has_pending_extension();
+  if (may_resize && may_have_pages && file.refresh_thread_id.load() != thread_id &&
+      discard_reply()) {
+    return attributes.size;
+  }
+  // Without `lock`, a refresh could take the old size for a later one. An immutable file takes no
+  // store, and its readers depend on the size of each reply.
+  const bool should_keep_size = may_resize && is_size_unused && lock && lock->owns_lock() &&
+                                can_refresh_ && !attributes.is_immutable;
+  file.is_size_withheld = should_keep_size;
+  if (should_keep_size && cached.is_exactly(cached.get_latest()) &&
+      !cached.has_pending_extension()) {
+    attributes.size = cached.get_latest();
+  } else if (should_keep_size && file.has_known_permissions(attributes) &&
+             attributes.link_count == 1 && !file.has_had_several_links()) {
+    // The size is recorded even so: a kernel that evicts the inode meanwhile takes any reply.
+    discard_reply();
   }
   file.set_attributes(attributes);
   file.update_size([&](CachedSize& size) { size.add_report(attributes.size, start_time); });
+  return attributes.size;
 }
 
 Result<void> FileCache::wait_for_blocked_read(FileNode& file, uint64_t size,

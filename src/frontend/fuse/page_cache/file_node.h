@@ -160,6 +160,11 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     if (had_several_links_) unlinking_thread_id_ = thread_id;
   }
 
+  bool has_had_several_links() {
+    const std::scoped_lock lock(cache_mutex_);
+    return had_several_links_;
+  }
+
   Attributes copy_attributes() {
     const std::scoped_lock lock(cache_mutex_);
     return attributes_;
@@ -310,6 +315,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<bool> has_lookup_outdated_size = false;
   // While that lookup runs, the smallest size at which it may truncate the pages.
   std::atomic<uint64_t> min_refresh_size = UINT64_MAX;
+  // The latest reply with attributes has left it to a refresh to give the kernel the file's size.
+  std::atomic<bool> is_size_withheld = false;
   // The COPY_FILE_RANGE that holds the inode's lock may be refreshing its source.
   std::atomic<bool> is_waiting_copy_target = false;
 

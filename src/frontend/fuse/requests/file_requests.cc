@@ -51,7 +51,8 @@ Reply PoolHandler::open_file(const RequestContext& context) {
     const bool has_lookup_size =
         context.follows_lookup && (node->handle_count == 0 || !file_cache_.can_refresh());
     // No transfer of an O_WRONLY handle is limited by the kernel's size, and O_TRUNC may follow.
-    const bool needs_size = !has_lookup_size && (flags & O_ACCMODE) != O_WRONLY;
+    const bool needs_size = (context.follows_lookup && node->is_size_withheld) ||
+                            (!has_lookup_size && (flags & O_ACCMODE) != O_WRONLY);
     if (!TRY(file_cache_.refresh_attributes(*node, file.get_initial_attributes(),
                                             context.request.prepare_wait)) &&
         needs_size && !node->copy_size().is_exactly(file.get_initial_attributes().size)) {
@@ -102,9 +103,11 @@ Reply PoolHandler::create_file(const RequestContext& context) {
   if (!S_ISREG(attributes.mode)) return make_error(ESTALE);
   const uint64_t node_id = nodes_.choose_file_id(attributes);
   // The kernel would apply this reply's size to a file that is open under another name, however old
-  // it is by then. After a lookup it sends an OPEN.
+  // it is by then, and truncate the pages at a new one. After a lookup it sends an OPEN.
   if (const auto node = (flags & O_EXCL) == 0 ? nodes_.find_file(node_id) : nullptr;
-      node && node->handle_count > 0 &&
+      node &&
+      (node->handle_count > 0 ||
+       !node->copy_size().is_exactly((flags & O_TRUNC) != 0 ? 0 : attributes.size)) &&
       !retry_inode_references_.is_retrying(context.request.header.pid)) {
     return make_error(ESTALE);
   }

@@ -62,11 +62,13 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
     return write_attributes(context.request, state.attributes);
   }
   Attributes attributes = TRY(file_system_.get_attributes(context.caller, context.node.inode));
-  if (!is_own_request(context)) TRY(prepare_status_reply(context, *file, attributes, has_handle));
+  const bool is_size_unused =
+      !is_own_request(context) && TRY(prepare_status_reply(context, *file, attributes, has_handle));
   // During a local truncation or extension, Linux 7.3 replaces the reply's size with its own.
   attributes = file->choose_status(attributes);
-  file_cache_.report_attributes(*file, attributes, context.request.header.pid, context.start_time,
-                                context.request.prepare_wait);
+  attributes.size = file_cache_.report_attributes(*file, attributes, context.request.header.pid,
+                                                  context.start_time, context.request.prepare_wait,
+                                                  is_size_unused);
   // The caller gets the true link count, but the kernel must not cache it before its decrement.
   if (attributes.link_count > 0 && file->has_pending_unlink(context.request.header.pid) &&
       file->has_current_attributes(attributes)) {
@@ -76,7 +78,8 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
 }
 
 // lseek() and a permission check use what the kernel caches, even if it drops the reply.
-Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, FileNode& file,
+// Returns true for a permission check that has had no refresh.
+Result<bool> PoolHandler::prepare_status_reply(const RequestContext& context, FileNode& file,
                                                const Attributes& attributes, bool has_handle) {
   const uint32_t thread_id = context.request.header.pid;
   const PrepareWait& prepare_wait = context.request.prepare_wait;
@@ -92,14 +95,14 @@ Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
     // Such a caller may hold the inode's lock too.
     if (thread_id == kAnonymousThreadId && has_kernel_permissions_ &&
         file_cache_.has_applied_anonymous_reply(file, attributes, prepare_wait)) {
-      return {};
+      return false;
     }
-    if (held_lock == HeldLock::kDirectory && file.has_current_permissions(attributes)) return {};
+    if (held_lock == HeldLock::kDirectory && file.has_current_permissions(attributes)) return true;
     // A refresh would wait for the root's lock, to look up its hidden directory.
     if (held_lock == HeldLock::kDirectory && node_directory_lookup_count_ == 0 &&
         threads_.access_record(thread_id, std::mem_fn(&ThreadRecord::lookup_parent_id)) ==
             FUSE_ROOT_ID) {
-      return {};
+      return true;
     }
   }
   // If no path leads to the mount, the reply itself has to do.
@@ -108,8 +111,8 @@ Result<void> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
           ? file_cache_.synchronize_file(file, attributes, prepare_wait)
           : file_cache_.refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
   // Likewise if link() has locked the root, and the hidden directory's FORGET was still queued.
-  if (!result && result.error().code == ESTALE && held_lock == HeldLock::kDirectory) return {};
-  return result;
+  if (!result && result.error().code == ESTALE && held_lock == HeldLock::kDirectory) return true;
+  return result.map([] { return false; });
 }
 
 // The caller may go on to "..". Not even a LOOKUP as the thread's previous request proves that the

@@ -102,7 +102,19 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
           ? kUnlimitedNameTimeout
           : std::chrono::nanoseconds(0);
   return context.request.write_reply(
-      encode_entry(binding.node_id, add_pending_link(context, binding.node_id, *child), timeout));
+      encode_entry(binding.node_id, report_lookup(context, binding.node_id, *child), timeout));
+}
+
+// Returns the attributes for the reply to a LOOKUP.
+Attributes PoolHandler::report_lookup(const RequestContext& context, uint64_t node_id,
+                                      Attributes attributes) {
+  if (!S_ISREG(attributes.mode) || attributes.is_sealed) return attributes;
+  if (const auto file = nodes_.find_file(node_id)) {
+    attributes.size =
+        file_cache_.report_attributes(*file, attributes, context.request.header.pid,
+                                      context.start_time, context.request.prepare_wait, true);
+  }
+  return add_pending_link(context, node_id, attributes);
 }
 
 // Keeps the kernel's link count above 0; see record_link_removal(). stat() does not use this reply.
@@ -180,7 +192,7 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
   if (is_handle && (attributes.link_count == 0 || !is_valid_id)) return make_error(ESTALE);
   add_lookup(context, node_id, attributes);
   return context.request.write_reply(
-      encode_entry(node_id, add_pending_link(context, node_id, attributes)));
+      encode_entry(node_id, report_lookup(context, node_id, attributes)));
 }
 
 // The kernel takes any error for the removal of the name: it ends getcwd() below it, and detaches
@@ -456,8 +468,8 @@ std::shared_ptr<FileNode> PoolHandler::add_lookup(const RequestContext& context,
                                                   const Attributes& attributes) {
   std::shared_ptr<FileNode> file = nodes_.add_lookup(node_id, attributes);
   const fuse_in_header& header = context.request.header;
-  // link_inode() reports the attributes of a LINK.
-  if (file && header.opcode != FUSE_LINK) {
+  // link_inode() reports the attributes of a LINK, and report_lookup() those of a LOOKUP.
+  if (file && header.opcode != FUSE_LINK && header.opcode != FUSE_LOOKUP) {
     file_cache_.report_attributes(*file, attributes, header.pid, context.start_time,
                                   context.request.prepare_wait);
   }
