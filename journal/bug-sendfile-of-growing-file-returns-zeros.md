@@ -8,7 +8,7 @@
 
 **Fix.** A refresh reads the size, drops that page, and then reports at most that size. A page that is read again meanwhile has data up to it.
 
-**That fix was incomplete.** Independent testing of it got zeros from a source that was open `O_RDWR`: the daemon itself padded such a READ from the old size on. It now serves all data, and [marks the bytes that the kernel may zero](bug-write-back-zeroes-appended-records.md). Zeros [beside a local append](bug-sendfile-beside-local-append-returns-zeros.md) remain.
+**That fix was incomplete.** Independent testing of it got zeros from a source that was open `O_RDWR`: the daemon itself padded such a READ from the old size on. It now serves all data, and [marks the bytes that the kernel may zero](bug-write-back-zeroes-appended-records.md). Zeros [beside a local append](bug-sendfile-beside-local-append-returns-zeros.md) had another cause.
 
 **Rejected.** `FUSE_NOTIFY_STORE` of the new bytes: `fuse_notify_store` raises the size before it copies.
 

@@ -180,7 +180,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   // write_requests.cc
   Reply write_file(const RequestContext& context);
   Result<size_t> write_in_order(const RequestContext& context, Handle& handle,
-                                const fuse_write_in& arguments);
+                                const fuse_write_in& arguments,
+                                std::optional<UninvalidatedExtension>& extension);
   Result<void> wait_for_earlier_parts(const RequestContext& context, FileNode& file,
                                       const fuse_write_in& arguments);
   Result<size_t> write_or_append(const RequestContext& context, Handle& handle,

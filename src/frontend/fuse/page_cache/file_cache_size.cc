@@ -78,6 +78,11 @@ uint64_t FileCache::report_attributes(FileNode& file, Attributes attributes, uin
       discard_reply()) {
     return attributes.size;
   }
+  // The refresh repeats its lookup, as after any overlap with a write.
+  if (file.refresh_thread_id.load() == thread_id && file.uninvalidated_extension_count > 0 &&
+      file.has_pages()) {
+    discard_reply();
+  }
   // Without `lock`, a refresh could take the old size for a later one. An immutable file takes no
   // store, and its readers depend on the size of each reply.
   const bool should_keep_size = may_resize && is_size_unused && lock && lock->owns_lock() &&

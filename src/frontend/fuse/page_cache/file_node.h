@@ -317,6 +317,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<uint64_t> min_refresh_size = UINT64_MAX;
   // The latest reply with attributes has left it to a refresh to give the kernel the file's size.
   std::atomic<bool> is_size_withheld = false;
+  // Counts each UninvalidatedExtension.
+  std::atomic<uint32_t> uninvalidated_extension_count = 0;
   // The COPY_FILE_RANGE that holds the inode's lock may be refreshing its source.
   std::atomic<bool> is_waiting_copy_target = false;
 
@@ -428,6 +430,22 @@ class LocalChange {
  private:
   FileNode& file_;
   const ByteRange range_;
+};
+
+// The scope from before the cached size includes a local write until that write has dropped its
+// pages. The last page may still have padding in place of the data, which a refresh must not
+// expose.
+class UninvalidatedExtension {
+ public:
+  explicit UninvalidatedExtension(FileNode& file) : file_(file) {
+    ++file_.uninvalidated_extension_count;
+  }
+  UninvalidatedExtension(const UninvalidatedExtension&) = delete;
+  UninvalidatedExtension& operator=(const UninvalidatedExtension&) = delete;
+  ~UninvalidatedExtension() { --file_.uninvalidated_extension_count; }
+
+ private:
+  FileNode& file_;
 };
 
 }  // namespace poolfs::fuse

@@ -99,10 +99,11 @@ Reply PoolHandler::write_file(const RequestContext& context) {
   const LocalChange change(file, {arguments.offset, arguments.size});
   const bool may_extend = may_have_later_parts(arguments) ||
                           arguments.offset + arguments.size > file.copy_size().get_lower_bound();
+  std::optional<UninvalidatedExtension> extension;
   const Result<size_t> size = handle.file_position_check.run_transfer(
       {context.request.header.pid, arguments.flags, arguments.offset, handle.file,
        context.request.prepare_wait},
-      [&] { return write_in_order(context, handle, arguments); });
+      [&] { return write_in_order(context, handle, arguments, extension); });
   if (!size && has_asynchronous_requests(arguments.flags)) {
     file.may_failed_write_extend = may_extend;
     file.failed_writer_id = context.request.header.pid;
@@ -112,9 +113,10 @@ Reply PoolHandler::write_file(const RequestContext& context) {
 }
 
 // The kernel splits a large asynchronous write into parts that arrive in any order. Those of an
-// append must commit in the order of their offsets.
+// append must commit in the order of their offsets. Sets `extension` if the cached size grows.
 Result<size_t> PoolHandler::write_in_order(const RequestContext& context, Handle& handle,
-                                           const fuse_write_in& arguments) {
+                                           const fuse_write_in& arguments,
+                                           std::optional<UninvalidatedExtension>& extension) {
   TRY(mark_writing(handle.writer_mark.get(), context.caller, context.request.prepare_wait));
   FileNode& file = *handle.node;
   const uint64_t offset = arguments.offset;
@@ -142,6 +144,7 @@ Result<size_t> PoolHandler::write_in_order(const RequestContext& context, Handle
       offset + *size <= cached_size.get_lower_bound()) {
     return size;
   }
+  if (size && offset + *size > file.copy_size().get_current_lower_bound()) extension.emplace(file);
   if (size && is_appended) {
     file.update_size([&](CachedSize& cached) { cached.continue_append_at(offset + *size); });
   } else if (size || !may_have_later_parts(arguments) ||
@@ -304,8 +307,11 @@ Reply PoolHandler::copy_range(const RequestContext& context) {
     copied_size += size.value_or(0);
     if (size.value_or(0) < kMaxPayloadSize) break;
   }
-  extend_cached_size(*target.node, arguments.off_out, copied_size);
-  invalidate_changed_pages(context, *target.node, arguments.off_out, copied_size);
+  {
+    const UninvalidatedExtension extension(*target.node);
+    extend_cached_size(*target.node, arguments.off_out, copied_size);
+    invalidate_changed_pages(context, *target.node, arguments.off_out, copied_size);
+  }
   if (!must_splice && !may_share_page_with_store(*target.node, {arguments.off_out, copied_size})) {
     return reply_with_size(context.request, copied_size);
   }
