@@ -24,13 +24,6 @@ void extend_cached_size(FileNode& file, uint64_t offset, uint64_t size) {
       [&](CachedSize& cached_size) { cached_size.extend_to(size > 0 ? offset + size : 0); });
 }
 
-// True if the write would fill a hole that has data after it, and so replace nothing.
-Result<bool> is_inner_hole(const Caller& caller, File& file, const fuse_write_in& write) {
-  const Result<uint64_t> data_offset = file.seek(caller, write.offset, SEEK_DATA);
-  if (!data_offset && data_offset.error().code == ENXIO) return false;
-  return data_offset.map([&](uint64_t offset) { return offset >= write.offset + write.size; });
-}
-
 bool may_have_later_parts(const fuse_write_in& write) {
   return write.size >= kMinPartSize && has_asynchronous_requests(write.flags);
 }
@@ -221,10 +214,8 @@ Result<size_t> PoolHandler::write_or_append(const RequestContext& context, Handl
   std::optional<bool> is_append = call_flags.is_append;
   if (!is_append && has_append_flag && !call_flags.has_no_append_submission) {
     is_append = cached_size.is_possible(offset);
-  } else if (!is_append &&
-             ((!cached_size.may_have_cached(offset) && !call_flags.has_append_submission) ||
-              (!has_append_flag && !call_flags.has_append_submission &&
-               TRY(is_inner_hole(context.caller, handle.file, arguments))))) {
+  } else if (!is_append && !cached_size.may_have_cached(offset) &&
+             !call_flags.has_append_submission) {
     is_append = false;
   }
   if (!is_append && !has_append_flag) is_append = call_flags.is_matching_submission_append;
