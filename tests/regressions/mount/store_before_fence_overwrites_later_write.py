@@ -1,0 +1,18 @@
+#!/usr/bin/env python3
+"""A host is fenced after a store, and another host then writes that byte. The write must stay (P1),
+and msync must fail (MAP6). With --control, there is neither a fence nor a write.
+"""
+from fenced_store_harness import FencedMapping
+from posix_harness import read_file, run_test
+
+
+def test_write(cluster, is_control):
+    mapping = FencedMapping(cluster, not is_control)
+    if not is_control:
+        mapping.write_remotely(0, b"B")
+    is_synchronized, content = mapping.try_msync(), read_file(mapping.remote_path)[:1]
+    if (is_synchronized, content) != ((True, b"A") if is_control else (False, b"B")):
+        return f"the file has {content}, and the success of msync is {is_synchronized}"
+
+
+run_test(test_write, "tcp")
