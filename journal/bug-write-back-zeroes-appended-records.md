@@ -27,3 +27,6 @@ And a store of zero into a marked byte was dropped without an error.
 
 **Second fix.** A marked byte that is zero in a dirty page now fails the saving with EIO. The byte is still not saved, since the kernel's zero and a store's arrive in the same WRITE.
 `WritableMappingTest` expects that error. It can be a false one, also on one host: six processes that stored and appended got none in 108 rounds of 480 appends.
+
+Both of its cases, `ZerosBeyondTheVisibleSizeAreNoStores` and `OnlyAZeroedTailBeyondTheOldSizeIsNoStore`, were seen to fail without either fix.
+If `find_original` ignores `has_ambiguous_zero`, they get no EIO. If `copy_zeroed_bytes` does nothing, they also find the kernel's zeros in the file.
