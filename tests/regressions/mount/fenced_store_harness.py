@@ -3,7 +3,7 @@ import ctypes
 import mmap
 import os
 
-from posix_harness import write_file
+from posix_harness import SetupError, write_file
 
 PAGE_SIZE = 4096
 FILE_SIZE = 2 * PAGE_SIZE
@@ -24,6 +24,8 @@ class FencedMapping:
             None, FILE_SIZE, protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0)
         )
         os.close(descriptor)
+        if self.address == ctypes.c_void_p(-1).value:
+            raise SetupError("mmap() failed")
         self.libc.madvise(ctypes.c_void_p(self.address), FILE_SIZE, mmap.MADV_RANDOM)
         ctypes.memmove(self.address, b"A", 1)
         if should_fence:
