@@ -127,25 +127,61 @@ std::optional<std::filesystem::path> find_image_path(const ImagePlan& plan,
   return error || !plan.resolve_path(image_path) ? std::nullopt : std::optional(image_path);
 }
 
-Result<void> seal_path(ImagePlan& plan, const std::string& path) {
+// The same for a symbolic link itself. Returns nothing for any other type.
+std::optional<std::filesystem::path> find_link_path(const ImagePlan& plan,
+                                                    const std::filesystem::path& source_path) {
+  std::error_code error;
+  if (!is_symlink(source_path, error)) return std::nullopt;
+  const auto parent = find_image_path(plan, absolute(source_path, error).parent_path());
+  if (!parent) return std::nullopt;
+  return (*parent / source_path.filename()).lexically_normal();
+}
+
+// Returns the path in the image.
+Result<std::filesystem::path> seal_path(ImagePlan& plan, const std::string& path) {
   const Result<void> result = plan.seal_subtree(path);
-  if (result) return {};
-  if (const auto image_path = find_image_path(plan, path)) return plan.seal_subtree(*image_path);
-  return make_error(result.error().code, "cannot seal {}", result.error().message);
+  if (result) return path;
+  const auto image_path = find_image_path(plan, path);
+  if (!image_path) return make_error(result.error().code, "cannot seal {}", result.error().message);
+  TRY(plan.seal_subtree(*image_path));
+  const auto link_path = find_link_path(plan, path);
+  if (link_path) TRY(plan.seal_subtree(*link_path));
+  return link_path.value_or(*image_path);
+}
+
+// Also pins the directories above `path`, which may be sealed only through another hard link.
+Result<void> require_seal(ImagePlan& plan, const std::filesystem::path& path,
+                          const std::filesystem::path& link_path) {
+  if ((plan.get_inode(TRY(plan.resolve_path(path)).back()).record.flags & kImageInodeSealed) != 0)
+    return plan.seal_subtree(path);
+  return make_error(
+      EINVAL, "cannot seal {0}: it is a symbolic link, and {1} would stay writable; add --seal {1}",
+      link_path.native(), path.native());
+}
+
+// Requires a seal for each link of the image that the link at `source_path` leads through. That
+// link resolves, so the recursion ends.
+Result<void> require_sealed_links(ImagePlan& plan, const std::filesystem::path& source_path,
+                                  const std::filesystem::path& link_path) {
+  std::error_code error;
+  std::filesystem::path prefix = source_path.parent_path();
+  for (const std::filesystem::path& component : read_symlink(source_path, error)) {
+    prefix /= component;
+    if (!is_symlink(prefix, error)) continue;
+    if (const auto path = find_link_path(plan, prefix)) TRY(require_seal(plan, *path, link_path));
+    TRY(require_sealed_links(plan, prefix, link_path));
+  }
+  return {};
 }
 
 // The seal of a symbolic link does not protect what a program reaches through it.
-Result<void> check_link_target_is_sealed(const ImagePlan& plan, const std::string& path) {
-  const auto chain = plan.resolve_path(path);
-  if (!chain || !S_ISLNK(plan.get_inode(chain->back()).record.mode)) return {};
-  const auto target = find_image_path(
-      plan, plan.get_source_directory() / std::filesystem::path(path).relative_path());
+Result<void> check_link_target_is_sealed(ImagePlan& plan, const std::filesystem::path& path) {
+  if (!S_ISLNK(plan.get_inode(TRY(plan.resolve_path(path)).back()).record.mode)) return {};
+  const std::filesystem::path source_path = plan.get_source_directory() / path.relative_path();
+  const auto target = find_image_path(plan, source_path);
   if (!target) return {};
-  const uint32_t target_inode = TRY(plan.resolve_path(*target)).back();
-  if ((plan.get_inode(target_inode).record.flags & kImageInodeSealed) != 0) return {};
-  return make_error(
-      EINVAL, "cannot seal {0}: it is a symbolic link, and {1} would stay writable; add --seal {1}",
-      path, target->native());
+  TRY(require_seal(plan, *target, path));
+  return require_sealed_links(plan, source_path, path);
 }
 
 }  // namespace
@@ -158,8 +194,10 @@ Result<ImagePlan> scan_source_directory(const std::filesystem::path& source_dire
   if (!S_ISDIR(status.st_mode)) return make_error(ENOTDIR, "{}: not a directory", context);
   ImagePlan plan(TRY(make_record(source_directory, status)), source_directory);
   TRY(scan_tree(plan, options));
-  for (const std::string& path : options.sealed_paths) TRY(seal_path(plan, path));
-  for (const std::string& path : options.sealed_paths) TRY(check_link_target_is_sealed(plan, path));
+  std::vector<std::filesystem::path> sealed_paths;
+  for (const std::string& path : options.sealed_paths)
+    sealed_paths.push_back(TRY(seal_path(plan, path)));
+  for (const auto& path : sealed_paths) TRY(check_link_target_is_sealed(plan, path));
   TRY(plan.assign_offsets());
   return plan;
 }
