@@ -346,9 +346,11 @@ class FileSystem {
   // the superuser any is. Fails with EOVERFLOW if the inodes or the buckets exceed one page.
   Result<InodeVersionPage> list_inode_versions(const Caller& caller, const InodeQuery& query);
   // Reads the start of a regular file and all its attributes at one instant. It is no use of the
-  // file. `buffer` has at most kMaxAtomicWriteSize bytes. Only for the superuser.
+  // file. `buffer` has at most kMaxAtomicWriteSize bytes. `extended_attributes` receives those, as
+  // the pool encodes them. Only for the superuser.
   Result<FileContent> read_file_version(const Caller& caller, InodeNumber file,
-                                        std::span<std::byte> buffer);
+                                        std::span<std::byte> buffer,
+                                        std::string* extended_attributes = nullptr);
   // Returns the inode that `name` in `directory` had when mkfs wrote the base image, or 0. Only for
   // the superuser.
   Result<InodeNumber> find_base_entry(const Caller& caller, InodeNumber directory,

@@ -3,6 +3,7 @@
 
 #include "fs/data/file_data.h"
 #include "fs/directory/names.h"
+#include "fs/inode/attribute_record.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 
@@ -65,13 +66,17 @@ Result<Attributes> FileSystem::get_attributes(const Caller& caller, InodeNumber 
 }
 
 Result<FileContent> FileSystem::read_file_version(const Caller& caller, InodeNumber file,
-                                                  std::span<std::byte> buffer) {
+                                                  std::span<std::byte> buffer,
+                                                  std::string* extended_attributes) {
   if (!is_superuser(caller)) return make_error(EPERM);
   return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<FileContent> {
     const Inode inode = TRY(load_inode(context, file));
     if (!S_ISREG(inode.record.mode) || buffer.size() > kMaxAtomicWriteSize)
       return make_error(EINVAL);
     const Attributes attributes = TRY(load_attributes(context, inode));
+    if (extended_attributes != nullptr)
+      *extended_attributes =
+          encode_extended_attributes(TRY(load_extended_attributes(context, inode)));
     return FileContent{attributes, TRY(read_data(context, inode, 0, buffer))};
   });
 }

@@ -14,6 +14,8 @@ namespace poolfs {
 namespace {
 
 constexpr size_t kMaxReadAttemptCount = 20;
+// Each fence of this host fails one attempt with EIO, as damage fails all.
+constexpr size_t kMaxDamagedAttemptCount = 6;
 constexpr size_t kThreadsPerLargeFile = 8;
 
 struct SourceName {
@@ -27,10 +29,11 @@ struct SourceName {
 class Exporter {
  public:
   Exporter(FileSystem& file_system, const SourceNames& source, ArchiveWriter writer,
-           bool includes_sealed)
+           bool includes_sealed, Timestamp start_time)
       : file_system_(file_system),
         source_(source),
         includes_sealed_(includes_sealed),
+        start_time_(start_time),
         writer_(std::move(writer)) {}
 
   Result<ExportReport> export_all() {
@@ -73,12 +76,15 @@ class Exporter {
 
   // All `names` referred to one inode when they were listed.
   Result<void> export_names(const std::vector<SourceName>& names) {
-    const Result<void> result = export_listed_inode(names);
-    const std::lock_guard lock(mutex_);
-    if (!is_damaged(result) || writer_.has_failed())
-      return add_entry_path(names.front().get_path(), result);
-    add_omissions(names, describe_error(result.error()));
-    return {};
+    for (size_t attempt_count = 1;; ++attempt_count) {
+      const Result<void> result = export_listed_inode(names);
+      const std::lock_guard lock(mutex_);
+      if (!is_damaged(result) || writer_.has_failed())
+        return add_entry_path(names.front().get_path(), result);
+      if (attempt_count < kMaxDamagedAttemptCount) continue;
+      add_omissions(names, describe_error(result.error()));
+      return {};
+    }
   }
 
   void add_omissions(std::span<const SourceName> names, std::string_view cause) {
@@ -92,7 +98,7 @@ class Exporter {
     const Result<Attributes> attributes = load_linked_attributes(inode);
     if (!has_vanished(attributes)) {
       if (TRY(attributes).is_sealed && !includes_sealed_) TRY(omit_base_paths(names));
-      const auto replaced_names = export_file(names, *attributes);
+      const auto replaced_names = export_file(names, *attributes, /*is_listed=*/true);
       if (!has_vanished(replaced_names)) names = TRY(replaced_names);
     }
     for (const SourceName& name : names) TRY(export_current_file(name));
@@ -122,14 +128,17 @@ class Exporter {
   }
 
   // Leaves in `names` those under which the inode is exported: no more than it has links. Of the
-  // others, it returns those that refer to another inode by now.
+  // others, it returns those that refer to another inode by now. If `is_written` since the listing,
+  // the inode gets none of those, since it may have been written after the move.
   Result<std::vector<SourceName>> select_names(std::vector<SourceName>& names,
-                                               const Attributes& attributes) {
+                                               const Attributes& attributes, bool is_written) {
     std::vector<SourceName> removed_names;
     std::vector<SourceName> replaced_names;
+    const size_t max_unchecked_count = is_written ? 0 : 1;
     // A move between two lookups lets both find the inode.
-    for (size_t attempt = 0; names.size() > (attempt == 0 ? 1 : attributes.link_count) &&
-                             attempt < kMaxReadAttemptCount;
+    for (size_t attempt = 0;
+         names.size() > (attempt == 0 ? max_unchecked_count : attributes.link_count) &&
+         attempt < kMaxReadAttemptCount;
          ++attempt) {
       for (const SourceName& name : std::exchange(names, {})) {
         const auto found = file_system_.lookup({}, name.get_parent(), name.child->name);
@@ -142,7 +151,7 @@ class Exporter {
     }
     for (; names.size() < attributes.link_count && !removed_names.empty(); removed_names.pop_back())
       names.push_back(removed_names.back());
-    if (names.empty() && attributes.link_count > 0) {
+    if (names.empty() && attributes.link_count > 0 && !is_written) {
       names.push_back(replaced_names.back());
       replaced_names.pop_back();
     }
@@ -165,28 +174,32 @@ class Exporter {
       if (S_ISDIR(found->mode) || S_ISSOCK(found->mode)) return {};
       if (std::exchange(previous_inode, inode) == inode) return make_error(ESTALE);
       // A lookup omits the last use.
-      const auto result = file_system_.get_attributes({}, inode).and_then(
-          [&](const Attributes& attributes) { return export_file({name}, attributes); });
+      const auto result =
+          file_system_.get_attributes({}, inode).and_then([&](const Attributes& attributes) {
+            return export_file({name}, attributes, /*is_listed=*/false);
+          });
       if (!has_vanished(result)) return result.map([](const auto&) {});
     }
   }
 
   // For any type but a directory. Returns the result of select_names().
   Result<std::vector<SourceName>> export_file(std::vector<SourceName> names,
-                                              const Attributes& attributes) {
+                                              const Attributes& attributes, bool is_listed) {
     if (names.empty()) return names;
     std::unique_lock temporary_file_lock(temporary_file_mutex_, std::defer_lock);
     if (attributes.size > ContentBuffer::kMaxMemorySize) temporary_file_lock.lock();
     ArchiveEntry entry{.attributes = attributes};
-    TRY(export_extended_attributes(file_system_, entry));
-    if (S_ISLNK(attributes.mode)) {
-      entry.symlink_target = TRY(file_system_.read_symlink({}, attributes.inode));
-    }
-    const bool is_consistent = !S_ISREG(attributes.mode) || TRY(read_one_version(entry));
+    const bool is_consistent = TRY(read_inode(entry));
     if (!S_ISCHR(attributes.mode) && !S_ISBLK(attributes.mode)) entry.attributes.device = 0;
     // After the read, so that a name does not get content from after its replacement.
-    std::vector<SourceName> replaced_names = TRY(select_names(names, entry.attributes));
-    if (names.empty()) return replaced_names;
+    const Timestamp modify_time = entry.attributes.modify_time;
+    const bool is_written =
+        is_listed && modify_time >= start_time_ && modify_time <= entry.attributes.change_time;
+    std::vector<SourceName> replaced_names = TRY(select_names(names, entry.attributes, is_written));
+    if (names.empty()) {
+      if (is_written) TRY(report_moved_file(replaced_names, attributes));
+      return replaced_names;
+    }
     entry.path = names.front().get_path();
     entry.is_published = entry.attributes.publish_directory == names.front().get_parent();
     const std::lock_guard lock(mutex_);
@@ -205,7 +218,29 @@ class Exporter {
     return replaced_names;
   }
 
-  // Sets the content of `entry`. Returns false if the file changed during every attempt.
+  // For a file without a name in the stream. That is no omission if it is new, or has been removed.
+  Result<void> report_moved_file(std::span<const SourceName> names, const Attributes& attributes) {
+    if (attributes.origin.birth_time >= start_time_) return {};
+    const Result<Attributes> current = load_linked_attributes(attributes.inode);
+    if (has_vanished(current)) return {};
+    TRY(current);
+    const std::lock_guard lock(mutex_);
+    add_omissions(names,
+                  "the earlier file of this name, which was both moved and written meanwhile");
+    return {};
+  }
+
+  // Sets what `entry.attributes` lacks. Returns the result of read_one_version().
+  Result<bool> read_inode(ArchiveEntry& entry) {
+    if (S_ISREG(entry.attributes.mode)) return read_one_version(entry);
+    TRY(export_extended_attributes(file_system_, entry));
+    if (S_ISLNK(entry.attributes.mode))
+      entry.symlink_target = TRY(file_system_.read_symlink({}, entry.attributes.inode));
+    return true;
+  }
+
+  // Sets the content and the extended attributes of `entry`. Returns false if the file changed
+  // during every attempt.
   Result<bool> read_one_version(ArchiveEntry& entry) {
     Attributes& attributes = entry.attributes;
     File file = TRY(file_system_.open({}, attributes.inode, O_RDONLY | O_NOATIME));
@@ -217,14 +252,16 @@ class Exporter {
       if (attempt > 0 && attributes.size < kMaxAtomicWriteSize) {
         // One read is atomic, and a short one has reached the end of the file.
         entry.content = TRY(ContentBuffer::create(kMaxAtomicWriteSize));
-        const FileContent version =
-            TRY(file_system_.read_file_version({}, attributes.inode, entry.content.get_bytes()));
+        const FileContent version = TRY(file_system_.read_file_version(
+            {}, attributes.inode, entry.content.get_bytes(), &entry.extended_attributes));
         attributes = version.attributes;
         entry.content.shrink_to(version.read_size);
         if (entry.content.get_bytes().size() < kMaxAtomicWriteSize) return true;
         continue;
       }
       if (attempt > 0) overwrite_version = TRY(file.get_overwrite_version({}));
+      entry.extended_attributes.clear();
+      TRY(export_extended_attributes(file_system_, entry));
       TRY(read_content(file, entry));
       if (attributes.is_immutable || attributes.is_sealed) return true;
       const Attributes current = TRY(file_system_.get_attributes({}, attributes.inode));
@@ -313,6 +350,7 @@ class Exporter {
   FileSystem& file_system_;
   const SourceNames& source_;
   const bool includes_sealed_;
+  const Timestamp start_time_;       // Before the first listing.
   std::mutex temporary_file_mutex_;  // Limits the use of $TMPDIR to one file.
   std::mutex mutex_;                 // Guards the members below.
   ArchiveWriter writer_;
@@ -323,8 +361,9 @@ class Exporter {
 
 Result<ExportReport> export_pool(FileSystem& file_system, int descriptor, bool includes_sealed) {
   ArchiveWriter writer = TRY(ArchiveWriter::open(descriptor));
+  const Timestamp start_time = file_system.get_time();
   const SourceNames source = TRY(collect_names(file_system, includes_sealed));
-  return Exporter(file_system, source, std::move(writer), includes_sealed).export_all();
+  return Exporter(file_system, source, std::move(writer), includes_sealed, start_time).export_all();
 }
 
 }  // namespace poolfs
