@@ -39,20 +39,23 @@ Attributes make_attributes(const ArchiveEntry& entry, InodeNumber parent) {
 class FileImporter {
  public:
   FileImporter(FileSystem& file_system, Restorer& restorer, ImportDirectories& directories,
-               const LinkedFile& file, InodeNumber parent)
+               const LinkedFile& file, InodeNumber parent, const std::string& path,
+               std::span<const std::string> link_paths)
       : file_system_(file_system),
         restorer_(restorer),
         directories_(directories),
         file_(file),
         parent_(parent),
-        name_(get_entry_name(file.entry.path)),
+        path_(path),
+        link_paths_(link_paths),
+        name_(get_entry_name(path)),
         content_(file.entry.content.get_bytes()),
         attributes_(make_attributes(file.entry, parent)) {}
 
   Result<void> import_once() {
     const Result<Attributes> existing = file_system_.lookup({}, parent_, name_);
     if (existing && S_ISDIR(existing->mode)) {
-      TRY(directories_.remove_base_directory(file_.entry.path));
+      TRY(directories_.remove_base_directory(path_));
     } else if (existing) {
       // A damaged file is replaced.
       const Result<bool> is_equal = is_equal_to(existing->inode);
@@ -88,26 +91,41 @@ class FileImporter {
 
   // Returns how many of the stream's names for this file refer to `inode`.
   Result<uint32_t> count_own_names(InodeNumber inode) {
-    uint32_t count = 1;
-    for (const std::string& path : file_.link_paths) {
+    return 1 + link_paths_.size() - TRY(find_missing_paths(inode)).size();
+  }
+
+  Result<std::vector<std::string>> find_missing_paths(InodeNumber inode) {
+    std::vector<std::string> paths;
+    for (const std::string& path : link_paths_) {
       const auto found =
           file_system_.lookup({}, TRY(directories_.find_parent_inode(path)), get_entry_name(path));
-      if (found && found->inode == inode) ++count;
+      if (!found || found->inode != inode) paths.push_back(path);
     }
-    return count;
+    return paths;
+  }
+
+  // A sealed file cannot get a further link.
+  Result<void> copy_to_missing_paths(InodeNumber inode) {
+    const std::vector<std::string> paths = TRY(find_missing_paths(inode));
+    if (paths.empty()) return {};
+    const InodeNumber parent = TRY(directories_.find_parent_inode(paths[0]));
+    return FileImporter(file_system_, restorer_, directories_, file_, parent, paths[0],
+                        std::span(paths).subspan(1))
+        .import_once();
   }
 
   Result<void> keep_existing_file(InodeNumber inode) {
     const Attributes existing = TRY(file_system_.get_attributes({}, inode));
-    if (!existing.is_sealed && (existing.access_time != attributes_.access_time ||
-                                existing.last_use_time != attributes_.last_use_time)) {
+    if (existing.is_sealed) return copy_to_missing_paths(inode);
+    if (existing.access_time != attributes_.access_time ||
+        existing.last_use_time != attributes_.last_use_time) {
       TRY(restorer_.set_node_attributes(inode, attributes_));
     }
     return create_links(inode);
   }
 
   Result<void> create_regular_file() {
-    if (content_.size() <= kMaxWholeFileSize && file_.link_paths.empty() &&
+    if (content_.size() <= kMaxWholeFileSize && link_paths_.empty() &&
         file_.entry.extended_attributes.empty() && file_.entry.regions.empty() &&
         count_data_blocks(content_) * kBlockSize >= content_.size()) {
       TRY(restorer_.create_file(parent_, name_, attributes_, content_));
@@ -166,7 +184,7 @@ class FileImporter {
   }
 
   Result<void> create_links(InodeNumber inode) {
-    for (const std::string& path : file_.link_paths) {
+    for (const std::string& path : link_paths_) {
       const InodeNumber parent = TRY(directories_.find_parent_inode(path));
       const auto link_file = [&] {
         return restorer_.link_file(inode, parent, get_entry_name(path));
@@ -184,6 +202,8 @@ class FileImporter {
   ImportDirectories& directories_;
   const LinkedFile& file_;
   const InodeNumber parent_;
+  const std::string& path_;
+  const std::span<const std::string> link_paths_;
   const std::string_view name_;
   const std::span<const std::byte> content_;
   Attributes attributes_;
@@ -210,7 +230,9 @@ Result<void> import_file(FileSystem& file_system, Restorer& restorer,
         TRY(directories.restore_removed_parents(path));
     }
     const InodeNumber parent = TRY(directories.find_parent_inode(file.entry.path));
-    return FileImporter(file_system, restorer, directories, file, parent).import_once();
+    return FileImporter(file_system, restorer, directories, file, parent, file.entry.path,
+                        file.link_paths)
+        .import_once();
   });
 }
 
