@@ -104,6 +104,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                               const Attributes& child);
   bool is_name_gone(const RequestContext& context, const FoundName& name);
   Result<void> probe_parent_lock(const RequestContext& context);
+  bool probe_name(const RequestContext& context, const BindingKey& key,
+                  std::chrono::milliseconds min_duration);
   bool would_detach_mounts(const RequestContext& context, const BindingKey& key);
   uint64_t find_renamed_mount_ancestor(const RequestContext& context, const BindingKey& key,
                                        const Attributes& child);

@@ -437,12 +437,13 @@ Result<void> LoopbackClient::probe_directory_lock(const DirectoryPath& path, uin
   return run_probe(*thread, path, name, {}, stop_token);
 }
 
-void LoopbackClient::probe_name(const DirectoryPath& path, const std::string& name,
+bool LoopbackClient::probe_name(const DirectoryPath& path, const std::string& name,
+                                std::chrono::milliseconds min_duration,
                                 const std::stop_token& stop_token) {
-  // The rename's caller holds the directory's lock until it is scheduled again.
-  constexpr std::chrono::milliseconds kMinDuration{20};
-  if (NodeThread* thread = take_node_thread())
-    std::ignore = run_probe(*thread, path, name, kMinDuration, stop_token);
+  NodeThread* thread = take_node_thread();
+  if (thread == nullptr) return false;
+  const Result<void> result = run_probe(*thread, path, name, min_duration, stop_token);
+  return result || result.error().code == ESTALE;
 }
 
 Result<void> LoopbackClient::run_probe(NodeThread& thread, const DirectoryPath& path,

@@ -122,10 +122,10 @@ class LoopbackClient {
   // Fails with EWOULDBLOCK once the call sleeps on a lock, and the call then goes on.
   Result<void> probe_directory_lock(const DirectoryPath& path, uint64_t node_id,
                                     const std::stop_token& stop_token);
-  // Looks up `name` in the directory at `path`. Returns early if the call sleeps on a lock after
-  // 20 ms, and the call then goes on.
-  void probe_name(const DirectoryPath& path, const std::string& name,
-                  const std::stop_token& stop_token);
+  // Returns true once a lookup of `name` in the directory at `path` has ended. Returns false if it
+  // sleeps on a lock after `min_duration`, and it then goes on.
+  bool probe_name(const DirectoryPath& path, const std::string& name,
+                  std::chrono::milliseconds min_duration, const std::stop_token& stop_token);
 
   // Has the kernel look up each name, which moves its directory entries to where they are now.
   Result<void> resolve_path(const DirectoryPath& path, const std::stop_token& stop_token);

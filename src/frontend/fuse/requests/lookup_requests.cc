@@ -237,7 +237,7 @@ bool PoolHandler::would_detach_mounts(const RequestContext& context, const Bindi
   };
   auto state = record_lookup();
   if (!state) return false;
-  const std::stop_token stop_token = context.request.prepare_wait();
+  context.request.prepare_wait();
   // To the LoopbackClient, EINTR is the same as ENOENT.
   const std::optional<bool> is_revalidation =
       state->overlaps_change || is_own_request(context) ? true : is_thread_revalidating(header.pid);
@@ -245,8 +245,8 @@ bool PoolHandler::would_detach_mounts(const RequestContext& context, const Bindi
   if (is_revalidation) return true;
   // Only a revalidation lets a second lookup of its name start. Unless the two are microseconds
   // apart, the revalidation is the earlier one: it has found the entry before the kernel moved it.
-  if (const auto path = paths_.find_path({.stop_token = stop_token}, key.parent_id))
-    client_.probe_name(*path, std::string(key.name), stop_token);
+  // The rename's caller holds the directory's lock until it is scheduled again.
+  probe_name(context, key, std::chrono::milliseconds(20));
   state = record_lookup();
   return state && (state->overlaps_change || state->has_later_lookup);
 }
@@ -330,6 +330,14 @@ Result<void> PoolHandler::probe_parent_lock(const RequestContext& context) {
   return client_.probe_directory_lock(path, parent_id, stop_token);
 }
 
+// Returns true only if the LOOKUP is a revalidation, since any other blocks a second one of `key`.
+bool PoolHandler::probe_name(const RequestContext& context, const BindingKey& key,
+                             std::chrono::milliseconds min_duration) {
+  const std::stop_token stop_token = context.request.prepare_wait();
+  const Result<DirectoryPath> path = paths_.find_path({.stop_token = stop_token}, key.parent_id);
+  return path && client_.probe_name(*path, std::string(key.name), min_duration, stop_token);
+}
+
 // Any call of a thread that cannot be inspected may get that alias, which has pages and a size of
 // its own. ESTALE makes the kernel repeat the call's lookup, which then finds the file's usual
 // node.
@@ -387,9 +395,12 @@ uint64_t PoolHandler::find_refused_node(const RequestContext& context, const Bin
     return 0;
   }
   // A revalidation moves nothing, and an alias would make the kernel drop its entry.
-  const bool is_revalidation =
-      is_thread_revalidating(thread_id).value_or(directories_.was_used_under(key, directory));
-  return is_revalidation ? 0 : DentryMirror::kAnyNodeId;
+  std::optional<bool> is_revalidation = is_thread_revalidating(thread_id);
+  if (!is_revalidation) {
+    is_revalidation = directories_.was_used_under(key, directory) ||
+                      (directories_.has_entry(key) && probe_name(context, key, {}));
+  }
+  return *is_revalidation ? 0 : DentryMirror::kAnyNodeId;
 }
 
 void PoolHandler::wait_for_replies(const RequestContext& context,
