@@ -12,4 +12,4 @@
 
 **Cost.** One or two more walks after each `cache create`, within the limit for automatic recounts.
 
-**Limit.** By reading, a process that exits before the tree is idle does not repeat its count: `fsck --repair`, `import`, or a mount that is unmounted.
+**Limit.** A process that is killed before the tree is idle does not repeat its count. One that exits [hands it over](bug-tree-size-stays-wrong-after-counting-host-unmounts.md).

@@ -1,11 +1,13 @@
-# A tree's size can stay wrong after the counting host unmounts
+# A tree's size stayed wrong after the counting host unmounted
 
-**Who found it.** Independent testing of backups. Version 1.1 has it too.
+**Who found it.** Independent testing of backups. Version 1.1 had it too.
 
-**How it shows.** A host runs `cache create` beside writers, and is unmounted when they stop. After 30 s, the count of about 2,950 files is still wrong by 1 to 31.
+**How it showed.** A host ran `cache create` beside writers, and was unmounted when they stopped. After 30 s, the count of about 2,950 files was still wrong by 1 to 31.
 
-**Cause.** By reading, `Evictor::report_final_usage()` hands over a pending recount, but no pending [verification](bug-cache-create-beside-writers-leaves-wrong-size.md).
+**Cause.** `Evictor::report_final_usage()` handed over a pending recount, but no pending [verification](bug-cache-create-beside-writers-leaves-wrong-size.md).
 
-**Open.** No fix was attempted. Repeating `cache create` on the idle tree counts it again.
+**Fix.** A host that leaves with one requests a recount.
 
-**Test.** `regressions/operations/tree_size_stays_wrong_after_counting_host_unmounts`, expected to fail.
+**Cost.** Another host walks the tree again after such an exit, as after `import` or `fsck --repair`.
+
+**Test.** `regressions/operations/tree_size_stays_wrong_after_counting_host_unmounts`. It needs a race to show the bug.

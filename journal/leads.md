@@ -15,7 +15,6 @@ The page of each bug has the details.
 - With neither a free record nor a free block, a file's first fault [raises SIGBUS](bug-fault-raises-sigbus-without-free-record.md) even in a range of `fallocate`.
 - [Some writers](bug-program-of-earlier-writer-is-unprotected.md) do not keep a program from starting. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
-- A tree that is counted beside writers by a process that then exits, such as `fsck --repair`, can keep [a slightly wrong size](bug-cache-create-beside-writers-leaves-wrong-size.md) until its next recount.
 - `prune --created-*` can [miss a continually moved entry](bug-prune-misses-repeatedly-moved-entry.md#limits) of another user unless root runs it. `--max-size` and `--max-age` can miss one that moves during their scan.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.
 - [Any user can restart listings](bug-any-user-restarts-listings.md) while over half of the records are used. A [moved entry stays immutable](bug-moved-entry-stays-immutable.md).

@@ -160,6 +160,11 @@ void Evictor::distribute_recount_request(std::span<const CacheTree> trees) {
 
 Result<void> Evictor::report_final_usage() {
   if (recount_) volume_.get_tree_counters().get_entry(recount_->index).needs_recount = true;
+  std::unique_lock lock(mutex_);
+  for (const uint16_t index : std::exchange(unverified_trees_, {})) verifications_[index] = {};
+  lock.unlock();
+  for (const auto& [index, verification] : verifications_)
+    volume_.get_tree_counters().get_entry(index).needs_recount = true;
   if (!volume_.get_tree_counters().has_entries()) return {};
   const auto trees = TRY(load_trees({}));
   distribute_recount_request(trees);
