@@ -10,6 +10,6 @@
 
 **Test.** `tests/regressions/limits/half_written_program_runs.py`.
 
-**Cost.** An open and two commits more for writing an executable file. A writer's host that pauses before its RELEASE keeps the program from starting, for up to a lease.
+**Cost.** An open and two commits more for writing an executable file. The mark first [let a stopped host block the program](bug-stopped-writer-blocks-program.md).
 
 **Open.** [Some writers have no mark](bug-program-of-earlier-writer-is-unprotected.md).

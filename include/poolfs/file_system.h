@@ -123,6 +123,8 @@ class File {
   // allocation or truncation through an earlier handle.
   Result<void> mark_running(const Caller& caller);
   // Until the handle closes, mark_running() of other hosts fails with ETXTBSY, and vice versa.
+  // After set_closing() or another host's mark_writing(), a host whose heartbeat has stopped for
+  // 1.5 s no longer keeps the program from starting.
   Result<void> mark_writing(const Caller& caller);
 
   // The next four serve a writable memory mapping.

@@ -260,6 +260,7 @@ struct LockEntry {
   LockState state{};
   // Not 0 while its handle may have been closed. Each announcement of a close changes it.
   // In a held mapping lock: not 0 once another host has requested it.
+  // In a writer's mark: also not 0 once another host has set one.
   // In a queue entry: how many times its timeout has been doubled.
   uint8_t close_sequence = 0;
 

@@ -5,9 +5,11 @@
 #include <algorithm>
 
 #include "common/file_mode.h"
+#include "format/clock_words.h"
 #include "fs/lock/lock_queue.h"
 #include "fs/lock/lock_set.h"
 #include "fs/runtime/lease.h"
+#include "host/host_table.h"
 
 namespace poolfs {
 namespace {
@@ -15,10 +17,24 @@ namespace {
 // Bounds the wait for the host of a closed handle to release its locks.
 constexpr std::chrono::seconds kReleaseTimeout{2};
 
+// Several heartbeats, and less than the time for which a mount repeats a start after ETXTBSY.
+constexpr std::chrono::nanoseconds kWriterHeartbeatTimeout = std::chrono::milliseconds(1500);
+
+// A stopped host cannot remove a writer's mark whose handle it has closed, or whose file another
+// host has written since. If its handle is still open, check_program_change() protects the program.
+Result<bool> is_obsolete_writer_mark(Context& context, const LockEntry& lock) {
+  if (lock.kind != LockKind::kWriter || lock.close_sequence == 0) return false;
+  const Timestamp time = context.get_time();
+  const std::vector<Word> heartbeats = TRY(load_heartbeats(context.txn.get_connection()));
+  return time - Heartbeat::decode(heartbeats[static_cast<size_t>(lock.host)]).pool_time >
+         kWriterHeartbeatTimeout.count();
+}
+
 Result<void> check_no_foreign_mark(Context& context, const LockSet& set, LockKind kind) {
   for (const LockEntry& lock : set.locks) {
     if (lock.kind != kind || lock.incarnation == get_incarnation(context)) continue;
-    if (TRY(load_owner_state(context, lock)) == HostState::kLive) {
+    if (TRY(load_owner_state(context, lock)) == HostState::kLive &&
+        !TRY(is_obsolete_writer_mark(context, lock))) {
       return make_error(ETXTBSY, "host {} is {} the file", static_cast<uint32_t>(lock.host),
                         kind == LockKind::kExecution ? "running" : "writing");
     }
@@ -38,6 +54,10 @@ Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
   const LockEntry request = make_lock_entry(context, file, lock, kind);
   if (const auto conflict = TRY(find_live_conflict(context, set.locks, request))) return conflict;
   LockVector locks = TRY(select_unabandoned_locks(context, set));
+  for (LockEntry& other : locks) {
+    if (kind == LockKind::kWriter && other.kind == kind && other.incarnation != request.incarnation)
+      other.close_sequence = 1;
+  }
   TRY(grant_request(context, file, locks, request));
   TRY(store_locks(context, set, locks));
   return std::nullopt;

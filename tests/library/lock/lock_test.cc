@@ -268,6 +268,29 @@ TEST_P(LockTest, EarlierHandleCannotChangeAProgramThatAnotherHostRuns) {
   EXPECT_OK(writer.write({}, 0, data));
 }
 
+TEST_P(LockTest, PausedWriterBlocksOnlyAProgramThatItIsWriting) {
+  File writer = REQUIRE(second_->open_at({}, kRootInode, "program", O_RDWR | O_CREAT, 0755));
+  ASSERT_OK(writer.mark_writing({}));
+  const auto start_program = [&] {
+    return REQUIRE(first_.open("program", O_RDONLY)).mark_running({});
+  };
+  run_maintenance_for(3s, {first_});
+  EXPECT_ERRNO(start_program(), ETXTBSY);
+  // A running host removes the mark itself if that was the last close().
+  ASSERT_OK(writer.set_closing({}, true));
+  run_maintenance_for(3s, {first_, second_});
+  EXPECT_ERRNO(start_program(), ETXTBSY);
+  run_maintenance_for(2s, {first_});
+  EXPECT_OK(start_program());
+
+  ASSERT_OK(writer.set_closing({}, false));
+  EXPECT_ERRNO(start_program(), ETXTBSY);
+  ASSERT_OK(REQUIRE(first_.open("program", O_WRONLY | O_TRUNC)).mark_writing({}));
+  EXPECT_OK(start_program());
+  run_maintenance_for(1s, {first_, second_});
+  EXPECT_ERRNO(start_program(), ETXTBSY);
+}
+
 TEST_P(LockTest, ExclusiveLockSerializesIncrements) {
   ASSERT_OK(first_.write_file("file", "0"));
   run_threads(4, [&](int index) {

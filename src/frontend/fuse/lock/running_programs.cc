@@ -43,15 +43,29 @@ std::shared_ptr<WriterMark> WriterMark::create(FileSystem& file_system, const Fi
 
 Result<void> WriterMark::set_mark(const Caller& caller) {
   has_changed_content_ = true;
-  if (is_set_ || !is_program_) return {};
+  if (!is_program_) return {};
+  if (const auto mark = copy_mark()) {
+    // After an error, the mark still holds for as long as this host sends heartbeats.
+    if (is_close_announced_.exchange(false)) std::ignore = mark->set_closing(caller, false);
+    return {};
+  }
   auto mark = TRY(create_mark(file_system_, inode_, caller, &File::mark_writing));
   // If the pool has no space for the mark, the next change tries again.
-  if (mark && !is_set_.exchange(true)) mark_ = std::move(mark);
+  const std::scoped_lock lock(mutex_);
+  if (!mark_) mark_ = std::move(mark);
   return {};
+}
+
+Result<void> WriterMark::announce_close() {
+  Result<void> result = copy_mark()->set_closing({}, true);
+  is_close_announced_ = true;
+  return result;
 }
 
 Result<void> WriterMark::record_execute_bit(const Caller& caller) {
   is_program_ = true;
+  // A chmod() just after the last close() must not revoke its announcement.
+  if (copy_mark()) return {};
   return has_changed_content_ ? set_mark(caller) : Result<void>();
 }
 

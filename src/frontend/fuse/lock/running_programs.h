@@ -29,15 +29,25 @@ class WriterMark {
   Result<void> set_mark(const Caller& caller);
   // Precedes a chmod() that sets an execute bit.
   Result<void> record_execute_bit(const Caller& caller);
+  // True if the mark is set, and no announce_close() has followed the latest change.
+  bool needs_close_announcement() const { return !is_close_announced_ && copy_mark(); }
+  // For a FLUSH, which may be the last close(). This host can fail before the RELEASE.
+  Result<void> announce_close();
 
  private:
+  std::shared_ptr<File> copy_mark() const {
+    const std::scoped_lock lock(mutex_);
+    return mark_;
+  }
+
   FileSystem& file_system_;
   const InodeNumber inode_;
   // Each call sets one of these two and then loads the other, so at least one call sees both.
   std::atomic<bool> is_program_;
   std::atomic<bool> has_changed_content_ = false;
-  std::atomic<bool> is_set_ = false;
-  std::shared_ptr<File> mark_;  // Only the thread that sets `is_set_` writes it.
+  std::atomic<bool> is_close_announced_ = false;
+  mutable std::mutex mutex_;
+  std::shared_ptr<File> mark_;  // Set at most once.
 };
 
 // Adds `mark`, which may be null, to those of `file`. `thread_id` has opened its handle.

@@ -158,6 +158,11 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
     write_back = file_cache_.save_retained_stores(context.node.inode, context.request.prepare_wait)
                      .and_then([&] { return handle.check_write_back(); });
   }
+  if (handle.writer_mark && handle.writer_mark->needs_close_announcement()) {
+    const auto announce_close = std::bind_front(&WriterMark::announce_close, handle.writer_mark);
+    // An error is ignored, since the RELEASE removes the mark.
+    std::ignore = is_remote_ ? closing_tasks_.run_task(announce_close) : announce_close();
+  }
   if (!has_record_locks && !handle.has_set_lock) return make_empty_reply(write_back);
   const auto release =
       std::bind_front(&PoolHandler::release_closed_locks, this, handle.shared_from_this(), caller,
