@@ -6,7 +6,7 @@
 
 **Cause.** `fallocate` takes many transactions, and the last set the size without checking that the blocks of the first still existed.
 
-**Fix.** If another call has changed the file meanwhile, the last transaction checks the range, and the call starts again if blocks are missing. Its fourth attempt commits anyway, and then reserves the missing blocks, as far as the pool has space. Whatever frees blocks after that commit is ordered after the call.
+**Fix.** If another call has changed the file meanwhile, the last transaction checks the range, and the call starts again if blocks are missing. Its fourth attempt commits anyway, and then reserves the missing blocks, or [gives ENOSPC](bug-fallocate-succeeds-without-reservation.md). Whatever frees blocks after that commit is ordered after the call.
 
 **Failed first.** Starting the whole call again until the range was complete. Beside a hole punch in each millisecond, 36 of 126 calls used up their 64 attempts, and gave EBUSY. Next, always committing first: the simulator then showed calls that failed with ENOSPC or EINTR, and had changed the size.
 

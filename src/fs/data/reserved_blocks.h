@@ -31,6 +31,8 @@ class BlockReserver {
 
   // Reserves the holes of `range` and the spare blocks, and copies its base image blocks.
   Result<void> reserve_range(BlockRange range);
+  // Fails with ENOSPC if the pool cannot fill the holes of `range`.
+  Result<void> check_free_space(BlockRange range);
   // False if another call has freed a block of `range` of `inode` since reserve_range().
   Result<bool> is_still_reserved(Context& context, const Inode& inode, BlockRange range) const;
   void keep_blocks() { replaced_extents_.clear(); }
@@ -42,7 +44,6 @@ class BlockReserver {
     bool has_reserved_overwrites = false;
   };
 
-  Result<void> check_free_space(BlockRange range);
   // Returns the file's blocks as they are afterwards.
   Result<BlockCounts> fill_holes(BlockRange range);
   Result<void> restore_extents();

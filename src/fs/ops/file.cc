@@ -137,6 +137,7 @@ Result<void> allocate_range(OpenFile& file, const Caller& caller, BlockRange ran
   for (int attempt_count = 1; attempt_count <= kMaxAttemptCount; ++attempt_count) {
     BlockReserver reserver(file, caller, ReservationLifetime::kFile);
     TRY(reserver.reserve_range(range));
+    if (attempt_count == kMaxAttemptCount) TRY(reserver.check_free_space(range));
     VersionChange change;
     bool is_reserved = false;
     const auto should_commit = [&] { return is_reserved || attempt_count == kMaxAttemptCount; };
@@ -154,11 +155,11 @@ Result<void> allocate_range(OpenFile& file, const Caller& caller, BlockRange ran
     reserver.keep_blocks();
     if (is_reserved) return {};
   }
-  // An error is ignored, since the call has taken effect.
+  // The size has changed, so only the loss of the space since the last check may fail the call.
   BlockReserver reserver(file, caller, ReservationLifetime::kFile);
-  std::ignore = reserver.reserve_range(range);
+  Result<void> result = reserver.reserve_range(range);
   reserver.keep_blocks();
-  return {};
+  return !result && result.error().code == ENOSPC ? result : Result<void>();
 }
 
 }  // namespace

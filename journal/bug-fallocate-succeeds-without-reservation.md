@@ -1,0 +1,11 @@
+# `fallocate` succeeded with half of its blocks
+
+**Who found it.** Independent testing of the core.
+
+**How it showed.** Another host truncated the file four times during one call, and then took the freed space. The call returned 0 with 134 of 300 MiB reserved, and writes gave ENOSPC.
+
+**Cause.** [The fourth attempt](bug-fallocate-beside-truncate-reserves-nothing.md) commits without its blocks, and ignored an error in replacing them.
+
+**Fix.** That attempt first checks that the pool has the missing blocks, and otherwise fails without setting the size. If they are taken after that check, the call gives ENOSPC too, although the size has grown. ext4 can do the same.
+
+**Test.** `tests/regressions/core/fallocate_succeeds_without_reservation.py`, which fails without the fix. No test reaches the second case.
