@@ -6,7 +6,7 @@
 
 **Cause.** Only the clock word shows such a pause, and a remote host loads it with each batch. These calls commit with their first batch, so they took their time before that.
 
-**Fix.** The commit's reply has the clock word. If that is later than the stored time by more than a tick and the call's duration, a second commit stores the current time before the call returns, unless the file has another time by then.
+**Fix.** The commit's reply has the clock word. If that is later than the stored time by more than a tick and the call's duration, of which [at most 1 s counts](bug-delayed-write-is-older-than-output.md), a second commit stores the current time before the call returns, unless the file has another time by then.
 
 | Rejected | Why |
 |---|---|

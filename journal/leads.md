@@ -13,7 +13,8 @@ The page of each bug has the details.
 - Readaheads of one page can [deadlock a handover](bug-readahead-deadlocks-handover.md) if both hosts have more of them than the kernel's limit, which is `fuse.max_user_bgreq` without root.
 - A daemon that is not root should make an [immediate unmount fail](bug-unmount-after-directory-close-gives-ebusy.md) after the close of a directory that another host had open too, and in rare cases [cannot lock a directory in an outage](bug-newly-opened-directory-grants-flock-in-outage.md).
 - With neither a free record nor a free block, a file's first fault [raises SIGBUS](bug-fault-raises-sigbus-without-free-record.md) even in a range of `fallocate`.
-- [Some writers](bug-program-of-earlier-writer-is-unprotected.md) do not keep a program from starting. A host that pauses between a changed program's `close` and its RELEASE keeps causing it, for up to a lease.
+- [Some writers](bug-program-of-earlier-writer-is-unprotected.md) do not keep a program from starting. A host that stops while it runs a program, or just after its exit, keeps others from changing it in place for up to a lease.
+- A change that is delayed for under 0.1 s can [leave its directory's times unchanged](bug-delayed-change-keeps-directory-time.md). `fallocate` beside four truncations can [give ENOSPC and still set the size](bug-fallocate-succeeds-without-reservation.md).
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
 - `prune --created-*` can [miss a continually moved entry](bug-prune-misses-repeatedly-moved-entry.md#limits) of another user unless root runs it. `--max-size` and `--max-age` can miss one that moves during their scan.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.

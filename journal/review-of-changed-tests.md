@@ -152,9 +152,9 @@ The independent testers of each fix also read its changes of existing tests.
 | The renames among moved directories (f33fe67) | Stricter: EINVAL is no longer excused |
 | Two cases of `WritableMappingTest` (04158f6) | The same content, but an ambiguous zero now gives EIO. That accepts a weaker behaviour, which the tester reached in plain use |
 
-The changes of f93bc50, e32c99b, 1fc444a and 74ab003 are at least as strict too. Nobody else has checked the new context of the defect patch `replication09-restart-keeps-role`, or these two:
+The changes of f93bc50, e32c99b, 1fc444a, 74ab003 and e741cd3 are at least as strict too, and so are those of `HttpTest.RoundTrips`, `connectors_harness.py` and the defect patch `replication09-restart-keeps-role`. A reviewer found these two weaker, and both were repaired:
 
 | Test | Change | Why |
 |---|---|---|
-| The simulator's scripted races | Their files are created without an execute bit | A change of an executable now writes the lock entry, which hid three injected defects. The scripted races no longer cover that word |
-| `SampleDoesNotFavorSmallDirectories` | Four hosts evict in turn, instead of one | With its defect injected, it passed 8 of 150 runs, and now none of 120. Repeating the eviction on one host did not help: 10 of 150 |
+| The simulator's scripted races | Their files are created without an execute bit | A change of an executable now writes the lock entry, which hid three injected defects. No scripted race or crash point covered that word any more. The races now run with both modes, and everything else has execute bits again |
+| `SampleDoesNotFavorSmallDirectories` | Four hosts evict in turn, instead of one | With its defect injected, it passed 8 of 150 runs, and now none of 120. Repeating the eviction on one host did not help: 10 of 150. It had lost the check that other hosts evict nothing more, which is back |

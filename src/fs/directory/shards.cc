@@ -142,7 +142,30 @@ Result<DirectoryShard> enter_shard(Context& context, Inode& directory) {
   const PoolOffset time_word = get_shard_word(context.layout, shard.line, kShardTimeWord);
   context.observe_change_time(static_cast<Timestamp>(TRY(txn.load(time_word))));
   TRY(txn.store(time_word, context.get_time()));
+  // A remote host has loaded the table anyway, and saves the check of a single shard.
+  if (!txn.get_connection().is_remote() || TRY(load_shards(context, directory)).size() > 1) {
+    context.shard_times[context.shard_times[0].time == 0 ? 0 : 1] = {directory.record.number, line,
+                                                                     context.get_time()};
+  }
   return shard;
+}
+
+Result<void> renew_hidden_time(Context& context, const ShardTime& shard_time) {
+  Transaction& txn = context.txn;
+  const Inode directory = TRY(load_inode(context, shard_time.directory));
+  const auto shards = TRY(refresh_shards(context, directory));
+  if (std::ranges::count(shards, shard_time.line, &ShardTableEntry::line) == 0) return {};
+  const PoolOffset time_word = get_shard_word(context.layout, shard_time.line, kShardTimeWord);
+  // Otherwise a later change or utimens() has set the time.
+  if (static_cast<Timestamp>(TRY(txn.load(time_word))) != shard_time.time) return {};
+  Timestamp latest_time = 0;
+  for (const ShardTableEntry& shard : shards) {
+    const PoolOffset address = get_shard_word(context.layout, shard.line, kShardTimeWord);
+    latest_time = std::max(latest_time, static_cast<Timestamp>(TRY(txn.load_unvalidated(address))));
+  }
+  if (latest_time == shard_time.time) return {};
+  context.observe_change_time(latest_time);
+  return txn.store(time_word, context.get_time());
 }
 
 Result<void> add_to_counts(Context& context, const DirectoryShard& shard, int entry_count,

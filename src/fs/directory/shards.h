@@ -33,6 +33,9 @@ Result<void> store_shards(Context& context, const Inode& directory,
 Result<void> prefetch_usable_shards(Context& context, const Inode& directory);
 // Starts a change of `directory`'s entries, once per attempt. Copies it up if need be.
 Result<DirectoryShard> enter_shard(Context& context, Inode& directory);
+// A delayed change has stored `shard_time`. If another shard has a later time, the change has left
+// the directory's times as they were, and this stores the current time instead.
+Result<void> renew_hidden_time(Context& context, const ShardTime& shard_time);
 Result<void> add_to_counts(Context& context, const DirectoryShard& shard, int entry_count,
                            int subdirectory_count);
 // Advances the shard's version and record count. A listing derives from them how many name records

@@ -9,7 +9,11 @@ Timestamp ModifyTimeCheck::renew_outdated_time(const Caller& caller, InodeNumber
   if (!volume_.is_remote()) return time;
   const auto clock_word = volume_.get_membership().get_pool_context().metadata_cache->words.find(
       ClockWord::get_address(volume_.get_layout()));
-  const auto duration = volume_.get_environment().get_monotonic_time() - start_time_;
+  // A slow link explains a short delay, and a renewal would then make an input newer than its
+  // output. After a longer one, an output may have been built from the content before the change.
+  constexpr std::chrono::nanoseconds kMaxToleratedDuration = std::chrono::seconds(1);
+  const auto duration = std::min<std::chrono::nanoseconds>(
+      volume_.get_environment().get_monotonic_time() - start_time_, kMaxToleratedDuration);
   if (!clock_word ||
       ClockWord::decode(clock_word->value).time <= time + (duration + kTickInterval).count()) {
     return time;

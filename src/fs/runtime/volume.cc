@@ -41,6 +41,15 @@ Result<void> Volume::join_pool() {
   return {};
 }
 
+void Volume::renew_directory_times(const Caller& caller, const ShardTimes& shard_times) {
+  for (const ShardTime& shard_time : shard_times) {
+    if (shard_time.time == 0) break;
+    // An error is ignored, since the change itself has committed.
+    std::ignore = run(caller, Access::kWrite,
+                      [&](Context& context) { return renew_hidden_time(context, shard_time); });
+  }
+}
+
 Result<void> Volume::prepare(const Caller& caller, const RetryAction& retry_action,
                              Access& access) {
   if (retry_action.kind == RetryAction::kBorrowWriter) {

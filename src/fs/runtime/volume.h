@@ -36,6 +36,15 @@ struct RetryAction {
   InodeNumber inode{};
 };
 
+// The time that an attempt stores in one shard of a directory.
+struct ShardTime {
+  InodeNumber directory{};
+  uint32_t line = 0;
+  Timestamp time = 0;  // 0 if there is none.
+};
+// Of the first and the last directory that an attempt changes.
+using ShardTimes = std::array<ShardTime, 2>;
+
 // One attempt of one operation.
 struct Context {
   Volume& volume;
@@ -50,6 +59,7 @@ struct Context {
   std::optional<SlotIndex> slot_to_reclaim{};
   UsageChanges usage_changes{};
   CacheEvent cache_event{};
+  ShardTimes shard_times{};
   // Of the directory of the latest name, or else of the first loaded inode.
   std::optional<SpaceConsumer> space_consumer{};
   std::array<SlotLock, 2> shard_locks{};  // Held until the commit has ended.
@@ -133,9 +143,22 @@ class Volume {
     while (true) {
       const auto kind = access == Access::kRead ? WorkerKind::kReader : WorkerKind::kWriter;
       RetryAction retry_action;
+      ShardTimes shard_times;
+      const auto record_shard_times = [&](Context& context) {
+        auto result = body(context);
+        shard_times = context.shard_times;
+        return result;
+      };
+      bool is_time_outdated = false;
       auto result = run_with_worker(kind, caller.stop_token, [&](const WorkerLease& lease) {
-        return run_on_worker(lease, caller, access, retry_action, body);
+        auto result = run_on_worker(lease, caller, access, retry_action, record_shard_times);
+        is_time_outdated = result && shard_times[0].time != 0 &&
+                           get_clock().get_time(lease.worker.connection) - shard_times[0].time >
+                               kMaxDirectoryTimeAge.count();
+        return result;
       });
+      if (is_time_outdated) [[unlikely]]
+        renew_directory_times(caller, shard_times);
       if (get_retry_reason(result) != RetryReason::kNeedsRetryAction) return result;
       TRY(prepare(caller, retry_action, access));
     }
@@ -163,6 +186,8 @@ class Volume {
 
  private:
   using DeferredCalls = DeferredTasks<const std::stop_token&>;
+
+  static constexpr std::chrono::nanoseconds kMaxDirectoryTimeAge = std::chrono::milliseconds(100);
 
   template <typename Body>
   auto run_on_worker(const WorkerLease& lease, const Caller& caller, Access access,
@@ -196,6 +221,9 @@ class Volume {
       if (worker.connection.is_remote())
         worker.txn.refresh(ClockWord::get_address(get_layout()), 3);
       auto result = body(context);
+      // The commit's reply then shows whether a delay has outdated the attempt's time.
+      if (result && context.time && access == Access::kWrite && worker.connection.is_remote())
+        worker.txn.refresh(ClockWord::get_address(get_layout()));
       usage_changes = context.usage_changes;
       cache_event = context.cache_event;
       consumer = context.space_consumer.value_or(SpaceConsumer{});
@@ -228,6 +256,7 @@ class Volume {
 
   static Result<void> run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token);
   Result<void> complete_deferred_loan(const WorkerLease& writer);
+  void renew_directory_times(const Caller& caller, const ShardTimes& shard_times);
   Result<void> prepare(const Caller& caller, const RetryAction& retry_action, Access& access);
 
   const FileSystemOptions options_;
