@@ -17,4 +17,4 @@
 
 **What remains.** A shorter delay, a death just after the commit, and all but two of the directories of an eviction's group.
 
-**Test.** `delayed_rename_keeps_directory_time.py` and `paused_rename_keeps_directory_time.py` in `tests/regressions/core/`, which fail without the fix.
+**Test.** `delayed_rename_keeps_directory_time.py` and `paused_rename_keeps_directory_time.py` in `tests/regressions/core/`. Both fail without the fix, the second in 3 of 4 runs.
