@@ -10,4 +10,4 @@
 
 **Test.** `tests/regressions/load/outage_answers_for_removed_directory.py`.
 
-**Limit.** `openat2`, `execve`, `bind` and `rename` are not inspected.
+The list of calls was [incomplete](bug-outage-rename-answers-for-removed-directory.md).

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -10,6 +11,7 @@
 #include <bit>
 #include <set>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "common/bits.h"
@@ -241,28 +243,83 @@ std::optional<size_t> find_created_path(const SystemCall& call) {
   }
 }
 
-// Likewise for a path on which the call sends no request after its lookup, if it is a directory.
-std::optional<size_t> find_path_decided_by_lookup(const SystemCall& call) {
-  constexpr uint64_t kDecidingFlags = O_CREAT | O_PATH | O_TRUNC | O_ACCMODE;
+bool shows_inner_lookup(std::string_view stack) {
+  return stack.find(" link_path_walk") != std::string_view::npos;
+}
+
+// Returns the indexes of the arguments with paths, for the common calls that a lookup can decide.
+std::vector<size_t> find_path_arguments(const SystemCall& call) {
   switch (call.number) {
+    case SYS_open:
     case SYS_creat:
     case SYS_unlink:
     case SYS_readlink:
     case SYS_truncate:
-      return 0;
-    case SYS_readlinkat:
-      return 1;
+    case SYS_execve:
+      return {0};
+    case SYS_openat:
+    case SYS_openat2:
     case SYS_unlinkat:
-      return (call.arguments[2] & AT_REMOVEDIR) == 0 ? std::optional<size_t>(1) : std::nullopt;
-    case SYS_open:
-    case SYS_openat: {
-      const size_t index = call.number == SYS_open ? 0 : 1;
-      return (call.arguments[index + 1] & kDecidingFlags) != 0 ? std::optional(index)
-                                                               : std::nullopt;
-    }
+    case SYS_readlinkat:
+    case SYS_execveat:
+      return {1};
+    case SYS_rename:
+    case SYS_link:
+      return {0, 1};
+    case SYS_renameat:
+    case SYS_renameat2:
+    case SYS_linkat:
+      return {1, 3};
     default:
-      return find_created_path(call);
+      if (const auto index = find_created_path(call)) return {*index};
+      return {};
   }
+}
+
+// True if the call is known to send a request after it has found a directory, or to accept the
+// kernel's cached state.
+bool is_call_independent_of_lookup(uint32_t thread_id, const SystemCall& call) {
+  constexpr uint64_t kDecidingFlags = O_CREAT | O_PATH | O_TRUNC | O_ACCMODE;
+  constexpr std::array kCalls = {SYS_stat,       SYS_lstat,      SYS_newfstatat, SYS_statfs,
+                                 SYS_access,     SYS_faccessat,  SYS_chdir,      SYS_chmod,
+                                 SYS_fchmodat,   SYS_chown,      SYS_lchown,     SYS_fchownat,
+                                 SYS_utime,      SYS_utimes,     SYS_utimensat,  SYS_listxattr,
+                                 SYS_llistxattr, SYS_faccessat2, SYS_rmdir,      SYS_umount2};
+  switch (call.number) {
+    case SYS_open:
+      return (call.arguments[1] & kDecidingFlags) == 0;
+    case SYS_openat:
+      return (call.arguments[2] & kDecidingFlags) == 0;
+    case SYS_openat2:  // `flags` is the first member of open_how.
+      return (read_value<uint64_t>(thread_id, call.arguments[2]).value_or(O_PATH) &
+              kDecidingFlags) == 0;
+    case SYS_unlinkat:
+      return (call.arguments[2] & AT_REMOVEDIR) != 0;
+    case SYS_statx:
+      return (call.arguments[2] & AT_STATX_DONT_SYNC) != 0 ||
+             (call.arguments[3] & STATX_BASIC_STATS) != 0;
+    default:
+      return std::ranges::count(kCalls, call.number) != 0;
+  }
+}
+
+// True if the thread is known to look up a further name in the directory `name`.
+bool has_further_lookup(uint32_t thread_id, const SystemCall& call, std::string_view name) {
+  bool is_inner_name = false;
+  for (const size_t index : find_path_arguments(call)) {
+    const std::optional<std::string> path = read_thread_path(thread_id, call.arguments[index]);
+    if (!path) return false;
+    std::string_view last_name;
+    for (std::string_view rest = *path; !rest.empty();) {
+      const std::string_view component = take_field(rest, '/');
+      if (component.empty() || component == "." || component == "..") continue;
+      is_inner_name |= std::exchange(last_name, component) == name;
+    }
+    if (last_name == name) return false;
+  }
+  // The stack also covers the targets of symbolic links, and calls whose paths are unknown.
+  const std::string stack = read_kernel_stack(thread_id);
+  return stack.empty() ? is_inner_name : shows_inner_lookup(stack);
 }
 
 std::optional<bool> has_last_name(uint32_t thread_id, const SystemCall& call,
@@ -440,7 +497,8 @@ std::optional<bool> is_thread_renaming(uint32_t thread_id) {
 
 std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name) {
   return classify_system_call(thread_id, [=, name = std::string(name)](const SystemCall& call) {
-    return has_last_name(thread_id, call, find_path_decided_by_lookup(call), name);
+    return call.may_be_32_bit || !(is_call_independent_of_lookup(thread_id, call) ||
+                                   has_further_lookup(thread_id, call, name));
   });
 }
 
@@ -463,7 +521,7 @@ std::optional<bool> is_thread_revalidating(uint32_t thread_id) {
 
 bool is_thread_resolving_path(uint32_t thread_id) {
   const auto is_resolving_path = [=](const SystemCall&) {
-    return read_kernel_stack(thread_id).find(" link_path_walk") != std::string::npos;
+    return shows_inner_lookup(read_kernel_stack(thread_id));
   };
   return classify_system_call(thread_id, is_resolving_path).value_or(false);
 }

@@ -68,7 +68,7 @@ std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_fail
 bool is_thread_opening_with_truncation(uint32_t thread_id);
 // A LOOKUP does not say which call it serves.
 std::optional<bool> is_thread_renaming(uint32_t thread_id);
-// True if `name` ends the path of a call that the kernel answers alone if that is a directory.
+// False only if the call is known not to end with the kernel's answer for the directory `name`.
 std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name);
 // True if mkdir(), mknod(), symlink() or link() is to create `name`, and is not known to revalidate
 // an entry of the kernel. False if the daemon cannot tell.
