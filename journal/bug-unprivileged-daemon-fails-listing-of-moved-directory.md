@@ -1,4 +1,4 @@
-# A daemon that is not root fails the open of a moved directory (partly open)
+# A daemon that is not root fails the open of a moved directory
 
 **Who found it.** Independent testing with build tools.
 
@@ -7,11 +7,12 @@
 **Cause.** A log of the replies showed only the ESTALE of [an OPENDIR whose node no path leads to](bug-flock-of-moved-directory-is-granted-twice.md), once for each failed call.
 By reading, a refused move has used up the kernel's one repetition. The node was replaced by the alias of another thread's repeated lookup, which the daemon could not recognize as a revalidation without kernel stacks.
 
-**Fix.** Before it gives such a lookup an alias, the daemon looks the name up on its own mount. That [ends only beside a revalidation](bug-local-rename-detaches-submount.md), which then keeps its node.
-Before, 12 of 12 runs failed within 47 moves. Now 5 of 12 runs of 40 s fail, three of them after more than 690 moves. b65b642 passed 3 of 3.
+**First fix.** Before it gives such a lookup an alias, the daemon looks the name up on its own mount. That [ends only beside a revalidation](bug-local-rename-detaches-submount.md), which then keeps its node.
+Before, 12 of 12 runs failed within 47 moves. With it alone, 5 of 12 runs of 40 s failed, three of them after more than 690 moves. b65b642 passed 3 of 3.
 
-**Cost.** Such a lookup that is no revalidation takes at least 2 ms longer.
+**Second fix.** Such an OPENDIR waits until the polling thread has the node's lock in the pool, with which it needs no proxy lock. ESTALE follows only after 2 s.
+With it alone, 9 of 9 runs of 40 s passed. With four more processes on two hosts that take `flock` of the directories, 3 runs had no error and no double grant in about 5,900 moves and 30,000 locks.
 
-**Open.** The remaining failures were not analysed. By reading, any holder of the parent's lock blocks the daemon's lookup too.
+**Cost.** Such a lookup that is no revalidation takes at least 2 ms longer. Such an open waits for its time slice, and for 2 s if a program or a paused host keeps the lock.
 
-**Test.** `tests/regressions/access/unprivileged_daemon_fails_listing_of_moved_directory.py`, an expected failure. No test guards the lower rate.
+**Test.** `tests/regressions/access/unprivileged_daemon_fails_listing_of_moved_directory.py`, which depends on the race.

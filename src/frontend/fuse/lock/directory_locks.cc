@@ -13,6 +13,8 @@ constexpr std::chrono::milliseconds kWaitingPollInterval{10};
 // A host keeps a lock that it has taken, and stays away from one that it has yielded, this long.
 constexpr std::chrono::milliseconds kHoldTime{100};
 constexpr int kMaxOpenAttemptCount = 64;
+// Limits an open's wait for the pool lock, which a program or a paused host can keep for long.
+constexpr std::chrono::seconds kPoolLockTimeout{2};
 
 bool is_transient(const Error& error) {
   return error.is_outage || error.code == EINTR || error.code == ETIMEDOUT || error.code == ESTALE;
@@ -44,10 +46,21 @@ Result<void> DirectoryLocks::add_handle(uint64_t node_id, InodeNumber inode, uin
   ++directory->handle_count;
   table_lock.unlock();
 
-  Result<void> result = lock_mutex(directory->mutex, prepare_wait).and_then([&](auto) {
-    directory->opener_thread_id = thread_id;
-    return prepare_for_open(*directory, inode, {.stop_token = caller.stop_token}, prepare_wait);
-  });
+  const auto attempt_open = [&] {
+    return lock_mutex(directory->mutex, prepare_wait).and_then([&](auto) {
+      directory->opener_thread_id = thread_id;
+      return prepare_for_open(*directory, inode, {.stop_token = caller.stop_token}, prepare_wait);
+    });
+  };
+  Result<void> result = attempt_open();
+  // With EPERM the path leads to another node by now. This one needs no proxy lock once the polling
+  // thread has its pool lock. ESTALE comes last, since the kernel repeats a call only once.
+  const Clock::time_point deadline = Clock::now() + kPoolLockTimeout;
+  while (!result && result.error().code == EPERM) {
+    const bool should_retry =
+        Clock::now() < deadline && sleep_unless_stopped(kWaitingPollInterval, prepare_wait());
+    result = should_retry ? attempt_open() : make_error(ESTALE);
+  }
   if (!result) remove_handle(node_id, prepare_wait);
   return result;
 }
@@ -79,8 +92,7 @@ Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber 
       result.error().code == EWOULDBLOCK) {
     return {};
   }
-  // The path leads to another node by now, which the kernel's repeated lookup finds.
-  if (result.error().code == EPERM) return make_error(ESTALE);
+  if (result.error().code == EPERM) return result;
   spdlog::warn(
       "the open of directory {} fails, since its flock() would not exclude other hosts: {}",
       to_integer(inode), describe_error(result.error()));
