@@ -12,6 +12,8 @@ namespace {
 constexpr std::chrono::milliseconds kWaitingPollInterval{10};
 // A host keeps a lock that it has taken, and stays away from one that it has yielded, this long.
 constexpr std::chrono::milliseconds kHoldTime{100};
+// A listing ends sooner, and so causes no open by the daemon.
+constexpr std::chrono::seconds kDescriptorOpenDelay{1};
 constexpr int kMaxOpenAttemptCount = 64;
 // Limits an open's wait for the pool lock, which a program or a paused host can keep for long.
 constexpr std::chrono::seconds kPoolLockTimeout{2};
@@ -133,6 +135,7 @@ void DirectoryLocks::release_if_unused(Directory& directory, const PrepareWait& 
     std::ignore = client_.close_directory(directory.get_key(), prepare_wait());
   }
   directory.has_proxy_lock = directory.is_proxy_lock_queued = false;
+  directory.is_prepared_for_outage = false;
   directory.close_file();
   const std::scoped_lock table_lock(mutex_);
   if (const auto current = directories_.find(directory.node_id);
@@ -187,6 +190,16 @@ Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const C
                     kMaxOpenAttemptCount);
 }
 
+Result<void> DirectoryLocks::prepare_for_outage(Directory& directory, const Caller& caller) {
+  if (!file_system_.is_remote() || directory.is_prepared_for_outage ||
+      Clock::now() < directory.open_time + kDescriptorOpenDelay) {
+    return {};
+  }
+  Result<void> result = open_proxy_descriptor(directory, caller);
+  directory.is_prepared_for_outage = result || !is_transient(result.error());
+  return result;
+}
+
 Result<void> DirectoryLocks::take_proxy_lock(Directory& directory, const Caller& caller) {
   if (directory.has_proxy_lock) return {};
   const auto lock_descriptor = [&] {
@@ -207,6 +220,9 @@ Result<void> DirectoryLocks::release_outage_lock(Directory& directory,
                                                  const PrepareWait& prepare_wait) {
   const auto lock = TRY(lock_mutex(directory.outage_mutex, prepare_wait));
   if (!directory.may_have_outage_lock) return {};
+  // With `has_proxy_lock`, the lock of that descriptor is the proxy lock by now.
+  if (std::exchange(directory.fallback_lock_result, {}).valid() && !directory.has_proxy_lock)
+    std::ignore = client_.lock_directory(directory.get_key(), LOCK_UN, prepare_wait());
   TRY(client_.close_outage_directory(directory.get_key(), prepare_wait()));
   directory.may_have_outage_lock = false;
   return {};
@@ -264,7 +280,7 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
     return {};
   }
   if (directory.may_have_outage_lock) directory.is_lockable = false;
-  if (directory.is_lockable) return {};
+  if (directory.is_lockable) return prepare_for_outage(directory, caller);
   TRY(file_cache_.synchronize_all_pages(prepare_wait));
   // An outage or a pause during this poll may have outlasted the lease.
   if (const Clock::time_point check_time = Clock::now();
@@ -304,9 +320,15 @@ void DirectoryLocks::take_outage_lock(Directory& directory, const std::stop_toke
   }
   directory.may_have_outage_lock = true;
   // After a failure, the next round tries again.
-  std::ignore =
+  const Result<void> result =
       client_.lock_directory_in_outage(directory.get_key(), path, directory.serial_number,
                                        directory.node_id, directory.opener_thread_id, stop_token);
+  if (result || result.error().code == EWOULDBLOCK) return;
+  // The call can be queued behind one that waits for the pool, and must delay no other directory.
+  if (auto& fallback = directory.fallback_lock_result;
+      !fallback.valid() || fallback.wait_for(Clock::duration::zero()) == std::future_status::ready) {
+    fallback = client_.start_locking_directory(directory.get_key());
+  }
 }
 
 void DirectoryLocks::run_outage_locking(const std::stop_token& stop_token) {

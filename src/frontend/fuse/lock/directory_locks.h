@@ -26,6 +26,8 @@ namespace poolfs::fuse {
 // 6. Once no poll has confirmed its lock for half a lease, a remote host takes the outage lock: the
 //    same flock, through a descriptor whose open needs no answer of the pool. It keeps that until
 //    it has the lock in the pool and current pages.
+// 7. That open can fail unless the daemon has CAP_DAC_READ_SEARCH. The outage lock then uses the
+//    proxy lock's descriptor, which is opened in advance for a directory that stays open.
 class DirectoryLocks {
  public:
   DirectoryLocks(FileSystem& file_system, LoopbackClient& client, DentryMirror& mirror,
@@ -41,10 +43,13 @@ class DirectoryLocks {
 
   struct Directory {
     const uint64_t node_id;
+    const Clock::time_point open_time = Clock::now();
     // The start of the latest poll that the pool has answered.
-    std::atomic<Clock::time_point> confirmation_time = Clock::now();
+    std::atomic<Clock::time_point> confirmation_time = open_time;
     std::timed_mutex outage_mutex{};  // Guards the outage lock. Is locked after `mutex`.
     std::atomic<bool> may_have_outage_lock = false;
+    // Valid if the outage lock may use the proxy lock's descriptor.
+    std::future<Result<void>> fallback_lock_result{};
     uint32_t handle_count = 0;  // Guarded by DirectoryLocks::mutex_.
     std::timed_mutex mutex{};   // Guards the rest. The outage thread reads the atomics without it.
     std::atomic<uint32_t> opener_thread_id = 0;  // That of the latest open.
@@ -60,6 +65,7 @@ class DirectoryLocks {
     // No program can have had a lock since the polling thread set this.
     bool is_releasing = false;
     bool has_descriptor = false;  // In the LoopbackClient, under the address of this object.
+    bool is_prepared_for_outage = false;  // That descriptor is open, or cannot be opened.
     Clock::time_point next_change_time{};
 
     uint64_t get_key() const { return reinterpret_cast<uintptr_t>(this); }
@@ -77,6 +83,7 @@ class DirectoryLocks {
   void release_if_unused(Directory& directory, const PrepareWait& prepare_wait);
   Result<void> reopen_if_broken(Directory& directory, const Caller& caller);
   Result<void> open_proxy_descriptor(Directory& directory, const Caller& caller);
+  Result<void> prepare_for_outage(Directory& directory, const Caller& caller);
   Result<void> take_proxy_lock(Directory& directory, const Caller& caller);
   Result<void> release_outage_lock(Directory& directory, const PrepareWait& prepare_wait);
   static Result<void> poll_pool_lock(Directory& directory, const Caller& caller);

@@ -538,6 +538,10 @@ Result<void> LoopbackClient::lock_directory(uint64_t key, int operation,
                             [=](State& state) { return state.lock_descriptor(key, operation); });
 }
 
+std::future<Result<void>> LoopbackClient::start_locking_directory(uint64_t key) {
+  return start_task(thread_, [key, state = state_] { return state->lock_descriptor(key, LOCK_EX); });
+}
+
 Result<void> LoopbackClient::lock_directory_in_outage(uint64_t key, const DirectoryPath& path,
                                                       uint32_t serial_number, uint64_t node_id,
                                                       uint32_t thread_id,

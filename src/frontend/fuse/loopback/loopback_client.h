@@ -139,6 +139,8 @@ class LoopbackClient {
                               const std::stop_token& stop_token);
   // After EWOULDBLOCK, the request stays in the kernel's queue until its grant or a LOCK_UN.
   Result<void> lock_directory(uint64_t key, int operation, const std::stop_token& stop_token);
+  // Like lock_directory() with LOCK_EX, but does not wait for the call.
+  std::future<Result<void>> start_locking_directory(uint64_t key);
   Result<void> close_directory(uint64_t key, const std::stop_token& stop_token);
   // Like open_directory() and then LOCK_EX, with a second descriptor for `key` and without the
   // pool. close_outage_directory() must follow a failure too.
