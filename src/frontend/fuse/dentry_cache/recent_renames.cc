@@ -17,17 +17,17 @@ void RecentRenames::end_rename(const BindingKey& source, bool is_committed) {
   Rename* rename = find_rename(source);
   if (rename == nullptr) return;
   rename->end_time = Clock::now();
-  if (!is_committed) {
-    rename->binding_time = rename->end_time;  // The kernel keeps its entry under `source`.
-    return;
-  }
-  // Before Linux 6.14, a queued revalidation points to the entry's name, which the move overwrites.
-  // It then has the old parent, and the new name up to the old length and its terminator.
-  const std::string mixed_name = rename->target.name.substr(0, source.name.size() + 1);
-  if (const BindingKey key{source.parent_id, mixed_name};
-      key != source && key != rename->target.get_key()) {
-    renames_[{source.parent_id, mixed_name}] = {rename->target, Clock::time_point::min()};
-  }
+  if (!is_committed) rename->binding_time = rename->end_time;  // The kernel keeps its entry.
+}
+
+void RecentRenames::record_overwritten_key(const BindingKey& source, const BindingKey& key) {
+  const std::scoped_lock lock(mutex_);
+  const Rename* rename = find_rename(source);
+  if (rename == nullptr || key == source || key == rename->target.get_key()) return;
+  renames_[{key.parent_id, std::string(key.name)}] = {
+      .target = rename->target,
+      .end_time = Clock::time_point::min(),
+      .request_size = sizeof(fuse_in_header) + source.name.size() + 1};
 }
 
 void RecentRenames::record_binding(const BindingKey& key, Clock::time_point start_time) {
@@ -38,19 +38,19 @@ void RecentRenames::record_binding(const BindingKey& key, Clock::time_point star
     rename->binding_time = Clock::now();
 }
 
-std::optional<RecentRenames::SourceState> RecentRenames::record_lookup(const BindingKey& key,
-                                                                       Clock::time_point start_time,
-                                                                       uint64_t unique) {
+std::optional<RecentRenames::SourceState> RecentRenames::record_lookup(
+    const BindingKey& key, Clock::time_point start_time, const fuse_in_header& header) {
   if (is_empty_) return std::nullopt;
   const std::scoped_lock lock(mutex_);
   Rename* rename = find_rename(key);
   if (rename == nullptr || start_time > rename->binding_time.value_or(Clock::time_point::max()))
     return std::nullopt;
-  rename->latest_unique = std::max(rename->latest_unique, unique);
+  if (rename->request_size.value_or(header.len) != header.len) return std::nullopt;
+  rename->latest_unique = std::max(rename->latest_unique, header.unique);
   const bool overlaps_rename = start_time <= rename->end_time;
   return SourceState{rename->target.node_id, overlaps_rename,
                      overlaps_rename || rename->binding_time.has_value(),
-                     unique < rename->latest_unique};
+                     header.unique < rename->latest_unique};
 }
 
 std::optional<FoundName> RecentRenames::find_source(const BindingKey& target, uint64_t node_id) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <linux/fuse.h>
+
 #include <atomic>
 #include <chrono>
 #include <map>
@@ -32,12 +34,19 @@ class RecentRenames {
   // These surround the commit of a RENAME.
   void begin_rename(const BindingKey& source, const BindingKey& target, uint64_t node_id);
   void end_rename(const BindingKey& source, bool is_committed);
+  // Before Linux 6.14, a queued revalidation points to the entry's name, which the move overwrites.
+  // It then has the old parent, and the new name up to the old length and its terminator.
+  static BindingKey make_overwritten_key(const BindingKey& source, const BindingKey& target) {
+    return {source.parent_id, target.name.substr(0, source.name.size() + 1)};
+  }
+  // Follows the end_rename() of a committed rename.
+  void record_overwritten_key(const BindingKey& source, const BindingKey& key);
   // For a request with `start_time` that gives the kernel an entry under `key`.
   void record_binding(const BindingKey& key, Clock::time_point start_time);
-  // For the LOOKUP with `start_time` and the header field `unique`, any number of times. Empty if
+  // For the LOOKUP with `start_time` and `header`, any number of times. Empty if
   // that LOOKUP cannot revalidate a renamed entry.
   std::optional<SourceState> record_lookup(const BindingKey& key, Clock::time_point start_time,
-                                           uint64_t unique);
+                                           const fuse_in_header& header);
   // Returns the source of a rename of `node_id` to `target`.
   std::optional<FoundName> find_source(const BindingKey& target, uint64_t node_id);
   // Returns `source`, its target, and the targets of further renames from there.
@@ -55,6 +64,8 @@ class RecentRenames {
     uint64_t latest_unique = 0;
     std::optional<bool> has_mount{};
     int tick_count = 0;
+    // Set for an overwritten key. Its LOOKUP keeps the size that it had with the source name.
+    std::optional<size_t> request_size{};
   };
 
   Rename* find_rename(const BindingKey& source);

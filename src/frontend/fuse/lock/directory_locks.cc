@@ -326,7 +326,8 @@ void DirectoryLocks::take_outage_lock(Directory& directory, const std::stop_toke
   if (result || result.error().code == EWOULDBLOCK) return;
   // The call can be queued behind one that waits for the pool, and must delay no other directory.
   if (auto& fallback = directory.fallback_lock_result;
-      !fallback.valid() || fallback.wait_for(Clock::duration::zero()) == std::future_status::ready) {
+      !fallback.valid() ||
+      fallback.wait_for(Clock::duration::zero()) == std::future_status::ready) {
     fallback = client_.start_locking_directory(directory.get_key());
   }
 }

@@ -539,7 +539,8 @@ Result<void> LoopbackClient::lock_directory(uint64_t key, int operation,
 }
 
 std::future<Result<void>> LoopbackClient::start_locking_directory(uint64_t key) {
-  return start_task(thread_, [key, state = state_] { return state->lock_descriptor(key, LOCK_EX); });
+  return start_task(thread_,
+                    [key, state = state_] { return state->lock_descriptor(key, LOCK_EX); });
 }
 
 Result<void> LoopbackClient::lock_directory_in_outage(uint64_t key, const DirectoryPath& path,

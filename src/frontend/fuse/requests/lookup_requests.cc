@@ -233,7 +233,7 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
 bool PoolHandler::would_detach_mounts(const RequestContext& context, const BindingKey& key) {
   const fuse_in_header& header = context.request.header;
   const auto record_lookup = [&] {
-    return recent_renames_.record_lookup(key, context.start_time, header.unique);
+    return recent_renames_.record_lookup(key, context.start_time, header);
   };
   auto state = record_lookup();
   if (!state) return false;
@@ -256,8 +256,7 @@ bool PoolHandler::would_detach_mounts(const RequestContext& context, const Bindi
 // alias, which detaches the mount too.
 uint64_t PoolHandler::find_renamed_mount_ancestor(const RequestContext& context,
                                                   const BindingKey& key, const Attributes& child) {
-  const auto state =
-      recent_renames_.record_lookup(key, context.start_time, context.request.header.unique);
+  const auto state = recent_renames_.record_lookup(key, context.start_time, context.request.header);
   if (!state || !state->overlaps_rename || nodes_.get_info(state->node_id).inode != child.inode)
     return 0;
   return has_mount_in_renamed_directory(context, key) ? state->node_id : 0;
