@@ -73,6 +73,17 @@ std::vector<FoundName> RecentRenames::collect_names(const BindingKey& source) {
   return names;
 }
 
+std::vector<FoundName> RecentRenames::collect_node_names(uint64_t node_id) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<FoundName> names;
+  for (const auto& [source, rename] : renames_) {
+    if (rename.target.node_id != node_id) continue;
+    names.push_back({source.first, source.second});
+    names.push_back(rename.target);
+  }
+  return names;
+}
+
 std::optional<bool> RecentRenames::get_mount_presence(const BindingKey& source) {
   const std::scoped_lock lock(mutex_);
   const Rename* rename = find_rename(source);

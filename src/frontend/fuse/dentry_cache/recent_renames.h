@@ -49,6 +49,8 @@ class RecentRenames {
                                            const fuse_in_header& header);
   // Returns the source of a rename of `node_id` to `target`.
   std::optional<FoundName> find_source(const BindingKey& target, uint64_t node_id);
+  // Returns the source and target names of the renames of `node_id`.
+  std::vector<FoundName> collect_node_names(uint64_t node_id);
   // Returns `source`, its target, and the targets of further renames from there.
   std::vector<FoundName> collect_names(const BindingKey& source);
   std::optional<bool> get_mount_presence(const BindingKey& source);

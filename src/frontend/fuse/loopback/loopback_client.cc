@@ -60,11 +60,11 @@ Result<void> start_file_write_back(int file) {
   return {};
 }
 
-Result<FuseFileHandle> read_file_handle(int file) {
+Result<FuseFileHandle> read_file_handle(int file, const char* path = "") {
   FuseFileHandle handle;
   int mount_id = 0;
-  if (name_to_handle_at(file, "", reinterpret_cast<file_handle*>(&handle), &mount_id,
-                        AT_EMPTY_PATH) != 0) {
+  if (name_to_handle_at(file, path, reinterpret_cast<file_handle*>(&handle), &mount_id,
+                        AT_EMPTY_PATH | AT_SYMLINK_FOLLOW) != 0) {
     return make_error(errno);
   }
   return handle;
@@ -140,6 +140,11 @@ LoopbackClient::LoopbackClient(const KernelMount& mount, ProbePool probe_pool)
 }
 
 LoopbackClient::~LoopbackClient() = default;
+
+std::optional<uint64_t> LoopbackClient::read_node_id(const std::string& link) {
+  const Result<FuseFileHandle> handle = read_file_handle(AT_FDCWD, link.c_str());
+  return handle ? std::optional(handle->get_node_id()) : std::nullopt;
+}
 
 bool LoopbackClient::is_own_thread(uint32_t thread_id) const {
   const auto has_id = [=](const auto& entry) { return entry->thread.get_thread_id() == thread_id; };

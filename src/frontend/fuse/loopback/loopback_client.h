@@ -116,6 +116,8 @@ class LoopbackClient {
                                                 const std::string& file_link = {});
   // Returns the node that a name in the hidden directory stands for, or 0.
   static uint64_t parse_node_name(std::string_view name);
+  // Returns the node that `link` in /proc leads to, if that is on the mount. Sends no request.
+  static std::optional<uint64_t> read_node_id(const std::string& link);
 
   // Takes and releases the kernel's shared lock of `node_id`, by a LOOKUP of that node's own name
   // in the directory at `path`. The handler must answer it with ENOENT only if it is in `node_id`.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/sticky_directory.h"
 #include "frontend/caller/submounts.h"
@@ -36,6 +37,30 @@ bool supports_alias(const Attributes& child) {
 fuse_entry_out encode_stale_entry(uint64_t alias_id, Attributes child) {
   child.mode = (child.mode & ~S_IFMT) | (S_ISSOCK(child.mode) ? S_IFLNK : S_IFREG);
   return encode_entry(alias_id, child);
+}
+
+// True if `path` from the root can lead through one of `entries`. Each ancestor may have any of the
+// names that `collect_names` returns for its node.
+bool is_path_through_entry(std::string_view path, const std::vector<FoundName>& entries,
+                           const std::function<std::vector<FoundName>(uint64_t)>& collect_names) {
+  // The nodes that must have the preceding component as their name.
+  std::set<uint64_t> node_ids;
+  while (!path.empty()) {
+    const size_t slash_index = path.rfind('/');
+    const std::string_view component = path.substr(slash_index + 1);
+    path = path.substr(0, slash_index == std::string_view::npos ? 0 : slash_index);
+    if (component.empty()) continue;
+    std::set<uint64_t> parent_ids;
+    const auto add_parents = [&](const std::vector<FoundName>& names) {
+      for (const FoundName& name : names) {
+        if (name.name == component) parent_ids.insert(name.parent_id);
+      }
+    };
+    add_parents(entries);
+    for (const uint64_t node_id : node_ids) add_parents(collect_names(node_id));
+    node_ids = std::move(parent_ids);
+  }
+  return node_ids.contains(FUSE_ROOT_ID);
 }
 
 }  // namespace
@@ -266,17 +291,22 @@ bool PoolHandler::has_mount_in_renamed_directory(const RequestContext& context,
                                                  const BindingKey& source) {
   if (const auto has_mount = recent_renames_.get_mount_presence(source)) return *has_mount;
   context.request.prepare_wait();
-  const std::vector<std::string> mount_paths = list_submount_paths(mount_.get_device_number());
-  const auto contains_mount = [&](const FoundName& name) {
-    std::string path = "/" + name.name + "/";
-    for (const DentryMirror::Link& link : directories_.copy_chain(name.parent_id))
-      path.insert(0, "/" + link.name);
-    return std::ranges::any_of(
-        mount_paths, [&](const std::string& mount_path) { return mount_path.starts_with(path); });
-  };
+  const std::vector<Submount> submounts =
+      list_submounts(mount_.get_device_number(), LoopbackClient::read_node_id);
   // The kernel may have had the entry under any of these names.
-  const bool has_mount = !mount_paths.empty() &&
-                         std::ranges::any_of(recent_renames_.collect_names(source), contains_mount);
+  const std::vector<FoundName> names = recent_renames_.collect_names(source);
+  const auto collect_names = [&](uint64_t node_id) {
+    std::vector<FoundName> node_names = recent_renames_.collect_node_names(node_id);
+    if (const auto chain = directories_.copy_chain(node_id); !chain.empty())
+      node_names.push_back({chain.front().parent_id, chain.front().name});
+    return node_names;
+  };
+  const bool has_mount = std::ranges::any_of(submounts, [&](const Submount& submount) {
+    std::string path = submount.path;
+    for (const DentryMirror::Link& link : directories_.copy_chain(submount.start_node_id))
+      path.insert(0, "/" + link.name);
+    return is_path_through_entry(path, names, collect_names);
+  });
   recent_renames_.set_mount_presence(source, has_mount);
   return has_mount;
 }
