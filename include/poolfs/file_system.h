@@ -397,6 +397,9 @@ class FileSystem {
   uint64_t get_pool_id() const;
   // The time without a heartbeat after which a host expires, and others can break its locks.
   std::chrono::milliseconds get_lease() const;
+  // After an outage, another host may be about to expire this one. True if none can for half a
+  // lease. False until the next heartbeat otherwise.
+  Result<bool> confirm_lease(const Caller& caller);
   // Changes FileSystemOptions::is_read_only for later calls.
   void set_read_only(bool is_read_only);
   // Returns the name for an Origin::host_id, or "" once other hosts have taken all its records.

@@ -47,6 +47,27 @@ std::chrono::milliseconds FileSystem::get_lease() const {
   return std::chrono::milliseconds(volume_->get_layout().get_geometry().lease_milliseconds);
 }
 
+Result<bool> FileSystem::confirm_lease(const Caller& caller) {
+  Membership& membership = volume_->get_membership();
+  const auto has_recent_heartbeat = [&] {
+    return membership.get_heartbeat_age() < get_lease() / 2;
+  };
+  if (!has_recent_heartbeat()) return false;
+  // A monitor loads the record before the heartbeat. So the new stamp makes each expiry fail that
+  // an older heartbeat has caused.
+  const auto rewrite_record = [](ReconnectingConnection& connection) -> Result<bool> {
+    PoolContext& pool_context = connection.get_pool_context();
+    const Word word =
+        TRY(load_word(connection, connection.get_layout().get_host_word(*pool_context.host)));
+    const auto record = HostRecord::decode(word.value);
+    if (record.state != HostState::kLive || record.incarnation != pool_context.incarnation)
+      return false;
+    return change_host_state(connection, *pool_context.host, word, HostState::kLive);
+  };
+  return TRY(volume_->run_with_connection(caller.stop_token, rewrite_record)) &&
+         has_recent_heartbeat();
+}
+
 void FileSystem::set_read_only(bool is_read_only) { volume_->set_read_only(is_read_only); }
 
 Result<std::string> FileSystem::find_host_name(const Caller& caller, uint32_t host_id) {

@@ -120,7 +120,9 @@ Result<void> Membership::send_heartbeat(const std::stop_token& stop_token) {
 
   ReconnectingConnection& connection = incarnation.host->get_monitor_connection();
   connection.exchange_stop_token(&stop_token);
+  const std::chrono::nanoseconds start_time = get_environment().get_monotonic_time();
   auto result = incarnation.heartbeat_sender.send_heartbeat(hazards_);
+  if (result) heartbeat_time_ = start_time;
   if (result && incarnation.heartbeat_sender.take_expiry()) {
     spdlog::warn("this host had expired, and is live again");
     are_open_inodes_unprotected_ = true;

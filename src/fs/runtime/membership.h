@@ -63,6 +63,10 @@ class Membership {
   Result<void> add_incarnation(const std::stop_token& stop_token);
   // Not for concurrent calls.
   Result<void> send_heartbeat(const std::stop_token& stop_token);
+  // The time since the start of the latest heartbeat that has succeeded.
+  std::chrono::nanoseconds get_heartbeat_age() const {
+    return get_environment().get_monotonic_time() - heartbeat_time_.load();
+  }
   // Set after an expiry or a fence, during which reclaimers ignore this host's hazard slots. The
   // reclaimer thread then protects the open inodes again.
   std::atomic<bool>& get_unprotected_flag() { return are_open_inodes_unprotected_; }
@@ -104,6 +108,7 @@ class Membership {
   std::atomic<bool> is_joining_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> are_open_inodes_unprotected_ = false;
+  std::atomic<std::chrono::nanoseconds> heartbeat_time_{};
   std::jthread leave_timer_;
 };
 

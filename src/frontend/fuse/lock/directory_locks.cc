@@ -282,9 +282,14 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
   if (directory.may_have_outage_lock) directory.is_lockable = false;
   if (directory.is_lockable) return prepare_for_outage(directory, caller);
   TRY(file_cache_.synchronize_all_pages(prepare_wait));
-  // An outage or a pause during this poll may have outlasted the lease.
+  // An outage or a pause before or during this poll may have outlasted the lease.
   if (const Clock::time_point check_time = Clock::now();
+      directory.is_lease_unconfirmed.exchange(false) ||
       check_time >= start_time + file_system_.get_lease() / 2) {
+    if (!file_system_.confirm_lease(caller).value_or(false)) {
+      directory.is_lease_unconfirmed = true;
+      return {};
+    }
     TRY(reopen_if_broken(directory, caller));
     if (!directory.has_pool_lock) return {};
     directory.confirmation_time = check_time;
@@ -337,8 +342,9 @@ void DirectoryLocks::run_outage_locking(const std::stop_token& stop_token) {
   const auto max_age = file_system_.get_lease() / 2;
   while (sleep_unless_stopped(kHoldTime, stop_token)) {
     for (const auto& directory : copy_directories()) {
-      if (Clock::now() >= directory->confirmation_time.load() + max_age)
-        take_outage_lock(*directory, stop_token);
+      if (Clock::now() < directory->confirmation_time.load() + max_age) continue;
+      directory->is_lease_unconfirmed = true;
+      take_outage_lock(*directory, stop_token);
     }
   }
 }

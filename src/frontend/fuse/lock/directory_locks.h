@@ -25,7 +25,7 @@ namespace poolfs::fuse {
 // 5. A host whose lock in the pool was broken takes its proxy lock at the next open or poll.
 // 6. Once no poll has confirmed its lock for half a lease, a remote host takes the outage lock: the
 //    same flock, through a descriptor whose open needs no answer of the pool. It keeps that until
-//    it has the lock in the pool and current pages.
+//    it has the lock in the pool and current pages, and no other host is about to expire it.
 // 7. That open can fail unless the daemon has CAP_DAC_READ_SEARCH. The outage lock then uses the
 //    proxy lock's descriptor, which is opened in advance for a directory that stays open.
 class DirectoryLocks {
@@ -48,6 +48,7 @@ class DirectoryLocks {
     std::atomic<Clock::time_point> confirmation_time = open_time;
     std::timed_mutex outage_mutex{};  // Guards the outage lock. Is locked after `mutex`.
     std::atomic<bool> may_have_outage_lock = false;
+    std::atomic<bool> is_lease_unconfirmed = false;  // An outage has lasted for half a lease.
     // Valid if the outage lock may use the proxy lock's descriptor.
     std::future<Result<void>> fallback_lock_result{};
     uint32_t handle_count = 0;  // Guarded by DirectoryLocks::mutex_.
