@@ -17,4 +17,4 @@ has been answered for half a lease. The next successful poll releases it.
 **Cost.** One thread for each remote mount. After half a lease of outage, `flock` waits and `LOCK_NB` fails.
 
 The open in advance [made unmounts fail](bug-unmount-after-directory-close-gives-ebusy.md), and missed an outage within a second of the open.
-[An open during the outage](bug-newly-opened-directory-grants-flock-in-outage.md) has replaced it.
+[An open during the outage](bug-newly-opened-directory-grants-flock-in-outage.md) now comes first, and the earlier descriptor is [its fallback](bug-cut-off-unprivileged-daemon-grants-flock.md).

@@ -48,6 +48,6 @@ With a mount, that caller's lookups of the old name take 20 ms each for about 2 
 - `RENAME_EXCHANGE` (`mount/local_exchange_detaches_submount.py`). A late revalidation of the moved entry, and a valid one of the entry that now has its name, have the same request and the same stack. Each needs another node.
   By reading, the same holds if the old name is created again before a late revalidation is answered.
 - Without the stack, the daemon's own lookup can be blocked for 20 ms by another holder of the parent's lock. `load/other_pid_namespace_rename_detaches_submount.py` passed 12 of 12 runs, but stays an expected failure for that reason.
-  A daemon that is not root has no stacks either, and was not measured.
+  A daemon that is not root has no stacks either. Beside three readers it lost the tmpfs in 6 of 6 runs, after 5 to 40 renames (`access/unprivileged_daemon_rename_detaches_submount.py`).
 - The causes of the remaining unmounts in the table are not known.
 - By reading: a mount in a namespace of which the daemon sees no process, and a kernel that does not yet keep the entry at EINTR.

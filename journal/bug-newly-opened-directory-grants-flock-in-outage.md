@@ -7,7 +7,7 @@ held it, in 2 of 2 runs. With an outage 5 s after the open, it refused the lock.
 
 **Cause.** The proxy lock needs a descriptor of the daemon, which it opened only after a second, and could not open in an outage.
 
-**Fix.** The daemon opens nothing in advance. After half a lease without an answer, a thread of its own opens the directory, and the handler answers that
+**Fix.** After half a lease without an answer, a thread of its own opens the directory, and the handler answers that
 thread without the pool. Root opens the node by its file handle. Another daemon walks the names that the kernel has, and then tries the opener's
 descriptors. Each reply follows an invalidation, so the kernel drops its attributes and no program sees them.
 
@@ -20,8 +20,9 @@ If a program holds the lock, the daemon now waits in the kernel's queue. It used
 In a load test, six programs on three hosts took turns during nine outages of up to 5 s, with a lease of 2 s and 400 threads that waited for the server.
 They counted 2,234 overlapping holders before, and none in one run on each transport afterwards.
 
-**Cost.** One idle thread for each mount, and in an outage one for each directory that a program has locked. A directory that stays open no longer costs
-a lookup and a descriptor.
+**Cost.** One idle thread for each mount, and in an outage one for each directory that a program has locked.
+
+This fix also removed the open in advance, which [was a mistake](bug-cut-off-unprivileged-daemon-grants-flock.md).
 
 **What remains,** by reading. The open in an outage fails, and is repeated every 100 ms, in two cases:
 

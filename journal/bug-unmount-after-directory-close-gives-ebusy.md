@@ -1,16 +1,19 @@
-# An unmount just after closing a directory gave EBUSY
+# An unmount just after closing a directory gives EBUSY (open)
 
-**Who found it.** Independent testing of the mount. It was a regression of [the proxy lock in an outage](bug-cut-off-host-grants-directory-flock.md).
+**Who found it.** Independent testing of the mount. It is a regression of [the proxy lock in an outage](bug-cut-off-host-grants-directory-flock.md).
 
-**How it showed.** The pool is remote, the daemon is not root, and a directory has been open for over a second. `umount` right after the `close`
+**How it shows.** The pool is remote, the daemon is not root, and a directory has been open for over a second. `umount` right after the `close`
 failed in 14 of 20 rounds, and `fusermount3 -u` in 1 of 10.
 
-**Cause.** The daemon opened the directory in advance, to lock it in an outage. Only root can clone the mount, so this descriptor was on the
-real one. The daemon closed it at the RELEASEDIR, for which `close` does not wait.
+**Cause.** The daemon opens the directory in advance, to lock it in an outage. Only root can clone the mount, so this descriptor is on the
+real one. The daemon closes it at the RELEASEDIR, for which `close` does not wait.
 
-**Fix.** It [opens the directory during the outage](bug-newly-opened-directory-grants-flock-in-outage.md) instead.
+**Attempt, undone (44dcc84).** The daemon [opened the directory only during the outage](bug-newly-opened-directory-grants-flock-in-outage.md). The script passed,
+but [two hosts held one lock](bug-cut-off-unprivileged-daemon-grants-flock.md) if no path led to the directory. That is worse than an error that a repeated call avoids.
 
-**Test.** `tests/regressions/access/unmount_after_directory_close_gives_ebusy.py`.
+**Not tried.** A child process in its own user and mount namespaces could clone the mount, where the system permits those.
 
-**What remains,** by reading. Such a daemon still has a descriptor of a directory that another host has had open at the same time, as it has in version 1.1.
+**Test.** `tests/regressions/access/unmount_after_directory_close_gives_ebusy.py`, which is expected to fail.
+
+By reading, such a daemon also has a descriptor of a directory that another host has had open at the same time, as it has in version 1.1.
 Closing it after each time slice would not help during the other host's slices, and the next handover would then depend on a new open.

@@ -11,7 +11,9 @@ The page of each bug has the details.
 - A write from a mapping of its own file can [fail a later store of zero](bug-zero-store-after-hole-punch-is-lost.md) into a refilled hole with EIO, if the daemon cannot see the punching thread wait.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
 - Readaheads of one page can [deadlock a handover](bug-readahead-deadlocks-handover.md) if both hosts have more of them than the kernel's limit, which is `fuse.max_user_bgreq` without root.
-- A daemon that is not root should make an [immediate unmount fail](bug-unmount-after-directory-close-gives-ebusy.md) after the close of a directory that another host had open too, and in rare cases [cannot lock a directory in an outage](bug-newly-opened-directory-grants-flock-in-outage.md).
+- A daemon that is not root should make an [immediate unmount fail](bug-unmount-after-directory-close-gives-ebusy.md) after the close of a directory that another host had open too.
+- Before Linux 6.14, a removed file's name can [give EINTR](bug-rename-gives-eintr-for-unrelated-name.md) for 2 s after the move of a directory that has a mount below it.
+- A directory that is first opened just after an outage can be [locked before the next heartbeat](bug-directory-flock-is-granted-before-heartbeat.md).
 - With neither a free record nor a free block, a file's first fault [raises SIGBUS](bug-fault-raises-sigbus-without-free-record.md) even in a range of `fallocate`.
 - [Some writers](bug-program-of-earlier-writer-is-unprotected.md) do not keep a program from starting. A host that stops while it runs a program, or just after its exit, keeps others from changing it in place for up to a lease.
 - A change that is delayed for under 0.1 s can [leave its directory's times unchanged](bug-delayed-change-keeps-directory-time.md). `fallocate` beside four truncations can [give ENOSPC and still set the size](bug-fallocate-succeeds-without-reservation.md).
