@@ -18,6 +18,7 @@ The page of each bug has the details.
 - [Some writers](bug-program-of-earlier-writer-is-unprotected.md) do not keep a program from starting. A host that stops while it runs a program, or just after its exit, keeps others from changing it in place for up to a lease.
 - A change that is delayed for under 0.1 s can [leave its directory's times unchanged](bug-delayed-change-keeps-directory-time.md). `fallocate` beside four truncations can [give ENOSPC and still set the size](bug-fallocate-succeeds-without-reservation.md).
 - After `poolfs fence` of a host that had not expired, its last writes are missing from a tree's size until `cache create` is repeated.
+- `export` can [miss a renamed hard link](bug-export-omits-renamed-hard-link.md) of a file that is also linked or written continually.
 - `prune --created-*` can [miss a continually moved entry](bug-prune-misses-repeatedly-moved-entry.md#limits) of another user unless root runs it. `--max-size` and `--max-age` can miss one that moves during their scan.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked.
 - [Any user can restart listings](bug-any-user-restarts-listings.md) while over half of the records are used. A [moved entry stays immutable](bug-moved-entry-stays-immutable.md).

@@ -53,6 +53,107 @@ TEST(ExportRaceTest, FindsFileInDirectoryThatLaterWalksMiss) {
               testing::ElementsAre(testing::Field(&DirectoryEntry::inode, file)));
 }
 
+// A walk lists one directory of the chain `d/d/d/...` after the other. The link `twice` moves ahead
+// of it, and the link `missed` behind it.
+class RenamedLinkTest : public testing::Test {
+ protected:
+  RenamedLinkTest() {
+    while (directories_.size() < 4) {
+      directories_.push_back(
+          REQUIRE(host_->make_directory({}, directories_.back().inode, "d", 0755)));
+    }
+    file_ = REQUIRE(host_->publish_file({}, kRootInode, "twice", 0644, {}));
+    REQUIRE(host_->link({}, file_, directories_[3].inode, "missed"));
+  }
+
+  void move_link(const char* name, size_t source_depth, size_t target_depth) {
+    REQUIRE(host_->rename({}, directories_[source_depth].inode, name,
+                          directories_[target_depth].inode, name));
+  }
+
+  void change_suffix(std::string& name, size_t depth) {
+    const std::string old_name = name;
+    name = fmt::format("{}.{}", name.substr(0, name.find('.')), ++rename_count_);
+    const InodeNumber directory = directories_[depth].inode;
+    REQUIRE(host_->rename({}, directory, old_name, directory, name));
+  }
+
+  // Calls `change_links` once per walk, when the collector reads the times of `inode` after it has
+  // reached `d/d`. For `file_`, that is between the walk and the verification.
+  SourceNames collect_beside(InodeNumber inode, const std::function<void()>& change_links) {
+    const Layout layout = REQUIRE(attach_pool(pool_.open(), get_system_environment()))->layout;
+    const auto get_times_offset = [&](InodeNumber number) {
+      return layout.get_unit(Heap::kLine, REQUIRE(host_->get_attributes({}, number)).serial_number -
+                                              kFirstOverlaySerialNumber);
+    };
+    const PoolOffset directory_offset = get_times_offset(directories_[2].inode);
+    const PoolOffset inode_offset = get_times_offset(inode);
+    std::atomic<bool> has_walked = false;
+    const auto intercept_batch = [&](std::span<const PoolOperation> batch) {
+      if (std::ranges::count(batch, directory_offset, &PoolOperation::offset) > 0)
+        has_walked = true;
+      if (std::ranges::count(batch, inode_offset, &PoolOperation::offset) > 0 &&
+          has_walked.exchange(false)) {
+        change_links();
+      }
+    };
+    const auto exporter =
+        REQUIRE(FileSystem::join(std::make_shared<InterceptedPool>(pool_.open(), intercept_batch),
+                                 {.has_maintenance_thread = false}));
+    return REQUIRE(collect_names(*exporter, /*includes_sealed=*/false));
+  }
+
+  std::vector<std::string> get_link_names(const SourceNames& source) const {
+    std::vector<std::string> names;
+    for (const auto& [inode, directory] : source.directories) {
+      for (const DirectoryEntry& child : directory.children)
+        if (child.inode == file_) names.push_back(child.name);
+    }
+    return names;
+  }
+
+  const TestPool pool_{Backend::kMapped, {}};
+  const TestHost host_ = pool_.join_mapped_host();
+  std::vector<Attributes> directories_{Attributes{.inode = kRootInode}};
+  InodeNumber file_{};
+  std::string first_name_ = "twice";
+  std::string second_name_ = "missed";
+  int rename_count_ = 0;
+};
+
+TEST_F(RenamedLinkTest, FindsLinkThatFirstWalkMisses) {
+  bool has_moved = false;
+  const SourceNames source = collect_beside(directories_[2].inode, [&] {
+    if (std::exchange(has_moved, true)) return;
+    move_link("twice", 0, 3);
+    move_link("missed", 3, 0);
+  });
+  EXPECT_THAT(source.omissions, testing::IsEmpty());
+  EXPECT_THAT(get_link_names(source), testing::UnorderedElementsAre("twice", "missed"));
+}
+
+TEST_F(RenamedLinkTest, AcceptsFileThatIsLinkedDuringEveryWalk) {
+  int link_count = 0;
+  const SourceNames source = collect_beside(
+      file_, [&] { REQUIRE(host_->link({}, file_, kRootInode, std::to_string(++link_count))); });
+  EXPECT_THAT(source.omissions, testing::IsEmpty());
+  EXPECT_THAT(get_link_names(source), testing::IsSupersetOf({"twice", "missed"}));
+}
+
+TEST_F(RenamedLinkTest, ReportsLinksThatAreRenamedDuringEveryWalk) {
+  const SourceNames source = collect_beside(file_, [&] {
+    change_suffix(first_name_, 0);
+    change_suffix(second_name_, 3);
+  });
+  EXPECT_THAT(source.omissions, testing::ElementsAre(testing::HasSubstr("hard link of ./twice")));
+}
+
+TEST_F(RenamedLinkTest, AcceptsOneLinkThatIsRenamedDuringEveryWalk) {
+  const SourceNames source = collect_beside(file_, [&] { change_suffix(first_name_, 0); });
+  EXPECT_THAT(source.omissions, testing::IsEmpty());
+  EXPECT_THAT(get_link_names(source), testing::IsSupersetOf({"twice", "missed"}));
+}
+
 // The first change causes a second attempt, and the second one outdates its choice of a buffer.
 TEST(ExportRaceTest, ExportsOneVersionOfFileThatGrowsAtAnyStep) {
   constexpr uint64_t kLargeSize = kMaxAtomicWriteSize + kBlockSize;

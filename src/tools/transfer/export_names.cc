@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "common/thread/parallel_tasks.h"
+#include "tools/transfer/export_links.h"
 
 namespace poolfs {
 namespace {
@@ -23,6 +24,7 @@ class NameCollector {
 
   Result<SourceNames> collect_all() {
     required_inodes_ = TRY(file_system_.list_inodes({}));
+    TRY(load_linked_files());
     int walk_count = 0;
     do {
       TRY(walk_directories());
@@ -30,8 +32,9 @@ class NameCollector {
         return make_error(EIO, "cannot read the root directory: {}", errors_[kRootInode]);
       }
       assign_paths();
+      TRY(verify_linked_files());
       TRY(find_missing_inodes());
-    } while (!missing_inodes_.empty() &&
+    } while ((!missing_inodes_.empty() || !unverified_inodes_.empty()) &&
              ++walk_count < (errors_.empty() && part_errors_.empty() ? kMaxWalkCount
                                                                      : kMaxWalkCountAfterDamage));
     TRY(assign_cache_trees());
@@ -45,6 +48,13 @@ class NameCollector {
     InodeNumber inode{};
     InodeNumber parent{};
     std::string name;
+  };
+
+  // A file that had several links before the first walk.
+  struct LinkedSourceFile {
+    LinkedInode* required = nullptr;
+    std::optional<LinkVerifier> verifier{};  // Empty if the file is removed or damaged.
+    std::optional<size_t> verified_name_count{};
   };
 
   Result<void> visit_in_parallel(auto& items, const auto& visit) {
@@ -122,7 +132,7 @@ class NameCollector {
     std::vector<DirectoryEntry> additions;
     std::ranges::copy_if(current_children, std::back_inserter(additions), [&](const auto& child) {
       // A new directory may hold a missing inode.
-      return missing_inodes_.contains(child.inode) ||
+      return missing_inodes_.contains(child.inode) || unverified_inodes_.contains(child.inode) ||
              (S_ISDIR(child.type) && !names_.name_counts.contains(child.inode));
     });
     if (additions.empty()) return;
@@ -163,6 +173,70 @@ class NameCollector {
   uint32_t get_name_count(InodeNumber inode) const {
     const auto count = names_.name_counts.find(inode);
     return count == names_.name_counts.end() ? 0 : count->second;
+  }
+
+  Result<void> load_linked_files() {
+    for (LinkedInode& required : required_inodes_) {
+      if (required.name_count > 1) linked_files_.push_back({&required});
+    }
+    return visit_in_parallel(linked_files_, [&](LinkedSourceFile& file) -> Result<void> {
+      const Result<Attributes> attributes = file_system_.get_attributes({}, file.required->inode);
+      if (!has_vanished(attributes) && !is_damaged(attributes))
+        file.verifier.emplace(TRY(attributes));
+      return {};
+    });
+  }
+
+  // Sets `unverified_inodes_`, and drops the outdated names of the other linked files.
+  Result<void> verify_linked_files() {
+    unverified_inodes_.clear();
+    std::unordered_map<InodeNumber, LinkNames> names_by_inode;
+    for (const LinkedSourceFile& file : linked_files_) {
+      // A verified file can lose a name to another inode.
+      if (file.verifier && file.verified_name_count != get_name_count(file.required->inode))
+        names_by_inode.try_emplace(file.required->inode);
+    }
+    for (const InodeNumber directory : names_.directory_order) {
+      for (const DirectoryEntry& child : names_.directories.at(directory).children) {
+        if (const auto names = names_by_inode.find(child.inode); names != names_by_inode.end())
+          names->second.emplace(directory, child.name);
+      }
+    }
+    TRY(visit_in_parallel(linked_files_, [&](LinkedSourceFile& file) {
+      const auto names = names_by_inode.find(file.required->inode);
+      return names == names_by_inode.end() ? Result<void>() : verify_file(file, names->second);
+    }));
+    for (const InodeNumber directory : names_.directory_order) {
+      std::erase_if(names_.directories.at(directory).children, [&](const DirectoryEntry& child) {
+        const auto names = names_by_inode.find(child.inode);
+        if (names == names_by_inode.end() || names->second.contains({directory, child.name}))
+          return false;
+        --names_.name_counts.at(child.inode);
+        return true;
+      });
+    }
+    return {};
+  }
+
+  // Leaves in `names` those to keep.
+  Result<void> verify_file(LinkedSourceFile& file, LinkNames& names) {
+    file.verified_name_count.reset();
+    Result<std::optional<LinkNames>> result = file.verifier->verify_names(file_system_, names);
+    // The export of the file reports the damage.
+    if (has_vanished(result) || is_damaged(result)) return {};
+    std::optional<LinkNames> verified_names = TRY(std::move(result));
+    if (!verified_names) {
+      const std::lock_guard lock(mutex_);
+      unverified_inodes_.insert(file.required->inode);
+      return {};
+    }
+    if (verified_names->size() < names.size()) {
+      file.required->name_count =
+          std::min<uint32_t>(file.required->name_count, verified_names->size());
+    }
+    names = std::move(*verified_names);
+    file.verified_name_count = names.size();
+    return {};
   }
 
   Result<void> find_missing_inodes() {
@@ -239,7 +313,28 @@ class NameCollector {
     return {};
   }
 
+  void add_link_omissions() {
+    std::unordered_set<InodeNumber> inodes;
+    for (const LinkedSourceFile& file : linked_files_) {
+      const InodeNumber inode = file.required->inode;
+      if (unverified_inodes_.contains(inode) && !missing_inodes_.contains(inode) && file.verifier &&
+          !file.verifier->has_single_moving_link()) {
+        inodes.insert(inode);
+      }
+    }
+    for (const InodeNumber inode : names_.directory_order) {
+      const SourceDirectory& directory = names_.directories.at(inode);
+      for (const DirectoryEntry& child : directory.children) {
+        if (inodes.erase(child.inode) == 0) continue;
+        names_.omissions.push_back(
+            fmt::format("possibly a hard link of {}/{}: its links were renamed during every walk",
+                        directory.entry.path, child.name));
+      }
+    }
+  }
+
   void add_omissions() {
+    add_link_omissions();
     for (const auto& [inode, path] : damaged_paths_) {
       if (get_name_count(inode) == 0)
         names_.omissions.push_back(fmt::format("{}: {}", path, errors_.at(inode)));
@@ -260,10 +355,12 @@ class NameCollector {
   FileSystem& file_system_;
   const bool includes_sealed_;
   std::vector<LinkedInode> required_inodes_;
+  std::vector<LinkedSourceFile> linked_files_;
   std::unordered_map<InodeNumber, std::string> damaged_paths_;
   std::mutex mutex_;  // Guards the members below during a parallel step.
   SourceNames names_;
   std::unordered_set<InodeNumber> missing_inodes_;
+  std::unordered_set<InodeNumber> unverified_inodes_;
   std::unordered_set<InodeNumber> missing_directories_;
   std::unordered_set<InodeNumber> visited_directories_;
   std::vector<ListedDirectory> next_level_;
