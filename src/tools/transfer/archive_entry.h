@@ -76,6 +76,14 @@ inline bool has_vanished(const auto& result) {
   return !result && (result.error().code == ENOENT || result.error().code == ESTALE);
 }
 
+// The loss of the whole pool gives the same error. The trailer of the stream detects that.
+inline bool is_damaged(const auto& result) {
+  return !result && result.error().code == EIO && !result.error().is_outage;
+}
+
+// Each fence of this host fails one attempt with EIO, as damage fails all.
+constexpr size_t kMaxDamagedAttemptCount = 6;
+
 std::string_view get_entry_parent(std::string_view path);
 std::string_view get_entry_name(std::string_view path);
 // False if `path` is absolute, or has a component after the first that is empty, "." or "..".

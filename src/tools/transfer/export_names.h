@@ -27,9 +27,4 @@ struct SourceNames {
 // Without `includes_sealed`, the sealed directories other than the root have no children.
 Result<SourceNames> collect_names(FileSystem& file_system, bool includes_sealed);
 
-// The loss of the whole pool gives the same error. The trailer of the stream detects that.
-inline bool is_damaged(const auto& result) {
-  return !result && result.error().code == EIO && !result.error().is_outage;
-}
-
 }  // namespace poolfs

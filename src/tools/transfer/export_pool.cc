@@ -14,8 +14,6 @@ namespace poolfs {
 namespace {
 
 constexpr size_t kMaxReadAttemptCount = 20;
-// Each fence of this host fails one attempt with EIO, as damage fails all.
-constexpr size_t kMaxDamagedAttemptCount = 6;
 constexpr size_t kThreadsPerLargeFile = 8;
 
 struct SourceName {

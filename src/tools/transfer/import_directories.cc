@@ -7,10 +7,17 @@
 
 namespace poolfs {
 
+Result<void> retry_after_fence(const std::function<Result<void>()>& step) {
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    Result<void> result = step();
+    if (!is_damaged(result) || attempt_count == kMaxDamagedAttemptCount) return result;
+  }
+}
+
 Result<void> retry_after_removal(const std::function<Result<void>(bool)>& step) {
   constexpr int kMaxAttemptCount = 20;
   for (int attempt_count = 1;; ++attempt_count) {
-    Result<void> result = step(attempt_count > 1);
+    Result<void> result = retry_after_fence([&] { return step(attempt_count > 1); });
     if (!has_vanished(result) || attempt_count == kMaxAttemptCount) return result;
   }
 }
@@ -182,7 +189,8 @@ Result<void> ImportDirectories::complete_directories() {
   };
   const size_t thread_count = get_transfer_thread_count(file_system_.is_remote());
   return run_parallel_tasks(items.size(), thread_count, [&](size_t index) -> Result<void> {
-    const Result<void> result = restore_directory(items[index]->second);
+    const Result<void> result =
+        retry_after_fence([&] { return restore_directory(items[index]->second); });
     // Another host has removed the directory.
     if (has_vanished(result)) return {};
     return add_entry_path(items[index]->first, result);

@@ -8,6 +8,10 @@
 
 namespace poolfs {
 
+// Repeats `step` after EIO, which a fence of this host causes. `step` must be idempotent, since its
+// last write may have taken effect.
+Result<void> retry_after_fence(const std::function<Result<void>()>& step);
+
 // Repeats `step(is_retry)` if `prune` has removed its directory, if its file was evicted before it
 // had all its links, or if this host has expired and lost its unnamed file.
 Result<void> retry_after_removal(const std::function<Result<void>(bool)>& step);

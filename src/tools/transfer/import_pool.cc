@@ -90,7 +90,8 @@ class Importer {
       postponed_files.push_back(&batch.files[index]);
       return {};
     }));
-    for (const LinkedFile* file : postponed_files) TRY(import_with_eviction(*file));
+    for (const LinkedFile* file : postponed_files)
+      TRY(retry_after_fence([&] { return import_with_eviction(*file); }));
     return {};
   }
 
