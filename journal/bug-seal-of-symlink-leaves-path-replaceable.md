@@ -11,3 +11,5 @@
 **Cost.** `mkfs` refuses the first case, and names the missing `--seal`. Existing images stay as they are.
 
 **Tests.** In `regressions/operations`: `seal_of_symlink_chain_leaves_middle_link_writable`, `seal_by_source_path_leaves_symlink_writable` and `seal_of_symlink_leaves_parent_of_linked_target_unpinned`.
+
+Later testing found a fourth: with `cc -> bin/../libexec/cc`, a link could replace `bin`. Each directory that `..` leaves is now pinned. The test is `seal_of_symlink_leaves_traversed_directory_writable`.
