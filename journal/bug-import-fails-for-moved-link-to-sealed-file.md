@@ -9,3 +9,5 @@
 **Fix.** The names that the sealed file lacks share one copy, which takes its space.
 
 **Test.** `regressions/operations/import_fails_for_moved_link_to_sealed_file`.
+
+That fix missed a stream in which a moved name precedes the sealed one, which gave EROFS and left the later links out. `create_links()` now keeps an equal sealed file. The test is `import_fails_for_moved_link_to_singly_sealed_file`.

@@ -192,6 +192,11 @@ class FileImporter {
       Result<void> result = link_file();
       if (!result && result.error().code == EISDIR)
         result = directories_.remove_base_directory(path).and_then(link_file);
+      if (!result && result.error().code == EROFS) {
+        // A pool with the same base image has the sealed file at its original paths.
+        const auto existing = file_system_.lookup({}, parent, get_entry_name(path));
+        if (existing && existing->is_sealed && TRY(is_equal_to(existing->inode))) continue;
+      }
       TRY(add_entry_path(path, result));
     }
     return {};
