@@ -130,6 +130,7 @@ struct InodeVersion {
 struct InodeVersionPage {
   static constexpr uint64_t kMaxBucketCount = 4096;
 
+  uint64_t directory_move_count = 0;  // Of the whole pool, before the scan.
   uint64_t table_bucket_count = 0;
   uint64_t count = 0;
   std::array<InodeVersion, 400> versions{};

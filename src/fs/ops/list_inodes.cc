@@ -74,6 +74,10 @@ Result<InodeVersionPage> FileSystem::list_inode_versions(const Caller& caller,
   if (query.bucket_count > InodeVersionPage::kMaxBucketCount) return make_error(EOVERFLOW);
   const Layout& layout = volume_->get_layout();
   InodeVersionPage page{.table_bucket_count = layout.get_geometry().bucket_count};
+  page.directory_move_count = TRY(volume_->run(caller, Access::kRead, [&](Context& context) {
+    context.txn.refresh(layout.get_directory_move_word());
+    return context.txn.load(layout.get_directory_move_word());
+  }));
   const uint64_t first_bucket = std::min(query.first_bucket, page.table_bucket_count);
   const uint64_t end_bucket = std::min(first_bucket + query.bucket_count, page.table_bucket_count);
   std::vector<InodeNumber> numbers;

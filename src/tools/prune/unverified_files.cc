@@ -61,7 +61,12 @@ Result<UnverifiedFiles::Versions> UnverifiedFiles::scan_table() const {
   return versions;
 }
 
+Result<uint64_t> UnverifiedFiles::load_move_count() const {
+  return TRY(fuse::list_inode_versions(root_fd_, query_)).directory_move_count;
+}
+
 Result<void> UnverifiedFiles::load_files() {
+  move_count_ = TRY(load_move_count());
   versions_ = TRY(scan_table());
   for (const auto& [inode, version] : versions_) {
     if (version.parent == InodeNumber{}) write_counts_[inode] = 0;
@@ -96,9 +101,12 @@ bool UnverifiedFiles::has_changed_directory(const Versions& old_versions,
 Result<void> UnverifiedFiles::remove_verified_files(const CacheTree& tree) {
   for (const InodeNumber inode : tree.non_entry_inodes) write_counts_.erase(inode);
   if (write_counts_.empty()) return {};
+  const uint64_t old_move_count = std::exchange(move_count_, TRY(load_move_count()));
   const Versions old_versions = std::exchange(versions_, TRY(scan_table()));
   std::erase_if(write_counts_, [&](const auto& file) { return !versions_.contains(file.first); });
-  if (has_changed_directory(old_versions, tree)) return {};
+  // chmod() and utimes() change the change time of a directory too.
+  if (TRY(load_move_count()) != old_move_count && has_changed_directory(old_versions, tree))
+    return {};
   const std::unordered_set<uint64_t> contained_trees = find_contained_trees(tree);
   for (auto file = write_counts_.begin(); file != write_counts_.end();) {
     const InodeVersion& old_version = old_versions.at(file->first);

@@ -27,12 +27,14 @@ class UnverifiedFiles {
   using Versions = std::unordered_map<InodeNumber, InodeVersion>;
 
   Result<Versions> scan_table() const;
+  Result<uint64_t> load_move_count() const;
   bool has_changed_directory(const Versions& old_versions, const CacheTree& tree) const;
 
   int root_fd_;
   InodeQuery query_;
   size_t thread_count_;
-  Versions versions_;  // Of the latest table scan.
+  Versions versions_;        // Of the latest table scan.
+  uint64_t move_count_ = 0;  // Of directories, before the latest table scan.
   // For each unverified file, the number of scans during which it was written.
   std::unordered_map<InodeNumber, int> write_counts_;
 };
