@@ -43,7 +43,6 @@ The page of each bug has the details.
 - On a full pool, an `ftruncate` that extends a file within its reserved blocks gives ENOSPC. A file keeps its spare blocks if another handle writes the reserved ones (both run).
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
 - `import` pins the sealed directories of an `--include-sealed` export (run).
-- With no room in `$TMPDIR`, `export` can omit a small sparse file that is truncated meanwhile as too large (run).
 - A process with a mapping and a write lease gets SIGIO when another host faults (run).
 - `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member.
 - `mount --replace` makes a slave mount private, and gives a shared one a new peer group (run). A delayed lookup may give `lseek` an old size if the file returns to exactly the cached one.

@@ -1,4 +1,5 @@
 // Exports beside changes at fixed steps.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
@@ -188,6 +189,50 @@ TEST(ExportRaceTest, ExportsOneVersionOfFileThatGrowsAtAnyStep) {
     }
   }
   sizes_by_step.clear();
+}
+
+// Without $TMPDIR, only the data of the file can be buffered, and not its holes.
+TEST(ExportRaceTest, BuffersNoHoleOfFileThatIsTruncatedPeriodically) {
+  constexpr uint64_t kFileSize = 2 * ContentBuffer::kMaxMemorySize;
+  // With a shorter period, the exporter requests priority, and the changes wait for it.
+  constexpr int kMinPeriod = 18;
+  constexpr int kMaxPeriod = 32;
+  constexpr int kMaxStepCount = 1000;
+  const TestPool pool(Backend::kMapped, {});
+  const TestHost host = pool.join_mapped_host();
+  const InodeNumber inode = REQUIRE(host->publish_file({}, kRootInode, "file", 0644, {}));
+  File file = REQUIRE(host->open({}, inode, O_RDWR));
+  const auto restore_file = [&] {
+    REQUIRE(file.set_attributes({}, {.size = kFileSize}));
+    REQUIRE(file.write({}, 0, std::array{std::byte{1}}));
+  };
+  std::atomic<int> step_count = kMaxStepCount;
+  int period = 0;
+  int truncated_step_count = 0;
+  const auto change_file = [&] {
+    const int step = ++step_count;
+    if (step > kMaxStepCount) return;
+    if (step % period == 0) REQUIRE(file.set_attributes({}, {.size = 0}));
+    if (step % period == truncated_step_count) restore_file();
+  };
+  const auto exporter =
+      REQUIRE(FileSystem::join(std::make_shared<InterceptedPool>(pool.open(), change_file),
+                               {.has_maintenance_thread = false}));
+  const char* variable = getenv("TMPDIR");
+  const std::string original_directory = variable != nullptr ? variable : "/tmp";
+  setenv("TMPDIR", "/proc/missing", 1);
+  for (period = kMinPeriod; period <= kMaxPeriod; ++period) {
+    for (truncated_step_count = 1; truncated_step_count < period; truncated_step_count *= 2) {
+      restore_file();
+      const FileDescriptor stream(memfd_create("stream", MFD_CLOEXEC));
+      step_count = 0;
+      EXPECT_THAT(REQUIRE(export_pool(*exporter, stream.get(), false)).omissions,
+                  testing::Each(testing::Not(testing::HasSubstr("TMPDIR"))))
+          << period << ' ' << truncated_step_count;
+    }
+  }
+  step_count = kMaxStepCount;
+  setenv("TMPDIR", original_directory.c_str(), 1);
 }
 
 }  // namespace

@@ -311,13 +311,14 @@ class Exporter {
   }
 
   static Result<std::vector<DataRegion>> find_data_regions(File& file, uint64_t size) {
-    const auto seek_from = [&](uint64_t offset, int whence) -> Result<uint64_t> {
+    const auto seek_from = [&](uint64_t offset, int whence, uint64_t fallback) -> Result<uint64_t> {
       const Result<uint64_t> result = file.seek({}, offset, whence);
-      return !result && result.error().code == ENXIO ? size : std::min(size, TRY(result));
+      return !result && result.error().code == ENXIO ? fallback : std::min(size, TRY(result));
     };
     std::vector<DataRegion> regions;
-    for (uint64_t offset = TRY(seek_from(0, SEEK_DATA)); offset < size;) {
-      const uint64_t end = TRY(seek_from(offset, SEEK_HOLE));
+    for (uint64_t offset = TRY(seek_from(0, SEEK_DATA, size)); offset < size;) {
+      // ENXIO: a truncation has removed the data at `offset`.
+      const uint64_t end = TRY(seek_from(offset, SEEK_HOLE, offset));
       // After a concurrent write, regions can be empty or adjacent, which a reader would not
       // return.
       if (!regions.empty() && regions.back().offset + regions.back().size == offset) {
@@ -325,7 +326,7 @@ class Exporter {
       } else if (end > offset) {
         regions.push_back({offset, end - offset});
       }
-      offset = TRY(seek_from(end, SEEK_DATA));
+      offset = TRY(seek_from(end, SEEK_DATA, size));
     }
     regions.push_back({size, 0});
     return regions;
