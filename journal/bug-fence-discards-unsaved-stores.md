@@ -1,19 +1,19 @@
-# A fence discards a mapping's unsaved stores (partly fixed)
+# An unlock succeeds although a fence has discarded a mapping's stores (open)
 
 **Who found it.** Recorded histories under faults, in 2 of 33 runs.
 
-**How it showed.** A host was fenced between a store and the `stat`, or the unlock of another file, that should save it. That call succeeded, and other hosts read the old bytes. The mapping's next `msync` or `close` gave EIO.
+**How it shows.** A host is fenced between a store and the `stat`, or the unlock of another file, that should save it. That call succeeds, and other hosts read the old bytes. The mapping's next `msync` or `close` gives EIO.
 
-**Cause.** The fence ends the mapping lock, so saving the page could overwrite the next holder's data. The daemon therefore discarded every page, also if no other host had used the file.
+**Cause.** The fence has ended the mapping lock, so saving the page could overwrite the next holder's data. Neither call concerns the writer's descriptor, and [failing every unlock](bug-failed-mapping-blocks-every-unlock.md) was a bug of its own.
 
-**Fix.** A saving or a fault that finds the lock lost takes it again, and compares the copy of every mapped page with the pool. If all are equal, the stores rest on current content, and the pages stay. A saving does not wait for the lock.
+**Failed fix.** Commit 5b4716f took the lost lock again, and kept the stores if the copy of every mapped page still equalled the pool. Independent testing under faults found two defects, and it was reverted:
 
-**Rejected.** Comparing the content version. The daemon advances its own when it starts to invalidate the pages that another host has changed, so equality would not prove that none has.
+- Equal bytes do not prove that no host has written. Another host stored a value and then the original one, and confirmed both. The paused host's older store then replaced that, and no call reported an error (3 of 3 runs). That is worse than a reported discard.
+- A local `pwrite` to any mapped page still caused the discard, since the outdated copy of that page was compared too.
 
-**Tests.** In `tests/regressions/mount/`: `fence_discards_store_into_unchanged_file.py`, `fault_after_fence_discards_store.py`, and `store_before_fence_overwrites_later_write.py` for the opposite mistake.
+By reading, it also saved stores that had been made under a broken lock of another file.
 
-**Cost.** One read of all mapped pages of the file after a fence. Not measured.
+**Rejected.** Comparing the content version. The daemon advances its own when it starts to invalidate the pages that another host has changed, so equality would not prove that none has. Nor does it cover the lock of another file.
 
-**Open.** The stores are still discarded if a mapped page has changed, another host holds the mapping lock, or the writer's descriptor has had a lock. They may then depend on content that is gone, so saving them could destroy confirmed data.
-`msync` and `close` report that. `stat` and the unlock of another file do not: neither concerns the writer's descriptor, and [failing every unlock](bug-failed-mapping-blocks-every-unlock.md) was a bug of its own.
-`fence_discards_store_into_changed_page.py` is the expected failure.
+**Tests.** In `tests/regressions/mount/`, these are expected failures: `fence_discards_store_into_changed_page`, `fence_discards_store_into_unchanged_file`, `fault_after_fence_discards_store` and `fence_after_local_write_discards_store`.
+`store_before_pause_overwrites_equal_store` and `store_before_fence_overwrites_later_write` check that an old store replaces no later data. The checker of `tests/history` requires that only unsaved stores are missing, and that the next `msync` reports it.

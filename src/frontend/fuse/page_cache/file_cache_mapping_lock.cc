@@ -100,21 +100,13 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
   TRY(reset_content_version(file, caller));
   writer->track_content_version(file.content_version);
   if (file.mapping) {
-    // Another host may have had its own pages since the mapping lock was lost.
-    if (!file.mapping->replace_file(caller, std::move(*writer)))
-      start_invalidation(file, kWholeFile);
+    // Another host may have had its own pages since the mapping lock was lost, so all of these go.
+    file.mapping->replace_file(std::move(*writer));
+    start_invalidation(file, kWholeFile);
     return true;
   }
   file.mapping = std::make_unique<WritableMapping>(std::move(*writer),
                                                    [&file] { return file.copy_local_changes(); });
-  file.mapping->set_lock_claim([this, &file](const Caller& saver) -> Result<File> {
-    // A waiting READ would request the lock from this host, which hands none over meanwhile.
-    if (file.is_mapping_lock_changing) return make_error(EBUSY);
-    File holder = TRY(file_system_.open(saver, file.inode, O_RDWR | FileSystem::kOpenForMapping));
-    TRY(holder.claim_mapping(saver));
-    holder.track_content_version(file.content_version);
-    return holder;
-  });
   file.unlock_count = 0;
   file.failed_handover_count = 0;
   file.has_mapping = true;

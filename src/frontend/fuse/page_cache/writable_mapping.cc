@@ -218,12 +218,7 @@ Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
   const ByteRange range{offset, round_up(data.size(), kBlockSize)};
   erase_retained_pages(range);
   forget_pending_writes(range);
-  Result<bool> is_complete = save_pages(caller, offset, data, lock_holders);
-  if (!is_complete && is_complete.error().code == EIO && !is_complete.error().is_outage) {
-    const Result<bool> has_lock = reclaim_lock(caller);
-    if (has_lock.value_or(false)) is_complete = save_pages(caller, offset, data, lock_holders);
-    if (!has_lock && is_retriable(has_lock.error())) is_complete = has_lock;
-  }
+  const Result<bool> is_complete = save_pages(caller, offset, data, lock_holders);
   if (is_complete.value_or(false)) return {};
   if (is_complete) {
     const auto conflict = make_error(
@@ -309,37 +304,9 @@ Result<bool> WritableMapping::has_lost_mapping_lock(const Caller& caller) {
   return !TRY(file_.has_intact_locks(caller));
 }
 
-// The stores then rest on current content only, as if they had been made under the new lock.
-Result<bool> WritableMapping::are_pages_current(const Caller& caller, File& file) {
-  if (std::ranges::any_of(pages_, [](const auto& entry) { return entry.second.is_discarded; }))
-    return false;
-  file.set_no_access_time(true);
-  for (uint64_t offset = 0; const auto range = find_next_range(offset);) {
-    offset = range->get_end();
-    std::vector<std::byte> content(range->size);
-    const size_t size = TRY(file.read_mapped_range(caller, range->offset, content));
-    zero_bytes(std::span(content).subspan(size));
-    for (const auto& [page_offset, page] : select_pages(pages_, *range)) {
-      if (!page.has_content(select_page(std::span(content), page_offset - range->offset)))
-        return false;
-    }
-  }
-  return true;
-}
-
-Result<bool> WritableMapping::reclaim_lock(const Caller& caller) {
-  if (!claim_lock_ || !TRY(has_lost_mapping_lock(caller))) return false;
-  File file = TRY(claim_lock_(caller));
-  if (!TRY(are_pages_current(caller, file))) return false;
+void WritableMapping::replace_file(File file) {
   file_ = std::move(file);
-  return true;
-}
-
-bool WritableMapping::replace_file(const Caller& caller, File file) {
-  file_ = std::move(file);
-  if (are_pages_current(caller, file_).value_or(false)) return true;
   for (auto& [offset, page] : pages_) page.is_discarded = true;
-  return false;
 }
 
 Result<void> WritableMapping::write_snapshot(const Caller& caller, uint64_t offset,

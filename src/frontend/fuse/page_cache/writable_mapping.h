@@ -49,8 +49,6 @@ class WritableMapping {
   };
   // Returns the ranges that calls of this host are changing.
   using ListLocalChanges = std::function<std::vector<ByteRange>()>;
-  // Returns a new handle that has the mapping lock, or fails without waiting for another host.
-  using ClaimLock = std::function<Result<File>(const Caller&)>;
 
   // `file` has the mapping lock.
   // While all mappings together have more than `max_copy_count` copies, this one replaces its
@@ -80,11 +78,8 @@ class WritableMapping {
   // True if another host has broken the mapping lock, or this host has been fenced.
   Result<bool> has_lost_mapping_lock(const Caller& caller);
   Result<bool> is_requested(const Caller& caller) { return file_.is_mapping_requested(caller); }
-  // `file` has taken the mapping lock again. Discards every page and returns false, unless all
-  // copies still equal the pool.
-  bool replace_file(const Caller& caller, File file);
-  // A saving that has lost the mapping lock calls `claim_lock`, and goes on if they do.
-  void set_lock_claim(ClaimLock claim_lock) { claim_lock_ = std::move(claim_lock); }
+  // Discards every page. `file` has taken the mapping lock again.
+  void replace_file(File file);
   // Counts the calls of read_pages() and write_pages() on all mappings.
   static uint64_t get_update_count() { return update_count_; }
   // Like write_pages(), for `data` that was read from the page cache after `update_count`. A page
@@ -167,10 +162,6 @@ class WritableMapping {
   // Returns false if a store may have been omitted.
   Result<bool> save_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data,
                           LockHolders lock_holders);
-  // True if no page is discarded or differs from the pool. Renews the reservations through `file`.
-  Result<bool> are_pages_current(const Caller& caller, File& file);
-  // Returns true if `file_` had lost the mapping lock, and has it again with all pages.
-  Result<bool> reclaim_lock(const Caller& caller);
   void record_attempt(const MappedStores& stores);
   static void resolve_attempt(Copy& copy, std::span<const std::byte> current);
   // Returns false if that would exceed the limit.
@@ -184,7 +175,6 @@ class WritableMapping {
 
   File file_;
   const ListLocalChanges list_local_changes_;
-  ClaimLock claim_lock_;
   const size_t max_copy_count_;
   std::map<uint64_t, Page> pages_;                             // By offset.
   std::list<Copy> copies_;                                     // The oldest is the first.
