@@ -109,7 +109,8 @@ class FileCache {
                              TimePoint start_time, const PrepareWait& prepare_wait,
                              bool is_size_unused = false);
   // Precedes a truncation to `size`. After its reply, the kernel would wait for the page of a READ
-  // that waits for another host, and accept no other size meanwhile.
+  // that waits for another host, and accept no other size meanwhile. An extension does not wait:
+  // the kernel would then zero the bytes that the READ has delivered beyond the old size.
   static Result<void> wait_for_blocked_read(FileNode& file, uint64_t size,
                                             const PrepareWait& prepare_wait);
   // Runs the `change` of a SETATTR or LINK, and returns the attributes for its reply.

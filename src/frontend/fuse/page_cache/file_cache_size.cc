@@ -9,7 +9,7 @@
 // 4. It truncates the pages at any new size, also a larger one, and does so after it has set that
 //    size, without the inode's lock. So a local extension waits for the lookup of a refresh.
 // 5. That truncation waits for the page of a READ, which may wait for a paused host. So such a file
-//    grows by a notification, which truncates nothing, and a local truncation waits for the READ.
+//    grows by a notification, which truncates nothing, and a local shrink waits for the READ.
 // 6. The daemon does not learn when the truncation for another LOOKUP has ended, and even a closed
 //    file can be mapped by then. So such a reply repeats the kernel's size.
 #include "common/bits.h"
@@ -103,7 +103,8 @@ uint64_t FileCache::report_attributes(FileNode& file, Attributes attributes, uin
 
 Result<void> FileCache::wait_for_blocked_read(FileNode& file, uint64_t size,
                                               const PrepareWait& prepare_wait) {
-  if (!file.is_awaiting_mapping_lock || file.copy_size().is_exactly(size)) return {};
+  if (!file.is_awaiting_mapping_lock || size >= file.copy_size().get_current_lower_bound())
+    return {};
   const std::stop_token stop_token = prepare_wait();
   const IdleInodeLock inode_lock(file);
   while (file.is_awaiting_mapping_lock) {

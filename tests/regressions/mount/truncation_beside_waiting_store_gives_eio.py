@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""A store on host B waits for the mapping lock, whose holder A is paused. Another process of B
+extends the file by a truncation, and host C appends meanwhile. A then resumes. No host writes
+after the fault, so the store's msync must succeed (MAP5). With --control, there is no truncation.
+"""
+import mmap
+import os
+import time
+
+from handover_harness import map_file, start_lock_holder, wait_for_exit
+from posix_harness import SetupError, get_errno_name, run_test, wait_until, write_file
+
+
+def test_truncation(cluster, is_control):
+    first, second, third = cluster.start_hosts(3)
+    failure_count = 0
+    for index in range(100):
+        write_file(f"{third}/{index}", b"i" * 100)
+        holder_pid = start_lock_holder(cluster, f"{first}/{index}")
+        cluster.pause_host(0)
+        state = mmap.mmap(-1, 1)
+
+        def store_and_save():
+            mapping = map_file(f"{second}/{index}")
+            state[0] = 1
+            mapping[1] = 2
+            wait_until(lambda: state[0] == 2, 30, "the truncation")
+            return int(get_errno_name(mapping.flush) is not None)
+
+        store_pid = cluster.start_child(store_and_save)
+        wait_until(lambda: state[0], 20, "the mapping")
+        time.sleep(0.05)
+        if not is_control:
+            truncation_pid = cluster.start_child(os.truncate, f"{second}/{index}", 5000)
+        time.sleep(0.05)
+        with open(f"{third}/{index}", "ab") as file:
+            file.write(b"x" * 20)
+        cluster.resume_host(0)
+        if not is_control and wait_for_exit(cluster, truncation_pid, 20) != 0:
+            raise SetupError("the truncation has failed")
+        state[0] = 2
+        failure_count += wait_for_exit(cluster, store_pid, 20) != 0
+        cluster.kill_child(holder_pid)
+    return f"msync has failed in {failure_count} of 100 rounds" if failure_count else None
+
+
+run_test(test_truncation)
