@@ -229,7 +229,8 @@ void LoopbackClient::State::clone_mount() {
   if (!root) return;
   // Closing `tree` detaches the copy, so that no mount propagates into it.
   const FileDescriptor tree(open_tree(root->get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE));
-  if (tree.is_valid()) private_root = openat(tree.get(), ".", O_PATH);
+  // Unlike a lookup of ".", the second call sends no request.
+  if (tree.is_valid()) private_root = open_tree(tree.get(), "", AT_EMPTY_PATH);
 }
 
 void LoopbackClient::State::close_descriptor(uint64_t key) {
@@ -405,6 +406,17 @@ std::future<Result<void>> LoopbackClient::start_locking_inode(uint64_t node_id,
     state->is_busy = false;
     return result;
   });
+}
+
+std::function<Result<FileDescriptor>()> LoopbackClient::make_mount_opener(
+    uint64_t node_id, const std::string& file_link) const {
+  return [state = State{state_->mount_point, state_->device_number, state_->device}, node_id,
+          file_link]() mutable {
+    if (!file_link.empty()) return open_node_link(file_link, state.device_number, node_id);
+    state.clone_mount();
+    if (state.private_root < 0) return state.open_root();
+    return Result<FileDescriptor>(FileDescriptor(std::exchange(state.private_root, -1)));
+  };
 }
 
 bool LoopbackClient::keeps_pages_during_write() {

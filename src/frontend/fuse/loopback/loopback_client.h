@@ -114,6 +114,10 @@ class LoopbackClient {
   // `file_link` is that of a NodeDirectory.
   std::future<Result<void>> start_locking_inode(uint64_t node_id,
                                                 const std::string& file_link = {});
+  // Returns a function for an UnsharedFilesThread, which sends no request. Its descriptor keeps the
+  // superblock alive, and makes `umount` fail unless the daemon is root.
+  std::function<Result<FileDescriptor>()> make_mount_opener(uint64_t node_id,
+                                                            const std::string& file_link) const;
   // Returns the node that a name in the hidden directory stands for, or 0.
   static uint64_t parse_node_name(std::string_view name);
   // Returns the node that `link` in /proc leads to, if that is on the mount. Sends no request.

@@ -161,6 +161,7 @@ bool PageInvalidator::has_waiting_page(uint64_t node_id, uint64_t size) const {
 }
 
 void PageInvalidator::extend_cached_size(uint64_t node_id, uint64_t size,
+                                         const std::function<Result<FileDescriptor>()>& open_mount,
                                          const std::function<bool()>& is_extended) {
   if (*extension_count_ >= kMaxExtensionCount && has_waiting_page(node_id, size - 1)) return;
   ensure_watchdog();
@@ -172,6 +173,7 @@ void PageInvalidator::extend_cached_size(uint64_t node_id, uint64_t size,
   }
   ++*extension_count_;
   const auto result = start_task(*thread, [=, device = device_, count = extension_count_] {
+    const Result<FileDescriptor> mount = open_mount();
     Result<void> outcome = extend_file(device, node_id, size);
     --*count;
     return outcome;

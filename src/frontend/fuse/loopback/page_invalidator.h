@@ -33,8 +33,10 @@ class PageInvalidator {
   bool has_waiting_page(uint64_t node_id, uint64_t size) const;
   // Raises the size that the kernel caches to `size`. Returns once `is_extended` is true, or the
   // notification has ended. Nothing else ends the wait, since a late extension could undo a
-  // truncation. Has no effect if no thread is available.
+  // truncation. Has no effect if no thread is available. The last unmount would wait
+  // uninterruptibly for the notification, so its thread keeps the descriptor of `open_mount`.
   void extend_cached_size(uint64_t node_id, uint64_t size,
+                          const std::function<Result<FileDescriptor>()>& open_mount,
                           const std::function<bool()>& is_extended);
   // Waits for the invalidations of all files that have been started.
   Result<void> wait_for_invalidations(const std::stop_token& stop_token,

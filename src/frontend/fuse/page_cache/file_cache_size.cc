@@ -373,7 +373,9 @@ Result<bool> FileCache::attempt_extension(FileNode& file, LoopbackClient::NodeDi
     const Result<CachedStatus> cached = directory.look_up_node(file.node_id, timer);
     return is_extended = cached && cached->size == size;
   };
-  invalidator_.extend_cached_size(file.node_id, size, check_extension);
+  invalidator_.extend_cached_size(
+      file.node_id, size, client_.make_mount_opener(file.node_id, directory.get_file_link()),
+      check_extension);
   if (!is_extended && !check_extension()) return false;
   const ByteRange padded_sizes = std::exchange(old_sizes, include_size(old_sizes, size));
   lock.unlock();
