@@ -40,10 +40,11 @@ With a pause of the holder every 3 s and a resize every 10 ms, stalls fell from 
 while lookups whose replies the kernel drops show when the size has arrived. Unlike a blocked lookup, it changes nothing when it goes on. The kernel never gets a size that the file did not have.
 
 - The kernel applies the notification even during a truncation or `fallocate`. So it is sent only while a request that holds the inode's lock waits in the daemon: the refresh's own `removexattr`, an `lseek`, or a truncation.
-- A local truncation waits for the READ before it changes the pool. After its reply, it would wait in the kernel, and then zero what had been appended since.
+- A local truncation that shortens the file waits for the READ before it changes the pool. After its reply, it would wait in the kernel, and then zero what had been appended since. The same wait for an extension [was undone](bug-truncation-beside-waiting-store-gives-eio.md).
+- The waiting thread [keeps the superblock alive](bug-unmount-waits-for-paused-host.md).
 - The READ waits for nothing new, so the deadlocks of the first attempt cannot form.
 
-**Cost.** Each size within the waiting page keeps a thread until the READ ends, and a mount has at most 256 of them. A truncation beside a waiting fault takes effect after the wait instead of before.
+**Cost.** Each size within the waiting page keeps a thread until the READ ends, and a mount has at most 256 of them. A shortening truncation beside a waiting fault takes effect after the wait instead of before.
 On a mapped pool SIGKILL does not end that wait, as it did not end the one in the kernel. With 100 notifications and a truncation waiting, SIGTERM and SIGKILL both ended the daemon, on both transports.
 
 **Measured.** Two hosts stored into one mapping for 35 s while a third appended under `flock`, beside `stat`, `lseek`, `chmod` and `fallocate`, and in some runs pauses and truncations. Five runs each, on both
@@ -55,7 +56,8 @@ With pauses, the longest wait for the lock was still about one pause; its holder
 | Case | Reason |
 |---|---|
 | The file shrinks into or below the waiting page | Only `truncate_pagecache` or a short READ of the new last page lowers the size |
-| A local `write` waits for that page | It holds the inode's lock |
+| A local `write`, extending truncation or extending `fallocate` waits for that page | It holds the inode's lock |
 | The READ arrives while a lookup with a new size is on its way, or 256 notifications wait | That lookup blocks, and its late truncation forbids a larger size |
 
 **Test.** In `mount/`: `waiting_fault_blocks_invalidation`, `append_beside_waiting_fault_blocks_calls` and `waiting_truncation_blocks_locks`. `waiting_fault_blocks_open_and_locks`, which shrinks the file, is an expected failure.
+So is `many_appends_beside_waiting_fault_block_locks`, from independent testing under faults, in which the 257th append blocks the lock requests (2 of 2 runs). That testing also saw the case of `fallocate`.
