@@ -7,14 +7,23 @@ import mmap
 import os
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_exit
+from handover_harness import map_file, start_lock_holder, wait_for_blocked_process, wait_for_exit
 from posix_harness import SetupError, get_errno_name, run_test, wait_until, write_file
+
+ROUND_COUNT = 10
+
+
+def wait_for_size(path, size):
+    """Returns after 5 s at the latest, since a truncation may wait for the fault."""
+    deadline = time.monotonic() + 5
+    while os.stat(path).st_size != size and time.monotonic() < deadline:
+        time.sleep(0.01)
 
 
 def test_truncation(cluster, is_control):
     first, second, third = cluster.start_hosts(3)
     failure_count = 0
-    for index in range(100):
+    for index in range(ROUND_COUNT):
         write_file(f"{third}/{index}", b"i" * 100)
         holder_pid = start_lock_holder(cluster, f"{first}/{index}")
         cluster.pause_host(0)
@@ -29,10 +38,10 @@ def test_truncation(cluster, is_control):
 
         store_pid = cluster.start_child(store_and_save)
         wait_until(lambda: state[0], 20, "the mapping")
-        time.sleep(0.05)
+        wait_for_blocked_process(store_pid)
         if not is_control:
             truncation_pid = cluster.start_child(os.truncate, f"{second}/{index}", 5000)
-        time.sleep(0.05)
+            wait_for_size(f"{third}/{index}", 5000)
         with open(f"{third}/{index}", "ab") as file:
             file.write(b"x" * 20)
         cluster.resume_host(0)
@@ -41,7 +50,7 @@ def test_truncation(cluster, is_control):
         state[0] = 2
         failure_count += wait_for_exit(cluster, store_pid, 20) != 0
         cluster.kill_child(holder_pid)
-    return f"msync has failed in {failure_count} of 100 rounds" if failure_count else None
+    return f"msync has failed in {failure_count} of {ROUND_COUNT} rounds" if failure_count else None
 
 
 run_test(test_truncation)

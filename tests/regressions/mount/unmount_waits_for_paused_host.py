@@ -4,11 +4,15 @@ to the file, and the process of the fault is killed. Expected: B, which now has 
 unmounted while A stays paused (P3). With --variant sigterm, a signal to the daemon does that
 (MNT2). With --control, C does not append.
 """
+import mmap
+import os
 import subprocess
-import time
 
 from handover_harness import map_file, start_lock_holder, wait_for_blocked_process
-from posix_harness import run_test, write_file
+from posix_harness import run_test, wait_until, write_file
+
+# The daemon's own descriptors can make an attempt fail with EBUSY.
+UNMOUNT_SCRIPT = 'for _ in $(seq 100); do umount "$0" && exit; sleep 0.1; done; exit 1'
 
 
 def test_unmount(cluster, is_control):
@@ -16,19 +20,26 @@ def test_unmount(cluster, is_control):
     write_file(f"{third}/shared", bytes(100))
     start_lock_holder(cluster, f"{first}/shared")
     cluster.pause_host(0)
-    load_pid = cluster.start_child(lambda: map_file(f"{second}/shared")[0])
+    is_mapped = mmap.mmap(-1, 1)
+
+    def load_byte():
+        mapping = map_file(f"{second}/shared")
+        is_mapped[0] = 1
+        return mapping[0]
+
+    load_pid = cluster.start_child(load_byte)
+    wait_until(lambda: is_mapped[0], 20, "the mapping of `shared`")
     wait_for_blocked_process(load_pid)
     if not is_control:
         with open(f"{third}/shared", "ab") as file:
             file.write(b"x" * 10)
-    time.sleep(2)
+    os.stat(f"{second}/shared")
     cluster.kill_child(load_pid)
-    time.sleep(1)
     if cluster.arguments.variant == "sigterm":
         process = cluster.daemons[1]
         process.terminate()
     else:
-        process = subprocess.Popen(["umount", second])
+        process = subprocess.Popen(["sh", "-c", UNMOUNT_SCRIPT, second])
     try:
         status = process.wait(20)
     except subprocess.TimeoutExpired:
