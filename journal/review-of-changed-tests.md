@@ -156,5 +156,15 @@ The changes of f93bc50, e32c99b, 1fc444a, 74ab003 and e741cd3 are at least as st
 
 | Test | Change | Why |
 |---|---|---|
-| The simulator's scripted races | Their files are created without an execute bit | A change of an executable now writes the lock entry, which hid three injected defects. No scripted race or crash point covered that word any more. The races now run with both modes, and everything else has execute bits again |
+| The simulator's scripted races | Their files are created without an execute bit | A change of an executable now writes the lock entry, which hid three injected defects. No scripted race or crash point covered that word any more. CTest now runs every scripted test with both modes. A first repair looped over them inside the races, and a reviewer found that it summed their counts against the old limits |
 | `SampleDoesNotFavorSmallDirectories` | Four hosts evict in turn, instead of one | With its defect injected, it passed 8 of 150 runs, and now none of 120. Repeating the eviction on one host did not help: 10 of 150. It had lost the check that other hosts evict nothing more, which is back |
+
+## Changes after 8f41ed4
+
+The independent testers of each fix read its changes of existing tests.
+
+| Change | Verdict |
+|---|---|
+| `tree_size_stays_wrong_after_counting_host_unmounts` (731d8a0) | **Weaker:** its limit rose from 25 s to 200 s. It is 25 s again |
+| `cut_off_host_grants_directory_flock` (44dcc84) | Stricter for a new open, but it no longer has a directory that was open for over a second |
+| `hole_punch_beside_stores_waits_for_timeouts`, `lookup_beside_first_fault_zeroes_appended_data`, and the other scripts of mappings | As strict |

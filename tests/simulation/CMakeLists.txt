@@ -16,3 +16,9 @@ target_link_libraries(poolfs_simulate PRIVATE poolfs_simulated_cluster CLI11::CL
 set_target_properties(poolfs_simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 poolfs_add_test(simulation_test LIBRARIES poolfs_simulated_cluster)
+# The scripted tests again, with files that have execute bits. See make_create().
+gtest_discover_tests(simulation_test TEST_SUFFIX /Executables
+                     TEST_FILTER "-*RandomSimulationTest.*"
+                     DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+                     PROPERTIES LABELS simulation TIMEOUT 600
+                                ENVIRONMENT POOLFS_SIMULATION_EXECUTABLES=1)

@@ -12,8 +12,7 @@ using enum OperationKind;
 class ContendedScenario : public Scenario {
  public:
   // Above 2 for `block_count`, the file has two leaves. The second one starts at block 4.
-  ContendedScenario(bool is_remote, uint32_t block_count, mode_t file_mode = ACCESSPERMS)
-      : Scenario(is_remote, 1, 3, 1, 0, kDefaultBucketCount, file_mode) {
+  ContendedScenario(bool is_remote, uint32_t block_count) : Scenario(is_remote) {
     cluster.get_simulator().set_clock_frozen(false);
     execute_checked(victim, make_update(file, {.size = block_count * kBlockSize + 1}));
     survivor_handle = execute_checked(survivor, make_operation(kOpen, file)).id;
@@ -52,8 +51,7 @@ class ContendedScenario : public Scenario {
 
   // Overwrites the records and blocks that the survivor has freed last.
   void reuse_memory() {
-    const OperationId handle =
-        execute_checked(survivor, make_create(second_directory, "n3", file_mode)).id;
+    const OperationId handle = execute_checked(survivor, make_create(second_directory, "n3")).id;
     execute_checked(survivor, make_transfer(kWrite, handle, 0, {7, 8 * kBlockSize}));
   }
 
@@ -75,28 +73,24 @@ class ContentionTest : public RaceFixture {
       uint32_t block_count, Operation read,
       const std::function<void(ContendedScenario&)>& interfere) {
     std::pair<int, int> counts;
-    for (const mode_t file_mode : kFileModes) {
-      for (uint64_t access_index = 0;; ++access_index) {
-        ContendedScenario scenario(GetParam(), block_count, file_mode);
-        read.handle = scenario.file_handle;
-        // Only a later page fault finds a reservation.
-        if (read.is_page_fault) scenario.execute_checked(scenario.victim, read);
-        const bool is_paused = scenario.run_contended_victim(read, Counter::kRetries, access_index);
-        const FileSystem& reader = *scenario.victim_host.file_system;
-        const uint64_t retry_count = reader.get_counter(Counter::kRetries);
-        scenario.run_as_survivor([&] { interfere(scenario); });
-        scenario.victim_host.process.resume();
-        scenario.cluster.run_fibers();
-        if (is_paused)
-          ++(reader.get_counter(Counter::kRetries) == retry_count ? counts.first : counts.second);
-        const Result<Statistics> result = scenario.finish_scenario();
-        EXPECT_TRUE(result) << block_count << " blocks, mode " << file_mode
-                            << ", pause before access " << access_index << ": "
-                            << describe_error(result.error());
-        if (!is_paused || !result) break;
-      }
+    for (uint64_t access_index = 0;; ++access_index) {
+      ContendedScenario scenario(GetParam(), block_count);
+      read.handle = scenario.file_handle;
+      // Only a later page fault finds a reservation.
+      if (read.is_page_fault) scenario.execute_checked(scenario.victim, read);
+      const bool is_paused = scenario.run_contended_victim(read, Counter::kRetries, access_index);
+      const FileSystem& reader = *scenario.victim_host.file_system;
+      const uint64_t retry_count = reader.get_counter(Counter::kRetries);
+      scenario.run_as_survivor([&] { interfere(scenario); });
+      scenario.victim_host.process.resume();
+      scenario.cluster.run_fibers();
+      if (is_paused)
+        ++(reader.get_counter(Counter::kRetries) == retry_count ? counts.first : counts.second);
+      const Result<Statistics> result = scenario.finish_scenario();
+      EXPECT_TRUE(result) << block_count << " blocks, pause before access " << access_index << ": "
+                          << describe_error(result.error());
+      if (!is_paused || !result) return counts;
     }
-    return counts;
   }
 
   static Operation make_read(uint32_t block_count) {

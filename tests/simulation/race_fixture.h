@@ -10,9 +10,6 @@ namespace poolfs::simulation {
 // The parameter selects a remote pool.
 class RaceFixture : public testing::TestWithParam<bool> {
  protected:
-  // The change of an executable writes one more word, which can hide a missing guard.
-  static constexpr std::array<mode_t, 2> kFileModes = {ACCESSPERMS, DEFFILEMODE};
-
   static InodeNumber look_up_name(Scenario& scenario, InodeNumber parent, const char* name) {
     return scenario
         .execute_checked(scenario.survivor, make_operation(OperationKind::kLookup, parent, name))
@@ -25,23 +22,21 @@ class RaceFixture : public testing::TestWithParam<bool> {
                            const std::function<void(Scenario&)>& interfere,
                            uint64_t sampling_period = 1,
                            uint32_t bucket_count = Scenario::kDefaultBucketCount) {
-    for (const mode_t file_mode : kFileModes) {
-      uint64_t access_index = 0;
-      for (bool is_stopped = true; is_stopped; access_index += sampling_period) {
-        Scenario scenario(GetParam(), 1, 3, 1, 0, bucket_count, file_mode);
-        scenario.cluster.get_simulator().set_clock_frozen(false);
-        is_stopped = scenario.run_victim(prepare, access_index,
-                                         [&] { scenario.victim_host.process.pause(); });
-        scenario.run_as_survivor([&] {
-          interfere(scenario);
-          read_tree(scenario.survivor, kRootInode);
-        });
-        const Result<Statistics> result = scenario.finish_scenario();
-        ASSERT_TRUE(result) << "mode " << file_mode << ", pause before access " << access_index
-                            << ": " << describe_error(result.error());
-      }
-      EXPECT_GT(access_index, sampling_period);
+    uint64_t access_index = 0;
+    for (bool is_stopped = true; is_stopped; access_index += sampling_period) {
+      Scenario scenario(GetParam(), 1, 3, 1, 0, bucket_count);
+      scenario.cluster.get_simulator().set_clock_frozen(false);
+      is_stopped =
+          scenario.run_victim(prepare, access_index, [&] { scenario.victim_host.process.pause(); });
+      scenario.run_as_survivor([&] {
+        interfere(scenario);
+        read_tree(scenario.survivor, kRootInode);
+      });
+      const Result<Statistics> result = scenario.finish_scenario();
+      ASSERT_TRUE(result) << "pause before access " << access_index << ": "
+                          << describe_error(result.error());
     }
+    EXPECT_GT(access_index, sampling_period);
   }
 };
 

@@ -39,7 +39,7 @@ class RaceTest : public RaceFixture {
   }
 
   static Operation make_unprivileged_create(Scenario& scenario) {
-    Operation operation = make_create(scenario.empty_directory, "n1", scenario.file_mode);
+    Operation operation = make_create(scenario.empty_directory, "n1");
     operation.uid = 1;
     return operation;
   }
@@ -182,8 +182,7 @@ TEST_P(RaceTest, DirectoryAttributesAndUtimensBeforeAChange) {
   explore_race(
       [](Scenario& scenario) {
         // The survivor gets its shard now, since a new one would fail the victim's validation.
-        scenario.execute_checked(scenario.survivor,
-                                 make_create(scenario.first_directory, "n3", scenario.file_mode));
+        scenario.execute_checked(scenario.survivor, make_create(scenario.first_directory, "n3"));
         scenario.execute_checked(scenario.victim,
                                  make_update(scenario.first_directory, {.modify_time = 2}));
         scenario.execute_checked(scenario.victim,

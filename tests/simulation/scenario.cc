@@ -1,6 +1,9 @@
 #include "simulation/scenario.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstdlib>
 
 #include "simulation/cluster/final_check.h"
 
@@ -9,8 +12,7 @@ namespace poolfs::simulation {
 using enum OperationKind;
 
 Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
-                   uint32_t workers_per_host, uint32_t retained_name_count, uint32_t bucket_count,
-                   mode_t file_mode)
+                   uint32_t workers_per_host, uint32_t retained_name_count, uint32_t bucket_count)
     : cluster({.simulator = {.is_remote = is_remote, .is_clock_frozen = true},
                .format = {.max_hosts = max_hosts,
                           .lease = kLeaseTicks * kTickInterval,
@@ -26,8 +28,7 @@ Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
                           .listing_page_count = 128 + retained_name_count / kNamesPerListingPage,
                           .data_block_count = 128,
                           .stripe_size = kBlockSize},
-               .has_base_content = true}),
-      file_mode(file_mode) {
+               .has_base_content = true}) {
   cluster.report_error(cluster.join_host(survivor_host));
   cluster.report_error(cluster.join_host(victim_host));
   create_tree();
@@ -41,13 +42,13 @@ void Scenario::create_tree() {
   first_directory = create_directory(kRootInode, "n6");
   second_directory = create_directory(kRootInode, "n7");
   empty_directory = create_directory(first_directory, "n2");
-  for (const Operation& create : {make_create(first_directory, "n1", file_mode),
-                                  make_create(second_directory, "n0", file_mode)}) {
+  for (const Operation& create :
+       {make_create(first_directory, "n1"), make_create(second_directory, "n0")}) {
     const OperationId handle = execute_checked(victim, create).id;
     execute_checked(victim, make_transfer(kWrite, handle, 0, kSmallPayload));
     victim.close_handle(handle);
   }
-  const HistoryEntry& open = execute_checked(victim, make_create(first_directory, "n0", file_mode));
+  const HistoryEntry& open = execute_checked(victim, make_create(first_directory, "n0"));
   file = open.outcome.attributes.inode;
   file_handle = open.id;
   for (uint32_t offset = 0; offset < kFileSize; offset += 2 * kBlockSize) {
@@ -116,10 +117,12 @@ Operation make_path_operation(OperationKind kind, std::vector<std::string> path)
           .payload = {.length = Scenario::kFileSize}};
 }
 
-Operation make_create(InodeNumber parent, std::string name, mode_t mode) {
+Operation make_create(InodeNumber parent, std::string name) {
   Operation operation = make_operation(kOpenAt, parent, std::move(name));
   operation.flags |= O_CREAT | O_EXCL;
-  operation.mode = mode;
+  // The change of an executable writes one more word, which would hide a missing guard. So CTest
+  // runs each scripted test with and without execute bits.
+  if (std::getenv("POOLFS_SIMULATION_EXECUTABLES") == nullptr) operation.mode = DEFFILEMODE;
   return operation;
 }
 

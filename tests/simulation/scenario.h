@@ -1,8 +1,6 @@
 // What the tests share that stop a host at every pool access of one scripted action.
 #pragma once
 
-#include <sys/stat.h>
-
 #include <functional>
 
 #include "simulation/cluster/client.h"
@@ -32,7 +30,7 @@ class Scenario : public ScenarioTree {
   // The clock is frozen. The pool gets additional space for `retained_name_count` copies of names.
   explicit Scenario(bool is_remote, uint32_t member_count = 1, uint32_t max_hosts = 3,
                     uint32_t workers_per_host = 1, uint32_t retained_name_count = 0,
-                    uint32_t bucket_count = kDefaultBucketCount, mode_t file_mode = ACCESSPERMS);
+                    uint32_t bucket_count = kDefaultBucketCount);
 
   // Runs the action, and calls `stop` before its access with `access_index`. Returns false if the
   // action has no such access.
@@ -48,7 +46,6 @@ class Scenario : public ScenarioTree {
   Action make_victim_action(Operation operation);
 
   Cluster cluster;
-  const mode_t file_mode;
   Host& survivor_host = cluster.add_host();
   Host& victim_host = cluster.add_host();
   Client survivor{cluster, survivor_host};
@@ -62,7 +59,7 @@ class Scenario : public ScenarioTree {
 Operation make_operation(OperationKind kind, InodeNumber inode, std::string name = "");
 // `path` starts at the root.
 Operation make_path_operation(OperationKind kind, std::vector<std::string> path);
-Operation make_create(InodeNumber parent, std::string name, mode_t mode = ACCESSPERMS);
+Operation make_create(InodeNumber parent, std::string name);
 Operation make_rename(InodeNumber source_parent, std::string source_name, InodeNumber target_parent,
                       std::string target_name, RenameMode mode = RenameMode::kReplace);
 // For /n6. Besides n2, it may get the directories n3 and n2/n3 meanwhile.

@@ -40,8 +40,8 @@ def check_behaviour(fixture):
         return fixture.get_status(pool)["cache_trees"][0]["file_count"]
 
     time.sleep(5)
-    if not wait_until(lambda: get_file_count() == expected, 200, 1):
+    if not wait_until(lambda: get_file_count() == expected, 25, 1):
         return f"status reports {get_file_count()} files, and the idle tree has {expected}"
 
 
-run_test(check_behaviour, timeout=280)
+run_test(check_behaviour)
