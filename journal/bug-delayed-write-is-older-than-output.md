@@ -14,4 +14,4 @@
 
 **What remains.** A shorter delay, or the pause of a mapped host, keeps the earlier time. A local file system also stamps a write before it copies the data.
 
-**Test.** `tests/regressions/core/delayed_write_is_older_than_output.py`, which fails without the fix.
+**Test.** `tests/regressions/core/delayed_write_is_older_than_output.py`, which fails without the fix. Independent testing found the same for `fallocate`, which had no check at all: `delayed_fallocate_is_older_than_output.py`.

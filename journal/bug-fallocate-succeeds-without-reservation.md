@@ -8,4 +8,6 @@
 
 **Fix.** That attempt first checks that the pool has the missing blocks, and otherwise fails without setting the size. If they are taken after that check, the call gives ENOSPC too, although the size has grown. ext4 can do the same.
 
-**Test.** `tests/regressions/core/fallocate_succeeds_without_reservation.py`, which fails without the fix. No test reaches the second case.
+**Failed first.** Independent testing reached that case without a competitor for the space: the truncation's blocks still counted as used. The call now repeats the reservation for a second.
+
+**Test.** `fallocate_succeeds_without_reservation.py` and `refused_fallocate_sets_size.py` in `tests/regressions/core/`. The first fails without the fix, and the second without the repetition.

@@ -139,6 +139,8 @@ Result<void> allocate_range(OpenFile& file, const Caller& caller, BlockRange ran
     TRY(reserver.reserve_range(range));
     if (attempt_count == kMaxAttemptCount) TRY(reserver.check_free_space(range));
     VersionChange change;
+    const ModifyTimeCheck time_check(file.volume);
+    Timestamp modify_time = 0;
     bool is_reserved = false;
     const auto should_commit = [&] { return is_reserved || attempt_count == kMaxAttemptCount; };
     TRY(run_write(file, caller, [&](Context& context, BlockRange&) -> Result<size_t> {
@@ -148,18 +150,26 @@ Result<void> allocate_range(OpenFile& file, const Caller& caller, BlockRange ran
       if (!should_commit()) return 0;
       if (min_size > inode.record.size) TRY(resize_data(context, inode, min_size));
       change = TRY(store_changed_inode(context, inode));
+      modify_time = context.get_time();
       return 0;
     }));
     if (!should_commit()) continue;
     file.advance_version(change);
     reserver.keep_blocks();
+    time_check.renew_outdated_time(caller, file.get_inode_number(), modify_time);
     if (is_reserved) return {};
   }
   // The size has changed, so only the loss of the space since the last check may fail the call.
-  BlockReserver reserver(file, caller, ReservationLifetime::kFile);
-  Result<void> result = reserver.reserve_range(range);
-  reserver.keep_blocks();
-  return !result && result.error().code == ENOSPC ? result : Result<void>();
+  // A truncation's blocks are missing until its host has freed them.
+  constexpr std::chrono::milliseconds kMaxWait{512};
+  for (std::chrono::milliseconds wait{1};; wait *= 2) {
+    BlockReserver reserver(file, caller, ReservationLifetime::kFile);
+    Result<void> result = reserver.reserve_range(range);
+    reserver.keep_blocks();
+    if (result || result.error().code != ENOSPC) return {};
+    if (wait > kMaxWait) return result;
+    file.volume.get_environment().sleep_for(wait);
+  }
 }
 
 }  // namespace
