@@ -11,6 +11,15 @@ We had noted this as a cost. It breaks the promise that a stopped host stalls no
 **Fix.** A FLUSH flags the mark, and the handle's next change clears the flag. Setting a mark flags those of all other hosts. A flagged mark counts only while its host's latest
 heartbeat is at most 1.5 s old, and a start waits 2 s anyway. So a running host's mark holds as before, and so does that of a stopped host that made the file's latest change and has closed nothing since.
 
+**Failed first.** Independent testing broke the first version in four ways, each of which has a script in `tests/regressions/core/`:
+
+| Script | Cause | Now |
+|---|---|---|
+| `server_pause_lets_partial_program_start` | A server's pause made every heartbeat old | The starting host's own heartbeats must have succeeded throughout the 1.5 s |
+| `paused_last_writer_lets_partial_program_start` | A host did not know that another had flagged its mark | Each change clears its host's flags in its own transaction |
+| `deferred_close_lets_partial_program_start` | A FLUSH in an outage set the flag after a later write | The change waits for that commit, or cancels it |
+| `outage_blocks_exec_beside_open_program` | Each `exec` waited until its host had noticed the outage | A FLUSH waits at most 0.2 s |
+
 | Rejected | Why |
 |---|---|
 | Removing the mark at each FLUSH | Every `exec` of a child closes the inherited descriptor, so a half-written program would start without any fault |
@@ -19,6 +28,6 @@ heartbeat is at most 1.5 s old, and a start waits 2 s anyway. So a running host'
 
 **Cost.** One more commit at the `close` of a changed executable, and one at a change that follows the `close` of a duplicate. A start that follows such a fault waits up to 2 s, once.
 
-**What remains.** If a duplicate was closed after the last change and the host then stops, the half-written program starts after 1.5 s, as it would after a local writer's crash. The writer's next change gets ETXTBSY.
+**What remains.** If a duplicate was closed after the last change and the host then stops, the half-written program starts after 1.5 s, as it would after a local writer's crash. The writer's next change gets ETXTBSY. A host that stops within a FLUSH that has taken over 0.2 s still blocks the program until another host rewrites it.
 
 **Test.** `LockTest.PausedWriterBlocksOnlyAProgramThatItIsWriting`. In `tests/regressions/core/`, `paused_host_blocks_published_program.py` and `failed_writer_blocks_rebuilt_program.py` fail without the fix.

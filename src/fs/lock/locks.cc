@@ -24,6 +24,9 @@ constexpr std::chrono::nanoseconds kWriterHeartbeatTimeout = std::chrono::millis
 // host has written since. If its handle is still open, check_program_change() protects the program.
 Result<bool> is_obsolete_writer_mark(Context& context, const LockEntry& lock) {
   if (lock.kind != LockKind::kWriter || lock.close_sequence == 0) return false;
+  // An outage of the server stops every host's heartbeat.
+  if (context.volume.get_membership().get_heartbeat_duration() <= kWriterHeartbeatTimeout)
+    return false;
   const Timestamp time = context.get_time();
   const std::vector<Word> heartbeats = TRY(load_heartbeats(context.txn.get_connection()));
   return time - Heartbeat::decode(heartbeats[static_cast<size_t>(lock.host)]).pool_time >
@@ -229,8 +232,15 @@ Result<void> check_not_running(Context& context, const Inode& inode) {
 
 Result<void> check_program_change(Context& context, const Inode& inode) {
   if (!has_execute_bit(inode.record.mode)) return {};
-  const LockSet set = TRY(load_locks(context, inode.record.number));
+  LockSet set = TRY(load_locks(context, inode.record.number));
   TRY(check_no_foreign_mark(context, set, LockKind::kExecution));
+  // This host makes the latest change, so its marks are not obsolete.
+  LockVector locks(set.locks, context.txn.get_arena());
+  for (LockEntry& lock : locks) {
+    if (lock.kind == LockKind::kWriter && lock.incarnation == get_incarnation(context))
+      lock.close_sequence = 0;
+  }
+  if (!std::ranges::equal(locks, set.locks)) return store_locks(context, set, locks);
   // R2: the change must conflict with the setting of a mark.
   return add_entry_to_write_set(context.txn, set.entries.front());
 }

@@ -34,11 +34,13 @@ void ClosingTasks::defer_task(const std::function<Result<void>()>& task) {
   deferred_results_.push_back(start_task(task));
 }
 
-Result<void> ClosingTasks::run_task(const std::function<Result<void>()>& task) {
+Result<void> ClosingTasks::run_task(const std::function<Result<void>()>& task,
+                                    std::chrono::milliseconds timeout) {
   if (!tasks_.reserve_threads(1)) return task();
   const TaskResult result = start_task(task);
-  while (!wait_for_result(result, kPollInterval)) {
-    if (!is_stopped_or_aborted({}) &&
+  for (auto wait_time = kPollInterval; !wait_for_result(result, kPollInterval);
+       wait_time += kPollInterval) {
+    if (wait_time < timeout && !is_stopped_or_aborted({}) &&
         std::ranges::all_of(file_system_.get_server_statuses(), &ServerStatus::is_connected)) {
       continue;
     }

@@ -16,8 +16,10 @@ class ClosingTasks {
  public:
   explicit ClosingTasks(const FileSystem& file_system) : file_system_(file_system) {}
 
-  // Returns the result of `task`, or success as soon as a server is unreachable.
-  Result<void> run_task(const std::function<Result<void>()>& task);
+  // Returns the result of `task`, or success as soon as a server is unreachable or `timeout` has
+  // passed.
+  Result<void> run_task(const std::function<Result<void>()>& task,
+                        std::chrono::milliseconds timeout = std::chrono::milliseconds::max());
   // Waits for `task` only if no thread can be created.
   void defer_task(const std::function<Result<void>()>& task);
   // Waits for the tasks whose request has returned, so that this host's lock requests follow them.

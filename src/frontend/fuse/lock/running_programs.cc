@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "common/file_mode.h"
+#include "common/thread/abortable_wait.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -45,8 +46,10 @@ Result<void> WriterMark::set_mark(const Caller& caller) {
   has_changed_content_ = true;
   if (!is_program_) return {};
   if (const auto mark = copy_mark()) {
+    if (!is_closed_.exchange(false)) return {};
+    const auto lock = TRY(lock_unless_aborted(announcement_mutex_));
     // After an error, the mark still holds for as long as this host sends heartbeats.
-    if (is_close_announced_.exchange(false)) std::ignore = mark->set_closing(caller, false);
+    std::ignore = mark->set_closing(caller, false);
     return {};
   }
   auto mark = TRY(create_mark(file_system_, inode_, caller, &File::mark_writing));
@@ -57,9 +60,8 @@ Result<void> WriterMark::set_mark(const Caller& caller) {
 }
 
 Result<void> WriterMark::announce_close() {
-  Result<void> result = copy_mark()->set_closing({}, true);
-  is_close_announced_ = true;
-  return result;
+  const auto lock = TRY(lock_unless_aborted(announcement_mutex_));
+  return is_closed_ ? copy_mark()->set_closing({}, true) : Result<void>();
 }
 
 Result<void> WriterMark::record_execute_bit(const Caller& caller) {

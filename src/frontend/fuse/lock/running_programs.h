@@ -29,9 +29,9 @@ class WriterMark {
   Result<void> set_mark(const Caller& caller);
   // Precedes a chmod() that sets an execute bit.
   Result<void> record_execute_bit(const Caller& caller);
-  // True if the mark is set, and no announce_close() has followed the latest change.
-  bool needs_close_announcement() const { return !is_close_announced_ && copy_mark(); }
-  // For a FLUSH, which may be the last close(). This host can fail before the RELEASE.
+  // For a FLUSH, which may be the last close(). This host can fail before the RELEASE. If
+  // record_close() returns true, announce_close() must follow, which may run in the background.
+  bool record_close() { return copy_mark() && !is_closed_.exchange(true); }
   Result<void> announce_close();
 
  private:
@@ -45,7 +45,8 @@ class WriterMark {
   // Each call sets one of these two and then loads the other, so at least one call sees both.
   std::atomic<bool> is_program_;
   std::atomic<bool> has_changed_content_ = false;
-  std::atomic<bool> is_close_announced_ = false;
+  std::atomic<bool> is_closed_ = false;  // No change has followed the latest FLUSH.
+  std::timed_mutex announcement_mutex_;
   mutable std::mutex mutex_;
   std::shared_ptr<File> mark_;  // Set at most once.
 };

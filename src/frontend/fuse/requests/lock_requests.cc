@@ -158,10 +158,13 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
     write_back = file_cache_.save_retained_stores(context.node.inode, context.request.prepare_wait)
                      .and_then([&] { return handle.check_write_back(); });
   }
-  if (handle.writer_mark && handle.writer_mark->needs_close_announcement()) {
+  if (handle.writer_mark && handle.writer_mark->record_close()) {
     const auto announce_close = std::bind_front(&WriterMark::announce_close, handle.writer_mark);
+    // A host notices an outage only after seconds, and each exec() sends this request.
+    constexpr std::chrono::milliseconds kAnnouncementTimeout{200};
     // An error is ignored, since the RELEASE removes the mark.
-    std::ignore = is_remote_ ? closing_tasks_.run_task(announce_close) : announce_close();
+    std::ignore = is_remote_ ? closing_tasks_.run_task(announce_close, kAnnouncementTimeout)
+                             : announce_close();
   }
   if (!has_record_locks && !handle.has_set_lock) return make_empty_reply(write_back);
   const auto release =
