@@ -12,6 +12,6 @@
 
 **Failed first.** The surviving replica remembered the move, and forgot it in a rolling restart.
 
-**Failed second.** Only the retired server's memory had the flag, so its restart forgot it. One bit of the replica record's state now stores it, under the check code, until the file is removed or accepted.
+**Failed second.** Only the retired server's memory had the flag, so its restart forgot it. One bit of the replica record's state now stores it, under the check code, until the file is removed or accepted. The price: if the new machine is lost and the retired one takes over, the lost one now takes its roles back on its return (run once).
 
 **Test.** `tests/regressions/servers/restart_of_new_machine_reverts_move.py` and `rolling_restart_reverts_move.py`. `restart_of_retired_machine_reverts_move.py` fails without the bit.

@@ -49,5 +49,20 @@ b65b642 and 6aac1e6 ran in the same way. The machine slowed down during the thir
 
 The ranges of the main job overlap, but the later commit was slower in 15 of its 18 pairs, by 11% at the median. Overwriting an existing file through a server takes twice as long, probably since the truncation is a request of its own.
 
-**Not measured.** Runs of 3 s understate the commit that an HTTP hit now waits for, once a second for each object. Nor do they cover compiles under `poolfs run`,
-whose reads now use the mount; sealed files, which have one more request for each close and a checksum for each read; eviction's second commit; `export`; or a replica's start.
+b65b642 and c43e509 ran in the same way. The transfers have 100,000 files of 8 KiB on a mapped pool. Eviction is `poolfs_library_bench eviction-scale --files 1000000`, and the compile `bench/compare_run.py POOLFS toolchain`.
+
+| | 1.1.0 | c43e509 |
+|---|---|---|
+| Mapped, mount | 21,458, 24,499, 21,912 | 22,739, 20,645, 24,118 |
+| One server, mount | 5,759, 5,354, 5,468 | 5,460, 5,104, 5,517 |
+| `export` in s | 2.9, 2.6, 2.4 | 2.9, 3.4, 2.8 |
+| `import` in s | 1.2, 1.6, 1.2 | 1.1, 1.7, 1.3 |
+| Setting the budget, in s | 1.4, 1.3, 1.4 | 1.3, 1.3, 1.3 |
+| Evicting 8%, in s | 1.0, 0.9, 1.3 | 1.0, 1.0, 1.6 |
+| A compile on the mount, in ms | 272, 259, 312 | 338, 257, 318 |
+| The same under `poolfs run` | 96, 101, 104 | 186, 143, 191 |
+
+Only the last row's ranges are apart: `poolfs run` now leaves the reads to the mount, and so saves about 45% of that compile instead of 65%.
+
+**Not measured.** Runs of 3 s understate the commit that an HTTP hit now waits for, once a second for each object. Nor do they cover sealed files, which have one more request for each close
+and a checksum for each read; the additional commits for writing an executable; or a replica's start.
