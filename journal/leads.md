@@ -7,7 +7,6 @@ Nothing here has a script. Unless a line says that it was run, it comes from rea
 The page of each bug has the details.
 
 - A fault on a file's last page beside a local append can [fail the page's saving](bug-write-back-zeroes-appended-records.md) with EIO.
-- A lookup can still [resize the kernel's file](bug-lookup-beside-first-fault-zeroes-appended-data.md), and so zero later data, if no path leads to the mount, or if it overlaps a local extension and the file has a new mode, a new owner or several links.
 - A write from a mapping of its own file can [fail a later store of zero](bug-zero-store-after-hole-punch-is-lost.md) into a refilled hole with EIO, if the daemon cannot see the punching thread wait.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
 - Readaheads of one page can [deadlock a handover](bug-readahead-deadlocks-handover.md) if both hosts have more of them than the kernel's limit, which is `fuse.max_user_bgreq` without root.
