@@ -11,7 +11,9 @@ the calls that send none, so each call that it missed got a wrong answer.
 **Fix.** The default is now ENOMEM. The directory is confirmed only for a listed call that does send a request, for `umount`, or if a further name follows.
 The kernel stack shows the latter. A daemon that cannot read it compares the name with the call's paths.
 
-**Cost.** In an outage, more calls give ENOMEM instead of EIO, among them a plain `rename` of a directory. So do calls such as `getxattr` on a mount point in the pool.
+**Cost.** In an outage, more calls give ENOMEM instead of EIO, such as `getxattr` on a mount point in the pool.
+
+**Failed first.** A plain `rename` of a directory gave ENOMEM too, which the fault tests rejected. Without `RENAME_NOREPLACE` and between two different names it does send a request, so it gives EIO again.
 
 **Test.** `tests/regressions/load/outage_rename_answers_for_removed_directory.py` and `outage_other_calls_answer_for_removed_directory.py`. Both failed before.
 
@@ -19,4 +21,4 @@ The kernel stack shows the latter. A daemon that cannot read it compares the nam
 
 **Wrong guess.** That a handled signal causes the same wrong answer through EINTR. Only a fatal signal ends the lookup.
 
-**Limits, by reading.** A lookup that fails for damage still confirms the directory for every call. So does one in an outage for a symbolic link whose target ends in `name/.`.
+**Limits, by reading.** A lookup that fails for damage still confirms the directory for every call. So does one in an outage for a symbolic link whose target ends in `name/.`. A `rename` of a removed directory into itself gives EINVAL.

@@ -276,6 +276,25 @@ std::vector<size_t> find_path_arguments(const SystemCall& call) {
   }
 }
 
+std::optional<std::string> read_last_name(uint32_t thread_id, uint64_t path_address) {
+  auto path = read_thread_path(thread_id, path_address);
+  if (!path) return std::nullopt;
+  path->resize(path->find_last_not_of('/') + 1);
+  return path->substr(path->rfind('/') + 1);
+}
+
+// The kernel answers alone with RENAME_NOREPLACE, and if both paths have one directory entry.
+bool is_rename_sent(uint32_t thread_id, const SystemCall& call) {
+  if (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0) return false;
+  std::set<std::string> last_names;
+  for (const size_t index : find_path_arguments(call)) {
+    const std::optional<std::string> name = read_last_name(thread_id, call.arguments[index]);
+    if (!name) return false;
+    last_names.insert(*name);
+  }
+  return last_names.size() == 2;
+}
+
 // True if the call is known to send a request after it has found a directory, or to accept the
 // kernel's cached state.
 bool is_call_independent_of_lookup(uint32_t thread_id, const SystemCall& call) {
@@ -295,6 +314,10 @@ bool is_call_independent_of_lookup(uint32_t thread_id, const SystemCall& call) {
               kDecidingFlags) == 0;
     case SYS_unlinkat:
       return (call.arguments[2] & AT_REMOVEDIR) != 0;
+    case SYS_rename:
+    case SYS_renameat:
+    case SYS_renameat2:
+      return is_rename_sent(thread_id, call);
     case SYS_statx:
       return (call.arguments[2] & AT_STATX_DONT_SYNC) != 0 ||
              (call.arguments[3] & STATX_BASIC_STATS) != 0;
@@ -326,10 +349,9 @@ std::optional<bool> has_last_name(uint32_t thread_id, const SystemCall& call,
                                   std::optional<size_t> argument_index, std::string_view name) {
   if (call.may_be_32_bit) return std::nullopt;
   if (!argument_index) return false;
-  auto path = read_thread_path(thread_id, call.arguments[*argument_index]);
-  if (!path) return std::nullopt;
-  path->resize(path->find_last_not_of('/') + 1);
-  return path->substr(path->rfind('/') + 1) == name;
+  const auto last_name = read_last_name(thread_id, call.arguments[*argument_index]);
+  if (!last_name) return std::nullopt;
+  return *last_name == name;
 }
 
 // Returns what `classify` makes of the thread's system call.
