@@ -276,7 +276,8 @@ std::vector<size_t> find_path_arguments(const SystemCall& call) {
   }
 }
 
-std::optional<std::string> read_last_name(uint32_t thread_id, uint64_t path_address) {
+// Ignores trailing slashes.
+std::optional<std::string> read_base_name(uint32_t thread_id, uint64_t path_address) {
   auto path = read_thread_path(thread_id, path_address);
   if (!path) return std::nullopt;
   path->resize(path->find_last_not_of('/') + 1);
@@ -288,7 +289,7 @@ bool is_rename_sent(uint32_t thread_id, const SystemCall& call) {
   if (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0) return false;
   std::set<std::string> last_names;
   for (const size_t index : find_path_arguments(call)) {
-    const std::optional<std::string> name = read_last_name(thread_id, call.arguments[index]);
+    const std::optional<std::string> name = read_base_name(thread_id, call.arguments[index]);
     if (!name) return false;
     last_names.insert(*name);
   }
@@ -349,7 +350,7 @@ std::optional<bool> has_last_name(uint32_t thread_id, const SystemCall& call,
                                   std::optional<size_t> argument_index, std::string_view name) {
   if (call.may_be_32_bit) return std::nullopt;
   if (!argument_index) return false;
-  const auto last_name = read_last_name(thread_id, call.arguments[*argument_index]);
+  const auto last_name = read_base_name(thread_id, call.arguments[*argument_index]);
   if (!last_name) return std::nullopt;
   return *last_name == name;
 }
