@@ -46,7 +46,8 @@ With a mount, that caller's lookups of the old name take 20 ms each for about 2 
 **Still open.**
 
 - `RENAME_EXCHANGE` (`mount/local_exchange_detaches_submount.py`). A late revalidation of the moved entry, and a valid one of the entry that now has its name, have the same request and the same stack. Each needs another node.
-  By reading, the same holds if the old name is created again before a late revalidation is answered.
+  The same holds if the old name is created again before a late revalidation is answered (`mount/recreated_name_detaches_submount.py`, after 268 to 2,222 renames). Independent testing found that and the next case, and no fix was tried.
+- A move into a directory that is being renamed (`mount/move_into_renamed_directory_detaches_submount.py`, in 3 of 6 runs). Probably the daemon has already found no mount below that directory.
 - Without the stack, the daemon's own lookup can be blocked for 20 ms by another holder of the parent's lock. `load/other_pid_namespace_rename_detaches_submount.py` passed 12 of 12 runs, but stays an expected failure for that reason.
   A daemon that is not root has no stacks either. Beside three readers it lost the tmpfs in 6 of 6 runs, after 5 to 40 renames (`access/unprivileged_daemon_rename_detaches_submount.py`).
 - The causes of the remaining unmounts in the table are not known.

@@ -21,4 +21,7 @@ The kernel stack shows the latter. A daemon that cannot read it compares the nam
 
 **Wrong guess.** That a handled signal causes the same wrong answer through EINTR. Only a fatal signal ends the lookup.
 
-**Limits, by reading.** A lookup that fails for damage still confirms the directory for every call. So does one in an outage for a symbolic link whose target ends in `name/.`. A `rename` of a removed directory into itself gives EINVAL.
+**Still open.** Independent testing found that `mkdir` and `open(O_PATH)` of `link/.`, and `inotify_add_watch` of `name/.`, still answer for the removed directory. The stack shows a walk, but `.` sends no further request.
+No fix was tried. `tests/regressions/mount/outage_dot_path_answers_for_removed_directory.py` is the expected failure.
+
+**Limits, by reading.** A lookup that fails for damage still confirms the directory for every call. A `rename` of a removed directory into itself gives EINVAL.

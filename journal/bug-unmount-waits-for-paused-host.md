@@ -11,3 +11,5 @@
 **Cost.** After `umount`, root's daemon runs until the READ ends, or until a signal. If the daemon is not root, `umount` gives EBUSY for that time, as it did before e921b1d. Each notification copies the mount; not timed.
 
 **Test.** `mount/unmount_waits_for_paused_host`, and its `--variant sigterm`.
+
+**Still open.** Independent testing confirmed that a daemon that is not root gives EBUSY for `umount` meanwhile, since the descriptor is on its own mount. SIGTERM works. No fix was tried. `tests/regressions/access/unprivileged_unmount_waits_for_paused_host.py` is the expected failure.

@@ -41,6 +41,7 @@ The page of each bug has the details.
 - On a mapped pool, a loan that a killed caller has left waits for its worker's next use. A later loan of the host overwrites its record.
 - On a full pool, an `ftruncate` that extends a file within its reserved blocks gives ENOSPC. A file keeps its spare blocks if another handle writes the reserved ones (both run).
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
+- A rename over an empty directory unmounted a tmpfs below it in 1 of 4 runs (run). A large AIO write to a program that another host starts can give ETXTBSY and still store its later parts (run). Beside a ccache load, a third of the runs of `prune --created-by` exit with 1 (run).
 - `import` pins the sealed directories of an `--include-sealed` export (run).
 - A process with a mapping and a write lease gets SIGIO when another host faults (run).
 - `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member.
