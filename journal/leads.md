@@ -42,6 +42,10 @@ The page of each bug has the details.
 - On a full pool, an `ftruncate` that extends a file within its reserved blocks gives ENOSPC. A file keeps its spare blocks if another handle writes the reserved ones (both run).
 - A written range that version 1.1 had reserved gave ENOSPC after the upgrade (run once); repeating `fallocate` should reserve it.
 - A rename over an empty directory unmounted a tmpfs below it in 1 of 4 runs (run). A large AIO write to a program that another host starts can give ETXTBSY and still store its later parts (run). Beside a ccache load, a third of the runs of `prune --created-by` exit with 1 (run).
+- If all hosts unmount just after a change of a file with links in two trees, `status` has a wrong size until the next write (run).
+- On a mapped pool, SIGKILL did not end a write's 2 s wait for ETXTBSY. Opening an ELF interpreter for writing gives ETXTBSY while another host's program uses it, unlike on that host (both run).
+- `export` may omit a moved file silently if a birth time lies in the future. Its retry after EIO may write a group of hard links twice.
+- A queued asynchronous write may confirm a later truncation's size too early. A daemon at its thread limit may miss a directory's outage lock.
 - `import` pins the sealed directories of an `--include-sealed` export (run).
 - A process with a mapping and a write lease gets SIGIO when another host faults (run).
 - `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member.
