@@ -133,6 +133,18 @@ TEST_F(RenamedLinkTest, FindsLinkThatFirstWalkMisses) {
   EXPECT_THAT(get_link_names(source), testing::UnorderedElementsAre("twice", "missed"));
 }
 
+TEST_F(RenamedLinkTest, KeepsNameThatIsReplacedAfterWalk) {
+  bool has_replaced = false;
+  const SourceNames source = collect_beside(file_, [&] {
+    if (std::exchange(has_replaced, true)) return;
+    REQUIRE(host_->publish_file({}, kRootInode, "replacement", 0644, {}));
+    REQUIRE(host_->rename({}, kRootInode, "replacement", kRootInode, "twice"));
+  });
+  EXPECT_TRUE(has_replaced);
+  EXPECT_THAT(source.omissions, testing::IsEmpty());
+  EXPECT_THAT(get_link_names(source), testing::UnorderedElementsAre("twice", "missed"));
+}
+
 TEST_F(RenamedLinkTest, AcceptsFileThatIsLinkedDuringEveryWalk) {
   int link_count = 0;
   const SourceNames source = collect_beside(

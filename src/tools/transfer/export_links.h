@@ -20,7 +20,8 @@ class LinkVerifier {
       : initial_change_time_(attributes.change_time), previous_attributes_(attributes) {}
 
   // `names` are those of all walks so far. Returns the names to export, or nothing if a further
-  // walk is needed.
+  // walk is needed. A name that refers to another inode by now stays, so that the export reads
+  // that.
   Result<std::optional<LinkNames>> verify_names(FileSystem& file_system, const LinkNames& names);
 
   // True if every lookup has found all links but one. All other names then belong to that link.
