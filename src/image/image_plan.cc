@@ -132,12 +132,6 @@ Result<void> ImagePlan::seal_subtree(const std::filesystem::path& path) {
   return {};
 }
 
-Result<void> ImagePlan::pin_directory(const std::filesystem::path& path) {
-  for (const uint32_t directory : TRY(resolve_path(path)))
-    get_mutable_inode(directory).record.flags |= kImageInodePinned;
-  return {};
-}
-
 Result<void> ImagePlan::assign_offsets() {
   uint64_t offset = get_image_inode_offset(inodes_.size() + 1);
   for (uint32_t number = 1; number <= get_inode_count(); ++number) {

@@ -48,8 +48,6 @@ class ImagePlan {
   Result<void> add_link(uint32_t parent, std::string name, uint32_t inode);
   // `path` is relative to the root of the image, with or without a leading slash.
   Result<void> seal_subtree(const std::filesystem::path& path);
-  // Also pins its ancestors.
-  Result<void> pin_directory(const std::filesystem::path& path);
   Result<void> assign_offsets();
   // Extends the image by the checksums of its data. Call it once, after assign_offsets().
   void add_data_checksums();

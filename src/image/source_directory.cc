@@ -166,9 +166,6 @@ Result<void> require_sealed_links(ImagePlan& plan, const std::filesystem::path& 
   std::error_code error;
   std::filesystem::path prefix = source_path.parent_path();
   for (const std::filesystem::path& component : read_symlink(source_path, error)) {
-    // A link that replaced the directory `prefix` would change what `..` reaches.
-    if (const auto path = component == ".." ? find_image_path(plan, prefix) : std::nullopt)
-      TRY(plan.pin_directory(*path));
     prefix /= component;
     if (!is_symlink(prefix, error)) continue;
     if (const auto path = find_link_path(plan, prefix)) TRY(require_seal(plan, *path, link_path));
