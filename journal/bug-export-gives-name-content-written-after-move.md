@@ -9,7 +9,7 @@
 **Fix.** If the file has been written since the export began, its name is looked up after the read. A name that has another file by then gets that one.
 The moved file is reported as omitted, unless it is new or has been removed.
 
-**Cost.** One lookup for such a file. The exit status is 1 even if the write preceded the move, unless it also [preceded the creation of the other file](bug-export-omits-rotated-log.md).
+**Cost.** One lookup for such a file. A log that is written and rotated during an export [gives exit status 1](bug-export-omits-rotated-log.md), even if the write preceded the move.
 
 **Limits.** The write is recognized by the modification time, so setting an old one hides it. A name that no file has taken can still get later content.
 

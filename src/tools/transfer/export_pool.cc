@@ -127,12 +127,11 @@ class Exporter {
 
   // Leaves in `names` those under which the inode is exported: no more than it has links. Of the
   // others, it returns those that refer to another inode by now. If `is_written` since the listing,
-  // the inode gets one of those only if the write preceded the creation of that other inode.
+  // the inode gets none of those, since it may have been written after the move.
   Result<std::vector<SourceName>> select_names(std::vector<SourceName>& names,
                                                const Attributes& attributes, bool is_written) {
     std::vector<SourceName> removed_names;
     std::vector<SourceName> replaced_names;
-    std::optional<size_t> fallback_index;  // In `replaced_names`.
     const size_t max_unchecked_count = is_written ? 0 : 1;
     // A move between two lookups lets both find the inode.
     for (size_t attempt = 0;
@@ -143,19 +142,14 @@ class Exporter {
         const auto found = file_system_.lookup({}, name.get_parent(), name.child->name);
         if (has_vanished(found)) {
           removed_names.push_back(name);
-        } else if (TRY(found).inode == attributes.inode) {
-          names.push_back(name);
         } else {
-          if (!is_written || attributes.modify_time <= found->origin.birth_time)
-            fallback_index = replaced_names.size();
-          replaced_names.push_back(name);
+          (TRY(found).inode == attributes.inode ? names : replaced_names).push_back(name);
         }
       }
     }
     for (; names.size() < attributes.link_count && !removed_names.empty(); removed_names.pop_back())
       names.push_back(removed_names.back());
-    if (names.empty() && attributes.link_count > 0 && fallback_index) {
-      std::swap(replaced_names[*fallback_index], replaced_names.back());
+    if (names.empty() && attributes.link_count > 0 && !is_written) {
       names.push_back(replaced_names.back());
       replaced_names.pop_back();
     }
