@@ -47,6 +47,7 @@ The page of each bug has the details.
 - `export` may omit a moved file silently if a birth time lies in the future. Its retry after EIO may write a group of hard links twice.
 - A queued asynchronous write may confirm a later truncation's size too early. A daemon at its thread limit may miss a directory's outage lock.
 - `import` pins the sealed directories of an `--include-sealed` export (run).
+- `mkfs` pins the directories of a sealed link's target that is sealed only through another hard link, which version 1.1 did not. If their owner or mode was changed there, the import of its export may end at them (read).
 - A process with a mapping and a write lease gets SIGIO when another host faults (run).
 - `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member.
 - `mount --replace` makes a slave mount private, and gives a shared one a new peer group (run). A delayed lookup may give `lseek` an old size if the file returns to exactly the cached one.
