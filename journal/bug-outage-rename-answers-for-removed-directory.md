@@ -14,8 +14,9 @@ The kernel stack shows the latter. A daemon that cannot read it compares the nam
 **Cost.** In an outage, more calls give ENOMEM instead of EIO, such as `getxattr` on a mount point in the pool.
 
 **Failed first.** A plain `rename` of a directory gave ENOMEM too, which the fault tests rejected. Without `RENAME_NOREPLACE` and between two different names it does send a request, so it gives EIO again.
+Independent testing then found that the kernel also answers alone if one directory is the other's ancestor. That gives ENOMEM if the paths show it; one that is hidden by a symbolic link or a descriptor still gives EINVAL or ENOTEMPTY, by reading.
 
-**Test.** `tests/regressions/load/outage_rename_answers_for_removed_directory.py` and `outage_other_calls_answer_for_removed_directory.py`. Both failed before.
+**Test.** `tests/regressions/load/outage_rename_answers_for_removed_directory.py` and `outage_other_calls_answer_for_removed_directory.py`. Both failed before. `operations/outage_nested_rename_answers_for_removed_directory.py` has the ancestor.
 
 **Rejected.** ENOMEM for every call would break the documented EIO of `stat`, and every path into a mount below the directory.
 
@@ -24,4 +25,4 @@ The kernel stack shows the latter. A daemon that cannot read it compares the nam
 **Still open.** Independent testing found that `mkdir` and `open(O_PATH)` of `link/.`, and `inotify_add_watch` of `name/.`, still answer for the removed directory. The stack shows a walk, but `.` sends no further request.
 No fix was tried. `tests/regressions/mount/outage_dot_path_answers_for_removed_directory.py` is the expected failure.
 
-**Limits, by reading.** A lookup that fails for damage still confirms the directory for every call. A `rename` of a removed directory into itself gives EINVAL.
+**Limits, by reading.** A lookup that fails for damage still confirms the directory for every call.

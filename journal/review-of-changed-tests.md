@@ -167,6 +167,7 @@ The independent testers of each fix read its changes of existing tests.
 |---|---|
 | `tree_size_stays_wrong_after_counting_host_unmounts` (731d8a0) | **Weaker:** its limit rose from 25 s to 200 s. It is 25 s again |
 | `fence_discards_store_into_changed_page` (3168ef1) | **Weaker:** it is marked `race`, so CI would not report its fix. The kernel can write the page back before the fence |
+| `export_omits_rotated_log`, `seal_of_symlink_leaves_traversed_directory_writable` | Expected failures, since their fixes were reverted. Like most new ones they are marked `race`, although some look deterministic |
 | The simulator's two modes (b43bb27), and `export_race_test.cc` | Stricter |
 | `cut_off_host_grants_directory_flock` (44dcc84) | Stricter for a new open, but it no longer has a directory that was open for over a second |
 | `hole_punch_beside_stores_waits_for_timeouts`, `lookup_beside_first_fault_zeroes_appended_data`, and the other scripts of mappings | As strict |

@@ -284,7 +284,7 @@ std::optional<std::string> read_base_name(uint32_t thread_id, uint64_t path_addr
   return path->substr(path->rfind('/') + 1);
 }
 
-// The kernel answers alone with RENAME_NOREPLACE, and if both paths have one directory entry.
+// The kernel answers alone with RENAME_NOREPLACE, and if one path leads to or through the other.
 bool is_rename_sent(uint32_t thread_id, const SystemCall& call) {
   if (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0) return false;
   std::set<std::string> last_names;
@@ -292,6 +292,12 @@ bool is_rename_sent(uint32_t thread_id, const SystemCall& call) {
     const std::optional<std::string> name = read_base_name(thread_id, call.arguments[index]);
     if (!name) return false;
     last_names.insert(*name);
+  }
+  for (const size_t index : find_path_arguments(call)) {
+    const std::string path = "/" + read_thread_path(thread_id, call.arguments[index]).value_or("");
+    for (const std::string& name : last_names) {
+      if (path.find("/" + name + "/") != std::string::npos) return false;
+    }
   }
   return last_names.size() == 2;
 }
