@@ -9,7 +9,7 @@
 **Fix.** After that refusal, a temporary thread on the same CPU calls `getxattr` on the mount point, and the queue answers that request at once.
 A hidden regular file for the notification was not built: the kernel can evict its inode, and an open descriptor would make `umount` fail.
 
-**Cost.** A thread and a round trip through the kernel whenever a directory's request makes a queue grow; not timed. The stall remains if no path leads to the mount, if no thread can be created, or for a burst before `poolfs mount` has returned.
+**Cost.** A thread and a round trip through the kernel whenever a directory's request makes a queue grow; not timed. The stall remains if no path leads to the mount, if no thread can be created, [beside a RELEASEDIR](bug-io-uring-close-of-directory-keeps-mount-busy.md), or for a burst before `poolfs mount` has returned.
 The first version of the test paused the daemon that early, and failed in 1 of 20 runs.
 
 **Test.** `mount/io_uring_burst_strands_request`.

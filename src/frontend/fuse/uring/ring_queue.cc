@@ -161,8 +161,10 @@ bool RingQueue::begin_blocking(const fuse_in_header& header) {
   if (!growth) log_ring_failure(growth);
   // A request that found every entry occupied is fetched only by a commit, never by a registration,
   // and may be the unlock that this request is about to wait for. So cause a commit. The kernel
-  // refuses the notification unless the node is a regular file.
+  // refuses the notification unless the node is a regular file. A RELEASEDIR follows the end of
+  // close(), so its empty request would make the caller's umount() fail.
   if ((header.opcode == FUSE_SETLKW || (lacks_entries && growth)) &&
+      header.opcode != FUSE_RELEASEDIR &&
       !request_empty_reply(services_.device, header.nodeid, header.unique | kNotificationIdBit)) {
     send_empty_request();
   }

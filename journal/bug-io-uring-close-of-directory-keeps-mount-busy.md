@@ -1,0 +1,16 @@
+# Over io_uring, `umount` gave EBUSY just after the `close` of a directory
+
+**Who found it.** CI, whose `UnmountSucceedsAfterADirectoryWasOpenOnTwoHosts/tcp_uring` failed in two of three runs under AddressSanitizer. Version 1.1 did not have it.
+
+**How it showed.** A program closed a directory, and its `umount` gave EBUSY although the daemon was root. A release build on two cores failed in 1 of 36 runs with a mapped pool.
+
+**Cause.** When a request on a directory makes a queue grow, the daemon [calls `getxattr` on its mount point](bug-io-uring-burst-strands-request.md), and holds the mount meanwhile.
+The caller of any other request holds it too, but `close` does not wait for its RELEASEDIR.
+
+**Wrong guesses.** The first failure was blamed on the machine's load, and the second on the descriptors of the directory locks. 400 repeats over `/dev/fuse` passed, since that transport has no queues.
+
+**Fix.** A RELEASEDIR causes no such call. A new mount from the device's descriptor was rejected: its creation waits for a running `sync` while it holds that descriptor, so SIGKILL could not abort the connection.
+
+**Cost.** A request that arrives just before a RELEASEDIR makes its queue grow waits until that one or a later request of the CPU ends, as in version 1.1. Queues never shrink, so this is rare.
+
+**Test.** `mount/io_uring_close_of_directory_keeps_mount_busy` uses `MNT_EXPIRE`, which shows any use of the mount without a race. It failed in 5 of 5 runs before the fix.
