@@ -4,6 +4,8 @@
 #include <sys/sysmacros.h>
 #include <sys/types.h>
 
+#include <string>
+
 #include "common/text.h"
 
 namespace poolfs {
@@ -55,6 +57,12 @@ inline char take_escaped_character(std::string_view& text) {
   const char character = is_escaped ? parse_integer({text.data() + 1, 3}, 8) : text[0];
   text.remove_prefix(is_escaped ? 4 : 1);
   return character;
+}
+
+inline std::string unescape_path(std::string_view escaped_path) {
+  std::string path;
+  while (!escaped_path.empty()) path += take_escaped_character(escaped_path);
+  return path;
 }
 
 }  // namespace poolfs

@@ -17,8 +17,7 @@ namespace {
 
 // The result ends with one slash.
 std::string decode_directory_path(std::string_view escaped_path) {
-  std::string path;
-  while (!escaped_path.empty()) path += take_escaped_character(escaped_path);
+  const std::string path = unescape_path(escaped_path);
   return path.ends_with('/') ? path : path + '/';
 }
 
