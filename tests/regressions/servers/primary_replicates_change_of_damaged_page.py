@@ -1,68 +1,101 @@
 #!/usr/bin/env python3
 """A primary that finds damage in a page that a batch changes must not confirm or log that batch.
 
-One bit of the data bitmap is cleared in the running primary of member 0, and a host fills the pool.
+A file fills the pool. In the running primary of member 0, each word of the data bitmap then loses
+the bit of one block of that file, so the next allocation takes used blocks wherever it starts.
 Expected: the existing file and the pool are intact, at least after `fsck --repair`.
---control clears the bit in the backup's file instead.
+--control clears the bits in the backup's file instead.
 """
+import collections
 import mmap
 import os
 import re
+import struct
 import time
 
 from replication_harness import read_file, run_test
 
-# Only the data bitmap has a page in which each word has 32 set bits.
-FULL_PAGE_PATTERN = re.compile(rb"(?s)(?:\xff{4}\0{4}.{8}){256}")
+BLOCK_SIZE = 4096
+WORD_SIZE = 16
+BLOCKS_PER_WORD = 32
+BITMAP_ALIGNMENT = 256
+STRIPE_GEOMETRY_OFFSET = 240  # Of `region` in the superblock's StripeGeometry.
 
 
-def append_until_full(path, block_size):
+def append_until_full(path):
     content = bytearray()
     with open(path, "ab", buffering=0) as file:
-        try:
-            for _ in range(4096):
-                block = os.urandom(block_size)
-                content += block[: file.write(block)]
-        except OSError:
-            pass
+        for write_size in (1 << 20, BLOCK_SIZE):
+            try:
+                for _ in range(4096):
+                    data = os.urandom(write_size)
+                    content += data[: file.write(data)]
+            except OSError:
+                pass
     return bytes(content)
 
 
-def list_full_pages(memory):
-    return [
+def compute_block_masks(ring, content):
+    """Returns, for each word of the data bitmap, the bits of the blocks that hold `content`."""
+    members = [read_file(ring.get_pool_path(index)) for index in range(len(ring.machines))]
+    heap_offset, heap_size, stripe_size = struct.unpack_from(
+        "<QQI", members[0], STRIPE_GEOMETRY_OFFSET
+    )
+    masks = [0] * (heap_size // BLOCK_SIZE // BLOCKS_PER_WORD)
+    blocks_by_prefix = collections.defaultdict(list)
+    for block in range(len(masks) * BLOCKS_PER_WORD):
+        stripe, offset = divmod(block * BLOCK_SIZE, stripe_size)
+        row, member = divmod(stripe, len(members))
+        offset += (BLOCK_SIZE if member else heap_offset) + row * stripe_size
+        blocks_by_prefix[members[member][offset:offset + 16]].append(block)
+    for start in range(0, len(content), BLOCK_SIZE):
+        blocks = blocks_by_prefix[content[start:start + 16]]
+        if len(blocks) == 1:  # A free block may hold a second copy of the bytes.
+            masks[blocks[0] // BLOCKS_PER_WORD] |= 1 << blocks[0] % BLOCKS_PER_WORD
+    return masks
+
+
+def find_data_bitmap(memory, masks):
+    """Returns the offset of the only array of 32-bit values that have all the bits of `masks`."""
+    offsets = [
         offset
-        for offset in range(0, len(memory), 4096)
-        if FULL_PAGE_PATTERN.match(memory[offset:offset + 4096])
+        for offset in range(0, len(memory) - len(masks) * WORD_SIZE, BITMAP_ALIGNMENT)
+        if all(
+            struct.unpack_from("<Q", memory, offset + index * WORD_SIZE)[0] & (mask | -1 << 32)
+            == mask
+            for index, mask in enumerate(masks)
+        )
     ]
+    assert len(offsets) == 1, f"{len(offsets)} offsets match the data bitmap, expected 1"
+    return offsets[0]
+
+
+def wait_for_catch_up(ring, log_name):
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        if re.search("(?s)found damage.*has caught up", ring.read_log(log_name, 1000)):
+            return True
+        time.sleep(0.05)
+    return False
 
 
 def test(ring, is_control):
-    path = ring.mount_pool()
+    content = append_until_full(ring.mount_pool() + "/file")
+    # Without a host, no batch changes the bitmap during the injection.
+    daemon, _ = ring.mounts[0]
+    daemon.terminate()
+    daemon.wait(30)
+    masks = compute_block_masks(ring, content)
     damaged_path = ring.get_pool_path(1) + ".1" if is_control else ring.get_pool_path(0)
     with open(damaged_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-        content = append_until_full(path + "/file", 1 << 20) + append_until_full(
-            path + "/file", 4096
-        )
-        # Frees blocks for as long as two pages of the bitmap stay full.
-        for _ in range(12):
-            content = content[: -(2 << 20)]
-            os.truncate(path + "/file", len(content))
-            time.sleep(0.3)
-            if len(list_full_pages(memory)) <= 2:
-                break
-        time.sleep(1)
-        offsets = list_full_pages(memory)
-        assert offsets, "no page of the data bitmap is full"
-        memory[offsets[0] + 100 * 16] &= ~1
-    for _ in range(15):  # The allocator starts at a random word.
-        append_until_full(path + "/new", 1 << 20)
-        append_until_full(path + "/new", 4096)
-        if "found damage" in ring.read_log(f"server{int(is_control)}", 1000):
-            break
-        os.truncate(path + "/new", 0)
-    time.sleep(0.5)
+        bitmap_offset = find_data_bitmap(memory, masks)
+        for index, mask in enumerate(masks):
+            offset = bitmap_offset + index * WORD_SIZE
+            (value,) = struct.unpack_from("<I", memory, offset)
+            struct.pack_into("<I", memory, offset, value & ~(mask & -mask))
+    append_until_full(ring.mount_pool() + "/new")
+    has_caught_up = wait_for_catch_up(ring, f"server{int(is_control)}")
     assert ring.wait_for_redundancy(30)
-    print([line for line in ring.read_log("server0", 1000).splitlines() if "found damage" in line])
     result = ring.run_command("fsck", "--repair", ring.url)
     print(
         [
@@ -83,6 +116,8 @@ def test(ring, is_control):
         return f"the existing file has the bytes of another file at offset {offset}, with no error"
     if result.returncode == 1:
         return "both copies are damaged, and `fsck --repair` cannot repair them"
+    if not has_caught_up:
+        return "the damaged replica did not report the damage and catch up within 30 s"
 
 
 run_test(test, server_options=("--failover-timeout", "5s"))
