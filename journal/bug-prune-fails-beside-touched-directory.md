@@ -8,6 +8,6 @@
 
 **Fix.** The table scan also returns the pool's count of directory moves. If that is unchanged, the change times of directories are ignored.
 
-**Limits.** The status is still 1 if [other directories of the pool are also moved](bug-prune-fails-beside-unrelated-directory-rename.md) during each scan, or if a matching file elsewhere is linked during each.
+**Limits.** The status is still 1 if a matching file elsewhere is linked during each scan. Moves of other directories needed [a further fix](bug-prune-fails-beside-unrelated-directory-rename.md).
 
 **Test.** `regressions/operations/prune_by_origin_fails_beside_touched_directory`.

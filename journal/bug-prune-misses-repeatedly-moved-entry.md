@@ -14,7 +14,7 @@ The set of unverified files only shrinks. If it is not empty after 8 scans, the 
 
 **Cost.** At least two table scans for a directory with subdirectories, with one pool operation for each directory and matching file of the pool.
 Beside `poolfs bench --rate 10000`, with 100,000 matching files elsewhere in a pool of 4 GiB, six runs each took 0.55 to 1.05 s mapped (before: 0.13 to 0.42 s), and 2.5 to 4.2 s over TCP (0.8 to 1.1 s), on a busy machine.
-The status is also 1 if a matching file elsewhere is renamed or linked during each of the 8 scans, or if directories below the root change, and any directory is moved, during each while such a file exists.
+The status is also 1 if a matching file elsewhere is renamed or linked during each of the 8 scans, or if [directories below the root move](bug-prune-fails-beside-unrelated-directory-rename.md) during each while such a file exists.
 
 ## Limits
 

@@ -130,6 +130,10 @@ class PruneMoveTest : public PruneRaceTest {
     });
   }
 
+  static void exchange_paths(const fs::path& left, const fs::path& right) {
+    EXPECT_EQ(renameat2(AT_FDCWD, left.c_str(), AT_FDCWD, right.c_str(), RENAME_EXCHANGE), 0);
+  }
+
   prune::OriginFilter filter_;
 };
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(PruneMoveTest, get_pool_transports());
@@ -149,6 +153,46 @@ TEST_P(PruneMoveTest, RemovesEntryWhoseDirectoryIsMovedDuringSeveralScans) {
 TEST_P(PruneMoveTest, ReportsEntryThatIsMovedDuringEveryScan) {
   create_files("touch entry");
   EXPECT_THAT(prune_beside_moves("entry", 1000).unmet_target, testing::HasSubstr("may remain"));
+}
+
+// The scan opens the directory that it has listed already under the name of the other one.
+TEST_P(PruneMoveTest, ReportsEntryWhoseDirectoryIsExchangedDuringEveryScan) {
+  create_files("true");
+  const fs::path last_path = fs::directory_iterator(get_cache())->path();
+  const fs::path first_path = get_cache() / (last_path.filename() == "a" ? "b" : "a");
+  run_shell_checked(R"(touch "$1/entry")", {last_path});
+  const auto report = prune_by_origin([&] { exchange_paths(first_path, last_path); });
+  EXPECT_THAT(report.unmet_target, testing::HasSubstr("may remain"));
+}
+
+// Each scan lists both directories. It then opens the large one again, for two batches of files.
+TEST_P(PruneMoveTest, ReportsEntryWhoseDirectoryIsExchangedAfterEveryListing) {
+  create_files("true");
+  const bool is_a_first = fs::directory_iterator(get_cache())->path().filename() == "b";
+  run_shell_checked(R"(cd "$1" && touch $(seq 512))", {get_cache() / (is_a_first ? "a" : "b")});
+  const auto report = prune_by_origin([&, batch_index = 0]() mutable {
+    if (batch_index++ % 3 != 1) exchange_paths(get_cache() / "a", get_cache() / "b");
+  });
+  EXPECT_THAT(report.unmet_target, testing::HasSubstr("may remain"));
+}
+
+// Each scan lists both directories and finds the entry, but its eviction opens the other one.
+TEST_P(PruneMoveTest, ReportsEntryWhoseDirectoryIsExchangedBeforeEveryEviction) {
+  create_files("touch a/entry");
+  const auto report = prune_by_origin([&, directory_count = 0]() mutable {
+    if (++directory_count % 2 == 0) exchange_paths(get_cache() / "a", get_cache() / "b");
+  });
+  EXPECT_THAT(report.unmet_target, testing::HasSubstr("may remain"));
+}
+
+TEST_P(PruneMoveTest, SucceedsBesideTouchedDirectoryAndUnrelatedRename) {
+  create_files("mkdir ../other && touch a/entry ../outside");
+  const auto change_directories = [&] {
+    run_shell_checked(R"(cd "$1/.." && touch "$1/a" && mv other moved && mv moved other)",
+                      {get_cache()});
+  };
+  EXPECT_EQ(prune_by_origin(change_directories).unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
 }
 
 // 1000 files exceed one reply of the table scan.

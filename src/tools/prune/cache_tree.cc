@@ -131,7 +131,7 @@ class TreeScanner {
     if (result) return {};
     if (result.error().code == ENOENT) {
       const std::scoped_lock lock(mutex_);
-      tree_.has_missing_name = true;
+      tree_.has_missing_name = tree_.has_missing_directory = true;
       return {};
     }
     if (!is_local_error(result.error())) return result;
@@ -139,10 +139,20 @@ class TreeScanner {
     return {};
   }
 
+  // The cursor opens by name, and that name may refer to another directory by now.
+  void verify_directory(int descriptor, const CacheDirectory& directory) {
+    if (filter_.is_empty() || directory.parent == nullptr) return;
+    struct stat status {};
+    if (fstat(descriptor, &status) == 0 && status.st_ino == directory.serial_number) return;
+    const std::scoped_lock lock(mutex_);
+    tree_.has_missing_directory = true;
+  }
+
   // Leaves the files of a large directory to scan_large_directories().
   Result<void> scan_directory(DirectoryCursor& cursor, CacheDirectory& directory,
                               TraversalQueue::Stack& stack) {
     const int descriptor = TRY(cursor.open_directory(directory));
+    verify_directory(descriptor, directory);
     const fuse::EntryState state = TRY(read_entry_state(descriptor, "."));
     directory.inode = state.inode;
     directory.change_time = get_directory_time(state);
@@ -163,7 +173,7 @@ class TreeScanner {
     TRY(read_entries(descriptor, [&](const dirent& entry) {
       ++directory.entry_count;
       if (entry.d_type == DT_DIR) {
-        stack.push_back(&add_directory(directory, entry.d_name));
+        stack.push_back(&add_directory(directory, entry));
       } else if (entry.d_ino >= kFirstOverlaySerialNumber &&
                  (mount_points_.empty() ||
                   !mount_points_.contains(directory.get_path() + entry.d_name))) {
@@ -182,12 +192,13 @@ class TreeScanner {
     return {};
   }
 
-  CacheDirectory& add_directory(const CacheDirectory& parent, const char* name) {
+  CacheDirectory& add_directory(const CacheDirectory& parent, const dirent& entry) {
     const std::scoped_lock lock(mutex_);
-    tree_.directories.push_back({.name = name,
+    tree_.directories.push_back({.name = entry.d_name,
                                  .index = tree_.directories.size(),
                                  .depth = parent.depth + 1,
-                                 .parent = &parent});
+                                 .parent = &parent,
+                                 .serial_number = entry.d_ino});
     return tree_.directories.back();
   }
 
@@ -207,6 +218,9 @@ class TreeScanner {
   // 0.
   Result<void> read_file_states(DirectoryCursor& cursor, std::span<CacheFile> files) {
     const int descriptor = TRY(cursor.open_directory(*files[0].directory));
+    // Only a large directory is opened again.
+    if (files[0].directory->entry_count > kFilesPerTask)
+      verify_directory(descriptor, *files[0].directory);
     for (CacheFile& file : files) {
       const Result<fuse::EntryState> state = read_entry_state(descriptor, file.name);
       if (!state && state.error().code == EIO) {

@@ -24,6 +24,7 @@ struct CacheDirectory {
   size_t preorder_index = 0;               // In a depth-first traversal of the tree.
   const CacheDirectory* parent = nullptr;  // Null for the root.
   InodeNumber inode{};                     // 0 if the directory could not be listed.
+  uint64_t serial_number = 0;              // In the listing of the parent.
   Timestamp change_time = 0;               // From get_directory_time().
   uint32_t mode = 0;
   uint32_t uid = 0;
@@ -77,6 +78,8 @@ struct CacheTree {
   // With an origin filter, the matching inodes that have no name that is a cache entry.
   std::vector<InodeNumber> non_entry_inodes;
   bool has_missing_name = false;  // One was removed or renamed during the scan.
+  // A listed directory was gone when it was opened, or, with an origin filter, was another inode.
+  bool has_missing_directory = false;
 };
 
 // Both are called from any thread.

@@ -74,6 +74,13 @@ Result<void> UnverifiedFiles::load_files() {
   return {};
 }
 
+// The move of a directory can also fail the eviction of a file that the scan has found.
+bool UnverifiedFiles::is_scan_complete(const CacheTree& tree) const {
+  return !tree.has_missing_directory && std::ranges::none_of(tree.files, [&](const auto& file) {
+    return write_counts_.contains(file.state.inode);
+  });
+}
+
 // A new directory holds only what has moved there, or is new too. One of the base image enters the
 // table with its first change.
 bool UnverifiedFiles::has_changed_directory(const Versions& old_versions,
@@ -82,9 +89,11 @@ bool UnverifiedFiles::has_changed_directory(const Versions& old_versions,
   for (const CacheDirectory& directory : tree.directories) {
     if (directory.inode != InodeNumber{}) scanned_directories.insert(directory.inode);
   }
+  const bool is_complete = is_scan_complete(tree);
   // Not being a snapshot, the parents can form a cycle.
   std::unordered_set<InodeNumber> visited_directories;
   for (const auto& [inode, version] : versions_) {
+    if (is_complete && scanned_directories.contains(inode)) continue;
     const auto old = old_versions.find(inode);
     if (old == old_versions.end() ? !is_base_inode(inode)
                                   : old->second.change_time == version.change_time) {

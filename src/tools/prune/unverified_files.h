@@ -4,6 +4,8 @@
 // never leaves its table slot, so a table scan finds each file, but not its path. If a file has the
 // same change time in the table scans before and after a directory scan, and so has each directory
 // that ends below the root, then that scan has seen the file, or it was not always below the root.
+// A directory that has changed is as good as an unchanged one if the scan has listed it, and has
+// opened the listed inode for each name of a directory.
 #pragma once
 
 #include <unordered_map>
@@ -28,6 +30,7 @@ class UnverifiedFiles {
 
   Result<Versions> scan_table() const;
   Result<uint64_t> load_move_count() const;
+  bool is_scan_complete(const CacheTree& tree) const;
   bool has_changed_directory(const Versions& old_versions, const CacheTree& tree) const;
 
   int root_fd_;
