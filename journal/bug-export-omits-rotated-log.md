@@ -10,6 +10,17 @@
 
 **Rejected.** Accepting a change time after the modification time as a sign that the rename came last: a `chmod` after the write gives the same.
 
-**Open.** No recorded time tells when a file lost a name. A fix must find the file's new name with a further walk, which was not built.
+**Fix, for a new name that is free in the stream.** After all other files, the export lists its directories once more for the new names of such files. It reads each file, and then resolves the new path from the root.
+It writes the entry only if that path has the same inode and content version, and one link. A content version never returns to an earlier value, so the path had this content at the last lookup. No time enters that proof.
+All other paths of the stream come from the first listings, and a name that those have is refused, so no path occurs twice. In every other case the file is reported as before.
 
-**Test.** `regressions/operations/export_omits_rotated_log`, expected to fail.
+**Cost.** One more listing of each directory, only if a written file has lost its names. Those files are read twice, and one at a time.
+
+**Measured.** Six threads kept overwriting and rotating files and recorded each pair of name and content, beside mapped and remote exports.
+In 288 exports, no name had content that it never had, none occurred twice, and no file was missing with exit status 0. 12 exited with 1 (before: 212 of 253).
+
+**Open.** The file is still omitted, with exit status 1, if its new name is in the first listing, as when `log.1` becomes `log.2` and `log` becomes `log.1`. The stream may have the older file under that name already.
+A second entry for the path would replace that one, so the older file would need its new name too, and so on along the chain. That was not built. No recorded time tells when a file lost a name, so the old name cannot be used either.
+A file in a new directory, with several links, or that changes during its second read is omitted too.
+
+**Tests.** `RotatedFileTest`, which also moves and rewrites the file at each step of the export, and `regressions/operations/export_omits_rotated_log`. `regressions/operations/export_omits_log_rotated_onto_listed_name` is expected to fail.

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
+#include <thread>
+
 #include "admin/pool_member.h"
 #include "common/os/file_descriptor.h"
 #include "format/words.h"
@@ -201,6 +203,103 @@ TEST(ExportRaceTest, ExportsOneVersionOfFileThatGrowsAtAnyStep) {
     }
   }
   sizes_by_step.clear();
+}
+
+// When the exporter first reads `log`, that is written and rotated to `log.1`. Between two later
+// steps, the file is named `scratch`, and has a size that `log.1` never has.
+class RotatedFileTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kRotatedSize = 2;
+  static constexpr uint64_t kScratchSize = 3;
+
+  // Returns the size of each regular file of the stream, by path.
+  std::map<std::string, uint64_t> export_files() {
+    rename_file("log");
+    resize_file(1);
+    const FileDescriptor stream(memfd_create("stream", MFD_CLOEXEC));
+    step_count_ = 0;
+    is_exporting_ = true;
+    omissions_ = REQUIRE(export_pool(*exporter_, stream.get(), false)).omissions;
+    is_exporting_ = false;
+    lseek(stream.get(), 0, SEEK_SET);
+    ArchiveReader reader = REQUIRE(ArchiveReader::open(stream.get()));
+    std::map<std::string, uint64_t> sizes;
+    while (true) {
+      const ArchiveEntry entry = REQUIRE(reader.read_entry());
+      if (entry.is_trailer) return sizes;
+      if (S_ISREG(entry.attributes.mode)) sizes[entry.path] = entry.get_file_size();
+    }
+  }
+
+  void resize_file(uint64_t size) { REQUIRE(host_->set_attributes({}, file_, {.size = size})); }
+
+  void rename_file(const std::string& name) {
+    REQUIRE(host_->rename({}, kRootInode, std::exchange(name_, name), kRootInode, name));
+  }
+
+  void rotate_file() {
+    // The write must follow the start of the export by the clock of the exporter too.
+    const Timestamp time = exporter_->get_time();
+    while (host_->get_time() <= time) std::this_thread::yield();
+    resize_file(kRotatedSize);
+    rename_file("log.1");
+    REQUIRE(host_->publish_file({}, kRootInode, "log", 0644, {}));
+  }
+
+  void intercept_batch(std::span<const PoolOperation> batch) {
+    if (!is_exporting_) return;
+    if (step_count_ == 0 && std::ranges::count(batch, times_offset_, &PoolOperation::offset) == 0)
+      return;
+    const int step = ++step_count_;
+    if (step == 1) rotate_file();
+    if (step == first_scratch_step_) {
+      rename_file("scratch");
+      resize_file(kScratchSize);
+    }
+    if (step == last_scratch_step_) {
+      resize_file(kRotatedSize);
+      rename_file("log.1");
+    }
+  }
+
+  const TestPool pool_{Backend::kMapped, {.size = uint64_t{32} << 20}};
+  const TestHost host_ = pool_.join_mapped_host();
+  std::string name_ = "log";
+  const InodeNumber file_ = REQUIRE(host_->publish_file({}, kRootInode, name_, 0644, {}));
+  const PoolOffset times_offset_ =
+      REQUIRE(attach_pool(pool_.open(), get_system_environment()))
+          ->layout.get_unit(Heap::kLine, REQUIRE(host_->get_attributes({}, file_)).serial_number -
+                                             kFirstOverlaySerialNumber);
+  std::atomic<bool> is_exporting_ = false;
+  std::atomic<int> step_count_ = 0;  // From the rotation on.
+  int first_scratch_step_ = 0;
+  int last_scratch_step_ = 0;
+  std::vector<std::string> omissions_;
+  const std::unique_ptr<FileSystem> exporter_ = REQUIRE(FileSystem::join(
+      std::make_shared<InterceptedPool>(
+          pool_.open(), [this](std::span<const PoolOperation> batch) { intercept_batch(batch); }),
+      {.has_maintenance_thread = false}));
+};
+
+TEST_F(RotatedFileTest, ExportsFileUnderNewName) {
+  EXPECT_THAT(export_files(), testing::ElementsAre(testing::Pair("./log", 0),
+                                                   testing::Pair("./log.1", kRotatedSize)));
+  EXPECT_THAT(omissions_, testing::IsEmpty());
+}
+
+TEST_F(RotatedFileTest, GivesNewNameNoContentOfAnotherName) {
+  export_files();
+  const int max_step = step_count_;
+  for (first_scratch_step_ = 2; first_scratch_step_ <= max_step; ++first_scratch_step_) {
+    for (int distance = 1; distance <= max_step; distance *= 2) {
+      last_scratch_step_ = first_scratch_step_ + distance;
+      SCOPED_TRACE(fmt::format("steps {} to {}", first_scratch_step_, last_scratch_step_));
+      const std::map<std::string, uint64_t> sizes = export_files();
+      ASSERT_THAT(sizes, testing::Contains(testing::Pair("./log", 0)));
+      ASSERT_THAT(sizes, testing::Not(testing::Contains(testing::Pair("./log.1", kScratchSize))));
+      ASSERT_EQ(sizes.size() + omissions_.size(), 2);
+    }
+  }
 }
 
 // Without $TMPDIR, only the data of the file can be buffered, and not its holes.

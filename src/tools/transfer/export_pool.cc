@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <map>
 #include <random>
 
@@ -22,6 +23,12 @@ struct SourceName {
 
   InodeNumber get_parent() const { return directory->entry.attributes.inode; }
   std::string get_path() const { return directory->entry.path + '/' + child->name; }
+};
+
+// A name that the listing of `directory` lacked, so that the stream lacks it too.
+struct UnlistedName {
+  const SourceDirectory* directory = nullptr;
+  DirectoryEntry child;
 };
 
 class Exporter {
@@ -59,6 +66,7 @@ class Exporter {
     groups.reserve(linked_names.size());
     for (auto& [inode, names] : linked_names) groups.push_back(std::move(names));
     TRY(visit_in_parallel(groups, [&](const auto& names) { return export_names(names); }));
+    TRY(export_moved_files());
     // The root never vanishes, so the loss of the pool is an error here at the latest.
     const Attributes root = TRY(file_system_.get_attributes({}, kRootInode));
     TRY(writer_.write_entry(
@@ -188,40 +196,112 @@ class Exporter {
     if (attributes.size > ContentBuffer::kMaxMemorySize) temporary_file_lock.lock();
     ArchiveEntry entry{.attributes = attributes};
     const bool is_consistent = TRY(read_inode(entry));
-    if (!S_ISCHR(attributes.mode) && !S_ISBLK(attributes.mode)) entry.attributes.device = 0;
     // After the read, so that a name does not get content from after its replacement.
     const Timestamp modify_time = entry.attributes.modify_time;
     const bool is_written =
         is_listed && modify_time >= start_time_ && modify_time <= entry.attributes.change_time;
     std::vector<SourceName> replaced_names = TRY(select_names(names, entry.attributes, is_written));
     if (names.empty()) {
-      if (is_written) TRY(report_moved_file(replaced_names, attributes));
+      // A new file may be missing.
+      if (is_written && attributes.origin.birth_time < start_time_) {
+        const std::lock_guard lock(mutex_);
+        moved_files_[attributes.inode] = replaced_names;
+      }
       return replaced_names;
     }
+    TRY(write_file(entry, names, is_consistent));
+    return replaced_names;
+  }
+
+  Result<void> write_file(ArchiveEntry& entry, std::span<const SourceName> names,
+                          bool is_consistent) {
+    if (!S_ISCHR(entry.attributes.mode) && !S_ISBLK(entry.attributes.mode))
+      entry.attributes.device = 0;
     entry.path = names.front().get_path();
     entry.is_published = entry.attributes.publish_directory == names.front().get_parent();
     const std::lock_guard lock(mutex_);
     if (!is_consistent) {
       add_omissions(names, "it changed during every attempt to read it");
-      return replaced_names;
+      return {};
     }
     report_.entry_count += names.size();
     report_.byte_count += entry.content.get_bytes().size();
     TRY(writer_.write_entry(entry));
     entry.attributes.mode &= ALLPERMS;  // tar stores no file type for a hard link.
-    for (const SourceName& name : std::span(names).subspan(1)) {
+    for (const SourceName& name : names.subspan(1)) {
       TRY(writer_.write_entry(
           {.path = name.get_path(), .attributes = entry.attributes, .is_hard_link = true}));
     }
-    return replaced_names;
+    return {};
   }
 
-  // For a file without a name in the stream. That is no omission if it is new, or has been removed.
-  Result<void> report_moved_file(std::span<const SourceName> names, const Attributes& attributes) {
-    if (attributes.origin.birth_time >= start_time_) return {};
-    const Result<Attributes> current = load_linked_attributes(attributes.inode);
+  // Exports each of `moved_files_` under its new name, or reports it.
+  Result<void> export_moved_files() {
+    if (moved_files_.empty()) return {};
+    const std::map<InodeNumber, UnlistedName> new_names = TRY(find_new_names());
+    for (const auto& [inode, old_names] : moved_files_) {
+      if (const auto name = new_names.find(inode); name != new_names.end()) {
+        const Result<bool> result = export_new_name({name->second.directory, &name->second.child});
+        const bool is_unreadable =
+            (has_vanished(result) || is_damaged(result)) && !writer_.has_failed();
+        if (!is_unreadable && TRY(result)) continue;
+      }
+      TRY(report_moved_file(old_names, inode));
+    }
+    return {};
+  }
+
+  // Lists the directories of the stream again, for the names of `moved_files_`.
+  Result<std::map<InodeNumber, UnlistedName>> find_new_names() {
+    std::map<InodeNumber, UnlistedName> new_names;
+    TRY(visit_in_parallel(source_.directory_order, [&](InodeNumber inode) -> Result<void> {
+      const SourceDirectory& directory = source_.directories.at(inode);
+      if (directory.entry.attributes.is_sealed) return {};
+      Result<Listing> result = file_system_.list_directory({}, inode);
+      if (has_vanished(result) || is_damaged(result)) return {};
+      const Listing listing = TRY(std::move(result));
+      const std::lock_guard lock(mutex_);
+      for (const DirectoryEntry& child : listing.entries) {
+        if (moved_files_.contains(child.inode) &&
+            !std::ranges::binary_search(directory.children, child.name, {},
+                                        &DirectoryEntry::name)) {
+          new_names[child.inode] = {&directory, child};
+        }
+      }
+      return {};
+    }));
+    return new_names;
+  }
+
+  // Returns false unless the path of `name`, resolved after the read, has the version that was
+  // read, and is the only link of the file. A content version never returns to an earlier value.
+  Result<bool> export_new_name(const SourceName& name) {
+    ArchiveEntry entry{.attributes = TRY(load_linked_attributes(name.child->inode))};
+    if (!TRY(read_inode(entry))) return false;
+    const Attributes current = TRY(resolve_path(name.get_path()));
+    if (current.inode != name.child->inode || current.link_count != 1 ||
+        current.content_version != entry.attributes.content_version) {
+      return false;
+    }
+    TRY(write_file(entry, std::span(&name, 1), /*is_consistent=*/true));
+    return true;
+  }
+
+  // `path` is that of an entry. Fails with ENOENT if one of its ancestors is no directory.
+  Result<Attributes> resolve_path(const std::filesystem::path& path) {
+    Attributes current{.inode = kRootInode, .mode = S_IFDIR};
+    for (const std::filesystem::path& name : path) {
+      if (!S_ISDIR(current.mode)) return make_error(ENOENT);
+      current = TRY(file_system_.lookup({}, current.inode, name.native()));
+    }
+    return current;
+  }
+
+  // For a file without a name in the stream. That is no omission if it has been removed.
+  Result<void> report_moved_file(std::span<const SourceName> names, InodeNumber inode) {
+    const Result<Attributes> current = load_linked_attributes(inode);
     if (has_vanished(current)) return {};
-    TRY(current);
+    if (!is_damaged(current)) TRY(current);
     const std::lock_guard lock(mutex_);
     add_omissions(names,
                   "the earlier file of this name, which was both moved and written meanwhile");
@@ -354,6 +434,8 @@ class Exporter {
   std::mutex mutex_;                 // Guards the members below.
   ArchiveWriter writer_;
   ExportReport report_;
+  // The listed names of each written file that has lost them all to other files.
+  std::map<InodeNumber, std::vector<SourceName>> moved_files_;
 };
 
 }  // namespace
