@@ -14,7 +14,7 @@ The kernel stack shows the latter. A daemon that cannot read it compares the nam
 **Cost.** In an outage, more calls give ENOMEM instead of EIO, such as `getxattr` on a mount point in the pool.
 
 **Failed first.** A plain `rename` of a directory gave ENOMEM too, which the fault tests rejected. Without `RENAME_NOREPLACE` and between two different names it does send a request, so it gives EIO again.
-Independent testing then found that the kernel also answers alone if one directory is the other's ancestor. That gives ENOMEM if the paths show it; one that is hidden by a symbolic link or a descriptor still gives EINVAL or ENOTEMPTY, by reading.
+Independent testing then found that the kernel also answers alone if one directory is the other's ancestor. That gives ENOMEM if the paths show it; one that is hidden by a symbolic link or a descriptor still gives EINVAL or ENOTEMPTY, as independent testing confirmed. `operations/outage_indirect_nested_rename_answers_for_removed_directory.py` is that expected failure. ENOMEM for every rename of a directory would fix it, but is what the fault tests rejected.
 
 **Test.** `tests/regressions/load/outage_rename_answers_for_removed_directory.py` and `outage_other_calls_answer_for_removed_directory.py`. Both failed before. `operations/outage_nested_rename_answers_for_removed_directory.py` has the ancestor.
 

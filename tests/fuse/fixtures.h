@@ -57,6 +57,7 @@ class ObservedMount final : private fuse::RequestHandler {
 
   const Path& get_path() const { return path_; }
   uint64_t get_counter(Counter counter) const { return file_system_->get_counter(counter); }
+  bool can_reach_pool() const { return file_system_->get_attributes({}, kRootInode).has_value(); }
   size_t count_nodes() { return handler_->count_nodes(); }
   // `hook` runs for each request with `opcode`. For a LOOKUP, `name` selects the requests.
   void set_hook(uint32_t opcode, const std::string& name, const std::function<void()>& hook,

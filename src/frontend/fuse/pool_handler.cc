@@ -178,9 +178,11 @@ Reply PoolHandler::handle_request(Request& request) {
   const bool is_record_retained = retains_thread_record(header.opcode);
   continue_system_call(context);
   track_applied_replies(request);
-  Reply reply = context.deferred_error && header.opcode != FUSE_LOOKUP
-                    ? Reply(tl::make_unexpected(*context.deferred_error))
-                    : route_call(context);
+  Reply reply = verify_directory_names(context).and_then([&] {
+    return context.deferred_error && header.opcode != FUSE_LOOKUP
+               ? Reply(tl::make_unexpected(*context.deferred_error))
+               : route_call(context);
+  });
   if (is_record_retained)
     threads_.access_record(caller_id, [](ThreadRecord& record) { --record.running_request_count; });
   if (reply) return reply;
@@ -209,8 +211,17 @@ void PoolHandler::continue_system_call(RequestContext& context) {
     directory_id = std::exchange(record.replied_directory_id, 0);
     if (std::exchange(record.is_reply_move, false) && directory_id != header.nodeid)
       record.had_refused_move = true;
-    if (ends_path_resolution(header.opcode, has_kernel_permissions_))
+    if (header.opcode == FUSE_LOOKUP) {
+      context.unverified_names = record.collect_unverified_names({header.nodeid});
+    } else if (header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2) {
+      // fuse_rename2_in starts as this does.
+      const uint64_t target_id = Request(context.request).take_arguments<fuse_rename_in>().newdir;
+      context.unverified_names = record.collect_unverified_names({header.nodeid, target_id});
+    }
+    if (ends_path_resolution(header.opcode, has_kernel_permissions_)) {
       record.had_move = record.had_refused_move = false;
+      record.unverified_names.clear();
+    }
     if (record.node_id != header.nodeid) return;
     context.follows_lookup = std::exchange(record.is_node_unused, false);
     context.deferred_error = std::exchange(record.deferred_error, std::nullopt);

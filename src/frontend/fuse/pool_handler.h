@@ -57,6 +57,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
     CachedSize::Clock::time_point start_time;
     DentryMirror::Version rename_version;
     std::optional<Error> deferred_error{};  // Of the LOOKUP that returned the node.
+    UnverifiedNames unverified_names{};     // Those that have led to the request's directories.
     bool follows_lookup = false;  // The thread's previous request on the node was its LOOKUP.
     // Likewise for a directory, and no lookup has given the kernel another parent for it since.
     bool follows_directory_reply = false;
@@ -90,6 +91,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply look_up_node(const RequestContext& context, const BindingKey& key);
   Reply reply_to_failed_lookup(const RequestContext& context, const BindingKey& key,
                                const Error& error);
+  Result<void> verify_directory_names(RequestContext& context);
   Result<Attributes> find_child(const RequestContext& context, const BindingKey& key,
                                 std::optional<Attributes>& parent);
   Result<Attributes> find_child_in_order(const RequestContext& context, const BindingKey& key,

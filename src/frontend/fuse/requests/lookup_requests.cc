@@ -248,9 +248,35 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
   threads_.access_record(context.request.header.pid, [&](ThreadRecord& record) {
     record.record_lookup(key, link->inode, link->node_id);
     record.deferred_error = error;
+    if (error.is_outage) {
+      record.unverified_names[link->node_id] = {key.parent_id, context.node.inode,
+                                                std::string(key.name), link->inode};
+    }
   });
   std::ignore = invalidate_attributes(device_, link->node_id);
   return context.request.write_reply(encode_entry(link->node_id, {.mode = S_IFDIR}));
+}
+
+// A call can outlast the deferred error of a confirmed directory: a rename has two paths, and the
+// kernel repeats a failed revalidation as a lookup. If the outage has ended by then, this repeats
+// the lookups of such directories. Its error, ENOMEM, ends the call whatever the request is.
+Result<void> PoolHandler::verify_directory_names(RequestContext& context) {
+  if (context.deferred_error || context.unverified_names.empty()) return {};
+  const Caller root{.stop_token = context.caller.stop_token};
+  Result<void> result;
+  for (const auto& [node_id, name] : context.unverified_names) {
+    const Result<Attributes> child = file_system_.lookup(root, name.parent, name.name);
+    if (!child && (child.error().is_outage || child.error().code == EINTR)) {
+      context.deferred_error = child.error();
+      return {};
+    }
+    if (!child || child->inode != name.inode) result = make_error(ENOMEM);
+  }
+  threads_.access_record(context.request.header.pid, [&](ThreadRecord& record) {
+    for (const auto& [node_id, name] : context.unverified_names)
+      record.unverified_names.erase(node_id);
+  });
+  return result;
 }
 
 // True if the LOOKUP revalidates an entry that this host has renamed from `key`, and ENOENT would

@@ -3,6 +3,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -24,6 +25,15 @@ struct FoundName {
 
   BindingKey get_key() const { return {parent_id, name}; }
 };
+
+// The name of a directory whose LOOKUP was answered in an outage, without the pool.
+struct UnverifiedName {
+  uint64_t parent_id = 0;
+  InodeNumber parent{};
+  std::string name;
+  InodeNumber inode{};
+};
+using UnverifiedNames = std::map<uint64_t, UnverifiedName>;  // By the directory's node ID.
 
 // A rename whose source LookupShortcuts has confirmed without the pool.
 struct PresumedRename {
@@ -53,6 +63,18 @@ struct ThreadRecord {
     node_id = found_id;
     is_node_unused = true;
     deferred_error.reset();
+    unverified_names.erase(found_id);
+  }
+
+  // Returns those of `unverified_names` that lead to one of `node_ids`, directly or as ancestors.
+  UnverifiedNames collect_unverified_names(std::initializer_list<uint64_t> node_ids) const {
+    UnverifiedNames names;
+    for (const uint64_t start_id : node_ids) {
+      auto position = unverified_names.find(start_id);
+      while (position != unverified_names.end() && names.insert(*position).second)
+        position = unverified_names.find(position->second.parent_id);
+    }
+    return names;
   }
 
   // Returns 0 unless one of the latest two names is `key`.
@@ -76,6 +98,8 @@ struct ThreadRecord {
   bool is_node_unused = false;  // The thread has sent no request on the node since.
   // The LOOKUP failed with this, but was answered with the node that the kernel had.
   std::optional<Error> deferred_error;
+  // Since the latest request that ended a path resolution, so they can be those of earlier calls.
+  UnverifiedNames unverified_names;
   // The directory in the reply to the thread's latest request, and whether the kernel must move it.
   uint64_t replied_directory_id = 0;
   bool is_reply_move = false;

@@ -1,0 +1,19 @@
+# A call at the end of an outage changed a directory that had been moved away
+
+**Who found it.** Independent testing with recorded histories. Version 1.1 had it too.
+
+**How it showed.** Another host had renamed `output` to `archive`, and created a new `output`. A `rename("staging/result", "output/result")` that was running when an outage ended replaced `archive/result`.
+
+**Cause.** In an outage, a lookup [confirms a known directory](bug-outage-answers-for-removed-directory.md), and the thread's next request fails if it is on that directory. A rename has two paths, so its next request is on another one.
+`unlink` had a twin on Linux 6.12, which repeats a failed revalidation as a lookup: the first request used up the error.
+
+**Fix.** The thread's record keeps every confirmed name until a request ends the path resolution. A LOOKUP or RENAME in such a directory first repeats those lookups in the pool.
+If one has another result, the call ends with ENOMEM, which is an error of outages that the kernel never takes for a removal.
+
+**Rejected.** Failing every later request of the thread: the daemon does not see the end of a call, so the first call after the outage would have failed. ESTALE: after a revalidation, the kernel goes on in the same directory.
+
+**Limits, by reading.** A call relative to a moved directory gives ENOMEM once, if the same thread's latest calls have used its old path in an outage. `name/..` is not checked.
+
+**Cost.** One lookup for each confirmed directory that the thread uses without a new lookup. None without an outage.
+
+**Test.** `OutageEndTest`, of which the three renames across a replaced directory failed without the fix, and the `unlink` only on Linux 6.12. `operations/rename_at_end_of_outage_uses_moved_directory` is the original script.
