@@ -58,7 +58,6 @@ The page of each bug has the details.
 - The first join does not notice a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant.
 - `allocate()` may ignore its stop token, and a refused one leaves the mark for reserved overwrites.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. It did not recur on 300 new mounts. A process whose connection has failed uses the mount until the next mount event, which costs only time.
-- By reading: if another host makes the same rename between the two lookups of one with `RENAME_NOREPLACE`, the kernel returns EEXIST instead of ENOENT.
 
 ## Not tested
 

@@ -230,6 +230,10 @@ class FileSystem {
   // Each time in the result is one that the inode had during the call. Unless it is sealed, a
   // directory's times and link count ignore its entries. `name` may be "." or "..".
   Result<Attributes> lookup(const Caller& caller, InodeNumber parent, std::string_view name);
+  // True if both names lead to one inode at one instant. Fails with ENOENT if one does not exist.
+  Result<bool> is_same_inode(const Caller& caller, InodeNumber first_parent,
+                             std::string_view first_name, InodeNumber second_parent,
+                             std::string_view second_name);
   // Looks up each component of `path`, from the root. Does not follow symbolic links.
   Result<Attributes> lookup_path(const Caller& caller, std::string_view path);
   // Looks up all names at one instant. That takes a remote host one round trip, and at most one

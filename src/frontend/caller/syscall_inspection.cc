@@ -524,6 +524,15 @@ std::optional<bool> is_thread_renaming(uint32_t thread_id) {
   });
 }
 
+bool is_exclusive_rename_target(uint32_t thread_id, std::string_view name) {
+  const auto is_target = [=, name = std::string(name)](const SystemCall& call) {
+    return call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0 &&
+           has_last_name(thread_id, call, 3, name) == true &&
+           has_last_name(thread_id, call, 1, name) == false;
+  };
+  return classify_system_call(thread_id, is_target).value_or(false);
+}
+
 std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name) {
   return classify_system_call(thread_id, [=, name = std::string(name)](const SystemCall& call) {
     return call.may_be_32_bit || !(is_call_independent_of_lookup(thread_id, call) ||

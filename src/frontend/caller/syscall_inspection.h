@@ -68,6 +68,8 @@ std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_fail
 bool is_thread_opening_with_truncation(uint32_t thread_id);
 // A LOOKUP does not say which call it serves.
 std::optional<bool> is_thread_renaming(uint32_t thread_id);
+// True if `name` is known to be the last name of a RENAME_NOREPLACE's target, and not its source's.
+bool is_exclusive_rename_target(uint32_t thread_id, std::string_view name);
 // False only if the call is known not to end with the kernel's answer for the directory `name`.
 std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name);
 // True if mkdir(), mknod(), symlink() or link() is to create `name`, and is not known to revalidate

@@ -104,6 +104,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                  const Attributes& child);
   bool is_rename_source_moved(const RequestContext& context, const BindingKey& key,
                               const Attributes& child);
+  bool is_other_link(const RequestContext& context, const BindingKey& key, const FoundName& name);
   bool is_name_gone(const RequestContext& context, const FoundName& name);
   Result<void> probe_parent_lock(const RequestContext& context);
   bool probe_name(const RequestContext& context, const BindingKey& key,

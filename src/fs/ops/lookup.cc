@@ -59,6 +59,16 @@ Result<Attributes> FileSystem::lookup(const Caller& caller, InodeNumber parent,
   });
 }
 
+Result<bool> FileSystem::is_same_inode(const Caller& caller, InodeNumber first_parent,
+                                       std::string_view first_name, InodeNumber second_parent,
+                                       std::string_view second_name) {
+  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
+    const Inode first = TRY(look_up_inode(context, first_parent, first_name));
+    const Inode second = TRY(look_up_inode(context, second_parent, second_name));
+    return first.record.number == second.record.number;
+  });
+}
+
 Result<Attributes> FileSystem::get_attributes(const Caller& caller, InodeNumber inode) {
   return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<Attributes> {
     return load_attributes(context, TRY(load_inode(context, inode)));

@@ -102,6 +102,18 @@ TEST_P(KernelRaceTest, RenameThatLosesBetweenItsLookupsFails) {
   EXPECT_EQ(read_file(remote_ / "y"), "content");
 }
 
+TEST_P(KernelRaceTest, ExclusiveRenameThatLosesBetweenItsLookupsFindsNoSource) {
+  const auto rename_exclusively = [&] {
+    return get_call_errno(renameat2(AT_FDCWD, (local_ / "x").c_str(), AT_FDCWD,
+                                    (local_ / "y").c_str(), RENAME_NOREPLACE));
+  };
+  write_file(remote_ / "x", "content");
+  run_before_first(FUSE_LOOKUP, "y", [this] { rename(remote_ / "x", remote_ / "y"); });
+  EXPECT_EQ(run_in_process(rename_exclusively), ENOENT);
+  create_hard_link(remote_ / "y", remote_ / "x");
+  EXPECT_EQ(run_in_process(rename_exclusively), EEXIST);
+}
+
 TEST_P(KernelRaceTest, CreateThatLosesOpensTheExistingFile) {
   EXPECT_EQ(open_after_remote_create(0), 0);
   EXPECT_EQ(read_file(remote_ / "file"), "remote");

@@ -101,6 +101,9 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   if (has_sticky_check) sticky_level = TRY(find_sticky_level(context, key.parent_id, child->uid));
   const bool is_source_moved = is_anonymous ? is_anonymous_source_moved(context, key, *child)
                                             : is_rename_source_moved(context, key, *child);
+  // The kernel would answer EEXIST. For an absent target it sends the RENAME2, which is atomic.
+  if (is_source_moved && S_ISREG(child->mode) && is_exclusive_rename_target(thread_id, key.name))
+    return reply_to_failed_lookup(context, key, make_error(ENOENT).value());
   if (is_source_moved && is_anonymous && !supports_alias(*child))
     return context.request.write_reply(encode_stale_entry(nodes_.generate_alias_id(), *child));
   // Any call may get this alias and enter it, so later lookups must return the same node.
@@ -348,7 +351,7 @@ bool PoolHandler::is_rename_source_moved(const RequestContext& context, const Bi
   };
   const auto source = threads_.access_record(thread_id, find_source);
   if (!source || child.is_sealed || !is_thread_renaming(thread_id).value_or(true)) return false;
-  return S_ISDIR(child.mode) || child.link_count == 1 || is_name_gone(context, *source);
+  return S_ISDIR(child.mode) || child.link_count == 1 || !is_other_link(context, key, *source);
 }
 
 // Likewise for kAnonymousThreadId. If the daemon can take the parent's lock, the call is no rename.
@@ -360,8 +363,8 @@ bool PoolHandler::is_anonymous_source_moved(const RequestContext& context, const
   if (sources.empty()) return false;
   const auto is_any_source_gone = [&] {
     return S_ISDIR(child.mode) || child.link_count == 1 ||
-           std::ranges::any_of(sources,
-                               [&](const FoundName& name) { return is_name_gone(context, name); });
+           std::ranges::any_of(
+               sources, [&](const FoundName& name) { return !is_other_link(context, key, name); });
   };
   const bool should_check_first = sources.size() <= kMaxCheckedLinkCount;
   if (should_check_first && !is_any_source_gone()) return false;
@@ -369,6 +372,15 @@ bool PoolHandler::is_anonymous_source_moved(const RequestContext& context, const
   if (probe || (!should_check_first && !is_any_source_gone())) return false;
   // After a stale entry, such a probe gets the lock before the repetition of the call does.
   return supports_alias(child) || probe.error().code == EWOULDBLOCK;
+}
+
+// Separate lookups would find both names of a file that another host renames back and forth.
+bool PoolHandler::is_other_link(const RequestContext& context, const BindingKey& key,
+                                const FoundName& name) {
+  return file_system_
+      .is_same_inode({.stop_token = context.caller.stop_token}, context.node.inode, key.name,
+                     nodes_.get_info(name.parent_id).inode, name.name)
+      .value_or(false);
 }
 
 bool PoolHandler::is_name_gone(const RequestContext& context, const FoundName& name) {
