@@ -181,7 +181,8 @@ Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const C
     if (!path && path.error().code == ENOENT && open_path({})) return {};
     Result<void> result = path.and_then(open_path);
     if (result || result.error().is_outage || result.error().code == ETIMEDOUT) return result;
-    if (result.error().code != ESTALE &&
+    // With ENOTDIR, a file has replaced a directory of the path since find_path().
+    if (result.error().code != ESTALE && result.error().code != ENOTDIR &&
         TRY(file_system_.get_directory_rename_version(caller)) == version) {
       return result;
     }
