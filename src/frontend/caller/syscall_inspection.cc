@@ -590,6 +590,11 @@ HeldLock find_lock_of_permission_check(uint32_t thread_id) {
   return classify_system_call<HeldLock>(thread_id, find_lock).value_or(HeldLock::kNone);
 }
 
+bool is_checking_locked_inode(uint32_t thread_id) {
+  return find_lock_of_permission_check(thread_id) == HeldLock::kFile &&
+         is_thread_checking_permission(thread_id) && !is_thread_resolving_path(thread_id);
+}
+
 bool is_thread_opening_with_truncation(uint32_t thread_id) {
   const auto has_flag = [](const SystemCall& call) {
     return !call.may_be_32_bit && (call.number == SYS_open || call.number == SYS_openat) &&

@@ -87,6 +87,8 @@ enum class HeldLock { kNone, kFile, kDirectory };
 // The kernel lock under which the thread's call checks a permission on a regular file. kNone if the
 // daemon cannot tell.
 HeldLock find_lock_of_permission_check(uint32_t thread_id);
+// True if the thread is known to check a permission under the lock of the inode that it changes.
+bool is_checking_locked_inode(uint32_t thread_id);
 // True for the LOOKUP of the last name of an open() for writing with O_CREAT and O_EXCL, if the
 // kernel has no entry for it. False if the daemon cannot tell.
 bool is_thread_creating_exclusively(uint32_t thread_id);

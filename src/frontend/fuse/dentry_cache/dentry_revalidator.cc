@@ -62,7 +62,11 @@ Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t
     tree_.mark_checked(node_id, version);
     return {};
   }
-  if (requester && may_hold_rename_locks(requester->thread_id)) return {};
+  // The repair needs the lock of the parent, whose holder may wait for the requester's locks.
+  if (requester && (may_hold_rename_locks(requester->thread_id) ||
+                    is_checking_locked_inode(requester->thread_id))) {
+    return {};
+  }
   ++running_repair_count_;
   const auto end_repair = [](std::atomic<int>* count) { --*count; };
   const std::unique_ptr<std::atomic<int>, decltype(end_repair)> scope(&running_repair_count_);

@@ -1,0 +1,15 @@
+# `setxattr` of a replaced directory deadlocked with a rename for 2 s
+
+**Who found it.** Independent testing with recorded histories. Version 1.1 passed the same script.
+
+**How it showed.** With `--allow-other`, two hosts replaced a directory by `rename` while one of them set an attribute on it. That call, and all others in the parent, stalled for 2 s. Through a descriptor it gave ESTALE.
+
+**Cause.** `setxattr` checks its permission under the directory's lock. For that GETATTR the daemon looked up the directory's current path, which needs the parent's lock. A local rename held that, and waited for the directory's.
+
+**Fix.** A permission check of `setxattr`, `removexattr` or `utimes` on its own inode repairs no path, like that of a rename. Such a call cannot go on to `..`.
+
+**Limits, by reading.** This needs the caller's kernel stack, and so root and the same PID namespace. A call that creates or removes a name also checks a permission under a lock, but has usually repaired the path just before.
+
+**Cost.** One more inspection of the caller for each repair.
+
+**Test.** `LockedParentTest`. The original script passed twice after the fix. It is not in CI, since it judges by the duration of a call.
