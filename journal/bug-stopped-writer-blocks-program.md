@@ -28,6 +28,6 @@ heartbeat is at most 1.5 s old, and a start waits 2 s anyway. So a running host'
 
 **Cost.** One more commit at the `close` of a changed executable, and one at a change that follows the `close` of a duplicate. A start that follows such a fault waits up to 2 s, once.
 
-**What remains.** If a duplicate was closed after the last change and the host then stops, the half-written program starts after 1.5 s, as it would after a local writer's crash. The writer's next change gets ETXTBSY. A host that stops within a FLUSH that has taken over 0.2 s still blocks the program until another host rewrites it.
+**What remains.** If a duplicate was closed after the last change and the host then stops, the half-written program starts after 1.5 s, as it would after a local writer's crash. The writer's next change gets ETXTBSY. A host that stops within a FLUSH that has taken over 0.2 s still blocks the program until another host rewrites it. A `close` before the last page fault or before `chmod +x` [needed another fix](bug-stopped-linker-blocks-program.md).
 
 **Test.** `LockTest.PausedWriterBlocksOnlyAProgramThatItIsWriting`. In `tests/regressions/core/`, `paused_host_blocks_published_program.py` and `failed_writer_blocks_rebuilt_program.py` fail without the fix.

@@ -43,6 +43,17 @@ std::shared_ptr<WriterMark> WriterMark::create(FileSystem& file_system, const Fi
 }
 
 Result<void> WriterMark::set_mark(const Caller& caller) {
+  latest_event_ = Event::kChange;
+  return activate_mark(caller);
+}
+
+Result<void> WriterMark::record_fault(const Caller& caller) {
+  Event expected_event = Event::kClose;
+  latest_event_.compare_exchange_strong(expected_event, Event::kFaultAfterClose);
+  return activate_mark(caller);
+}
+
+Result<void> WriterMark::activate_mark(const Caller& caller) {
   has_changed_content_ = true;
   if (!is_program_) return {};
   if (const auto mark = copy_mark()) {
@@ -59,16 +70,30 @@ Result<void> WriterMark::set_mark(const Caller& caller) {
   return {};
 }
 
-Result<void> WriterMark::announce_close() {
+bool WriterMark::record_close() {
+  latest_event_ = Event::kClose;
+  return copy_mark() && !is_closed_.exchange(true);
+}
+
+Result<void> WriterMark::announce_close(const Caller& caller) {
   const auto lock = TRY(lock_unless_aborted(announcement_mutex_));
-  return is_closed_ ? copy_mark()->set_closing({}, true) : Result<void>();
+  return is_closed_ ? copy_mark()->set_closing(caller, true) : Result<void>();
+}
+
+Result<void> WriterMark::record_publication(const Caller& caller) {
+  if (latest_event_ == Event::kChange || !copy_mark()) return {};
+  // Even if it is true already, since another thread's announcement may not have committed yet.
+  is_closed_ = true;
+  return announce_close(caller);
 }
 
 Result<void> WriterMark::record_execute_bit(const Caller& caller) {
   is_program_ = true;
   // A chmod() just after the last close() must not revoke its announcement.
-  if (copy_mark()) return {};
-  return has_changed_content_ ? set_mark(caller) : Result<void>();
+  if (copy_mark() || !has_changed_content_) return {};
+  TRY(activate_mark(caller));
+  // That FLUSH had no mark to announce. Unlike a rename, a chmod() saves no later stores.
+  return latest_event_ == Event::kClose ? record_publication(caller) : Result<void>();
 }
 
 void register_writer(FileNode& file, uint32_t thread_id, const std::shared_ptr<WriterMark>& mark,

@@ -27,14 +27,22 @@ class WriterMark {
   bool is_program() const { return is_program_; }
   // Precedes each change. Fails with ETXTBSY if another host runs the program.
   Result<void> set_mark(const Caller& caller);
+  // Likewise for a page fault, which needs no descriptor.
+  Result<void> record_fault(const Caller& caller);
   // Precedes a chmod() that sets an execute bit.
   Result<void> record_execute_bit(const Caller& caller);
-  // For a FLUSH, which may be the last close(). This host can fail before the RELEASE. If
+  // For a FLUSH, which may be the last close(), and a RELEASE. This host can fail in between. If
   // record_close() returns true, announce_close() must follow, which may run in the background.
-  bool record_close() { return copy_mark() && !is_closed_.exchange(true); }
-  Result<void> announce_close();
+  bool record_close();
+  Result<void> announce_close(const Caller& caller);
+  // For a rename or link that has saved the file's stores. No FLUSH follows munmap(), so this
+  // announces a close() again if only faults have followed it.
+  Result<void> record_publication(const Caller& caller);
 
  private:
+  enum class Event : uint8_t { kChange, kClose, kFaultAfterClose };
+
+  Result<void> activate_mark(const Caller& caller);
   std::shared_ptr<File> copy_mark() const {
     const std::scoped_lock lock(mutex_);
     return mark_;
@@ -45,7 +53,9 @@ class WriterMark {
   // Each call sets one of these two and then loads the other, so at least one call sees both.
   std::atomic<bool> is_program_;
   std::atomic<bool> has_changed_content_ = false;
-  std::atomic<bool> is_closed_ = false;  // No change has followed the latest FLUSH.
+  std::atomic<Event> latest_event_ = Event::kChange;  // Recorded even without a mark.
+  // An announcement has been requested, and no change or fault has followed. Implies a mark.
+  std::atomic<bool> is_closed_ = false;
   std::timed_mutex announcement_mutex_;
   mutable std::mutex mutex_;
   std::shared_ptr<File> mark_;  // Set at most once.

@@ -192,7 +192,7 @@ Reply PoolHandler::read_file(const RequestContext& context) {
   }
   if (!handle.node) return handle.file.read(context.caller, arguments.offset, buffer);
   // A store may follow, but a load must succeed even if another host runs the program.
-  if (handle.writer_mark) std::ignore = handle.writer_mark->set_mark(context.caller);
+  if (handle.writer_mark) std::ignore = handle.writer_mark->record_fault(context.caller);
   Reply size = file_cache_.read_pages(*handle.node, handle.file, arguments.offset, buffer,
                                       context.request.prepare_wait);
   // The kernel takes a short read for the end of the file.
@@ -224,6 +224,9 @@ Reply PoolHandler::release_handle(const RequestContext& context) {
     confirmed_locks_.remove_handle(context.node.inode, handle_id);
     file_cache_.save_or_discard_retained_stores(context.request.prepare_wait);
   }
+  // A rename looks for marks only while has_mappings(), which ends before this mark is removed.
+  if (handle->writer_mark && handle->writer_mark->record_close())
+    std::ignore = handle->writer_mark->announce_close({});
   if (handle->node) file_cache_.release_handle(*handle, context.request.prepare_wait);
   handle->file.defer_release(handle->node ? handle->node->copy_size().get_upper_bound() : 0);
   if (handle->has_directory_lock) {

@@ -159,7 +159,8 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
                      .and_then([&] { return handle.check_write_back(); });
   }
   if (handle.writer_mark && handle.writer_mark->record_close()) {
-    const auto announce_close = std::bind_front(&WriterMark::announce_close, handle.writer_mark);
+    const auto announce_close =
+        std::bind_front(&WriterMark::announce_close, handle.writer_mark, Caller{});
     // A host notices an outage only after seconds, and each exec() sends this request.
     constexpr std::chrono::milliseconds kAnnouncementTimeout{200};
     // An error is ignored, since the RELEASE removes the mark.

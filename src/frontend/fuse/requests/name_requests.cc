@@ -105,7 +105,13 @@ Result<void> PoolHandler::save_published_file(const RequestContext& context, Ino
   TRY(file != nullptr ? file_cache_.flush_dirty_pages(*file, context.request.prepare_wait)
                       : file_cache_.save_retained_stores(inode, context.request.prepare_wait));
   if (file != nullptr) file_cache_.check_dropped_pages(*file, context.request.prepare_wait);
-  return file_cache_.take_lost_store_error(inode);
+  TRY(file_cache_.take_lost_store_error(inode));
+  if (file == nullptr) return {};
+  for (const auto& mark : file->copy_writer_marks(std::nullopt)) {
+    // An error is ignored, since the RELEASE removes the mark.
+    std::ignore = mark->record_publication(context.caller);
+  }
+  return {};
 }
 
 Result<void> PoolHandler::save_named_file(const RequestContext& context, const BindingKey& key) {
