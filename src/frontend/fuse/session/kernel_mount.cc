@@ -268,12 +268,12 @@ KernelMount::KernelMount(std::filesystem::path mount_point, KernelMountOptions o
       device_number_(read_device_number(get_root_path())) {}
 
 void KernelMount::unmount() {
-  const dev_t device_number = std::exchange(device_number_, 0);
+  if (std::exchange(is_unmounted_, true)) return;
   // After an unmount by someone else, a later mount may have been given the same device number.
   pollfd connection{.fd = device_.get(), .events = 0, .revents = 0};
   const bool is_connected = poll(&connection, 1, 0) == 0;
-  if (device_number == 0 || !is_connected) return;
-  const Result<std::filesystem::path> path = find_mount_point(mount_point_, device_number);
+  if (device_number_ == 0 || !is_connected) return;
+  const Result<std::filesystem::path> path = find_mount_point(mount_point_, device_number_);
   if (!path) return;
   if (auto detached = detach_mount(*path, options_); !detached) {
     spdlog::error(describe_error(detached.error()));

@@ -101,7 +101,8 @@ class KernelMount {
   KernelMountOptions options_;
   FileDescriptor device_;
   FileDescriptor detached_root_;
-  dev_t device_number_;  // 0 once unmounted.
+  const dev_t device_number_;
+  bool is_unmounted_ = false;
   std::atomic<uint32_t> minor_version_ = 0;
 };
 
