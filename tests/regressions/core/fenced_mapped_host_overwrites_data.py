@@ -12,6 +12,7 @@ import sys
 import time
 
 from engine_harness import fill_data_heap, run_script, wait_until
+from pause_harness import pause_daemon
 
 ROUND_COUNT = 6
 FENCE_SCRIPT = """
@@ -48,8 +49,7 @@ def run_round(cluster, name, is_control):
     for writer in writers:
         writer.stdout.readline()
     time.sleep(0.2)
-    daemon.send_signal(signal.SIGSTOP)
-    os.waitpid(daemon.pid, os.WUNTRACED)
+    pause_daemon(daemon)
     for writer in writers:
         writer.kill()
     if not is_control:

@@ -7,6 +7,7 @@ import threading
 import time
 
 from engine_harness import SetupError, fill_data_heap, wait_until
+from pause_harness import pause_daemon
 
 FILE_SIZE = 16 << 20
 WRITE_SIZE = 1 << 20
@@ -48,8 +49,7 @@ def find_lost_reservation(cluster, signal_number, is_control):
         thread.start()
     daemon = cluster.processes[-1]
     while not is_control and any(thread.is_alive() for thread in threads):
-        daemon.send_signal(signal.SIGSTOP)
-        os.waitpid(daemon.pid, os.WUNTRACED)
+        pause_daemon(daemon)
         if os.stat(f"{survivor}/file").st_blocks * 512 < FILE_SIZE:
             daemon.send_signal(signal_number)
             if signal_number == signal.SIGKILL:

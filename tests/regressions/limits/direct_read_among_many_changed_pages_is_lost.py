@@ -8,6 +8,7 @@ import signal
 import threading
 
 from mount_harness import read_file, run_test, wait_until, write_file
+from pause_harness import pause_daemon
 
 SIZE = 129 * 4096
 
@@ -28,8 +29,7 @@ def test_direct_read(cluster, is_control):
     write_file(f"{first}/output", b"o" * SIZE)
     source, reader = (os.open(path, os.O_RDONLY) for path in (f"{second}/input", f"{first}/output"))
     mapping = mmap.mmap(os.open(f"{first}/output", os.O_RDWR), 0)
-    cluster.daemons[1].send_signal(signal.SIGSTOP)
-    os.waitpid(cluster.daemons[1].pid, os.WUNTRACED)
+    pause_daemon(cluster.daemons[1])
     arguments = (reader, source, cluster.daemons[1], is_control)
     threading.Thread(target=map_file_during_read, args=arguments).start()
     mapping[:] = b"s" * SIZE

@@ -12,6 +12,7 @@ import time
 
 from full_pool_harness import fill_data_heap
 from operator_harness import run_test, wait_until
+from pause_harness import pause_daemon
 
 FILE_SIZE = 16 << 20
 BLOCK_SIZE = 4096
@@ -22,8 +23,7 @@ for offset in range(0, {FILE_SIZE}, 1 << 20): os.pwrite(descriptor, b"a" * (1 <<
 
 def stop_during_loan(daemon, writer, path):
     while writer.poll() is None:
-        daemon.send_signal(signal.SIGSTOP)
-        os.waitpid(daemon.pid, os.WUNTRACED)
+        pause_daemon(daemon)
         time.sleep(0.005)
         if os.stat(path).st_blocks * 512 < FILE_SIZE:
             return True

@@ -1,0 +1,1 @@
+../core/pause_harness.py
