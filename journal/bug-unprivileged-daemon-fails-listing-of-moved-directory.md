@@ -16,3 +16,6 @@ With it alone, 9 of 9 runs of 40 s passed. With four more processes on two hosts
 **Cost.** Such a lookup that is no revalidation takes at least 2 ms longer. Such an open waits for its time slice, and for 2 s if a program or a paused host keeps the lock.
 
 **Test.** `tests/regressions/access/unprivileged_daemon_fails_listing_of_moved_directory.py`, which depends on the race.
+
+**Still open.** Independent testing of the clients found that the open still gives ESTALE if the other host keeps the directory's `flock` beyond the 2 s of that wait, in 3 of 3 runs.
+Waiting longer would let a paused host stall listings, and opening without a lock could give two holders. No other fix was tried. `access/unprivileged_daemon_fails_listing_of_locked_directory` is the expected failure.

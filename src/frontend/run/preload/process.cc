@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <cstring>
 
 #include "frontend/run/preload/confinement.h"
 #include "frontend/run/preload/interpose/intercepted_call.h"
@@ -37,6 +38,10 @@ void load_setting(const char* name, long& setting) {
 [[gnu::constructor]] void load_settings() {
   load_setting("POOLFS_RUN_THRESHOLD", attach_threshold);
   load_setting("POOLFS_RUN_TIMEOUT_MS", call_timeout_ms);
+  // Valgrind reports the probe of a path's page as an error of the program.
+  const char* libraries = getenv("LD_PRELOAD");
+  if (libraries != nullptr && std::strstr(libraries, "/vgpreload_core") != nullptr)
+    is_disabled = true;
 }
 
 // A detached process can have created threads and changed its signals without libc.
