@@ -7,8 +7,8 @@
 **Cause.** Each such open takes a [proxy lock](node-identity.md#flock-on-a-directory), and one thread resolves all their paths. The timeout of 2 s, which is
 meant for a deadlock in the kernel, also counted the time in that thread's queue.
 
-**Fix.** These calls time out only after 2 s in which none of them has finished. The repair of a renamed directory's path keeps its fixed timeout, since
-its request may hold a kernel lock.
+**Fix.** These calls time out only after 2 s in which none of them has finished. The repair of a renamed directory's path kept its fixed timeout, which was
+[a bug too](bug-fstat-beside-directory-opens-gives-estale.md).
 
 **Test.** `tests/regressions/mount/concurrent_directory_opens_time_out.py`.
 

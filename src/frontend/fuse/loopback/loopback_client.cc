@@ -261,12 +261,6 @@ Result<void> LoopbackClient::run_directory_task(const std::stop_token& stop_toke
   }
 }
 
-Result<void> LoopbackClient::run_task(const std::stop_token& stop_token, StateTask task) {
-  return run_timed_task(
-      thread_, [state = state_, task = std::move(task)] { return task(*state); },
-      start_timer(stop_token));
-}
-
 Result<std::unique_ptr<LoopbackClient::NodeDirectory>> LoopbackClient::wait_for_node_thread(
     DeadlockTimer& timer) {
   NodeThread* thread = nullptr;
@@ -492,7 +486,7 @@ Result<void> LoopbackClient::run_probe(NodeThread& thread, const DirectoryPath& 
 
 Result<void> LoopbackClient::resolve_path(const DirectoryPath& path,
                                           const std::stop_token& stop_token) {
-  return run_task(stop_token, [path](State& state) {
+  return run_directory_task(stop_token, [path](State& state) {
     return state.open_path(path).map([](const FileDescriptor&) {});
   });
 }

@@ -225,8 +225,7 @@ class LoopbackClient {
 
   using StateTask = std::function<Result<void>(State&)>;
 
-  Result<void> run_task(const std::stop_token& stop_token, StateTask task);
-  // Like run_task(), but keeps waiting for as long as earlier tasks of this kind finish.
+  // Runs `task` on `thread_`. Fails with ETIMEDOUT after a kTimeout in which no such task finishes.
   Result<void> run_directory_task(const std::stop_token& stop_token, StateTask task);
   // Has no timeout, since a DeadlockTimer needs the pool.
   Result<void> run_outage_task(const std::stop_token& stop_token, StateTask task);
