@@ -76,7 +76,10 @@ Result<void> DentryRevalidator::repair_at_version(const Caller& caller, uint64_t
     // A removed directory has no path, and the kernel keeps its last parent, as a local one does.
     const auto parent = file_system_.lookup(caller, nodes_.get_info(node_id).inode, "..");
     parent_inode = parent ? std::optional(parent->inode) : std::nullopt;
-    if (!parent && is_missing(parent.error())) break;
+    if (!parent && is_missing(parent.error())) {
+      result = {};  // The removal may have made the previous attempt fail.
+      break;
+    }
     const auto start_time = DentryMirror::Clock::now();
     const bool may_replace_alias = requester && requester->may_replace_alias;
     if (!(may_replace_alias ? tree_.prefer_node(node_id) : tree_.is_preferred(node_id))) return {};
