@@ -328,7 +328,9 @@ class FileSystem {
   // The inverse of publish_entry(). Fails with EXDEV outside a cache tree, and with ENXIO for a
   // symbolic link or a special file.
   Result<void> unlink_entry(const Caller& caller, InodeNumber start, std::string_view path);
-  Result<void> remove_directory(const Caller& caller, InodeNumber parent, std::string_view name);
+  // With an `expected_inode`, fails with ESTALE where it would remove another directory.
+  Result<void> remove_directory(const Caller& caller, InodeNumber parent, std::string_view name,
+                                std::optional<InodeNumber> expected_inode = std::nullopt);
   // With a `condition`, fails with ESTALE unless that holds.
   Result<void> rename(const Caller& caller, InodeNumber source_parent, std::string_view source_name,
                       InodeNumber target_parent, std::string_view target_name,

@@ -186,7 +186,10 @@ Reply PoolHandler::handle_request(Request& request) {
   if (is_record_retained)
     threads_.access_record(caller_id, [](ThreadRecord& record) { --record.running_request_count; });
   if (reply) return reply;
-  if (reply.error().code == ESTALE) retry_inode_references_.begin_retry(header.pid);
+  if (reply.error().code == ESTALE) {
+    retry_inode_references_.begin_retry(header.pid);
+    threads_.access_record(caller_id, [](ThreadRecord& record) { record.had_stale_reply = true; });
+  }
   if ((reply.error().code == EIO && !reply.error().is_outage) || reply.error().code == ESPIPE) {
     spdlog::error("FUSE request {} failed: {}", header.opcode, describe_error(reply.error()));
   }
@@ -208,6 +211,7 @@ void PoolHandler::continue_system_call(RequestContext& context) {
     if (header.opcode == FUSE_LOOKUP) record.lookup_parent_id = header.nodeid;
     if (header.opcode == FUSE_LOOKUP || header.opcode == FUSE_OPEN)
       record.has_lookup_since_open = header.opcode == FUSE_LOOKUP;
+    context.may_be_last_attempt = record.had_stale_reply || record.had_refused_move;
     directory_id = std::exchange(record.replied_directory_id, 0);
     if (std::exchange(record.is_reply_move, false) && directory_id != header.nodeid)
       record.had_refused_move = true;
@@ -219,7 +223,7 @@ void PoolHandler::continue_system_call(RequestContext& context) {
       context.unverified_names = record.collect_unverified_names({header.nodeid, target_id});
     }
     if (ends_path_resolution(header.opcode, has_kernel_permissions_)) {
-      record.had_move = record.had_refused_move = false;
+      record.had_move = record.had_refused_move = record.had_stale_reply = false;
       record.unverified_names.clear();
     }
     if (record.node_id != header.nodeid) return;

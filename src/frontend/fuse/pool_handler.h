@@ -61,6 +61,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
     bool follows_lookup = false;  // The thread's previous request on the node was its LOOKUP.
     // Likewise for a directory, and no lookup has given the kernel another parent for it since.
     bool follows_directory_reply = false;
+    bool may_be_last_attempt = false;  // The kernel may not repeat the call after an ESTALE.
 
     BindingKey take_name() const { return {request.header.nodeid, request.take_name()}; }
     Caller make_creator(uint32_t umask) const {
@@ -142,6 +143,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply link_inode(const RequestContext& context);
   Reply remove_entry(const RequestContext& context);
   void record_link_removal(const RequestContext& context, const BindingKey& key);
+  std::optional<InodeNumber> find_expected_directory(const RequestContext& context,
+                                                     const BindingKey& key);
   Result<void> save_published_file(const RequestContext& context, InodeNumber inode,
                                    FileNode* file);
   Result<void> save_named_file(const RequestContext& context, const BindingKey& key);

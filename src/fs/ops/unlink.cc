@@ -154,12 +154,15 @@ Result<void> FileSystem::unlink_cache_entry(const Caller& caller, InodeNumber pa
 }
 
 Result<void> FileSystem::remove_directory(const Caller& caller, InodeNumber parent,
-                                          std::string_view name) {
+                                          std::string_view name,
+                                          std::optional<InodeNumber> expected_inode) {
   if (name == "..") return make_error(ENOTEMPTY);
   return remove_child(*volume_, caller, parent, name, /*scope=*/nullptr,
-                      [](Context& context, const Inode& inode) -> Result<bool> {
+                      [&](Context& context, const Inode& inode) -> Result<bool> {
                         if (!inode.is_directory()) return make_error(ENOTDIR);
                         TRY(require_removable_directory(context, inode));
+                        if (expected_inode && inode.record.number != *expected_inode)
+                          return make_error(ESTALE);
                         return true;
                       });
 }

@@ -87,13 +87,26 @@ void PoolHandler::record_link_removal(const RequestContext& context, const Bindi
   }
 }
 
-// The kernel marks the directory that it looked up as removed, even if another host had moved that
-// one away.
+// After an RMDIR or RENAME, the kernel marks the directory that it looked up under `key` as
+// removed, even if another host has moved that one away. Returns that directory, so that the
+// request can fail with ESTALE instead. Returns nothing if that error could reach the program.
+std::optional<InodeNumber> PoolHandler::find_expected_directory(const RequestContext& context,
+                                                                const BindingKey& key) {
+  const uint32_t thread_id = context.request.header.pid;
+  if (thread_id == kAnonymousThreadId || context.may_be_last_attempt) return std::nullopt;
+  const uint64_t node_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
+    return record.latest.get_key() == key ? record.latest.node_id : 0;
+  });
+  const std::vector<DentryMirror::Link> chain = directories_.copy_chain(node_id);
+  return chain.empty() ? std::nullopt : std::optional(chain.front().inode);
+}
+
 Reply PoolHandler::remove_entry(const RequestContext& context) {
   const BindingKey key = context.take_name();
   record_link_removal(context, key);
   TRY(context.request.header.opcode == FUSE_RMDIR
-          ? file_system_.remove_directory(context.caller, context.node.inode, key.name)
+          ? file_system_.remove_directory(context.caller, context.node.inode, key.name,
+                                          find_expected_directory(context, key))
           : file_system_.unlink(context.caller, context.node.inode, key.name));
   if (context.request.header.opcode == FUSE_RMDIR) directories_.remove_name(key);
   return 0;
@@ -128,9 +141,16 @@ Result<void> PoolHandler::save_named_file(const RequestContext& context, const B
 Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_parent_id,
                                 uint32_t flags) {
   const RenameMode mode = TRY(decode_rename_mode(flags));
-  const RenameCondition condition = shortcuts_.make_rename_condition(context.request.header.pid);
+  RenameCondition condition = shortcuts_.make_rename_condition(context.request.header.pid);
   const BindingKey source = context.take_name();
   const BindingKey target{target_parent_id, context.request.take_name()};
+  // A presumed source is a regular file, which replaces no directory.
+  if (const auto directory = find_expected_directory(context, target);
+      directory && mode == RenameMode::kReplace && !condition) {
+    condition = [directory](InodeNumber source_inode, InodeNumber target_inode) {
+      return source_inode == InodeNumber{} || target_inode == directory;
+    };
+  }
   record_link_removal(context, target);
   const auto [source_id, target_id] =
       threads_.access_record(context.request.header.pid, [&](ThreadRecord& record) {

@@ -106,6 +106,7 @@ struct ThreadRecord {
   bool had_move = false;  // In any reply of the current path resolution.
   // The kernel may have refused a move, and may be repeating the call for the last time.
   bool had_refused_move = false;
+  bool had_stale_reply = false;  // Likewise after an ESTALE from the daemon.
   std::optional<PresumedRename> presumed_rename;
   int idle_tick_count = 0;
   int running_request_count = 0;
