@@ -239,9 +239,10 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
   if (!link) return tl::make_unexpected(error);
   // Some calls send no next request. mkdir() would return EEXIST, which programs take for success.
   // ENOMEM is the one error that removes no name and that programs do not retry.
+  // After EINTR the caller lives on if the daemon is stopping.
   // The next request of a caller with kAnonymousThreadId cannot be told from that of another.
   if (context.request.header.pid == kAnonymousThreadId ||
-      (error.is_outage &&
+      ((error.is_outage || error.code == EINTR) &&
        is_call_decided_by_lookup(context.request.header.pid, key.name).value_or(true))) {
     directories_.forget_node(link->node_id, 1);
     if (error.code == EIO && !error.is_outage)
