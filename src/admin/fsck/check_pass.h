@@ -186,6 +186,7 @@ class CheckPass {
   // plan_repair.cc
   void plan_name_drops(std::vector<RepairStep>& steps);
   Result<void> plan_file_drops(std::vector<RepairStep>& steps);
+  void plan_unnamed_tree_drops(std::vector<RepairStep>& steps) const;
   Result<void> plan_orphan_drops(std::vector<RepairStep>& steps);
 
   // check_names.cc

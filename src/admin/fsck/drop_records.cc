@@ -23,11 +23,18 @@ Result<TableEntry> load_damaged_entry(Context& context, SlotIndex slot) {
   return entry;
 }
 
+// With only an extent node damaged, hosts can still change, link and free the inode.
+Result<bool> has_slot_changed(Context& context, const SlotWord& inode_slot) {
+  return TRY(context.txn.load_original(context.layout.get_slot(inode_slot.slot))) !=
+         inode_slot.word;
+}
+
 // Stores an orphan without extents for `file`, so that reclamation frees its line and
 // its extended attributes. The old record leaks for now: if the damage is in the word of `slot`,
 // that refers to a unit which the inode does not own.
 Result<void> replace_by_orphan(Context& context, const DamagedOrphan& file) {
-  const auto& [inode, line, slot] = file;
+  const auto& [inode, line, inode_slot] = file;
+  const SlotIndex slot = inode_slot.slot;
   Transaction& txn = context.txn;
   InodeRecord orphan{.number = inode, .flags = kDeleting, .mode = S_IFREG, .line = line};
   const TableEntry attributes = TRY(find_entry(txn, {RecordKind::kExtendedAttributes, inode}));
@@ -57,22 +64,19 @@ Result<std::string> apply_step(Context& context, const NameOfDamagedFile& file) 
   const NameRecord& record = file.record;
   Inode directory = TRY(load_directory(context, record.parent));
   Name name = TRY(find_name(context, directory, file.name));
-  // With only an extent node damaged, hosts can still change the names and the link count.
-  if (name.inode != record.inode ||
-      TRY(context.txn.load_original(context.layout.get_slot(file.inode_slot.slot))) !=
-          file.inode_slot.word) {
+  if (name.inode != record.inode || TRY(has_slot_changed(context, file.inode_slot)))
     return make_error(ECANCELED);
-  }
   TRY(remove_name(context, TRY(enter_shard(context, directory)), name));
   TRY(context.txn.add_to_write_set(context.layout.get_slot(file.inode_slot.slot)));
   if (file.is_last_name)
     TRY(replace_by_orphan(context, {record.inode, record.serial_number - kFirstOverlaySerialNumber,
-                                    file.inode_slot.slot}));
+                                    file.inode_slot}));
   return fmt::format("removed entry {:?} of directory {}, whose inode is damaged", file.name,
                      to_integer(record.parent));
 }
 
 Result<std::string> apply_step(Context& context, const DamagedOrphan& file) {
+  if (TRY(has_slot_changed(context, file.inode_slot))) return make_error(ECANCELED);
   TRY(replace_by_orphan(context, file));
   return fmt::format("removed inode {}, which is damaged and has no name", to_integer(file.inode));
 }

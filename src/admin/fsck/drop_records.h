@@ -27,11 +27,11 @@ struct NameOfDamagedFile {
   bool is_last_name = false;
 };
 
-// The damaged record in `slot` is the inode of a non-directory that has no name.
+// `inode` is a non-directory without a name, and has a damaged inode record or extent node.
 struct DamagedOrphan {
   InodeNumber inode{};
   uint32_t line = 0;
-  SlotIndex slot{};
+  SlotWord inode_slot;
 };
 
 struct ExcessLinks {

@@ -59,6 +59,19 @@ Result<void> CheckPass::plan_file_drops(std::vector<RepairStep>& steps) {
   return {};
 }
 
+// Removes each file that has an intact inode record, a damaged extent node and no name.
+void CheckPass::plan_unnamed_tree_drops(std::vector<RepairStep>& steps) const {
+  for (const auto& [slot, tree] : damaged_trees_) {
+    const InodeRecord& record = tree.record;
+    if (has_inode_summary(record.number, record.mode) ||
+        std::ranges::binary_search(file_names_, record.number, {}, &FileSummary::number)) {
+      continue;
+    }
+    steps.emplace_back(
+        DamagedOrphan{record.number, record.line, slots_with_damaged_extents_.at(record.number)});
+  }
+}
+
 // Uses only fields of the damaged record that another structure confirms: its key must hash to its
 // slot, and its line must have no owner.
 Result<void> CheckPass::plan_orphan_drops(std::vector<RepairStep>& steps) {
@@ -78,7 +91,7 @@ Result<void> CheckPass::plan_orphan_drops(std::vector<RepairStep>& steps) {
         !has_inode_summary(record.number, record.mode) && !inodes_.contains(record.number) &&
         !std::ranges::binary_search(file_names_, record.number, {}, &FileSummary::number) &&
         owner_counts_.is_leaked(Heap::kLine, record.line)) {
-      steps.emplace_back(DamagedOrphan{record.number, record.line, slot});
+      steps.emplace_back(DamagedOrphan{record.number, record.line, {slot, word}});
       return {};  // Another damaged record could name the same line.
     }
   }
@@ -90,6 +103,7 @@ Result<std::vector<RepairStep>> CheckPass::plan_repair() {
   if (!suspect_slots_.empty()) {
     plan_name_drops(steps);
     if (steps.empty()) TRY(plan_file_drops(steps));
+    if (steps.empty()) plan_unnamed_tree_drops(steps);
     if (steps.empty()) TRY(plan_orphan_drops(steps));
   } else if (local_errors_.empty() && unexplained_error_count_ == 0) {
     // With any other error, the pass may have missed a name or the owner of a unit.
