@@ -10,4 +10,4 @@
 
 **Test.** `tests/regressions/operations/repair_leaves_damaged_inode_without_name.py`.
 
-**Limit.** If the damage is in the key or the line number of such an inode, nothing identifies it, and it is only reported.
+**Limit.** If the damage is in the key of such an inode, nothing identifies it, and it is only reported. [The checksum file and a damaged line number](bug-repair-leaves-checksum-file-with-damaged-number.md) are handled separately.

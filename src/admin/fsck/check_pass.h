@@ -187,6 +187,7 @@ class CheckPass {
   void plan_name_drops(std::vector<RepairStep>& steps);
   Result<void> plan_file_drops(std::vector<RepairStep>& steps);
   void plan_unnamed_tree_drops(std::vector<RepairStep>& steps) const;
+  InodeNumber identify_damaged_file(const SlotWord& slot, const InodeRecord& record) const;
   Result<void> plan_orphan_drops(std::vector<RepairStep>& steps);
 
   // check_names.cc

@@ -2,6 +2,16 @@
 #include "admin/fsck/check_pass.h"
 
 namespace poolfs {
+namespace {
+
+bool is_slot_of_key(const Geometry& geometry, const SlotWord& slot, const EntryKey& key) {
+  const auto hash = KeyHash::compute(geometry, key);
+  const uint32_t position = get_slot_position(slot.word.value);
+  return get_slot_tag(slot.word.value) == make_slot_tag(hash.fingerprint, position) &&
+         hash.get_bucket(geometry, position) == static_cast<uint64_t>(slot.slot) / kWordsPerBucket;
+}
+
+}  // namespace
 
 // The counts of a directory show whether all its damaged names can be dropped. A subdirectory would
 // be missing from its count. A whiteout, or a name that hides a base entry, would add less than 1
@@ -72,26 +82,41 @@ void CheckPass::plan_unnamed_tree_drops(std::vector<RepairStep>& steps) const {
   }
 }
 
+// Returns the number of the non-directory whose damaged inode `record` is in `slot`, or kNoInode.
+InodeNumber CheckPass::identify_damaged_file(const SlotWord& slot,
+                                             const InodeRecord& record) const {
+  const Geometry& geometry = layout_.get_geometry();
+  if (image_checksum_file_ != kNoInode && !is_base_inode(image_checksum_file_) &&
+      !std::ranges::binary_search(files_, image_checksum_file_, {}, &FileSummary::number) &&
+      is_slot_of_key(geometry, slot, {RecordKind::kInode, image_checksum_file_})) {
+    return image_checksum_file_;
+  }
+  const Result<EntryKey> key = decode_key(get_bytes(record));
+  const bool is_file = key && key->kind == RecordKind::kInode &&
+                       is_slot_of_key(geometry, slot, *key) &&
+                       !has_inode_summary(record.number, record.mode);
+  return is_file ? record.number : kNoInode;
+}
+
 // Uses only fields of the damaged record that another structure confirms: its key must hash to its
 // slot, and its line must have no owner.
 Result<void> CheckPass::plan_orphan_drops(std::vector<RepairStep>& steps) {
-  for (const auto& [slot, word] : damaged_slots_) {
-    const RecordReference reference(word.value);
-    std::vector<Word> storage(reference.get_size() / kWordSize);
-    const auto bytes = std::as_writable_bytes(std::span(storage));
-    TRY(connection_.read_bytes(TRY(reference.locate(layout_)), bytes));
-    const Result<EntryKey> key = decode_key(bytes);
-    if (!key || key->kind != RecordKind::kInode) continue;
-    const InodeRecord& record = view_as_array<InodeRecord>(std::as_bytes(bytes)).front();
-    const auto hash = KeyHash::compute(layout_.get_geometry(), *key);
-    const uint32_t position = get_slot_position(word.value);
-    if (get_slot_tag(word.value) == make_slot_tag(hash.fingerprint, position) &&
-        hash.get_bucket(layout_.get_geometry(), position) ==
-            static_cast<uint64_t>(slot) / kWordsPerBucket &&
-        !has_inode_summary(record.number, record.mode) && !inodes_.contains(record.number) &&
-        !std::ranges::binary_search(file_names_, record.number, {}, &FileSummary::number) &&
-        owner_counts_.is_leaked(Heap::kLine, record.line)) {
-      steps.emplace_back(DamagedOrphan{record.number, record.line, {slot, word}});
+  for (const SlotWord& slot : damaged_slots_) {
+    const RecordReference reference(slot.word.value);
+    InodeRecord record;
+    TRY(connection_.read_bytes(
+        TRY(reference.locate(layout_)),
+        get_writable_bytes(record).first(std::min<size_t>(sizeof(record), reference.get_size()))));
+    const InodeNumber inode = identify_damaged_file(slot, record);
+    // The inode's line is leaked, so a single leaked line belongs to it, whatever record.line is.
+    const auto& lines = owner_counts_.get_leaked_units(Heap::kLine);
+    const uint32_t line = lines.size() == 1 && lines.front().count == 1
+                              ? static_cast<uint32_t>(lines.front().first_unit)
+                              : record.line;
+    if (inode != kNoInode && !inodes_.contains(inode) &&
+        !std::ranges::binary_search(file_names_, inode, {}, &FileSummary::number) &&
+        owner_counts_.is_leaked(Heap::kLine, line)) {
+      steps.emplace_back(DamagedOrphan{inode, line, slot});
       return {};  // Another damaged record could name the same line.
     }
   }
