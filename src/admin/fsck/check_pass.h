@@ -184,7 +184,8 @@ class CheckPass {
   Result<std::string> copy_name(const NameSummary& name);
 
   // plan_repair.cc
-  void plan_name_drops(std::vector<RepairStep>& steps);
+  Result<std::vector<DirectoryEntry>> list_base_entries(InodeNumber directory);
+  Result<void> plan_name_drops(std::vector<RepairStep>& steps);
   Result<void> plan_file_drops(std::vector<RepairStep>& steps);
   void plan_unnamed_tree_drops(std::vector<RepairStep>& steps) const;
   InodeNumber identify_damaged_file(const SlotWord& slot, const InodeRecord& record) const;

@@ -52,9 +52,21 @@ Result<std::string> apply_step(Context& context, const DamagedName& name) {
   Inode directory = TRY(load_directory(context, name.directory));
   const DirectoryShard shard = TRY(enter_shard(context, directory));
   TRY(add_to_counts(context, shard, -1, 0));
+  TableEntry entry = TRY(load_damaged_entry(context, name.slot));
+  if (!name.hidden_base_name.empty()) {
+    entry.hash = KeyHash::compute(context.layout.get_geometry(),
+                                  {RecordKind::kName, name.directory, name.hidden_base_name});
+    Name whiteout{.directory = name.directory,
+                  .entry_name = name.hidden_base_name,
+                  .entry = entry,
+                  .listing_position = name.position};
+    TRY(count_record_changes(context, shard, 1, 1));
+    TRY(replace_name_without_log(context, shard, whiteout));
+    return fmt::format("removed the damaged entry {:?} of directory {}", name.hidden_base_name,
+                       to_integer(name.directory));
+  }
   TRY(count_record_changes(context, shard, 0, 1));
   TRY(free_listing_slot(context, name.position));
-  TableEntry entry = TRY(load_damaged_entry(context, name.slot));
   TRY(context.get_allocator().free_record(entry.reference));
   TRY(remove_entry(context.txn, entry));
   return fmt::format("removed a damaged entry of directory {}", to_integer(name.directory));

@@ -12,11 +12,12 @@
 
 namespace poolfs {
 
-// The damaged record in `slot` is a name of a non-directory, and hides no base entry.
+// The damaged record in `slot` is a name of a non-directory.
 struct DamagedName {
   SlotIndex slot{};
   InodeNumber directory{};
   ListingPosition position;
+  std::string hidden_base_name{};  // Empty if the record hides no base entry.
 };
 
 // `name` refers to a non-directory with a damaged inode record or extent node.

@@ -1,5 +1,6 @@
 // Derives the steps of drop_records.h from an exact pass.
 #include "admin/fsck/check_pass.h"
+#include "fs/eviction/tree_walker.h"
 
 namespace poolfs {
 namespace {
@@ -13,27 +14,52 @@ bool is_slot_of_key(const Geometry& geometry, const SlotWord& slot, const EntryK
 
 }  // namespace
 
-// The counts of a directory show whether all its damaged names can be dropped. A subdirectory would
-// be missing from its count. A whiteout, or a name that hides a base entry, would add less than 1
-// to the entry count.
-void CheckPass::plan_name_drops(std::vector<RepairStep>& steps) {
-  std::unordered_map<uint64_t, SlotIndex> slots_by_value;
-  for (const auto& [slot, word] : damaged_slots_)
-    slots_by_value[kHasRecord | RecordReference(word.value).get_value()] = slot;
-  std::map<InodeNumber, std::vector<DamagedName>> names_by_directory;
-  for (const auto& [position, value, directory] : listing_slots_) {
-    if (!slots_by_value.contains(value)) continue;
-    names_by_directory[directory].push_back({slots_by_value[value],
-                                             directory,
-                                             {static_cast<uint32_t>(position / kWordsPerPage),
-                                              static_cast<uint32_t>(position % kWordsPerPage)}});
+// Returns no entries if the image is damaged there.
+Result<std::vector<DirectoryEntry>> CheckPass::list_base_entries(InodeNumber directory) {
+  if (!is_base_inode(directory)) return {};
+  auto entries = image_.read_inode(connection_, directory).and_then([&](const ImageInode& inode) {
+    return image_.list_entries(connection_, inode);
+  });
+  if (!entries && is_damage(entries.error())) return {};
+  return entries;
+}
+
+// A damaged name hides the base entry whose key hashes to its slot. The counts of the directory
+// confirm that, and show whether all its damaged names can be dropped: a subdirectory would be
+// missing from its count, and a whiteout would add less to the entry count.
+Result<void> CheckPass::plan_name_drops(std::vector<RepairStep>& steps) {
+  std::unordered_map<uint64_t, SlotWord> slots_by_value;
+  for (const SlotWord& slot : damaged_slots_)
+    slots_by_value[kHasRecord | RecordReference(slot.word.value).get_value()] = slot;
+  std::map<InodeNumber, std::vector<ListingSlot>> slots_by_directory;
+  for (const ListingSlot& slot : listing_slots_) {
+    if (slots_by_value.contains(slot.value)) slots_by_directory[slot.directory].push_back(slot);
   }
-  for (const auto& [directory, names] : names_by_directory) {
+  for (const auto& [directory, listing_slots] : slots_by_directory) {
+    const std::vector<DirectoryEntry> base_entries = TRY(list_base_entries(directory));
     InodeSummary summary = inodes_[directory];
-    summary.entry_count += std::ssize(names);
-    summary.name_record_count += std::ssize(names);
+    std::vector<DamagedName> names;
+    for (const ListingSlot& listing_slot : listing_slots) {
+      const SlotWord& slot = slots_by_value[listing_slot.value];
+      DamagedName name{slot.slot,
+                       directory,
+                       {static_cast<uint32_t>(listing_slot.position / kWordsPerPage),
+                        static_cast<uint32_t>(listing_slot.position % kWordsPerPage)}};
+      ++summary.entry_count;
+      ++summary.name_record_count;
+      for (const DirectoryEntry& entry : base_entries) {
+        if (!is_slot_of_key(layout_.get_geometry(), slot,
+                            {RecordKind::kName, directory, entry.name}))
+          continue;
+        name.hidden_base_name = entry.name;
+        --summary.entry_count;
+        summary.subdirectory_count -= S_ISDIR(entry.type) ? 1 : 0;
+      }
+      names.push_back(name);
+    }
     if (has_matching_counts(summary)) steps.insert(steps.end(), names.begin(), names.end());
   }
+  return {};
 }
 
 // Removes one name of each file. Nothing in a damaged record can be trusted, so the hash of the
@@ -126,7 +152,7 @@ Result<void> CheckPass::plan_orphan_drops(std::vector<RepairStep>& steps) {
 Result<std::vector<RepairStep>> CheckPass::plan_repair() {
   std::vector<RepairStep> steps;
   if (!suspect_slots_.empty()) {
-    plan_name_drops(steps);
+    TRY(plan_name_drops(steps));
     if (steps.empty()) TRY(plan_file_drops(steps));
     if (steps.empty()) plan_unnamed_tree_drops(steps);
     if (steps.empty()) TRY(plan_orphan_drops(steps));

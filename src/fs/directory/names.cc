@@ -70,8 +70,7 @@ Result<void> store_name(Context& context, const DirectoryShard& shard, Name& nam
     Allocator& allocator = context.get_allocator();
     if (!name.exists() && context.priority == Priority::kEmergency &&
         !TRY(allocator.try_require(name.entry.reference.get_heap(), 1))) {
-      TRY(allocator.free_record(name.entry.reference));
-      return write_name_record(context, shard, name, Priority::kEmergency);
+      return replace_name_without_log(context, shard, name);
     }
     TRY(log_name_removal(context, shard, name));
   } else {
@@ -153,6 +152,11 @@ Result<void> remove_name(Context& context, const DirectoryShard& shard, Name& na
   TRY(log_name_removal(context, shard, name));
   TRY(free_listing_slot(context, name.listing_position));
   return remove_entry(context.txn, name.entry);
+}
+
+Result<void> replace_name_without_log(Context& context, const DirectoryShard& shard, Name& name) {
+  TRY(context.get_allocator().free_record(name.entry.reference));
+  return write_name_record(context, shard, name, Priority::kEmergency);
 }
 
 Result<void> move_name(Context& context, const DirectoryShard& source_shard, Name& source,

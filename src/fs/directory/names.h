@@ -37,6 +37,9 @@ Result<void> bind_name(Context& context, const DirectoryShard& shard, Name& name
                        const Inode& inode);
 // Leaves a whiteout if the base image has the name.
 Result<void> remove_name(Context& context, const DirectoryShard& shard, Name& name);
+// Frees the record of name.entry without reading it, and writes that of `name` into its slots. The
+// caller updates the counts of `shard`.
+Result<void> replace_name_without_log(Context& context, const DirectoryShard& shard, Name& name);
 // Makes `target` refer to `inode`, which is that of `source`, and removes `source`.
 Result<void> move_name(Context& context, const DirectoryShard& source_shard, Name& source,
                        const DirectoryShard& target_shard, Name& target, const Inode& inode);
