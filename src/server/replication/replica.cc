@@ -177,10 +177,9 @@ bool Replica::is_replacement(const ReplicaStatusFields& peer) const {
     return other.status && other.status->record.replica_id == record_.partner_id &&
            other.status->is_retired != 0;
   };
-  return peer.is_newcomer() ||
-         (peer.role == ReplicaRole::kUnassigned && peer.can_accept_log() && peer.is_retired == 0 &&
-          peer.record.replica_id != record_.partner_id &&
-          std::ranges::any_of(peers_.get_peers(), is_retired_partner));
+  return peer.is_newcomer() || (peer.can_accept_log() && peer.is_retired == 0 &&
+                                peer.record.replica_id != record_.partner_id &&
+                                std::ranges::any_of(peers_.get_peers(), is_retired_partner));
 }
 
 void Replica::poll_servers() {
