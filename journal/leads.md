@@ -50,7 +50,7 @@ The page of each bug has the details.
 - `import` pins the sealed directories of an `--include-sealed` export (run).
 - `mkfs` pins the directories of a sealed link's target that is sealed only through another hard link, which version 1.1 did not. If their owner or mode was changed there, the import of its export may end at them (read).
 - A process with a mapping and a write lease gets SIGIO when another host faults (run).
-- `fsck --repair` makes the intact backup catch up, so a loss of the primary meanwhile stops the member.
+- If both replicas of a member are damaged, `fsck --repair` makes the backup catch up. A loss of the primary meanwhile loses the member, and a write to its damaged page loses that page.
 - `mount --replace` makes a slave mount private, and gives a shared one a new peer group (run). A delayed lookup may give `lseek` an old size if the file returns to exactly the cached one.
 - A daemon that is killed during the switch of `mount --replace` leaves an empty tmpfs beneath the mount.
 - If another pool's file is copied over that of a running replica, new mounts fail although its partner serves (run).

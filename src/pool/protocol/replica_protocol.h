@@ -91,8 +91,9 @@ struct Promotion {
 };
 
 // The body of a kScrubRequest is the index of a segment of the file. The kScrubReply has the number
-// of its pages with a wrong checksum. A kRejoinRequest has the `state_id` of a backup, which then
-// gives up its role and catches up again; the answer is a status.
+// of its pages with a wrong checksum. A kRejoinRequest has the `state_id` of a backup, or of a
+// primary whose backup can take over. That replica then gives up its role and catches up again; the
+// answer is a status.
 inline constexpr uint64_t kScrubSegmentSize = uint64_t{4} << 20;
 
 // Precedes the operations of a kRoutedBatch. If `log_id` is the primary's log to its backup, the

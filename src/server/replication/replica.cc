@@ -208,7 +208,7 @@ Result<ByteBuffer> Replica::handle_request(const Frame& request) {
   if (request.type == FrameType::kRejoinRequest) {
     // For the other servers, this equals a restart of this process (rule 9).
     if (TRY(decode_message<uint64_t>(request.type, request)) == state_id_ &&
-        role_ == ReplicaRole::kBackup)
+        (role_ == ReplicaRole::kBackup || can_partner_continue()))
       set_role(ReplicaRole::kUnassigned, "`poolfs fsck --repair` has requested a catch-up");
     return encode_status(get_status());
   }

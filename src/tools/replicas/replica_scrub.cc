@@ -34,11 +34,19 @@ Result<uint64_t> count_damaged_pages(const ReplicaReport& replica, const TokenKe
   return page_count;
 }
 
-Result<uint64_t> count_damaged_pages(const MemberReport& member, const TokenKey& key) {
-  uint64_t page_count = 0;
-  for (const ReplicaReport& replica : member.replicas)
-    page_count += TRY(count_damaged_pages(replica, key));
-  return page_count;
+struct DamagedPageCounts {
+  uint64_t total = 0;
+  uint64_t in_backup = 0;
+};
+
+Result<DamagedPageCounts> count_damaged_pages(const MemberReport& member, const TokenKey& key) {
+  DamagedPageCounts counts;
+  for (const ReplicaReport& replica : member.replicas) {
+    const uint64_t page_count = TRY(count_damaged_pages(replica, key));
+    counts.total += page_count;
+    if (replica.status && &*replica.status == member.find_backup()) counts.in_backup = page_count;
+  }
+  return counts;
 }
 
 Result<MemberReport> wait_for_copies(const PoolUrl& url, size_t member_index, const TokenKey& key,
@@ -47,7 +55,12 @@ Result<MemberReport> wait_for_copies(const PoolUrl& url, size_t member_index, co
   uint64_t synchronized_bytes = 0;
   while (std::chrono::steady_clock::now() < deadline) {
     MemberReport member = fetch_member_report(url.members[member_index], key, kReportOptions);
-    if (member.get_copy_count() >= copy_count) return member;
+    // With --machines, a handover follows the catch-up of a former primary.
+    const ReplicaStatus* backup = member.find_backup();
+    const bool awaits_handover =
+        backup != nullptr && backup->handover_reason == HandoverReason::kMove;
+    if (member.get_copy_count() >= copy_count && (copy_count == 1 || !awaits_handover))
+      return member;
     for (const auto& [address, status] : member.replicas) {
       if (status && status->role == ReplicaRole::kUnreplicated) return member;
       if (status && status->role == ReplicaRole::kJoining &&
@@ -63,12 +76,23 @@ Result<MemberReport> wait_for_copies(const PoolUrl& url, size_t member_index, co
                     member_index, copy_count == 1 ? "primary" : "backup", kProgressTimeout.count());
 }
 
-Result<void> request_rejoin(const MemberReport& member, size_t member_index, const TokenKey& key) {
+// An intact backup takes over, because a catch-up would make its file incomplete, and would
+// overwrite its copy of each damaged page that a host changes meanwhile.
+Result<void> request_rejoin(const MemberReport& member, size_t member_index, bool is_backup_intact,
+                            const TokenKey& key) {
+  const ReplicaStatus* backup = member.find_backup();
+  const ReplicaStatus* target =
+      backup != nullptr && is_backup_intact ? member.find_primary() : backup;
   for (const auto& [address, status] : member.replicas) {
-    if (!status || &*status != member.find_backup()) continue;
+    if (!status || &*status != target) continue;
     ControlClient client(address, key, kReportOptions.timeout);
-    TRY(client.exchange_frames(make_frame(FrameType::kRejoinRequest, status->state_id)));
-    return {};
+    const Frame reply =
+        TRY(client.exchange_frames(make_frame(FrameType::kRejoinRequest, status->state_id)));
+    if (TRY(decode_status(reply)).role == ReplicaRole::kUnassigned) return {};
+    return make_error(EAGAIN,
+                      "member {} has damaged pages, but {} cannot give up its role; repeat this "
+                      "when `poolfs status` shows no warning for that member",
+                      member_index, address);
   }
   return make_error(EAGAIN,
                     "member {} has damaged pages, and no running backup to repair them from; start "
@@ -79,11 +103,11 @@ Result<void> request_rejoin(const MemberReport& member, size_t member_index, con
 // Returns a description of the change, or "".
 Result<std::string> repair_member(const PoolUrl& url, size_t index, const TokenKey& key) {
   const MemberReport member = TRY(wait_for_copies(url, index, key, 1));
-  const uint64_t page_count = TRY(count_damaged_pages(member, key));
+  const auto [page_count, backup_page_count] = TRY(count_damaged_pages(member, key));
   if (page_count == 0) return "";
-  TRY(request_rejoin(member, index, key));
+  TRY(request_rejoin(member, index, backup_page_count == 0, key));
   const uint64_t remaining_count =
-      TRY(count_damaged_pages(TRY(wait_for_copies(url, index, key, 2)), key));
+      TRY(count_damaged_pages(TRY(wait_for_copies(url, index, key, 2)), key)).total;
   return fmt::format("repaired {} of {} damaged pages of member {} from its other copy",
                      page_count - std::min(remaining_count, page_count), page_count, index);
 }
