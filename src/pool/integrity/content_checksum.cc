@@ -60,6 +60,7 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
                                    compute_page_sums);
   sum_ = std::reduce(page_sums_.begin(), page_sums_.end());
   if (Word word; is_maintained && memory.try_load(address, word) && word.tag == kValidTag) {
+    initial_stored_sum_ = word.value;
     state_ = word.value == sum_ ? ChecksumState::kVerified : ChecksumState::kDamaged;
   }
 }

@@ -57,6 +57,10 @@ class ContentChecksum {
   bool restore_mirrored_region();
 
   ChecksumState get_state() const { return state_; }
+  // Of the undamaged content. For kDamaged, that is the checksum which the file had at the start.
+  uint64_t get_expected_sum() const {
+    return state_ == ChecksumState::kDamaged ? initial_stored_sum_ : sum_;
+  }
   // Stores the checksum of the current content, which is kVerified from then on.
   void accept_content();
 
@@ -91,6 +95,7 @@ class ContentChecksum {
   Region mirrored_region_{};
   std::vector<std::byte> mirrored_bytes_;
   uint64_t sum_ = 0;
+  uint64_t initial_stored_sum_ = 0;
   ChecksumState state_ = ChecksumState::kUnverified;
 };
 

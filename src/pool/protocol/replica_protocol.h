@@ -66,6 +66,7 @@ struct ReplicaStatusFields {
   uint64_t synchronized_bytes = 0;
   uint64_t copied_bytes = 0;
   uint64_t is_retired = 0;  // A move has replaced this file's replica. It may be a spare since.
+  uint64_t expected_checksum = 0;  // Of the file's undamaged content.
 
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
   bool can_accept_log() const {

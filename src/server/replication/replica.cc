@@ -50,7 +50,8 @@ ReplicaStatus Replica::get_status() const {
                         .failover_count = failover_count_,
                         .checksum_state = checksum_.get_state(),
                         .file_index = options_.file_index,
-                        .is_retired = is_retired_}};
+                        .is_retired = is_retired_,
+                        .expected_checksum = checksum_.get_expected_sum()}};
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();

@@ -24,9 +24,22 @@ auto compute_rank(const ReplicaReport& replica) {
                     status.role != ReplicaRole::kUnassigned, status.record.state);
 }
 
+// A term also rises without a change of the content, as when the servers stop one after the other.
+// Returns `latest`, unless that is damaged and another file has its undamaged content.
+const ReplicaReport& prefer_intact_copy(const MemberReport& member, const ReplicaReport& latest) {
+  if (latest.status->checksum_state != ChecksumState::kDamaged) return latest;
+  const auto copy = std::ranges::find_if(member.replicas, [&](const ReplicaReport& replica) {
+    const auto& status = replica.status;
+    return status && status->record.is_complete() &&
+           status->checksum_state == ChecksumState::kVerified &&
+           status->expected_checksum == latest.status->expected_checksum;
+  });
+  return copy == member.replicas.end() ? latest : *copy;
+}
+
 Result<void> check_latest(const MemberReport& member, const ReplicaReport& latest) {
   if (latest.status->checksum_state == ChecksumState::kDamaged) {
-    return make_error(EIO, "the file of {} has a wrong checksum, and no other file is as recent",
+    return make_error(EIO, "the file of {} has a wrong checksum, and no other file has its term",
                       latest.address);
   }
   for (const auto& [address, status] : member.replicas) {
@@ -144,7 +157,8 @@ Result<std::pair<std::string, Promotion>> plan_promotion(const MemberReport& mem
     return make_error(ENODATA,
                       "no running replica has a complete file; `poolfs status` shows each one");
   }
-  Promotion promotion{.state_id = latest.status->state_id};
+  const ReplicaReport& target = prefer_intact_copy(member, latest);
+  Promotion promotion{.state_id = target.status->state_id};
   for (const auto& [address, status] : member.replicas) {
     if (!status) continue;
     if (const auto check = check_same_member(latest.status->identity, *status); !check) {
@@ -163,9 +177,9 @@ Result<std::pair<std::string, Promotion>> plan_promotion(const MemberReport& mem
   if (const Result<void> check = check_latest(member, latest); !check && !is_forced) {
     return make_error(check.error().code,
                       "{}; if no other copy is running or later, --force promotes {}",
-                      check.error().message, latest.address);
+                      check.error().message, target.address);
   }
-  return std::pair(latest.address, promotion);
+  return std::pair(target.address, promotion);
 }
 
 Result<std::string> promote_replica(const MemberReport& member, const TokenKey& key,
