@@ -101,7 +101,12 @@ bool UnverifiedFiles::has_changed_directory(const Versions& old_versions,
     }
     for (InodeNumber ancestor = version.parent; visited_directories.insert(ancestor).second;) {
       if (scanned_directories.contains(ancestor)) return true;
-      if (versions_.contains(ancestor)) ancestor = versions_.at(ancestor).parent;
+      if (versions_.contains(ancestor)) {
+        ancestor = versions_.at(ancestor).parent;
+      } else if (ancestor != InodeNumber{} && ancestor != kRootInode && !is_base_inode(ancestor)) {
+        // It was created or removed during the table scan, or it is another user's.
+        return true;
+      }
     }
   }
   return false;
