@@ -8,6 +8,8 @@
 
 **Fix.** The library serves no call if `LD_PRELOAD` names Valgrind's core library. Probing the path itself would still read past its end, and print a warning for the invalid argument.
 
-**Cost.** Such a program uses only the mount.
+**First fix, incomplete.** Independent testing found that the constructors of the program's libraries run before that check. The library now serves no call before its own constructor.
 
-**Test.** `connectors/run_fails_correct_program_under_valgrind`.
+**Cost.** Such a program, and such constructors, use only the mount.
+
+**Test.** `connectors/run_fails_correct_program_under_valgrind` and `connectors/run_fails_library_constructor_under_valgrind`.

@@ -29,6 +29,8 @@ constinit std::atomic<bool> is_process_attached = false;
 constinit long attach_threshold = 12;
 constinit std::atomic<long> deferred_call_count = 0;
 constinit long call_timeout_ms = 100;
+// The constructors of the program's libraries run before load_settings().
+constinit bool has_loaded_settings = false;
 
 void load_setting(const char* name, long& setting) {
   const char* value = getenv(name);
@@ -42,6 +44,7 @@ void load_setting(const char* name, long& setting) {
   const char* libraries = getenv("LD_PRELOAD");
   if (libraries != nullptr && std::strstr(libraries, "/vgpreload_core") != nullptr)
     is_disabled = true;
+  has_loaded_settings = true;
 }
 
 // A detached process can have created threads and changed its signals without libc.
@@ -84,7 +87,8 @@ Scope::~Scope() {
 void add_handled_signal(int signal_number) { handled_signals |= get_signal_bit(signal_number); }
 
 bool is_serving_allowed() {
-  return __libc_single_threaded != 0 && !is_disabled && !is_refused && suspension_count == 0;
+  return __libc_single_threaded != 0 && has_loaded_settings && !is_disabled && !is_refused &&
+         suspension_count == 0;
 }
 
 long get_call_timeout_ms() { return call_timeout_ms; }
