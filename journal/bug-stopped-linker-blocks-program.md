@@ -13,7 +13,7 @@ A `chmod` that overtook the RELEASE set a new mark without the flag, since a FLU
 | Request | Flags the mark if | Why the content is in the pool |
 |---|---|---|
 | RENAME, LINK | Only faults have followed the latest FLUSH | Both save the file's stores first, also where `munmap` does not wait for them |
-| SETATTR that sets the mark | Nothing has followed the latest FLUSH | The kernel writes the dirty pages back before a FLUSH |
+| SETATTR that sets the mark | Nothing has followed the latest FLUSH, and the handle has had no fault | A store into a cached page sends no request. The first version ignored that, and independent testing started a truncated script |
 | RELEASE | It has no flag yet | The mark is about to be removed. A rename looks for marks only while the host has a mapping, and the RELEASE ends that first |
 
 As before, a flag matters only after 1.5 s without a heartbeat, and the next change or fault clears it.
@@ -28,7 +28,8 @@ As before, a flag matters only after 1.5 s without a heartbeat, and the next cha
 
 **What remains.** If no rename or link of the file follows `munmap`, a host that stops before the RELEASE still blocks the program until its lease ends or another host rewrites it:
 `tests/regressions/core/paused_host_blocks_unmapped_program.py` is an expected failure. If a program is renamed or linked while its writer has closed a descriptor but still stores into its mapping,
-and that host then stops before the next fault, the program starts after 1.5 s, and later stores are not refused. That already held for a `close` at the same point.
+and that host then stops before the next fault, the program starts after 1.5 s, and later stores are not refused. That already held for a `close` at the same point, but is new for a rename or link. Independent testing showed it, and `mount/paused_linker_with_later_store_changes_running_program` is the expected failure.
+The fix stays, since mold reaches the old bug in plain use, and none of the tested linkers stores after its rename. A `chmod +x` after the rename still leaves the program blocked: `mount/paused_linker_blocks_program_after_rename_and_chmod`.
 
-**Test.** `tests/regressions/mount/paused_linker_blocks_only_unfinished_program.py` delays the RELEASE. Its three finished programs give ETXTBSY without the fix, and its five unfinished ones must give it.
+**Test.** `tests/regressions/mount/paused_linker_blocks_only_unfinished_program.py` delays the RELEASE. Its three finished programs give ETXTBSY without the fix, and its six unfinished ones must give it.
 No test forces the order that the flag at the RELEASE is for. The original script passed for 60 s each with a mapping, mold and `chmod`, on a memory server and on a mapped pool.

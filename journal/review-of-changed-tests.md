@@ -171,3 +171,10 @@ The independent testers of each fix read its changes of existing tests.
 | The simulator's two modes (b43bb27), and `export_race_test.cc` | Stricter |
 | `cut_off_host_grants_directory_flock` (44dcc84) | Stricter for a new open, but it no longer has a directory that was open for over a second |
 | `hole_punch_beside_stores_waits_for_timeouts`, `lookup_beside_first_fault_zeroes_appended_data`, and the other scripts of mappings | As strict |
+
+## Changes after b8b171a
+
+| Change | Verdict of an independent tester |
+|---|---|
+| `primary_replicates_change_of_damaged_page` (ca103f5) | As strict, with one more check. It fails in 4 of 4 runs on a build with its bug |
+| `pause_daemon()` in six scripts (26813c8) | As strict: all six still fail on builds with their bugs. The two scripts of reservations miss theirs if no pause hits a loan, before (8 of 52 runs) and after (21 of 54); a larger sample of such hits showed no clear difference |

@@ -84,6 +84,17 @@ def chmod_after_store(path):
     os.chmod(path, 0o755)
 
 
+def chmod_after_store_into_cached_page(path):
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
+    os.ftruncate(descriptor, len(PROGRAM))
+    protection = mmap.PROT_READ | mmap.PROT_WRITE
+    address = libc.mmap(None, len(PROGRAM), protection, mmap.MAP_SHARED, descriptor, 0)
+    ctypes.memmove(address, PROGRAM, len(PROGRAM))
+    os.close(descriptor)
+    ctypes.memmove(address, b"#", 1)
+    os.chmod(path, 0o755)
+
+
 FINISHED_WRITERS = [rename_after_store, link_after_store, chmod_after_close]
 UNFINISHED_WRITERS = [
     rename_without_close,
@@ -91,6 +102,7 @@ UNFINISHED_WRITERS = [
     rename_after_write,
     chmod_after_write,
     chmod_after_store,
+    chmod_after_store_into_cached_page,
 ]
 
 

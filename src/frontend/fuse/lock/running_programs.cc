@@ -48,6 +48,7 @@ Result<void> WriterMark::set_mark(const Caller& caller) {
 }
 
 Result<void> WriterMark::record_fault(const Caller& caller) {
+  has_fault_ = true;
   Event expected_event = Event::kClose;
   latest_event_.compare_exchange_strong(expected_event, Event::kFaultAfterClose);
   return activate_mark(caller);
@@ -92,8 +93,10 @@ Result<void> WriterMark::record_execute_bit(const Caller& caller) {
   // A chmod() just after the last close() must not revoke its announcement.
   if (copy_mark() || !has_changed_content_) return {};
   TRY(activate_mark(caller));
-  // That FLUSH had no mark to announce. Unlike a rename, a chmod() saves no later stores.
-  return latest_event_ == Event::kClose ? record_publication(caller) : Result<void>();
+  // That FLUSH had no mark to announce. Unlike a rename, a chmod() saves no later stores, and one
+  // into a cached page sends no request.
+  return latest_event_ == Event::kClose && !has_fault_ ? record_publication(caller)
+                                                       : Result<void>();
 }
 
 void register_writer(FileNode& file, uint32_t thread_id, const std::shared_ptr<WriterMark>& mark,

@@ -54,6 +54,7 @@ class WriterMark {
   std::atomic<bool> is_program_;
   std::atomic<bool> has_changed_content_ = false;
   std::atomic<Event> latest_event_ = Event::kChange;  // Recorded even without a mark.
+  std::atomic<bool> has_fault_ = false;
   // An announcement has been requested, and no change or fault has followed. Implies a mark.
   std::atomic<bool> is_closed_ = false;
   std::timed_mutex announcement_mutex_;
