@@ -8,6 +8,8 @@
 
 **Fix.** It takes the device numbers from `mountinfo`, and visits only its own mounts.
 
+**First version.** It took the last line for each path to be the top mount. Independent testing found that a mount which was moved onto a newer one then survived SIGTERM: `operations/moved_mount_above_newer_mount_survives_sigterm`.
+
 **Cost.** None.
 
 **Test.** `mount/detached_daemon_keeps_other_mounts_busy`, which failed in 5 of 5 runs before the fix.

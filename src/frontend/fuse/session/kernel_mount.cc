@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <mntent.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
@@ -152,17 +153,18 @@ dev_t read_device_number(const std::filesystem::path& path) {
   return status.stx_ino == FUSE_ROOT_ID ? makedev(status.stx_dev_major, status.stx_dev_minor) : 0;
 }
 
-std::map<std::filesystem::path, dev_t> list_poolfs_mounts() {
-  std::map<std::filesystem::path, dev_t> device_numbers;
-  std::ifstream table(kMountInfoPath);
-  for (std::string line; std::getline(table, line);) {
-    const MountInfo mount(line);
-    const std::filesystem::path path = unescape_path(mount.escaped_mount_point);
+std::set<std::filesystem::path> list_poolfs_mounts() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
+                                                    endmntent);
+  std::set<std::filesystem::path> mount_points;
+  mntent entry{};
+  std::vector<char> line(size_t{8} * PATH_MAX);
+  while (table && getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size()))) {
     // The last entry for a directory covers the earlier ones.
-    device_numbers.erase(path);
-    if (mount.is_poolfs) device_numbers.emplace(path, mount.device);
+    mount_points.erase(entry.mnt_dir);
+    if (strcmp(entry.mnt_type, kFileSystemType) == 0) mount_points.insert(entry.mnt_dir);
   }
-  return device_numbers;
+  return mount_points;
 }
 
 Result<FileDescriptor> open_private_mount(int device) {
@@ -195,8 +197,12 @@ Result<std::filesystem::path> find_mount_point(const std::filesystem::path& orig
                                                dev_t device_number) {
   if (read_device_number(original_path) == device_number) return original_path;
   // A statx() of another mount would make a concurrent umount() of it fail.
-  for (const auto& [path, listed_number] : list_poolfs_mounts()) {
-    if (listed_number == device_number && read_device_number(path) == device_number) return path;
+  std::ifstream table(kMountInfoPath);
+  for (std::string line; std::getline(table, line);) {
+    const MountInfo mount(line);
+    if (mount.device != device_number) continue;
+    const std::filesystem::path path = unescape_path(mount.escaped_mount_point);
+    if (read_device_number(path) == device_number) return path;
   }
   return make_error(EXDEV, "no path leads to the mount that was on {}", original_path.native());
 }

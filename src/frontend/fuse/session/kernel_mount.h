@@ -5,8 +5,8 @@
 
 #include <atomic>
 #include <filesystem>
-#include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "common/os/file_descriptor.h"
@@ -46,8 +46,7 @@ struct KernelMountOptions {
 
 // Returns st_dev without a request to any daemon, or 0 unless `path` is the root of a pool.
 dev_t read_device_number(const std::filesystem::path& path);
-// Returns the device number of each mount point.
-std::map<std::filesystem::path, dev_t> list_poolfs_mounts();
+std::set<std::filesystem::path> list_poolfs_mounts();
 // Returns the root of a further, detached mount of the file system that the /dev/fuse descriptor
 // `device` serves. Needs root and Linux 5.15.
 Result<FileDescriptor> open_private_mount(int device);
