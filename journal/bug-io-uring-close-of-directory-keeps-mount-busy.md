@@ -11,6 +11,10 @@ The caller of any other request holds it too, but `close` does not wait for its 
 
 **Fix.** A RELEASEDIR causes no such call. A new mount from the device's descriptor was rejected: its creation waits for a running `sync` while it holds that descriptor, so SIGKILL could not abort the connection.
 
-**Cost.** A request that arrives just before a RELEASEDIR makes its queue grow waits until that one or a later request of the CPU ends, as in version 1.1. Queues never shrink, so this is rare.
+**The fix's own bug.** A request that arrives just before a RELEASEDIR makes its queue grow now waits for that one's end. This was judged rare and harmless. Independent testing showed that the RELEASEDIR can wait for that very request,
+through the daemon's own thread, so that calls stalled for 2 s and an `open` gave ETIMEDOUT. A RELEASEDIR now leaves a directory that has a descriptor, or is in use by another thread, to the polling thread.
 
-**Test.** `mount/io_uring_close_of_directory_keeps_mount_busy` uses `MNT_EXPIRE`, which shows any use of the mount without a race. It failed in 5 of 5 runs before the fix.
+**Cost.** Such a directory is released one thread switch later. On a remote host, a request can wait for the round trip of a RELEASEDIR, as in version 1.1.
+
+**Test.** `mount/io_uring_close_of_directory_keeps_mount_busy` uses `MNT_EXPIRE`, which shows any use of the mount without a race. It failed in 5 of 5 runs before the fix. It has a mapped pool, so only the original test covers a remote host's queues.
+`operations/io_uring_close_of_directory_strands_request` has the stall.

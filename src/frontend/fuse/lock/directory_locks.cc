@@ -114,12 +114,14 @@ void DirectoryLocks::remove_handle(uint64_t node_id, const PrepareWait& prepare_
   const std::shared_ptr<Directory> directory = position->second;
   table_lock.unlock();
 
-  // After an abort, the polling thread releases the directory.
-  const auto lock = lock_mutex(directory->mutex, prepare_wait);
   // A RELEASEDIR must not wait for a write-back, since it occupies one of the slots that WRITEs
-  // need.
-  if (!lock || (directory->has_pool_lock && file_cache_.has_mappings()))
+  // need. Nor may it wait for the LoopbackClient, whose request can be queued behind its io_uring
+  // entry. The polling thread releases such a directory.
+  const std::unique_lock lock(directory->mutex, std::try_to_lock);
+  if (!lock || directory->has_descriptor || directory->may_have_outage_lock ||
+      (directory->has_pool_lock && file_cache_.has_mappings())) {
     return wake_polling_thread();
+  }
   release_if_unused(*directory, prepare_wait);
 }
 
