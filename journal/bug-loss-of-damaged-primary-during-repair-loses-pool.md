@@ -11,5 +11,8 @@
 **Cost.** The repair of a primary causes a failover, and needs the arbiter. The member has one copy during the catch-up, as before, but now the intact one.
 
 **What remains.** If both files are damaged, the backup still catches up, and the loss of the primary meanwhile loses the member. A repair through the open log would avoid that, and was not attempted.
+Independent testing confirmed it, and found two effects of the fix. Losing the former backup during the catch-up now loses the pool, where it lost one file before. With `--peer`, the roles stay exchanged, which cuts off a host that reaches only the former primary.
+The fix stays: a machine with damaged memory is the likelier one to fail next, and a write during the repair no longer loses a file. The expected failures are `servers/loss_of_primary_during_repair_of_both_copies_loses_pool`,
+`servers/loss_of_backup_during_repair_of_primary_loses_pool` and `servers/repair_cuts_off_host_that_reaches_only_primary`.
 
 **Test.** `tests/regressions/servers/loss_of_damaged_primary_during_repair_loses_pool.py`. Also, 36 repairs of the primaries of three machines beside a writing mount gave no error and lost no file.

@@ -8,6 +8,7 @@
 
 **Fix.** It gives up its role before it executes the batch, which the host then repeats on the intact backup. If the partner cannot take over at that instant, the damage stays pending and is no longer forgotten.
 
-**What remains.** While the partner has no valid ticket, a batch still runs on the damaged page.
+**What remains.** While the partner has no valid ticket, a batch still runs on the damaged page. Independent testing showed that with a stopped arbiter, and `servers/damaged_bitmap_without_arbiter_overwrites_file` is the expected failure.
+Refusing the batch then was not tried. It would stop the member for as long as it has no partner.
 
 **Test.** `tests/regressions/servers/primary_replicates_change_of_damaged_page.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** [The intact backup takes over](bug-loss-of-damaged-primary-during-repair-loses-pool.md), and the damaged replica catches up. That page has the cost.
 
-**What remains.** If both files are damaged, such a write still loses the primary's damaged page, and the repair counts it as repaired.
+**What remains.** If both files are damaged, such a write still loses the primary's damaged page, and the repair counts it as repaired. Independent testing confirmed that, and `servers/repair_of_both_copies_beside_writer_loses_block` is the expected failure.
 
 **Test.** `tests/regressions/servers/repair_beside_writer_overwrites_intact_backup.py`.

@@ -13,3 +13,6 @@
 **Cost.** A pass lists each base directory that has a damaged name.
 
 **Limit.** A damaged whiteout or name of a subdirectory is only reported, and so are the other damaged names of its directory.
+
+**Still open.** Independent testing found that a damaged name of a renamed base file becomes a whiteout too. That file was unreadable before as well, but its link count is now an error that no repair removes.
+No fix was tried. `operations/repair_removes_intact_base_file_with_damaged_name` is the expected failure.

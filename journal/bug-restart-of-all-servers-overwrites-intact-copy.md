@@ -11,5 +11,7 @@
 **Cost.** The status has 8 more bytes. The member still waits for `promote --force`, because the equal checksums do not rule out a later third replica.
 
 **What remains.** If a host wrote between the two stops, the damaged file is the only current one, and `promote --force` copies its damage. The sums of its pages ended with its process, so the damaged page is unknown.
+Independent testing confirmed that, and found that any connection suffices, since it adds a run to the history, which the checksum covers. No fix was tried.
+The expected failures are `servers/write_between_server_stops_overwrites_intact_copy` and `servers/status_between_server_stops_overwrites_intact_copy`.
 
 **Test.** `tests/regressions/servers/restart_of_all_servers_overwrites_intact_copy.py`.

@@ -50,7 +50,9 @@ The page of each bug has the details.
 - `import` pins the sealed directories of an `--include-sealed` export (run).
 - `mkfs` pins the directories of a sealed link's target that is sealed only through another hard link, which version 1.1 did not. If their owner or mode was changed there, the import of its export may end at them (read).
 - A process with a mapping and a write lease gets SIGIO when another host faults (run).
-- If both replicas of a member are damaged, `fsck --repair` makes the backup catch up. A loss of the primary meanwhile loses the member, and a write to its damaged page loses that page.
+- `upgrade --base-checksums` may checksum a primary's damaged page. An old machine that restarted without its files reverted a move (run once).
+- A rename's ENOTDIR and EISDIR may come from two lookups of different instants. A write to a program may fail on a pool without a free record, since it stores a lock record.
+- Outside the daemon's PID namespace, `fsetxattr` and `futimens` of a directory that is being moved [stall for 2 s](bug-setxattr-of-moved-directory-deadlocks.md), and can give ESTALE (run).
 - `mount --replace` makes a slave mount private, and gives a shared one a new peer group (run). A delayed lookup may give `lseek` an old size if the file returns to exactly the cached one.
 - A daemon that is killed during the switch of `mount --replace` leaves an empty tmpfs beneath the mount.
 - If another pool's file is copied over that of a running replica, new mounts fail although its partner serves (run).

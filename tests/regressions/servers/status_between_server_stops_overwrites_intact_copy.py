@@ -1,0 +1,71 @@
+#!/usr/bin/env python3
+"""A restart of all servers must not lose a file that is damaged in only one copy.
+
+One bit of `old` is flipped in the running backup. With no host mounted, the primary is stopped,
+`poolfs status` runs, and the backup is stopped. Both are started, and `promote --force` follows.
+Expected: `old` is readable, since the intact file has every confirmed change.
+--control omits `status`.
+"""
+import mmap
+import os
+
+from servers_harness import read_file, run_test, wait_until, write_file
+
+POOL_SIZE = "64M"
+# The catch-up after a false timeout would repair the damage by itself.
+SERVER_OPTIONS = ("--failover-timeout", "30s")
+
+
+def start_member(network):
+    """Returns the URL of a member with the primary `a`, the backup `b` and the arbiter `c`."""
+    result = network.run_local_command("mkfs", network.get_pool_path("a"), "--size", POOL_SIZE)
+    result.check_returncode()
+    network.start_arbiter("c")
+    for node, peer in ("ab", "ba"):
+        network.start_peer_server(node, peer, "c", *SERVER_OPTIONS)
+    url = network.get_ring_url(["a", "b"])
+    assert network.wait_for_redundancy(url, 90), network.read_log("a")
+    return url
+
+
+def flip_bit(path, content):
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        offset = memory.find(content)
+        assert offset >= 0, f"{path} lacks the content"
+        memory[offset] ^= 1
+
+
+def test(network, is_control):
+    def count_log_lines(node, text):
+        return network.read_log(node, 1000).count(text)
+
+    def restore_service():
+        network.run_command("operator", "promote", url, "--force")
+        return network.wait_for_redundancy(url, 2)
+
+    url = start_member(network)
+    files = {"old": os.urandom(4096)}
+    write_file(network.mount_pool("host", url) + "/old", files["old"])
+    network.unmount_pool("host")
+    flip_bit(network.get_pool_path("b"), files["old"])
+
+    takeover_count = count_log_lines("b", "it has the only copy")
+    network.stop_server("a")
+    assert wait_until(lambda: count_log_lines("b", "it has the only copy") > takeover_count, 90)
+    if not is_control:
+        network.run_command("operator", "status", url)
+    network.stop_server("b")
+
+    start_counts = {node: count_log_lines(node, "listening") for node in "ab"}
+    for node, peer in ("ab", "ba"):
+        network.start_peer_server(node, peer, "c", *SERVER_OPTIONS)
+    for node, count in start_counts.items():
+        assert wait_until(lambda: count_log_lines(node, "listening") > count, 60)
+    assert wait_until(restore_service, 90), network.read_log("a")
+    root = network.mount_pool("host", url)
+    for name, expected in files.items():
+        if (result := read_file(f"{root}/{name}")) != expected:
+            return f"after `promote --force`, the read of `{name}` gives {result!r:.60}"
+
+
+run_test(test, timeout=280)
