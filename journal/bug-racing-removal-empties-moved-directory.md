@@ -20,3 +20,7 @@ An alias makes the kernel drop its entry for the name, which detaches the mounts
 **Tests.** `tests/regressions/mount/racing_removal_empties_moved_directory.py`. `tests/regressions/load/other_pid_namespace_rename_empties_moved_directory.py` is an expected failure.
 
 **Cost.** A call that loses the race runs twice. A rename that replaces a directory also invalidates the guard of the target's name, as any rename with a condition does.
+
+**The fix's own bug.** Independent testing found that its ESTALE marked the thread as repeating a call for 2 s, in which every moved directory got an alias that hid the mounts below it. That now ends with the repeated call: `mount/racing_rename_hides_submount_of_moved_directory`.
+
+**Also open.** If the rename's source has moved earlier, the daemon takes that move for a refused one and skips the check. No fix was tried, and `mount/racing_rename_of_moved_source_empties_directory` is the expected failure.

@@ -7,9 +7,10 @@
 **Cause.** `setxattr` checks its permission under the directory's lock. For that GETATTR the daemon looked up the directory's current path, which needs the parent's lock. A local rename held that, and waited for the directory's.
 
 **Fix.** A permission check of `setxattr`, `removexattr` or `utimes` on its own inode repairs no path, like that of a rename. Such a call cannot go on to `..`.
+Calls that create or remove a name were first left out, since they have usually repaired the path just before. Independent testing deadlocked them within about 100 calls, so their check under the lock is exempt too.
 
-**Limits, by reading.** This needs the caller's kernel stack, and so root and the same PID namespace. A call that creates or removes a name also checks a permission under a lock, but has usually repaired the path just before.
+**Limits.** This needs the caller's kernel stack, and so root and the same PID namespace.
 
 **Cost.** One more inspection of the caller for each repair.
 
-**Test.** `LockedParentTest`. The original script passed twice after the fix. It is not in CI, since it judges by the duration of a call.
+**Test.** `LockedParentTest`. Both original scripts passed after the fix. They are not in CI, since they judge by the duration of a wait.

@@ -7,8 +7,8 @@
 **Cause.** The exit ends each wait with EINTR. A failed lookup then confirms a known directory, and only an outage's error was [replaced by ENOMEM](bug-outage-answers-for-removed-directory.md) for calls that send no further request.
 EINTR was assumed to mean that the caller is being killed.
 
-**Fix.** EINTR is treated like an outage there.
+**Fix.** A lookup of a known directory that ends with EINTR gives ENOMEM, [whatever its call is](bug-killed-rmdir-detaches-submount.md).
 
-**Cost.** One inspection of a killed caller whose lookup of a directory was waiting.
+**Cost.** None.
 
 **Test.** `mount/terminated_daemon_answers_for_removed_directory`.

@@ -533,6 +533,16 @@ bool is_exclusive_rename_target(uint32_t thread_id, std::string_view name) {
   return classify_system_call(thread_id, is_target).value_or(false);
 }
 
+std::optional<std::string> read_call_signature(uint32_t thread_id) {
+  return classify_system_call<std::string>(thread_id, [=](const SystemCall& call) {
+    std::string signature = std::to_string(call.number);
+    for (const uint64_t argument : call.arguments) signature += " " + std::to_string(argument);
+    for (const size_t index : {0, 1})
+      signature += " " + read_thread_path(thread_id, call.arguments[index]).value_or("");
+    return signature;
+  });
+}
+
 std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name) {
   return classify_system_call(thread_id, [=, name = std::string(name)](const SystemCall& call) {
     return call.may_be_32_bit || !(is_call_independent_of_lookup(thread_id, call) ||
@@ -591,8 +601,16 @@ HeldLock find_lock_of_permission_check(uint32_t thread_id) {
 }
 
 bool is_checking_locked_inode(uint32_t thread_id) {
-  return find_lock_of_permission_check(thread_id) == HeldLock::kFile &&
-         is_thread_checking_permission(thread_id) && !is_thread_resolving_path(thread_id);
+  const auto changes_directory = [](const SystemCall& call) {
+    constexpr std::array kCalls = {SYS_creat, SYS_unlink, SYS_unlinkat, SYS_rmdir};
+    if (call.may_be_32_bit) return false;
+    if (call.number == SYS_open || call.number == SYS_openat)
+      return (call.arguments[call.number == SYS_open ? 1 : 2] & O_CREAT) != 0;
+    return find_created_path(call) || std::ranges::count(kCalls, call.number) != 0;
+  };
+  return is_thread_checking_permission(thread_id) && !is_thread_resolving_path(thread_id) &&
+         (find_lock_of_permission_check(thread_id) == HeldLock::kFile ||
+          classify_system_call(thread_id, changes_directory).value_or(false));
 }
 
 bool is_thread_opening_with_truncation(uint32_t thread_id) {

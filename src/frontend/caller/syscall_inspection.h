@@ -70,6 +70,9 @@ bool is_thread_opening_with_truncation(uint32_t thread_id);
 std::optional<bool> is_thread_renaming(uint32_t thread_id);
 // True if `name` is known to be the last name of a RENAME_NOREPLACE's target, and not its source's.
 bool is_exclusive_rename_target(uint32_t thread_id, std::string_view name);
+// Returns the number, arguments and first paths of the thread's call, which tell it from most
+// others.
+std::optional<std::string> read_call_signature(uint32_t thread_id);
 // False only if the call is known not to end with the kernel's answer for the directory `name`.
 std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name);
 // True if mkdir(), mknod(), symlink() or link() is to create `name`, and is not known to revalidate

@@ -18,6 +18,8 @@ bool is_handle_request(uint32_t opcode) {
          opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR;
 }
 
+bool is_rename(uint32_t opcode) { return opcode == FUSE_RENAME || opcode == FUSE_RENAME2; }
+
 // A SETLKW can wait indefinitely, and no later request belongs to its call.
 bool retains_thread_record(uint32_t opcode) {
   return !is_handle_request(opcode) && opcode != FUSE_SETLKW;
@@ -82,7 +84,7 @@ bool should_clear_set_id_bits(Request request) {
 bool holds_directory_lock(uint32_t opcode) {
   return opcode == FUSE_CREATE || opcode == FUSE_MKNOD || opcode == FUSE_MKDIR ||
          opcode == FUSE_SYMLINK || opcode == FUSE_LINK || opcode == FUSE_UNLINK ||
-         opcode == FUSE_RMDIR || opcode == FUSE_RENAME || opcode == FUSE_RENAME2;
+         opcode == FUSE_RMDIR || is_rename(opcode);
 }
 
 }  // namespace
@@ -193,6 +195,9 @@ Reply PoolHandler::handle_request(Request& request) {
   if ((reply.error().code == EIO && !reply.error().is_outage) || reply.error().code == ESPIPE) {
     spdlog::error("FUSE request {} failed: {}", header.opcode, describe_error(reply.error()));
   }
+  // At EINTR the kernel would drop the entries, and detach the mounts below them.
+  if (reply.error().code == EINTR && (header.opcode == FUSE_RMDIR || is_rename(header.opcode)))
+    return make_error(EIO);
   return reply;
 }
 
@@ -215,13 +220,11 @@ void PoolHandler::continue_system_call(RequestContext& context) {
     directory_id = std::exchange(record.replied_directory_id, 0);
     if (std::exchange(record.is_reply_move, false) && directory_id != header.nodeid)
       record.had_refused_move = true;
-    if (header.opcode == FUSE_LOOKUP) {
-      context.unverified_names = record.collect_unverified_names({header.nodeid});
-    } else if (header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2) {
-      // fuse_rename2_in starts as this does.
-      const uint64_t target_id = Request(context.request).take_arguments<fuse_rename_in>().newdir;
-      context.unverified_names = record.collect_unverified_names({header.nodeid, target_id});
-    }
+    // fuse_rename2_in starts as fuse_rename_in does.
+    context.unverified_names = record.collect_unverified_names(
+        {header.nodeid, is_rename(header.opcode)
+                            ? Request(context.request).take_arguments<fuse_rename_in>().newdir
+                            : 0});
     if (ends_path_resolution(header.opcode, has_kernel_permissions_)) {
       record.had_move = record.had_refused_move = record.had_stale_reply = false;
       record.unverified_names.clear();

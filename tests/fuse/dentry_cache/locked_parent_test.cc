@@ -9,28 +9,55 @@
 namespace poolfs::test {
 namespace {
 
-using LockedParentTest = ObservedMountTest;
+class LockedParentTest : public ObservedMountTest {
+ protected:
+  // Runs `prepare_move` and then `call` on a descriptor of old/directory, while `new` is locked.
+  // Returns the errno of `call`.
+  int run_beside_locked_parent(const std::function<void()>& prepare_move,
+                               const std::function<int(int)>& call) {
+    start_hosts({}, /*should_allow_other=*/true);
+    create_directories(remote_ / "old/directory");
+    create_directory(remote_ / "new");
+    ForkedProcess caller([&] {
+      const FileDescriptor directory = open_file(local_ / "old/directory", O_RDONLY);
+      raise(SIGSTOP);
+      return get_call_errno(call(directory.get()));
+    });
+    EXPECT_TRUE(wait_until([&] { return caller.read_state() == 'T'; }));
+    std::atomic<int> result = -1;
+    const auto run_call = [&] {
+      prepare_move();
+      caller.send_signal(SIGCONT);
+      result = caller.wait_for_exit();
+    };
+    // The caller of symlink() holds the lock of `new`.
+    observed_->set_hook(FUSE_SYMLINK, "", run_call, ObservedMount::HookTime::kBeforeReply);
+    EXPECT_EQ(run_in_process([&] { return symlink("target", (local_ / "new/link").c_str()); }), 0);
+    return result;
+  }
+
+  void move_directory() const {
+    std::filesystem::rename(remote_ / "old/directory", remote_ / "new/directory");
+  }
+};
 
 TEST_P(LockedParentTest, SetxattrOfAMovedDirectorySucceeds) {
-  start_hosts({}, /*should_allow_other=*/true);
-  create_directories(remote_ / "old/directory");
-  create_directory(remote_ / "new");
-  ForkedProcess setter([&] {
-    const FileDescriptor directory = open_file(local_ / "old/directory", O_RDONLY);
-    raise(SIGSTOP);
-    return get_call_errno(fsetxattr(directory.get(), "user.state", "x", 1, 0));
-  });
-  ASSERT_TRUE(wait_until([&] { return setter.read_state() == 'T'; }));
-  std::atomic<int> result = -1;
-  const auto move_and_set = [&] {
-    std::filesystem::rename(remote_ / "old/directory", remote_ / "new/directory");
-    setter.send_signal(SIGCONT);
-    result = setter.wait_for_exit();
+  const auto set_attribute = [](int directory) {
+    return fsetxattr(directory, "user.state", "x", 1, 0);
   };
-  // The caller of mkdir() holds the lock of `new`.
-  observed_->set_hook(FUSE_MKDIR, "", move_and_set, ObservedMount::HookTime::kBeforeReply);
-  EXPECT_EQ(run_in_process([&] { return mkdir((local_ / "new/other").c_str(), 0755); }), 0);
-  EXPECT_EQ(result, 0);
+  EXPECT_EQ(run_beside_locked_parent([this] { move_directory(); }, set_attribute), 0);
+}
+
+TEST_P(LockedParentTest, MkdirInADirectoryThatIsMovedAfterItsLockSucceeds) {
+  const auto move_at_lookup = [this] {
+    observed_->set_hook(FUSE_LOOKUP, "child", [this] {
+      observed_->set_hook(0, "", nullptr);
+      move_directory();
+    });
+  };
+  const auto create_child = [](int directory) { return mkdirat(directory, "child", 0755); };
+  EXPECT_EQ(run_beside_locked_parent(move_at_lookup, create_child), 0);
+  EXPECT_TRUE(exists(remote_ / "new/directory/child"));
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST(LockedParentTest);

@@ -239,20 +239,24 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
   if (!link) return tl::make_unexpected(error);
   // Some calls send no next request. mkdir() would return EEXIST, which programs take for success.
   // ENOMEM is the one error that removes no name and that programs do not retry.
-  // After EINTR the caller lives on if the daemon is stopping.
+  // After EINTR, the kernel or a stopping daemon would fail the next request, if there is any.
   // The next request of a caller with kAnonymousThreadId cannot be told from that of another.
-  if (context.request.header.pid == kAnonymousThreadId ||
-      ((error.is_outage || error.code == EINTR) &&
+  if (context.request.header.pid == kAnonymousThreadId || error.code == EINTR ||
+      (error.is_outage &&
        is_call_decided_by_lookup(context.request.header.pid, key.name).value_or(true))) {
     directories_.forget_node(link->node_id, 1);
     if (error.code == EIO && !error.is_outage)
       spdlog::error("FUSE request {} failed: {}", int{FUSE_LOOKUP}, describe_error(error));
     return tl::make_unexpected(Error{ENOMEM, error.message, error.is_outage});
   }
+  const auto signature =
+      error.is_outage ? read_call_signature(context.request.header.pid) : std::nullopt;
   threads_.access_record(context.request.header.pid, [&](ThreadRecord& record) {
     record.record_lookup(key, link->inode, link->node_id);
     record.deferred_error = error;
     if (error.is_outage) {
+      if (signature && std::exchange(record.unverified_call_signature, signature) != signature)
+        record.unverified_names.clear();
       record.unverified_names[link->node_id] = {key.parent_id, context.node.inode,
                                                 std::string(key.name), link->inode};
     }
@@ -261,11 +265,19 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
   return context.request.write_reply(encode_entry(link->node_id, {.mode = S_IFDIR}));
 }
 
-// A call can outlast the deferred error of a confirmed directory: a rename has two paths, and the
-// kernel repeats a failed revalidation as a lookup. If the outage has ended by then, this repeats
-// the lookups of such directories. Its error, ENOMEM, ends the call whatever the request is.
+// A call can outlast the deferred error of a confirmed directory: a rename has two paths, an RMDIR
+// goes to the parent, and the kernel repeats a failed revalidation as a lookup. If the outage has
+// ended by then, this repeats the lookups of such directories. Its error, ENOMEM, ends the call
+// whatever the request is.
 Result<void> PoolHandler::verify_directory_names(RequestContext& context) {
   if (context.deferred_error || context.unverified_names.empty()) return {};
+  const auto signature = read_call_signature(context.request.header.pid);
+  const auto end_earlier_call = [&](ThreadRecord& record) {
+    const bool is_other_call = signature && signature != record.unverified_call_signature;
+    if (is_other_call) record.unverified_names.clear();
+    return is_other_call;
+  };
+  if (threads_.access_record(context.request.header.pid, end_earlier_call)) return {};
   const Caller root{.stop_token = context.caller.stop_token};
   Result<void> result;
   for (const auto& [node_id, name] : context.unverified_names) {
@@ -458,10 +470,10 @@ uint64_t PoolHandler::find_refused_node(const RequestContext& context, const Bin
       may_hold_rename_locks(thread_id) && !is_in_subtree(context, target_parent_id, directory)) {
     return DentryMirror::kAnyNodeId;
   }
-  if (!directories_.is_move(key, directory) ||
-      (!had_refused_move && !retry_inode_references_.is_retrying(thread_id))) {
-    return 0;
-  }
+  // is_retrying() also holds for the thread's later calls, for which an alias would hide mounts.
+  const bool is_repetition = had_refused_move || (context.may_be_last_attempt &&
+                                                  retry_inode_references_.is_retrying(thread_id));
+  if (!directories_.is_move(key, directory) || !is_repetition) return 0;
   // A revalidation moves nothing, and an alias would make the kernel drop its entry.
   std::optional<bool> is_revalidation = is_thread_revalidating(thread_id);
   if (!is_revalidation) {

@@ -63,7 +63,11 @@ struct ThreadRecord {
     node_id = found_id;
     is_node_unused = true;
     deferred_error.reset();
-    unverified_names.erase(found_id);
+    if (const auto unverified = unverified_names.find(found_id);
+        unverified != unverified_names.end() &&
+        key == BindingKey{unverified->second.parent_id, unverified->second.name}) {
+      unverified_names.erase(unverified);
+    }
   }
 
   // Returns those of `unverified_names` that lead to one of `node_ids`, directly or as ancestors.
@@ -98,8 +102,9 @@ struct ThreadRecord {
   bool is_node_unused = false;  // The thread has sent no request on the node since.
   // The LOOKUP failed with this, but was answered with the node that the kernel had.
   std::optional<Error> deferred_error;
-  // Since the latest request that ended a path resolution, so they can be those of earlier calls.
+  // They stay after the failure of their call, whose signature tells it from a later one.
   UnverifiedNames unverified_names;
+  std::optional<std::string> unverified_call_signature;
   // The directory in the reply to the thread's latest request, and whether the kernel must move it.
   uint64_t replied_directory_id = 0;
   bool is_reply_move = false;

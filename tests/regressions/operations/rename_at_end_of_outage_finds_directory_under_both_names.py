@@ -1,0 +1,72 @@
+#!/usr/bin/env python3
+"""Another host renames `output` to `archive` and creates a new `output/result` before an outage.
+Programs repeat rename("output/result", "archive/latest") until the server is back. Each successful
+call must move the new file, not `archive/result` (P2). With --control, the server keeps running."""
+import multiprocessing
+import os
+import signal
+import time
+
+from operator_harness import read_file, run_test, wait_until, write_file
+
+PROCESS_COUNT = 8
+MAX_ROUND_COUNT = 6
+CALL_TIMEOUT = 20
+
+
+def repeat_rename(directory, failure_counts, index):
+    deadline = time.monotonic() + CALL_TIMEOUT
+    while time.monotonic() < deadline:
+        try:
+            os.rename(f"{directory}/output/result", f"{directory}/archive/latest")
+            os._exit(0)
+        except OSError:
+            failure_counts[index] += 1
+    os._exit(1)
+
+
+def check_behaviour(fixture):
+    pool = fixture.create_pool("pool")
+    url, server = fixture.serve_pool(pool)
+    first = fixture.mount_pool(url, "--reconnect-timeout", "1s")
+    second = fixture.mount_pool(url, "--reconnect-timeout", "never")
+    for round_index in range(MAX_ROUND_COUNT):
+        names = [f"job{round_index}.{index}" for index in range(PROCESS_COUNT)]
+        for name in names:
+            os.makedirs(f"{first}/{name}/output")
+            write_file(f"{first}/{name}/output/result", b"archived")
+            os.rename(f"{second}/{name}/output", f"{second}/{name}/archive")
+            os.mkdir(f"{second}/{name}/output")
+            write_file(f"{second}/{name}/output/result", b"new")
+        if not fixture.is_control:
+            server.send_signal(signal.SIGSTOP)
+            os.waitpid(server.pid, os.WUNTRACED)
+        failure_counts = multiprocessing.RawArray("q", PROCESS_COUNT)
+        processes = [
+            multiprocessing.get_context("fork").Process(
+                target=repeat_rename, args=(f"{first}/{name}", failure_counts, index)
+            )
+            for index, name in enumerate(names)
+        ]
+        for process in processes:
+            process.start()
+        if not fixture.is_control and not wait_until(lambda: min(failure_counts) > 1, 20):
+            raise RuntimeError("rename() does not fail in the outage")
+        server.send_signal(signal.SIGCONT)
+        for process in processes:
+            process.join()
+        if any(process.exitcode != 0 for process in processes):
+            raise RuntimeError(f"a rename() has not succeeded within {CALL_TIMEOUT} s")
+        wrong_results = {
+            name: (os.listdir(f"{second}/{name}/output"), os.listdir(f"{second}/{name}/archive"))
+            for name in names
+            if read_file(f"{second}/{name}/archive/latest") != b"new"
+        }
+        if wrong_results:
+            return (
+                f"round {round_index}: rename() of output/result succeeded and moved"
+                f" archive/result; (entries of output, entries of archive): {wrong_results}"
+            )
+
+
+run_test(check_behaviour)
