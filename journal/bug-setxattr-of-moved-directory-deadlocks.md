@@ -7,7 +7,7 @@
 **Cause.** `setxattr` checks its permission under the directory's lock. For that GETATTR the daemon looked up the directory's current path, which needs the parent's lock. A local rename held that, and waited for the directory's.
 
 **Fix.** A permission check of `setxattr`, `removexattr` or `utimes` on its own inode repairs no path, like that of a rename. Such a call cannot go on to `..`.
-Calls that create or remove a name were first left out, since they have usually repaired the path just before. Independent testing deadlocked them within about 100 calls, so their check under the lock is exempt too.
+Calls that create or remove a name were first left out, since they have usually repaired the path just before. Independent testing deadlocked them within about 100 calls, so their check under the lock is exempt too. The next round found `bind` and `openat2` missing from that list. No test covers the latter.
 
 **Limits.** This needs the caller's kernel stack, and so root and the same PID namespace.
 

@@ -601,9 +601,11 @@ HeldLock find_lock_of_permission_check(uint32_t thread_id) {
 }
 
 bool is_checking_locked_inode(uint32_t thread_id) {
-  const auto changes_directory = [](const SystemCall& call) {
-    constexpr std::array kCalls = {SYS_creat, SYS_unlink, SYS_unlinkat, SYS_rmdir};
+  const auto changes_directory = [=](const SystemCall& call) {
+    constexpr std::array kCalls = {SYS_creat, SYS_bind, SYS_unlink, SYS_unlinkat, SYS_rmdir};
     if (call.may_be_32_bit) return false;
+    if (call.number == SYS_openat2)
+      return (read_value<uint64_t>(thread_id, call.arguments[2]).value_or(0) & O_CREAT) != 0;
     if (call.number == SYS_open || call.number == SYS_openat)
       return (call.arguments[call.number == SYS_open ? 1 : 2] & O_CREAT) != 0;
     return find_created_path(call) || std::ranges::count(kCalls, call.number) != 0;

@@ -1,5 +1,7 @@
 // A call that holds the lock of a moved directory must not wait for that of its new parent, whose
 // holder can be a rename that waits for the former.
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/xattr.h>
 
 #include <csignal>
@@ -39,6 +41,17 @@ class LockedParentTest : public ObservedMountTest {
   void move_directory() const {
     std::filesystem::rename(remote_ / "old/directory", remote_ / "new/directory");
   }
+
+  void expect_creation_succeeds(const std::function<int(int)>& create_child) {
+    const auto move_at_lookup = [this] {
+      observed_->set_hook(FUSE_LOOKUP, "child", [this] {
+        observed_->set_hook(0, "", nullptr);
+        move_directory();
+      });
+    };
+    EXPECT_EQ(run_beside_locked_parent(move_at_lookup, create_child), 0);
+    EXPECT_TRUE(exists(remote_ / "new/directory/child"));
+  }
 };
 
 TEST_P(LockedParentTest, SetxattrOfAMovedDirectorySucceeds) {
@@ -49,15 +62,16 @@ TEST_P(LockedParentTest, SetxattrOfAMovedDirectorySucceeds) {
 }
 
 TEST_P(LockedParentTest, MkdirInADirectoryThatIsMovedAfterItsLockSucceeds) {
-  const auto move_at_lookup = [this] {
-    observed_->set_hook(FUSE_LOOKUP, "child", [this] {
-      observed_->set_hook(0, "", nullptr);
-      move_directory();
-    });
-  };
-  const auto create_child = [](int directory) { return mkdirat(directory, "child", 0755); };
-  EXPECT_EQ(run_beside_locked_parent(move_at_lookup, create_child), 0);
-  EXPECT_TRUE(exists(remote_ / "new/directory/child"));
+  expect_creation_succeeds([](int directory) { return mkdirat(directory, "child", 0755); });
+}
+
+TEST_P(LockedParentTest, BindInADirectoryThatIsMovedAfterItsLockSucceeds) {
+  expect_creation_succeeds([](int directory) {
+    sockaddr_un address{.sun_family = AF_UNIX, .sun_path = {}};
+    fmt::format_to(address.sun_path, "/proc/self/fd/{}/child", directory);
+    return bind(socket(AF_UNIX, SOCK_STREAM, 0), reinterpret_cast<sockaddr*>(&address),
+                sizeof(address));
+  });
 }
 
 POOLFS_INSTANTIATE_MOUNT_TEST(LockedParentTest);
